@@ -1,0 +1,58 @@
+// Package blob is the seam between Stet and an object store with conditional writes.
+//
+// Each call makes one attempt. An error other than [ErrNotFound] or
+// [ErrPrecondition] leaves a write's outcome unknown: it may still land later.
+package blob
+
+import (
+	"context"
+	"errors"
+	"iter"
+)
+
+var (
+	// ErrNotFound means that the key has no object.
+	ErrNotFound = errors.New("object not found")
+	// ErrPrecondition means that this attempt's condition did not hold and it wrote nothing.
+	ErrPrecondition = errors.New("precondition failed")
+)
+
+// A Condition guards a write. The zero value lets it replace anything.
+type Condition struct {
+	// Absent requires that the key has no object.
+	Absent bool
+	// ETag, if not empty, requires that the key holds the object with this tag.
+	ETag string
+}
+
+// An Object is one entry of a listing.
+type Object struct {
+	Key  string
+	Size int64
+}
+
+// A Store is one linearizable bucket. Goroutines may share it.
+type Store interface {
+	// Put durably writes an object and returns its tag. It does not keep data.
+	Put(ctx context.Context, key string, data []byte, cond Condition) (etag string, err error)
+	// Get reads a whole object.
+	Get(ctx context.Context, key string) (data []byte, etag string, err error)
+	// ReadAt fills p from the object at off, or fails.
+	ReadAt(ctx context.Context, key string, p []byte, off int64) error
+	// List yields the objects under prefix in key order, and stops after an error.
+	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
+	// Delete removes an object. A missing one is no error.
+	Delete(ctx context.Context, key string) error
+}
+
+// Config says how to reach an S3 bucket. It holds secrets.
+type Config struct {
+	// Endpoints are URLs of equivalent servers; calls spread over those that answer.
+	Endpoints []string `json:"endpoints"`
+	Region    string   `json:"region"`
+	Bucket    string   `json:"bucket"`
+	AccessKey string   `json:"access_key"`
+	SecretKey string   `json:"secret_key"`
+	// CA is the PEM certificate that signs the servers'. Empty means the system's roots.
+	CA string `json:"ca,omitempty"`
+}

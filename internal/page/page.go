@@ -1,0 +1,53 @@
+// Package page is the vocabulary that the engine, the volume and the snapshot
+// format share: named, sparse arrays of 4 KiB pages, called spaces.
+//
+// A page of a space is either present, with content that may be all zeros, or
+// absent. The difference matters for private file mappings, where an absent page
+// shows the file. All offsets and lengths are in bytes and multiples of [Size].
+package page
+
+import (
+	"context"
+	"io"
+)
+
+// Size is the size of a memory page and of a volume block.
+const Size = 4096
+
+// Ceil rounds n up to a whole number of pages.
+func Ceil(n uint64) uint64 { return (n + Size - 1) &^ (Size - 1) }
+
+// Floor rounds n down to a whole number of pages.
+func Floor(n uint64) uint64 { return n &^ (Size - 1) }
+
+// A Change takes one space from its last committed content to its content at a cut.
+// A Change that has only a name keeps the space as it was.
+type Change struct {
+	Space string
+	// Reset empties the space before the rest applies.
+	Reset bool
+	// Discarded pages become absent. It applies before Written.
+	Discarded Ranges
+	// Written pages take their content from Data.
+	Written Ranges
+	// Data reads any part of Written at its offset in the space. Goroutines may share it.
+	Data io.ReaderAt
+}
+
+// A Space is the saved content of one space. Goroutines may share it.
+// Its methods verify what they read, and return an error before any wrong byte.
+type Space interface {
+	// Present lists the pages that are present.
+	Present() Ranges
+	// Read fills p from off. Absent pages read as zeros.
+	Read(ctx context.Context, p []byte, off uint64) error
+	// Load passes every present page inside want to put exactly once, in the order
+	// that is fastest to fetch and from several goroutines. put must not keep p.
+	Load(ctx context.Context, want Ranges, put func(p []byte, off uint64) error) error
+}
+
+// A Source holds the spaces of one generation.
+type Source interface {
+	// Space returns the named space. One that the generation lacks is empty.
+	Space(name string) Space
+}
