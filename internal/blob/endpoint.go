@@ -1,0 +1,115 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+const (
+	probeKey = "probe/reachable"
+	// suspectLoad makes a suspect endpoint lose against any other.
+	suspectLoad = 1 << 32
+)
+
+// An endpoint is one server of a bucket. After a failure it is suspect, and gets
+// calls only when all are, until it answers a probe or a call.
+type endpoint struct {
+	client    *s3.Client
+	transport *http.Transport
+	inFlight  atomic.Int64
+	suspect   atomic.Bool
+	probing   atomic.Bool
+}
+
+// call runs one request on the best endpoint.
+func (b *bucket) call(ctx context.Context, verb, key string, request func(*s3.Client) error) error {
+	e := b.pick()
+	e.inFlight.Add(1)
+	err := classify(request(e.client))
+	e.inFlight.Add(-1)
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		e.observe(err)
+	}
+	if err != nil {
+		return fmt.Errorf("%s %s: %w", verb, key, err)
+	}
+	return nil
+}
+
+// pick returns the least busy endpoint, which also steers calls away from one that hangs.
+func (b *bucket) pick() *endpoint {
+	var best *endpoint
+	var bestLoad int64
+	first := rand.IntN(len(b.endpoints))
+	for i := range b.endpoints {
+		e := b.endpoints[(first+i)%len(b.endpoints)]
+		load := e.inFlight.Load()
+		if e.suspect.Load() {
+			load += suspectLoad
+			if e.probing.CompareAndSwap(false, true) {
+				go b.probe(e)
+			}
+		}
+		if best == nil || load < bestLoad {
+			best, bestLoad = e, load
+		}
+	}
+	return best
+}
+
+func (b *bucket) probe(e *endpoint) {
+	defer e.probing.Store(false)
+	time.Sleep(500 * time.Millisecond)
+	ctx, cancel := context.WithTimeout(context.Background(), attemptTime)
+	defer cancel()
+	key := probeKey
+	out, err := e.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: &key})
+	if err == nil {
+		out.Body.Close()
+	}
+	e.observe(classify(err))
+}
+
+func (e *endpoint) observe(err error) {
+	failed := !definite(err)
+	if !e.suspect.Swap(failed) && failed {
+		e.transport.CloseIdleConnections()
+	}
+}
+
+// A revocable is a request body that stops touching its bytes on demand.
+// net/http may go on reading a body after the request has returned.
+type revocable struct {
+	mu sync.Mutex
+	r  *bytes.Reader
+}
+
+func (b *revocable) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.r.Read(p)
+}
+
+func (b *revocable) Seek(off int64, whence int) (int64, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.r.Seek(off, whence)
+}
+
+func (b *revocable) revoke() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.r.Reset(nil)
+}
+
+var _ io.ReadSeeker = (*revocable)(nil)

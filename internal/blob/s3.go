@@ -1,0 +1,174 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+)
+
+type bucket struct {
+	name      *string
+	endpoints []*endpoint
+}
+
+// NewS3 returns the bucket that cfg names. It sends no request.
+func NewS3(cfg Config) (Store, error) {
+	if len(cfg.Endpoints) == 0 || cfg.Bucket == "" {
+		return nil, errors.New("the store needs an endpoint and a bucket")
+	}
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
+	if cfg.CA != "" {
+		tlsConfig.RootCAs = x509.NewCertPool()
+		if !tlsConfig.RootCAs.AppendCertsFromPEM([]byte(cfg.CA)) {
+			return nil, errors.New("the store's CA is not a PEM certificate")
+		}
+	}
+	if cfg.Region == "" {
+		cfg.Region = "us-east-1"
+	}
+	b := &bucket{name: &cfg.Bucket}
+	for _, url := range cfg.Endpoints {
+		transport := &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+			TLSClientConfig:     tlsConfig,
+			MaxIdleConnsPerHost: 64,
+			IdleConnTimeout:     time.Minute,
+			DisableCompression:  true,
+			WriteBufferSize:     32 << 10,
+		}
+		b.endpoints = append(b.endpoints, &endpoint{transport: transport, client: s3.New(s3.Options{
+			BaseEndpoint: &url,
+			Region:       cfg.Region,
+			UsePathStyle: true,
+			Credentials:  credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""),
+			HTTPClient:   &http.Client{Transport: transport},
+			// A hidden retry could turn a write that landed into a failed precondition.
+			Retryer: aws.NopRetryer{},
+			// Snapshots carry their own checksums from end to end.
+			RequestChecksumCalculation:   aws.RequestChecksumCalculationWhenRequired,
+			ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
+			ContinueHeaderThresholdBytes: -1,
+		})})
+	}
+	return b, nil
+}
+
+func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Condition) (etag string, err error) {
+	body := &revocable{r: bytes.NewReader(data)}
+	defer body.revoke()
+	in := &s3.PutObjectInput{Bucket: b.name, Key: &key, Body: body, ContentLength: aws.Int64(int64(len(data)))}
+	if cond.Absent {
+		in.IfNoneMatch = aws.String("*")
+	}
+	if cond.ETag != "" {
+		in.IfMatch = &cond.ETag
+	}
+	err = b.call(ctx, "put", key, func(c *s3.Client) error {
+		out, err := c.PutObject(ctx, in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+		if err == nil {
+			etag = aws.ToString(out.ETag)
+		}
+		return err
+	})
+	if errors.Is(err, ErrNotFound) { // S3 answers If-Match on a missing key with 404.
+		err = fmt.Errorf("put %s: %w", key, ErrPrecondition)
+	}
+	return etag, err
+}
+
+func (b *bucket) Get(ctx context.Context, key string) (data []byte, etag string, err error) {
+	err = b.call(ctx, "get", key, func(c *s3.Client) error {
+		out, err := c.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: &key})
+		if err != nil {
+			return err
+		}
+		defer out.Body.Close()
+		etag = aws.ToString(out.ETag)
+		data, err = io.ReadAll(out.Body)
+		return err
+	})
+	return data, etag, err
+}
+
+func (b *bucket) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
+	if len(p) == 0 {
+		return nil
+	}
+	span := fmt.Sprintf("bytes=%d-%d", off, off+int64(len(p))-1)
+	return b.call(ctx, "read", key, func(c *s3.Client) error {
+		out, err := c.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: &key, Range: &span})
+		if err != nil {
+			return err
+		}
+		defer out.Body.Close()
+		if n := aws.ToInt64(out.ContentLength); n != int64(len(p)) {
+			return fmt.Errorf("asked for %d bytes and got %d", len(p), n)
+		}
+		_, err = io.ReadFull(out.Body, p)
+		return err
+	})
+}
+
+func (b *bucket) List(ctx context.Context, prefix string) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		in := &s3.ListObjectsV2Input{Bucket: b.name, Prefix: &prefix}
+		for {
+			var out *s3.ListObjectsV2Output
+			// A page can be asked for again, and a caller could only start over.
+			err := Retry(ctx, 0, func(ctx context.Context) error {
+				return b.call(ctx, "list", prefix, func(c *s3.Client) (err error) {
+					out, err = c.ListObjectsV2(ctx, in)
+					return err
+				})
+			})
+			if err != nil {
+				yield(Object{}, err)
+				return
+			}
+			for _, o := range out.Contents {
+				if !yield(Object{Key: aws.ToString(o.Key), Size: aws.ToInt64(o.Size)}, nil) {
+					return
+				}
+			}
+			if !aws.ToBool(out.IsTruncated) {
+				return
+			}
+			in.ContinuationToken = out.NextContinuationToken
+		}
+	}
+}
+
+func (b *bucket) Delete(ctx context.Context, key string) error {
+	return b.call(ctx, "delete", key, func(c *s3.Client) error {
+		_, err := c.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: &key})
+		return err
+	})
+}
+
+// classify maps S3's definite answers to this package's errors.
+func classify(err error) error {
+	if api, ok := errors.AsType[smithy.APIError](err); ok {
+		switch api.ErrorCode() {
+		case "NoSuchKey":
+			return ErrNotFound
+		case "PreconditionFailed":
+			return ErrPrecondition
+		}
+		return api
+	}
+	return err
+}

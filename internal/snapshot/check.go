@@ -1,0 +1,81 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+// A Report is what [Repo.Check] found.
+type Report struct {
+	// Generations counts the kept generations that are whole.
+	Generations int `json:"generations"`
+	// LiveBytes is the size of the newest generation's pages, before compression.
+	LiveBytes uint64 `json:"live_bytes"`
+	// StoredBytes is the size of all the actor's objects.
+	StoredBytes uint64 `json:"stored_bytes"`
+	// Problems has one line for each generation that could not be read.
+	Problems []string `json:"problems"`
+}
+
+// Check reads and verifies every page of every kept generation of an actor.
+func (r *Repo) Check(ctx context.Context, id string) (Report, error) {
+	report := Report{Problems: []string{}}
+	h, err := r.Head(ctx, id)
+	if err != nil {
+		return report, err
+	}
+	verified := map[Ref]bool{}
+	for _, k := range h.Kept {
+		size, problem := r.checkGeneration(ctx, k.Manifest, verified)
+		if problem == nil {
+			report.Generations++
+			report.LiveBytes = size
+			continue
+		}
+		now, err := r.Head(ctx, id)
+		if err != nil {
+			return report, err
+		}
+		if now.has(k) { // Otherwise it was retired and collected meanwhile.
+			report.Problems = append(report.Problems, fmt.Sprintf("generation %d: %v", k.Generation, problem))
+		}
+	}
+	for o, err := range r.store.List(ctx, dataPrefix(id)) {
+		if err != nil {
+			return report, err
+		}
+		report.StoredBytes += uint64(o.Size)
+	}
+	return report, nil
+}
+
+// checkGeneration reads the frames of a generation that are not yet verified, and returns its size.
+func (r *Repo) checkGeneration(ctx context.Context, ref Ref, verified map[Ref]bool) (size uint64, err error) {
+	g, err := r.Open(ctx, ref)
+	if err != nil {
+		return 0, err
+	}
+	for _, s := range g.index {
+		var unseen extents
+		for _, e := range s {
+			if !e.frame.stored() {
+				continue
+			}
+			if _, listed := g.manifest.Packs[e.frame.Key]; !listed {
+				return 0, fmt.Errorf("%w: the manifest lacks %s", ErrCorrupt, e.frame.Key)
+			}
+			if size += e.Len(); !verified[e.frame.Ref] {
+				unseen = append(unseen, e)
+			}
+		}
+		if err := (space{r, unseen}).Load(ctx, page.All(), func([]byte, uint64) error { return nil }); err != nil {
+			return 0, err
+		}
+		for _, e := range unseen {
+			verified[e.frame.Ref] = true
+		}
+	}
+	return size, nil
+}

@@ -1,0 +1,118 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+const (
+	// A pack is worth emptying when less than 1/sparse of it is live and it has had
+	// settle generations for its hot pages to die by themselves.
+	sparse = 3
+	settle = 4
+	// Each pack costs a restore one request, so only maxSmall may have under smallPack live bytes.
+	smallPack = 512 << 10
+	maxSmall  = 32
+	// A generation moves at most as many stored bytes as it wrote, within these bounds.
+	minMove, maxMove = packBytes / 2, 2 * packBytes
+	// compactTime bounds what compaction can add to a commit.
+	compactTime = 2 * time.Second
+)
+
+// pickVictims chooses the packs of base whose live bytes should move into a new generation.
+func pickVictims(base *Generation, livePages map[string]uint64, generation, written uint64) map[string]bool {
+	live := maps.Clone(livePages)
+	for _, l := range base.layers {
+		live[l.ref.Key] += l.ref.Length
+	}
+	var settled []string
+	small := 0
+	for key, info := range base.manifest.Packs {
+		if live[key] > 0 && info.Generation+settle <= generation {
+			settled = append(settled, key)
+			if live[key] < smallPack {
+				small++
+			}
+		}
+	}
+	slices.SortFunc(settled, func(a, b string) int { return cmp.Or(cmp.Compare(live[a], live[b]), cmp.Compare(a, b)) })
+
+	victims := map[string]bool{}
+	budget := int64(min(max(written, minMove), maxMove))
+	for i, key := range settled {
+		size := base.manifest.Packs[key].Size
+		crowded := small > maxSmall && i < small-maxSmall/2
+		if budget > 0 && (crowded || size > smallPack && live[key] < size/sparse) {
+			victims[key] = true
+			budget -= int64(live[key])
+		}
+	}
+	return victims
+}
+
+// compact stores again the pages of x that lie in victims, and returns where they now are.
+// Pages that it cannot read in time stay where they were.
+func (p *packer) compact(x index, victims map[string]bool) (index, error) {
+	ctx, cancel := context.WithTimeout(p.ctx, compactTime)
+	defer cancel()
+	var work errgroup.Group
+	work.SetLimit(parallelFrames)
+	for name, s := range x {
+		var doomed extents
+		for _, e := range s {
+			if victims[e.frame.Key] {
+				doomed = append(doomed, e)
+			}
+		}
+		// The pages may be far larger than what they compress to, so move a bounded number at once.
+		for len(doomed) > 0 && ctx.Err() == nil {
+			n := 0
+			for size := uint64(0); n < len(doomed) && size < maxMove; n++ {
+				size += doomed[n].Len()
+			}
+			pages := &pageMap{pages: map[uint64][]byte{}}
+			if err := (space{p.repo, doomed[:n]}).Load(ctx, page.All(), pages.put); err != nil {
+				slog.Warn("compaction put off", "error", err)
+				cancel()
+				break
+			}
+			p.addPages(&work, name, doomed[:n].ranges(), pages, nil)
+			doomed = doomed[n:]
+		}
+	}
+	err := work.Wait()
+	return p.takeIndex(), err
+}
+
+// A pageMap holds pages by their offset.
+type pageMap struct {
+	mu    sync.Mutex
+	pages map[uint64][]byte
+}
+
+func (m *pageMap) put(p []byte, off uint64) error {
+	p = slices.Clone(p)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := 0; i < len(p); i += page.Size {
+		m.pages[off+uint64(i)] = p[i : i+page.Size]
+	}
+	return nil
+}
+
+// ReadAt may run only after the last put.
+func (m *pageMap) ReadAt(p []byte, off int64) (n int, _ error) {
+	for i := 0; i < len(p); i += page.Size {
+		n += copy(p[i:], m.pages[uint64(off)+uint64(i)])
+	}
+	return n, nil
+}

@@ -1,0 +1,31 @@
+// Package snapshot stores the generations of actors and commits them.
+//
+// A generation is an opaque state and a set of spaces (see package page). Its pages
+// lie in frames, in immutable packs. A stack of index layers says where each page is,
+// a manifest names the layers, and the actor's head names the manifest. Every link
+// of that chain carries the checksum of the next. docs/format.md has the bytes.
+//
+// Safety rests on two rules:
+//
+//   - The head changes only by compare-and-swap, and is never deleted.
+//   - An object that a head has stopped reaching is never reached again. A new
+//     generation refers only to its own uploads and to the generation that the head
+//     names when it commits; forks and rollbacks take only what the head still keeps.
+//     So even a fenced host may finish a sweep.
+package snapshot
+
+import "errors"
+
+// Version is the stored format that this package writes.
+const Version = 1
+
+var (
+	// ErrNotFound means that there is no such actor or kept generation.
+	ErrNotFound = errors.New("not found")
+	// ErrExists means that the ID has a head already.
+	ErrExists = errors.New("the actor exists already")
+	// ErrFenced means that the head has another owner or epoch than the caller thought. Stop.
+	ErrFenced = errors.New("fenced: the actor has another owner")
+	// ErrCorrupt means that stored bytes fail their checksum or make no sense.
+	ErrCorrupt = errors.New("corrupt snapshot")
+)

@@ -1,0 +1,177 @@
+package snapshot
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/stet-run/stet/internal/spec"
+)
+
+// Retention limits.
+const (
+	// KeepFor is how long an unnamed generation is kept after a later one is cut.
+	KeepFor = time.Minute
+	// MaxRecent bounds the unnamed generations kept, and MaxNamed the named ones.
+	MaxRecent, MaxNamed = 256, 64
+)
+
+// An Owner is the lease of the node that may commit. The zero value is nobody.
+type Owner struct {
+	Node  string `json:"node,omitempty"`
+	Lease string `json:"lease,omitempty"`
+}
+
+// A State says whether an actor should run. Only an Active head can have an owner.
+type State string
+
+// The states of a head.
+const (
+	Active    State = "active"
+	Suspended State = "suspended"
+	Exited    State = "exited"
+	Removed   State = "removed"
+)
+
+// A Head is the one mutable record of an actor.
+type Head struct {
+	Version int    `json:"version"`
+	ID      string `json:"id"`
+	// Token is unique to the write, which keeps a store's tags from repeating.
+	Token      string     `json:"token"`
+	Epoch      uint64     `json:"epoch"`
+	Generation uint64     `json:"generation"`
+	Owner      Owner      `json:"owner"`
+	State      State      `json:"state"`
+	ExitCode   int        `json:"exit_code,omitempty"`
+	Spec       spec.Actor `json:"spec"`
+	// Needs is what the newest generation needs of a host's processor.
+	Needs json.RawMessage `json:"needs,omitempty"`
+	// Kept lists the generations that can be restored, oldest first. The last is Generation.
+	Kept []Kept `json:"kept,omitempty"`
+	// Parent is the actor whose objects this fork still shares.
+	Parent string `json:"parent,omitempty"`
+	// Pins are the generations that forks of this actor still share.
+	Pins []Pin `json:"pins,omitempty"`
+}
+
+// A Kept is one generation in a head.
+type Kept struct {
+	Generation uint64    `json:"generation"`
+	Name       string    `json:"name,omitempty"`
+	CutAt      time.Time `json:"cut_at"`
+	Manifest   Ref       `json:"manifest"`
+	// Final marks what an actor left when it exited: its output, and nothing to run.
+	Final bool `json:"final,omitempty"`
+}
+
+// A Pin keeps a generation's objects for a fork.
+type Pin struct {
+	Child    string    `json:"child"`
+	Manifest Ref       `json:"manifest"`
+	At       time.Time `json:"at"`
+}
+
+// Latest returns the newest generation, or the zero Kept before the first commit.
+func (h Head) Latest() Kept {
+	if len(h.Kept) == 0 {
+		return Kept{}
+	}
+	return h.Kept[len(h.Kept)-1]
+}
+
+// restorable finds a kept generation that can run; 0 asks for the newest.
+func (h Head) restorable(generation uint64) (Kept, error) {
+	if generation == 0 {
+		generation = h.Generation
+	}
+	i := slices.IndexFunc(h.Kept, func(k Kept) bool { return k.Generation == generation && !k.Final })
+	if i < 0 {
+		return Kept{}, fmt.Errorf("generation %d: %w: choose one from the actor's history", generation, ErrNotFound)
+	}
+	return h.Kept[i], nil
+}
+
+// hand gives the actor to another owner under a new epoch, or leaves it waiting for one.
+func (h *Head) hand(to Owner) {
+	if h.Owner, h.State = to, Active; h.owned() {
+		h.Epoch++
+	}
+}
+
+func (h Head) owned() bool { return h.Owner != Owner{} }
+
+// push adds k as the next generation. A name moves to it from an older one.
+func (h *Head) push(k Kept) {
+	h.Generation++
+	k.Generation = h.Generation
+	for i := range h.Kept {
+		if h.Kept[i].Name == k.Name {
+			h.Kept[i].Name = ""
+		}
+	}
+	h.Kept = append(h.Kept, k)
+}
+
+// retire drops the generations that retention no longer covers, except those in hold.
+func (h *Head) retire(hold []uint64) {
+	horizon := h.Latest().CutAt.Add(-KeepFor)
+	var kept []Kept
+	for i, k := range h.Kept {
+		later := h.Kept[i+1:]
+		recent := len(later) == 0 || len(later) < MaxRecent && later[0].CutAt.After(horizon)
+		if recent || k.Name != "" || slices.Contains(hold, k.Generation) {
+			kept = append(kept, k)
+		}
+	}
+	h.Kept = kept
+}
+
+// CheckName returns an error unless a new generation can take the name, which may be empty.
+func (h Head) CheckName(name string) error {
+	if name == "" {
+		return nil
+	}
+	others := 0
+	for _, k := range h.Kept {
+		if k.Name != "" && k.Name != name {
+			others++
+		}
+	}
+	if others >= MaxNamed {
+		return fmt.Errorf("the actor has %d named generations already: use one of their names again", MaxNamed)
+	}
+	return spec.ValidateName(name)
+}
+
+// A sealedHead is a head as stored.
+type sealedHead struct {
+	Sum  uint64          `json:"sum,string"`
+	Head json.RawMessage `json:"head"`
+}
+
+func (h Head) encode() ([]byte, error) {
+	body, err := json.Marshal(h)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(sealedHead{Sum: xxh3.Hash(body), Head: body})
+}
+
+func decodeHead(data []byte) (h Head, err error) {
+	var sealed sealedHead
+	if json.Unmarshal(data, &sealed) != nil || xxh3.Hash(sealed.Head) != sealed.Sum || json.Unmarshal(sealed.Head, &h) != nil {
+		return Head{}, fmt.Errorf("%w: head fails its checksum", ErrCorrupt)
+	}
+	return h, checkVersion(h.Version)
+}
+
+func checkVersion(v int) error {
+	if v != Version {
+		return fmt.Errorf("stored format %d is not format %d, which this build reads: upgrade stet", v, Version)
+	}
+	return nil
+}

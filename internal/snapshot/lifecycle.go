@@ -1,0 +1,140 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/spec"
+)
+
+// Create writes the first head of an actor, at generation 0. Its first owner,
+// given here or by a takeover, has epoch 1.
+func (r *Repo) Create(ctx context.Context, id string, actor spec.Actor, owner Owner) (Head, error) {
+	first := Head{ID: id, Spec: actor}
+	first.hand(owner)
+	return r.create(ctx, first)
+}
+
+func (r *Repo) create(ctx context.Context, first Head) (Head, error) {
+	h, err := r.swap(ctx, tagged{Head: first}, nil, func(_ *Head, again bool) error {
+		if again {
+			return ErrExists
+		}
+		return nil
+	})
+	return h.Head, err
+}
+
+// Takeover gives the actor to a new owner under a higher epoch, or to nobody if to
+// is zero. The caller must know that from runs it no longer. If the owner is not from,
+// or the actor has ended, it returns the head as it is and [ErrFenced].
+func (r *Repo) Takeover(ctx context.Context, id string, from, to Owner) (Head, error) {
+	var epoch uint64
+	return r.update(ctx, id, func(h *Head, again bool) error {
+		switch {
+		case h.State == Exited || h.State == Removed:
+			return ErrFenced
+		case again && h.heldBy(to, epoch):
+			return errDone
+		case h.Owner != from:
+			return ErrFenced
+		}
+		h.hand(to)
+		epoch = h.Epoch
+		return nil
+	})
+}
+
+// Suspend marks an actor that has no owner as one that should not run.
+// It returns [ErrFenced] if the actor has an owner or has ended.
+func (r *Repo) Suspend(ctx context.Context, id string) (Head, error) {
+	return r.update(ctx, id, func(h *Head, _ bool) error {
+		if h.owned() || h.State == Exited || h.State == Removed {
+			return ErrFenced
+		}
+		h.State = Suspended
+		return nil
+	})
+}
+
+// Remove leaves a tombstone, which fences the owner and also bars a later Create.
+// [Repo.Sweep] then frees the storage.
+func (r *Repo) Remove(ctx context.Context, id string) error {
+	cur, err := r.read(ctx, id)
+	if err != nil {
+		return err
+	}
+	_, err = r.swap(ctx, cur, nil, func(h *Head, _ bool) error {
+		if h.State == Removed {
+			return errDone
+		}
+		// The spec goes too: its environment may hold secrets.
+		*h = Head{ID: id, State: Removed, Epoch: h.Epoch, Generation: h.Generation, Parent: h.Parent, Pins: h.Pins}
+		return nil
+	})
+	return err
+}
+
+// Rollback commits a kept generation again as the newest, and leaves the actor
+// suspended. It returns [ErrFenced] if the actor has an owner.
+func (r *Repo) Rollback(ctx context.Context, id string, generation uint64) (Head, error) {
+	var pushed Kept
+	return r.update(ctx, id, func(h *Head, again bool) error {
+		if again && h.has(pushed) {
+			return errDone
+		}
+		if h.owned() {
+			return ErrFenced
+		}
+		target, err := h.restorable(generation)
+		if err != nil {
+			return err
+		}
+		m, err := r.manifest(ctx, target.Manifest)
+		if err != nil {
+			return err
+		}
+		h.push(Kept{CutAt: time.Now(), Manifest: target.Manifest})
+		h.State, h.ExitCode, h.Needs = Suspended, 0, m.Needs
+		pushed = h.Latest()
+		return nil
+	})
+}
+
+func (h Head) has(k Kept) bool {
+	return slices.ContainsFunc(h.Kept, func(o Kept) bool { return o.Generation == k.Generation && o.Manifest == k.Manifest })
+}
+
+// Fork makes a suspended actor that starts from a kept generation of another (0 for
+// its newest) and shares that one's objects. It is safe to repeat.
+func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID string, actor spec.Actor) (Head, error) {
+	var source Kept
+	_, err := r.update(ctx, id, func(h *Head, _ bool) (err error) {
+		if i := slices.IndexFunc(h.Pins, func(p Pin) bool { return p.Child == newID }); i >= 0 {
+			source.Manifest = h.Pins[i].Manifest
+			return errDone
+		}
+		if source, err = h.restorable(generation); err != nil {
+			return err
+		}
+		h.Pins = append(h.Pins, Pin{Child: newID, Manifest: source.Manifest, At: time.Now()})
+		return nil
+	})
+	if err != nil {
+		return Head{}, fmt.Errorf("pin: %w", err)
+	}
+	m, err := r.manifest(ctx, source.Manifest)
+	if err != nil {
+		return Head{}, err
+	}
+	child := Head{ID: newID, Spec: actor, State: Suspended, Parent: id, Needs: m.Needs, Generation: max(source.Generation, m.Generation) - 1}
+	child.push(Kept{CutAt: m.CutAt, Manifest: source.Manifest})
+	h, err := r.create(ctx, child)
+	if errors.Is(err, ErrExists) && h.Parent == id && h.State != Removed {
+		return h, nil
+	}
+	return h, err
+}

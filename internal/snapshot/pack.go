@@ -1,0 +1,193 @@
+package snapshot
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+const (
+	packBytes       = 8 << 20
+	parallelUploads = 4
+	parallelFrames  = 8
+)
+
+var packBuffers = sync.Pool{New: func() any { return new([packBytes + frameBytes]byte) }}
+
+// A packer turns the pages and records of one generation into packs, and uploads each when it is full.
+type packer struct {
+	repo     *Repo
+	ctx      context.Context
+	uploads  *errgroup.Group
+	throttle Throttle
+	newKey   func() string
+
+	mu      sync.Mutex // guards the fields below
+	key     string     // of the open pack, or empty
+	open    []byte
+	buffer  *[packBytes + frameBytes]byte // under open, until that outgrows it
+	sizes   map[string]uint64
+	written map[string][]extent // in no order
+	stats   Stats
+}
+
+func newPacker(ctx context.Context, repo *Repo, throttle Throttle, newKey func() string) *packer {
+	p := &packer{repo: repo, throttle: throttle, newKey: newKey, sizes: map[string]uint64{}, written: map[string][]extent{}}
+	p.uploads, p.ctx = errgroup.WithContext(ctx)
+	p.uploads.SetLimit(parallelUploads)
+	return p
+}
+
+// add appends stored bytes to the open pack.
+func (p *packer) add(stored []byte) Ref {
+	sum := xxh3.Hash(stored)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.key == "" {
+		p.buffer = packBuffers.Get().(*[packBytes + frameBytes]byte)
+		p.key, p.open = p.newKey(), p.buffer[:0]
+	}
+	ref := Ref{Key: p.key, Offset: uint64(len(p.open)), Length: uint64(len(stored)), Sum: sum}
+	p.open = append(p.open, stored...)
+	p.sizes[p.key] += ref.Length
+	p.stats.StoredBytes += ref.Length
+	if len(p.open) >= packBytes {
+		p.flushLocked()
+	}
+	return ref
+}
+
+func (p *packer) addRecord(v any) (Ref, error) {
+	stored, err := encodeRecord(v)
+	if err != nil {
+		return Ref{}, err
+	}
+	return p.add(stored), nil
+}
+
+// flushLocked starts the open pack's upload. It blocks while too many are under way.
+func (p *packer) flushLocked() {
+	key, data, buffer := p.key, p.open, p.buffer
+	if key == "" {
+		return
+	}
+	p.key = ""
+	p.uploads.Go(func() error {
+		defer packBuffers.Put(buffer)
+		if p.throttle != nil {
+			if err := p.throttle(p.ctx, len(data)); err != nil {
+				return err
+			}
+		}
+		return p.repo.put(p.ctx, key, data)
+	})
+}
+
+// finish returns once every pack is durable.
+func (p *packer) finish() error {
+	p.mu.Lock()
+	p.flushLocked()
+	p.mu.Unlock()
+	return p.uploads.Wait()
+}
+
+// addPages stores the wanted pages of a space from data, except those that old shows to be unchanged.
+func (p *packer) addPages(work *errgroup.Group, name string, want page.Ranges, data io.ReaderAt, old extents) {
+	var batch page.Ranges
+	var size uint64
+	start := func() {
+		ranges := batch
+		work.Go(func() error { return p.addFrame(name, ranges, data, old) })
+		batch, size = nil, 0
+	}
+	for _, r := range want {
+		for r.Start < r.End && p.ctx.Err() == nil {
+			n := min(r.Len(), frameBytes-size)
+			batch = append(batch, page.Range{Start: r.Start, End: r.Start + n})
+			r.Start += n
+			if size += n; size == frameBytes {
+				start()
+			}
+		}
+	}
+	if size > 0 {
+		start()
+	}
+}
+
+func (p *packer) addFrame(name string, ranges page.Ranges, data io.ReaderAt, old extents) error {
+	plain, packed := frameBuffers.Get().(*[frameBytes + 64]byte), frameBuffers.Get().(*[frameBytes + 64]byte)
+	defer frameBuffers.Put(plain)
+	defer frameBuffers.Put(packed)
+
+	f, size := &frame{}, uint64(0)
+	var changed extents
+	for _, r := range ranges {
+		read := plain[size:][:r.Len()]
+		if n, err := data.ReadAt(read, int64(r.Start)); n < len(read) {
+			return fmt.Errorf("read %s at %#x: %w", name, r.Start, err)
+		}
+		for off := r.Start; off < r.End; off += page.Size {
+			content := read[off-r.Start:][:page.Size]
+			was := extent{frame: absent}
+			now := extent{Range: page.Range{Start: off, End: off + page.Size}, frame: zeros}
+			if old = old.from(off); len(old) > 0 && old[0].Start <= off {
+				was = old[0].clip(now.Range)
+			}
+			if bytes.Equal(content, zeroFrame[:page.Size]) {
+				if was.frame == zeros {
+					continue
+				}
+			} else {
+				hash := xxh3.Hash128(content)
+				if was.frame.hashes != nil && was.frame.hashes[was.skip/page.Size] == hash {
+					continue
+				}
+				now.frame, now.skip = f, size
+				f.hashes = append(f.hashes, hash)
+				size += uint64(copy(plain[size:], content))
+			}
+			changed = changed.append(now)
+		}
+	}
+
+	if size > 0 {
+		if err := p.repo.compressors.Acquire(p.ctx, 1); err != nil {
+			return err
+		}
+		stored := compressor.EncodeAll(plain[:size], packed[:0])
+		p.repo.compressors.Release(1)
+		if uint64(len(stored)) > size-size/16 {
+			stored = plain[:size]
+		}
+		f.Ref, f.pages = p.add(stored), uint32(size/page.Size)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.written[name] = append(p.written[name], changed...)
+	p.stats.ChangedBytes += size
+	return nil
+}
+
+// takeIndex returns where the pages added since the last call lie.
+// Precondition: no page is being added.
+func (p *packer) takeIndex() index {
+	x := index{}
+	for name, s := range p.written {
+		slices.SortFunc(s, func(a, b extent) int { return cmp.Compare(a.Start, b.Start) })
+		if len(s) > 0 {
+			x[name] = s
+		}
+	}
+	clear(p.written)
+	return x
+}

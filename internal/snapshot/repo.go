@@ -1,0 +1,187 @@
+package snapshot
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"iter"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/stet-run/stet/internal/blob"
+)
+
+const headPrefix = "heads/"
+
+func dataPrefix(id string) string { return "data/" + id + "/" }
+
+// A Repo is all the snapshots in one bucket. Goroutines may share it.
+type Repo struct {
+	store blob.Store
+	// compressors leaves processors free for the pauses of other actors.
+	compressors *semaphore.Weighted
+}
+
+// NewRepo returns the snapshots in s.
+func NewRepo(s blob.Store) *Repo {
+	return &Repo{store: s, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+}
+
+// NewID returns an identifier that has never been used.
+func NewID() string {
+	var id [10]byte
+	rand.Read(id[:])
+	return hex.EncodeToString(id[:])
+}
+
+// A tagged is a head and its tag in the store. An empty tag means that there is no head.
+type tagged struct {
+	Head
+	etag string
+}
+
+// Head returns an actor's head, or [ErrNotFound].
+func (r *Repo) Head(ctx context.Context, id string) (Head, error) {
+	h, err := r.existing(ctx, id)
+	return h.Head, err
+}
+
+func (r *Repo) existing(ctx context.Context, id string) (tagged, error) {
+	h, err := r.read(ctx, id)
+	if err == nil && h.etag == "" {
+		err = fmt.Errorf("actor %s: %w", id, ErrNotFound)
+	}
+	return h, err
+}
+
+func (r *Repo) read(ctx context.Context, id string) (h tagged, err error) {
+	err = blob.Retry(ctx, 0, func(ctx context.Context) error {
+		data, etag, err := r.store.Get(ctx, headPrefix+id)
+		if err != nil {
+			return err
+		}
+		h.Head, err = decodeHead(data)
+		h.etag = etag
+		return err
+	})
+	if errors.Is(err, blob.ErrNotFound) {
+		return tagged{Head: Head{ID: id}}, nil
+	}
+	return h, err
+}
+
+// IDs yields the ID of every head, tombstones included, and stops after an error.
+func (r *Repo) IDs(ctx context.Context) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for o, err := range r.store.List(ctx, headPrefix) {
+			if !yield(strings.TrimPrefix(o.Key, headPrefix), err) {
+				return
+			}
+		}
+	}
+}
+
+// errDone is how an edit says that the head already is as it should be.
+var errDone = errors.New("done")
+
+// An edit changes a copy of the current head, or returns an error to leave it.
+// It is called again whenever its swap is refused. An earlier attempt may then have
+// landed and been built upon, so after the first call (again is true) it must
+// recognise its own effect.
+type edit func(h *Head, again bool) error
+
+// swap applies an edit to the head, starting from the guess cur. It returns the head
+// as it last saw it. It gives up only when ctx ends, and the outcome is then unknown.
+// stalled, if not nil, hears of the failures on the way.
+func (r *Repo) swap(ctx context.Context, cur tagged, stalled func(error), change edit) (tagged, error) {
+	for again := false; ; again = true {
+		next := cur.Head
+		next.Kept, next.Pins = slices.Clone(next.Kept), slices.Clone(next.Pins)
+		if err := change(&next, again); errors.Is(err, errDone) {
+			return cur, nil
+		} else if err != nil {
+			return cur, err
+		}
+		next.Version, next.Token = Version, NewID()
+		data, err := next.encode()
+		if err != nil {
+			return cur, err
+		}
+
+		var etag string
+		cond := blob.Condition{ETag: cur.etag, Absent: cur.etag == ""}
+		err = insist(ctx, stalled, func() error {
+			return blob.Retry(ctx, len(data), func(ctx context.Context) (err error) {
+				etag, err = r.store.Put(ctx, headPrefix+next.ID, data, cond)
+				return err
+			})
+		})
+		if err == nil {
+			return tagged{next, etag}, nil
+		}
+		if !errors.Is(err, blob.ErrPrecondition) {
+			return cur, err
+		}
+
+		// The tag has moved on for good, so no attempt can land from here on.
+		var now tagged
+		if err := insist(ctx, stalled, func() (err error) { now, err = r.read(ctx, next.ID); return err }); err != nil {
+			return cur, err
+		}
+		if cur = now; cur.Token == next.Token {
+			return cur, nil
+		}
+	}
+}
+
+// update reads an existing head and applies an edit to it.
+func (r *Repo) update(ctx context.Context, id string, change edit) (Head, error) {
+	cur, err := r.existing(ctx, id)
+	if err == nil {
+		cur, err = r.swap(ctx, cur, nil, change)
+	}
+	return cur.Head, err
+}
+
+// insist repeats step until it succeeds, its condition fails or ctx ends.
+func insist(ctx context.Context, stalled func(error), step func() error) error {
+	for {
+		err := step()
+		if err == nil || errors.Is(err, blob.ErrPrecondition) {
+			return err
+		}
+		if stalled != nil {
+			stalled(err)
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+// put uploads an immutable object.
+func (r *Repo) put(ctx context.Context, key string, data []byte) error {
+	return blob.Retry(ctx, len(data), func(ctx context.Context) error {
+		_, err := r.store.Put(ctx, key, data, blob.Condition{})
+		return err
+	})
+}
+
+// fetch fills p from an object and hands it to check. Bytes that check refuses are
+// asked for again, which gives the store's other servers and replicas their turn.
+func (r *Repo) fetch(ctx context.Context, key string, p []byte, off uint64, check func() error) error {
+	return blob.Retry(ctx, len(p), func(ctx context.Context) error {
+		if err := r.store.ReadAt(ctx, key, p, int64(off)); err != nil {
+			return err
+		}
+		return check()
+	})
+}

@@ -1,0 +1,152 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+// A Cut is the content of a new generation.
+type Cut struct {
+	State []byte
+	Needs json.RawMessage
+	At    time.Time
+	// Changes has one entry for each space of the generation. Other spaces are dropped.
+	Changes []page.Change
+	// Throttle, if not nil, paces the upload.
+	Throttle Throttle
+	// Urgent leaves compaction to a later generation.
+	Urgent bool
+}
+
+// A Throttle returns once n more bytes may be sent.
+type Throttle func(ctx context.Context, n int) error
+
+// Stats is what a generation cost.
+type Stats struct {
+	// ChangedBytes counts the pages that were stored, before compression.
+	ChangedBytes uint64
+	// StoredBytes counts all that was uploaded.
+	StoredBytes uint64
+}
+
+// An Upload is a generation that is durable but not yet committed.
+type Upload struct {
+	Stats
+
+	next *Generation
+	ref  Ref
+}
+
+// Upload stores cut as the successor of the last committed generation.
+// After an error nothing has changed, and the next cut must include this one's changes.
+func (w *Writer) Upload(ctx context.Context, cut Cut) (*Upload, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w.mu.Lock()
+	base, generation := w.base, w.head.Generation+1
+	w.mu.Unlock()
+
+	p := newPacker(ctx, w.repo, cut.Throttle, w.newKey)
+	u, err := p.generation(base, generation, cut)
+	if err != nil {
+		err = firstCause(p.ctx, err)
+		cancel()
+		_ = p.finish() // Only to wait for the uploads, which were just cancelled.
+	} else {
+		err = p.finish()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("upload generation %d: %w", generation, err)
+	}
+	return u, nil
+}
+
+// firstCause prefers the failure that ended ctx to the errors that followed from it.
+func firstCause(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// generation packs the pages, then the records, of a new generation.
+func (p *packer) generation(base *Generation, number uint64, cut Cut) (*Upload, error) {
+	var work errgroup.Group
+	work.SetLimit(parallelFrames)
+	for _, c := range cut.Changes {
+		p.addPages(&work, c.Space, c.Written, c.Data, base.index[c.Space])
+	}
+	if err := work.Wait(); err != nil || p.ctx.Err() != nil {
+		return nil, firstCause(p.ctx, err)
+	}
+	change := discards(base.index, cut.Changes).under(p.takeIndex(), false)
+	next := &Generation{repo: p.repo, index: base.index.under(change, true)}
+
+	live := next.index.liveBytes()
+	dirty := len(base.layers)
+	if victims := pickVictims(base, live, number, p.stats.StoredBytes); len(victims) > 0 && !cut.Urgent {
+		moved, err := p.compact(next.index, victims)
+		if err != nil {
+			return nil, err
+		}
+		change, next.index = change.under(moved, false), next.index.under(moved, true)
+		live = next.index.liveBytes()
+		if i := slices.IndexFunc(base.layers, func(l layer) bool { return victims[l.ref.Key] }); i >= 0 {
+			dirty = i
+		}
+	}
+	next.layers = stack(base.layers, change, dirty)
+
+	m := manifest{Version: Version, Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
+	var err error
+	for i := range next.layers {
+		l := &next.layers[i]
+		if l.ref == (Ref{}) {
+			if l.ref, err = p.addRecord(l.index.columns()); err != nil {
+				return nil, err
+			}
+		}
+		m.Layers = append(m.Layers, l.ref)
+		live[l.ref.Key] += l.ref.Length
+	}
+	if m.State, err = p.addRecord(cut.State); err != nil {
+		return nil, err
+	}
+	for key := range live {
+		m.Packs[key] = base.manifest.Packs[key]
+	}
+	for key, size := range p.sizes {
+		m.Packs[key] = packInfo{Size: size, Generation: number}
+	}
+	next.manifest = m
+	ref, err := p.addRecord(m)
+	return &Upload{Stats: p.stats, next: next, ref: ref}, err
+}
+
+// discards returns a layer that marks absent what changes take out of old.
+func discards(old index, changes []page.Change) index {
+	gone := make(map[string]page.Ranges, len(old))
+	for name := range old {
+		gone[name] = page.All()
+	}
+	for _, c := range changes {
+		if c.Reset {
+			c.Discarded = page.All()
+		}
+		gone[c.Space] = c.Discarded.Subtract(c.Written)
+	}
+	x := index{}
+	for name, ranges := range gone {
+		for _, r := range old[name].within(ranges).ranges() {
+			x[name] = append(x[name], extent{Range: r, frame: absent})
+		}
+	}
+	return x
+}

@@ -1,0 +1,129 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+)
+
+// A Writer commits the generations of one instance of an actor. Upload and Commit
+// take turns on one goroutine; its other methods may run beside them.
+type Writer struct {
+	// Stalled, if set before the first call, hears why a swap has not resolved yet.
+	Stalled func(error)
+
+	repo   *Repo
+	id     string
+	epoch  uint64
+	prefix string // of this writer's keys
+	serial atomic.Uint64
+
+	mu   sync.Mutex // guards the fields below
+	head tagged
+	base *Generation
+	// settled is the last serial at the last commit: later packs may still be committed.
+	settled uint64
+
+	sweeping  sync.Mutex
+	manifests map[Ref][]string // guarded by sweeping
+}
+
+// NewWriter starts committing for the owner and epoch in h. It also returns the
+// generation that the head names now, which the first cut's changes must be against.
+// It returns [ErrFenced] if the head has moved to another owner or epoch.
+func (r *Repo) NewWriter(ctx context.Context, h Head) (*Writer, *Generation, error) {
+	cur, err := r.existing(ctx, h.ID)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !cur.heldBy(h.Owner, h.Epoch) {
+		return nil, nil, ErrFenced
+	}
+	g, err := r.Open(ctx, cur.Latest().Manifest)
+	if err != nil {
+		return nil, nil, err
+	}
+	base := *g
+	base.State = nil
+	prefix := fmt.Sprintf("%s%d-%s-", dataPrefix(h.ID), h.Epoch, NewID()[:12])
+	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, head: cur, base: &base}, g, nil
+}
+
+// Reclaim swaps the head of an instance that is still alive on node to.Node over to
+// the lease in to, keeping its epoch. The instance's writer carries on, but a swap that
+// a dead one left in flight can no longer land. It returns [ErrFenced] if the actor was taken over.
+func (r *Repo) Reclaim(ctx context.Context, id string, epoch uint64, to Owner) (Head, error) {
+	return r.update(ctx, id, func(h *Head, _ bool) error {
+		if !h.heldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch) {
+			return ErrFenced
+		}
+		h.Owner = to
+		return nil
+	})
+}
+
+func (h Head) heldBy(owner Owner, epoch uint64) bool {
+	return h.State == Active && h.Owner == owner && h.Epoch == epoch
+}
+
+func (w *Writer) newKey() string { return fmt.Sprint(w.prefix, w.serial.Add(1)) }
+
+// Head returns the head as the writer last saw it.
+func (w *Writer) Head() Head {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.head.Head
+}
+
+// CommitOptions say what else changes in the swap that commits a generation.
+type CommitOptions struct {
+	// Name keeps the generation until the name is used again.
+	Name string
+	// Hold lists older generations that must stay, such as one still being fetched.
+	Hold []uint64
+	// Handover, if not nil, gives the actor to that owner, or suspends it for the zero Owner.
+	Handover *Owner
+	// ExitCode, if not nil, ends the actor.
+	ExitCode *int
+}
+
+// Commit makes u the actor's newest generation, and returns once that is durable.
+// It waits out a store's outage. After any error the writer is of no further use:
+// [ErrFenced] means that the actor has another owner, and any other that ctx ended
+// and the commit may still land.
+func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Head, error) {
+	m := u.next.manifest
+	mine := Kept{Generation: m.Generation, Name: opts.Name, CutAt: m.CutAt, Manifest: u.ref, Final: opts.ExitCode != nil}
+	w.mu.Lock()
+	cur := w.head
+	w.mu.Unlock()
+	cur, err := w.repo.swap(ctx, cur, w.Stalled, func(h *Head, _ bool) error {
+		if h.has(mine) {
+			return errDone
+		}
+		// Only this node can change the lease without raising the epoch, so the epoch decides.
+		if !h.owned() || h.Epoch != w.epoch || h.Generation+1 != mine.Generation {
+			return ErrFenced
+		}
+		h.push(mine)
+		h.retire(opts.Hold)
+		h.Needs = m.Needs
+		switch {
+		case opts.ExitCode != nil:
+			h.Owner, h.State, h.ExitCode = Owner{}, Exited, *opts.ExitCode
+		case opts.Handover != nil:
+			if h.hand(*opts.Handover); !h.owned() {
+				h.State = Suspended
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return cur.Head, fmt.Errorf("commit generation %d: %w", mine.Generation, err)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.head, w.base, w.settled = cur, u.next, w.serial.Load()
+	return cur.Head, nil
+}
