@@ -1,0 +1,111 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	hostResolvConf = "/etc/resolv.conf"
+	queryTimeout   = 2 * time.Second
+	// maxQueries bounds both queries in flight and open TCP connections.
+	maxQueries = 512
+)
+
+// A Resolver relays DNS queries. Since it asks from the host's side, it also
+// reaches a name server on the host's loopback or in a private range.
+type Resolver struct {
+	udp              net.PacketConn
+	tcp              net.Listener
+	udpPort, tcpPort uint16
+
+	from     *os.File
+	upstream []netip.AddrPort
+	busy     chan struct{}
+}
+
+// ServeDNS answers at addr in the namespace ns by asking the upstream servers,
+// in order, from the namespace from. With none given it asks those that
+// /etc/resolv.conf names at the time. Addr need not exist yet.
+func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.AddrPort) (*Resolver, error) {
+	r := &Resolver{from: from, upstream: upstream, busy: make(chan struct{}, maxQueries)}
+	listen := net.ListenConfig{Control: setOption(unix.SOL_IP, unix.IP_FREEBIND, 1)}
+	err := Enter(ns, func() (err error) {
+		if r.udp, err = listen.ListenPacket(context.Background(), "udp4", addr.String()); err != nil {
+			return err
+		}
+		if r.tcp, err = listen.Listen(context.Background(), "tcp4", addr.String()); err != nil {
+			r.udp.Close()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("serve DNS: %w", err)
+	}
+	r.udpPort = r.udp.LocalAddr().(*net.UDPAddr).AddrPort().Port()
+	r.tcpPort = r.tcp.Addr().(*net.TCPAddr).AddrPort().Port()
+	for _, s := range []*dns.Server{{PacketConn: r.udp}, {Listener: netutil.LimitListener(r.tcp, maxQueries)}} {
+		s.Handler, s.UDPSize = dns.HandlerFunc(r.answer), dns.DefaultMsgSize
+		go s.ActivateAndServe() //nolint:errcheck // it returns when Close closes its socket
+	}
+	return r, nil
+}
+
+// Close stops answering.
+func (r *Resolver) Close() error { return errors.Join(r.udp.Close(), r.tcp.Close()) }
+
+func (r *Resolver) answer(w dns.ResponseWriter, query *dns.Msg) {
+	reply := new(dns.Msg).SetRcode(query, dns.RcodeServerFailure)
+	select {
+	case r.busy <- struct{}{}:
+		for _, server := range r.servers() {
+			if got, err := r.ask(w.LocalAddr().Network(), server, query); err == nil {
+				reply = got
+				if got.Rcode != dns.RcodeServerFailure && got.Rcode != dns.RcodeRefused {
+					break
+				}
+			}
+		}
+		<-r.busy
+	default:
+	}
+	reply.Compress = true
+	_ = w.WriteMsg(reply) // the client asks again
+}
+
+func (r *Resolver) servers() (list []netip.AddrPort) {
+	if len(r.upstream) > 0 {
+		return r.upstream
+	}
+	conf, err := dns.ClientConfigFromFile(hostResolvConf)
+	if err != nil {
+		return nil
+	}
+	for _, s := range conf.Servers {
+		if addr, err := netip.ParseAddr(s); err == nil {
+			list = append(list, netip.AddrPortFrom(addr, 53))
+		}
+	}
+	return list
+}
+
+func (r *Resolver) ask(proto string, server netip.AddrPort, query *dns.Msg) (*dns.Msg, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+	defer cancel()
+	conn, err := DialFrom(ctx, r.from, proto, server)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	reply, _, err := new(dns.Client).ExchangeWithConnContext(ctx, query, &dns.Conn{Conn: conn})
+	return reply, err
+}

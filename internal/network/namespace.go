@@ -1,0 +1,151 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"syscall"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const threadNamespace = "/proc/thread-self/ns/net"
+
+// Enter runs f on a thread in the network namespace ns; nil means the
+// caller's. Sockets that f opens stay there. Goroutines that it starts do not.
+func Enter(ns *os.File, f func() error) error {
+	if ns == nil {
+		return f()
+	}
+	return away(func() error {
+		if err := setns(ns); err != nil {
+			return fmt.Errorf("enter network namespace: %w", err)
+		}
+		return f()
+	})
+}
+
+// away runs f on a thread whose network namespace it may change.
+func away(f func() error) error {
+	done := make(chan error, 1)
+	go func() {
+		runtime.LockOSThread()
+		home, err := os.Open(threadNamespace)
+		if err != nil {
+			runtime.UnlockOSThread()
+			done <- err
+			return
+		}
+		defer home.Close()
+		err = f()
+		// A thread that cannot go home stays locked, and so ends with this goroutine.
+		if setns(home) == nil {
+			runtime.UnlockOSThread()
+		}
+		done <- err
+	}()
+	return <-done
+}
+
+func setns(ns *os.File) error {
+	raw, err := ns.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = unix.Setns(int(fd), unix.CLONE_NEWNET) })
+	return errors.Join(closed, err)
+}
+
+// NewNamespace creates a network namespace with its loopback up. It lasts
+// while a descriptor, a socket or a process holds it.
+func NewNamespace() (ns *os.File, err error) {
+	err = away(func() error {
+		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+			return err
+		}
+		if err := netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}); err != nil {
+			return err
+		}
+		ns, err = os.Open(threadNamespace)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create network namespace: %w", err)
+	}
+	return ns, nil
+}
+
+// Netlink calls f with a handle on the links and routes of ns.
+func Netlink(ns *os.File, f func(*netlink.Handle) error) error {
+	var h *netlink.Handle
+	err := Enter(ns, func() (err error) {
+		h, err = netlink.NewHandle(unix.NETLINK_ROUTE)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer h.Close()
+	return f(h)
+}
+
+// RemoveLink deletes the named link, if it exists.
+func RemoveLink(h *netlink.Handle, name string) error {
+	link, err := h.LinkByName(name)
+	if err == nil {
+		err = h.LinkDel(link)
+	}
+	if errors.As(err, new(netlink.LinkNotFoundError)) || errors.Is(err, unix.ENODEV) {
+		return nil
+	}
+	return err
+}
+
+// IPNet converts an address and its prefix length for package netlink.
+func IPNet(p netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
+}
+
+// DialFrom connects to addr from the namespace ns. Proto is "tcp" or "udp".
+func DialFrom(ctx context.Context, ns *os.File, proto string, addr netip.AddrPort) (net.Conn, error) {
+	return dial(ctx, new(net.Dialer), ns, proto, addr)
+}
+
+func dial(ctx context.Context, d *net.Dialer, ns *os.File, proto string, addr netip.AddrPort) (conn net.Conn, err error) {
+	// With a literal address the dialer opens its socket on the calling thread.
+	err = Enter(ns, func() error {
+		conn, err = d.DialContext(ctx, proto, addr.String())
+		return err
+	})
+	return conn, err
+}
+
+// Dial connects to a TCP port from inside an actor's namespace. It reaches
+// listeners on 127.0.0.1, on ::1 and on the actor's own address.
+func Dial(ctx context.Context, netns *os.File, port int) (net.Conn, error) {
+	// The mark tells a cut that this end is not the actor's own.
+	d := &net.Dialer{Control: setOption(unix.SOL_SOCKET, unix.SO_MARK, 0x57e7)}
+	var first error
+	for _, addr := range []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback(), Address} {
+		conn, err := dial(ctx, d, netns, "tcp", netip.AddrPortFrom(addr, uint16(port)))
+		if err == nil {
+			return conn, nil
+		}
+		if first == nil {
+			first = err
+		}
+	}
+	return nil, first
+}
+
+func setOption(level, option, value int) func(_, _ string, raw syscall.RawConn) error {
+	return func(_, _ string, raw syscall.RawConn) (err error) {
+		closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), level, option, value) })
+		return errors.Join(closed, err)
+	}
+}

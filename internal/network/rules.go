@@ -1,0 +1,155 @@
+package network
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+// Offsets of the addresses in an IPv4 header, for MatchAddr.
+const (
+	Source      = 12
+	Destination = 16
+)
+
+type exprs = []expr.Any
+
+func table() *nftables.Table {
+	return &nftables.Table{Family: nftables.TableFamilyINet, Name: "stet"}
+}
+
+// installRules replaces the table in the calling thread's namespace at once.
+func installRules(c Config, dns *Resolver) error {
+	conn, t := new(nftables.Conn), table()
+	conn.AddTable(t)
+	conn.DelTable(t)
+	conn.AddTable(t)
+	chain := func(name string, kind nftables.ChainType, hook *nftables.ChainHook, priority nftables.ChainPriority) func(...exprs) {
+		ch := &nftables.Chain{Table: t, Name: name}
+		if hook != nil {
+			ch.Type, ch.Hooknum, ch.Priority = kind, hook, &priority
+		}
+		conn.AddChain(ch)
+		return func(parts ...exprs) {
+			conn.AddRule(&nftables.Rule{Table: t, Chain: ch, Exprs: slices.Concat(parts...)})
+		}
+	}
+	var (
+		fromActor = matchMeta(expr.MetaKeyIIFNAME, []byte(linkPrefix)...)
+		toActor   = matchMeta(expr.MetaKeyOIFNAME, []byte(linkPrefix)...)
+		ipv4      = matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4)
+		toGateway = slices.Concat(ipv4, MatchAddr(Destination, netip.PrefixFrom(gateway, 32)))
+		accept    = exprs{&expr.Verdict{Kind: expr.VerdictAccept}}
+		drop      = exprs{&expr.Verdict{Kind: expr.VerdictDrop}}
+		refuse    = exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: "refuse"}}
+		address   = exprs{&expr.Immediate{Register: 1, Data: Address.AsSlice()}}
+	)
+
+	// A refusal is an answer, so that a program fails at once and does not wait.
+	rule := chain("refuse", "", nil, 0)
+	rule(matchProto(unix.IPPROTO_TCP), exprs{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
+	rule(exprs{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}})
+
+	// Before connection tracking, the link's address becomes the source.
+	rule = chain("from-actor", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, *nftables.ChainPriorityRaw)
+	rule(fromActor, matchMeta(expr.MetaKeyIIFGROUP, 0, 0, 0, 0), drop)
+	rule(fromActor, ipv4, exprs{&expr.Meta{Key: expr.MetaKeyIIFGROUP, Register: 1}}, setAddr(Source), accept)
+	rule(fromActor, drop)
+	rule(matchMeta(expr.MetaKeyIIFNAME, 'l', 'o', 0), accept)
+	rule(toGateway, drop)
+
+	// After it, the actor's address becomes the destination again, also in the
+	// header that an ICMP error quotes: path MTU discovery depends on that.
+	rule = chain("to-actor", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, *nftables.ChainPriorityNATSource+100)
+	for _, kind := range []byte{icmpUnreachable, icmpTimeExceeded} {
+		rule(toActor, matchProto(unix.IPPROTO_ICMP), matchTransport(0, kind), address, exprs{&expr.Payload{
+			OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader,
+			Offset: icmpHeader + Source, Len: 4, CsumType: expr.CsumTypeInet, CsumOffset: 2,
+		}})
+	}
+	rule(toActor, ipv4, address, setAddr(Destination))
+
+	redirect := chain("dns", nftables.ChainTypeNAT, nftables.ChainHookPrerouting, *nftables.ChainPriorityNATDest)
+	rule = chain("input", nftables.ChainTypeFilter, nftables.ChainHookInput, *nftables.ChainPriorityFilter)
+	for proto, port := range map[byte]uint16{unix.IPPROTO_UDP: dns.udpPort, unix.IPPROTO_TCP: dns.tcpPort} {
+		port := binary.BigEndian.AppendUint16(nil, port)
+		redirect(fromActor, toGateway, matchProto(proto), matchTransport(2, 0, 53),
+			exprs{&expr.Immediate{Register: 1, Data: port}, &expr.Redir{RegisterProtoMin: 1}})
+		rule(fromActor, toGateway, matchProto(proto), matchTransport(2, port...), accept)
+	}
+	rule(fromActor, refuse)
+
+	policy := chain("policy", "", nil, 0)
+	for _, v := range c.policy() {
+		if v.allow {
+			policy(ipv4, MatchAddr(Destination, v.to), accept)
+		} else {
+			policy(ipv4, MatchAddr(Destination, v.to), refuse)
+		}
+	}
+	rule = chain("forward", nftables.ChainTypeFilter, nftables.ChainHookForward, *nftables.ChainPriorityFilter)
+	// Masquerading skips an invalid packet, which would leave with the link's address.
+	rule(fromActor, matchState(expr.CtStateBitINVALID), drop)
+	rule(fromActor, exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: "policy"}})
+	rule(toActor, matchState(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED), accept)
+	rule(toActor, drop)
+
+	rule = chain("outbound", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, *nftables.ChainPriorityNATSource)
+	rule(fromActor, ipv4, exprs{&expr.Masq{}})
+	return conn.Flush()
+}
+
+const (
+	icmpUnreachable  = 3
+	icmpTimeExceeded = 11
+	icmpHeader       = 8
+)
+
+func removeRules() error {
+	conn := new(nftables.Conn)
+	conn.DelTable(conn.AddTable(table()))
+	return conn.Flush()
+}
+
+// MatchAddr matches IPv4 packets whose Source or Destination lies in p.
+func MatchAddr(field uint32, p netip.Prefix) []expr.Any {
+	return exprs{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: field, Len: 4},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: IPNet(p).Mask, Xor: make([]byte, 4)},
+		&expr.Cmp{Register: 1, Data: p.Masked().Addr().AsSlice()},
+	}
+}
+
+// matchMeta matches packets whose key starts with the given bytes.
+func matchMeta(key expr.MetaKey, want ...byte) exprs {
+	return exprs{&expr.Meta{Key: key, Register: 1}, &expr.Cmp{Register: 1, Data: want}}
+}
+
+func matchProto(proto byte) exprs { return matchMeta(expr.MetaKeyL4PROTO, proto) }
+
+func matchTransport(offset uint32, want ...byte) exprs {
+	return exprs{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: offset, Len: uint32(len(want))},
+		&expr.Cmp{Register: 1, Data: want},
+	}
+}
+
+func matchState(states uint32) exprs {
+	return exprs{
+		&expr.Ct{Key: expr.CtKeySTATE, Register: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: binary.NativeEndian.AppendUint32(nil, states), Xor: make([]byte, 4)},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: make([]byte, 4)},
+	}
+}
+
+// setAddr writes register 1 to an address field and mends the checksums.
+func setAddr(field uint32) exprs {
+	return exprs{&expr.Payload{
+		OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: field, Len: 4,
+		CsumType: expr.CsumTypeInet, CsumOffset: 10, CsumFlags: unix.NFT_PAYLOAD_L4CSUM_PSEUDOHDR,
+	}}
+}
