@@ -1,0 +1,36 @@
+// Package tracee stops process trees with ptrace and runs system calls in them.
+//
+// The tracer may die at any instant without harm to a program. A thread is only
+// ever pointed at code that ends by putting its signal mask and registers back,
+// and nothing is written to the program's own memory. That code lies in the unused
+// tail of the vDSO, or in a scratch mapping that lasts until the release.
+//
+// The kernel takes ptrace requests only from the thread that attached. A [Group]
+// therefore spreads its threads over a few tracer threads, which end with it.
+// Exported methods may be called from any goroutine.
+//
+// Lock order: a tracer runs one job at a time, and a job may take space.mu.
+package tracee
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrBusy marks a passing obstacle: the same request may succeed a moment later.
+var ErrBusy = errors.New("the actor is busy")
+
+// errGone is the error for a thread that was killed while it was held.
+var errGone = fmt.Errorf("thread was killed: %w", ErrBusy)
+
+// An UnsupportedError names state that cannot be saved.
+type UnsupportedError struct {
+	What string
+}
+
+func (e *UnsupportedError) Error() string { return "cannot save " + e.What }
+
+// Unsupported returns an [*UnsupportedError] for the state that the arguments describe.
+func Unsupported(format string, args ...any) error {
+	return &UnsupportedError{What: fmt.Sprintf(format, args...)}
+}

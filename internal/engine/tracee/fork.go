@@ -1,0 +1,222 @@
+package tracee
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	baseOptions  = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_SUSPEND_SECCOMP
+	cloneOptions = baseOptions | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACECLONE
+	madeOptions  = cloneOptions | unix.PTRACE_O_EXITKILL
+)
+
+// Fork clones the process with clone's flags, whose low byte is the exit signal. The
+// child is stopped, never runs the program, and dies if the tracer does. It outlives
+// the group's release: the caller must end it with [Process.Kill].
+func (p *Process) Fork(flags uint64) (*Process, error) {
+	child, err := p.Threads[0].clone(flags, NewCall(unix.SYS_CLONE, flags), true)
+	if err != nil {
+		return nil, err
+	}
+	return child.Process, nil
+}
+
+// Clone makes a stopped thread or process with clone's flags and the id nsid, or the next
+// id if that is 0. It has all signals blocked and dies if the tracer does. If the caller
+// sets its Regs and Mask, it starts with them at the group's release.
+func (t *Thread) Clone(flags uint64, nsid int) (*Thread, error) {
+	args := Struct{Data: make([]byte, 88)}
+	le.PutUint64(args.Data, flags&^unix.CSIGNAL)
+	le.PutUint64(args.Data[32:], flags&unix.CSIGNAL)
+	if nsid != 0 {
+		args.Pointers = map[int]any{64: Words(uint64(nsid))}
+		le.PutUint64(args.Data[72:], 1)
+	}
+	return t.clone(flags, NewCall(unix.SYS_CLONE3, args, len(args.Data)), false)
+}
+
+func (t *Thread) clone(flags uint64, call Call, keep bool) (child *Thread, err error) {
+	parent := t.Process
+	err = t.do(func() error {
+		if !parent.made {
+			if err := ptrace(unix.PTRACE_SETOPTIONS, t.Tid, 0, cloneOptions); err != nil {
+				return err
+			}
+		}
+		r, err := t.step(call)
+		if err = errors.Join(err, r.Err); err != nil {
+			return err
+		}
+		child = &Thread{Tid: t.cloned, NSTid: int(r.Value), Process: parent, Mask: allSignals, tracer: t.tracer, state: stopped, keep: keep}
+		child.Regs = unix.PtraceRegs{Cs: t.Regs.Cs, Ss: t.Regs.Ss, Rsp: t.Regs.Rsp, Eflags: 0x202}
+		t.tracer.threads = append(t.tracer.threads, child)
+		if flags&unix.CLONE_THREAD != 0 {
+			parent.Threads = append(parent.Threads, child)
+		} else {
+			parent.adopt(child, flags)
+		}
+		if _, err := child.await(); err != nil {
+			return err
+		}
+		return ptrace(unix.PTRACE_SETOPTIONS, child.Tid, 0, madeOptions)
+	})
+	if err != nil {
+		if child != nil && keep {
+			err = errors.Join(err, child.Process.Kill())
+		}
+		return nil, fmt.Errorf("clone pid %d: %w", t.NSTid, err)
+	}
+	return child, nil
+}
+
+// adopt makes a process of a new thread that p has cloned.
+func (p *Process) adopt(child *Thread, flags uint64) {
+	s := p.space
+	if flags&unix.CLONE_VM == 0 {
+		s = newSpace(child.Tid)
+		p.space.mu.RLock()
+		s.scratch, s.niche = p.space.scratch, p.space.niche
+		p.space.mu.RUnlock()
+	}
+	child.Status.NSTgid = child.NSTid
+	newProcess(p.group, child.Tid, []*Thread{child}, s).made = true
+	if !child.keep {
+		p.group.mu.Lock()
+		p.group.adopted = append(p.group.adopted, child.Process)
+		p.group.mu.Unlock()
+	}
+}
+
+// Kill ends a process with one thread from [Process.Fork] or [Thread.Clone], and waits
+// until it is a zombie for its parent to reap. It does nothing to one that has ended.
+func (p *Process) Kill() error {
+	defer p.close()
+	t := p.Threads[0]
+	err := t.do(func() error {
+		if err := unix.Kill(p.Tgid, unix.SIGKILL); err != nil {
+			return gone(err)
+		}
+		for b := newBackoff(); t.state != ended; b.wait() {
+			if _, err := t.poll(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errReleased) {
+		return nil
+	}
+	return unlessGone(err)
+}
+
+// Exit ends a process with one thread from [Thread.Clone] so that its parent reaps the given status.
+func (p *Process) Exit(status unix.WaitStatus) error {
+	t := p.Threads[0]
+	if status.Signaled() && status.Signal() == unix.SIGKILL {
+		return p.Kill()
+	}
+	defer p.close()
+	if !status.Signaled() {
+		if _, err := p.Syscall(unix.SYS_EXIT_GROUP, uint64(status.ExitStatus())); !errors.Is(err, errGone) {
+			return fmt.Errorf("exit: %w", err)
+		}
+		return nil
+	}
+	sig := status.Signal()
+	if err := p.Run(NewCall(unix.SYS_RT_SIGACTION, sig, make([]byte, 32), nil, 8), NewCall(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)); err != nil {
+		return err
+	}
+	return unlessGone(t.do(func() error { return t.take(sig) }))
+}
+
+// take makes the thread take sig, and waits until that has stopped or ended it.
+func (t *Thread) take(sig unix.Signal) error {
+	if err := errors.Join(t.setMask(allSignals&^(1<<(sig-1))), unix.Tgkill(t.Process.Tgid, t.Tid, sig)); err != nil {
+		return err
+	}
+	if _, err := t.advance(unix.PTRACE_CONT, 0, func(e event) bool { return e.signal() == sig }); err != nil {
+		return err
+	}
+	// The interrupt holds a thread that turns out to ignore the signal.
+	if err := ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0); err != nil {
+		return err
+	}
+	_, err := t.advance(unix.PTRACE_CONT, sig, event.isTrap)
+	return err
+}
+
+// StopJob puts a process from [Thread.Clone] in a job control stop by sig, for which it
+// must have no handler. It still takes calls, and stays stopped after the release.
+func (p *Process) StopJob(sig unix.Signal) error {
+	first := p.Threads[0]
+	if err := first.do(func() error { return first.take(sig) }); err != nil {
+		return err
+	}
+	if first.jobStop == 0 && sig != unix.SIGSTOP {
+		return p.StopJob(unix.SIGSTOP) // An orphaned group ignores the other stop signals.
+	}
+	for _, t := range p.Threads[1:] {
+		if _, err := t.Call(unix.SYS_GETPID); err != nil { // It joins the stop on its way.
+			return err
+		}
+	}
+	return nil
+}
+
+// ExitLeader ends the first thread of a process from [Thread.Clone] that has others.
+func (p *Process) ExitLeader(code int) error {
+	t := p.Threads[0]
+	if _, err := p.space.mem(); err != nil {
+		return err
+	}
+	err := t.do(func() error {
+		code, regs := uint64(code), t.Regs
+		exit := program{base: p.Scratch()}
+		exit.syscall(unix.SYS_EXIT, code)
+		regs.Rip, regs.Orig_rax = exit.base, noSyscall
+		if _, err := p.WriteAt(exit.text, int64(exit.base)); err != nil {
+			return err
+		}
+		if err := errors.Join(t.setRegs(&regs), t.setMask(allSignals), ptrace(unix.PTRACE_DETACH, t.Tid, 0, 0)); err != nil {
+			return err
+		}
+		t.state = ended
+		for b := newBackoff(); p.group.ctx.Err() == nil; b.wait() {
+			if s, err := ReadStatus(t.Tid); err != nil || s.State == 'Z' {
+				return err
+			}
+		}
+		return p.group.ctx.Err()
+	})
+	p.Threads = slices.Clone(p.Threads[1:])
+	p.Pid = p.Threads[0].Tid
+	return err
+}
+
+// Exec executes a program in a process from [Thread.Clone], which then starts with no
+// signal blocked at the group's release. After an error from execve it can be used again.
+func (p *Process) Exec(path string, args, env []string) error {
+	vector := func(list []string) Struct {
+		v := Struct{Data: make([]byte, 8*len(list)+8), Pointers: map[int]any{}}
+		for i, s := range list {
+			v.Pointers[8*i] = s
+		}
+		return v
+	}
+	t := p.Threads[0]
+	return t.do(func() error {
+		r, err := t.step(NewCall(unix.SYS_EXECVE, path, vector(args), vector(env)))
+		if err != nil {
+			return err
+		}
+		if r.Err != nil {
+			return r.Err
+		}
+		p.space.scratch, t.Mask = 0, 0
+		return gone(unix.PtraceGetRegs(t.Tid, &t.Regs))
+	})
+}

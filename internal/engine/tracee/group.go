@@ -1,0 +1,158 @@
+package tracee
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Group is a set of stopped processes.
+type Group struct {
+	// Procs are the live processes: the root first, and each parent before its children.
+	Procs []*Process
+	// Zombies are the statuses of the processes that wait to be reaped.
+	Zombies []Status
+	// Began is when the first thread was told to stop.
+	Began time.Time
+
+	ctx     context.Context
+	root    int
+	options Options
+	tracers []*tracer
+	settled atomic.Bool // Stop has returned the group.
+	astray  atomic.Bool // Some thread runs injected code, and nobody waits for it.
+
+	mu      sync.Mutex
+	adopted []*Process
+	alarms  []Alarm
+}
+
+// peek returns a thread's current stop, or reaps it if it has died.
+func (g *Group) peek(tid int) (event, error) {
+	e, err := waitEvent(tid, unix.WNOWAIT)
+	// The root may be the caller's own child, whose end is not ours to take.
+	if err == nil && e.isExit() && tid != g.root {
+		_, err = waitEvent(tid, 0)
+	}
+	return e, err
+}
+
+// onTracers runs f on every tracer at once, and returns their first error. While it
+// waits, it calls idle, if there is one, every few milliseconds.
+func (g *Group) onTracers(f func(*tracer) error, idle func()) (first error) {
+	results := make(chan error, len(g.tracers))
+	for _, tr := range g.tracers {
+		tr.start(func() error { return f(tr) }, results)
+	}
+	var tick <-chan time.Time
+	if idle != nil {
+		ticker := time.NewTicker(2 * time.Millisecond)
+		defer ticker.Stop()
+		tick = ticker.C
+	}
+	for left := len(g.tracers); left > 0; {
+		select {
+		case err := <-results:
+			if left--; first == nil {
+				first = err
+			}
+		case <-tick:
+			idle()
+		}
+	}
+	return first
+}
+
+// Each calls f for every thread of Procs, several at a time, and returns the first
+// error. Calls on the thread that f is given are at their cheapest there. f must not
+// use any other thread.
+func (g *Group) Each(f func(*Thread) error) error {
+	return g.onTracers(func(tr *tracer) error {
+		for _, t := range tr.threads {
+			if t.Process != nil && !t.keep && (t.state != ended || !t.Process.made) {
+				if err := f(t); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}, nil)
+}
+
+// Check returns an error that wraps [ErrBusy] if a process has been killed since the
+// stop, in which case what was read of the group may not be of one instant.
+func (g *Group) Check() error {
+	return g.Each(func(t *Thread) error {
+		return t.do(func() error { return ptraceBuffer(unix.PTRACE_GETSIGMASK, t.Tid, 8, make([]byte, 8)) })
+	})
+}
+
+// Release lets every thread go on, and returns the alarms that their waits need. The
+// processes from [Process.Fork] stay until they are killed.
+func (g *Group) Release() ([]Alarm, error) {
+	// A thread that is astray still needs its scratch memory.
+	var err error
+	if !g.astray.Load() {
+		err = g.Each(func(t *Thread) error {
+			if t != t.Process.Threads[0] {
+				return nil
+			}
+			return unlessGone(t.do(t.unmapScratch))
+		})
+	}
+	var ending sync.Map
+	err = errors.Join(err, g.onTracers(func(tr *tracer) (err error) {
+		var clings, keeps bool
+		for _, t := range tr.threads {
+			t.keep = t.keep && !g.astray.Load()
+			if t.state == stopped && !t.keep && !t.lost {
+				err = errors.Join(err, unlessGone(t.detach()))
+			}
+			keeps = keeps || t.state == stopped && t.keep
+			clings = clings || t.state != ended
+		}
+		if clings && !keeps {
+			ending.Store(tr, nil)
+		}
+		tr.released = true
+		return err
+	}, nil))
+	for tr := range ending.Range {
+		tr.(*tracer).awaitEnd()
+	}
+	for _, p := range append(g.adopted, g.Procs...) {
+		p.close()
+	}
+	return g.alarms, err
+}
+
+func unlessGone(err error) error {
+	if errors.Is(err, errGone) {
+		return nil
+	}
+	return err
+}
+
+// detach lets a stopped thread go. It runs on t's tracer.
+func (t *Thread) detach() error {
+	if p := t.Process; p != nil {
+		if p.made {
+			if t.Regs.Rip == 0 {
+				return nil // It has no program, so it ends with the tracer.
+			}
+			if err := t.putBack(); err != nil {
+				return err
+			}
+		}
+		t.noteAlarm()
+	}
+	if err := ptrace(unix.PTRACE_DETACH, t.Tid, 0, 0); err != nil {
+		return err
+	}
+	t.state = ended
+	return nil
+}

@@ -1,0 +1,326 @@
+package tracee
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	sigSetMask = 2
+	allSignals = ^uint64(0)
+
+	// A batch ends by sending its own thread the doorbell, which stops it for the tracer.
+	// Unlike a breakpoint, the signal is harmless if the tracer has died.
+	doorbell = unix.SIGURG
+	// doorbellMark, in si_errno, tells the doorbell from a signal of the program's.
+	doorbellMark = 0x73746574
+
+	// frameSize bounds the code and data that a batch adds to its calls.
+	frameSize = 4*callCodeSize + epilogueCodeSize + 2*siginfoSize
+
+	// callPatience is how long a call may take after the group's context has ended.
+	callPatience = 200 * time.Millisecond
+	// callLimit is how long a call may keep a program stopped.
+	callLimit = 10 * time.Second
+)
+
+// Call runs one system call. Its error wraps a [unix.Errno] if the call itself failed.
+func (t *Thread) Call(nr uintptr, args ...any) (uint64, error) {
+	var r Result
+	err := t.do(func() (err error) {
+		r, err = t.step(Call{nr, args})
+		return err
+	})
+	if err == nil {
+		err = r.Err
+	}
+	if err != nil {
+		return 0, t.callError(nr, err)
+	}
+	return r.Value, nil
+}
+
+func (t *Thread) callError(nr uintptr, err error) error {
+	return fmt.Errorf("system call %d in pid %d: %w", nr, t.NSTid, err)
+}
+
+// Batch runs calls in order, many of them in one stop, and goes on after one that
+// fails. Its own error is about the tracing. Calls that fit in one stop (a thousand
+// small ones do) all run even if the tracer dies. They must not fork, execute, exit,
+// change the signal mask, or unmap or take SIGURG from the thread.
+func (t *Thread) Batch(calls []Call) ([]Result, error) {
+	results := make([]Result, 0, len(calls))
+	err := t.do(func() error {
+		if err := t.mapScratch(); err != nil {
+			return err
+		}
+		s := t.Process.space
+		offset, room := uint64(t.tracer.index*laneSize), laneSize
+		if fitting(calls, room) == len(calls) {
+			s.mu.RLock()
+			defer s.mu.RUnlock()
+		} else {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			offset, room = 0, scratchSize
+		}
+		for len(results) < len(calls) {
+			rest := calls[len(results):]
+			n := fitting(rest, room)
+			if n == 0 {
+				return unix.E2BIG
+			}
+			var err error
+			if results, err = t.runBatch(s.scratch+offset, rest[:n], results); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("run system calls in pid %d: %w", t.NSTid, err)
+	}
+	return results, nil
+}
+
+// Run is like Batch, but returns the error of the first call that failed.
+func (t *Thread) Run(calls ...Call) error {
+	results, err := t.Batch(calls)
+	for i, r := range results {
+		if r.Err != nil {
+			return t.callError(calls[i].Nr, r.Err)
+		}
+	}
+	return err
+}
+
+// fitting returns how many of the calls fit in room bytes.
+func fitting(calls []Call, room int) int {
+	room -= frameSize
+	for i, c := range calls {
+		if room -= callCodeSize + 8 + bufferSize(c.Args...); room < 0 {
+			return i
+		}
+	}
+	return len(calls)
+}
+
+// runBatch lays out results, buffers and code at base, runs the code, and appends to done.
+func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, error) {
+	first := len(done)
+	a := arena{base: base, data: make([]byte, 8*(len(calls)+1), 4096)}
+	slot := func(i int) uint64 { return base + 8*uint64(i) }
+	values := make([][6]uint64, len(calls))
+	for i, c := range calls {
+		for j, arg := range c.Args {
+			values[i][j] = a.value(arg)
+		}
+	}
+	bell := make([]byte, siginfoSize)
+	le.PutUint32(bell, uint32(doorbell))
+	le.PutUint32(bell[4:], doorbellMark)
+	bellAddr := base + uint64(a.put(bell))
+	maskAddr := base + uint64(a.put(Words(allSignals&^(1<<(doorbell-1)))))
+
+	p := program{base: base, text: a.data}
+	entry := p.here()
+	for i, c := range calls {
+		for j, r := range argumentRegisters {
+			value := values[i][j]
+			if j < len(c.Args) {
+				if earlier, ok := c.Args[j].(ResultOf); ok {
+					if int(earlier) >= first {
+						p.load(r, slot(int(earlier)-first))
+						continue
+					}
+					value = done[earlier].Value
+				}
+			}
+			p.set(r, value)
+		}
+		p.syscall(c.Nr)
+		p.store(rax, slot(i))
+	}
+	p.syscall(unix.SYS_RT_TGSIGQUEUEINFO, uint64(t.Process.NSPid), uint64(t.NSTid), uint64(doorbell), bellAddr)
+	p.syscall(unix.SYS_RT_SIGPROCMASK, sigSetMask, maskAddr, 0, 8)
+	p.epilogue(t.Regs, t.Mask)
+
+	if err := t.divert(&p, entry, t.awaitDoorbell); err != nil {
+		return nil, err
+	}
+	if _, err := t.Process.ReadAt(a.data, int64(base)); err != nil {
+		return nil, err
+	}
+	a.copyBack()
+	for i := range calls {
+		done = append(done, resultOf(le.Uint64(a.data[8*i:])))
+	}
+	return done, nil
+}
+
+func (t *Thread) awaitDoorbell() error {
+	if _, err := t.advance(unix.PTRACE_CONT, 0, func(e event) bool { return e.signal() == doorbell }); err != nil {
+		return err
+	}
+	var info Siginfo
+	if err := ptraceBuffer(unix.PTRACE_GETSIGINFO, t.Tid, 0, info[:]); err != nil {
+		return err
+	}
+	if le.Uint32(info[4:]) == doorbellMark {
+		// Collecting the stop makes the kernel drop the signal even if the tracer dies now.
+		_, err := waitEvent(t.Tid, 0)
+		return err
+	}
+	// The program's own signal was pending and absorbed the doorbell. The kernel
+	// queues a signal again if it is blocked when the tracer passes it on.
+	if err := t.setMask(allSignals); err != nil {
+		return err
+	}
+	if err := ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0); err != nil {
+		return err
+	}
+	_, err := t.advance(unix.PTRACE_CONT, doorbell, event.isTrap)
+	return err
+}
+
+// step runs one call between two system call stops. It runs on t's tracer.
+func (t *Thread) step(c Call) (Result, error) {
+	if bufferSize(c.Args...) > 0 {
+		if err := t.mapScratch(); err != nil {
+			return Result{}, err
+		}
+	}
+	t.Process.space.mu.Lock()
+	defer t.Process.space.mu.Unlock()
+	return t.stepLocked(c)
+}
+
+func (t *Thread) stepLocked(c Call) (r Result, err error) {
+	// A program's thread runs from the niche when it can, because that outlasts the
+	// scratch. A new process avoids the niche, because a restore moves its vDSO.
+	a := arena{base: t.Process.space.scratch}
+	switch size := bufferSize(c.Args...); {
+	case size > scratchSize-frameSize:
+		return r, unix.E2BIG
+	case a.base == 0 || size == 0 && !t.Process.made:
+		if a.base, err = t.Process.nicheLocked(); err != nil {
+			return r, err
+		}
+	}
+	var values [6]uint64
+	for i, arg := range c.Args {
+		values[i] = a.value(arg)
+	}
+	p := program{base: a.base, text: a.data}
+	entry := p.here()
+	p.syscall(c.Nr, values[:]...)
+	if c.Nr == unix.SYS_CLONE || c.Nr == unix.SYS_CLONE3 {
+		p.exitIfChild()
+	}
+	p.epilogue(t.Regs, t.Mask)
+
+	err = t.divert(&p, entry, func() error {
+		for range 2 {
+			if _, err := t.advance(unix.PTRACE_SYSCALL, 0, event.isSyscall); err != nil {
+				return err
+			}
+		}
+		var regs unix.PtraceRegs
+		err := unix.PtraceGetRegs(t.Tid, &regs)
+		r = resultOf(regs.Rax)
+		return gone(err)
+	})
+	if err == nil && len(a.outputs) > 0 && c.Nr != unix.SYS_EXECVE {
+		_, err = t.Process.ReadAt(a.data, int64(a.base))
+		a.copyBack()
+	}
+	return r, err
+}
+
+// divert points the thread at entry, lets run drive it, and puts it back. The order of
+// the steps is such that the thread can recover by itself from any of them.
+func (t *Thread) divert(p *program, entry uint64, run func() error) error {
+	if t.Process.group.astray.Load() {
+		return fmt.Errorf("an earlier call has not returned: %w", ErrBusy)
+	}
+	if _, err := t.Process.WriteAt(p.text, int64(p.base)); err != nil {
+		return err
+	}
+	regs := t.Regs
+	regs.Rip, regs.Orig_rax = entry, noSyscall
+	if err := t.setRegs(&regs); err != nil {
+		return err
+	}
+	err := t.setMask(allSignals)
+	if err == nil {
+		err = run()
+	}
+	if err != nil || t.Process.made {
+		return err
+	}
+	return t.putBack()
+}
+
+// putBack gives the thread the signal mask and registers that it is to go on with.
+func (t *Thread) putBack() error {
+	if err := t.setMask(t.Mask); err != nil {
+		return err
+	}
+	return t.setRegs(&t.Regs)
+}
+
+// advance resumes the thread with sig until a stop that is wanted. It passes on the
+// signals that cannot be blocked, and notes clones and changes of job control.
+func (t *Thread) advance(request int, sig unix.Signal, wanted func(event) bool) (event, error) {
+	for {
+		if err := ptrace(request, t.Tid, 0, uintptr(sig)); err != nil {
+			return event{}, err
+		}
+		e, err := t.await()
+		if err != nil || wanted(e) {
+			return e, err
+		}
+		switch sig = e.signal(); {
+		case e.isClone():
+			child, err := unix.PtraceGetEventMsg(t.Tid)
+			if err != nil {
+				return e, gone(err)
+			}
+			t.cloned = int(child)
+		case sig != 0 && sig != unix.SIGSTOP:
+			// Only a fault gets past the mask. It is ours, so the program must not see it.
+			if err := t.putBack(); err != nil {
+				return e, err
+			}
+			return e, fmt.Errorf("injected code raised %s", unix.SignalName(sig))
+		}
+	}
+}
+
+// await waits for the running thread's next stop. If that takes too long, it leaves the
+// thread to find its own way back.
+func (t *Thread) await() (event, error) {
+	g := t.Process.group
+	for b := newBackoff(); ; b.wait() {
+		e, err := t.poll()
+		switch {
+		case err != nil:
+			return e, err
+		case e.isExit():
+			return e, errGone
+		case e.isStop():
+			return e, nil
+		case b.elapsed() > callPatience && g.ctx.Err() != nil:
+			err = g.ctx.Err()
+		case b.elapsed() > callLimit && !t.Process.made:
+			err = fmt.Errorf("no answer in %v: %w", callLimit, ErrBusy)
+		default:
+			continue
+		}
+		t.lost = true
+		g.astray.Store(true)
+		return e, err
+	}
+}

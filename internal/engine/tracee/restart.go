@@ -1,0 +1,280 @@
+package tracee
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A stop interrupts the system call that a thread sleeps in. The kernel restarts most
+// calls by itself, but some fail with EINTR, and those and others would start their
+// timeout afresh after each stop or restore. This file hides all that from the program.
+
+const noSyscall = ^uint64(0)
+
+// What RAX holds while a thread is stopped on its way out of an interrupted call.
+const (
+	interrupted   = ^uint64(unix.EINTR) + 1
+	restartSys    = ^uint64(512) + 1
+	restartAlways = ^uint64(513) + 1
+	restartNoHand = ^uint64(514) + 1 // Restart, unless a handler runs: then fail with EINTR.
+	restartBlock  = ^uint64(516) + 1 // The same, through restart_syscall and state in the kernel.
+)
+
+// blockCalls are the calls that restart through restart_syscall, by their kind in a tag.
+var blockCalls = [...]uint32{1: unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_POLL, unix.SYS_FUTEX}
+
+// A tag rides in the upper half of a restarted call's number, which the kernel keeps but
+// ignores. It lasts exactly as long as that one call, through any number of stops,
+// worker restarts and restores, and the program never sees it.
+type tag uint32
+
+const (
+	tagTimeBits     = 25
+	tagTime     tag = 1<<tagTimeBits - 1 // The low bits of the deadline on the tree's monotonic clock.
+	tagTimed    tag = 1 << 25            // There is a deadline.
+	tagCoarse   tag = 1 << 26            // It counts seconds, not milliseconds.
+	tagAlarm    tag = 1 << 27            // The kernel's own timeout ends after it.
+	tagKindBit      = 28                 // Three bits: the index in blockCalls.
+)
+
+func splitCall(regs *unix.PtraceRegs) (nr uint32, t tag) {
+	return uint32(regs.Orig_rax), tag(regs.Orig_rax >> 32)
+}
+
+func joinCall(nr uint32, t tag) uint64 { return uint64(t)<<32 | uint64(nr) }
+
+func (t tag) unit() time.Duration {
+	if t&tagCoarse != 0 {
+		return time.Second
+	}
+	return time.Millisecond
+}
+
+// timedTag returns a tag for a deadline that is left from now, or 0 if that is too far.
+func timedTag(now, left time.Duration) tag {
+	for _, t := range []tag{tagTimed, tagTimed | tagCoarse} {
+		if left/t.unit() < 1<<(tagTimeBits-2) {
+			return t | tag((now+left+t.unit()-1)/t.unit())&tagTime
+		}
+	}
+	return 0
+}
+
+// left returns the time from now to the tag's deadline.
+func (t tag) left(now time.Duration) time.Duration {
+	const spare = 32 - tagTimeBits
+	units := int32((t-tag(now/t.unit()))<<spare) >> spare
+	return time.Duration(units)*t.unit() - now%t.unit()
+}
+
+// A wait describes a call that may sleep with a relative timeout.
+type wait struct {
+	// failsOnStop says that a stop makes it fail with EINTR.
+	failsOnStop bool
+	// expired is its error when the time is up.
+	expired unix.Errno
+	// timeout returns its timeout, if it has one.
+	timeout func(*Thread) (time.Duration, bool)
+}
+
+var (
+	epollWait   = wait{true, 0, func(t *Thread) (time.Duration, bool) { return milliseconds(t.Regs.R10) }}
+	receiveWait = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(unix.SO_RCVTIMEO) }}
+	sendWait    = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(unix.SO_SNDTIMEO) }}
+)
+
+var waits = map[uint32]wait{
+	unix.SYS_EPOLL_WAIT:      epollWait,
+	unix.SYS_EPOLL_PWAIT:     epollWait,
+	unix.SYS_EPOLL_PWAIT2:    {true, 0, func(t *Thread) (time.Duration, bool) { return t.timespec(t.Regs.R10) }},
+	unix.SYS_RT_SIGTIMEDWAIT: {true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.timespec(t.Regs.Rdx) }},
+	unix.SYS_SEMOP:           {true, 0, func(*Thread) (time.Duration, bool) { return 0, false }},
+	unix.SYS_SEMTIMEDOP:      {true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.timespec(t.Regs.R10) }},
+
+	unix.SYS_READ: receiveWait, unix.SYS_READV: receiveWait, unix.SYS_RECVFROM: receiveWait, unix.SYS_RECVMSG: receiveWait,
+	unix.SYS_RECVMMSG: receiveWait, unix.SYS_ACCEPT: receiveWait, unix.SYS_ACCEPT4: receiveWait,
+	unix.SYS_WRITE: sendWait, unix.SYS_WRITEV: sendWait, unix.SYS_SENDTO: sendWait, unix.SYS_SENDMSG: sendWait,
+	unix.SYS_SENDMMSG: sendWait, unix.SYS_SENDFILE: sendWait,
+	unix.SYS_CONNECT: {true, unix.EINPROGRESS, sendWait.timeout},
+
+	unix.SYS_POLL:            {false, 0, func(t *Thread) (time.Duration, bool) { return milliseconds(t.Regs.Rdx) }},
+	unix.SYS_NANOSLEEP:       {false, 0, func(t *Thread) (time.Duration, bool) { return t.sleepLeft(t.Regs.Rdi, t.Regs.Rsi) }},
+	unix.SYS_CLOCK_NANOSLEEP: {false, 0, (*Thread).clockSleepLeft},
+	unix.SYS_FUTEX:           {false, unix.ETIMEDOUT, (*Thread).futexTimeout},
+}
+
+func milliseconds(arg uint64) (time.Duration, bool) {
+	return time.Duration(int32(arg)) * time.Millisecond, int32(arg) >= 0
+}
+
+func (t *Thread) timespec(addr uint64) (time.Duration, bool) {
+	var b [16]byte
+	if addr == 0 {
+		return 0, false
+	}
+	_, err := t.Process.ReadAt(b[:], int64(addr))
+	seconds := le.Uint64(b[:])
+	return time.Duration(seconds)*time.Second + time.Duration(le.Uint64(b[8:])), err == nil && seconds < 1<<32
+}
+
+// sleepLeft prefers the remainder, which the kernel has just written, to the request.
+func (t *Thread) sleepLeft(request, remainder uint64) (time.Duration, bool) {
+	if remainder != 0 {
+		return t.timespec(remainder)
+	}
+	return t.timespec(request)
+}
+
+func (t *Thread) clockSleepLeft() (time.Duration, bool) {
+	if clock := int32(t.Regs.Rdi); clock < 0 || clock == unix.CLOCK_PROCESS_CPUTIME_ID {
+		return 0, false
+	}
+	return t.sleepLeft(t.Regs.Rdx, t.Regs.R10)
+}
+
+func (t *Thread) futexTimeout() (time.Duration, bool) {
+	const operation, relativeWait = 0x7f, 0
+	if t.Regs.Rsi&operation != relativeWait {
+		return 0, false
+	}
+	return t.timespec(t.Regs.R10)
+}
+
+func (t *Thread) socketTimeout(option int) (time.Duration, bool) {
+	fd, err := t.Process.TakeFD(int(int32(t.Regs.Rdi)))
+	if err != nil {
+		return 0, false
+	}
+	defer unix.Close(fd)
+	tv, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, option)
+	if err != nil {
+		return 0, false
+	}
+	return time.Duration(tv.Nano()), tv.Nano() > 0
+}
+
+// undoInterruption makes a call that has just failed with EINTR restart, unless a
+// handler runs after all. It reports whether it changed regs.
+func undoInterruption(regs *unix.PtraceRegs) bool {
+	if nr, _ := splitCall(regs); regs.Rax != interrupted || !waits[nr].failsOnStop {
+		return false
+	}
+	regs.Rax = restartNoHand
+	return true
+}
+
+// keepDeadline tags the call that the thread was interrupted in, or ends it if its time is up.
+func (t *Thread) keepDeadline(n nap) {
+	regs := &t.Regs
+	nr, mark := splitCall(regs)
+	original := nr
+	if nr == unix.SYS_RESTART_SYSCALL {
+		original = blockCalls[mark>>tagKindBit%tag(len(blockCalls))]
+	}
+	w, known := waits[original]
+	throughBlock := regs.Rax == restartBlock || nr == unix.SYS_RESTART_SYSCALL && regs.Rax == restartNoHand
+	if !known || !throughBlock && (regs.Rax != restartNoHand || !w.failsOnStop && mark == 0) {
+		return
+	}
+	now := t.Process.group.now()
+	if mark == 0 {
+		if timeout, ok := w.timeout(t); ok {
+			mark = timedTag(now, max(timeout-n.length(t.Status), 0))
+		}
+	}
+	if mark&tagTimed != 0 && w.failsOnStop {
+		mark |= tagAlarm
+	}
+	if mark&tagAlarm != 0 && mark.left(now) <= 0 {
+		regs.Rax, regs.Orig_rax = -uint64(w.expired), noSyscall
+		return
+	}
+	if throughBlock {
+		// The kernel would do the same, but forget which call it was.
+		for kind, call := range blockCalls {
+			if call == original {
+				mark |= tag(kind) << tagKindBit
+			}
+		}
+		nr, regs.Rax = unix.SYS_RESTART_SYSCALL, restartNoHand
+	}
+	regs.Orig_rax = joinCall(nr, mark)
+}
+
+// Portable returns the registers with which a copy of the thread carries on. A call that
+// would restart from state in this kernel starts again, and ends by an [Alarm]. If some
+// other stop has made the kernel forget which call that was, it fails with EINTR.
+func (t *Thread) Portable() unix.PtraceRegs {
+	regs := t.Regs
+	nr, mark := splitCall(&regs)
+	if regs.Orig_rax == noSyscall || regs.Rax != restartBlock && (nr != unix.SYS_RESTART_SYSCALL || regs.Rax != restartNoHand) {
+		return regs
+	}
+	kind := int(mark >> tagKindBit)
+	if kind == 0 || kind >= len(blockCalls) {
+		regs.Rax, regs.Orig_rax = interrupted, noSyscall
+		return regs
+	}
+	if mark&tagTimed != 0 {
+		mark |= tagAlarm
+	}
+	regs.Rax, regs.Orig_rax = restartNoHand, joinCall(blockCalls[kind], mark)
+	return regs
+}
+
+// rewound returns regs as the kernel leaves them when it restarts a call with no handler to run.
+func rewound(regs unix.PtraceRegs) unix.PtraceRegs {
+	if regs.Orig_rax == noSyscall {
+		return regs
+	}
+	switch regs.Rax {
+	case restartSys, restartAlways, restartNoHand:
+		regs.Rax, regs.Rip = regs.Orig_rax, regs.Rip-2
+	case restartBlock:
+		regs.Rax, regs.Rip = unix.SYS_RESTART_SYSCALL, regs.Rip-2
+	}
+	regs.Orig_rax = noSyscall
+	return regs
+}
+
+// now reads the tree's monotonic clock.
+func (g *Group) now() time.Duration { return monotonic() + g.options.ClockOffset }
+
+func monotonic() time.Duration {
+	var ts unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts) // It cannot fail.
+	return time.Duration(ts.Nano())
+}
+
+// An Alarm is the deadline of a restarted call whose own timeout ends later. Stopping the
+// thread at that time, alone or with its tree, ends the call as if it had timed out.
+type Alarm struct {
+	Tid int
+	At  time.Time
+
+	nsTid, switches int
+}
+
+// Due reports whether the thread may still be asleep in the same call.
+func (a Alarm) Due() bool {
+	s, err := ReadStatus(a.Tid)
+	return err == nil && s.NSTid == a.nsTid && s.VoluntarySwitches-a.switches == 1 && s.State == 'S'
+}
+
+// noteAlarm records the alarm, if any, that the thread needs once it is detached.
+func (t *Thread) noteAlarm() {
+	_, mark := splitCall(&t.Regs)
+	if t.Regs.Rax != restartNoHand || t.Regs.Orig_rax == noSyscall || mark&tagAlarm == 0 {
+		return
+	}
+	s, err := ReadStatus(t.Tid)
+	if err != nil {
+		return
+	}
+	g := t.Process.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	left := mark.left(g.now())
+	g.alarms = append(g.alarms, Alarm{t.Tid, time.Now().Add(left), s.NSTid, s.VoluntarySwitches})
+}

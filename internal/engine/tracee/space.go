@@ -1,0 +1,217 @@
+package tracee
+
+import (
+	"bytes"
+	"debug/elf"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+const (
+	// scratchHint is far from where kernels and runtimes put things, so the scratch
+	// neither merges with a mapping of the program nor shifts a later one.
+	scratchHint = 0x4e57_e700_0000
+	// Each tracer has one lane of the scratch. A large batch takes them all.
+	laneSize    = 128 << 10
+	scratchSize = maxTracers * laneSize
+	// nicheSize is how much of the vDSO's tail holds code.
+	nicheSize = 384
+)
+
+// A space is an address space, which processes may share.
+type space struct {
+	users atomic.Int32
+	mem   func() (int, error)
+	fd    int
+
+	mu      sync.RWMutex // Held for reading to use one lane, for writing to use the niche or all lanes.
+	scratch uint64       // 0 until it is mapped.
+	niche   uint64       // 0 until it is found.
+}
+
+func newSpace(tid int) *space {
+	s := &space{fd: -1}
+	s.mem = sync.OnceValues(func() (_ int, err error) {
+		s.fd, err = unix.Open(procPath(tid, "mem"), unix.O_RDWR|unix.O_CLOEXEC, 0)
+		return s.fd, gone(err)
+	})
+	return s
+}
+
+func (s *space) drop() {
+	if s.users.Add(-1) == 0 && s.fd >= 0 {
+		unix.Close(s.fd)
+	}
+}
+
+func (s *space) transfer(op func(int, []byte, int64) (int, error), b []byte, addr int64) (done int, err error) {
+	if s.users.Load() == 0 {
+		return 0, errReleased
+	}
+	fd, err := s.mem()
+	for err == nil && done < len(b) {
+		var n int
+		if n, err = op(fd, b[done:], addr+int64(done)); n == 0 {
+			err = errGone
+		}
+		done += max(n, 0)
+	}
+	if err != nil {
+		return done, fmt.Errorf("memory at %#x: %w", addr+int64(done), err)
+	}
+	return done, nil
+}
+
+// Scratch returns the address of the scratch memory, or 0 if it is not mapped.
+func (p *Process) Scratch() uint64 {
+	p.space.mu.RLock()
+	defer p.space.mu.RUnlock()
+	return p.space.scratch
+}
+
+// MoveScratch moves the scratch memory of a process from [Thread.Clone] to addr.
+// Nothing else may use the process meanwhile.
+func (p *Process) MoveScratch(addr uint64) error {
+	old := p.Scratch()
+	if old == addr {
+		return nil
+	}
+	if _, err := p.Syscall(unix.SYS_MREMAP, old, scratchSize, scratchSize, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, addr); err != nil {
+		return fmt.Errorf("move scratch memory: %w", err)
+	}
+	p.space.scratch = addr
+	return nil
+}
+
+// mapScratch makes sure that the scratch memory is there. It runs on t's tracer.
+func (t *Thread) mapScratch() error {
+	if t.Process.Scratch() != 0 {
+		return nil
+	}
+	s := t.Process.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.scratch != 0 {
+		return nil
+	}
+	r, err := t.stepLocked(NewCall(unix.SYS_MMAP, scratchHint, scratchSize, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE, -1, 0))
+	if err != nil {
+		return err
+	}
+	if r.Err != nil {
+		return Unsupported("pid %d, which may not map 1 MiB of executable memory (%v)", t.Process.NSPid, r.Err)
+	}
+	s.scratch = r.Value
+	return nil
+}
+
+// unmapScratch removes the scratch memory. It runs on t's tracer.
+func (t *Thread) unmapScratch() error {
+	s := t.Process.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.scratch == 0 {
+		return nil
+	}
+	r, err := t.stepLocked(NewCall(unix.SYS_MUNMAP, s.scratch, scratchSize))
+	s.scratch = 0
+	return errors.Join(err, r.Err)
+}
+
+// VDSO returns this kernel's vDSO as a process first sees it. The caller must not change it.
+func VDSO() ([]byte, error) { return ownVDSO() }
+
+var ownVDSO = sync.OnceValues(func() ([]byte, error) {
+	r, err := mappedVDSO(os.Getpid())
+	if err != nil {
+		return nil, err
+	}
+	mem, err := os.Open("/proc/self/mem")
+	if err != nil {
+		return nil, err
+	}
+	defer mem.Close()
+	image := make([]byte, r.End-r.Start)
+	if _, err := mem.ReadAt(image, int64(r.Start)); err != nil {
+		return nil, err
+	}
+	f, err := elf.NewFile(bytes.NewReader(image))
+	if err != nil {
+		return nil, fmt.Errorf("parse the vDSO: %w", err)
+	}
+	for _, segment := range f.Progs {
+		if segment.Off+segment.Filesz > uint64(len(image)-nicheSize) {
+			return nil, errors.New("this kernel's vDSO has no unused tail")
+		}
+	}
+	return image, nil
+})
+
+func mappedVDSO(pid int) (page.Range, error) {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return page.Range{}, gone(err)
+	}
+	maps, err := proc.ProcMaps()
+	if err != nil {
+		return page.Range{}, gone(err)
+	}
+	for _, m := range maps {
+		if m.Pathname == "[vdso]" {
+			return page.Range{Start: uint64(m.StartAddr), End: uint64(m.EndAddr)}, nil
+		}
+	}
+	if len(maps) == 0 {
+		return page.Range{}, errGone
+	}
+	return page.Range{}, Unsupported("a process that has unmapped its vDSO")
+}
+
+// nicheLocked returns the address of the unused tail of the process's vDSO.
+func (p *Process) nicheLocked() (uint64, error) {
+	if p.space.niche != 0 {
+		return p.space.niche, nil
+	}
+	image, err := VDSO()
+	if err != nil {
+		return 0, err
+	}
+	used := image[:len(image)-nicheSize]
+	// The auxiliary vector is much quicker to read than the mappings, but may be stale.
+	auxv, err := ReadFile(p.Path("auxv"))
+	if err != nil {
+		return 0, err
+	}
+	const atSysinfoEhdr = 33
+	var base uint64
+	for ; len(auxv) >= 16 && base == 0; auxv = auxv[16:] {
+		if le.Uint64(auxv) == atSysinfoEhdr {
+			base = le.Uint64(auxv[8:])
+		}
+	}
+	found := make([]byte, len(used))
+	if _, err := p.ReadAt(found, int64(base)); err != nil || !bytes.Equal(found, used) {
+		r, err := mappedVDSO(p.Pid)
+		if err != nil {
+			return 0, err
+		}
+		base = r.Start
+	}
+	niche := base + uint64(len(used))
+	for _, t := range p.Threads {
+		if !p.made && t.Regs.Rip-niche < nicheSize {
+			return 0, fmt.Errorf("thread %d is still leaving an earlier cut: %w", t.NSTid, ErrBusy)
+		}
+	}
+	p.space.niche = niche
+	return niche, nil
+}

@@ -1,0 +1,201 @@
+package tracee
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// Status is part of a thread's status file under /proc. Ids named NS are as the actor sees them.
+type Status struct {
+	State                        byte
+	Tgid, PPid, TracerPid        int
+	NSTgid, NSTid, NSPgid, NSSid int
+	Threads                      int
+	Umask                        uint32
+	Pending, SharedPending       uint64
+	// Blocked is the mask in force, which inside a call like ppoll is that call's.
+	Blocked                                        uint64
+	CapInheritable, CapPermitted, CapEffective     uint64
+	CapBounding, CapAmbient                        uint64
+	NoNewPrivs                                     bool
+	SeccompFilters, VoluntarySwitches, Preemptions int
+}
+
+// ReadFile reads a file under /proc with as few system calls as it can, for use in a
+// pause. If the file's thread is gone, the error wraps [ErrBusy].
+func ReadFile(path string) ([]byte, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", path, gone(err))
+	}
+	defer unix.Close(fd)
+	var b []byte
+	for {
+		b = slices.Grow(b, 512)
+		if len(b) == 0 {
+			b = slices.Grow(b, 2048)
+		}
+		n, err := unix.Read(fd, b[len(b):cap(b)])
+		if err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, gone(err))
+		}
+		if n == 0 {
+			return b, nil
+		}
+		b = b[:len(b)+n]
+	}
+}
+
+// ReadStatus returns the status of the thread with the host's id tid.
+func ReadStatus(tid int) (s Status, err error) {
+	b, err := ReadFile(procPath(tid, "status"))
+	if err != nil {
+		return s, err
+	}
+	for line := range bytes.Lines(b) {
+		key, _, _ := bytes.Cut(line, []byte(":"))
+		last := bytes.TrimSpace(line[bytes.LastIndexByte(line, '\t')+1:])
+		number := func(base int) uint64 {
+			n, _ := strconv.ParseUint(string(last), base, 64) // The kernel wrote it.
+			return n
+		}
+		switch string(key) {
+		case "State":
+			s.State = last[0]
+		case "Umask":
+			s.Umask = uint32(number(8))
+		case "Tgid":
+			s.Tgid = int(number(10))
+		case "PPid":
+			s.PPid = int(number(10))
+		case "TracerPid":
+			s.TracerPid = int(number(10))
+		case "NStgid":
+			s.NSTgid = int(number(10))
+		case "NSpid":
+			s.NSTid = int(number(10))
+		case "NSpgid":
+			s.NSPgid = int(number(10))
+		case "NSsid":
+			s.NSSid = int(number(10))
+		case "Threads":
+			s.Threads = int(number(10))
+		case "SigPnd":
+			s.Pending = number(16)
+		case "ShdPnd":
+			s.SharedPending = number(16)
+		case "SigBlk":
+			s.Blocked = number(16)
+		case "CapInh":
+			s.CapInheritable = number(16)
+		case "CapPrm":
+			s.CapPermitted = number(16)
+		case "CapEff":
+			s.CapEffective = number(16)
+		case "CapBnd":
+			s.CapBounding = number(16)
+		case "CapAmb":
+			s.CapAmbient = number(16)
+		case "NoNewPrivs":
+			s.NoNewPrivs = number(10) != 0
+		case "Seccomp_filters":
+			s.SeccompFilters = int(number(10))
+		case "voluntary_ctxt_switches":
+			s.VoluntarySwitches = int(number(10))
+		case "nonvoluntary_ctxt_switches":
+			s.Preemptions = int(number(10))
+		}
+	}
+	return s, nil
+}
+
+// Children returns the host's ids of a thread's children. The list is sure to be
+// whole only while none of them exits.
+func Children(tid int) ([]int, error) {
+	b, err := ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", tid))
+	var pids []int
+	for field := range bytes.FieldsSeq(b) {
+		pid, _ := strconv.Atoi(string(field)) // The kernel wrote it.
+		pids = append(pids, pid)
+	}
+	return pids, err
+}
+
+// listThreads returns the ids of a process's threads, or none if it is gone.
+func listThreads(pid int) []int {
+	dir, err := os.Open(procPath(pid, "task"))
+	if err != nil {
+		return nil
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(0) // A short list is caught by the count of threads.
+	tids := make([]int, len(names))
+	for i, name := range names {
+		tids[i], _ = strconv.Atoi(name)
+	}
+	return tids
+}
+
+// Walk lists the processes and threads of a running tree, root first. It may miss some
+// and name some that have gone.
+func Walk(root int) (pids, tids []int) {
+	seen := map[int]bool{root: true}
+	pids = []int{root}
+	for i := 0; i < len(pids); i++ {
+		for _, tid := range listThreads(pids[i]) {
+			tids = append(tids, tid)
+			children, _ := Children(tid) // A thread that has gone has none.
+			for _, child := range children {
+				if !seen[child] {
+					seen[child] = true
+					pids = append(pids, child)
+				}
+			}
+		}
+	}
+	return pids, tids
+}
+
+// A Resource is something that threads may share.
+type Resource int
+
+// The resources that [Compare] knows, by their numbers in kcmp.
+const (
+	AddressSpace Resource = 1
+	Descriptors  Resource = 2
+	Directories  Resource = 3
+	Handlers     Resource = 4
+)
+
+// Compare orders two threads by their resource r, and returns 0 if they share it.
+// A thread that is gone shares nothing.
+func Compare(r Resource, a, b int) int {
+	order, _, errno := unix.RawSyscall6(unix.SYS_KCMP, uintptr(a), uintptr(b), uintptr(r), 0, 0, 0)
+	switch {
+	case errno == 0 && order == 0:
+		return 0
+	case errno == 0 && order == 1:
+		return -1
+	}
+	return 1
+}
+
+// Sharing maps each process that shares r with an earlier one in procs to the first such one.
+func Sharing(r Resource, procs []*Process) map[*Process]*Process {
+	sorted := slices.Clone(procs)
+	slices.SortStableFunc(sorted, func(a, b *Process) int { return Compare(r, a.Pid, b.Pid) })
+	first := map[*Process]*Process{}
+	for i, head := 1, 0; i < len(sorted); i++ {
+		if Compare(r, sorted[head].Pid, sorted[i].Pid) == 0 {
+			first[sorted[i]] = sorted[head]
+		} else {
+			head = i
+		}
+	}
+	return first
+}

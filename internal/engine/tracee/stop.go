@@ -1,0 +1,415 @@
+package tracee
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Options tune a stop.
+type Options struct {
+	// Limit is how long the threads that have stopped wait for the others.
+	Limit time.Duration
+	// ClockOffset is the tree's monotonic clock less the caller's.
+	ClockOffset time.Duration
+}
+
+const (
+	// roundTime is how long tracers wait for their threads before Stop looks for the cause.
+	roundTime = 300 * time.Microsecond
+	// threadsPerTracer is about how many threads make another tracer worth its start.
+	threadsPerTracer = 3
+	// stragglerLimit bounds the wait for runnable threads after a stop has failed.
+	stragglerLimit = time.Second
+)
+
+// Stop stops root and all its descendants, with none of them in the middle of a fork, an
+// exec or an exit. If it cannot within the limit, it lets go and returns an error that
+// wraps [ErrBusy]. The context also bounds later calls in the group.
+func Stop(ctx context.Context, root int, o Options) (*Group, error) {
+	_, tids := Walk(root)
+	return stop(ctx, root, tids, o, true)
+}
+
+// StopThread stops one thread and leaves its siblings and children running. The group
+// has one process with that one thread.
+func StopThread(ctx context.Context, tid int, o Options) (*Group, error) {
+	return stop(ctx, tid, []int{tid}, o, false)
+}
+
+// A stopper is the state of one attempt to stop a tree.
+type stopper struct {
+	*Group
+	threads map[int]*Thread
+	next    int            // The tracer for the next thread.
+	dead    map[int]Status // The exited leaders that the last survey found.
+}
+
+func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Group, error) {
+	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, threads: map[int]*Thread{}}
+	naps := observeNaps(tids)
+	for i := range min(1+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0)) {
+		s.tracers = append(s.tracers, startTracer(s.Group, i))
+	}
+	err := s.converge(tids, whole)
+	if err == nil {
+		s.assemble()
+		err = s.Each(func(t *Thread) error { return t.settle(naps[t.Tid]) })
+	}
+	if err != nil {
+		s.giveUp()
+		return nil, err
+	}
+	s.settled.Store(true)
+	return s.Group, nil
+}
+
+// converge seizes threads until a survey of the stopped ones finds no others.
+func (s *stopper) converge(tids []int, whole bool) error {
+	for {
+		if err := s.seize(tids); err != nil {
+			return err
+		}
+		if s.Began.IsZero() {
+			s.Began = time.Now()
+		}
+		for {
+			if err := s.onTracers((*tracer).gather, nil); err != nil {
+				return err
+			}
+			late := s.inState(running)
+			if len(late) == 0 {
+				break
+			}
+			if err := s.checkLimit(late[0].Tid); err != nil {
+				return err
+			}
+			if err := s.unblock(late); err != nil {
+				return err
+			}
+		}
+		if t := s.threads[s.root]; t == nil || t.state != stopped {
+			return fmt.Errorf("stop pid %d: %w", s.root, errGone)
+		}
+		if err := s.onTracers((*tracer).survey, nil); err != nil || !whole {
+			return err
+		}
+		var err error
+		if tids, err = s.missing(); err != nil || len(tids) == 0 {
+			return err
+		}
+		if err := s.checkLimit(tids[0]); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *stopper) checkLimit(tid int) error {
+	if err := s.ctx.Err(); err != nil || time.Since(s.Began) < s.options.Limit {
+		return err
+	}
+	status, _ := ReadStatus(tid) // Only for the message.
+	where, _ := ReadFile(procPath(tid, "wchan"))
+	return fmt.Errorf("pid %d (state %c, in %s) did not stop in %v: %w", status.NSTid, cmp.Or(status.State, 'X'), where, s.options.Limit, ErrBusy)
+}
+
+func (s *stopper) inState(state threadState) (found []*Thread) {
+	for _, t := range s.threads {
+		if t.state == state {
+			found = append(found, t)
+		}
+	}
+	return found
+}
+
+// seize attaches to those of tids that are alive and not yet held. They run on.
+func (s *stopper) seize(tids []int) error {
+	var fresh []*Thread
+	for _, tid := range tids {
+		if t := s.threads[tid]; t == nil || t.state == ended {
+			t = &Thread{Tid: tid, tracer: s.tracers[s.next%len(s.tracers)]}
+			s.next++
+			s.threads[tid] = t
+			fresh = append(fresh, t)
+		}
+	}
+	return s.onTracers(func(tr *tracer) (first error) {
+		for _, t := range fresh {
+			if t.tracer != tr {
+				continue
+			}
+			if err := ptrace(unix.PTRACE_SEIZE, t.Tid, 0, baseOptions); err != nil {
+				t.state = ended
+				first = cmp.Or(first, explainRefusal(t.Tid, err))
+				continue
+			}
+			tr.threads = append(tr.threads, t)
+		}
+		return first
+	}, func() {
+		// Seizing waits for an exec, which waits for its killed siblings to be reaped.
+		for tid := range s.threads {
+			_, _ = s.peek(tid) // The thread's next poll finds it gone.
+		}
+	})
+}
+
+// explainRefusal says why a thread could not be seized, or nothing if it has exited.
+func explainRefusal(tid int, refusal error) error {
+	status, err := ReadStatus(tid)
+	switch {
+	case err != nil || errors.Is(refusal, errGone) || status.State == 'Z' || status.State == 'X':
+		return nil
+	case status.TracerPid == 0:
+		// An exec by another thread may just have taken over the id.
+		return fmt.Errorf("trace pid %d: %w: %w", status.NSTid, refusal, ErrBusy)
+	}
+	if tracer, err := ReadStatus(status.TracerPid); err != nil || tracer.Tgid == os.Getpid() {
+		return fmt.Errorf("pid %d is still traced: %w", status.NSTid, ErrBusy)
+	}
+	return Unsupported("pid %d, which a debugger is tracing", status.NSTid)
+}
+
+// gather interrupts the tracer's running threads and waits a round for them to stop.
+func (tr *tracer) gather() error {
+	var waiting []*Thread
+	for _, t := range tr.threads {
+		if t.state == running {
+			_ = ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0) // The poll notices one that is gone.
+			waiting = append(waiting, t)
+		}
+	}
+	for b := newBackoff(); len(waiting) > 0; b.wait() {
+		last := b.elapsed() > roundTime
+		for _, t := range waiting {
+			if err := t.catch(); err != nil {
+				return err
+			}
+		}
+		if waiting = slices.DeleteFunc(waiting, func(t *Thread) bool { return t.state != running }); last {
+			break
+		}
+	}
+	return nil
+}
+
+// catch looks once at an interrupted thread, and takes it if it has stopped.
+func (t *Thread) catch() error {
+	e, err := t.poll()
+	if err != nil || !e.isStop() {
+		return err
+	}
+	if unix.PtraceGetRegs(t.Tid, &t.Regs) != nil {
+		return nil // It was killed just now, and the next poll reaps it.
+	}
+	if t.jobStop == 0 && undoInterruption(&t.Regs) && t.setRegs(&t.Regs) != nil {
+		return nil
+	}
+	if sig := e.signal(); sig != 0 {
+		// Let it take the signal. It stops again before the handler's first instruction.
+		return unlessGone(errors.Join(ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0), ptrace(unix.PTRACE_CONT, t.Tid, 0, uintptr(sig))))
+	}
+	t.state = stopped
+	return nil
+}
+
+// unblock removes what the stop itself has put in the way of the late threads.
+func (s *stopper) unblock(late []*Thread) error {
+	var borrowers []*Thread
+	for _, t := range late {
+		status, err := ReadStatus(t.Tid)
+		switch {
+		case err != nil:
+		case status.State == 'Z' && status.Threads > 1 && status.Tgid == t.Tid:
+			t.state = undead
+		case status.State == 'D':
+			// The parent of a vfork waits until its child executes or exits. The
+			// child is found again once the parent has stopped.
+			children, _ := Children(t.Tid)
+			for _, pid := range children {
+				if child := s.threads[pid]; child != nil && child.state == stopped && Compare(AddressSpace, t.Tid, pid) == 0 {
+					borrowers = append(borrowers, child)
+				}
+			}
+		}
+	}
+	return s.onTracers(func(tr *tracer) error {
+		tr.reap() // An exec waits for its killed siblings.
+		for _, t := range borrowers {
+			if t.tracer == tr && t.state == stopped {
+				if err := unlessGone(t.detach()); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}, nil)
+}
+
+// survey reads the status and children of the tracer's stopped threads. One that has
+// been killed counts as running again.
+func (tr *tracer) survey() (err error) {
+	for _, t := range tr.threads {
+		if t.state == undead {
+			_, _ = t.poll() // Its state has the outcome.
+		}
+		if t.state != stopped {
+			continue
+		}
+		if t.Status, err = ReadStatus(t.Tid); err != nil {
+			return err
+		}
+		if t.Status.TracerPid != tr.tid {
+			return fmt.Errorf("an exec replaced pid %d: %w", t.Status.NSTid, ErrBusy)
+		}
+		if t.Status.State != 't' || (t.Status.Pending|t.Status.SharedPending)&(1<<(unix.SIGKILL-1)) != 0 {
+			t.state = running
+			continue
+		}
+		if t.Children, err = Children(t.Tid); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// missing returns the threads that the last survey shows not to be at rest yet.
+func (s *stopper) missing() (tids []int, err error) {
+	for _, t := range s.inState(running) {
+		tids = append(tids, t.Tid)
+	}
+	members := s.members()
+	dead := map[int]Status{}
+	reached := 0
+	for queue := []int{s.root}; len(queue) > 0; queue = queue[1:] {
+		pid := queue[0]
+		threads := members[pid]
+		alive := 0
+		if len(threads) > 0 && threads[0].Tid == pid {
+			alive = threads[0].Status.Threads
+		} else {
+			status, err := ReadStatus(pid)
+			_, known := s.dead[pid]
+			if err == nil && status.State == 'Z' {
+				dead[pid] = status
+			}
+			// A process that died during the survey may have left orphans that it missed,
+			// and a parent hears nothing of a zombie that is still traced.
+			if _, zombie := dead[pid]; !zombie || !known || status.Threads == 1 && status.TracerPid != 0 {
+				tids = append(tids, pid)
+			}
+			alive = status.Threads - 1
+		}
+		if alive != len(threads) {
+			tids = append(append(tids, pid), listThreads(pid)...)
+		}
+		if len(threads) > 0 {
+			reached++
+		}
+		for _, t := range threads {
+			queue = append(queue, t.Children...)
+		}
+	}
+	s.dead = dead
+	if len(tids) == 0 && reached != len(members) {
+		return nil, fmt.Errorf("a process left the tree: %w", ErrBusy)
+	}
+	return tids, nil
+}
+
+// members returns the stopped threads of each process, the leader first and the rest by id.
+func (s *stopper) members() map[int][]*Thread {
+	members := map[int][]*Thread{}
+	for _, t := range s.inState(stopped) {
+		members[t.Status.Tgid] = append(members[t.Status.Tgid], t)
+	}
+	for tgid, threads := range members {
+		rank := func(t *Thread) int {
+			if t.Tid == tgid {
+				return 0
+			}
+			return t.Status.NSTid
+		}
+		slices.SortFunc(threads, func(a, b *Thread) int { return rank(a) - rank(b) })
+	}
+	return members
+}
+
+// assemble fills the group from the last survey.
+func (s *stopper) assemble() {
+	members := s.members()
+	for queue := []int{s.threads[s.root].Status.Tgid}; len(queue) > 0; queue = queue[1:] {
+		pid := queue[0]
+		threads := members[pid]
+		if len(threads) == 0 {
+			if zombie, ok := s.dead[pid]; ok {
+				s.Zombies = append(s.Zombies, zombie)
+			}
+			continue
+		}
+		for _, t := range threads {
+			t.NSTid = t.Status.NSTid
+			queue = append(queue, t.Children...)
+		}
+		s.Procs = append(s.Procs, newProcess(s.Group, pid, threads, newSpace(threads[0].Tid)))
+	}
+	for p, first := range Sharing(AddressSpace, s.Procs) {
+		p.space = first.space
+		p.space.users.Add(1)
+	}
+}
+
+// settle completes what is known of a stopped thread, and readies it for injected calls.
+func (t *Thread) settle(n nap) error {
+	var mask [8]byte
+	if err := errors.Join(t.checkInjectable(), ptraceBuffer(unix.PTRACE_GETSIGMASK, t.Tid, 8, mask[:])); err != nil {
+		return err
+	}
+	t.Mask = le.Uint64(mask[:])
+	before := t.Regs
+	if t.Regs.Orig_rax != noSyscall {
+		t.keepDeadline(n)
+	} else if err := t.abortRseq(); err != nil {
+		return err
+	}
+	if t.Regs == before {
+		return nil
+	}
+	return t.setRegs(&t.Regs)
+}
+
+// giveUp lets go after a failed stop. The threads that are about to stop get time to do
+// so, because their interrupted calls would otherwise fail with EINTR.
+func (s *stopper) giveUp() {
+	_ = s.onTracers(func(tr *tracer) error {
+		for b := newBackoff(); ; b.wait() {
+			expected := false
+			for _, t := range tr.threads {
+				if t.state == running {
+					_ = ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0)
+					_ = t.catch()
+				}
+				if t.state == stopped && t.Process == nil {
+					_ = t.detach()
+				}
+			}
+			for _, t := range tr.threads {
+				if t.state == running {
+					status, _ := ReadStatus(t.Tid)
+					expected = expected || status.State == 'R' || status.State == 't'
+				}
+			}
+			if !expected || b.elapsed() > stragglerLimit {
+				return nil
+			}
+		}
+	}, nil)
+	_, _ = s.Release() // The stop's own error matters more.
+}

@@ -1,0 +1,230 @@
+package tracee
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Thread is a stopped thread.
+type Thread struct {
+	// Tid is the host's id of the thread, and NSTid the one that the actor sees.
+	Tid, NSTid int
+	Process    *Process
+	// Regs and Mask are the registers and the signal mask that the thread goes on with.
+	// Change them only in a thread from [Thread.Clone], after its last call.
+	Regs unix.PtraceRegs
+	Mask uint64
+	// Status is the thread's status when the whole tree had stopped.
+	Status Status
+	// Children are the host's ids of the thread's children then.
+	Children []int
+
+	// The rest belongs to the tracer.
+	tracer  *tracer
+	state   threadState
+	jobStop unix.Signal // The signal of the job control stop that it last reported.
+	cloned  int         // The host's id of its latest clone.
+	lost    bool        // It runs injected code, and nobody waits for it.
+	keep    bool        // It stays stopped after the group's release.
+}
+
+type threadState int
+
+const (
+	running threadState = iota // Seized, and not yet stopped.
+	stopped
+	undead // A seized leader that has exited before its other threads.
+	ended  // Reaped or detached.
+)
+
+const siginfoSize = 128
+
+// A Siginfo is the kernel's record of one signal.
+type Siginfo [siginfoSize]byte
+
+// Signal returns the signal's number.
+func (s *Siginfo) Signal() unix.Signal { return unix.Signal(le.Uint32(s[:])) }
+
+// An event is what waitid reports. The zero value is no event.
+type event struct{ code, status int32 }
+
+const (
+	cldExited  = 1
+	cldDumped  = 3
+	cldTrapped = 4
+)
+
+func (e event) isExit() bool    { return e.code >= cldExited && e.code <= cldDumped }
+func (e event) isStop() bool    { return e.code == cldTrapped }
+func (e event) isSyscall() bool { return e.isStop() && e.status == int32(unix.SIGTRAP)|0x80 }
+
+// isTrap reports a stop by PTRACE_INTERRUPT or job control.
+func (e event) isTrap() bool { return e.isStop() && e.status>>8 == unix.PTRACE_EVENT_STOP }
+
+func (e event) isClone() bool {
+	return e.isStop() && (e.status>>8 == unix.PTRACE_EVENT_FORK || e.status>>8 == unix.PTRACE_EVENT_CLONE)
+}
+
+// signal returns the signal that the thread stopped to take, or 0.
+func (e event) signal() unix.Signal {
+	if !e.isStop() || e.status > 64 {
+		return 0
+	}
+	return unix.Signal(e.status)
+}
+
+// poll returns the thread's current stop, or reaps it. It leaves a stop uncollected,
+// so that a signal which the thread is about to take survives the tracer's death.
+func (t *Thread) poll() (event, error) {
+	e, err := t.tracer.group.peek(t.Tid)
+	switch {
+	case errors.Is(err, unix.ECHILD):
+		t.state = ended
+		return e, errGone
+	case e.isExit():
+		t.state = ended
+	case e.isTrap():
+		if t.jobStop = unix.Signal(e.status & 0xff); t.jobStop == unix.SIGTRAP {
+			t.jobStop = 0
+		}
+	}
+	return e, err
+}
+
+// do runs f on the thread's tracer, if the thread is still held.
+func (t *Thread) do(f func() error) error {
+	return t.tracer.do(func() error {
+		if t.state != stopped {
+			return errGone
+		}
+		return f()
+	})
+}
+
+func (t *Thread) setRegs(regs *unix.PtraceRegs) error { return gone(unix.PtraceSetRegs(t.Tid, regs)) }
+
+func (t *Thread) setMask(mask uint64) error {
+	return ptraceBuffer(unix.PTRACE_SETSIGMASK, t.Tid, 8, Words(mask))
+}
+
+// Path returns the path of an entry in the thread's directory under /proc.
+func (t *Thread) Path(name string) string {
+	return fmt.Sprintf("/proc/%d/task/%[1]d/%s", t.Tid, name)
+}
+
+// JobStop returns the signal by which job control has stopped the thread, or 0.
+// It is up to date after a call has run in the thread.
+func (t *Thread) JobStop() unix.Signal { return t.jobStop }
+
+// XState fills buf with the extended registers in XSAVE's standard form, and returns their size.
+func (t *Thread) XState(buf []byte) (n int, err error) {
+	err = t.do(func() (err error) {
+		n, err = ptraceRegset(unix.PTRACE_GETREGSET, t.Tid, unix.NT_X86_XSTATE, buf)
+		return err
+	})
+	return n, err
+}
+
+// SetXState sets the extended registers from a buffer of the size that XState gives.
+func (t *Thread) SetXState(buf []byte) error {
+	return t.do(func() error {
+		_, err := ptraceRegset(unix.PTRACE_SETREGSET, t.Tid, unix.NT_X86_XSTATE, buf)
+		return err
+	})
+}
+
+// Pending returns the signals that wait for the thread itself or, if shared, for its process.
+func (t *Thread) Pending(shared bool) (infos []Siginfo, err error) {
+	var flags uint32
+	if shared {
+		flags = unix.PTRACE_PEEKSIGINFO_SHARED
+	}
+	err = t.do(func() error {
+		var buf [8]Siginfo
+		for {
+			n, err := peekSiginfo(t.Tid, len(infos), flags, buf[:])
+			if err != nil || n == 0 {
+				return err
+			}
+			infos = append(infos, buf[:n]...)
+		}
+	})
+	return infos, err
+}
+
+// RobustList returns the head of the thread's list of robust futexes, or 0.
+func (t *Thread) RobustList() (uint64, error) { return robustList(t.Tid) }
+
+// Rseq is a thread's registration for restartable sequences. Its Addr is 0 if it has none.
+type Rseq struct {
+	Addr            uint64
+	Size, Signature uint32
+}
+
+// Rseq returns the thread's registration for restartable sequences.
+func (t *Thread) Rseq() (r Rseq, err error) {
+	err = t.do(func() error {
+		var b [24]byte
+		err := ptraceBuffer(unix.PTRACE_GET_RSEQ_CONFIGURATION, t.Tid, uintptr(len(b)), b[:])
+		r = Rseq{le.Uint64(b[:]), le.Uint32(b[8:]), le.Uint32(b[12:])}
+		return err
+	})
+	return r, err
+}
+
+// abortRseq sends a thread that stopped inside a restartable sequence to its abort
+// handler. The kernel would do so itself, but not after injected code has run.
+func (t *Thread) abortRseq() error {
+	r, err := t.Rseq()
+	if err != nil || r.Addr == 0 {
+		return err
+	}
+	var b [32]byte
+	if _, err := t.Process.ReadAt(b[:8], int64(r.Addr+8)); err != nil || le.Uint64(b[:]) == 0 {
+		return err
+	}
+	if _, err := t.Process.ReadAt(b[:], int64(le.Uint64(b[:]))); err != nil {
+		return err
+	}
+	if start, length, abort := le.Uint64(b[8:]), le.Uint64(b[16:]), le.Uint64(b[24:]); t.Regs.Rip-start < length {
+		t.Regs.Rip = abort
+	}
+	return nil
+}
+
+// SeccompFilter returns the program and flags of the thread's nth filter, the oldest first.
+func (t *Thread) SeccompFilter(n int) (program []byte, flags uint64, err error) {
+	err = t.do(func() error {
+		program = make([]byte, 8*unix.BPF_MAXINSNS)
+		length, err := ptraceCount(unix.PTRACE_SECCOMP_GET_FILTER, t.Tid, uintptr(n), program)
+		if err != nil {
+			return err
+		}
+		program = program[:8*length]
+		meta := Words(uint64(n), 0)
+		err = ptraceBuffer(unix.PTRACE_SECCOMP_GET_METADATA, t.Tid, uintptr(len(meta)), meta)
+		flags = le.Uint64(meta[8:])
+		return err
+	})
+	return program, flags, err
+}
+
+// checkInjectable refuses a thread in which injected code would not run as written.
+func (t *Thread) checkInjectable() error {
+	const userCS64, trapFlag = 0x33, 0x100
+	var dispatch [32]byte
+	if err := ptraceBuffer(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, t.Tid, uintptr(len(dispatch)), dispatch[:]); err != nil {
+		return err
+	}
+	switch {
+	case t.Regs.Cs != userCS64:
+		return Unsupported("32-bit code in pid %d", t.NSTid)
+	case t.Regs.Eflags&trapFlag != 0:
+		return Unsupported("single stepping in pid %d", t.NSTid)
+	case le.Uint64(dispatch[:]) != 0:
+		return Unsupported("system call user dispatch in pid %d", t.NSTid)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package tracee
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxTracers = 8
+	// reapEvery is how often an idle tracer looks for threads that were killed. Until it
+	// has reaped them, their pid namespace cannot end.
+	reapEvery = 20 * time.Millisecond
+)
+
+var errReleased = errors.New("the process is no longer held")
+
+// A tracer is an operating system thread that holds tracees. When it ends, the kernel
+// lets go of whatever it still holds.
+type tracer struct {
+	group *Group
+	index int
+	tid   int
+	jobs  chan func()
+	done  chan struct{}
+
+	// These belong to the tracer's own goroutine, or to Stop between jobs.
+	threads  []*Thread
+	released bool
+}
+
+func startTracer(g *Group, index int) *tracer {
+	tr := &tracer{group: g, index: index, jobs: make(chan func()), done: make(chan struct{})}
+	ready := make(chan struct{})
+	go tr.serve(ready)
+	<-ready
+	return tr
+}
+
+func (tr *tracer) serve(ready chan struct{}) {
+	runtime.LockOSThread()
+	if unix.Gettid() == os.Getpid() {
+		// The main thread never ends. Occupy it while another one starts.
+		go tr.serve(ready)
+		<-ready
+		runtime.UnlockOSThread()
+		return
+	}
+	defer close(tr.done)
+	tr.tid = unix.Gettid()
+	// Both only shorten pauses, so a refusal is no error.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+	_ = unix.Setpriority(unix.PRIO_PROCESS, tr.tid, -15)
+	close(ready)
+	tick := time.NewTicker(reapEvery)
+	defer tick.Stop()
+	for !tr.released || slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.keep && t.state == stopped }) {
+		select {
+		case job := <-tr.jobs:
+			job()
+		case <-tick.C:
+			if tr.group.settled.Load() {
+				tr.reap()
+			}
+		}
+	}
+}
+
+// reap collects the threads that have died.
+func (tr *tracer) reap() {
+	for _, t := range tr.threads {
+		if t.state == stopped || t.state == undead {
+			_, _ = t.poll() // The thread's state has the outcome.
+		}
+	}
+}
+
+// do runs f on the tracer.
+func (tr *tracer) do(f func() error) error {
+	select {
+	case <-tr.done:
+		return errReleased
+	default:
+	}
+	if unix.Gettid() == tr.tid {
+		return f()
+	}
+	result := make(chan error, 1)
+	tr.start(f, result)
+	return <-result
+}
+
+// start has the tracer run f and send its error to result, which must have room.
+func (tr *tracer) start(f func() error, result chan<- error) {
+	select {
+	case tr.jobs <- func() { result <- f() }:
+	case <-tr.done:
+		result <- errReleased
+	}
+}
+
+// awaitEnd returns once the kernel has ended the tracer's thread, and so let go of its tracees.
+func (tr *tracer) awaitEnd() {
+	<-tr.done
+	for b := newBackoff(); unix.Tgkill(os.Getpid(), tr.tid, 0) == nil; {
+		b.wait()
+	}
+}
+
+// A backoff paces a poll. The kernel has no wait for a tracee that takes a deadline.
+type backoff struct{ start time.Time }
+
+func newBackoff() backoff { return backoff{time.Now()} }
+
+func (b backoff) elapsed() time.Duration { return time.Since(b.start) }
+
+func (b backoff) wait() {
+	const spin = 30 * time.Microsecond
+	if elapsed := b.elapsed(); elapsed > spin {
+		pause := unix.NsecToTimespec(int64(min(elapsed/4, 2*time.Millisecond)))
+		_ = unix.Nanosleep(&pause, nil) // Waking early is harmless.
+	}
+}
