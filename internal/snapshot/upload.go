@@ -39,6 +39,8 @@ type Stats struct {
 // An Upload is a generation that is durable but not yet committed.
 type Upload struct {
 	Stats
+	// Generation is the number that it will have.
+	Generation uint64
 
 	next *Generation
 	ref  Ref
@@ -127,7 +129,7 @@ func (p *packer) generation(base *Generation, number uint64, cut Cut) (*Upload, 
 	}
 	next.manifest = m
 	ref, err := p.addRecord(m)
-	return &Upload{Stats: p.stats, next: next, ref: ref}, err
+	return &Upload{Stats: p.stats, Generation: number, next: next, ref: ref}, err
 }
 
 // discards returns a layer that marks absent what changes take out of old.

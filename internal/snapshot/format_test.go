@@ -1,0 +1,196 @@
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/blob/blobtest"
+	"github.com/stet-run/stet/internal/page"
+)
+
+func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		_, repo, a := newActor(t)
+		saved := map[uint64]model{0: {}}
+		name, first, n := rapid.SampledFrom([]string{"x", "y", "z"}), rapid.Uint64Range(0, 150), rapid.Uint64Range(1, 100)
+		restart := func(from Owner) {
+			h, err := repo.Takeover(bg, "a", from, Owner{"n", NewID()})
+			must(t, err)
+			a = resume(t, repo, h, saved[h.Generation])
+		}
+		commit := func(t *rapid.T) { saved[a.save(t).Generation] = a.now.clone() }
+		write := func(t *rapid.T) {
+			a.write(name.Draw(t, "space"), first.Draw(t, "first"), n.Draw(t, "n"), rapid.Uint64Range(0, 5).Draw(t, "seed"))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"write":            write,
+			"commit":           commit,
+			"write and commit": func(t *rapid.T) { write(t); commit(t) },
+			"discard":          func(t *rapid.T) { a.discard(name.Draw(t, "space"), first.Draw(t, "first"), n.Draw(t, "n")) },
+			"drop":             func(t *rapid.T) { delete(a.now, name.Draw(t, "space")) },
+			"abandon":          func(t *rapid.T) { _, err := a.upload(bg); must(t, err) },
+			"sweep":            func(t *rapid.T) { must(t, errors.Join(a.Sweep(bg), repo.Sweep(bg, "a"))) },
+			"fail over":        func(*rapid.T) { restart(a.Head().Owner) },
+			"roll back": func(t *rapid.T) {
+				if a.Head().Generation == 0 {
+					t.Skip()
+				}
+				target := rapid.SampledFrom(a.Head().Kept).Draw(t, "target").Generation
+				_, err := repo.Takeover(bg, "a", a.Head().Owner, Owner{})
+				must(t, err)
+				h, err := repo.Rollback(bg, "a", target)
+				must(t, err)
+				if saved[h.Generation] != nil {
+					t.Fatalf("generation %d was used again", h.Generation)
+				}
+				saved[h.Generation] = saved[target]
+				restart(Owner{})
+			},
+		})
+		for _, k := range a.Head().Kept {
+			must(t, differs(repo, k.Manifest, saved[k.Generation]))
+		}
+	})
+}
+
+func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
+	const size = 2048
+	store, repo, a := newActor(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	a.write("m", 0, size, 1)
+	for generation := range uint64(2000) {
+		for range 12 {
+			a.write("m", random.Uint64N(size), 1, 2*generation+3)
+		}
+		if a.save(t); generation%10 == 9 {
+			must(t, a.Sweep(bg))
+		}
+	}
+	report, err := repo.Check(bg, "a")
+	must(t, err)
+	if len(report.Problems) > 0 || report.LiveBytes != size*page.Size || report.StoredBytes > 3*report.LiveBytes {
+		t.Errorf("after 2,000 generations: %+v", report)
+	}
+	if packs, layers := len(keys(t, store, "data/")), len(a.base.layers); packs > 80 || layers > 5 {
+		t.Errorf("%d packs and %d layers", packs, layers)
+	}
+	headHolds(t, repo, "a", a.now)
+}
+
+func TestUnchangedAndZeroPagesAreNotStored(t *testing.T) {
+	_, repo, a := newActor(t)
+	a.write("m", 0, 100, 1)
+	a.save(t)
+	a.write("m", 0, 100, 1)
+	a.write("m", 100, 100, 0)
+	a.write("m", 7, 1, 3)
+	u, err := a.upload(bg)
+	must(t, err)
+	if u.ChangedBytes != page.Size {
+		t.Errorf("stored %d bytes for one changed page", u.ChangedBytes)
+	}
+	must(t, differs(repo, u.ref, a.now))
+}
+
+func TestAFlippedBitIsAnErrorAndNeverAWrongPage(t *testing.T) {
+	store, repo, a := newActor(t)
+	a.write("m", 0, 4, 2)
+	h := a.save(t)
+	m := a.base.manifest
+	for _, ref := range []Ref{h.Latest().Manifest, m.State, m.Layers[0], a.base.index["m"][0].frame.Ref, {Key: "heads/a", Offset: 90}} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			damaged := blobtest.NewMemory()
+			for _, key := range keys(t, store, "") {
+				data, _, err := store.Get(bg, key)
+				must(t, err)
+				if key == ref.Key {
+					data[ref.Offset+ref.Length/2] ^= 1
+				}
+				_, err = damaged.Put(bg, key, data, blob.Condition{})
+				must(t, err)
+			}
+			h, err := NewRepo(damaged).Head(bg, "a")
+			if err == nil {
+				err = differs(NewRepo(damaged), h.Latest().Manifest, a.now)
+			}
+			if !errors.Is(err, ErrCorrupt) {
+				t.Errorf("damage in %+v: got %v", ref, err)
+			}
+		})
+	}
+	headHolds(t, repo, "a", a.now)
+}
+
+type brokenReader struct{}
+
+func (brokenReader) Read([]byte) (int, error) { return 0, io.ErrUnexpectedEOF }
+
+func TestFilesComeBackWholeOrNotAtAll(t *testing.T) {
+	repo := NewRepo(blobtest.NewMemory())
+	for _, size := range []int{0, 1, partBytes, 9*partBytes + 5} {
+		id, want := NewID(), bytes.Repeat([]byte("0123456"), size/7+1)[:size]
+		var got bytes.Buffer
+		if repo.PutSeed(bg, id, io.MultiReader(bytes.NewReader(want), brokenReader{})) == nil || repo.GetSeed(bg, id, &got) == nil {
+			t.Fatalf("an upload that broke after %d bytes counts as a file", size)
+		}
+		must(t, repo.PutSeed(bg, id, bytes.NewReader(want)))
+		must(t, repo.GetSeed(bg, id, &got))
+		if !bytes.Equal(got.Bytes(), want) {
+			t.Fatalf("%d bytes came back as %d others", size, got.Len())
+		}
+	}
+}
+
+func FuzzLayer(f *testing.F) {
+	_, _, a := newActor(f)
+	a.write("m", 3, 70, 2)
+	a.write("n", 0, 2, 0)
+	a.save(f)
+	seed, err := encoding.Marshal(a.base.index.columns())
+	must(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var stored storedLayer
+		if decoding.Unmarshal(data, &stored) != nil {
+			return
+		}
+		x, err := stored.index()
+		if err != nil {
+			return
+		}
+		for _, s := range (index{}).under(x, true) {
+			var end uint64
+			for _, e := range s {
+				if e.Start < end || e.End <= e.Start || e.frame.stored() && e.skip+e.Len() > uint64(e.frame.pages)*page.Size {
+					t.Fatalf("accepted %+v", e)
+				}
+				end = e.End
+			}
+		}
+	})
+}
+
+func FuzzHeadAndManifest(f *testing.F) {
+	_, _, a := newActor(f)
+	head, err := a.save(f).encode()
+	must(f, err)
+	record, err := encodeRecord(a.base.manifest)
+	must(f, err)
+	f.Add(head)
+	f.Add(record)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if h, err := decodeHead(data); err == nil && h.Version != Version {
+			t.Fatalf("accepted version %d", h.Version)
+		}
+		if err := decodeRecord(data, &manifest{}); err != nil && !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("unclassified error: %v", err)
+		}
+	})
+}

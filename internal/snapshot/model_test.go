@@ -1,0 +1,193 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/blob/blobtest"
+	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/spec"
+)
+
+type failer interface {
+	Helper()
+	Fatalf(string, ...any)
+}
+
+func must(t failer, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+}
+
+// A model gives the seed of each present page of each space. Seed 0 is a page of zeros.
+type model map[string]pages
+
+type pages map[uint64]uint64
+
+func content(seed uint64) []byte {
+	p := make([]byte, page.Size)
+	if seed != 0 {
+		// Odd seeds do not compress.
+		_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(p[:page.Size>>(1-seed%2)])
+	}
+	return p
+}
+
+func (s pages) ReadAt(p []byte, off int64) (int, error) {
+	for i := 0; i < len(p); i += page.Size {
+		copy(p[i:], content(s[uint64(off)+uint64(i)]))
+	}
+	return len(p), nil
+}
+
+func (m model) clone() model {
+	out := model{}
+	for name, s := range m {
+		out[name] = maps.Clone(s)
+	}
+	return out
+}
+
+// An instance is a pretend actor: a model, its uncommitted changes and a writer.
+type instance struct {
+	*Writer
+	now     model
+	pending map[string]*page.Change
+	clock   time.Time
+}
+
+var bg = context.Background()
+
+func newActor(t failer) (*blobtest.Memory, *Repo, *instance) {
+	store := blobtest.NewMemory()
+	repo := NewRepo(store)
+	h, err := repo.Create(bg, "a", spec.Actor{Name: "a"}, Owner{"n1", "l1"})
+	must(t, err)
+	return store, repo, resume(t, repo, h, model{})
+}
+
+func resume(t failer, repo *Repo, h Head, from model) *instance {
+	t.Helper()
+	w, _, err := repo.NewWriter(bg, h)
+	must(t, err)
+	return &instance{Writer: w, now: from.clone(), pending: map[string]*page.Change{}, clock: time.Now()}
+}
+
+func (a *instance) change(name string) *page.Change {
+	if a.now[name] == nil {
+		a.now[name] = pages{}
+		a.pending[name] = &page.Change{Space: name, Reset: true}
+	}
+	if a.pending[name] == nil {
+		a.pending[name] = &page.Change{Space: name}
+	}
+	return a.pending[name]
+}
+
+func span(first, n uint64) page.Ranges {
+	return page.Ranges{{Start: first * page.Size, End: (first + n) * page.Size}}
+}
+
+func (a *instance) write(name string, first, n, seed uint64) {
+	c := a.change(name)
+	c.Written = c.Written.Union(span(first, n))
+	for i := first; i < first+n; i++ {
+		a.now[name][i*page.Size] = seed * (i + 1)
+	}
+}
+
+func (a *instance) discard(name string, first, n uint64) {
+	c := a.change(name)
+	c.Written, c.Discarded = c.Written.Subtract(span(first, n)), c.Discarded.Union(span(first, n))
+	for i := first; i < first+n; i++ {
+		delete(a.now[name], i*page.Size)
+	}
+}
+
+func (a *instance) upload(ctx context.Context) (*Upload, error) {
+	a.clock = a.clock.Add(5 * time.Second)
+	cut := Cut{State: []byte("state"), At: a.clock}
+	for name := range a.now {
+		c := *a.change(name)
+		c.Data = a.now[name]
+		cut.Changes = append(cut.Changes, c)
+	}
+	return a.Upload(ctx, cut)
+}
+
+func (a *instance) commit(ctx context.Context, opts CommitOptions) (Head, error) {
+	u, err := a.upload(ctx)
+	if err != nil {
+		return Head{}, err
+	}
+	h, err := a.Commit(ctx, u, opts)
+	if err == nil {
+		clear(a.pending)
+	}
+	return h, err
+}
+
+func (a *instance) save(t failer) Head {
+	t.Helper()
+	h, err := a.commit(bg, CommitOptions{})
+	must(t, err)
+	return h
+}
+
+// differs returns an error unless the generation at ref holds exactly want.
+func differs(repo *Repo, ref Ref, want model) error {
+	g, err := repo.Open(bg, ref)
+	if err != nil {
+		return err
+	}
+	for name := range g.index {
+		if len(want[name]) == 0 {
+			return fmt.Errorf("space %s should be empty", name)
+		}
+	}
+	for name, s := range want {
+		var mu sync.Mutex
+		left := maps.Clone(s)
+		err := g.Space(name).Load(bg, page.All(), func(p []byte, off uint64) error {
+			mu.Lock()
+			defer mu.Unlock()
+			for ; len(p) > 0; p, off = p[page.Size:], off+page.Size {
+				if seed, ok := left[off]; !ok || !bytes.Equal(p[:page.Size], content(seed)) {
+					return fmt.Errorf("%s: wrong page at %#x", name, off)
+				}
+				delete(left, off)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if len(left) > 0 || g.Space(name).Present().Len() != uint64(len(s))*page.Size {
+			return fmt.Errorf("%s: %d pages are missing", name, len(left))
+		}
+	}
+	return nil
+}
+
+func headHolds(t failer, repo *Repo, id string, want model) Head {
+	t.Helper()
+	h, err := repo.Head(bg, id)
+	must(t, err)
+	must(t, differs(repo, h.Latest().Manifest, want))
+	return h
+}
+
+func keys(t failer, store *blobtest.Memory, prefix string) (found []string) {
+	for o, err := range store.List(bg, prefix) {
+		must(t, err)
+		found = append(found, o.Key)
+	}
+	return found
+}

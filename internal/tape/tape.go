@@ -1,0 +1,209 @@
+// Package tape keeps an actor's output and events as bounded, append-only streams
+// of records that are saved with each cut, so that they move with the actor.
+package tape
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+const readSize = 1 << 20
+
+// A Tape is a stream in a local file that keeps its newest bytes. Goroutines may share it.
+type Tape struct {
+	file  *os.File
+	limit int64
+
+	mu         sync.Mutex // guards the fields below
+	start, end int64
+	saved      int64 // where the last committed cut ended
+	closed     bool
+	readers    int
+	grown      chan struct{} // closed and replaced at each change
+}
+
+// Open opens or creates the tape at path, which keeps about limit bytes.
+func Open(path string, limit int64) (*Tape, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	end, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	t := &Tape{file: file, limit: limit, end: end, grown: make(chan struct{})}
+	t.start = t.oldestKept()
+	return t, nil
+}
+
+// oldestKept moves in steps, so that trimming is rare.
+func (t *Tape) oldestKept() int64 {
+	step := int64(page.Ceil(uint64(t.limit / 8)))
+	return max(t.end-t.limit, 0) / step * step
+}
+
+// Load fills a new tape from the last committed generation.
+func (t *Tape) Load(ctx context.Context, saved page.Space) error {
+	present := saved.Present()
+	if len(present) == 0 {
+		return nil
+	}
+	err := saved.Load(ctx, present, func(p []byte, off uint64) error {
+		_, err := t.file.WriteAt(p, int64(off))
+		return err
+	})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.start, t.end = int64(present[0].Start), int64(present[len(present)-1].End)
+	t.saved = t.end
+	return err
+}
+
+// Append adds data. Up to [MaxData] bytes of the System stream stay in one record.
+func (t *Tape) Append(stream Stream, data []byte) error {
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		return os.ErrClosed
+	}
+	var p []byte
+	for len(data) > 0 {
+		left := page.Size - int((t.end+int64(len(p)))%page.Size)
+		n := min(len(data), left-headerSize)
+		if n <= 0 || stream == System && n < min(len(data), MaxData) {
+			p = append(p, make([]byte, left)...)
+			continue
+		}
+		p, data = appendRecord(p, now, stream, data[:n]), data[n:]
+	}
+	if _, err := t.file.WriteAt(p, t.end); err != nil {
+		return errors.Join(err, t.file.Truncate(t.end))
+	}
+	t.end += int64(len(p))
+	close(t.grown)
+	t.grown = make(chan struct{})
+	if start := t.oldestKept(); start > t.start {
+		t.start = start
+		return unix.Fallocate(int(t.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, start)
+	}
+	return nil
+}
+
+// End returns the offset after the newest record.
+func (t *Tape) End() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.end
+}
+
+// Follow passes on the kept records that start at or after from; an offset past the
+// end stands for the end. With follow it then waits for more, until the tape is closed.
+func (t *Tape) Follow(ctx context.Context, from int64, follow bool, each func(Record) error) error {
+	t.mu.Lock()
+	if t.closed && t.readers == 0 {
+		t.mu.Unlock()
+		return os.ErrClosed
+	}
+	t.readers++
+	stop := t.end
+	t.mu.Unlock()
+	defer t.leave()
+
+	from = min(from, stop)
+	for ctx.Err() == nil {
+		t.mu.Lock()
+		from = max(from, t.start)
+		off := int64(page.Floor(uint64(from)))
+		pages := make([]byte, min(t.end-off, readSize))
+		_, err := t.file.ReadAt(pages, off)
+		atEnd, closed, grown := off+int64(len(pages)) == t.end, t.closed, t.grown
+		t.mu.Unlock()
+		if err == nil {
+			err = parse(pages, off, from, each)
+		}
+		from = off + int64(len(pages))
+		if err != nil || !follow && from >= stop || atEnd && closed {
+			return err
+		}
+		if atEnd {
+			select {
+			case <-grown:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (t *Tape) leave() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.readers--; t.closed && t.readers == 0 {
+		t.file.Close()
+	}
+}
+
+// Close ends the tape. Those who follow it still get all that it holds.
+func (t *Tape) Close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		return
+	}
+	t.closed = true
+	close(t.grown)
+	if t.readers == 0 {
+		t.file.Close()
+	}
+}
+
+// A Mark is a tape as it was at one instant.
+type Mark struct {
+	tape              *Tape
+	start, saved, end int64
+}
+
+// Mark returns the present instant.
+func (t *Tape) Mark() Mark {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return Mark{t, t.start, t.saved, t.end}
+}
+
+// Change returns what was added between the last committed mark and m.
+func (m Mark) Change(space string) page.Change {
+	c := page.Change{Space: space, Data: m}
+	c.Discarded = c.Discarded.Append(page.Range{End: uint64(m.start)})
+	c.Written = c.Written.Append(page.Range{Start: page.Floor(uint64(max(m.start, m.saved))), End: page.Ceil(uint64(m.end))})
+	return c
+}
+
+// ReadAt reads the tape without what came after m.
+func (m Mark) ReadAt(p []byte, off int64) (int, error) {
+	n := min(int64(len(p)), m.end-off)
+	clear(p[n:])
+	m.tape.mu.Lock()
+	defer m.tape.mu.Unlock()
+	if _, err := m.tape.file.ReadAt(p[:n], off); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// Committed records that m's change is saved.
+func (m Mark) Committed() {
+	m.tape.mu.Lock()
+	defer m.tape.mu.Unlock()
+	m.tape.saved = m.end
+}
