@@ -1,0 +1,154 @@
+// Package cgroup gives each actor a control group below the caller's own.
+//
+// The unified hierarchy is required: it lists, freezes and kills the processes and
+// counts their processor time. The memory and pids controllers are used wherever
+// the host has them, in that hierarchy or in version 1 ones.
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// removeTimeout bounds the wait for killed processes to end.
+const removeTimeout = 30 * time.Second
+
+// Limits bound a group. Zero is no limit.
+type Limits struct {
+	Memory int64 // bytes, page cache included
+	Pids   int   // processes and threads
+}
+
+// A Group is one actor's cgroup. Goroutines may share it.
+type Group struct {
+	paths  Paths
+	limits Limits
+
+	mu       sync.Mutex
+	headroom int64 // guarded by mu
+}
+
+// Create makes the group at p, in place of an empty one that was left there.
+func Create(p Paths, l Limits) (*Group, error) {
+	if err := p.delegate(l); err != nil {
+		return nil, fmt.Errorf("enable cgroup controllers: %w", err)
+	}
+	for _, dir := range p.all() {
+		if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("cgroup is in use: %w", err)
+		}
+		if err := os.Mkdir(dir, 0o755); err != nil {
+			return nil, fmt.Errorf("create cgroup: %w", err)
+		}
+	}
+	if l.Pids > 0 {
+		if err := write(p.Pids, "pids.max", strconv.Itoa(l.Pids)); err != nil {
+			return nil, fmt.Errorf("limit tasks: %w", err)
+		}
+	}
+	return Open(p, l)
+}
+
+// Open returns the existing group at p, and takes back any headroom that an
+// earlier process left it.
+func Open(p Paths, l Limits) (*Group, error) {
+	g := &Group{paths: p, limits: l}
+	if err := g.adjust(0); err != nil {
+		return nil, fmt.Errorf("limit memory: %w", err)
+	}
+	return g, nil
+}
+
+// UnifiedPath returns the group's directory in the unified hierarchy.
+func (g *Group) UnifiedPath() string { return g.paths.Unified }
+
+// Procs lists the host pids of the group's processes. Zombies are not among them.
+func (g *Group) Procs() ([]int, error) { return procs(g.paths.Unified) }
+
+// CPUTime returns the processor time that the group has used.
+func (g *Group) CPUTime() (time.Duration, error) {
+	n, err := readKey(g.paths.Unified, "cpu.stat", "usage_usec")
+	return time.Duration(n) * time.Microsecond, err
+}
+
+// MemoryUsage returns the bytes charged to the group, page cache included.
+func (g *Group) MemoryUsage() (int64, error) {
+	b, err := os.ReadFile(filepath.Join(g.paths.Memory, g.memoryFile("memory.usage_in_bytes", "memory.current")))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(strings.TrimSpace(string(b)), 10, 64)
+}
+
+// OOMKills counts the processes that were killed for want of memory.
+func (g *Group) OOMKills() (int64, error) {
+	return readKey(g.paths.Memory, g.memoryFile("memory.oom_control", "memory.events"), "oom_kill")
+}
+
+// Headroom raises the memory limit by n bytes until release. Free the memory that
+// needed the room first: the kernel enforces the lower limit at once.
+func (g *Group) Headroom(n int64) (release func(), err error) {
+	// A refusal to lower the limit is put right by the next adjustment.
+	release = sync.OnceFunc(func() { _ = g.adjust(-n) })
+	if err := g.adjust(n); err != nil {
+		release()
+		return nil, fmt.Errorf("raise memory limit: %w", err)
+	}
+	return release, nil
+}
+
+func (g *Group) adjust(delta int64) error {
+	if g.limits.Memory == 0 {
+		return nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.headroom += delta
+	file := g.memoryFile("memory.limit_in_bytes", "memory.max")
+	return write(g.paths.Memory, file, strconv.FormatInt(g.limits.Memory+g.headroom, 10))
+}
+
+func (g *Group) memoryFile(v1, v2 string) string {
+	if g.paths.Memory == g.paths.Unified {
+		return v2
+	}
+	return v1
+}
+
+// Kill sends SIGKILL to the processes of the group at p, if it exists.
+func Kill(p Paths) error {
+	if err := write(p.Unified, "cgroup.kill", "1"); err != nil && !gone(err) {
+		return fmt.Errorf("kill cgroup: %w", err)
+	}
+	return nil
+}
+
+// Remove kills the processes of the group at p, frozen or not, and removes it.
+// Parts that are already gone are no error.
+func Remove(p Paths) error {
+	if err := Kill(p); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(removeTimeout)
+	for _, dir := range slices.Backward(p.all()) {
+		for wait := time.Millisecond; ; wait = min(2*wait, 20*time.Millisecond) {
+			err := os.Remove(dir)
+			if err == nil || gone(err) {
+				break
+			}
+			if time.Now().After(deadline) {
+				return fmt.Errorf("killed processes do not end: %w", err)
+			}
+			time.Sleep(wait)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+type caps struct{ effective, permitted, inheritable uint64 }
+
+// changeCaps edits the capabilities of the calling thread.
+func changeCaps(edit func(*caps)) error {
+	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+	var d [2]unix.CapUserData
+	if err := unix.Capget(&header, &d[0]); err != nil {
+		return err
+	}
+	join := func(low, high uint32) uint64 { return uint64(low) | uint64(high)<<32 }
+	c := caps{join(d[0].Effective, d[1].Effective), join(d[0].Permitted, d[1].Permitted), join(d[0].Inheritable, d[1].Inheritable)}
+	edit(&c)
+	for i := range d {
+		shift := 32 * i
+		d[i] = unix.CapUserData{Effective: uint32(c.effective >> shift), Permitted: uint32(c.permitted >> shift), Inheritable: uint32(c.inheritable >> shift)}
+	}
+	return unix.Capset(&header, &d[0])
+}
+
+// withFileCreds runs f with id as the owner of new files, and with only the given
+// capabilities in effect. The caller must be root, and locked to its thread.
+func withFileCreds(id int, effective uint64, f func() error) error {
+	become := func(id int, effective uint64) error {
+		err := errors.Join(
+			changeCaps(func(c *caps) { c.effective = c.permitted }),
+			unix.Setfsgid(id), unix.Setfsuid(id),
+			changeCaps(func(c *caps) { c.effective = c.permitted & effective }))
+		if err != nil {
+			return fmt.Errorf("change credentials: %w", err)
+		}
+		return nil
+	}
+	err := become(id, effective)
+	if err == nil {
+		err = f()
+	}
+	return errors.Join(err, become(0, ^uint64(0)))
+}

@@ -1,0 +1,92 @@
+package sandbox
+
+import (
+	"slices"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// lastReviewed is the highest system call whose state has been considered. Later
+// ones, and the x32 ones above them, answer ENOSYS as on an older kernel.
+const lastReviewed = unix.SYS_REMOVEXATTRAT
+
+// absent calls answer ENOSYS, so that programs fall back.
+var absent = []uint32{
+	// They make state that cannot be saved.
+	unix.SYS_IO_URING_SETUP, unix.SYS_IO_URING_ENTER, unix.SYS_IO_URING_REGISTER,
+	unix.SYS_IO_SETUP, unix.SYS_IO_DESTROY, unix.SYS_IO_SUBMIT, unix.SYS_IO_CANCEL, unix.SYS_IO_GETEVENTS, unix.SYS_IO_PGETEVENTS,
+	unix.SYS_USERFAULTFD, unix.SYS_PERF_EVENT_OPEN, unix.SYS_BPF, unix.SYS_FANOTIFY_INIT, unix.SYS_FANOTIFY_MARK,
+	unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL,
+	unix.SYS_LANDLOCK_CREATE_RULESET, unix.SYS_LANDLOCK_ADD_RULE, unix.SYS_LANDLOCK_RESTRICT_SELF, unix.SYS_LSM_SET_SELF_ATTR,
+	unix.SYS_MEMFD_SECRET, unix.SYS_MSEAL, unix.SYS_MAP_SHADOW_STACK, unix.SYS_MODIFY_LDT,
+	unix.SYS_PKEY_ALLOC, unix.SYS_PKEY_FREE, unix.SYS_PKEY_MPROTECT,
+	unix.SYS_MBIND, unix.SYS_SET_MEMPOLICY, unix.SYS_GET_MEMPOLICY, unix.SYS_SET_MEMPOLICY_HOME_NODE, unix.SYS_MIGRATE_PAGES, unix.SYS_MOVE_PAGES,
+	// They tell of the host.
+	unix.SYS_SYSLOG, unix.SYS_USTAT, unix.SYS_SYSFS, unix.SYS_QUOTACTL, unix.SYS_QUOTACTL_FD, unix.SYS_USELIB,
+}
+
+// forbidden calls answer EPERM. The actor lacks the capabilities for them anyway.
+var forbidden = []uint32{
+	unix.SYS_MOUNT, unix.SYS_UMOUNT2, unix.SYS_PIVOT_ROOT, unix.SYS_OPEN_TREE, unix.SYS_MOVE_MOUNT, unix.SYS_MOUNT_SETATTR,
+	unix.SYS_FSOPEN, unix.SYS_FSCONFIG, unix.SYS_FSMOUNT, unix.SYS_FSPICK, unix.SYS_SETNS, unix.SYS_OPEN_BY_HANDLE_AT,
+}
+
+// Offsets in the kernel's struct seccomp_data. An argument's low half comes first.
+const (
+	dataNr   = 0
+	dataArch = 4
+	dataArgs = 16
+)
+
+type program = []bpf.Instruction
+
+func load(offset uint32) program { return program{bpf.LoadAbsolute{Off: offset, Size: 4}} }
+
+func answer(errno unix.Errno) program {
+	return program{bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(errno)}}
+}
+
+// when runs body, which must return, if the loaded word compares so with any of values.
+func when(cond bpf.JumpTest, values []uint32, body ...program) (p program) {
+	then := slices.Concat(body...)
+	for i, v := range values {
+		jump := bpf.JumpIf{Cond: cond, Val: v, SkipTrue: uint8(len(values) - 1 - i)}
+		if i == len(values)-1 {
+			jump.SkipFalse = uint8(len(then))
+		}
+		p = append(p, jump)
+	}
+	return append(p, then...)
+}
+
+// filter returns the actor's seccomp program. Only fcntl and socket calls depend on
+// their arguments, so the kernel caches its verdict on all others.
+func filter() program {
+	allow := program{bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}}
+	protocols := func(allowed ...uint32) program {
+		return slices.Concat(load(dataArgs+2*8), when(bpf.JumpEqual, allowed, allow), answer(unix.EPROTONOSUPPORT))
+	}
+	return slices.Concat(
+		load(dataArch),
+		when(bpf.JumpNotEqual, []uint32{unix.AUDIT_ARCH_X86_64}, answer(unix.ENOSYS)),
+		load(dataNr),
+		when(bpf.JumpGreaterThan, []uint32{lastReviewed}, answer(unix.ENOSYS)),
+		when(bpf.JumpEqual, absent, answer(unix.ENOSYS)),
+		when(bpf.JumpEqual, forbidden, answer(unix.EPERM)),
+		// sync would wait for every volume on the host. Only a cut makes writes last,
+		// and it takes them all, so there is nothing to do.
+		when(bpf.JumpEqual, []uint32{unix.SYS_SYNC}, answer(0)),
+		when(bpf.JumpEqual, []uint32{unix.SYS_FCNTL},
+			load(dataArgs+8),
+			when(bpf.JumpEqual, []uint32{unix.F_NOTIFY}, answer(unix.EINVAL)), // as without dnotify
+			allow),
+		when(bpf.JumpEqual, []uint32{unix.SYS_SOCKET, unix.SYS_SOCKETPAIR},
+			load(dataArgs),
+			when(bpf.JumpEqual, []uint32{unix.AF_UNIX}, allow),
+			when(bpf.JumpEqual, []uint32{unix.AF_INET, unix.AF_INET6}, protocols(0, unix.IPPROTO_TCP, unix.IPPROTO_UDP)),
+			when(bpf.JumpEqual, []uint32{unix.AF_NETLINK}, protocols(unix.NETLINK_ROUTE)),
+			answer(unix.EAFNOSUPPORT)),
+		allow,
+	)
+}

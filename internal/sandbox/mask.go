@@ -1,0 +1,152 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// hidden matches what names the host or grants access, even if others may read it.
+var hidden = []string{
+	"/etc/stet", "/usr/local/etc/stet", "/etc/machine-id", "/etc/environment", "/etc/environment.d",
+	"/etc/shadow*", "/etc/gshadow*", "/etc/fstab", "/etc/crypttab", "/etc/krb5.keytab", "/etc/netrc",
+	"/etc/ssh/ssh_host_*", "/etc/ssl/private", "/etc/pki/tls/private", "/etc/letsencrypt", "/etc/wireguard",
+	"/etc/apt/auth.conf", "/etc/apt/auth.conf.d", "/etc/docker", "/etc/kubernetes", "/etc/rancher", "/etc/cloud",
+	"/etc/boto.cfg", "/etc/*.key", "/etc/*/*.key",
+}
+
+// suspect matches the settings of package tools, which are hidden if they hold a credential.
+var suspect = []string{
+	"/etc/apt/apt.conf", "/etc/apt/apt.conf.d/*", "/etc/apt/sources.list", "/etc/apt/sources.list.d/*",
+	"/etc/yum.conf", "/etc/yum.repos.d/*", "/etc/dnf/dnf.conf",
+	"/etc/npmrc", "/usr/etc/npmrc", "/usr/local/etc/npmrc", "/usr/lib/node_modules/npm/npmrc", "/usr/local/lib/node_modules/npm/npmrc",
+	"/etc/pip.conf", "/etc/xdg/pip/pip.conf", "/usr/pip.conf", "/etc/uv/uv.toml", "/etc/conda/.condarc", "/etc/conda/condarc",
+	"/etc/gitconfig", "/etc/wgetrc", "/etc/gemrc", "/etc/maven/settings.xml", "/etc/profile.d/*", "/usr/local/go/go.env",
+}
+
+// credential matches a line that is no comment and has a user in a URL, or a word for a secret.
+var credential = regexp.MustCompile(`(?im)^[ \t]*(?:[^#;\s].*)?(?:://[^/\s]*@|_auth|token|passw|secret|authorization|api[_-]?key)`)
+
+// walked are the directories whose private files are hidden as well as unreadable,
+// so that tools can create their own: /etc/shadow, or dpkg's locks.
+var walked = []string{"/etc", "/var/lib/dpkg", "/var/lib/rpm"}
+
+// private reports whether others may not read a file, or list and enter a directory.
+func private(mode fs.FileMode) bool {
+	return mode&0o004 == 0 || mode.IsDir() && mode&0o001 == 0
+}
+
+// secrets lists the paths to hide below the system directory dir.
+func secrets(dir string, extra []string) []string {
+	paths := slices.Clone(extra)
+	for _, pattern := range slices.Concat(hidden, suspect) {
+		if !strings.HasPrefix(pattern, dir+"/") {
+			continue
+		}
+		matches, _ := filepath.Glob(pattern)
+		for _, path := range matches {
+			if slices.Contains(hidden, pattern) {
+				paths = append(paths, path)
+			} else if holdsCredential(path) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	if slices.Contains(walked, dir) {
+		// What cannot be examined is left to the inner overlay, which refuses to read it.
+		_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
+			if err != nil || e.Type() == fs.ModeSymlink {
+				return nil
+			}
+			if info, err := e.Info(); err == nil && private(info.Mode()) {
+				paths = append(paths, path)
+			}
+			if e.IsDir() && (path == "/var/lib/dpkg/info" || slices.Contains(paths, path)) {
+				return fs.SkipDir // dpkg's thousands of file lists are all public
+			}
+			return nil
+		})
+	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasPrefix(path, dir+"/") })
+	slices.Sort(paths) // parents first
+	return slices.Compact(paths)
+}
+
+func holdsCredential(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	b, err := os.ReadFile(path)
+	return err != nil || credential.Match(b)
+}
+
+// writeMask fills layer, which lies over the host's dir, with a whiteout for each
+// secret and with the files that describe the actor.
+func (a *assembly) writeMask(dir, layer string) error {
+	if err := a.mirrorDir(dir, layer); err != nil {
+		return err
+	}
+	var own map[string][]byte
+	if dir == "/etc" {
+		own = map[string][]byte{
+			"/etc/hostname":    []byte(a.Hostname + "\n"),
+			"/etc/hosts":       fmt.Appendf(nil, "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n127.0.1.1\t%s\n", a.Hostname),
+			"/etc/resolv.conf": a.ResolvConf,
+		}
+	}
+	for path, content := range own {
+		path = layer + strings.TrimPrefix(path, dir)
+		if err := errors.Join(os.WriteFile(path, content, 0o644), os.Chown(path, a.HostID, a.HostID)); err != nil {
+			return err
+		}
+	}
+	for _, path := range secrets(dir, a.Hide) {
+		if err := a.whiteout(dir, layer, strings.TrimPrefix(path, dir)); err != nil {
+			return fmt.Errorf("hide %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (a *assembly) whiteout(dir, layer, rel string) error {
+	var err error
+	for i := 1; i < len(rel) && err == nil; i++ {
+		if rel[i] == '/' {
+			err = a.mirrorDir(dir+rel[:i], layer+rel[:i])
+		}
+	}
+	if err == nil {
+		err = unix.Mknod(layer+rel, unix.S_IFCHR, 0)
+	}
+	// There is nothing to do if a parent is missing or hidden, or the actor has its own.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+// mirrorDir makes path a directory with the mode and owner of the host's source.
+func (a *assembly) mirrorDir(source, path string) error {
+	info, err := os.Lstat(source)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		return unix.ENOTDIR
+	}
+	if err := os.Mkdir(path, info.Mode()); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	st := info.Sys().(*syscall.Stat_t)
+	return os.Chown(path, a.HostID+int(min(st.Uid, IDs-2)), a.HostID+int(min(st.Gid, IDs-2)))
+}

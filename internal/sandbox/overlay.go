@@ -1,0 +1,89 @@
+package sandbox
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// systemDirs are the host's directories that an actor sees, where the host has them.
+// One that is a link on the host is the same link in the actor.
+var systemDirs = []string{
+	"/usr", "/etc", "/opt", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32",
+	"/var/lib/dpkg", "/var/lib/rpm",
+}
+
+func (a *assembly) mountSystemDirs() error {
+	root, err := os.OpenRoot(plainRoot)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, dir := range systemDirs {
+		if info, err := os.Lstat(dir); err != nil || !info.IsDir() {
+			continue
+		}
+		err := ensureDir(root, dir)
+		if errors.Is(err, errNotDir) {
+			continue // the actor came from a host without it, and has its own use for the name
+		}
+		if err == nil {
+			err = a.mountSystemDir(root, dir)
+		}
+		if err != nil {
+			return fmt.Errorf("show the host's %s: %w", dir, err)
+		}
+	}
+	return nil
+}
+
+// mountSystemDir stacks two overlays. An overlay reaches its layers with the
+// credentials of whoever mounted it. The inner one is mounted by someone who owns
+// nothing in it and overrides no permission, so it yields only what any user of the
+// host may read. The outer one lets the actor own and change all of that.
+func (a *assembly) mountSystemDir(root *os.Root, dir string) error {
+	name := strings.ReplaceAll(dir[1:], "/", "-")
+	host, masks, public := workbench+"/host-"+name, workbench+"/mask-"+name, workbench+"/public-"+name
+	if err := bind(dir, host, a.idmap(unix.MOUNT_ATTR_RDONLY)); err != nil {
+		return err
+	}
+	if err := a.writeMask(dir, masks); err != nil {
+		return err
+	}
+	probe := rand.Text()
+	if err := errors.Join(os.Mkdir(public, 0o755), os.WriteFile(filepath.Join(masks, probe), nil, 0o644)); err != nil {
+		return err
+	}
+	err := withFileCreds(0, 1<<unix.CAP_SYS_ADMIN, func() error {
+		return mountAt("host", public, "overlay", unix.MS_RDONLY, "xino=on,lowerdir="+masks+":"+host)
+	})
+	if err != nil {
+		return err
+	}
+
+	upper, work := "/"+name, "/"+name+".work"
+	if err := errors.Join(ensureDir(root, privateDir+upper), ensureDir(root, privateDir+work)); err != nil {
+		return err
+	}
+	// Without CAP_DAC_READ_SEARCH the overlay stores no handle of a host's file in the
+	// volume, and with xino off a file's device tells which layer it is in.
+	err = withFileCreds(a.HostID, ^uint64(1<<unix.CAP_DAC_READ_SEARCH|1<<unix.CAP_SYS_RESOURCE), func() error {
+		return mountAt("overlay", newRoot+dir, "overlay", unix.MS_NODEV|unix.MS_NOATIME, fmt.Sprintf(
+			"xino=off,index=off,metacopy=off,uuid=off,redirect_dir=on,lowerdir=%s,upperdir=%s,workdir=%s",
+			public, mappedDir+upper, mappedDir+work))
+	})
+	if err != nil {
+		return err
+	}
+	var st unix.Stat_t
+	if err := unix.Stat(filepath.Join(newRoot, dir, probe), &st); err != nil {
+		return fmt.Errorf("find the lower layer's device: %w", err)
+	}
+	a.mounts = append(a.mounts, mount{Path: dir, HostDevice: st.Dev})
+	return os.Remove(filepath.Join(masks, probe))
+}
