@@ -1,0 +1,142 @@
+// A self-checking agent. workloads.go describes what it does.
+#include <arpa/inet.h>
+#include <err.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/random.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { CHUNK = 16384, PER_MIB = 64, POOL = 16 << 20 };
+#define TOOL "while read -r n; do [ \"$(wc -c <transcript)\" -ge \"$n\" ] || touch torn; done"
+#define MUST(holds) ((holds) ? (void)0 : err(1, "%s", #holds))
+
+static unsigned char pool[POOL], scratch[CHUNK], **context;
+static long *versions, memory_chunks, file_chunks, turn, writes, written;
+static double chunks_per_ms, debt, gap, last, last_tool;
+static volatile unsigned thought;
+static const char *bad = "";
+static int sleep_ms, transcript;
+static FILE *tool;
+
+static int setting(const char *name, int otherwise) { return getenv(name) ? atoi(getenv(name)) : otherwise; }
+
+static double now_ms(void) {
+  struct timespec t;
+  clock_gettime(CLOCK_MONOTONIC, &t);
+  return t.tv_sec * 1e3 + t.tv_nsec / 1e6;
+}
+
+static void require(int holds, const char *problem) {
+  if (!holds && !*bad) bad = problem;
+}
+
+static const unsigned char *expected(long i) { return pool + (i * 1000003 + versions[i] * 7919) % (POOL - CHUNK); }
+
+static int open_file_of(long i, int flags) {
+  char path[32];
+  snprintf(path, sizeof path, "work/%ld", (i - memory_chunks) / PER_MIB);
+  int fd = open(path, flags, 0644);
+  MUST(fd >= 0);
+  return fd;
+}
+
+// visit checks a chunk, and perhaps gives it a new version.
+static void visit(long i, int rewrite) {
+  int fd = i < memory_chunks ? -1 : open_file_of(i, O_RDWR);
+  if (fd >= 0) MUST(pread(fd, scratch, CHUNK, i % PER_MIB * CHUNK) == CHUNK);
+  require(!memcmp(fd < 0 ? context[i] : scratch, expected(i), CHUNK), fd < 0 ? "a memory chunk is wrong" : "a file chunk is wrong");
+  if (rewrite) {
+    versions[i]++;
+    writes++;
+    if (fd < 0) memcpy(context[i], expected(i), CHUNK);
+    else MUST(pwrite(fd, expected(i), CHUNK, i % PER_MIB * CHUNK) == CHUNK);
+  }
+  if (fd >= 0) close(fd);
+}
+
+static void fill(void) {
+  for (long got = 0, n; got < POOL; got += n) MUST((n = getrandom(pool + got, POOL - got, 0)) > 0);
+  srandom(pool[0] << 16 | pool[1] << 8 | pool[2]);
+  int mask = setting("DENSE", 0) ? 255 : 15;
+  for (int i = 0; i < POOL; i++) pool[i] = i & 32 ? 65 + (i & 31) : pool[i] & mask;
+  memory_chunks = setting("MEMORY_MIB", 64) * PER_MIB;
+  file_chunks = setting("FILES_MIB", 64) * PER_MIB;
+  MUST(versions = calloc(memory_chunks + file_chunks, sizeof *versions));
+  MUST(context = calloc(memory_chunks, sizeof *context));
+  for (long i = 0; i < memory_chunks; i++) {
+    MUST(context[i] = malloc(CHUNK));
+    memcpy(context[i], expected(i), CHUNK);
+  }
+  MUST(mkdir("work", 0755) == 0);
+  for (long first = memory_chunks; first < memory_chunks + file_chunks; first += PER_MIB) {
+    int fd = open_file_of(first, O_WRONLY | O_CREAT);
+    for (long i = first; i < first + PER_MIB; i++) MUST(write(fd, expected(i), CHUNK) == CHUNK);
+    close(fd);
+  }
+  MUST((transcript = open("transcript", O_WRONLY | O_CREAT, 0644)) >= 0);
+}
+
+static void step(void) {
+  double now = now_ms();
+  if (now - last - sleep_ms > gap) gap = now - last - sleep_ms;
+  if ((debt += (now - last) * chunks_per_ms) > PER_MIB) debt = PER_MIB;
+  last = now;
+  for (int i = 0; i < 50000; i++) thought = thought * 1103515245 + 12345;
+  for (; debt >= 1; debt--) visit(writes % 8 == 7 ? memory_chunks + random() % file_chunks : random() % memory_chunks, 1);
+  struct stat st;
+  require(stat("transcript", &st) == 0 && st.st_size == written, "the transcript disagrees with memory");
+  written += dprintf(transcript, "%ld\n", ++turn);
+  if (chunks_per_ms > 0 && now - last_tool > 1000) {
+    last_tool = now;
+    MUST(dprintf(fileno(tool), "%ld\n", written) > 0);
+  }
+}
+
+static void check(void) {
+  long sum = 0;
+  for (long i = 0; i < memory_chunks + file_chunks; i++) {
+    visit(i, 0);
+    sum += versions[i];
+  }
+  require(sum == writes, "the versions disagree with their count");
+  require(access("torn", F_OK) != 0, "the tool shell disagrees");
+  last = now_ms();
+}
+
+static void answer(int client) {
+  char request[4096] = "", reply[512];
+  if (read(client, request, sizeof request - 1) > 0) {
+    if (!strncmp(request, "GET /check ", 11)) check();
+    int n = snprintf(reply, sizeof reply, "HTTP/1.0 200 OK\r\n\r\n{\"turn\":%ld,\"gap_ms\":%.3f,\"bad\":\"%s\"}", turn, gap, bad);
+    send(client, reply, n, MSG_NOSIGNAL);
+    gap = 0;
+  }
+  close(client);
+}
+
+int main(void) {
+  chunks_per_ms = setting("RATE_KIB", 5120) / 16.0 / 1000;
+  sleep_ms = setting("SLEEP_MS", 1);
+  MUST(tool = popen(TOOL, "w"));
+  fill();
+  struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(8080), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  int listener = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+  MUST(bind(listener, (struct sockaddr *)&address, sizeof address) == 0 && listen(listener, 64) == 0);
+  struct pollfd fds[64] = {{.fd = listener, .events = POLLIN}};
+  int count = 1;
+  for (last = now_ms();; step()) {
+    if (poll(fds, count, sleep_ms) <= 0) continue;
+    for (int i = count - 1; i > 0; i--) {
+      if (!fds[i].revents) continue;
+      answer(fds[i].fd);
+      fds[i] = fds[--count];
+    }
+    int client = fds[0].revents && count < 64 ? accept(listener, NULL, NULL) : -1;
+    if (client >= 0) fds[count++] = (struct pollfd){.fd = client, .events = POLLIN};
+  }
+}

@@ -1,0 +1,115 @@
+"""A self-checking agent. workloads.go describes what it does."""
+
+import json
+import os
+import random
+import subprocess
+import time
+from collections import deque
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+CHUNK, PER_MIB, POOL = 16384, 64, 16 << 20
+TOOL = 'while read -r n; do [ "$(wc -c <transcript)" -ge "$n" ] || touch torn; done'
+
+
+def setting(name: str, otherwise: int) -> int:
+    return int(os.environ.get(name, otherwise))
+
+
+class Agent:
+    def __init__(self) -> None:
+        self.rate = setting("RATE_KIB", 5120) / 16
+        self.sleep = setting("SLEEP_MS", 1) / 1000
+        self.tool = subprocess.Popen(["sh", "-c", TOOL], stdin=subprocess.PIPE, bufsize=0)
+        mask = 255 if setting("DENSE", 0) else 15
+        pool = bytearray(os.urandom(POOL).translate(bytes(b & mask for b in range(256))))
+        for i in range(32, 64):
+            pool[i::64] = bytes([33 + i]) * (POOL // 64)
+        self.pool = bytes(pool)
+        self.memory_chunks = setting("MEMORY_MIB", 64) * PER_MIB
+        self.file_chunks = setting("FILES_MIB", 64) * PER_MIB
+        self.versions = [0] * (self.memory_chunks + self.file_chunks)
+        self.context = [bytearray(self.expected(i)) for i in range(self.memory_chunks)]
+        os.mkdir("work")
+        for f in range(self.file_chunks // PER_MIB):
+            first = self.memory_chunks + f * PER_MIB
+            Path(f"work/{f}").write_bytes(b"".join(self.expected(first + j) for j in range(PER_MIB)))
+        self.transcript = os.open("transcript", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        self.history: deque[dict[str, int]] = deque(maxlen=1000)
+        self.turn = self.writes = self.written = 0
+        self.debt = self.gap = 0.0
+        self.bad = ""
+        self.last = self.last_tool = time.monotonic()
+
+    def expected(self, i: int) -> bytes:
+        at = (i * 1000003 + self.versions[i] * 7919) % (POOL - CHUNK)
+        return self.pool[at : at + CHUNK]
+
+    def require(self, holds: bool, problem: str) -> None:
+        if not holds and not self.bad:
+            self.bad = problem
+
+    def visit(self, i: int, rewrite: bool) -> None:
+        """Check a chunk, and perhaps give it a new version."""
+        file, slot = divmod(i - self.memory_chunks, PER_MIB)
+        fd = -1 if file < 0 else os.open(f"work/{file}", os.O_RDWR)
+        found = self.context[i] if fd < 0 else os.pread(fd, CHUNK, slot * CHUNK)
+        self.require(found == self.expected(i), f"chunk {i} is wrong")
+        if rewrite:
+            self.versions[i] += 1
+            self.writes += 1
+            if fd < 0:
+                self.context[i][:] = self.expected(i)
+            else:
+                os.pwrite(fd, self.expected(i), slot * CHUNK)
+        if fd >= 0:
+            os.close(fd)
+
+    def step(self) -> None:
+        now = time.monotonic()
+        self.gap = max(self.gap, now - self.last - self.sleep)
+        self.debt = min(self.debt + (now - self.last) * self.rate, PER_MIB)
+        self.last = now
+        thought = sum(i * self.turn % 7 for i in range(2000))
+        while self.debt >= 1:
+            self.debt -= 1
+            if self.writes % 8 == 7:
+                self.visit(self.memory_chunks + random.randrange(self.file_chunks), True)
+            else:
+                self.visit(random.randrange(self.memory_chunks), True)
+        self.turn += 1
+        self.history.append({"turn": self.turn, "thought": thought})
+        self.require(os.path.getsize("transcript") == self.written, "the transcript disagrees with memory")
+        self.written += os.write(self.transcript, b"%d\n" % self.turn)
+        if self.rate > 0 and now - self.last_tool > 1 and self.tool.stdin:
+            self.last_tool = now
+            self.tool.stdin.write(b"%d\n" % self.written)
+
+    def check(self) -> None:
+        for i in range(len(self.versions)):
+            self.visit(i, False)
+        self.require(sum(self.versions) == self.writes, "the versions disagree with their count")
+        self.require(not os.path.exists("torn") and self.tool.poll() is None, "the tool shell disagrees")
+        self.last = time.monotonic()
+
+
+agent = Agent()
+
+
+class Handler(BaseHTTPRequestHandler):
+    timeout = 1
+
+    def do_GET(self) -> None:
+        if self.path == "/check":
+            agent.check()
+        body = json.dumps({"turn": agent.turn, "gap_ms": agent.gap * 1000, "bad": agent.bad}).encode()
+        agent.gap = 0
+        self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+
+server = HTTPServer(("127.0.0.1", 8080), Handler)
+server.timeout = agent.sleep
+while True:
+    agent.step()
+    server.handle_request()
