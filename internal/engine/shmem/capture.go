@@ -1,0 +1,166 @@
+package shmem
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A Set collects the objects of one cut.
+type Set struct {
+	tracker *Tracker
+
+	mu      sync.Mutex
+	members []*member
+	byKey   map[key]ID
+}
+
+type member struct {
+	Object
+	key key
+	fd  int // the worker's own, for reading
+}
+
+// Begin starts a cut. The caller must close the set.
+func (t *Tracker) Begin() *Set { return &Set{tracker: t, byKey: map[key]ID{}} }
+
+// Ahead stages what has changed in the objects that the running processes hold,
+// so that the pause has little to copy. It is only a head start: what it misses,
+// Capture finds. A cut or Close must follow.
+func (t *Tracker) Ahead(ctx context.Context, pids []int) error {
+	s := t.Begin()
+	defer s.closeFiles()
+	for _, pid := range pids {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		s.addAllIn(fmt.Sprintf("/proc/%d/map_files/", pid))
+		s.addAllIn(fmt.Sprintf("/proc/%d/fd/", pid))
+	}
+	_ = s.update() // an object may shrink under it; Capture repeats any lasting error
+	return ctx.Err()
+}
+
+// addAllIn adds the objects behind a directory of magic links that may change at any time.
+func (s *Set) addAllIn(dir string) {
+	links, _ := os.ReadDir(dir)
+	for _, link := range links {
+		var st unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, dir+link.Name(), unix.AT_STATX_DONT_SYNC, 0, &st)
+		if err == nil && OnDevice(unix.Mkdev(st.Dev_major, st.Dev_minor)) {
+			_, _ = s.AddLink(dir + link.Name())
+		}
+	}
+}
+
+// AddLink is like Add for a magic link of /proc.
+func (s *Set) AddLink(link string) (ID, error) {
+	fd, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", link, err)
+	}
+	defer unix.Close(fd)
+	return s.Add(fd)
+}
+
+// Add names the object behind fd, which may be O_PATH and is not kept.
+// Goroutines may call it at once, but not after Capture has begun.
+func (s *Set) Add(fd int) (ID, error) {
+	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		return 0, fmt.Errorf("stat shared memory: %w", err)
+	}
+	if !OnDevice(st.Dev) {
+		return 0, tracee.Unsupported("shared memory in huge or secret pages")
+	}
+	name, err := os.Readlink(selfLink(fd))
+	if err != nil {
+		return 0, err
+	}
+	k := key{st.Ino, strings.HasPrefix(name, "/SYSV")}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if id := s.byKey[k]; id != 0 {
+		return id, nil
+	}
+	m := &member{key: k, Object: Object{Size: uint64(st.Size), Mode: st.Mode &^ unix.S_IFMT}}
+	m.UID, m.GID = s.tracker.inside(st.Uid), s.tracker.inside(st.Gid)
+	if m.fd, err = unix.Open(selfLink(fd), unix.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+		return 0, fmt.Errorf("open shared memory: %w", err)
+	}
+	if name, ok := strings.CutPrefix(name, "/memfd:"); ok {
+		m.Memfd = &Memfd{Name: []byte(strings.TrimSuffix(name, " (deleted)"))}
+		if m.Memfd.Seals, err = unix.FcntlInt(uintptr(m.fd), unix.F_GET_SEALS, 0); err != nil {
+			unix.Close(m.fd)
+			return 0, fmt.Errorf("read seals: %w", err)
+		}
+	}
+	s.members = append(s.members, m)
+	s.byKey[k] = ID(len(s.members))
+	return s.byKey[k], nil
+}
+
+func (t *Tracker) inside(hostID uint32) uint32 { return hostID - uint32(t.sandbox.HostID()) }
+
+// Capture stages the content of every object that was added, and of every
+// System V segment. The actor must be stopped.
+func (s *Set) Capture() error {
+	defer s.tracker.stage.Hurry()()
+	if err := s.addSegments(); err != nil {
+		return fmt.Errorf("System V shared memory: %w", err) //nolint:staticcheck // a proper name
+	}
+	if err := s.update(); err != nil {
+		return fmt.Errorf("shared memory: %w", err)
+	}
+	return nil
+}
+
+func (s *Set) update() error {
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for _, m := range s.members {
+		mirror := s.tracker.mirror(m.key)
+		m.Space = mirror.space
+		g.Go(func() error { return mirror.update(s.tracker.stage, m.fd, m.Size) })
+	}
+	return g.Wait()
+}
+
+// Finish returns the saved form of a captured set, and the spaces that it needs.
+func (s *Set) Finish() (state *State, spaces []string) {
+	state = &State{}
+	for _, m := range s.members {
+		state.Objects, spaces = append(state.Objects, m.Object), append(spaces, m.Space)
+	}
+	s.Close()
+	for k := range s.tracker.mirrors {
+		if s.byKey[k] == 0 {
+			delete(s.tracker.mirrors, k)
+		}
+	}
+	return state, spaces
+}
+
+// Close lets go of the actor's objects. It may follow Finish. Unmapping large
+// objects takes a while, so call it after the pause.
+func (s *Set) Close() {
+	s.closeFiles()
+	s.tracker.Close()
+}
+
+func (s *Set) closeFiles() {
+	for _, m := range s.members {
+		if m.fd >= 0 {
+			unix.Close(m.fd)
+			m.fd = -1
+		}
+	}
+}

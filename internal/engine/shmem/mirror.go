@@ -1,0 +1,165 @@
+package shmem
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/stage"
+)
+
+// chunkSize is the unit in which hashes are kept and work is shared out.
+const chunkSize = 1 << 20
+
+// hashes describes the saved pages of one chunk. The zero hash is an absent page.
+type hashes [chunkSize / page.Size]xxh3.Uint128
+
+var (
+	seed    = rand.Uint64()
+	unknown = xxh3.Uint128{Hi: 1} // matches no page, but is not absent
+	buffers = sync.Pool{New: func() any { p := stage.Buffer(chunkSize); return &p }}
+)
+
+func hash(p []byte) xxh3.Uint128 { return xxh3.Hash128Seed(p, seed) }
+
+// A mirror describes a space, as the last commit and the stage have it together.
+// Because it knows content alone, it stays right even if its inode number is reused.
+type mirror struct {
+	space string
+
+	mu     sync.Mutex
+	chunks map[uint64]*hashes // by offset / chunkSize
+
+	// view maps the object from Ahead to the end of the cut, so that the pause takes no page faults.
+	view []byte
+}
+
+func newMirror(space string) *mirror { return &mirror{space: space, chunks: map[uint64]*hashes{}} }
+
+func (m *mirror) chunk(n uint64) *hashes {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.chunks[n] == nil {
+		m.chunks[n] = new(hashes)
+	}
+	return m.chunks[n]
+}
+
+// loaded records pages that a restore has read from the space.
+func (m *mirror) loaded(p []byte, off uint64) {
+	for one := range slices.Chunk(p, page.Size) {
+		m.chunk(off / chunkSize)[off%chunkSize/page.Size] = hash(one)
+		off += page.Size
+	}
+}
+
+func (m *mirror) unmap() {
+	if m.view != nil {
+		_ = unix.Munmap(m.view) // cannot fail for a whole mapping
+		m.view = nil
+	}
+}
+
+// update stages the difference between the mirror and the object behind fd.
+// If the object changes meanwhile, the mirror still describes what was staged.
+func (m *mirror) update(st *stage.Stage, fd int, size uint64) error {
+	if size = page.Ceil(size); uint64(len(m.view)) != size {
+		m.unmap()
+	}
+	if m.view == nil && size > 0 {
+		view, err := unix.Mmap(fd, 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
+		if err != nil {
+			return fmt.Errorf("mmap: %w", err)
+		}
+		m.view = view
+	}
+	data, err := allocated(fd, size)
+	if err != nil {
+		return err
+	}
+	for _, r := range data {
+		for n := r.Start / chunkSize; n*chunkSize < r.End; n++ {
+			m.chunk(n)
+		}
+	}
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for n, known := range m.chunks {
+		here := data.Intersect(page.Ranges{{Start: n * chunkSize, End: (n + 1) * chunkSize}})
+		if len(here) == 0 {
+			st.Discard(m.space, page.Range{Start: n * chunkSize, End: (n + 1) * chunkSize})
+			delete(m.chunks, n)
+			continue
+		}
+		g.Go(func() error { return m.updateChunk(st, n*chunkSize, known, here) })
+	}
+	return g.Wait()
+}
+
+var errShrunk = errors.New("object shrank while it was read")
+
+func (m *mirror) updateChunk(st *stage.Stage, base uint64, known *hashes, data page.Ranges) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if r := recover(); r != nil {
+			if _, fault := r.(interface{ Addr() uintptr }); !fault {
+				panic(r)
+			}
+			err = errShrunk
+		}
+	}()
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	next, content := *known, (*buf)[:0]
+	var changed, gone page.Ranges
+	for i := range known {
+		r := page.Range{Start: base + uint64(i)*page.Size, End: base + uint64(i+1)*page.Size}
+		switch {
+		case !data.Contains(r.Start):
+			if next[i] = (xxh3.Uint128{}); next[i] != known[i] {
+				gone = gone.Append(r)
+			}
+		case known[i] != hash(m.view[r.Start:r.End]):
+			content = append(content, m.view[r.Start:r.End]...)
+			next[i], known[i] = hash(content[len(content)-page.Size:]), unknown
+			changed = changed.Append(r)
+		}
+	}
+	st.Discard(m.space, gone...)
+	if len(changed) > 0 {
+		err = st.WritePages(m.space, changed, content)
+	}
+	for _, r := range gone {
+		clear(known[(r.Start-base)/page.Size : (r.End-base)/page.Size])
+	}
+	if err == nil {
+		*known = next
+	}
+	return err
+}
+
+// allocated lists the pages that are not holes. Reading a hole through a mapping would fill it.
+func allocated(fd int, size uint64) (data page.Ranges, err error) {
+	for off := int64(0); uint64(off) < size; {
+		start, err := unix.Seek(fd, off, unix.SEEK_DATA)
+		if err == nil {
+			off, err = unix.Seek(fd, start, unix.SEEK_HOLE)
+		}
+		if errors.Is(err, unix.ENXIO) {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("lseek: %w", err)
+		}
+		data = data.Append(page.Range{Start: page.Floor(uint64(start)), End: min(page.Ceil(uint64(off)), size)})
+	}
+	return data, nil
+}

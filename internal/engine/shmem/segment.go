@@ -1,0 +1,151 @@
+package shmem
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+// Values from linux/shm.h.
+const (
+	shmLock    = 11
+	shmInfo    = 14
+	shmStatAny = 15
+	shmRemoved = 0o1000
+	shmLocked  = 0o2000
+)
+
+// inIPCNamespace calls f on a thread that has joined the actor's IPC namespace.
+func (t *Tracker) inIPCNamespace(f func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		done <- func() error {
+			home, err := os.Open("/proc/thread-self/ns/ipc")
+			if err != nil {
+				return err
+			}
+			defer home.Close()
+			ns, err := t.sandbox.Namespace("ipc")
+			if err != nil {
+				return err
+			}
+			defer ns.Close()
+			if err := unix.Setns(int(ns.Fd()), unix.CLONE_NEWIPC); err != nil {
+				return fmt.Errorf("setns: %w", err)
+			}
+			err = f()
+			// A thread that cannot go home stays locked, and ends with this goroutine.
+			if unix.Setns(int(home.Fd()), unix.CLONE_NEWIPC) == nil {
+				runtime.UnlockOSThread()
+			}
+			return err
+		}()
+	}()
+	return <-done
+}
+
+// addSegments describes every segment of the namespace, attached or not.
+func (s *Set) addSegments() error {
+	err := s.tracker.inIPCNamespace(func() error {
+		var desc unix.SysvShmDesc // larger than the struct shm_info that is written first
+		last, err := unix.SysvShmCtl(0, shmInfo, &desc)
+		if err != nil {
+			return fmt.Errorf("shmctl: %w", err)
+		}
+		for index := range last + 1 {
+			id, err := unix.SysvShmCtl(index, shmStatAny, &desc)
+			if errors.Is(err, unix.EINVAL) {
+				continue // an unused index
+			}
+			if err == nil {
+				err = s.addSegment(id, &desc)
+			}
+			if err != nil {
+				return fmt.Errorf("segment at index %d: %w", index, err)
+			}
+		}
+		return nil
+	})
+	for _, m := range s.members {
+		if err == nil && m.key.segment && m.Segment == nil {
+			err = tracee.Unsupported("a segment of another IPC namespace")
+		}
+	}
+	return err
+}
+
+func (s *Set) addSegment(id int, desc *unix.SysvShmDesc) error {
+	k := key{uint64(id), true}
+	if s.byKey[k] == 0 {
+		view, err := unix.SysvShmAttach(id, 0, unix.SHM_RDONLY)
+		if err != nil {
+			return fmt.Errorf("shmat: %w", err)
+		}
+		_, err = s.AddLink(mapLink(os.Getpid(), address(view), desc.Segsz))
+		if err := errors.Join(err, unix.SysvShmDetach(view)); err != nil {
+			return err
+		}
+	}
+	m, perm, inside := s.members[s.byKey[k]-1], desc.Perm, s.tracker.inside
+	m.Size, m.Mode, m.UID, m.GID = desc.Segsz, perm.Mode&0o777, inside(perm.Uid), inside(perm.Gid)
+	m.Segment = &Segment{
+		ID: int32(id), Key: perm.Key, CreatorUID: inside(perm.Cuid), CreatorGID: inside(perm.Cgid),
+		Removed: perm.Mode&shmRemoved != 0, Locked: perm.Mode&shmLocked != 0,
+	}
+	return nil
+}
+
+func mapLink(pid int, addr, size uint64) string {
+	return fmt.Sprintf("/proc/%d/map_files/%x-%x", pid, addr, addr+page.Ceil(size))
+}
+
+// createSegment makes a segment with its old id and creator, and attaches it to init.
+func (t *Tracker) createSegment(init *tracee.Process, o *Object) (addr uint64, err error) {
+	seg := o.Segment
+	err = t.inIPCNamespace(func() error {
+		return os.WriteFile("/proc/sys/kernel/shm_next_id", fmt.Append(nil, seg.ID), 0)
+	})
+	if err != nil {
+		return 0, err
+	}
+	const keep = 1<<32 - 1
+	become := func(uid, gid uint32) error {
+		_, gidErr := init.Syscall(unix.SYS_SETRESGID, keep, uint64(gid), keep)
+		_, uidErr := init.Syscall(unix.SYS_SETRESUID, keep, uint64(uid), keep)
+		return errors.Join(gidErr, uidErr)
+	}
+	if err := become(seg.CreatorUID, seg.CreatorGID); err != nil {
+		return 0, fmt.Errorf("become its creator: %w", err)
+	}
+	id, err := init.Syscall(unix.SYS_SHMGET, uint64(uint32(seg.Key)), o.Size, unix.IPC_CREAT|unix.IPC_EXCL|0o600)
+	if err := errors.Join(err, become(0, 0)); err != nil {
+		return 0, fmt.Errorf("shmget: %w", err)
+	}
+	if id != uint64(seg.ID) {
+		return 0, fmt.Errorf("segment %d came back as %d", seg.ID, id)
+	}
+	return init.Syscall(unix.SYS_SHMAT, id, 0, 0)
+}
+
+// finishSegment sets what would have been in the way of attaching.
+func (t *Tracker) finishSegment(o *Object) error {
+	return t.inIPCNamespace(func() error {
+		id, host := int(o.Segment.ID), uint32(t.sandbox.HostID())
+		desc := unix.SysvShmDesc{Perm: unix.SysvIpcPerm{Uid: host + o.UID, Gid: host + o.GID, Mode: o.Mode}}
+		_, err := unix.SysvShmCtl(id, unix.IPC_SET, &desc)
+		if err == nil && o.Segment.Locked {
+			_, err = unix.SysvShmCtl(id, shmLock, nil)
+		}
+		if err == nil && o.Segment.Removed {
+			_, err = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
+		}
+		return err
+	})
+}
