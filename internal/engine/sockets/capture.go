@@ -1,0 +1,156 @@
+package sockets
+
+import (
+	"fmt"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+)
+
+// A capture is one call of Capture.
+type capture struct {
+	sb     *sandbox.Sandbox
+	diag   *netlink.Conn
+	nsPids map[int]int // by host pid
+	passed func(fd int) (int, error)
+
+	state    State
+	todo     []Socket
+	seen     map[uint64]bool
+	inFlight map[uint64]int // our descriptors for sockets that were found in queues
+	fresh    map[kind][][]byte
+	lastID   uint64
+	scratch  []byte
+
+	unixTable map[uint64]*unixEntry
+	unix      []*unixSocket
+	tcp       []*tcpSocket
+	listeners []*tcpSocket
+	dumps     map[kind][]inetEntry
+}
+
+// Capture saves socks, and the sockets in flight between them. Every process of
+// the actor must be stopped and in procs.
+//
+// It calls passed for each descriptor in flight that is not a socket. That
+// function takes over fd, and returns a reference for Restored.Fill.
+func Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, passed func(fd int) (ref int, err error)) (*State, error) {
+	if len(socks) == 0 {
+		return &State{}, nil
+	}
+	c := &capture{
+		sb: sb, passed: passed, lastID: 1 << 62,
+		nsPids: map[int]int{}, seen: map[uint64]bool{}, inFlight: map[uint64]int{},
+		fresh: map[kind][][]byte{}, dumps: map[kind][]inetEntry{},
+	}
+	for _, p := range procs {
+		c.nsPids[p.Tgid] = p.NSPid
+	}
+	for _, s := range socks {
+		c.enqueue(s)
+	}
+	defer func() {
+		for _, fd := range c.inFlight {
+			unix.Close(fd)
+		}
+	}()
+	if err := errand.InNamespace(sb, "net", c.run); err != nil {
+		return nil, fmt.Errorf("save sockets: %w", err)
+	}
+	state := c.state
+	return &state, nil
+}
+
+func (c *capture) run() (err error) {
+	if c.diag, err = netlink.Dial(unix.NETLINK_SOCK_DIAG, nil); err != nil {
+		return err
+	}
+	defer c.diag.Close()
+	for i := 0; i < len(c.todo); i++ { // reading a queue may add more
+		if err := c.add(c.todo[i]); err != nil {
+			return fmt.Errorf("socket of pid %d: %w", c.todo[i].NSPid, err)
+		}
+	}
+	if err := c.linkUnix(); err != nil {
+		return err
+	}
+	return c.linkTCP()
+}
+
+// enqueue adds s to the sockets to save, and reports whether it is new.
+func (c *capture) enqueue(s Socket) bool {
+	if c.seen[s.Inode] {
+		return false
+	}
+	c.seen[s.Inode] = true
+	c.todo = append(c.todo, s)
+	return true
+}
+
+func (c *capture) add(s Socket) error {
+	com, err := c.identify(s)
+	if err != nil {
+		return err
+	}
+	inet := com.Family == unix.AF_INET || com.Family == unix.AF_INET6
+	switch {
+	case com.Family == unix.AF_UNIX:
+		return c.addUnix(s, com)
+	case com.Family == unix.AF_NETLINK:
+		return c.addNetlink(s.FD, com)
+	case inet && com.Type == unix.SOCK_STREAM && com.Protocol == unix.IPPROTO_TCP:
+		return c.addTCP(s.FD, com)
+	case inet && com.Type == unix.SOCK_DGRAM && com.Protocol == unix.IPPROTO_UDP:
+		return c.addUDP(s.FD, com)
+	}
+	return tracee.Unsupported("socket of family %d, type %d, protocol %d", com.Family, com.Type, com.Protocol)
+}
+
+func (c *capture) identify(s Socket) (Common, error) {
+	var st unix.Stat_t
+	if err := unix.Fstat(s.FD, &st); err != nil {
+		return Common{}, err
+	}
+	r := optionReader{fd: s.FD}
+	com := Common{
+		ID:       s.Inode,
+		Family:   r.int(unix.SOL_SOCKET, unix.SO_DOMAIN),
+		Type:     r.int(unix.SOL_SOCKET, unix.SO_TYPE),
+		Protocol: r.int(unix.SOL_SOCKET, unix.SO_PROTOCOL),
+		UID:      c.innerID(st.Uid),
+		GID:      c.innerID(st.Gid),
+	}
+	if _, ok := c.inFlight[s.Inode]; ok && r.err == nil {
+		flags, err := unix.FcntlInt(uintptr(s.FD), unix.F_GETFL, 0)
+		com.NonBlock = flags&unix.O_NONBLOCK != 0
+		return com, err
+	}
+	return com, r.err
+}
+
+// newID returns an ID that is no inode's.
+func (c *capture) newID() uint64 {
+	c.lastID++
+	return c.lastID
+}
+
+// innerID turns a user or group id of the host into the actor's.
+func (c *capture) innerID(id uint32) int {
+	const nobody = 65534
+	if n := int(id) - c.sb.HostID(); n >= 0 && n < sandbox.IDs {
+		return n
+	}
+	return nobody
+}
+
+func (c *capture) innerCreds(u *unix.Ucred) Creds {
+	return Creds{Pid: c.nsPids[int(u.Pid)], UID: c.innerID(u.Uid), GID: c.innerID(u.Gid)}
+}
+
+func busy(format string, args ...any) error {
+	return fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), tracee.ErrBusy)
+}

@@ -1,0 +1,62 @@
+package sockets
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+func (c *capture) addNetlink(fd int, com Common) error {
+	ready, err := events(fd)
+	if err != nil {
+		return err
+	}
+	// Only the kernel can send a message that comes from the kernel.
+	if ready&(unix.POLLIN|unix.POLLERR) != 0 {
+		return busy("unread messages in a netlink socket")
+	}
+	own, err := getAddress(unix.SYS_GETSOCKNAME, fd)
+	if err != nil {
+		return fmt.Errorf("get address: %w", err)
+	}
+	peer, err := getAddress(unix.SYS_GETPEERNAME, fd)
+	if err != nil {
+		return fmt.Errorf("get peer's address: %w", err)
+	}
+	if native.Uint64(peer[4:]) != 0 {
+		return tracee.Unsupported("netlink socket connected to a process or group")
+	}
+	n := &Netlink{Common: com, Port: native.Uint32(own[4:])}
+	groups := make([]byte, 256)
+	size, err := getOption(fd, unix.SOL_NETLINK, unix.NETLINK_LIST_MEMBERSHIPS, groups)
+	if err != nil {
+		return fmt.Errorf("list groups: %w", err)
+	}
+	for bit := range min(size, len(groups)) * 8 {
+		if groups[bit/8]>>(bit%8)&1 != 0 {
+			n.Groups = append(n.Groups, bit+1)
+		}
+	}
+	c.state.Netlink = append(c.state.Netlink, n)
+	return c.saveOptions(fd, &n.Common)
+}
+
+func (r *Restored) restoreNetlink(n *Netlink) error {
+	fd, err := r.create(&n.Common)
+	if err != nil {
+		return err
+	}
+	if n.Port != 0 {
+		if err := unix.Bind(fd, &unix.SockaddrNetlink{Pid: n.Port}); err != nil {
+			return fmt.Errorf("bind: %w", err)
+		}
+	}
+	for _, g := range n.Groups {
+		if err := unix.SetsockoptInt(fd, unix.SOL_NETLINK, unix.NETLINK_ADD_MEMBERSHIP, g); err != nil {
+			return fmt.Errorf("join group %d: %w", g, err)
+		}
+	}
+	return r.complete(&n.Common)
+}

@@ -1,0 +1,203 @@
+package sockets
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+)
+
+// patience bounds each wait for the kernel to move packets over loopback.
+const patience = 20 * time.Second
+
+// Restored holds the sockets of a restore until the actor has them.
+type Restored struct {
+	sb    *sandbox.Sandbox
+	procs map[int]*tracee.Process
+	state *State
+
+	fds   map[uint64]int
+	unix  map[uint64]*Unix
+	files map[uint64]int    // the file that a Unix socket is bound to
+	peers map[uint64]uint64 // whom a Unix socket is connected to so far
+}
+
+// Restore makes the sockets again in a new sandbox, whose addresses must be up.
+// The processes, by the pids that the actor sees, must be stopped and still have
+// init's credentials and root. They are left with no new descriptor.
+//
+// The sockets block, and are complete only after Fill.
+func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) (*Restored, error) {
+	r := &Restored{
+		sb: sb, procs: procs, state: st,
+		fds: map[uint64]int{}, unix: map[uint64]*Unix{}, files: map[uint64]int{}, peers: map[uint64]uint64{},
+	}
+	if st == nil {
+		r.state = &State{}
+	}
+	err := errand.InNamespace(sb, "net", func() error {
+		for _, n := range r.state.Netlink {
+			if err := r.restoreNetlink(n); err != nil {
+				return fmt.Errorf("netlink: %w", err)
+			}
+		}
+		return errors.Join(r.restoreUnix(), r.restoreTCP(), r.restoreUDP())
+	})
+	if err != nil {
+		r.Close()
+		return nil, fmt.Errorf("restore sockets: %w", err)
+	}
+	return r, nil
+}
+
+// FD returns the worker's descriptor for the socket that had the inode, or -1.
+// It is valid until Close.
+func (r *Restored) FD(inode uint64) int {
+	if fd, ok := r.fds[inode]; ok {
+		return fd
+	}
+	return -1
+}
+
+// Fill puts the queued messages back in the Unix sockets. For each reference
+// that Capture was given, passed returns a descriptor that remains its own.
+func (r *Restored) Fill(passed func(ref int) int) error {
+	if err := r.fillUnix(passed); err != nil {
+		return fmt.Errorf("restore sockets: %w", err)
+	}
+	return nil
+}
+
+// Close lets go of the worker's descriptors.
+func (r *Restored) Close() {
+	for _, fds := range []map[uint64]int{r.fds, r.files} {
+		for _, fd := range fds {
+			unix.Close(fd)
+		}
+		clear(fds)
+	}
+}
+
+func (r *Restored) init() *tracee.Process { return r.procs[1] }
+
+// take moves a descriptor from a process to the worker.
+func take(p *tracee.Process, inner int) (int, error) {
+	fd, err := p.TakeFD(inner)
+	if _, errClose := p.Call(unix.SYS_CLOSE, inner); err == nil && errClose != nil {
+		unix.Close(fd)
+		return -1, errClose
+	}
+	return fd, err
+}
+
+// actorSocket makes a socket with the actor's credentials.
+func (r *Restored) actorSocket(k kind) (int, error) {
+	inner, err := r.init().Call(unix.SYS_SOCKET, k.family, k.typ, k.protocol)
+	if err != nil {
+		return -1, fmt.Errorf("create socket: %w", err)
+	}
+	return take(r.init(), int(inner))
+}
+
+// create makes c's socket, ready for bind.
+func (r *Restored) create(c *Common) (int, error) {
+	fd, err := r.actorSocket(c.kind())
+	if err != nil {
+		return -1, err
+	}
+	r.fds[c.ID] = fd
+	return fd, c.setOptions(fd, true)
+}
+
+// accept takes a connection from a listener with the actor's credentials.
+func (r *Restored) accept(listener int) (int, error) {
+	if err := await(listener, unix.POLLIN); err != nil {
+		return -1, fmt.Errorf("accept: %w", err)
+	}
+	inner, err := lend(r.init(), []int{listener}, func(given []int) (uint64, error) {
+		return r.init().Call(unix.SYS_ACCEPT, given[0], nil, nil)
+	})
+	if err != nil {
+		return -1, fmt.Errorf("accept: %w", err)
+	}
+	return take(r.init(), int(inner))
+}
+
+// lend gives a process copies of descriptors for the length of f.
+func lend(p *tracee.Process, fds []int, f func(given []int) (uint64, error)) (uint64, error) {
+	given, err := p.GiveFDs(fds)
+	if err != nil {
+		return 0, err
+	}
+	result, err := f(given)
+	var closes []tracee.Call
+	for _, fd := range given {
+		closes = append(closes, tracee.NewCall(unix.SYS_CLOSE, fd))
+	}
+	return result, errors.Join(err, p.Run(closes...))
+}
+
+// complete gives a socket whose queues are full everything else that it had.
+func (r *Restored) complete(c *Common) error {
+	fd := r.fds[c.ID]
+	if err := unix.Fchown(fd, r.sb.HostID()+c.UID, r.sb.HostID()+c.GID); err != nil {
+		return fmt.Errorf("set owner: %w", err)
+	}
+	for how, shut := range map[int]bool{unix.SHUT_RD: c.ShutRead, unix.SHUT_WR: c.ShutWrite} {
+		// A socket that is not connected complains, but obeys.
+		if shut {
+			if err := unix.Shutdown(fd, how); err != nil && !errors.Is(err, unix.ENOTCONN) {
+				return fmt.Errorf("shut down: %w", err)
+			}
+		}
+	}
+	return c.finish(fd)
+}
+
+// await waits for one of the events, or an error, at fd.
+func await(fd int, events int16) error {
+	for {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, int(patience.Milliseconds()))
+		switch {
+		case errors.Is(err, unix.EINTR):
+		case err == nil && n == 0:
+			return unix.ETIMEDOUT
+		default:
+			return err
+		}
+	}
+}
+
+// until calls f until it returns something other than again, or patience runs out.
+func until(again error, f func() error) error {
+	deadline := time.Now().Add(patience)
+	for rest := 50 * time.Microsecond; ; rest = min(2*rest, 10*time.Millisecond) {
+		if err := f(); !errors.Is(err, again) || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(rest)
+	}
+}
+
+// send writes a datagram, or all of a stream's bytes, without waiting.
+func send(fd int, to, data, control []byte) error {
+	for {
+		n, err := newHeader(to, data, control).call(unix.SYS_SENDMSG, fd, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+		if err != nil {
+			return fmt.Errorf("refill queue: %w", err)
+		}
+		if data, control = data[n:], nil; len(data) == 0 {
+			return nil
+		}
+	}
+}
+
+// disconnect dissolves a socket's connection. For TCP that sends a reset.
+func disconnect(fd int) error {
+	return putAddress(unix.SYS_CONNECT, fd, make([]byte, unix.SizeofSockaddrInet6))
+}

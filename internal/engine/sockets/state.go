@@ -1,0 +1,170 @@
+// Package sockets saves and restores an actor's Unix, TCP, UDP and netlink sockets.
+//
+// A connection with both ends in the actor comes back with its unread bytes. A
+// connection to anything else comes back reset. A restore replays ordinary
+// calls (bind, connect, write, shutdown), so sequence numbers are not kept.
+//
+// Capture takes nothing out of a queue and clears no error. The few reads that
+// need an option changed for a moment run in a process of their own, which
+// changes it back even if the worker dies meanwhile.
+//
+// Linux shows nobody the bytes in a connection that has not been accepted, nor
+// those that a closed socket has yet to send. While there are any, Capture
+// returns an error that wraps tracee.ErrBusy.
+package sockets
+
+import "net/netip"
+
+// OutsideMark is the SO_MARK of every socket that the worker opens in an
+// actor's network namespace. It tells a cut, even after that socket has been
+// closed, that the connection leads outside.
+const OutsideMark = 0x57e7
+
+// A Socket is one of the actor's sockets, as its descriptor tables show it.
+type Socket struct {
+	Inode uint64
+	// FD is the worker's copy. It remains the caller's.
+	FD int
+	// NSPid is a process that holds the socket.
+	NSPid int
+}
+
+// State is every socket of an actor at one cut.
+type State struct {
+	Unix    []*Unix    `cbor:",omitempty"`
+	TCP     []*TCP     `cbor:",omitempty"`
+	UDP     []*UDP     `cbor:",omitempty"`
+	Netlink []*Netlink `cbor:",omitempty"`
+}
+
+// Common is what sockets of all families have.
+type Common struct {
+	// ID is the inode number at the cut.
+	ID                     uint64
+	Family, Type, Protocol int
+	UID, GID               int `cbor:",omitempty"`
+	// NonBlock is set only for a socket that is nowhere but in flight.
+	NonBlock bool `cbor:",omitempty"`
+	// Options lists those that differ from a new socket's.
+	Options []Option `cbor:",omitempty"`
+	// SendBuffer is zero if the buffers were not saved.
+	SendBuffer, ReceiveBuffer, BufferLock int `cbor:",omitempty"`
+	// Filter is a classic BPF program.
+	Filter              []byte `cbor:",omitempty"`
+	ShutRead, ShutWrite bool   `cbor:",omitempty"`
+}
+
+// An Option is a value for setsockopt.
+type Option struct {
+	Level, Name int
+	Value       []byte
+}
+
+// Creds are a process's ids as the actor sees them. Pid is 0 if it has gone.
+type Creds struct{ Pid, UID, GID int }
+
+// Unix is a Unix domain socket.
+type Unix struct {
+	Common
+	// Name is sun_path, with a leading zero byte if it is abstract.
+	Name []byte `cbor:",omitempty"`
+	// File is where a path name leads now. It is nil if that was deleted.
+	File *File `cbor:",omitempty"`
+	// Peer is the ID of the socket that this one is connected to.
+	Peer uint64 `cbor:",omitempty"`
+	// Closed marks the remains of a peer or sender, which a restore closes again.
+	Closed bool `cbor:",omitempty"`
+	// Creds is what the peer, or a client of a listener, gets from SO_PEERCRED.
+	Creds     Creds
+	Listening bool `cbor:",omitempty"`
+	Backlog   int  `cbor:",omitempty"`
+	// Waiting lists the clients that a listener has yet to accept, oldest first.
+	Waiting []uint64  `cbor:",omitempty"`
+	Queue   []Message `cbor:",omitempty"`
+	// Reset is a pending ECONNRESET.
+	Reset bool `cbor:",omitempty"`
+}
+
+// A File is the file that a Unix socket is bound to.
+type File struct {
+	Path     []byte
+	Mode     uint32
+	UID, GID int
+}
+
+// A Message is a datagram, or a run of stream bytes, queued at a Unix socket.
+type Message struct {
+	Data []byte
+	// From is the sender's ID.
+	From   uint64
+	Creds  *Creds   `cbor:",omitempty"`
+	Passed []Passed `cbor:",omitempty"`
+}
+
+// Passed is a descriptor in flight: a socket's ID, or else the caller's reference.
+type Passed struct {
+	Socket uint64 `cbor:",omitempty"`
+	Ref    int    `cbor:",omitempty"`
+}
+
+// A Phase says how a TCP socket is brought back.
+type Phase string
+
+// The phases.
+const (
+	Idle      Phase = "idle"      // new, or only bound
+	Listening Phase = "listening" //
+	Paired    Phase = "paired"    // connected to Peer
+	Waiting   Phase = "waiting"   // connected or connecting to a listener that has yet to accept it
+	Widowed   Phase = "widowed"   // its peer was closed in good order
+	Ended     Phase = "ended"     // the connection is over, or led outside
+	Refused   Phase = "refused"   // connect failed, or was trying to reach outside
+)
+
+// TCP is a TCP socket. Addresses of IPv4 traffic are IPv4 addresses in either family.
+type TCP struct {
+	Common
+	Phase         Phase
+	Local, Remote netip.AddrPort
+	Backlog       int    `cbor:",omitempty"`
+	Peer          uint64 `cbor:",omitempty"`
+	// Client marks the end that called connect.
+	Client bool `cbor:",omitempty"`
+	// Closed marks a waiting client that has been closed.
+	Closed bool `cbor:",omitempty"`
+	// Inbound is every byte that was written to this end and has not been read.
+	Inbound []byte `cbor:",omitempty"`
+	// Delivered is how many of those could be read without waiting.
+	Delivered int `cbor:",omitempty"`
+	// Failed is a pending error.
+	Failed bool `cbor:",omitempty"`
+}
+
+// UDP is a UDP socket.
+type UDP struct {
+	Common
+	Local, Remote netip.AddrPort
+	Groups        []Group    `cbor:",omitempty"`
+	Queue         []Datagram `cbor:",omitempty"`
+	// Failed is a pending ECONNREFUSED.
+	Failed bool `cbor:",omitempty"`
+}
+
+// A Group is a multicast membership.
+type Group struct {
+	Interface int
+	Addr      netip.Addr
+}
+
+// A Datagram is queued at a UDP socket.
+type Datagram struct {
+	From netip.AddrPort
+	Data []byte
+}
+
+// Netlink is a netlink socket.
+type Netlink struct {
+	Common
+	Port   uint32
+	Groups []int `cbor:",omitempty"`
+}

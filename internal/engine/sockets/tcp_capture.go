@@ -1,0 +1,246 @@
+package sockets
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A tcpSocket is a TCP socket during a capture.
+type tcpSocket struct {
+	*TCP
+	fd   int
+	info *unix.TCPInfo
+}
+
+func (t *TCP) tuple() tuple { return tuple{t.Local, t.Remote} }
+
+func tcpInfo(fd int) (*unix.TCPInfo, error) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	if err != nil {
+		return nil, fmt.Errorf("get TCP_INFO: %w", err)
+	}
+	return info, nil
+}
+
+// wroteFIN reports whether a connection in the state was shut down for writing.
+func wroteFIN(state uint8) bool {
+	return slices.Contains([]uint8{finWait1, finWait2, closing, lastAck, timeWait, closed}, state)
+}
+
+// gotFIN reports whether nothing more can arrive in the state.
+func gotFIN(state uint8) bool {
+	return slices.Contains([]uint8{closeWait, closing, lastAck, timeWait, closed}, state)
+}
+
+func (c *capture) addTCP(fd int, com Common) error {
+	info, err := tcpInfo(fd)
+	if err != nil {
+		return err
+	}
+	t, err := inetAddresses(fd, com.Family)
+	if err != nil {
+		return err
+	}
+	c.tcp = append(c.tcp, &tcpSocket{&TCP{Common: com, Local: t.local, Remote: t.remote}, fd, info})
+	return nil
+}
+
+// linkTCP saves the TCP sockets, now that all are known.
+func (c *capture) linkTCP() error {
+	connected := map[tuple]*tcpSocket{}
+	for _, t := range c.tcp {
+		switch t.info.State {
+		case listening:
+			c.listeners = append(c.listeners, t)
+		case closed:
+		default:
+			connected[t.tuple()] = t
+		}
+	}
+	// Ages are all that tells the order of an accept queue.
+	slices.SortStableFunc(c.tcp, func(a, b *tcpSocket) int {
+		return cmp.Or(cmp.Compare(b.info.Last_data_sent, a.info.Last_data_sent), cmp.Compare(a.ID, b.ID))
+	})
+	for _, t := range c.tcp {
+		c.state.TCP = append(c.state.TCP, t.TCP)
+		var err error
+		if t.Phase != Paired { // a pair's counters tell for sure
+			t.Client = c.listenerFor(t.Local) == nil
+		}
+		switch peer := connected[t.tuple().reverse()]; {
+		case t.Phase == Paired: // saved with its peer
+		case t.info.State == listening:
+			t.Phase, t.Backlog = Listening, int(t.info.Sacked)
+			err = c.saveOptions(t.fd, &t.Common)
+		case t.info.State == closed:
+			err = c.saveUnconnected(t)
+		case peer == t:
+			err = tracee.Unsupported("TCP socket connected to itself")
+		case peer != nil && t.info.State != synSent && peer.info.State != synSent:
+			err = c.savePair(t, peer)
+		default:
+			err = c.saveSingle(t)
+		}
+		if err != nil {
+			return fmt.Errorf("TCP socket at %v: %w", t.Local, err)
+		}
+	}
+	return c.saveClosedClients(connected)
+}
+
+// saveInside saves the options and flags of a socket that is not merely reset.
+func (c *capture) saveInside(t *tcpSocket) error {
+	if err := c.saveOptions(t.fd, &t.Common); err != nil {
+		return err
+	}
+	ready, err := events(t.fd)
+	if err != nil {
+		return err
+	}
+	var ulp [16]byte
+	if n, _ := getOption(t.fd, unix.SOL_TCP, unix.TCP_ULP, ulp[:]); n != 0 && ulp[0] != 0 {
+		return tracee.Unsupported("TCP socket with the %s protocol on top", unix.ByteSliceToString(ulp[:]))
+	}
+	t.Failed = ready&unix.POLLERR != 0
+	if t.Phase == Idle || t.Phase == Ended || t.Phase == Refused {
+		return nil
+	}
+	// The state is read after the flags, so that a FIN is not taken for a shutdown.
+	if t.info, err = tcpInfo(t.fd); err != nil {
+		return err
+	}
+	if ready&unix.POLLPRI != 0 || t.Failed {
+		return busy("urgent byte or error pending")
+	}
+	t.ShutRead, t.ShutWrite = ready&unix.POLLRDHUP != 0 && !gotFIN(t.info.State), wroteFIN(t.info.State)
+	return nil
+}
+
+func (c *capture) saveUnconnected(t *tcpSocket) error {
+	switch {
+	case !t.Remote.IsValid():
+		t.Phase = Idle
+	case t.info.Rtt == 0 && t.info.Bytes_acked == 0 && t.info.Bytes_received == 0:
+		t.Phase = Refused
+	default:
+		t.Phase = Ended
+	}
+	if err := c.saveInside(t); err != nil || t.Phase != Ended {
+		return err
+	}
+	return t.saveDelivered()
+}
+
+// saveSingle saves a connection whose other end the actor does not hold.
+func (c *capture) saveSingle(t *tcpSocket) (err error) {
+	var peer inetEntry
+	if t.tuple().inside() {
+		if peer, err = c.findTCP(t.tuple().reverse()); err != nil {
+			return err
+		}
+	}
+	// This is read after the peer: all that the peer no longer held is here by now.
+	was := t.info.State
+	if t.info, err = tcpInfo(t.fd); err != nil {
+		return err
+	}
+	outside := !t.tuple().inside() || peer.foreign()
+	unaccepted := !wroteFIN(peer.state) && (peer.state != 0 || t.info.Bytes_received == 0)
+	switch state := t.info.State; {
+	case state == closed:
+		return c.saveUnconnected(t)
+	case !outside && (was == synSent || unaccepted) && c.listenerFor(t.Remote) != nil:
+		t.Phase = Waiting
+		if t.info.Bytes_sent > 0 || int(t.info.Notsent_bytes) > count(wroteFIN(state)) {
+			return busy("unread bytes in a connection that %v has yet to accept", t.Remote)
+		}
+		return c.saveInside(t)
+	case state == synSent:
+		t.Phase, t.Failed = Refused, true
+		return nil
+	case outside || !gotFIN(state) && !wroteFIN(peer.state):
+		t.Phase, t.Failed = Ended, true
+		return nil
+	case !gotFIN(state) && peer.out > 1:
+		return busy("closed socket at %v has yet to send %d bytes", t.Remote, peer.out-1)
+	}
+	t.Phase = Widowed
+	if err := c.saveInside(t); err != nil {
+		return err
+	}
+	return t.saveDelivered()
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// listenerFor returns a listener that takes connections to the address, or nil.
+func (c *capture) listenerFor(a netip.AddrPort) *tcpSocket {
+	for _, l := range c.listeners {
+		if l.takes(a) {
+			return l
+		}
+	}
+	return nil
+}
+
+func (t *TCP) takes(a netip.AddrPort) bool {
+	own := t.Local.Addr()
+	return t.Local == a || t.Local.Port() == a.Port() && own.IsUnspecified() && (own.Is6() || a.Addr().Is4())
+}
+
+// saveClosedClients saves the connections in accept queues whose clients were
+// the actor's and have been closed. Connections from outside are left out: the
+// actor has seen nothing of them.
+func (c *capture) saveClosedClients(held map[tuple]*tcpSocket) error {
+	for _, l := range c.listeners {
+		if l.info.Unacked == 0 { // for a listener, the length of its queue
+			continue
+		}
+		entries, err := c.dumpInet(l.Family, unix.IPPROTO_TCP)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			client := e.reverse()
+			if e.inode != 0 || e.state != established && e.state != closeWait ||
+				!l.takes(e.local) || !e.inside() || held[client] != nil {
+				continue
+			}
+			held[client] = l // several listeners may share the port
+			if err := c.saveClosedClient(e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *capture) saveClosedClient(queued inetEntry) error {
+	client, err := c.findTCP(queued.reverse())
+	if err != nil || client.foreign() {
+		return err
+	}
+	// A worker's socket leaves no trace if it was reset, but then neither does this end.
+	if queued, err = c.findTCP(queued.tuple); err != nil || queued.state == 0 || client.state == synSent {
+		return err
+	}
+	if queued.state != closeWait || queued.in > 1 {
+		return busy("unread bytes in a connection that %v has yet to accept", queued.local)
+	}
+	c.state.TCP = append(c.state.TCP, &TCP{
+		Common: Common{ID: c.newID(), Family: familyOf(queued.local.Addr()), Type: unix.SOCK_STREAM, Protocol: unix.IPPROTO_TCP},
+		Phase:  Waiting, Closed: true, Local: queued.remote, Remote: queued.local,
+	})
+	return nil
+}

@@ -1,0 +1,290 @@
+package sockets
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A unixSocket is a Unix socket during a capture.
+type unixSocket struct {
+	*Unix
+	entry     *unixEntry
+	peerName  []byte
+	peerCreds Creds
+	senders   [][]byte // the name of each message's sender
+}
+
+func (c *capture) addUnix(s Socket, com Common) (err error) {
+	if c.unixTable == nil {
+		if c.unixTable, err = c.dumpUnix(); err != nil {
+			return err
+		}
+	}
+	e := c.unixTable[s.Inode]
+	if e == nil {
+		return tracee.Unsupported("Unix socket from another network namespace")
+	}
+	u := &unixSocket{Unix: &Unix{Common: com, Creds: Creds{s.NSPid, com.UID, com.GID}}, entry: e}
+	c.unix = append(c.unix, u)
+	c.state.Unix = append(c.state.Unix, u.Unix)
+	u.ShutRead, u.ShutWrite = e.shutdown&shutRead != 0, e.shutdown&shutWrite != 0
+	if err := c.saveOptions(s.FD, &u.Common); err != nil {
+		return err
+	}
+	if err := c.saveNames(s.FD, u); err != nil {
+		return err
+	}
+	if e.state == listening {
+		u.Listening, u.Backlog, u.Creds = true, e.out, u.peerCreds
+		return nil
+	}
+	return c.saveUnixQueue(s.FD, u)
+}
+
+func (c *capture) saveNames(fd int, u *unixSocket) error {
+	name, err := getAddress(unix.SYS_GETSOCKNAME, fd)
+	if err != nil {
+		return fmt.Errorf("get address: %w", err)
+	}
+	u.Name = decodeUnix(name)
+	if u.entry.hasPeer {
+		if name, err = getAddress(unix.SYS_GETPEERNAME, fd); err != nil {
+			return fmt.Errorf("get peer's address: %w", err)
+		}
+		u.peerName = decodeUnix(name)
+	}
+	creds, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return fmt.Errorf("get peer's credentials: %w", err)
+	}
+	if creds.Uid != math.MaxUint32 { // a datagram socket may have none
+		u.peerCreds = c.innerCreds(creds)
+	}
+	// Nobody can connect to a connected stream socket, so its file is an ordinary one.
+	if u.Name != nil && !abstract(u.Name) && (u.Type == unix.SOCK_DGRAM || !u.entry.hasPeer) {
+		u.File, err = c.boundFile(fd)
+	}
+	return err
+}
+
+// boundFile finds the file that a socket is bound to, which may have been renamed.
+func (c *capture) boundFile(fd int) (*File, error) {
+	const siocUnixFile = unix.SIOCPROTOPRIVATE
+	file, err := unix.IoctlRetInt(fd, siocUnixFile)
+	if err != nil {
+		return nil, fmt.Errorf("open bound file: %w", err)
+	}
+	defer unix.Close(file)
+	var st unix.Stat_t
+	path, err := os.Readlink(fdPath(file))
+	if err = errors.Join(err, unix.Fstat(file, &st)); err != nil {
+		return nil, fmt.Errorf("find bound file: %w", err)
+	}
+	if st.Nlink == 0 {
+		return nil, nil
+	}
+	if st.Nlink > 1 || strings.HasSuffix(path, " (deleted)") {
+		return nil, tracee.Unsupported("hard link to a Unix socket")
+	}
+	return &File{Path: []byte(path), Mode: st.Mode &^ unix.S_IFMT, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid)}, nil
+}
+
+func fdPath(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
+
+func (c *capture) saveUnixQueue(fd int, u *unixSocket) error {
+	ready, err := events(fd)
+	if err != nil {
+		return err
+	}
+	if ready&unix.POLLPRI != 0 {
+		return busy("out-of-band byte in a Unix socket")
+	}
+	u.Reset = ready&unix.POLLERR != 0
+	// Other than on a stream, a peek would take the error instead of the data.
+	if u.Reset && (u.Type == unix.SOCK_DGRAM || u.Type == unix.SOCK_SEQPACKET && u.entry.in > 0) {
+		return busy("error pending at a Unix socket that keeps message boundaries")
+	}
+	var pieces []piece
+	switch {
+	case u.Type == unix.SOCK_STREAM:
+		pieces, err = c.peekStream(fd, u)
+	case ready&unix.POLLIN == 0:
+	case u.Type == unix.SOCK_DGRAM || !u.ShutRead:
+		pieces, err = c.peekDatagrams(fd, &u.Common, math.MaxInt)
+	case u.entry.in > 0: // beyond that, the end of the connection reads as empty packets
+		pieces, err = c.peekDatagrams(fd, &u.Common, u.entry.in)
+	}
+	for _, p := range pieces {
+		m := Message{Data: p.data}
+		if p.creds != nil && p.creds.Pid != 0 {
+			m.Creds = new(c.innerCreds(p.creds))
+		}
+		for _, fd := range p.fds {
+			if err != nil {
+				unix.Close(fd)
+				continue
+			}
+			var passed Passed
+			passed, err = c.savePassed(fd, u.Creds.Pid)
+			m.Passed = append(m.Passed, passed)
+		}
+		u.Queue, u.senders = append(u.Queue, m), append(u.senders, decodeUnix(p.from))
+	}
+	return err
+}
+
+// peekStream reads a stream's queue, in runs that share their descriptors and credentials.
+func (c *capture) peekStream(fd int, u *unixSocket) ([]piece, error) {
+	total := u.entry.in
+	if total == 0 {
+		return nil, nil
+	}
+	p, _, err := peekFirst(fd, &u.Common, total)
+	if err == nil && len(p.data) == total && p.fds == nil {
+		return []piece{p}, nil
+	}
+	closeAll(p.fds)
+	if err != nil {
+		return nil, err
+	}
+	return c.peekRuns(fd, u, total)
+}
+
+// peekRuns reads a stream's queue that holds descriptors, or several writers' bytes.
+func (c *capture) peekRuns(fd int, u *unixSocket, total int) ([]piece, error) {
+	var runs []piece
+	buf, control := make([]byte, total), make([]byte, controlSize)
+	for off := 0; off < total; {
+		pieces, err := peekAt(fd, off, u.peekOffset(), []*header{newHeader(nil, buf[off:], control)})
+		if err == nil && (len(pieces) == 0 || len(pieces[0].data) == 0) {
+			err = busy("Unix socket's queue is shorter than its count")
+		}
+		plain := 0
+		if err == nil && pieces[0].fds != nil {
+			plain, err = lastWrite(fd, u, off, len(pieces[0].data))
+		}
+		if err != nil {
+			closePieces(append(runs, pieces...))
+			return nil, err
+		}
+		p := pieces[0]
+		off += len(p.data)
+		if plain > 0 {
+			runs = append(runs, piece{data: p.data[:plain], creds: p.creds})
+			p.data = p.data[plain:]
+		}
+		runs = append(runs, p)
+	}
+	return runs, nil
+}
+
+// lastWrite returns where the last write begins among the n bytes at off.
+//
+// A peek ends with the write that carried descriptors, but does not say where
+// that began. It matters, for a reader gets them with its first byte. A peek
+// whose last byte has nowhere to go returns the writes that it copied whole.
+func lastWrite(fd int, u *unixSocket, off, n int) (int, error) {
+	h := newHeader(nil, make([]byte, n-1), nil)
+	h.addBadByte()
+	pieces, err := peekAt(fd, off, u.peekOffset(), []*header{h})
+	if errors.Is(err, unix.EFAULT) {
+		return 0, nil
+	}
+	if err != nil || len(pieces) == 0 {
+		return 0, err
+	}
+	return len(pieces[0].data), nil
+}
+
+// savePassed takes over a descriptor in flight to the process.
+func (c *capture) savePassed(fd, nsPid int) (Passed, error) {
+	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		unix.Close(fd)
+		return Passed{}, err
+	}
+	// A socket's file, opened with O_PATH, has a socket's mode but no options.
+	if _, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); err != nil {
+		ref, err := c.passed(fd)
+		return Passed{Ref: ref}, err
+	}
+	if c.enqueue(Socket{Inode: st.Ino, FD: fd, NSPid: nsPid}) {
+		c.inFlight[st.Ino] = fd
+	} else {
+		unix.Close(fd)
+	}
+	return Passed{Socket: st.Ino}, nil
+}
+
+// linkUnix fills in what refers to other sockets, now that all are known.
+func (c *capture) linkUnix() error {
+	byID := make(map[uint64]*unixSocket, len(c.unix))
+	for _, u := range c.unix {
+		byID[u.ID] = u
+	}
+	waiting := map[uint64]bool{}
+	for _, l := range c.unix {
+		for _, id := range l.entry.waiting {
+			client := byID[id]
+			switch {
+			case client != nil && client.entry.out == 0:
+				l.Waiting, waiting[id] = append(l.Waiting, id), true
+			case client != nil || id == 0:
+				return busy("unread bytes or a closed client in a connection that Unix socket %q has yet to accept", l.Name)
+			} // Any other client is outside, and the actor has seen nothing of it.
+		}
+	}
+	for _, u := range c.unix {
+		if !u.entry.hasPeer || waiting[u.ID] {
+			continue
+		}
+		var peer *Unix
+		if p := byID[u.entry.peer]; p != nil {
+			peer = p.Unix
+		} else {
+			peer = c.addClosed(u.Type, u.peerName)
+			peer.Peer = u.ID
+		}
+		u.Peer, peer.Creds = peer.ID, u.peerCreds
+	}
+	for _, u := range c.unix {
+		for i := range u.Queue {
+			u.Queue[i].From = c.sender(u, u.senders[i])
+		}
+	}
+	return nil
+}
+
+// addClosed records a socket that the actor does not hold.
+func (c *capture) addClosed(typ int, name []byte) *Unix {
+	u := &Unix{Common: Common{ID: c.newID(), Family: unix.AF_UNIX, Type: typ}, Name: name, Closed: true}
+	c.state.Unix = append(c.state.Unix, u)
+	return u
+}
+
+// sender returns a socket that can send to u again under the name.
+func (c *capture) sender(u *unixSocket, name []byte) uint64 {
+	if u.Peer != 0 && (u.Type != unix.SOCK_DGRAM || bytes.Equal(name, u.peerName)) {
+		return u.Peer
+	}
+	var best *Unix
+	for _, s := range c.state.Unix {
+		if s.Type == u.Type && bytes.Equal(s.Name, name) && (s.Peer == u.ID || name != nil && best == nil) {
+			best = s
+		}
+	}
+	if best == nil || u.Name == nil && best.Peer != u.ID {
+		best = c.addClosed(u.Type, name)
+		best.Peer = u.ID
+	}
+	return best.ID
+}

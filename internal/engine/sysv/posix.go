@@ -1,0 +1,148 @@
+package sysv
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+const queueDir = "/dev/mqueue"
+
+// maxQueueBytes bounds the room that a cut sets aside for one POSIX queue.
+const maxQueueBytes = 64 << 20
+
+// A POSIXQueue is a POSIX message queue.
+type POSIXQueue struct {
+	Name              []byte
+	Mode              uint32
+	UID, GID          int
+	MaxCount, MaxSize int64
+	Messages          []Message `cbor:",omitempty"`
+}
+
+// QueueName returns the name by which the mq_open system call finds the queue
+// behind fd after a restore.
+func QueueName(fd int) (string, error) {
+	var st unix.Stat_t
+	link, err := os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))
+	if err = errors.Join(err, unix.Fstat(fd, &st)); err != nil {
+		return "", fmt.Errorf("name a message queue: %w", err)
+	}
+	if st.Nlink == 0 {
+		return "", tracee.Unsupported("POSIX message queue that was unlinked")
+	}
+	return path.Base(link), nil
+}
+
+func (ns namespace) savePOSIXQueues(st *State) error {
+	dir, err := ns.sb.Open(queueDir, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		q := &POSIXQueue{Name: []byte(name)}
+		st.POSIXQueues = append(st.POSIXQueues, q)
+		if err := ns.withQueue(q, ns.savePOSIXQueue); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withQueue calls f with a descriptor for q that does not block.
+func (ns namespace) withQueue(q *POSIXQueue, f func(q *POSIXQueue, fd int) error) error {
+	file, err := ns.sb.Open(path.Join(queueDir, string(q.Name)), unix.O_RDWR|unix.O_NONBLOCK)
+	if err == nil {
+		defer file.Close()
+		fd := int(file.Fd())
+		if err = unix.SetNonblock(fd, true); err == nil {
+			err = f(q, fd)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("message queue %q: %w", q.Name, err)
+	}
+	return nil
+}
+
+func (ns namespace) savePOSIXQueue(q *POSIXQueue, fd int) error {
+	var st unix.Stat_t
+	status := make([]byte, 128)
+	_, errRead := unix.Pread(fd, status, 0)
+	attrs, err := mqAttributes(fd)
+	if err := errors.Join(err, errRead, unix.Fstat(fd, &st)); err != nil {
+		return err
+	}
+	var size, how, signal, pid int
+	if _, err := fmt.Sscanf(string(status), "QSIZE:%d NOTIFY:%d SIGNO:%d NOTIFY_PID:%d", &size, &how, &signal, &pid); err != nil {
+		return err
+	}
+	if pid != 0 {
+		return tracee.Unsupported("request from mq_notify")
+	}
+	if attrs.count*attrs.maxSize > maxQueueBytes {
+		return tracee.Unsupported("POSIX message queue of over %d MiB", maxQueueBytes>>20)
+	}
+	q.Mode, q.UID, q.GID = st.Mode&^unix.S_IFMT, ns.inner(st.Uid), ns.inner(st.Gid)
+	q.MaxCount, q.MaxSize = attrs.maxCount, attrs.maxSize
+	if attrs.count == 0 {
+		return nil
+	}
+	return q.saveMessages(fd, int(attrs.count))
+}
+
+// saveMessages takes all messages out and puts them back, for there is no way to peek.
+func (q *POSIXQueue) saveMessages(fd, n int) error {
+	var e errand.Errand
+	buffers, priorities := make([][]byte, n), make([]errand.Output, n)
+	receives, sends := make([]*errand.Call, n), make([]*errand.Call, n)
+	for i := range n {
+		buffers[i] = make([]byte, q.MaxSize)
+		receives[i] = e.Add(unix.SYS_MQ_TIMEDRECEIVE, fd, buffers[i], len(buffers[i]), &priorities[i], 0)
+	}
+	for i := range n { // after a failed receive, the length is too great to send
+		sends[i] = e.Add(unix.SYS_MQ_TIMEDSEND, fd, buffers[i], receives[i], priorities[i].Value(), 0)
+	}
+	if err := e.Run(); err != nil {
+		return err
+	}
+	for i := range n {
+		size, errReceive := receives[i].Result()
+		_, errSend := sends[i].Result()
+		if err := errors.Join(errReceive, errSend); err != nil {
+			return err
+		}
+		q.Messages = append(q.Messages, Message{int64(priorities[i].Get()), buffers[i][:size]})
+	}
+	return nil
+}
+
+func (ns namespace) restorePOSIXQueue(q *POSIXQueue) error {
+	attrs := tracee.Words(0, uint64(q.MaxCount), uint64(q.MaxSize), 0, 0, 0, 0, 0)
+	err := ns.procs[1].Run(
+		tracee.NewCall(unix.SYS_MQ_OPEN, string(q.Name), unix.O_CREAT|unix.O_EXCL, 0o600, attrs),
+		tracee.NewCall(unix.SYS_FCHOWN, tracee.ResultOf(0), q.UID, q.GID),
+		tracee.NewCall(unix.SYS_FCHMOD, tracee.ResultOf(0), q.Mode),
+		tracee.NewCall(unix.SYS_CLOSE, tracee.ResultOf(0)))
+	if err != nil {
+		return fmt.Errorf("message queue %q: %w", q.Name, err)
+	}
+	return ns.withQueue(q, func(q *POSIXQueue, fd int) (err error) {
+		for _, m := range q.Messages {
+			err = errors.Join(err, mqSend(fd, m))
+		}
+		return err
+	})
+}

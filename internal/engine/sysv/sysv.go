@@ -1,0 +1,181 @@
+// Package sysv saves and restores the queues and semaphores of an actor's IPC
+// namespace: System V message queues, System V semaphores with their undo
+// values, and POSIX message queues.
+//
+// Ids, keys, owners and contents are kept. Times, and the pids of a queue's last
+// sender and receiver, are not.
+package sysv
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+)
+
+// State is an IPC namespace at one cut, less its shared memory.
+type State struct {
+	// Limits holds files under /proc/sys, if there is anything that they limit.
+	Limits      map[string]string `cbor:",omitempty"`
+	Queues      []*Queue          `cbor:",omitempty"`
+	Semaphores  []*SemaphoreSet   `cbor:",omitempty"`
+	POSIXQueues []*POSIXQueue     `cbor:",omitempty"`
+}
+
+// An Object is the identity and permissions of a System V object.
+type Object struct {
+	ID, Key                          int
+	UID, GID, CreatorUID, CreatorGID int
+	Mode                             uint32
+}
+
+// A Message is queued. Its Type is a POSIX message's priority.
+type Message struct {
+	Type int64
+	Data []byte
+}
+
+var limits = []string{
+	"kernel/msgmax", "kernel/msgmnb", "kernel/sem",
+	"fs/mqueue/msg_max", "fs/mqueue/msgsize_max", "fs/mqueue/queues_max",
+}
+
+// A namespace is an actor's IPC namespace, which the calling thread has joined.
+type namespace struct {
+	sb    *sandbox.Sandbox
+	procs map[int]*tracee.Process // by the pid that the actor sees
+}
+
+// Capture saves the namespace. Every process of the actor must be stopped and in
+// procs. It runs calls in them only if there are semaphores.
+func Capture(sb *sandbox.Sandbox, procs []*tracee.Process) (*State, error) {
+	ns, st := namespace{sb, map[int]*tracee.Process{}}, &State{}
+	for _, p := range procs {
+		ns.procs[p.NSPid] = p
+	}
+	err := errand.InNamespace(sb, "ipc", func() error {
+		if err := errors.Join(ns.saveQueues(st), ns.saveSemaphores(st, procs), ns.savePOSIXQueues(st)); err != nil || st.empty() {
+			return err
+		}
+		st.Limits = map[string]string{}
+		for _, name := range limits {
+			value, err := os.ReadFile("/proc/sys/" + name)
+			if err != nil {
+				return err
+			}
+			st.Limits[name] = string(value)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("save IPC objects: %w", err)
+	}
+	return st, nil
+}
+
+func (st *State) empty() bool {
+	return st == nil || len(st.Queues)+len(st.Semaphores)+len(st.POSIXQueues) == 0
+}
+
+// Restore fills a new sandbox's namespace. The processes, by the pids that the
+// actor sees, must be stopped and still have init's credentials.
+func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) error {
+	if st.empty() {
+		return nil
+	}
+	ns := namespace{sb, procs}
+	err := errand.InNamespace(sb, "ipc", func() error {
+		for _, name := range limits {
+			if err := ns.setLimit(name, st.Limits[name]); err != nil {
+				return err
+			}
+		}
+		var err error
+		for _, q := range st.Queues {
+			err = errors.Join(err, ns.restoreQueue(q))
+		}
+		for _, s := range st.Semaphores {
+			err = errors.Join(err, ns.restoreSemaphores(s))
+		}
+		for _, q := range st.POSIXQueues {
+			err = errors.Join(err, ns.restorePOSIXQueue(q))
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("restore IPC objects: %w", err)
+	}
+	return nil
+}
+
+// setLimit writes a file under /proc/sys, as only the namespace's own root may.
+func (ns namespace) setLimit(name, value string) error {
+	err := ns.procs[1].Run(
+		tracee.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_WRONLY),
+		tracee.NewCall(unix.SYS_WRITE, tracee.ResultOf(0), value, len(value)),
+		tracee.NewCall(unix.SYS_CLOSE, tracee.ResultOf(0)))
+	if err != nil {
+		return fmt.Errorf("set %s: %w", name, err)
+	}
+	return nil
+}
+
+func (ns namespace) inner(id uint32) int { return int(id) - ns.sb.HostID() }
+func (ns namespace) outer(id int) uint32 { return uint32(id + ns.sb.HostID()) }
+
+func (ns namespace) object(id int, p unix.SysvIpcPerm) Object {
+	return Object{
+		ID: id, Key: int(p.Key), Mode: p.Mode,
+		UID: ns.inner(p.Uid), GID: ns.inner(p.Gid), CreatorUID: ns.inner(p.Cuid), CreatorGID: ns.inner(p.Cgid),
+	}
+}
+
+func (ns namespace) permissions(o Object) unix.SysvIpcPerm {
+	return unix.SysvIpcPerm{Uid: ns.outer(o.UID), Gid: ns.outer(o.GID), Mode: o.Mode}
+}
+
+const createFlags = unix.IPC_CREAT | unix.IPC_EXCL | 0o600
+
+// create makes an object with its old id and creator. Its kind is "msg" or "sem".
+func (ns namespace) create(kind string, o Object, get tracee.Call) error {
+	const keep = -1
+	if err := os.WriteFile("/proc/sys/kernel/"+kind+"_next_id", fmt.Append(nil, o.ID), 0); err != nil {
+		return err
+	}
+	results, err := ns.procs[1].Batch([]tracee.Call{
+		tracee.NewCall(unix.SYS_SETRESGID, keep, o.CreatorGID, keep),
+		tracee.NewCall(unix.SYS_SETRESUID, keep, o.CreatorUID, keep),
+		get,
+		tracee.NewCall(unix.SYS_SETRESUID, keep, 0, keep),
+		tracee.NewCall(unix.SYS_SETRESGID, keep, 0, keep),
+	})
+	for _, r := range results {
+		err = errors.Join(err, r.Err)
+	}
+	if err == nil && int(results[2].Value) != o.ID {
+		err = fmt.Errorf("it got id %d", results[2].Value)
+	}
+	return err
+}
+
+// each calls f for every object. The function stat is given an index and returns an id.
+func each(last int, stat func(index int) (int, error), f func(id int) error) error {
+	for index := range last + 1 {
+		id, err := stat(index)
+		if errors.Is(err, unix.EINVAL) { // an unused index
+			continue
+		}
+		if err == nil {
+			err = f(id)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
