@@ -1,0 +1,315 @@
+package fds
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/engine/sysv"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+)
+
+// A Tracker captures one actor's descriptors, cut after cut. It serves one cut at a time.
+type Tracker struct {
+	sb       *sandbox.Sandbox
+	patience patience
+}
+
+// NewTracker returns a tracker for the actor in sb.
+func NewTracker(sb *sandbox.Sandbox) *Tracker {
+	growOwnTable()
+	return &Tracker{sb: sb}
+}
+
+// A description is a Desc while it is being captured.
+type description struct {
+	Desc
+	index int
+	slot  *slot // one of its descriptors
+	inode inode
+	// unread is the size of an inotify queue.
+	unread int
+}
+
+type inode struct{ dev, ino uint64 }
+
+// A capture is the work of one cut.
+type capture struct {
+	*Tracker
+	procs    []*tracee.Process
+	files    *fileref.Table
+	families map[likeness]*family
+	descs    []*description
+
+	mu        sync.Mutex // guards the rest while descriptions are read in parallel
+	kept      []int      // copies of the actor's descriptors, to close at the end
+	pipes     map[inode]*livePipe
+	terminals map[int]*liveTerminal
+	sockets   []sockets.Socket
+	state     State
+}
+
+// Capture saves the descriptors of procs, the whole stopped tree with init first, and
+// adds the files behind them to files. It holds nothing of the actor's when it returns.
+// An error that wraps [tracee.ErrBusy] passes once the actor has run on.
+func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State, error) {
+	c := &capture{
+		Tracker: t, procs: procs, files: files,
+		pipes: map[inode]*livePipe{}, terminals: map[int]*liveTerminal{},
+	}
+	defer func() { closeAll(c.kept) }()
+	tables, err := distinctTables(procs)
+	if err != nil {
+		return nil, err
+	}
+	slots, err := scan(tables)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.group(slots); err != nil {
+		return nil, err
+	}
+	if err := parallel(c.descs, 16, c.describe); err != nil {
+		return nil, err
+	}
+	// Sockets come first, since they bring the descriptions that are in flight.
+	for _, step := range []func() error{c.captureSockets, c.captureInotifies, c.capturePipes, c.captureEpolls, c.captureTerminals} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	for _, t := range tables {
+		saved := Table{Pid: t.proc.NSPid, Slots: make([]Slot, 0, len(t.slots))}
+		for _, s := range t.slots {
+			locks, err := parseLocks(s.info.rest, true)
+			if err != nil {
+				return nil, fmt.Errorf("%v: %w", s, err)
+			}
+			saved.Slots = append(saved.Slots, Slot{s.fd, s.desc.index, s.info.flags&unix.O_CLOEXEC != 0, locks})
+		}
+		c.state.Tables = append(c.state.Tables, saved)
+	}
+	c.state.Descs = make([]Desc, len(c.descs))
+	for i, d := range c.descs {
+		c.state.Descs[i] = d.Desc
+	}
+	return &c.state, nil
+}
+
+// group finds which slots share a description, and numbers the descriptions.
+func (c *capture) group(slots []*slot) error {
+	c.families = make(map[likeness]*family, len(slots))
+	var families []*family
+	for _, s := range slots {
+		f := c.familyOf(s)
+		if f.waiting = append(f.waiting, s); len(f.waiting) == 1 {
+			families = append(families, f)
+		}
+	}
+	if err := parallel(families, 64, (*family).adoptWaiting); err != nil {
+		return err
+	}
+	for _, s := range slots {
+		if s.desc.slot == s {
+			c.number(s.desc)
+		}
+	}
+	return nil
+}
+
+func (c *capture) familyOf(s *slot) *family {
+	key := likenessOf(&s.info)
+	f := c.families[key]
+	if f == nil {
+		f = &family{}
+		c.families[key] = f
+	}
+	return f
+}
+
+func (c *capture) number(d *description) {
+	d.index = len(c.descs)
+	c.descs = append(c.descs, d)
+}
+
+// inFlight saves the description of fd, which came from a socket's queue, and returns its index.
+func (c *capture) inFlight(fd int) (index int, err error) {
+	c.mu.Lock()
+	c.kept = append(c.kept, fd)
+	c.mu.Unlock()
+	s := &slot{tid: os.Getpid(), fd: fd}
+	if s.info, err = ownFdinfo(fd); err != nil {
+		return 0, err
+	}
+	fresh, err := c.familyOf(s).adopt(s)
+	if err == nil && fresh {
+		c.number(s.desc)
+		err = c.describe(s.desc)
+	}
+	return s.desc.index, err
+}
+
+// describe saves as much of d as does not depend on other descriptions.
+func (c *capture) describe(d *description) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%v: %w", d.slot, err)
+		}
+	}()
+	fd, err := d.slot.take()
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if d.Kind != KindSocket {
+			unix.Close(fd)
+		}
+	}()
+	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		return fmt.Errorf("stat: %w", err)
+	}
+	d.inode = inode{st.Dev, st.Ino}
+	d.Flags, d.Pos = d.slot.info.flags&^unix.O_CLOEXEC, d.slot.info.pos
+	if d.Flags&unix.O_PATH != 0 {
+		d.Kind = KindFile
+		d.File, err = c.files.AddFD(fd)
+		return err
+	}
+	if d.Owner, err = c.ownerOf(fd); err != nil {
+		return err
+	}
+	if d.Locks, err = parseLocks(d.slot.info.rest, false); err != nil {
+		return err
+	}
+	for i := range d.Locks {
+		d.Locks[i].FileOwner = c.innerID(st.Uid)
+	}
+	switch st.Mode & unix.S_IFMT {
+	case unix.S_IFSOCK:
+		c.addSocket(d, fd)
+		return nil
+	case unix.S_IFIFO:
+		return c.addPipeEnd(d, fd, &st)
+	case unix.S_IFCHR:
+		if isTerminal(st.Rdev) {
+			return c.addTerminalEnd(d, fd, &st)
+		}
+		if unix.Major(st.Rdev) != memoryDevices {
+			return tracee.Unsupported("device %d:%d", unix.Major(st.Rdev), unix.Minor(st.Rdev))
+		}
+	}
+	link, err := fileref.Readlink(fd)
+	if err != nil {
+		return err
+	}
+	if kind, ok := strings.CutPrefix(link, "anon_inode:"); ok {
+		return c.describeAnonymous(d, fd, strings.Trim(kind, "[]"))
+	}
+	return c.describeFile(d, fd, &st, link)
+}
+
+// memoryDevices is the major number of null, zero, random and their like, which keep no state.
+const memoryDevices = 1
+
+func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, link string) (err error) {
+	if strings.HasPrefix(link, "/dev/mqueue/") || strings.Count(link, "/") == 1 {
+		var fs unix.Statfs_t
+		if err := unix.Fstatfs(fd, &fs); err != nil {
+			return fmt.Errorf("statfs: %w", err)
+		}
+		if fs.Type == mqueueMagic && st.Mode&unix.S_IFMT == unix.S_IFREG {
+			name, err := sysv.QueueName(fd)
+			d.Kind, d.Queue = KindQueue, fileref.Path(name)
+			return err
+		}
+	}
+	d.Kind = KindFile
+	d.File, err = c.files.AddKnown(fd, st, link)
+	return err
+}
+
+const mqueueMagic = 0x19800202
+
+func (c *capture) describeAnonymous(d *description, fd int, kind string) (err error) {
+	info := fields{text: d.slot.info.rest}
+	switch kind {
+	case "eventpoll":
+		d.Kind = KindEpoll
+	case "inotify":
+		d.Kind = KindInotify
+		d.unread, err = unix.IoctlGetInt(fd, unix.TIOCINQ)
+	case "eventfd":
+		d.Kind, d.Eventfd = KindEventfd, parseEventfd(&info)
+	case "timerfd":
+		d.Kind = KindTimerfd
+		d.Timerfd, err = c.captureTimerfd(fd, info.text)
+	case "signalfd":
+		d.Kind, d.Signals = KindSignalfd, info.number("sigmask:", 16)
+	case "pidfd":
+		d.Kind, d.Pid = KindPidfd, innerPid(info.text, "NSpid:")
+		if d.Pid == 0 {
+			d.Reaped = d.inode.ino
+		}
+	default:
+		return tracee.Unsupported("%s", kind)
+	}
+	info.fail(err)
+	return info.err
+}
+
+// addSocket takes over fd.
+func (c *capture) addSocket(d *description, fd int) {
+	d.Kind, d.Socket = KindSocket, d.inode.ino
+	holder := 1
+	if d.slot.table != nil {
+		holder = d.slot.table.proc.NSPid
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.kept = append(c.kept, fd)
+	c.sockets = append(c.sockets, sockets.Socket{Inode: d.inode.ino, FD: fd, NSPid: holder})
+}
+
+func (c *capture) captureSockets() (err error) {
+	var one sync.Mutex
+	c.state.Sockets, err = sockets.Capture(c.sb, c.procs, c.sockets, func(fd int) (int, error) {
+		one.Lock()
+		defer one.Unlock()
+		return c.inFlight(fd)
+	})
+	return err
+}
+
+// ofKind returns the descriptions of one kind.
+func (c *capture) ofKind(kind Kind) (descs []*description) {
+	for _, d := range c.descs {
+		if d.Kind == kind {
+			descs = append(descs, d)
+		}
+	}
+	return descs
+}
+
+// innerID turns a user or group of the host into the actor's. One from outside becomes root.
+func (c *capture) innerID(id uint32) uint32 {
+	if id -= uint32(c.sb.HostID()); id < sandbox.IDs {
+		return id
+	}
+	return 0
+}
+
+func closeAll(fds []int) {
+	_ = parallel(fds, 256, func(fd int) error {
+		if fd >= 0 {
+			unix.Close(fd)
+		}
+		return nil
+	})
+}

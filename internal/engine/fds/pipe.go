@@ -1,0 +1,244 @@
+package fds
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fds/tty"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
+)
+
+// A Pipe is a pipe or the buffer of a FIFO.
+type Pipe struct {
+	// FIFO is a name of the FIFO, or zero for a pipe.
+	FIFO     fileref.ID `cbor:",omitempty"`
+	Capacity int
+	// Data is what waits in it: one piece, or one for each packet.
+	Data    [][]byte `cbor:",omitempty"`
+	Packets bool     `cbor:",omitempty"`
+	// Mode, UID and GID say who may open a pipe again through /proc.
+	Mode, UID, GID uint32 `cbor:",omitempty"`
+}
+
+// A PipeEnd is a description of a pipe or FIFO.
+type PipeEnd struct {
+	// Pipe is an index into State.Pipes.
+	Pipe int
+	// Unwoken marks a reader of a FIFO that has not seen its last writer leave.
+	Unwoken bool `cbor:",omitempty"`
+}
+
+// largeFile is the flag that open sets and pipe does not. Package unix has it as zero.
+const largeFile = 0o100000
+
+type livePipe struct {
+	Pipe
+	ends   []*description
+	unread int
+	reader *description // nil if it has none
+}
+
+func (c *capture) addPipeEnd(d *description, fd int, st *unix.Stat_t) (err error) {
+	d.Kind, d.Pipe = KindPipe, &PipeEnd{}
+	if d.Flags&largeFile != 0 {
+		link, err := fileref.Readlink(fd)
+		if err == nil && !strings.HasPrefix(link, "pipe:") {
+			d.File, err = c.files.AddKnown(fd, st, link)
+			d.Pipe.Unwoken = d.Flags&unix.O_ACCMODE == unix.O_RDONLY && tty.Poll(fd, 0)&unix.POLLHUP == 0
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	p, known := c.pipes[d.inode]
+	if !known {
+		p = &livePipe{Pipe: Pipe{FIFO: d.File, Mode: st.Mode &^ unix.S_IFMT, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid)}}
+		c.pipes[d.inode] = p
+	}
+	p.ends = append(p.ends, d)
+	p.Packets = p.Packets || d.Flags&unix.O_DIRECT != 0
+	if d.Flags&unix.O_ACCMODE != unix.O_WRONLY {
+		p.reader = d
+	}
+	c.mu.Unlock()
+	if known {
+		return nil
+	}
+	if p.Capacity, err = unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0); err != nil {
+		return fmt.Errorf("F_GETPIPE_SZ: %w", err)
+	}
+	p.unread, err = unix.IoctlGetInt(fd, unix.TIOCINQ)
+	return err
+}
+
+func (c *capture) capturePipes() error {
+	var all, filled []*livePipe
+	for _, d := range c.ofKind(KindPipe) {
+		p := c.pipes[d.inode]
+		if d != p.ends[0] {
+			continue
+		}
+		for _, end := range p.ends {
+			end.Pipe.Pipe = len(all)
+		}
+		if all = append(all, p); p.unread > 0 {
+			filled = append(filled, p)
+		}
+	}
+	err := parallel(filled, 4, func(p *livePipe) error {
+		if err := p.peek(); err != nil {
+			return fmt.Errorf("%v: copy the pipe's content: %w", p.ends[0].slot, err)
+		}
+		return nil
+	})
+	c.state.Pipes = make([]Pipe, len(all))
+	for i, p := range all {
+		c.state.Pipes[i] = p.Pipe
+	}
+	return err
+}
+
+func (p *livePipe) openReader() (int, error) {
+	if p.reader != nil {
+		return p.reader.slot.take()
+	}
+	// What was left unread waits for the next reader to open it.
+	writer, err := p.ends[0].slot.take()
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(writer)
+	return unix.Open(fileref.SelfLink(writer), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+}
+
+// peek reads the content from a duplicate of the pipe's buffers.
+func (p *livePipe) peek() error {
+	if p.reader == nil && p.FIFO == 0 {
+		return nil // nobody can read it, and a reader of ours would hide that from the writers
+	}
+	source, err := p.openReader()
+	if err != nil {
+		return err
+	}
+	defer unix.Close(source)
+	var spare [2]int
+	if err := unix.Pipe2(spare[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return err
+	}
+	defer closeAll(spare[:])
+	if _, err := unix.FcntlInt(uintptr(spare[1]), unix.F_SETPIPE_SZ, p.Capacity); err != nil {
+		return err
+	}
+	n, err := unix.Tee(source, spare[1], p.Capacity, unix.SPLICE_F_NONBLOCK)
+	if err != nil {
+		return err
+	}
+	if int(n) < p.unread {
+		return fmt.Errorf("got %d of %d bytes", n, p.unread)
+	}
+	// A read stops at the end of a packet.
+	for buf := make([]byte, n); len(buf) > 0; {
+		n, err := unix.Read(spare[0], buf)
+		if err != nil {
+			return err
+		}
+		p.Data, buf = append(p.Data, buf[:n]), buf[n:]
+	}
+	p.Packets = p.Packets || len(p.Data) > 1
+	return nil
+}
+
+// fill sets up an empty pipe through a description that may write. It changes its flags.
+func (p *Pipe) fill(fd int) error {
+	if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, p.Capacity); err != nil {
+		return fmt.Errorf("set a pipe's size to %d: %w", p.Capacity, err)
+	}
+	flags, pieces := unix.O_NONBLOCK|unix.O_DIRECT, p.Data
+	if !p.Packets {
+		flags, pieces = unix.O_NONBLOCK, [][]byte{bytes.Join(p.Data, nil)}
+	}
+	if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags); err != nil {
+		return err
+	}
+	for _, piece := range pieces {
+		if n, err := unix.Write(fd, piece); n < len(piece) {
+			return fmt.Errorf("refill a pipe: wrote %d of %d bytes: %w", n, len(piece), errors.Join(err, unix.ENOSPC))
+		}
+	}
+	return nil
+}
+
+// createPipes makes every pipe and its ends.
+func (r *Restorer) createPipes() error {
+	pipes := r.state.Pipes
+	var s script.Script
+	var fifos []fileref.Request
+	pairs := make([][]byte, len(pipes))
+	for i, p := range pipes {
+		if p.FIFO == 0 {
+			pairs[i] = make([]byte, 8)
+			s.Add("pipe", unix.SYS_PIPE2, pairs[i], 0)
+		} else {
+			fifos = append(fifos, fileref.Request{ID: p.FIFO, Flags: unix.O_RDONLY | unix.O_NONBLOCK}, fileref.Request{ID: p.FIFO, Flags: unix.O_WRONLY})
+		}
+	}
+	if _, err := s.Run(r.init); err != nil {
+		return err
+	}
+	opened, err := r.opener.OpenAll(r.init, fifos)
+	if err != nil {
+		return err
+	}
+	// Until all ends exist, init holds a reader and a writer of each pipe.
+	first := make([][2]int, len(pipes))
+	var readers, writers []int
+	for i, p := range pipes {
+		if p.FIFO == 0 {
+			first[i] = [2]int{int(binary.NativeEndian.Uint32(pairs[i])), int(binary.NativeEndian.Uint32(pairs[i][4:]))}
+			s.Add("chown a pipe", unix.SYS_FCHOWN, first[i][0], int(p.UID), int(p.GID))
+			s.Add("chmod a pipe", unix.SYS_FCHMOD, first[i][0], int(p.Mode))
+		} else {
+			first[i], opened = [2]int(opened), opened[2:]
+		}
+		readers, writers = append(readers, first[i][0]), append(writers, first[i][1])
+		if err := r.withCopy(first[i][1], p.fill); err != nil {
+			return err
+		}
+	}
+	if _, err := s.Run(r.init); err != nil {
+		return err
+	}
+
+	var reopened, early, late []int
+	for i, d := range r.state.Descs {
+		switch {
+		case d.Kind != KindPipe:
+		case d.File == 0 && d.Flags&largeFile == 0:
+			r.copies[i], err = r.init.TakeFD(first[d.Pipe.Pipe][d.Flags&1])
+		case d.File == 0:
+			reopened = append(reopened, i)
+			s.Add("reopen a pipe", unix.SYS_OPEN, fileref.SelfLink(first[d.Pipe.Pipe][0]), d.Flags&unix.O_ACCMODE|unix.O_NONBLOCK)
+		case d.Pipe.Unwoken:
+			late = append(late, i)
+		default:
+			early = append(early, i)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return script.Steps(
+		func() error { return r.create(reopened, &s) },
+		func() error { return r.openFiles(early, unix.O_NONBLOCK) },
+		func() error { return script.Close(r.init, writers) },
+		func() error { return r.openFiles(late, unix.O_NONBLOCK) },
+		func() error { return script.Close(r.init, readers) },
+	)
+}

@@ -1,0 +1,244 @@
+package fds
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+)
+
+// A Restorer brings a State back in a new sandbox.
+type Restorer struct {
+	state  *State
+	sb     *sandbox.Sandbox
+	init   *tracee.Process
+	opener *fileref.Opener
+	procs  map[int]*tracee.Process
+
+	// copies[i] is this process's descriptor for Descs[i], or -1.
+	copies []int
+	// masters and slaves hold each terminal open until its descriptions exist.
+	masters, slaves []int
+}
+
+// Prepare makes what must exist before the tree does: terminals, and the pidfds of
+// dead processes. init must be stopped and have no children. The caller closes the Restorer.
+func Prepare(s *State, init *tracee.Process, opener *fileref.Opener) (*Restorer, error) {
+	r := &Restorer{
+		state: s, sb: opener.Sandbox(), init: init, opener: opener, copies: none(len(s.Descs)),
+		masters: none(len(s.Terminals)), slaves: none(len(s.Terminals)),
+	}
+	if err := script.Steps(r.createTerminals, r.createDeadPidfds); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func none(n int) []int { return slices.Repeat([]int{-1}, n) }
+
+// Restore replaces the descriptor table of each process, by the actor's pid. The
+// processes must have their threads, mappings and groups, and still be root with all
+// capabilities and the sandbox's root. It changes their user for a moment, which
+// resets the dumpable flag and the parent death signal.
+//
+// Afterwards, closing a file in one of them can drop a lock, and file watchers see all.
+func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
+	r.procs = procs
+	layouts, err := r.layOut()
+	if err != nil {
+		return err
+	}
+	socks, err := sockets.Restore(r.sb, r.state.Sockets, procs)
+	if err != nil {
+		return err
+	}
+	defer socks.Close()
+	each := func(f func(*layout) error) func() error {
+		return func() error {
+			return parallel(layouts, 1, func(l *layout) error {
+				if err := f(l); err != nil {
+					return fmt.Errorf("descriptors of pid %d: %w", l.proc.NSPid, err)
+				}
+				return nil
+			})
+		}
+	}
+	return script.Steps(
+		func() error { return r.openFiles(r.ofKind(KindFile), 0) },
+		r.createPipes, r.openTerminals, r.createOthers,
+		func() error { return r.copySockets(socks) },
+		func() error { return socks.Fill(func(ref int) int { return r.copies[ref] }) },
+		r.configure, r.finishTerminals,
+		each(r.install), each(r.takeOwnLocks), r.breakLeases, each(r.finish),
+		r.restoreWatches,
+	)
+}
+
+// Close lets go of everything. Call it before the actor runs.
+func (r *Restorer) Close() error {
+	for _, fds := range [][]int{r.copies, r.masters, r.slaves} {
+		closeAll(fds)
+	}
+	r.copies, r.masters, r.slaves = nil, nil, nil
+	return nil
+}
+
+func (r *Restorer) ofKind(kind Kind) (descs []int) {
+	for i := range r.state.Descs {
+		if r.state.Descs[i].Kind == kind {
+			descs = append(descs, i)
+		}
+	}
+	return descs
+}
+
+// withCopy calls f with a copy of one of init's descriptors.
+func (r *Restorer) withCopy(number int, f func(fd int) error) error {
+	fd, err := r.init.TakeFD(number)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	return f(fd)
+}
+
+// collect moves descriptors of p, one for each of descs, into r.copies.
+func (r *Restorer) collect(p *tracee.Process, descs, numbers []int) (err error) {
+	for i, desc := range descs {
+		fd, err := p.TakeFD(numbers[i])
+		if err != nil {
+			return err
+		}
+		r.copies[desc] = fd
+	}
+	return script.Close(p, numbers)
+}
+
+// create has init run s, which has one call that returns a descriptor for each of descs.
+func (r *Restorer) create(descs []int, s *script.Script) error {
+	numbers, err := s.Run(r.init)
+	if err != nil {
+		return err
+	}
+	return r.collect(r.init, descs, numbers)
+}
+
+// openFiles has init open the File of each of descs, with its flags and these.
+func (r *Restorer) openFiles(descs []int, flags int) error {
+	requests := make([]fileref.Request, len(descs))
+	for i, desc := range descs {
+		d := &r.state.Descs[desc]
+		requests[i] = fileref.Request{ID: d.File, Flags: d.Flags | flags}
+		if d.Kind == KindPipe {
+			requests[i].Flags &^= unix.O_DIRECT // only fcntl can ask a FIFO for packets
+		}
+	}
+	numbers, err := r.opener.OpenAll(r.init, requests)
+	if err != nil {
+		return err
+	}
+	return r.collect(r.init, descs, numbers)
+}
+
+// pidfdThread is PIDFD_THREAD, which stays among a pidfd's flags.
+const pidfdThread = unix.O_EXCL
+
+// createOthers makes the descriptions that take one call each.
+func (r *Restorer) createOthers() error {
+	var s script.Script
+	var descs []int
+	for i, d := range r.state.Descs {
+		switch {
+		case d.Kind == KindEpoll:
+			s.Add("epoll_create", unix.SYS_EPOLL_CREATE1, 0)
+		case d.Kind == KindEventfd:
+			d.Eventfd.create(&s)
+		case d.Kind == KindTimerfd:
+			s.Add("timerfd_create", unix.SYS_TIMERFD_CREATE, d.Timerfd.Clock, 0)
+		case d.Kind == KindSignalfd:
+			s.Add("signalfd", unix.SYS_SIGNALFD4, -1, tracee.Words(d.Signals), 8, 0)
+		case d.Kind == KindPidfd && d.Pid != 0:
+			s.Add("pidfd_open", unix.SYS_PIDFD_OPEN, d.Pid, d.Flags&pidfdThread)
+		case d.Kind == KindInotify:
+			s.Add("inotify_init", unix.SYS_INOTIFY_INIT1, 0)
+		case d.Kind == KindQueue:
+			s.Add("mq_open", unix.SYS_MQ_OPEN, string(d.Queue), d.Flags&unix.O_ACCMODE, 0, nil)
+		case d.Kind < KindFile || d.Kind > KindQueue:
+			return fmt.Errorf("descriptor of unknown kind %d", d.Kind)
+		default:
+			continue
+		}
+		descs = append(descs, i)
+	}
+	return r.create(descs, &s)
+}
+
+// createDeadPidfds gives the pidfds of each reaped process one stand-in, so that they
+// still have an inode in common.
+func (r *Restorer) createDeadPidfds() error {
+	byProcess := map[uint64][]int{}
+	for _, i := range r.ofKind(KindPidfd) {
+		if d := &r.state.Descs[i]; d.Pid == 0 {
+			byProcess[d.Reaped] = append(byProcess[d.Reaped], i)
+		}
+	}
+	for _, descs := range byProcess {
+		err := script.WithDoomed(r.init, 0, func(pid int) error {
+			var s script.Script
+			for _, i := range descs {
+				s.Add("pidfd_open", unix.SYS_PIDFD_OPEN, pid, r.state.Descs[i].Flags&pidfdThread)
+			}
+			return r.create(descs, &s)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Restorer) copySockets(socks *sockets.Restored) error {
+	for _, i := range r.ofKind(KindSocket) {
+		fd, err := unix.FcntlInt(uintptr(socks.FD(r.state.Descs[i].Socket)), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("copy a socket: %w", err)
+		}
+		r.copies[i] = fd
+	}
+	return nil
+}
+
+// configure gives each description the state that any holder may set.
+func (r *Restorer) configure() error {
+	for i, d := range r.state.Descs {
+		if d.Flags&unix.O_PATH != 0 {
+			continue
+		}
+		fd := r.copies[i]
+		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, d.Flags&^unix.O_ASYNC)
+		switch {
+		case err != nil:
+		case d.Kind == KindEventfd:
+			err = d.Eventfd.fill(fd)
+		case d.Kind == KindTimerfd:
+			err = d.Timerfd.start(fd, r.sb)
+		case d.Kind == KindFile && d.Pos != 0:
+			_, err = unix.Seek(fd, d.Pos, unix.SEEK_SET)
+			if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ESPIPE) || r.opener.File(d.File).Dead {
+				err = nil // its process has gone, or its position means nothing
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("set up a description of kind %d: %w", d.Kind, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package fds
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A table is a descriptor table of the stopped tree.
+type table struct {
+	proc  *tracee.Process
+	tid   int // a live thread that has it
+	dir   int // that thread's fdinfo directory
+	slots []*slot
+}
+
+// A slot is a descriptor of a table or, for one in flight, of this process.
+type slot struct {
+	table   *table // nil for this process
+	tid, fd int
+	info    fdinfo
+	open    bool
+	desc    *description
+}
+
+func (s *slot) String() string {
+	if s.table == nil {
+		return "descriptor in flight on a socket"
+	}
+	return fmt.Sprintf("descriptor %d of pid %d", s.fd, s.table.proc.NSPid)
+}
+
+// take returns a copy of the descriptor, which the caller closes.
+func (s *slot) take() (int, error) {
+	if s.table == nil {
+		return unix.FcntlInt(uintptr(s.fd), unix.F_DUPFD_CLOEXEC, 0)
+	}
+	return s.table.proc.TakeFD(s.fd)
+}
+
+// distinctTables returns each table of procs once, in the order of procs.
+func distinctTables(procs []*tracee.Process) (tables []*table, err error) {
+	shared := tracee.Sharing(tracee.Descriptors, procs)
+	for _, p := range procs {
+		for _, t := range p.Threads[1:] {
+			if tracee.Compare(tracee.Descriptors, p.Pid, t.Tid) != 0 {
+				return nil, tracee.Unsupported("a thread of pid %d with its own descriptor table", p.NSPid)
+			}
+		}
+		if shared[p] == nil {
+			tables = append(tables, &table{proc: p, tid: p.Pid, dir: -1})
+		}
+	}
+	return tables, nil
+}
+
+// list fills t.slots with numbers that may be open. Listing a directory of /proc is
+// slow and serial, so it lists only past the number of descriptors, below which nearly
+// every number is open.
+func (t *table) list() error {
+	proc := "/proc/" + strconv.Itoa(t.tid)
+	var st unix.Stat_t
+	err := unix.Stat(proc+"/fd", &st)
+	if err == nil {
+		t.dir, err = unix.Open(proc+"/fdinfo", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	}
+	if err == nil {
+		_, err = unix.Seek(t.dir, st.Size+2, unix.SEEK_SET) // "." and ".." come first
+	}
+	var names []string
+	buf := make([]byte, 4096)
+	for n := 1; err == nil && n > 0; {
+		n, err = unix.Getdents(t.dir, buf)
+		_, _, names = unix.ParseDirent(buf[:max(n, 0)], -1, names)
+	}
+	if err != nil {
+		return fmt.Errorf("list the descriptors of pid %d: %w", t.proc.NSPid, err)
+	}
+	slots := make([]slot, int(st.Size)+len(names))
+	for i := range slots {
+		slots[i] = slot{table: t, tid: t.tid, fd: i}
+		if i >= int(st.Size) {
+			if slots[i].fd, err = strconv.Atoi(names[i-int(st.Size)]); err != nil {
+				return err
+			}
+		}
+		t.slots = append(t.slots, &slots[i])
+	}
+	return nil
+}
+
+// scan reads the fdinfo of every descriptor in tables, and returns them all.
+func scan(tables []*table) ([]*slot, error) {
+	defer func() {
+		for _, t := range tables {
+			if t.dir >= 0 {
+				unix.Close(t.dir)
+			}
+		}
+	}()
+	if err := parallel(tables, 2, (*table).list); err != nil {
+		return nil, err
+	}
+	var all []*slot
+	for _, t := range tables {
+		all = append(all, t.slots...)
+	}
+	err := parallel(all, 32, func(s *slot) (err error) {
+		s.info, err = readFdinfo(s.table.dir, strconv.Itoa(s.fd))
+		if s.open = err == nil; err != nil && !errors.Is(err, unix.ENOENT) {
+			return fmt.Errorf("%v: %w", s, err)
+		}
+		return nil
+	})
+	closed := func(s *slot) bool { return !s.open }
+	for _, t := range tables {
+		t.slots = slices.DeleteFunc(t.slots, closed)
+	}
+	return slices.DeleteFunc(all, closed), err
+}
+
+// A likeness is what all descriptors of one description have in common.
+type likeness struct {
+	mount, ino uint64
+	pos        int64
+	flags      int
+	eventfd    string // all eventfds share an inode, but each shows an id
+}
+
+func likenessOf(info *fdinfo) likeness {
+	l := likeness{mount: info.mount, ino: info.ino, pos: info.pos, flags: info.flags &^ unix.O_CLOEXEC}
+	if _, id, ok := strings.Cut(info.rest, "eventfd-id:"); ok {
+		l.eventfd = id
+	}
+	return l
+}
+
+// A family is the descriptions of one likeness, in kcmp's order.
+type family struct {
+	members []*description
+	waiting []*slot
+}
+
+// adopt sets s.desc, and reports whether that description is new.
+func (f *family) adopt(s *slot) (fresh bool, err error) {
+	i, known := slices.BinarySearchFunc(f.members, s, func(d *description, s *slot) int {
+		order, e := kcmp(d.slot.tid, s.tid, kcmpFile, d.slot.fd, s.fd)
+		err = cmp.Or(err, e)
+		return order
+	})
+	if !known {
+		f.members = slices.Insert(f.members, i, &description{slot: s})
+	}
+	s.desc = f.members[i]
+	return !known, err
+}
+
+func (f *family) adoptWaiting() error {
+	for _, s := range f.waiting {
+		if _, err := f.adopt(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// parallel calls f for each item, on more goroutines only where each gets a share
+// of so many items. It returns one of the errors.
+func parallel[T any](items []T, share int, f func(T) error) error {
+	// Past this many, goroutines only contend for the lock of our own descriptor table.
+	const most = 16
+	var (
+		next  atomic.Int64
+		first atomic.Pointer[error]
+		wg    sync.WaitGroup
+	)
+	work := func() {
+		for first.Load() == nil {
+			start := int(next.Add(int64(share))) - share
+			if start >= len(items) {
+				return
+			}
+			for _, item := range items[start:min(start+share, len(items))] {
+				if err := f(item); err != nil {
+					failure := err
+					first.CompareAndSwap(nil, &failure)
+					return
+				}
+			}
+		}
+	}
+	for range min(len(items)/share, runtime.GOMAXPROCS(0), most) - 1 {
+		wg.Go(work)
+	}
+	work()
+	wg.Wait()
+	if err := first.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// growOwnTable makes room in this process's descriptor table once. Each growth
+// waits for a grace period of the kernel, milliseconds that a pause cannot spare.
+var growOwnTable = sync.OnceFunc(func() {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	if fd, err := unix.FcntlInt(os.Stdin.Fd(), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, 1<<16))-1); err == nil {
+		unix.Close(fd)
+	}
+})

@@ -1,0 +1,87 @@
+// Package fds saves and restores the descriptor tables of a process tree, and the
+// open file descriptions behind them.
+//
+// A [Tracker] captures the tables of a stopped tree. It reads them from outside,
+// through /proc and copies of the descriptors, and takes nothing out of any queue
+// that it could not put back even if it were killed (see package tty).
+//
+// A [Restorer] has init create each description, sets it up through a copy, and
+// hands it to every process that held it.
+//
+// Each kind of description has a file with its saved form, capture and restore.
+package fds
+
+import (
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/sockets"
+)
+
+// State is the saved form of every descriptor of a tree. Pids in it are the actor's.
+type State struct {
+	Tables    []Table
+	Descs     []Desc
+	Pipes     []Pipe         `cbor:",omitempty"`
+	Terminals []Terminal     `cbor:",omitempty"`
+	Sockets   *sockets.State `cbor:",omitempty"`
+}
+
+// A Table is one descriptor table.
+type Table struct {
+	// Pid is one of the processes that share the table.
+	Pid int
+	// Slots are in order of number.
+	Slots []Slot
+}
+
+// A Slot is one descriptor.
+type Slot struct {
+	FD int
+	// Desc is an index into State.Descs.
+	Desc    int
+	CloExec bool `cbor:",omitempty"`
+	// Locks are the POSIX locks that the table took through this description.
+	Locks []Lock `cbor:",omitempty"`
+}
+
+// A Kind is a kind of description. The values are part of the stored format.
+type Kind int
+
+// The kinds of description.
+const (
+	KindFile     Kind = 1 // also a directory, a plain device, or anything opened with O_PATH
+	KindPipe     Kind = 2
+	KindSocket   Kind = 3
+	KindTerminal Kind = 4
+	KindEpoll    Kind = 5
+	KindEventfd  Kind = 6
+	KindTimerfd  Kind = 7
+	KindSignalfd Kind = 8
+	KindPidfd    Kind = 9
+	KindInotify  Kind = 10
+	KindQueue    Kind = 11 // a POSIX message queue
+)
+
+// A Desc is an open file description. Its Kind says which of the last fields apply.
+type Desc struct {
+	Kind Kind
+	// Flags are the access mode and the status flags.
+	Flags int   `cbor:",omitempty"`
+	Pos   int64 `cbor:",omitempty"`
+	// Owner says who is signalled about it, and how.
+	Owner *Owner `cbor:",omitempty"`
+	// Locks belong to the description: flock and OFD locks, and a lease.
+	Locks []Lock `cbor:",omitempty"`
+
+	File     fileref.ID   `cbor:",omitempty"`
+	Pipe     *PipeEnd     `cbor:",omitempty"`
+	Socket   uint64       `cbor:",omitempty"` // its inode in State.Sockets
+	Terminal *TerminalEnd `cbor:",omitempty"`
+	Epoll    []Interest   `cbor:",omitempty"`
+	Eventfd  *Eventfd     `cbor:",omitempty"`
+	Timerfd  *Timerfd     `cbor:",omitempty"`
+	Signals  uint64       `cbor:",omitempty"` // a signalfd's mask
+	Pid      int          `cbor:",omitempty"` // a pidfd's process; zero if it has been reaped
+	Reaped   uint64       `cbor:",omitempty"` // and then, a number for that process
+	Inotify  *Inotify     `cbor:",omitempty"`
+	Queue    fileref.Path `cbor:",omitempty"`
+}

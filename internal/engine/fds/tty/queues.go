@@ -1,0 +1,245 @@
+// Package tty reads and refills the bytes that wait in a pseudo-terminal.
+//
+// The kernel has no way to look at them without taking them. [Peek] therefore has a
+// separate process, the keeper, take them and put them back, which it finishes even
+// if its caller is killed. Everything here needs CAP_SYS_ADMIN, and a terminal whose
+// users are stopped.
+package tty
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Queues is what waits in a terminal.
+type Queues struct {
+	// Lines are the finished lines of input in canonical mode, one for each read.
+	Lines [][]byte `cbor:",omitempty"`
+	// Input is the rest of the input: in canonical mode, the line being typed.
+	Input []byte `cbor:",omitempty"`
+	// Output waits for the master to read it.
+	Output []byte `cbor:",omitempty"`
+	Stop   Stop   `cbor:",omitempty"`
+}
+
+// A Stop says what has suspended a terminal's output.
+type Stop int
+
+// The ways in which output is suspended.
+const (
+	Flowing Stop = iota
+	ByKey        // the stop character was typed
+	ByCall       // tcflow(TCOOFF)
+)
+
+// A Pair is the two ends of a terminal. Slave is non-blocking, or -1 if it has never been opened.
+type Pair struct{ Master, Slave int }
+
+const (
+	// disciplineRoom is how many bytes the line discipline holds in each direction.
+	// Any more wait behind it, unprocessed.
+	disciplineRoom = 4095
+
+	keyEOF, keyStart, keyStop, keyLiteral = 0x04, 0x11, 0x13, 0x16
+)
+
+func canonical(t *unix.Termios) bool { return t.Lflag&(unix.ICANON|unix.EXTPROC) == unix.ICANON }
+
+// Poll returns which of the events hold for fd now.
+func Poll(fd int, events int16) int16 {
+	p := []unix.PollFd{{Fd: int32(fd), Events: events}}
+	for {
+		if _, err := unix.Poll(p, 0); !errors.Is(err, unix.EINTR) {
+			return p[0].Revents
+		}
+	}
+}
+
+// waiting returns how many bytes a read of fd could give.
+func waiting(fd int) int {
+	if fd < 0 {
+		return 0
+	}
+	Poll(fd, unix.POLLIN) // makes the kernel deliver what was just written
+	n, _ := unix.IoctlGetInt(fd, unix.TIOCINQ)
+	return n
+}
+
+func (p Pair) blocked() bool { return p.Slave >= 0 && Poll(p.Slave, unix.POLLOUT)&unix.POLLOUT == 0 }
+
+func (p Pair) setModes(t *unix.Termios) error { return unix.IoctlSetTermios(p.Master, unix.TCSETS2, t) }
+
+// takeAndReturn empties the terminal and fills it again.
+func (p Pair) takeAndReturn() (q Queues, err error) {
+	modes, err := unix.IoctlGetTermios(p.Master, unix.TCGETS2)
+	if err != nil {
+		return q, err
+	}
+	if p.Slave >= 0 {
+		err = p.takeInput(&q, modes)
+	}
+	if q.Lines == nil && q.Input == nil && waiting(p.Master) == 0 && !p.blocked() {
+		return q, err
+	}
+	// Whatever fails from here on, what was taken goes back.
+	packet, _ := unix.IoctlGetInt(p.Master, unix.TIOCGPKT)
+	if packet != 0 {
+		err = errors.Join(err, unix.IoctlSetPointerInt(p.Master, unix.TIOCPKT, 0))
+	}
+	err = errors.Join(err, p.takeOutput(&q), p.restart(&q, modes))
+	err = errors.Join(err, p.Fill(q))
+	if packet != 0 {
+		err = errors.Join(err, unix.IoctlSetPointerInt(p.Master, unix.TIOCPKT, 1))
+	}
+	return q, err
+}
+
+func (p Pair) takeInput(q *Queues, modes *unix.Termios) (err error) {
+	buf := make([]byte, disciplineRoom+1)
+	if canonical(modes) {
+		for Poll(p.Slave, unix.POLLIN)&unix.POLLIN != 0 {
+			n, err := unix.Read(p.Slave, buf)
+			if err != nil {
+				return fmt.Errorf("read a line: %w", err)
+			}
+			q.Lines = append(q.Lines, bytes.Clone(buf[:n]))
+		}
+		// The line being typed shows only outside canonical mode.
+		raw := *modes
+		raw.Lflag &^= unix.ICANON
+		if err := p.setModes(&raw); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, p.setModes(modes)) }()
+	}
+	q.Input, err = drain(p.Slave, buf)
+	return err
+}
+
+func (p Pair) takeOutput(q *Queues) (err error) {
+	q.Output, err = drain(p.Master, make([]byte, disciplineRoom+1))
+	return err
+}
+
+func drain(fd int, buf []byte) (all []byte, err error) {
+	for waiting(fd) > 0 {
+		n, err := unix.Read(fd, buf)
+		if err != nil {
+			return all, fmt.Errorf("read: %w", err)
+		}
+		all = append(all, buf[:n]...)
+	}
+	return all, nil
+}
+
+// restart lets suspended output flow, and learns from what works why it was
+// suspended. The output queue must be empty.
+func (p Pair) restart(q *Queues, modes *unix.Termios) error {
+	if !p.blocked() {
+		return nil
+	}
+	q.Stop = ByCall
+	if err := unix.IoctlSetInt(p.Slave, unix.TCXONC, unix.TCOON); err != nil || !p.blocked() {
+		return err
+	}
+	q.Stop = ByKey
+	return p.press(keyStart, modes)
+}
+
+// press types a flow control key.
+func (p Pair) press(key byte, modes *unix.Termios) error {
+	flow := plain(modes)
+	flow.Iflag = unix.IXON
+	flow.Cc[unix.VSTART], flow.Cc[unix.VSTOP] = keyStart, keyStop
+	return errors.Join(p.setModes(&flow), inject(p.Slave, key), p.setModes(modes))
+}
+
+// plain returns modes under which bytes pass unchanged and unechoed. It keeps
+// canonical mode, because a change of that forgets where lines end.
+func plain(modes *unix.Termios) unix.Termios {
+	t := *modes
+	t.Iflag, t.Oflag = 0, 0
+	t.Lflag = t.Lflag&(unix.ICANON|unix.EXTPROC) | unix.IEXTEN
+	clear(t.Cc[:])
+	t.Cc[unix.VEOF], t.Cc[unix.VLNEXT] = keyEOF, keyLiteral
+	return t
+}
+
+// Fill puts q into an empty terminal that has its final modes and is not in packet mode.
+func (p Pair) Fill(q Queues) error {
+	modes, err := unix.IoctlGetTermios(p.Master, unix.TCGETS2)
+	if err != nil {
+		return err
+	}
+	filling := plain(modes)
+	if err := p.setModes(&filling); err != nil {
+		return err
+	}
+	err = errors.Join(p.fillInput(q, canonical(modes)), deliver(p.Master, p.Slave, q.Output), p.setModes(modes))
+	switch q.Stop {
+	case ByKey:
+		err = errors.Join(err, p.press(keyStop, modes))
+	case ByCall:
+		err = errors.Join(err, unix.IoctlSetInt(p.Slave, unix.TCXONC, unix.TCOOFF))
+	}
+	return err
+}
+
+func (p Pair) fillInput(q Queues, canonical bool) error {
+	if !canonical {
+		return deliver(p.Slave, p.Master, q.Input)
+	}
+	var keys []byte
+	quote := func(text []byte) {
+		for _, c := range text {
+			if c == '\n' || c == keyEOF || c == keyLiteral {
+				keys = append(keys, keyLiteral)
+			}
+			keys = append(keys, c)
+		}
+	}
+	for _, line := range q.Lines {
+		text, newline := bytes.CutSuffix(line, []byte("\n"))
+		quote(text)
+		if newline {
+			keys = append(keys, '\n')
+		} else {
+			keys = append(keys, keyEOF)
+		}
+	}
+	quote(q.Input)
+	return inject(p.Slave, keys...)
+}
+
+// deliver makes data readable from the end to. What does not fit into the line
+// discipline is written to the other end, from.
+func deliver(to, from int, data []byte) error {
+	n := min(len(data), disciplineRoom)
+	if err := inject(to, data[:n]...); err != nil {
+		return err
+	}
+	// The kernel limits the buffers that it allocates and not the bytes in them.
+	// Small writes fill each buffer wholly and the last may be large, so that this
+	// packs at least as tightly as the writes that queued the data.
+	const small, large, patience = 256, 1792, time.Second
+	deadline := time.Now().Add(patience)
+	for data = data[n:]; len(data) > 0; {
+		chunk := data[:min(len(data), large)]
+		if len(data) > 2*large {
+			chunk = data[:small]
+		}
+		n, err := unix.Write(from, chunk)
+		if errors.Is(err, unix.EAGAIN) && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+			continue
+		} else if err != nil {
+			return fmt.Errorf("queue the last %d bytes: %w", len(data), err)
+		}
+		data = data[n:]
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package fileref
+
+import (
+	"fmt"
+	"path"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+)
+
+// addGhost saves the inode behind fd, whose name was deleted, and returns its
+// number among the ghosts. ino is its number on the volume, if it is there.
+func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sandbox.Place, ino uint64) (int, error) {
+	t.ghostMu.Lock()
+	defer t.ghostMu.Unlock()
+	if n := t.byInode[inodeOf(st)].n; n != 0 {
+		return n, nil
+	}
+	root := uint32(t.sb.HostID())
+	g := Ghost{Mode: st.Mode, UID: st.Uid - root, GID: st.Gid - root, Atime: st.Atim, Mtime: st.Mtim, Size: st.Size}
+	if g.UID >= sandbox.IDs || g.GID >= sandbox.IDs {
+		g.UID, g.GID = 0, 0 // an owner from the host has no id inside
+	}
+	if st.Nlink == 0 {
+		g.Revive = ino
+	}
+	kind := st.Mode & unix.S_IFMT
+	g.Linkable = kind == unix.S_IFREG && g.Revive != 0 && path.Base(name) == "#"+strconv.FormatUint(ino, 10)
+	var err error
+	switch {
+	case kind == unix.S_IFDIR, g.Linkable:
+	case place == sandbox.OnVolume:
+		g.Handle, err = handleOf(fd)
+	case place == sandbox.OnOverlay && st.Nlink > 0:
+		g.OtherName, err = t.addOtherName(fd, name)
+	case place == sandbox.OnOverlay && kind == unix.S_IFREG:
+	case kind == unix.S_IFLNK:
+		var buf [unix.PathMax]byte
+		var n int
+		if n, err = unix.Readlinkat(fd, "", buf[:]); err == nil {
+			g.Target = Path(buf[:n])
+		}
+	case kind != unix.S_IFIFO && kind != unix.S_IFSOCK:
+		err = tracee.Unsupported("a deleted file that the volume does not hold")
+	}
+	if err != nil {
+		return 0, err
+	}
+	t.ghosts = append(t.ghosts, g)
+	t.byInode[inodeOf(st)] = ghostRef{len(t.ghosts), id}
+	return len(t.ghosts), nil
+}
+
+func handleOf(fd int) (*Handle, error) {
+	h, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
+	if err != nil {
+		return nil, fmt.Errorf("name_to_handle_at: %w", err)
+	}
+	return &Handle{Type: h.Type(), Bytes: h.Bytes()}, nil
+}
+
+// addOtherName has Finish search for a name of fd's inode, in the overlay that held name.
+func (t *Table) addOtherName(fd int, name string) (ID, error) {
+	// Only an overlay's directories have its device.
+	for dir := path.Dir(name); dir != "/"; dir = path.Dir(dir) {
+		if st, err := lstat(t.sb, dir); err == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR {
+			return t.addWanted(fidAt(st.Dev, fd, "")), nil
+		}
+	}
+	return 0, tracee.Unsupported("a deleted name outside any directory")
+}
+
+func lstat(sb *sandbox.Sandbox, name string) (st unix.Stat_t, err error) {
+	f, err := sb.Open(name, unix.O_PATH|unix.O_NOFOLLOW)
+	if err != nil {
+		return st, err
+	}
+	defer f.Close()
+	err = unix.Fstat(int(f.Fd()), &st)
+	return st, err
+}

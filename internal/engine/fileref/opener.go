@@ -1,0 +1,211 @@
+package fileref
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+)
+
+// An Opener opens the files of a State in a new sandbox. Goroutines may share it.
+type Opener struct {
+	state *State
+	sb    *sandbox.Sandbox
+	// handles[i] leads to Files[i], or is -1 if its path does.
+	handles []int
+}
+
+// A Request asks for one file with the flags of open.
+type Request struct {
+	ID    ID
+	Flags int
+}
+
+// NewOpener brings back the files that no path leads to: deleted files, entries of
+// /proc for dead processes, and host files of which this host has another build.
+// init must be stopped and have no children yet.
+func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects) (*Opener, error) {
+	o := &Opener{state: s, sb: sb, handles: make([]int, len(s.Files))}
+	for i := range o.handles {
+		o.handles[i] = -1
+	}
+	var g errgroup.Group
+	g.SetLimit(16)
+	for i, f := range s.Files {
+		if f.Host != nil {
+			g.Go(func() error { return o.findHostFile(ctx, cache, i) })
+		} else if f.Shared != 0 {
+			g.Go(func() error {
+				fd, err := shared.PathFD(f.Shared)
+				if err == nil {
+					o.handles[i], err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+				}
+				return err
+			})
+		}
+	}
+	err := script.Steps(g.Wait,
+		func() error { return o.raiseGhosts(init) },
+		func() error { return o.openDead(init) })
+	if err != nil {
+		o.Close()
+		return nil, err
+	}
+	return o, nil
+}
+
+func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int) (err error) {
+	h := *o.state.Files[i].Host
+	if f, err := o.sb.Open(h.Path, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
+		same, err := cache.matches(int(f.Fd()), h)
+		f.Close()
+		if err == nil && same {
+			return nil
+		}
+	}
+	if o.handles[i], err = cache.carry(ctx, h); err != nil {
+		return fmt.Errorf("this host has another build of %s, or none: %w", h.Path, err)
+	}
+	return nil
+}
+
+// openDead opens each entry of a dead process in the directory of one that then dies.
+// Such a file cannot be opened again, so its handle is the description itself.
+func (o *Opener) openDead(init *tracee.Process) error {
+	for i, f := range o.state.Files {
+		m := processEntry.FindStringSubmatch(string(f.Path))
+		if !f.Dead || m == nil {
+			continue
+		}
+		pid, _ := strconv.Atoi(m[1])
+		if m[2] != "" {
+			pid, _ = strconv.Atoi(m[2])
+		}
+		if pid == init.NSPid {
+			pid = 0
+		}
+		err := script.WithDoomed(init, pid, func(pid int) error {
+			dir := "/proc/" + strconv.Itoa(pid)
+			if m[2] != "" {
+				dir += "/task/" + strconv.Itoa(pid)
+			}
+			fd, err := init.Call(unix.SYS_OPEN, dir+m[3], unix.O_RDONLY|unix.O_NOFOLLOW)
+			if err != nil {
+				// The stand-in has no such descriptor, say. Dead entries all answer alike.
+				fd, err = init.Call(unix.SYS_OPEN, dir+"/stat", unix.O_RDONLY)
+			}
+			if err == nil {
+				o.handles[i], err = takeAndClose(init, int(fd))
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("open %q: %w", f.Path, err)
+		}
+	}
+	return nil
+}
+
+func takeAndClose(p *tracee.Process, fd int) (int, error) {
+	handle, err := p.TakeFD(fd)
+	if err != nil {
+		return -1, err
+	}
+	return handle, script.Close(p, []int{fd})
+}
+
+// Sandbox returns the sandbox in which o opens files.
+func (o *Opener) Sandbox() *sandbox.Sandbox { return o.sb }
+
+// File returns the saved form of a file.
+func (o *Opener) File(id ID) File { return o.state.Files[id-1] }
+
+// Handle returns a descriptor of the worker's that leads to the file. The caller closes it.
+func (o *Opener) Handle(id ID) (int, error) {
+	handle := o.handles[id-1]
+	if handle < 0 {
+		f, err := o.sb.Open(string(o.File(id).Path), unix.O_PATH|unix.O_NOFOLLOW)
+		if err != nil {
+			return -1, err
+		}
+		defer f.Close()
+		handle = int(f.Fd())
+	}
+	return unix.FcntlInt(uintptr(handle), unix.F_DUPFD_CLOEXEC, 0)
+}
+
+// Open has p open a file, and returns the descriptor there. p must still have all
+// capabilities and the sandbox's root. Flags that create or truncate are ignored.
+func (o *Opener) Open(p *tracee.Process, id ID, flags int) (fd int, err error) {
+	fds, err := o.OpenAll(p, []Request{{id, flags}})
+	if err != nil {
+		return -1, err
+	}
+	return fds[0], nil
+}
+
+// OpenAll is like Open for many files, in their order.
+func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
+	var handles, lent []int
+	for _, r := range requests {
+		if r.ID < 1 || int(r.ID) > len(o.handles) {
+			return nil, errors.New("no such file in the cut")
+		}
+		if h := o.handles[r.ID-1]; h >= 0 {
+			handles = append(handles, h)
+		}
+	}
+	if len(handles) > 0 {
+		var err error
+		if lent, err = p.GiveFDs(handles); err != nil {
+			return nil, err
+		}
+	}
+	var s script.Script
+	next := lent
+	for _, r := range requests {
+		const ignored = unix.O_CREAT | unix.O_EXCL | unix.O_TRUNC | unix.O_ASYNC
+		f, flags := o.File(r.ID), r.Flags&^ignored|unix.O_NOCTTY
+		if flags&unix.O_TMPFILE == unix.O_TMPFILE {
+			flags &^= unix.O_TMPFILE
+		}
+		label := fmt.Sprintf("open %q", f.Path)
+		switch {
+		case o.handles[r.ID-1] < 0:
+			s.Add(label, unix.SYS_OPEN, string(f.Path), flags)
+			continue
+		case f.Dead:
+			s.Add(label, unix.SYS_DUP, next[0])
+		default:
+			s.Add(label, unix.SYS_OPEN, SelfLink(next[0]), flags&^unix.O_NOFOLLOW)
+		}
+		next = next[1:]
+	}
+	for _, fd := range lent {
+		s.Add("close", unix.SYS_CLOSE, fd)
+	}
+	fds, err := s.Run(p)
+	if err != nil {
+		return nil, err
+	}
+	return fds[:len(requests)], nil
+}
+
+// Close lets go of the files that only the opener holds.
+func (o *Opener) Close() error {
+	for i, h := range o.handles {
+		if h >= 0 {
+			unix.Close(h)
+			o.handles[i] = -1
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package fileref
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+)
+
+// A scaffold frees a path for a moment, and then puts the file system back as it was.
+// All changes are init's, so they cannot leave the sandbox.
+type scaffold struct {
+	sb   *sandbox.Sandbox
+	init *tracee.Process
+	undo []tracee.Call
+}
+
+// do makes a call now, and has dismantle make the opposite one.
+func (sc *scaffold) do(call, opposite tracee.Call) error {
+	if err := sc.init.Run(call); err != nil {
+		return err
+	}
+	sc.undo = append(sc.undo, opposite)
+	return nil
+}
+
+func (sc *scaffold) dismantle() error {
+	slices.Reverse(sc.undo)
+	return sc.init.Run(sc.undo...)
+}
+
+// ensureDir makes dir and its parents directories, which they may no longer be.
+func (sc *scaffold) ensureDir(dir string) error {
+	if dir == "/" {
+		return nil
+	}
+	if err := sc.ensureDir(path.Dir(dir)); err != nil {
+		return err
+	}
+	if st, err := lstat(sc.sb, dir); err == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR {
+		return nil
+	}
+	if err := sc.vacate(dir); err != nil {
+		return err
+	}
+	return sc.do(tracee.NewCall(unix.SYS_MKDIR, dir, 0o755), tracee.NewCall(unix.SYS_RMDIR, dir))
+}
+
+// vacate moves aside whatever has the name now. Its directory must exist.
+func (sc *scaffold) vacate(name string) error {
+	dir := path.Dir(name)
+	st, err := lstat(sc.sb, dir)
+	if err != nil {
+		return err
+	}
+	sc.undo = append(sc.undo, tracee.NewCall(unix.SYS_UTIMENSAT, unix.AT_FDCWD, dir, script.Struct([2]unix.Timespec{st.Atim, st.Mtim}), 0))
+	if _, err := lstat(sc.sb, name); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	aside := path.Join(dir, ".stet-"+rand.Text())
+	return sc.do(tracee.NewCall(unix.SYS_RENAME, name, aside), tracee.NewCall(unix.SYS_RENAME, aside, name))
+}
+
+// plant puts g at name and returns a handle on it. inode is a handle on g under an earlier name, or -1.
+func (sc *scaffold) plant(g Ghost, name string, inode int) (handle int, err error) {
+	dir, kind := path.Dir(name), g.Mode&unix.S_IFMT
+	if err := sc.ensureDir(dir); err != nil {
+		return -1, err
+	}
+	if g.Linkable && inode < 0 {
+		return sc.tmpfile(dir)
+	}
+	if g.Linkable {
+		return unix.FcntlInt(uintptr(inode), unix.F_DUPFD_CLOEXEC, 0) // a link would use up its one chance
+	}
+	if err := sc.vacate(name); err != nil {
+		return -1, err
+	}
+	unlink := tracee.NewCall(unix.SYS_UNLINK, name)
+	switch {
+	case kind == unix.S_IFDIR:
+		err = sc.do(tracee.NewCall(unix.SYS_MKDIR, name, 0o700), tracee.NewCall(unix.SYS_RMDIR, name))
+	case g.Handle != nil:
+		err = sc.linkHandle(*g.Handle, name)
+	case inode >= 0:
+		err = sc.link(inode, name)
+	case kind == unix.S_IFLNK:
+		err = sc.do(tracee.NewCall(unix.SYS_SYMLINK, string(g.Target), name), unlink)
+	default:
+		err = sc.do(tracee.NewCall(unix.SYS_MKNOD, name, kind|0o600, 0), unlink)
+	}
+	if err != nil {
+		return -1, err
+	}
+	fd, err := sc.init.Call(unix.SYS_OPEN, name, unix.O_PATH|unix.O_NOFOLLOW)
+	if err != nil {
+		return -1, err
+	}
+	return takeAndClose(sc.init, int(fd))
+}
+
+func (sc *scaffold) tmpfile(dir string) (handle int, err error) {
+	file, err := sc.init.Call(unix.SYS_OPEN, dir, unix.O_TMPFILE|unix.O_RDWR, 0o600)
+	if err != nil {
+		return -1, err
+	}
+	// A handle that could write would keep the file from being executed or leased.
+	fd, err := sc.init.Call(unix.SYS_OPEN, SelfLink(int(file)), unix.O_PATH)
+	if err := errors.Join(err, script.Close(sc.init, []int{int(file)})); err != nil {
+		return -1, err
+	}
+	return takeAndClose(sc.init, int(fd))
+}
+
+func (sc *scaffold) linkHandle(h Handle, name string) error {
+	// A link must stay within one mount, and the volume has several.
+	dir, err := sc.sb.Open(path.Dir(name), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOATIME)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	inode, err := h.Open(int(dir.Fd()))
+	if err != nil {
+		return fmt.Errorf("find its inode: %w", err)
+	}
+	defer unix.Close(inode)
+	return sc.link(inode, name)
+}
+
+func (sc *scaffold) link(inode int, name string) error {
+	lent, err := sc.init.GiveFDs([]int{inode})
+	if err != nil {
+		return err
+	}
+	link := tracee.NewCall(unix.SYS_LINKAT, unix.AT_FDCWD, SelfLink(lent[0]), unix.AT_FDCWD, name, unix.AT_SYMLINK_FOLLOW)
+	return errors.Join(sc.do(link, tracee.NewCall(unix.SYS_UNLINK, name)), script.Close(sc.init, lent))
+}

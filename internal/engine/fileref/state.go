@@ -1,0 +1,120 @@
+// Package fileref names the files that a process tree holds, through descriptors,
+// mappings, executables and directories, and opens them again in another sandbox.
+//
+// A [Table] collects the files of one cut and gives a [State]. An [Opener] turns that
+// State back into open files. A [Cache] serves both with the content of host files.
+//
+// A "handle" here is a descriptor of the worker's, usually O_PATH, on an actor's file.
+// The worker only inspects and fills files through handles. Whatever the actor ends
+// up holding is opened by one of its own processes.
+package fileref
+
+import (
+	"cmp"
+	"os"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/shmem"
+)
+
+// An ID names one file of a cut: one inode under one name. Zero names none.
+type ID int
+
+// A Path is a file name. It may hold any bytes, so it is encoded as binary.
+type Path string
+
+// MarshalBinary returns the bytes of p.
+func (p Path) MarshalBinary() ([]byte, error) { return []byte(p), nil }
+
+// UnmarshalBinary sets p to b.
+func (p *Path) UnmarshalBinary(b []byte) error { *p = Path(b); return nil }
+
+// State is the saved form of a Table.
+type State struct {
+	// Files[i] has the ID i+1.
+	Files  []File
+	Ghosts []Ghost `cbor:",omitempty"`
+}
+
+// A File is found again by its path, unless another field is set.
+type File struct {
+	Path Path
+	// Host is the content that the file had, if it came from the host.
+	Host *HostFile `cbor:",omitempty"`
+	// Ghost, if not zero, says that the name was deleted. The inode is Ghosts[Ghost-1].
+	Ghost int `cbor:",omitempty"`
+	// Shared names a memfd or other shared memory.
+	Shared shmem.ID `cbor:",omitempty"`
+	// Dead marks an entry of /proc whose process or thread has gone.
+	Dead bool `cbor:",omitempty"`
+}
+
+// A Ghost is an inode that is held under a deleted name.
+type Ghost struct {
+	Mode         uint32
+	UID, GID     uint32 // as the actor sees them
+	Atime, Mtime unix.Timespec
+	Size         int64
+	// Handle finds the inode on the volume, and OtherName in a system directory.
+	// With neither, the restore makes a new inode.
+	Handle    *Handle `cbor:",omitempty"`
+	OtherName ID      `cbor:",omitempty"`
+	// Revive is the inode's number on the volume if it has no name left. The volume
+	// keeps its content, so a cut copies none.
+	Revive uint64 `cbor:",omitempty"`
+	// Linkable marks a file from O_TMPFILE, which may still be given a name.
+	Linkable bool `cbor:",omitempty"`
+	// Target is the content of a symbolic link.
+	Target Path `cbor:",omitempty"`
+}
+
+// A Handle is the kernel's name for an inode, as from name_to_handle_at.
+// For the volume it stays valid on every host.
+type Handle struct {
+	Type  int32
+	Bytes []byte
+}
+
+// Open returns an O_PATH descriptor for h on the mount that holds the open file mount.
+func (h Handle) Open(mount int) (int, error) {
+	return unix.OpenByHandleAt(mount, unix.NewFileHandle(h.Type, h.Bytes), unix.O_PATH|unix.O_CLOEXEC)
+}
+
+// Revive lists the inodes that the volume must link back in before a restore.
+func (s *State) Revive() (inodes []uint64) {
+	for _, g := range s.Ghosts {
+		if g.Revive != 0 {
+			inodes = append(inodes, g.Revive)
+		}
+	}
+	return inodes
+}
+
+// HostFiles lists each build of a host file that s needs, once and in order of path.
+func (s *State) HostFiles() (files []HostFile) {
+	for _, f := range s.Files {
+		if f.Host != nil {
+			files = append(files, *f.Host)
+		}
+	}
+	slices.SortFunc(files, func(a, b HostFile) int {
+		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Hash, b.Hash))
+	})
+	return slices.Compact(files)
+}
+
+// An inode identifies a file on this host for as long as something holds it.
+type inode struct{ dev, ino uint64 }
+
+func inodeOf(st *unix.Stat_t) inode { return inode{st.Dev, st.Ino} }
+
+// SelfLink returns the magic link through which any process reaches its own descriptor fd.
+func SelfLink(fd int) string { return "/proc/thread-self/fd/" + strconv.Itoa(fd) }
+
+// reopen opens the file behind a handle. It never waits, not even for a lease.
+func reopen(handle, flags int) (*os.File, error) {
+	return os.OpenFile(SelfLink(handle), flags|unix.O_NONBLOCK, 0)
+}

@@ -1,0 +1,240 @@
+package fileref
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"runtime"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+)
+
+const (
+	deletedSuffix = " (deleted)"
+	runDir        = "/run/stet/"
+)
+
+var (
+	// processEntry matches a path in the directory of a process or, with two numbers, a thread.
+	processEntry    = regexp.MustCompile(`^/proc/(\d+)(?:/task/(\d+))?(/.*)?$`)
+	descriptorEntry = regexp.MustCompile(`^/proc/\d+(/task/\d+)?/(fd|fdinfo)/\d+$`)
+)
+
+// A Table collects the files of one cut. Goroutines may share it.
+type Table struct {
+	sb     *sandbox.Sandbox
+	cache  *Cache
+	finder *Finder
+	shared *shmem.Set
+
+	mu      sync.Mutex
+	entries []*entry
+	byName  map[name]*entry
+
+	ghostMu sync.Mutex // held while a ghost is saved; taken before mu
+	ghosts  []Ghost
+	byInode map[inode]ghostRef
+}
+
+type name struct {
+	inode
+	link string
+}
+
+type entry struct {
+	id   ID
+	once sync.Once
+	err  error
+	file File
+	// host is a handle on a host file that Finish must identify, or -1.
+	host int
+	// wanted is an inode whose path Finish must find.
+	wanted *fid
+}
+
+// A ghostRef is a ghost's number, and the first file that led to it.
+type ghostRef struct {
+	n    int
+	file ID
+}
+
+// NewTable returns an empty table for a cut of the actor in sb. finder is the actor's own.
+func NewTable(sb *sandbox.Sandbox, cache *Cache, finder *Finder, shared *shmem.Set) *Table {
+	return &Table{sb: sb, cache: cache, finder: finder, shared: shared, byName: map[name]*entry{}, byInode: map[inode]ghostRef{}}
+}
+
+// Add names the file behind a magic link of /proc, such as one in fd or map_files,
+// or exe, cwd or root. The actor must be stopped.
+func (t *Table) Add(magicLink string) (ID, error) {
+	handle, err := unix.Open(magicLink, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", magicLink, err)
+	}
+	defer unix.Close(handle)
+	return t.AddFD(handle)
+}
+
+// AddFD is like Add for a descriptor of the caller's, which it does not keep.
+func (t *Table) AddFD(fd int) (ID, error) {
+	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		return 0, fmt.Errorf("stat: %w", err)
+	}
+	link, err := Readlink(fd)
+	if err != nil {
+		return 0, err
+	}
+	return t.AddKnown(fd, &st, link)
+}
+
+// AddKnown is like AddFD for a caller that has the results of fstat and [Readlink].
+func (t *Table) AddKnown(fd int, st *unix.Stat_t, link string) (ID, error) {
+	key := name{inodeOf(st), link}
+	t.mu.Lock()
+	e := t.byName[key]
+	if e == nil {
+		e = &entry{id: ID(len(t.entries) + 1), host: -1}
+		t.entries, t.byName[key] = append(t.entries, e), e
+	}
+	t.mu.Unlock()
+	e.once.Do(func() {
+		if err := t.classify(e, fd, st, link); err != nil {
+			e.err = fmt.Errorf("file %q: %w", link, err)
+		}
+	})
+	return e.id, e.err
+}
+
+// Deleted returns a file whose name is deleted and whose inode has this device
+// and number, or zero if the table has none so far.
+func (t *Table) Deleted(dev, ino uint64) ID {
+	t.ghostMu.Lock()
+	defer t.ghostMu.Unlock()
+	return t.byInode[inode{dev, ino}].file
+}
+
+// AddWanted names an inode that nothing holds open, by its device and its handle
+// as inotify shows them. Finish searches for it.
+func (t *Table) AddWanted(dev uint64, h Handle) ID {
+	return t.addWanted(fid{dev, h.Type, string(h.Bytes)})
+}
+
+func (t *Table) addWanted(id fid) ID {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := &entry{id: ID(len(t.entries) + 1), host: -1, wanted: &id}
+	t.entries = append(t.entries, e)
+	return e.id
+}
+
+// Readlink returns what /proc shows for the caller's descriptor fd.
+func Readlink(fd int) (string, error) {
+	var buf [unix.PathMax]byte
+	n, err := unix.Readlink(SelfLink(fd), buf[:])
+	if errors.Is(err, unix.ENAMETOOLONG) {
+		return "", tracee.Unsupported("a file whose path is longer than 4095 bytes")
+	} else if err != nil {
+		return "", fmt.Errorf("readlink: %w", err)
+	}
+	return string(buf[:n]), nil
+}
+
+func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err error) {
+	if h, ok := t.cache.carried(st); ok {
+		e.file = File{Path: Path(h.Path), Host: &h}
+		return nil
+	}
+	if shmem.OnDevice(st.Dev) {
+		e.file.Shared, err = t.shared.Add(fd)
+		return err
+	}
+	if !strings.HasPrefix(link, "/") {
+		kind, _, _ := strings.Cut(link, ":")
+		e.file.Path = Path("/proc/1/ns/" + kind)
+		if own, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/%s", t.sb.Pid(), kind)); own != link {
+			return tracee.Unsupported("a file without a path")
+		}
+		return nil
+	}
+	path, deleted := strings.CutSuffix(link, deletedSuffix)
+	if deleted && t.leadsTo(link, st) {
+		path, deleted = link, false // the suffix is part of its name
+	}
+	e.file.Path = Path(path)
+	regular := st.Mode&unix.S_IFMT == unix.S_IFREG
+	inProc := strings.HasPrefix(path, "/proc/")
+	if !deleted && !regular && !inProc {
+		return nil
+	}
+	place, ino, err := t.sb.Locate(fd)
+	switch {
+	case err != nil:
+		return err
+	case place == sandbox.OnHost && regular && st.Mode&unix.S_IROTH != 0:
+		// O_PATH reaches even files that the actor may not read. Those stay out of the cut.
+		e.host, err = unix.Open(SelfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0)
+	case place == sandbox.Elsewhere && inProc:
+		e.file.Dead = processEntry.MatchString(path) && (deleted || !t.leadsTo(path, st))
+		if !e.file.Dead && descriptorEntry.MatchString(path) {
+			// It would have to be opened before what it describes.
+			err = fmt.Errorf("it describes another open file: %w", tracee.ErrBusy)
+		}
+	case !deleted:
+	case place == sandbox.Elsewhere && strings.HasPrefix(path, runDir):
+		// The worker replaces these files. A restored reader gets the new host's.
+	default:
+		e.file.Ghost, err = t.addGhost(e.id, fd, st, path, place, ino)
+	}
+	return err
+}
+
+// leadsTo reports whether path names the inode st in the sandbox.
+func (t *Table) leadsTo(path string, st *unix.Stat_t) bool {
+	there, err := lstat(t.sb, path)
+	return err == nil && inodeOf(&there) == inodeOf(st)
+}
+
+// Finish returns the saved form of the table. It hashes the host files that the
+// node has not seen before, so call it after the pause, and after every Add.
+func (t *Table) Finish() (*State, error) {
+	defer t.Close()
+	if err := t.finder.find(t.sb, t.entries); err != nil {
+		return nil, err
+	}
+	s := &State{Files: make([]File, len(t.entries)), Ghosts: t.ghosts}
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for i, e := range t.entries {
+		s.Files[i] = e.file
+		if e.host < 0 {
+			continue
+		}
+		g.Go(func() error {
+			h, err := t.cache.identify(e.host, string(e.file.Path))
+			if err != nil {
+				return fmt.Errorf("host file %q: %w", e.file.Path, err)
+			}
+			s.Files[i].Host = &h
+			return nil
+		})
+	}
+	return s, g.Wait()
+}
+
+// Close lets go of the actor's files. It may follow Finish.
+func (t *Table) Close() {
+	for _, e := range t.entries {
+		if e.host >= 0 {
+			unix.Close(e.host)
+			e.host = -1
+		}
+	}
+}
