@@ -1,0 +1,77 @@
+package store
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+
+	"github.com/stet-run/stet/internal/store/peer"
+)
+
+// A State says how a node is doing.
+type State string
+
+// The states of a node that answers. One that does not is down.
+const (
+	// Ready means that the node serves, and holds every replica that it should.
+	Ready State = "ready"
+	// Joining means that the node waits for the founders, or to be taken in.
+	Joining State = "joining"
+	// CatchingUp means that the node lacks metadata, data or a quorum.
+	CatchingUp State = "catching-up"
+	// Leaving means that the node is handing its replicas to others.
+	Leaving State = "leaving"
+	// Left means that the node holds nothing and may be turned off.
+	Left State = "left"
+)
+
+// Status is a node's account of itself.
+type Status struct {
+	Name  string `json:"name"`
+	State State  `json:"state"`
+	// Reason says what keeps the node from being ready.
+	Reason string `json:"reason,omitempty"`
+	// Members maps the name of each node of the store to its peer address.
+	Members map[string]string `json:"members,omitempty"`
+}
+
+const (
+	statusPath = "/admin/status"
+	removePath = "/admin/remove"
+	scrubPath  = "/admin/scrub"
+)
+
+// An Admin asks store nodes at their peer addresses. Goroutines may share it.
+type Admin struct{ client *peer.Client }
+
+// NewAdmin returns an Admin that authenticates with conf, as a controller or an admin.
+func NewAdmin(conf *tls.Config) *Admin { return &Admin{peer.NewClient(conf, nil)} }
+
+func (a *Admin) call(ctx context.Context, addr, path string, args, reply any) error {
+	if err := a.client.Call(ctx, addr, path, args, reply); err != nil {
+		return fmt.Errorf("ask store node %s: %w", addr, err)
+	}
+	return nil
+}
+
+// Status asks the node at addr for its state, which takes it a second at most.
+func (a *Admin) Status(ctx context.Context, addr string) (s Status, err error) {
+	err = a.call(ctx, addr, statusPath, nil, &s)
+	return s, err
+}
+
+// Remove asks the node at addr to start taking the member called name out of the store.
+// The member, which may be dead, is gone once [Status.Members] no longer lists it.
+func (a *Admin) Remove(ctx context.Context, addr, name string) error {
+	return a.call(ctx, addr, removePath, name, nil)
+}
+
+// Scrub has the node at addr verify all its data at full speed, and returns how many blobs
+// were damaged. The node is not ready until it has repaired them.
+func (a *Admin) Scrub(ctx context.Context, addr string) (damaged int, err error) {
+	err = a.call(ctx, addr, scrubPath, nil, &damaged)
+	return damaged, err
+}
+
+// Close drops idle connections.
+func (a *Admin) Close() { a.client.Close() }

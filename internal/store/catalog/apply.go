@@ -1,0 +1,294 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// Limits of an object.
+const (
+	// MinCopies is how many of a group's replicas must hold a blob before it is committed.
+	MinCopies = 2
+	// MinPart is the least size of any part of an upload but the last.
+	MinPart = 5 << 20
+	// MaxSize is the greatest size of an object.
+	MaxSize = 256 << 30
+)
+
+// An Op is a kind of command.
+type Op uint8
+
+// The ops.
+const (
+	Put      Op = iota + 1 // set Key to Object, inside Upload if that is set
+	Delete                 // remove Key
+	Complete               // set Key to Parts of Upload, with Object's tag and time
+	Abort                  // remove Upload and its parts
+	Fence                  // make Blob void, and the earlier blobs of its node, unless already committed
+)
+
+// A Condition guards a change of a key. The zero value allows any.
+type Condition struct {
+	Absent bool   `cbor:"1,keyasint,omitempty"`
+	ETag   string `cbor:"2,keyasint,omitempty"` // "*" matches any object
+}
+
+// A Part is one entry of a request to complete an upload.
+type Part struct {
+	Number int
+	ETag   string
+}
+
+// A Command is one entry of a group's log. However often it is proposed, it takes effect once.
+type Command struct {
+	Ticket Ticket `cbor:"1,keyasint"`
+	// Oldest is the least N among the tickets that the proposer still waits for in this group.
+	Oldest uint64 `cbor:"2,keyasint"`
+
+	Op        Op        `cbor:"3,keyasint"`
+	Key       string    `cbor:"4,keyasint,omitempty"`
+	Condition Condition `cbor:"5,keyasint,omitzero"`
+	Object    Object    `cbor:"6,keyasint,omitzero"`
+	// Holders lists, for each extent of Object, the replicas that have synced it.
+	Holders [][]uint64 `cbor:"7,keyasint,omitempty"`
+	Upload  string     `cbor:"8,keyasint,omitempty"`
+	Parts   []Part     `cbor:"9,keyasint,omitempty"`
+	Blob    Ticket     `cbor:"10,keyasint,omitzero"`
+}
+
+// A session is what a group remembers of one proposing node.
+type session struct {
+	Run, Oldest uint64
+	Results     map[uint64]Code
+	Fence       Ticket
+}
+
+// void reports whether no later command can commit a blob of the session's node.
+func (s *session) void(blob Ticket) bool { return blob.Run < s.Run || blob.Compare(s.Fence) <= 0 }
+
+// Effects are what a run of commands means for one replica's blobs.
+type Effects struct {
+	Wanted  []Extent // committed without this replica's copy
+	Dropped []Ticket // never to be needed again
+}
+
+// A Txn applies a run of commands to a batch.
+type Txn struct {
+	Effects
+
+	batch    *pebble.Batch
+	space    Space
+	replica  uint64
+	sessions map[roster.NodeID]*session
+	err      error // the first failure of the database
+}
+
+// Begin starts to apply commands for a replica. The batch must be indexed.
+func (s Space) Begin(batch *pebble.Batch, replica uint64) *Txn {
+	return &Txn{batch: batch, space: s, replica: replica, sessions: map[roster.NodeID]*session{}}
+}
+
+// Finish completes the batch. After an error, neither the batch nor any result is valid.
+func (t *Txn) Finish() error {
+	for node, s := range t.sessions {
+		t.set(t.space.session(node), s)
+	}
+	return t.err
+}
+
+// Apply runs a command in a group made of these replicas, or repeats its first result.
+// A command that its proposer has given up on does nothing.
+func (t *Txn) Apply(c *Command, replicas []uint64) Code {
+	s := t.session(c.Ticket.Node)
+	if c.Ticket.Run > s.Run {
+		*s = session{Run: c.Ticket.Run, Results: map[uint64]Code{}, Fence: s.Fence}
+	}
+	if c.Ticket.Run < s.Run || c.Ticket.N < s.Oldest {
+		return ErrUnavailable
+	}
+	if code, ok := s.Results[c.Ticket.N]; ok {
+		return code
+	}
+	if c.Oldest > s.Oldest {
+		s.Oldest = c.Oldest
+		maps.DeleteFunc(s.Results, func(n uint64, _ Code) bool { return n < s.Oldest })
+	}
+	code := t.run(c, replicas)
+	s.Results[c.Ticket.N] = code
+	return code
+}
+
+func (t *Txn) run(c *Command, replicas []uint64) Code {
+	switch c.Op {
+	case Put:
+		code := t.put(c, replicas)
+		if code != 0 {
+			t.drop(c.Object.Extents)
+		}
+		return code
+	case Delete:
+		old, code := t.check(c)
+		if code == 0 {
+			t.remove(c.Key, old)
+		}
+		return code
+	case Complete:
+		return t.complete(c)
+	case Abort:
+		if !t.exists(c.Upload) {
+			return ErrNoUpload
+		}
+		t.closeUpload(c.Upload, t.parts(c.Upload))
+	case Fence:
+		if s := t.session(c.Blob.Node); c.Blob.Compare(s.Fence) > 0 {
+			s.Fence = c.Blob
+		}
+	default:
+		t.note(fmt.Errorf("command of unknown kind %d: upgrade this node", c.Op))
+	}
+	return 0
+}
+
+func (t *Txn) put(c *Command, replicas []uint64) Code {
+	if c.Upload != "" && !t.exists(c.Upload) {
+		return ErrNoUpload
+	}
+	old, code := t.check(c)
+	if code != 0 {
+		return code
+	}
+	for i, e := range c.Object.Extents {
+		copies := 0
+		for _, holder := range c.Holders[i] {
+			if slices.Contains(replicas, holder) {
+				copies++
+			}
+		}
+		if copies < MinCopies || t.session(e.Blob.Node).void(e.Blob) {
+			return ErrVoid
+		}
+	}
+	t.drop(old.Extents)
+	for i, e := range c.Object.Extents {
+		t.set(t.space.blob(e.Blob), e)
+		if !slices.Contains(c.Holders[i], t.replica) {
+			t.Wanted = append(t.Wanted, e)
+		}
+	}
+	t.set(t.space.object(c.Key), c.Object)
+	return 0
+}
+
+func (t *Txn) complete(c *Command) Code {
+	if !t.exists(c.Upload) {
+		return ErrNoUpload
+	}
+	old, code := t.check(c)
+	if code != 0 {
+		return code
+	}
+	upload, _ := t.get(c.Upload)
+	whole := Object{ETag: c.Object.ETag, Modified: c.Object.Modified, Header: upload.Header}
+	unused := t.parts(c.Upload)
+	for i, p := range c.Parts {
+		key := PartKey(c.Upload, p.Number)
+		part, ok := unused[key]
+		switch {
+		case !ok || part.ETag != p.ETag:
+			return ErrInvalidPart
+		case part.Size < MinPart && i < len(c.Parts)-1:
+			return ErrSmallPart
+		}
+		delete(unused, key)
+		whole.Size += part.Size
+		whole.Extents = append(whole.Extents, part.Extents...)
+	}
+	if whole.Size > MaxSize {
+		return ErrTooLarge
+	}
+	for _, p := range c.Parts {
+		t.remove(PartKey(c.Upload, p.Number), Object{})
+	}
+	t.closeUpload(c.Upload, unused)
+	t.drop(old.Extents)
+	t.set(t.space.object(c.Key), whole)
+	return 0
+}
+
+func (t *Txn) closeUpload(upload string, parts map[string]Object) {
+	for key, part := range parts {
+		t.remove(key, part)
+	}
+	t.remove(upload, Object{})
+}
+
+func (t *Txn) parts(upload string) map[string]Object {
+	prefix, parts := PartsPrefix(upload), map[string]Object{}
+	t.note(record.Scan(t.batch, t.space.object(prefix), func(key, value []byte) error {
+		var part Object
+		err := record.Decode(value, &part)
+		parts[prefix+string(key)] = part
+		return err
+	}))
+	return parts
+}
+
+// check returns the object that c would replace, and whether its condition holds.
+func (t *Txn) check(c *Command) (Object, Code) {
+	old, found := t.get(c.Key)
+	switch want := c.Condition; {
+	case want.ETag != "" && !found:
+		return old, ErrNotFound
+	case want.Absent && found, want.ETag != "" && want.ETag != "*" && want.ETag != old.ETag:
+		return old, ErrPrecondition
+	}
+	return old, 0
+}
+
+func (t *Txn) remove(key string, o Object) {
+	t.drop(o.Extents)
+	t.note(t.batch.Delete(t.space.object(key), nil))
+}
+
+func (t *Txn) drop(extents []Extent) {
+	for _, e := range extents {
+		t.note(t.batch.Delete(t.space.blob(e.Blob), nil))
+		t.Dropped = append(t.Dropped, e.Blob)
+	}
+}
+
+func (t *Txn) session(node roster.NodeID) *session {
+	s := t.sessions[node]
+	if s == nil {
+		s = &session{}
+		_, err := record.Load(t.batch, t.space.session(node), s)
+		t.note(err)
+		t.sessions[node] = s
+	}
+	return s
+}
+
+func (t *Txn) get(key string) (o Object, found bool) {
+	found, err := record.Load(t.batch, t.space.object(key), &o)
+	t.note(err)
+	return o, found
+}
+
+func (t *Txn) exists(key string) bool {
+	_, found := t.get(key)
+	return found
+}
+
+func (t *Txn) set(key []byte, v any) { t.note(t.batch.Set(key, record.Encode(v), nil)) }
+
+func (t *Txn) note(err error) {
+	if t.err == nil {
+		t.err = err
+	}
+}

@@ -1,0 +1,367 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/store/custody"
+)
+
+// patience bounds every wait for something that must happen.
+const patience = time.Minute
+
+// A cluster is a store in this process, on loopback addresses of its own.
+type cluster struct {
+	t         testing.TB
+	authority *pki.Authority
+	subnet    string
+	nodes     []*testNode
+	admin     *Admin
+	onDisk    bool
+
+	mu  sync.Mutex
+	cut map[[2]string]bool // pairs of peer addresses that cannot talk
+}
+
+type testNode struct {
+	cfg  Config
+	env  environment
+	disk *vfs.MemFS
+	stop func() // nil while the node is down
+	s3   blob.Store
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// newCluster describes a store whose founders are not started yet.
+func newCluster(t testing.TB, founders int, options ...func(*cluster)) *cluster {
+	c := &cluster{
+		t: t, authority: must(pki.NewAuthority()), cut: map[[2]string]bool{},
+		subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)),
+	}
+	for _, option := range options {
+		option(c)
+	}
+	c.admin = NewAdmin(must(c.authority.Issue(pki.Controller, "controller")).ClientTLS(pki.Store))
+	t.Cleanup(c.admin.Close)
+	var peers []string
+	for range founders {
+		peers = append(peers, c.nodes[c.add()].cfg.PeerListen)
+	}
+	for _, n := range c.nodes {
+		n.cfg.Peers = peers
+	}
+	return c
+}
+
+func onDisk(c *cluster) { c.onDisk = true }
+
+func startCluster(t testing.TB, founders int, options ...func(*cluster)) *cluster {
+	c := newCluster(t, founders, options...)
+	for i := range founders {
+		c.start(i)
+	}
+	c.waitReady()
+	return c
+}
+
+// add describes one more node, and returns its number.
+func (c *cluster) add() int {
+	i := len(c.nodes)
+	name, host := fmt.Sprintf("store-%d", i), fmt.Sprint(c.subnet, i+1)
+	level := slog.LevelInfo
+	if _, benchmark := c.t.(*testing.B); benchmark {
+		level = slog.LevelError
+	}
+	n := &testNode{env: production(), cfg: Config{
+		Name: name, Dir: "/node", Identity: must(c.authority.Issue(pki.Store, name, host)),
+		Listen: host + ":9900", PeerListen: host + ":9901",
+		Bucket: "stet", AccessKey: "access", SecretKey: "secret",
+		Log: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: level})).With("node", name),
+	}}
+	if i > 0 {
+		n.cfg.Peers = c.nodes[0].cfg.Peers
+	}
+	if c.onDisk {
+		n.cfg.Dir = c.t.TempDir()
+	} else {
+		n.cfg.Groups = 8
+		n.env.pace = custody.Pace{Audit: time.Second, Orphan: time.Hour, Scrub: time.Hour}
+		n.setDisk(vfs.NewCrashableMem())
+	}
+	n.env.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		link := &gatedConn{c: c, pair: [2]string{n.cfg.PeerListen, addr}, closed: make(chan struct{})}
+		if c.isCut(link.pair) {
+			return nil, os.ErrDeadlineExceeded
+		}
+		var err error
+		if link.Conn, err = (&net.Dialer{}).DialContext(ctx, network, addr); err != nil {
+			return nil, err
+		}
+		return link, nil
+	}
+	c.nodes = append(c.nodes, n)
+	n.s3 = must(blob.NewS3(c.clientConfig(i)))
+	c.t.Cleanup(func() { c.shutDown(i) })
+	return i
+}
+
+func (n *testNode) setDisk(disk *vfs.MemFS) {
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40})
+	n.disk, n.env.fs = disk, disk
+}
+
+func (c *cluster) clientConfig(nodes ...int) blob.Config {
+	first := c.nodes[0].cfg
+	cfg := blob.Config{Bucket: first.Bucket, AccessKey: first.AccessKey, SecretKey: first.SecretKey, CA: string(first.Identity.AuthorityPEM())}
+	for _, i := range nodes {
+		cfg.Endpoints = append(cfg.Endpoints, "https://"+c.nodes[i].cfg.Listen)
+	}
+	return cfg
+}
+
+func (c *cluster) all() (nodes []int) {
+	for i := range c.nodes {
+		nodes = append(nodes, i)
+	}
+	return nodes
+}
+
+func (c *cluster) start(i int) {
+	n := c.nodes[i]
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	cfg, env := n.cfg, n.env
+	go func() {
+		defer close(done)
+		if err := run(ctx, cfg, env); err != nil {
+			c.t.Errorf("%s: %v", cfg.Name, err)
+		}
+	}()
+	n.stop = func() { cancel(); <-done }
+}
+
+func (c *cluster) shutDown(i int) {
+	if n := c.nodes[i]; n.stop != nil {
+		n.stop()
+		n.stop = nil
+	}
+}
+
+// powerOff stops nodes at one instant. Each keeps what it had synced, and a random share of the rest.
+func (c *cluster) powerOff(rng *rand.Rand, nodes ...int) {
+	// Nothing that a node does after its disk is copied may reach another.
+	for _, i := range nodes {
+		c.isolate(i)
+	}
+	var disks []*vfs.MemFS
+	for _, i := range nodes {
+		disks = append(disks, c.nodes[i].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(2), RNG: rng}))
+	}
+	for j, i := range nodes {
+		c.shutDown(i)
+		c.nodes[i].setDisk(disks[j])
+	}
+	for _, i := range nodes {
+		c.reconnect(i)
+	}
+}
+
+func (c *cluster) wipe(i int) {
+	c.shutDown(i)
+	c.nodes[i].setDisk(vfs.NewCrashableMem())
+}
+
+func (c *cluster) setCut(a, b int, cut bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	x, y := c.nodes[a].cfg.PeerListen, c.nodes[b].cfg.PeerListen
+	c.cut[[2]string{x, y}], c.cut[[2]string{y, x}] = cut, cut
+}
+
+// isolate cuts a node off from its peers. Clients still reach it, and must not be told old news.
+func (c *cluster) isolate(i int) {
+	for j := range c.nodes {
+		c.setCut(i, j, true)
+	}
+}
+
+func (c *cluster) reconnect(i int) {
+	for j := range c.nodes {
+		c.setCut(i, j, false)
+	}
+}
+
+func (c *cluster) isCut(pair [2]string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cut[pair]
+}
+
+// A gatedConn holds its bytes back during a partition, as TCP does.
+type gatedConn struct {
+	net.Conn
+	c      *cluster
+	pair   [2]string
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (g *gatedConn) wait() error {
+	for g.c.isCut(g.pair) {
+		select {
+		case <-g.closed:
+			return net.ErrClosed
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+func (g *gatedConn) Read(p []byte) (int, error) {
+	n, err := g.Conn.Read(p)
+	if err := g.wait(); err != nil {
+		return 0, err
+	}
+	return n, err
+}
+
+func (g *gatedConn) Write(p []byte) (int, error) {
+	if err := g.wait(); err != nil {
+		return 0, err
+	}
+	return g.Conn.Write(p)
+}
+
+func (g *gatedConn) Close() error {
+	g.once.Do(func() { close(g.closed) })
+	return g.Conn.Close()
+}
+
+func (c *cluster) eventually(what string, try func() error) {
+	c.t.Helper()
+	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		err := try()
+		if err == nil {
+			return
+		}
+		if time.Since(start) > patience {
+			c.t.Fatalf("%s: %v", what, err)
+		}
+	}
+}
+
+func (c *cluster) status(i int) (Status, error) {
+	return c.admin.Status(c.t.Context(), c.nodes[i].cfg.PeerListen)
+}
+
+func (c *cluster) waitState(want State, nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.eventually(fmt.Sprintf("node %d is not %s", i, want), func() error {
+			s, err := c.status(i)
+			if err == nil && s.State != want {
+				err = fmt.Errorf("%s: %s", s.State, s.Reason)
+			}
+			return err
+		})
+	}
+}
+
+// waitReady waits for these nodes, or else for all that run.
+func (c *cluster) waitReady(nodes ...int) {
+	c.t.Helper()
+	if len(nodes) == 0 {
+		nodes = slices.DeleteFunc(c.all(), func(i int) bool { return c.nodes[i].stop == nil })
+	}
+	c.waitState(Ready, nodes...)
+}
+
+// content returns bytes that depend on the seed alone.
+func content(seed, size int) []byte {
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(data)
+	return data
+}
+
+// put writes an object through a node, trying until that is acknowledged.
+func (c *cluster) put(i int, key string, data []byte) (etag string) {
+	c.t.Helper()
+	c.eventually("put "+key, func() (err error) {
+		etag, err = c.nodes[i].s3.Put(c.t.Context(), key, data, blob.Condition{})
+		return err
+	})
+	return etag
+}
+
+// fill writes objects of sizes on both sides of the inline limit.
+func (c *cluster) fill(i int, prefix string, count int) map[string][]byte {
+	c.t.Helper()
+	objects := map[string][]byte{}
+	for j := range count {
+		key := fmt.Sprint(prefix, j)
+		objects[key] = content(j+len(prefix)<<16, []int{100, maxInline + 1, 200_000}[j%3])
+		c.put(i, key, objects[key])
+	}
+	return objects
+}
+
+// expect reads objects through a node. It waits out a refusal, but never a wrong answer.
+func (c *cluster) expect(i int, objects map[string][]byte) {
+	c.t.Helper()
+	for key, want := range objects {
+		c.eventually("get "+key, func() error {
+			got, _, err := c.nodes[i].s3.Get(c.t.Context(), key)
+			if errors.Is(err, blob.ErrNotFound) || err == nil && !bytes.Equal(got, want) {
+				c.t.Fatalf("node %d has lost %s: got %d bytes, %v", i, key, len(got), err)
+			}
+			return err
+		})
+	}
+}
+
+// blobs returns the paths of a node's data files.
+func (c *cluster) blobs(i int) (paths []string) {
+	n := c.nodes[i]
+	for g := range n.cfg.Groups {
+		dir := fmt.Sprintf("%s/%s/%d", n.cfg.Dir, dataDir, g)
+		for _, name := range must(n.disk.List(dir)) {
+			paths = append(paths, dir+"/"+name)
+		}
+	}
+	return paths
+}
+
+// waitBlobs waits until these nodes have so many data files between them.
+func (c *cluster) waitBlobs(want int, nodes ...int) {
+	c.t.Helper()
+	c.eventually("count data files", func() error {
+		got := 0
+		for _, i := range nodes {
+			got += len(c.blobs(i))
+		}
+		if got != want {
+			return fmt.Errorf("%d, want %d", got, want)
+		}
+		return nil
+	})
+}

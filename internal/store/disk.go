@@ -1,0 +1,114 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/store/shelf"
+)
+
+// The directories in a node's own.
+const (
+	metaDir  = "meta"
+	asideDir = "meta.old"
+	dataDir  = "data"
+)
+
+// diskFormat is the version of everything that a node keeps.
+const diskFormat = 1
+
+// The node's own records. Packages groups and catalog keep theirs under other first letters.
+var (
+	selfKey    = []byte("n/self")
+	rosterKey  = []byte("n/roster")
+	witnessKey = []byte("n/witness")
+)
+
+// A self is who a disk belongs to.
+type self struct {
+	Format int
+	Name   string
+	ID     roster.NodeID
+	Run    uint64
+}
+
+func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
+	dir := path.Join(cfg.Dir, metaDir)
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(shelf.SyncDir(disk, cfg.Dir), shelf.SyncDir(disk, path.Dir(cfg.Dir))); err != nil {
+		return nil, err
+	}
+	opts := &pebble.Options{
+		FS:                          disk,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   128 << 20,
+		MemTableSize:                16 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       48,
+		Logger:                      groups.Logger{Log: cfg.Log},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { fail(fmt.Errorf("%w: %s is damaged", errOutdated, info.Path)) },
+		},
+	}
+	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	return pebble.Open(dir, opts)
+}
+
+// beginRun durably starts a run of the disk's node, or of a new one if the disk is empty.
+func beginRun(db *pebble.DB, name string) (self, error) {
+	me := self{Format: diskFormat, Name: name, ID: roster.NewNodeID()}
+	switch _, err := record.Load(db, selfKey, &me); {
+	case err != nil:
+		return me, err
+	case me.Format != diskFormat:
+		return me, fmt.Errorf("it has format %d, and this version reads %d", me.Format, diskFormat)
+	case me.Name != name:
+		return me, fmt.Errorf("it belongs to node %s", me.Name)
+	}
+	// The clock keeps a disk that was copied back from repeating a run.
+	me.Run = max(me.Run+1, uint64(time.Now().UnixMicro()))
+	return me, db.Set(selfKey, record.Encode(me), pebble.Sync)
+}
+
+// setAside keeps untrusted metadata until the node is ready without it. Blobs stay: each can be verified.
+func setAside(disk vfs.FS, dir string) error {
+	aside := path.Join(dir, asideDir)
+	if err := disk.RemoveAll(aside); err != nil {
+		return err
+	}
+	return errors.Join(disk.Rename(path.Join(dir, metaDir), aside), shelf.SyncDir(disk, dir))
+}
+
+func hasAside(disk vfs.FS, dir string) bool {
+	_, err := disk.Stat(path.Join(dir, asideDir))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// A privateFS creates files that only their owner can read.
+type privateFS struct{ vfs.FS }
+
+func (p privateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := p.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Fchmod(int(f.Fd()), 0o600); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func (p privateFS) Unwrap() vfs.FS { return p.FS }

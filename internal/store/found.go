@@ -1,0 +1,115 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+const helloPath = "/hello"
+
+// A hello is what a node tells another that belongs to no store yet.
+type hello struct {
+	Member roster.Member
+	Roster *roster.Roster // nil if it belongs to none either
+	Used   bool           // it has set aside the metadata of a store
+}
+
+func (n *node) serveHello(context.Context, struct{}) (hello, error) {
+	return hello{n.member(), n.roster.Load(), hasAside(n.env.fs, n.cfg.Dir)}, nil
+}
+
+// choose decides which store an empty node belongs to, given the founders' answers (nil for
+// none). A new one is founded only if every founder answers that it has never had one.
+func choose(me roster.NodeID, answers []*hello, groups int) (*roster.Roster, error) {
+	var newest *roster.Roster
+	for _, a := range answers {
+		if a != nil && a.Roster != nil && (newest == nil || a.Roster.Version > newest.Version) {
+			newest = a.Roster
+		}
+	}
+	if newest != nil {
+		return newest, nil
+	}
+	var founders []roster.Member
+	for _, a := range answers {
+		switch {
+		case a == nil:
+			return nil, errors.New("not all founding nodes answer")
+		case a.Used:
+			return nil, fmt.Errorf("no node has the store's metadata, and %s has set some aside in %s", a.Member.Name, asideDir)
+		case slices.ContainsFunc(founders, func(m roster.Member) bool { return m.Name == a.Member.Name }):
+			return nil, fmt.Errorf("two founding nodes are called %s", a.Member.Name)
+		}
+		founders = append(founders, a.Member)
+	}
+	if len(founders) < roster.Copies {
+		return nil, errors.New("the peers belong to no store, and are too few to found one")
+	}
+	if first := slices.MinFunc(founders, func(a, b roster.Member) int { return cmp.Compare(a.Name, b.Name) }); first.ID != me {
+		return nil, fmt.Errorf("%s has yet to found the store", first.Name)
+	}
+	return roster.Found(rand.Uint64(), founders, groups), nil
+}
+
+// findStore gives the node its first roster: from its disk, its peers, or by founding.
+func (n *node) findStore() error {
+	saved := &roster.Roster{}
+	if found, err := record.Load(n.db, rosterKey, saved); found || err != nil {
+		n.roster.Store(saved)
+		return err
+	}
+	for {
+		answers, failure := n.greet()
+		r, err := choose(n.me.ID, answers, n.cfg.Groups)
+		if err == nil {
+			return n.enter(r)
+		}
+		if failure != nil {
+			err = fmt.Errorf("%w: %w", err, failure)
+		}
+		n.await(err)
+		if !peer.Sleep(n.ctx, 100*time.Millisecond) {
+			return context.Cause(n.ctx)
+		}
+	}
+}
+
+func (n *node) greet() ([]*hello, error) {
+	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+	defer cancel()
+	answers, errs := make([]*hello, len(n.cfg.Peers)), make([]error, len(n.cfg.Peers))
+	var wg sync.WaitGroup
+	for i, addr := range n.cfg.Peers {
+		wg.Go(func() { errs[i] = n.client.Call(ctx, addr, helloPath, struct{}{}, &answers[i]) })
+	}
+	wg.Wait()
+	return answers, cmp.Or(errs...)
+}
+
+// enter joins a store. Only the very disk that was a founder starts with replicas; a wiped
+// founder has a new ID, and gets its replicas from their leaders like any other newcomer.
+func (n *node) enter(r *roster.Roster) error {
+	batch := n.db.NewBatch()
+	defer batch.Close()
+	if err := errors.Join(groups.Found(batch, r.First(), n.me.ID), batch.Set(rosterKey, record.Encode(r), nil)); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	n.roster.Store(r)
+	return nil
+}

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+const pingPath = "/peer/ping"
+
+// A holding is what a node says about its replica of a group. The zero value is no replica.
+type holding struct {
+	_       struct{} `cbor:",toarray"`
+	Replica uint64
+	Leader  uint64
+	Seats   groups.Seats
+	// WholeAt is an index as of which the replica has every blob, or zero.
+	WholeAt uint64
+}
+
+// An exchange is a ping or its answer. Whichever side has the newer roster sends it.
+type exchange struct {
+	Version  uint64
+	Roster   *roster.Roster
+	Holdings []holding // by group; only in the answer
+}
+
+// gossip is the last that each other node has said. It guides, but safety never rests on its being fresh.
+type gossip struct {
+	mu    sync.RWMutex
+	heard map[roster.NodeID][]holding
+}
+
+func (n *node) holding(group int) holding {
+	r := n.host.Report(group)
+	h := holding{Replica: r.Replica, Leader: r.Leader, Seats: r.Seats}
+	// The ledger learns of an entry before the report does, so it is asked second.
+	if missing, audited := n.ledger.Missing(group); audited && missing == 0 {
+		h.WholeAt = r.Index
+	}
+	return h
+}
+
+func (n *node) servePing(_ context.Context, ping exchange) (exchange, error) {
+	if ping.Roster != nil {
+		n.adopt(ping.Roster)
+	}
+	r := n.roster.Load()
+	p := exchange{Version: r.Version}
+	if r.Version > ping.Version {
+		p.Roster = r
+	}
+	for g := range n.groups() {
+		p.Holdings = append(p.Holdings, n.holding(g))
+	}
+	return p, nil
+}
+
+func (n *node) ping(ctx context.Context, to roster.NodeID) {
+	var p exchange
+	r := n.roster.Load()
+	if n.mesh.Call(ctx, to, pingPath, exchange{Version: r.Version}, nil, &p) != nil || len(p.Holdings) != n.groups() {
+		return // the mesh keeps track of who answers
+	}
+	n.gossip.mu.Lock()
+	if n.gossip.heard == nil {
+		n.gossip.heard = map[roster.NodeID][]holding{}
+	}
+	n.gossip.heard[to] = p.Holdings
+	n.gossip.mu.Unlock()
+	if p.Roster != nil {
+		n.adopt(p.Roster)
+	} else if p.Version < r.Version {
+		_ = n.mesh.Call(ctx, to, pingPath, exchange{Version: r.Version, Roster: r}, nil, nil) // or at the next ping
+	}
+}
+
+// adopt switches to a committed roster, unless the node has a newer one.
+func (n *node) adopt(r *roster.Roster) {
+	n.rosterMu.Lock()
+	defer n.rosterMu.Unlock()
+	if r.Version <= n.roster.Load().Version {
+		return
+	}
+	if err := n.db.Set(rosterKey, record.Encode(r), pebble.Sync); err != nil {
+		n.fail(err)
+		return
+	}
+	n.roster.Store(r)
+	n.mesh.Connect(r.Members)
+	n.cfg.Log.Info("the store's members have changed", "version", r.Version, "members", len(r.Members))
+}
+
+// holdings returns the replicas of a group that have a state, those with the newest seats first.
+func (n *node) holdings(group int) []holding {
+	all := []holding{n.holding(group)}
+	n.gossip.mu.RLock()
+	for _, heard := range n.gossip.heard {
+		all = append(all, heard[group])
+	}
+	n.gossip.mu.RUnlock()
+	all = slices.DeleteFunc(all, func(h holding) bool { return h.Seats.Since == 0 })
+	slices.SortFunc(all, func(a, b holding) int { return cmp.Compare(b.Seats.Since, a.Seats.Since) })
+	return all
+}
+
+// Seats implements custody.Store.
+func (n *node) Seats(group int) groups.Seats { return n.seatsKnownTo(1, group) }
+
+// seatsKnownTo returns the newest seats that so many replicas have applied, or none.
+func (n *node) seatsKnownTo(replicas, group int) groups.Seats {
+	if all := n.holdings(group); len(all) >= replicas {
+		return all[replicas-1].Seats
+	}
+	return groups.Seats{}
+}
+
+// Excused implements custody.Store.
+func (n *node) Excused(group int) bool {
+	r := n.roster.Load()
+	_, member := r.ByID(n.me.ID)
+	return r.Former[n.me.ID] == roster.Removed || member && !slices.Contains(r.Holders(group), n.me.ID)
+}
+
+// A survey is a node's knowledge of one group's replicas, as groups.Peers.
+type survey struct {
+	*node
+	all []holding
+}
+
+func (s survey) Steady(node roster.NodeID) bool { return s.mesh.Steady(node) }
+
+func (s survey) WholeAt(replica uint64) uint64 {
+	if i := slices.IndexFunc(s.all, func(h holding) bool { return h.Replica == replica }); i >= 0 {
+		return s.all[i].WholeAt
+	}
+	return 0
+}

@@ -1,0 +1,123 @@
+package groups
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/record"
+)
+
+// A log keeps keepEntries applied entries at least. A leader keeps up to holdEntries for
+// a follower that answers; one that is further behind gets a snapshot.
+const (
+	keepEntries = 128
+	holdEntries = 8192
+)
+
+func (r *replica) applyEntries() {
+	for {
+		messages := r.applies.take(r.ctx)
+		if messages == nil {
+			return
+		}
+		if err := r.apply(messages); err != nil {
+			r.host.cfg.Fail(fmt.Errorf("apply to group %d: %w", r.group, err))
+			return
+		}
+	}
+}
+
+// apply does not sync: after a crash, the log has whatever the space has lost.
+func (r *replica) apply(messages []*raftpb.Message) error {
+	r.applyMu.Lock()
+	defer r.applyMu.Unlock()
+	if r.ctx.Err() != nil {
+		return nil
+	}
+	batch := r.host.cfg.DB.NewIndexedBatch()
+	defer batch.Close()
+	space := catalog.SpaceOf(r.group)
+	txn := space.Begin(batch, r.id)
+	at := r.stored
+	results := map[catalog.Ticket]catalog.Code{}
+	type seatChange struct {
+		index  uint64
+		change *raftpb.ConfChange
+	}
+	var changes []seatChange
+	for _, m := range messages {
+		for _, e := range m.GetEntries() {
+			if e.GetIndex() <= at.Index {
+				continue // a snapshot has overtaken it
+			}
+			at.Index, at.Term = e.GetIndex(), e.GetTerm()
+			if e.GetType() == raftpb.EntryConfChange {
+				change := &raftpb.ConfChange{}
+				if err := proto.Unmarshal(e.GetData(), change); err != nil {
+					return err
+				}
+				at.Seats = at.Seats.after(change, at.Index)
+				changes = append(changes, seatChange{at.Index, change})
+			} else if len(e.GetData()) > 0 {
+				var c catalog.Command
+				if err := record.Decode(e.GetData(), &c); err != nil {
+					return err
+				}
+				results[c.Ticket] = txn.Apply(&c, at.Seats.All())
+			}
+		}
+	}
+	if err := errors.Join(txn.Finish(), batch.Set(space.Position(), record.Encode(at), nil)); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	r.stored = at
+	r.host.cfg.Observer.Applied(r.group, txn.Effects)
+	r.do(func() {
+		for _, c := range changes {
+			if c.index > r.restored {
+				r.raft.ApplyConfChange(c.change)
+			}
+		}
+		r.position = at
+		for _, m := range messages {
+			r.respondLocked(m)
+		}
+		r.answerLocked(results)
+		r.releaseLocked()
+		r.truncateLocked()
+	})
+	return nil
+}
+
+func (r *replica) truncateLocked() {
+	applied := r.position.Index
+	first, _ := r.log.FirstIndex()
+	if applied < first+2*keepEntries {
+		return
+	}
+	upTo := applied - keepEntries
+	if r.leader == r.id {
+		r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
+			if has := max(p.Match, p.PendingSnapshot, p.Next-1); p.RecentActive && has+holdEntries > applied {
+				upTo = min(upTo, has)
+			}
+		})
+	}
+	if upTo < first+keepEntries {
+		return
+	}
+	// Both calls fail only if a snapshot has just replaced the log.
+	if term, err := r.log.Term(upTo); err == nil && r.log.Compact(upTo) == nil {
+		r.host.writes.push(write{replica: r, truncate: Position{Index: upTo, Term: term}})
+	}
+}

@@ -1,0 +1,278 @@
+// Package groups runs one node's replicas of many Raft groups over one Pebble database.
+//
+// Raft never waits for the disk. One goroutine appends to all logs and syncs once for
+// them all; each replica has another that applies committed entries to its catalog.
+//
+// Lock order:
+//
+//	Host.mu
+//	  replica.applyMu
+//	    replica.mu
+package groups
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// A group notices a lost leader after 6 to 11 ticks.
+const (
+	tick          = 80 * time.Millisecond
+	electionTicks = 6
+)
+
+// A Transport carries Raft's messages to the node of their addressee.
+type Transport interface {
+	// Send queues a message, or drops it. It never blocks.
+	Send(group int, m *raftpb.Message)
+	// Deliver sends a message of any size and waits until it has arrived.
+	Deliver(ctx context.Context, group int, m *raftpb.Message) error
+}
+
+// An Observer hears how a replica's need for blobs changes, before any reader can tell.
+// Its methods must not block.
+type Observer interface {
+	Applied(group int, effects catalog.Effects)
+	// Reset says that the group's state was replaced or removed.
+	Reset(group int)
+}
+
+// Config is what a [Host] needs.
+type Config struct {
+	DB        *pebble.DB
+	Node      roster.NodeID
+	Groups    int
+	Stamp     *Stamp
+	Transport Transport
+	Observer  Observer
+	// Fail is told of a failure of the database, after which the host must be closed.
+	Fail func(error)
+	Log  *slog.Logger
+}
+
+// A Host holds a node's replicas, one of each group at most. Goroutines may share it.
+type Host struct {
+	cfg      Config
+	ctx      context.Context
+	stop     context.CancelFunc
+	wg       sync.WaitGroup
+	writes   queue[write]
+	transfer chan struct{} // limits the snapshots being sent
+
+	replicas []atomic.Pointer[replica]
+
+	mu     sync.Mutex // guards floors, and changes of replicas
+	floors []uint64   // the least serial that a new replica of each group may have
+}
+
+// Open loads the replicas in the database. They keep still until [Host.Start].
+func Open(cfg Config) (*Host, error) {
+	h := &Host{
+		cfg:      cfg,
+		writes:   newQueue[write](),
+		transfer: make(chan struct{}, 4),
+		replicas: make([]atomic.Pointer[replica], cfg.Groups),
+		floors:   make([]uint64, cfg.Groups),
+	}
+	h.ctx, h.stop = context.WithCancel(context.Background())
+	for g := range cfg.Groups {
+		if err := h.load(g); err != nil {
+			h.Close()
+			return nil, fmt.Errorf("load group %d: %w", g, err)
+		}
+	}
+	return h, nil
+}
+
+func (h *Host) load(group int) error {
+	if _, err := record.Load(h.cfg.DB, floorKey(group), &h.floors[group]); err != nil {
+		return err
+	}
+	saved, found, err := loadReplica(h.cfg.DB, group)
+	if !found || err != nil {
+		return err
+	}
+	_, err = h.add(group, saved)
+	return err
+}
+
+// Start lets time pass for the replicas.
+func (h *Host) Start() {
+	h.wg.Go(h.writeLogs)
+	h.wg.Go(func() {
+		t := time.NewTicker(tick)
+		defer t.Stop()
+		for {
+			select {
+			case <-h.ctx.Done():
+				return
+			case <-t.C:
+			}
+			for g := range h.replicas {
+				if r := h.replicas[g].Load(); r != nil {
+					r.do(r.tickLocked)
+				}
+			}
+		}
+	})
+}
+
+// Close stops the replicas. No other call may be in progress.
+func (h *Host) Close() {
+	h.stop()
+	h.wg.Wait()
+}
+
+// Step hands over a message from another node. A leader's message to a replica that is
+// new creates it, in place of any older one.
+func (h *Host) Step(group int, m *raftpb.Message) {
+	if group < 0 || group >= len(h.replicas) || roster.NodeOf(m.GetTo()) != h.cfg.Node {
+		return
+	}
+	r := h.replicas[group].Load()
+	if r == nil || r.id != m.GetTo() {
+		if t := m.GetType(); t != raftpb.MsgApp && t != raftpb.MsgHeartbeat && t != raftpb.MsgSnap {
+			return
+		}
+		if r = h.create(group, m.GetTo()); r == nil {
+			return
+		}
+	}
+	r.do(func() { _ = r.raft.Step(m) }) // Raft refuses messages from replicas that have left
+}
+
+func (h *Host) create(group int, id uint64) *replica {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	old := h.replicas[group].Load()
+	switch {
+	case old != nil && old.id == id:
+		return old
+	case old != nil && old.id > id, roster.SerialOf(id) < h.floors[group]:
+		return nil
+	case old != nil:
+		h.destroyLocked(old)
+	}
+	r, err := h.add(group, savedReplica{header: header{ID: id}})
+	if err != nil {
+		h.cfg.Fail(err)
+	}
+	return r
+}
+
+// Learn takes note of a group's seats as any replica has applied them, and destroys the
+// local replica if they prove that it was removed.
+func (h *Host) Learn(group int, seats Seats) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.replicas[group].Load(); r != nil && len(seats.Voters) > 0 &&
+		seats.Serial >= roster.SerialOf(r.id) && !slices.Contains(seats.All(), r.id) {
+		h.destroyLocked(r)
+	}
+}
+
+func (h *Host) destroyLocked(r *replica) {
+	h.cfg.Log.Info("dropping a replica that was removed", "group", r.group)
+	r.mu.Lock()
+	r.stop()
+	r.mu.Unlock()
+	h.replicas[r.group].Store(nil)
+	h.floors[r.group] = roster.SerialOf(r.id) + 1
+	h.writes.push(write{replica: r, destroy: true})
+}
+
+// A Report describes a local replica.
+type Report struct {
+	Replica uint64 // zero if the node has none
+	Position
+	Leader uint64 // zero if unknown
+}
+
+// Report describes the local replica of a group. Its position is zero until it has a state.
+func (h *Host) Report(group int) Report {
+	r := h.replicas[group].Load()
+	if r == nil {
+		return Report{}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return Report{Replica: r.id, Position: r.position, Leader: r.leader}
+}
+
+// View calls read with the group's state as the local replica has it, which may be old.
+// Without a state it fails with [catalog.ErrUnavailable].
+func (h *Host) View(group int, read func(catalog.View) error) error {
+	r := h.replicas[group].Load()
+	if r == nil {
+		return catalog.ErrUnavailable
+	}
+	return r.view(read)
+}
+
+// Read calls read with a state that holds every command committed before the call.
+func (h *Host) Read(ctx context.Context, group int, read func(catalog.View) error) error {
+	r := h.replicas[group].Load()
+	if r == nil {
+		return catalog.ErrUnavailable
+	}
+	if err := r.barrier(ctx); err != nil {
+		return err
+	}
+	return r.view(read)
+}
+
+// Propose returns a command's result. After [catalog.ErrUnavailable] the command may still
+// take effect, and may be proposed again here or through any other replica.
+func (h *Host) Propose(ctx context.Context, group int, c *catalog.Command) error {
+	r := h.replicas[group].Load()
+	if r == nil {
+		return catalog.ErrUnavailable
+	}
+	return r.propose(ctx, c)
+}
+
+// A queue is an unbounded mailbox with one reader. Raft's flow control limits what is in it.
+type queue[T any] struct {
+	mu    sync.Mutex
+	items []T
+	wake  chan struct{}
+}
+
+func newQueue[T any]() queue[T] { return queue[T]{wake: make(chan struct{}, 1)} }
+
+func (q *queue[T]) push(item T) {
+	q.mu.Lock()
+	q.items = append(q.items, item)
+	q.mu.Unlock()
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take waits for items and returns them all, or none once ctx has ended.
+func (q *queue[T]) take(ctx context.Context) (items []T) {
+	for len(items) == 0 {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-q.wake:
+		}
+		q.mu.Lock()
+		items, q.items = q.items, nil
+		q.mu.Unlock()
+	}
+	return items
+}

@@ -1,0 +1,210 @@
+package store
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/store/custody"
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/store/s3"
+	"github.com/stet-run/stet/internal/store/shelf"
+	"github.com/stet-run/stet/internal/store/sigv4"
+)
+
+// A node is one run of a store node under one ID.
+type node struct {
+	cfg    Config
+	env    environment
+	ctx    context.Context
+	fail   context.CancelCauseFunc
+	db     *pebble.DB
+	me     self
+	client *peer.Client
+	// handlers is read-locked by each request, and locked for good when the node stops.
+	handlers sync.RWMutex
+	servers  sync.WaitGroup
+	waiting  atomic.Pointer[string] // what keeps the node out of the store
+
+	rosterMu sync.Mutex // held while a newer roster is adopted
+	roster   atomic.Pointer[roster.Roster]
+
+	// These are set before the node takes any call but hello and status.
+	witness *peer.Witness
+	mesh    *peer.Mesh
+	host    *groups.Host
+	ledger  *custody.Ledger
+	keeper  *custody.Keeper
+	gossip  gossip
+	tickets tickets
+	serving atomic.Bool
+}
+
+func (n *node) member() roster.Member {
+	return roster.Member{Name: n.cfg.Name, Addr: n.cfg.PeerAdvertise, ID: n.me.ID}
+}
+
+func (n *node) groups() int { return len(n.roster.Load().Placement) }
+
+// await notes why the node is not in the store yet.
+func (n *node) await(why error) {
+	if old := n.waiting.Swap(new(why.Error())); old == nil || *old != why.Error() {
+		n.cfg.Log.Info("waiting to join the store", "why", why)
+	}
+}
+
+// live runs a node until ctx ends or it fails.
+func live(ctx context.Context, cfg Config, env environment) (err error) {
+	n := &node{cfg: cfg, env: env, client: peer.NewClient(cfg.Identity.ClientTLS(pki.Store), env.dial)}
+	defer n.client.Close()
+	n.ctx, n.fail = context.WithCancelCause(ctx)
+	defer n.fail(nil)
+	if n.db, err = openDB(cfg, env.fs, n.fail); err != nil {
+		return fmt.Errorf("open %s: %w", cfg.Dir, errors.Join(err, context.Cause(n.ctx)))
+	}
+	defer func() { err = errors.Join(err, n.db.Close()) }()
+	if n.me, err = beginRun(n.db, cfg.Name); err != nil {
+		return fmt.Errorf("open %s: %w", cfg.Dir, err)
+	}
+	defer n.shutDown()
+
+	calls := http.NewServeMux()
+	calls.Handle(helloPath, storesOnly(peer.Handle(n.serveHello)))
+	calls.Handle(statusPath, peer.Handle(n.serveStatus))
+	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin), calls); err != nil {
+		return err
+	}
+	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey}
+	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), s3.NewServer(n, key, cfg.Bucket, cfg.Log)); err != nil {
+		return err
+	}
+	if err := n.findStore(); err != nil {
+		return err
+	}
+	if err := n.assemble(); err != nil {
+		return err
+	}
+	n.start(calls)
+	n.upkeep()
+	return context.Cause(n.ctx)
+}
+
+func (n *node) assemble() error {
+	var seen map[roster.NodeID]peer.Sighting
+	if _, err := record.Load(n.db, witnessKey, &seen); err != nil {
+		return err
+	}
+	stamp, err := groups.LoadStamp(n.db)
+	if err != nil {
+		return err
+	}
+	blobs, err := shelf.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), n.groups())
+	if err != nil {
+		return err
+	}
+	n.witness, n.ledger = peer.NewWitness(seen), custody.NewLedger(n.groups())
+	n.mesh = peer.NewMesh(peer.Config{
+		Client: n.client, Store: n.roster.Load().Store, Node: n.me.ID, Run: n.me.Run,
+		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping,
+		Outdated: func(witness string) { n.fail(fmt.Errorf("%w: %s has seen it further on", errOutdated, witness)) },
+	})
+	n.host, err = groups.Open(groups.Config{
+		DB: n.db, Node: n.me.ID, Groups: n.groups(), Stamp: stamp,
+		Transport: n.mesh, Observer: n.ledger, Fail: n.fail, Log: n.cfg.Log,
+	})
+	if err != nil {
+		return err
+	}
+	n.keeper = custody.New(custody.Config{
+		Node: n.me.ID, Shelf: blobs, Ledger: n.ledger, Host: n.host, Mesh: n.mesh, Store: n, Pace: n.env.pace, Log: n.cfg.Log,
+	})
+	return nil
+}
+
+// start takes part in Raft only after each peer that answers has vouched for the disk.
+func (n *node) start(calls *http.ServeMux) {
+	peers := http.NewServeMux()
+	peers.Handle(pingPath, peer.Handle(n.servePing))
+	calls.Handle("/peer/", storesOnly(n.mesh.Guard(peers)))
+	n.rosterMu.Lock()
+	n.mesh.Connect(n.roster.Load().Members)
+	n.rosterMu.Unlock()
+	n.mesh.Settle()
+	if n.ctx.Err() != nil {
+		return
+	}
+	n.host.Start()
+	n.keeper.Start(n.ctx)
+	n.keeper.Register(peers)
+	peers.Handle(peer.RaftPath, n.mesh.Receive(n.host.Step))
+	peers.Handle(askPath, peer.Handle(n.serveAsk))
+	calls.Handle(removePath, peer.Handle(n.serveRemove))
+	calls.Handle(scrubPath, peer.Handle(n.serveScrub))
+	n.serving.Store(true)
+	n.cfg.Log.Info("store node started", "name", n.cfg.Name, "s3", n.cfg.Listen, "groups", n.groups())
+}
+
+func (n *node) shutDown() {
+	n.fail(nil)
+	n.handlers.Lock()
+	if n.keeper != nil {
+		n.keeper.Wait()
+		n.host.Close()
+	}
+	if n.mesh != nil {
+		n.mesh.Close()
+		n.saveWitness()
+	}
+	n.servers.Wait()
+}
+
+// listen serves HTTP/1.1, which moves large bodies faster than HTTP/2, until the node stops.
+func (n *node) listen(addr string, conf *tls.Config, handler http.Handler) error {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	conf.NextProtos = []string{"http/1.1"}
+	conf.DynamicRecordSizingDisabled = true
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !n.handlers.TryRLock() {
+				panic(http.ErrAbortHandler)
+			}
+			defer n.handlers.RUnlock()
+			handler.ServeHTTP(w, r)
+		}),
+		BaseContext:       func(net.Listener) context.Context { return n.ctx },
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    32 << 10,
+		ErrorLog:          slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelDebug),
+	}
+	context.AfterFunc(n.ctx, func() { server.Close() })
+	n.servers.Go(func() { n.fail(server.Serve(tls.NewListener(l, conf))) })
+	return nil
+}
+
+func storesOnly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if role, _ := pki.Peer(r.TLS); role != pki.Store {
+			http.Error(w, "only a store node may make this call", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,117 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/custody"
+)
+
+// This file makes a node an s3.Backend.
+
+// maxInline is the size up to which an object lives in its metadata.
+const maxInline = 16 << 10
+
+var errStarting = fmt.Errorf("this node is starting: %w", catalog.ErrUnavailable)
+
+func (n *node) groupOf(key string) (int, error) {
+	if !n.serving.Load() {
+		return 0, errStarting
+	}
+	return catalog.GroupOf(key, n.groups()), nil
+}
+
+func (n *node) Get(ctx context.Context, key string) (catalog.Object, error) {
+	group, err := n.groupOf(key)
+	if err != nil {
+		return catalog.Object{}, err
+	}
+	a, err := n.ask(ctx, question{Group: group, Key: key})
+	return a.Object, err
+}
+
+func (n *node) Do(ctx context.Context, c catalog.Command) error {
+	group, err := n.groupOf(c.Key)
+	if err != nil {
+		return err
+	}
+	return n.Commit(ctx, group, c)
+}
+
+// List asks each group for somewhat more than its share, and again if that was too little.
+func (n *node) List(ctx context.Context, q catalog.Query) (all catalog.Page, _ error) {
+	if !n.serving.Load() {
+		return all, errStarting
+	}
+	pages := make([]catalog.Page, n.groups())
+	for {
+		left := q.Limit - len(all.Entries)
+		share := q
+		share.Limit = min(left, 2*q.Limit/len(pages)+16)
+		tasks, ctx := errgroup.WithContext(ctx)
+		for g := range pages {
+			tasks.Go(func() error {
+				a, err := n.ask(ctx, question{Group: g, Query: &share})
+				pages[g] = a.Page
+				return err
+			})
+		}
+		if err := tasks.Wait(); err != nil {
+			return catalog.Page{}, err
+		}
+		page := catalog.Merge(pages, left)
+		all = catalog.Page{Entries: append(all.Entries, page.Entries...), More: page.More}
+		if !all.More || len(all.Entries) == q.Limit {
+			return all, nil
+		}
+		q.After = all.Entries[len(all.Entries)-1].Key
+	}
+}
+
+func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, size int64) error {
+	group, err := n.groupOf(put.Key)
+	if err != nil {
+		return err
+	}
+	o := &put.Object
+	o.Size = size
+	if size <= maxInline && put.Upload == "" {
+		o.Inline = make([]byte, size)
+		_, err := io.ReadFull(body, o.Inline)
+		return err
+	}
+	for ; size > 0; size -= custody.MaxBlob {
+		e := catalog.Extent{Blob: n.ticket(), Size: min(size, custody.MaxBlob)}
+		holders, err := n.keeper.Write(ctx, group, e, body)
+		if err != nil {
+			for i, e := range o.Extents {
+				n.keeper.Discard(context.WithoutCancel(ctx), group, e.Blob, put.Holders[i])
+			}
+			return err
+		}
+		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
+	}
+	return nil
+}
+
+func (n *node) Read(ctx context.Context, key string, o catalog.Object, off, length int64, w io.Writer) error {
+	if len(o.Extents) == 0 {
+		_, err := w.Write(o.Inline[off : off+length])
+		return err
+	}
+	group := catalog.GroupOf(key, n.groups())
+	for _, e := range o.Extents {
+		if part := min(length, e.Size-off); part > 0 {
+			if err := n.keeper.Read(ctx, group, e, off, part, w); err != nil {
+				return err
+			}
+			length -= part
+		}
+		off = max(off-e.Size, 0)
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+// Package peer carries calls and Raft's messages between store nodes, over mutual TLS, and
+// knows which nodes answer.
+//
+// Each call names the store and the node that it is for, and shows the caller's stamp.
+// So a wiped node is never taken for the one it replaces, and an old disk is turned away.
+package peer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+const (
+	fromHeader = "Stet-From"
+	fromFormat = "%x %x %x %x %x %x" // store, to, from, run, first stamp, stamp
+
+	pingEvery   = 200 * time.Millisecond
+	pingTimeout = time.Second
+	// silence is how long a node may leave all calls unanswered and still count as alive.
+	silence = 600 * time.Millisecond
+	// steadyAfter is how long a node must have been alive to be given more work.
+	steadyAfter = time.Second
+)
+
+// Config is what a [Mesh] needs.
+type Config struct {
+	Client  *Client
+	Store   uint64
+	Node    roster.NodeID
+	Run     uint64
+	Stamp   func() uint64
+	Witness *Witness
+	// Ping makes some call to a node. It is run for each node several times a second.
+	Ping func(context.Context, roster.NodeID)
+	// Outdated is told when a peer has proof that this node's disk has gone back in time.
+	Outdated func(witness string)
+}
+
+// A Mesh is one node's links to all others. Goroutines may share it.
+type Mesh struct {
+	cfg   Config
+	began uint64
+	ctx   context.Context
+	stop  context.CancelFunc
+	wg    sync.WaitGroup
+
+	mu    sync.RWMutex
+	links map[roster.NodeID]*link
+}
+
+// NewMesh returns a mesh without links. The node must not have advanced its stamp in this run.
+func NewMesh(cfg Config) *Mesh {
+	m := &Mesh{cfg: cfg, began: cfg.Stamp(), links: map[roster.NodeID]*link{}}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	return m
+}
+
+// Close ends all links.
+func (m *Mesh) Close() {
+	m.mu.Lock()
+	m.stop()
+	m.mu.Unlock()
+	m.wg.Wait()
+}
+
+// Connect makes the links match a list of members.
+func (m *Mesh) Connect(members []roster.Member) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return
+	}
+	old := m.links
+	m.links = map[roster.NodeID]*link{}
+	for _, member := range members {
+		if l := old[member.ID]; l != nil && l.to.Addr == member.Addr {
+			m.links[member.ID] = l
+			delete(old, member.ID)
+		} else if member.ID != m.cfg.Node {
+			m.links[member.ID] = m.open(member)
+		}
+	}
+	for _, l := range old {
+		l.stop()
+	}
+}
+
+// Settle waits until every link has had the chance to say that this node's disk is old.
+func (m *Mesh) Settle() {
+	m.mu.RLock()
+	links := slices.Collect(maps.Values(m.links))
+	m.mu.RUnlock()
+	for _, l := range links {
+		<-l.tried
+	}
+}
+
+func (m *Mesh) link(node roster.NodeID) *link {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.links[node]
+}
+
+// Silent returns how long ago a node last answered, or else became known. It is zero for this node.
+func (m *Mesh) Silent(node roster.NodeID) time.Duration {
+	if node == m.cfg.Node {
+		return 0
+	}
+	l := m.link(node)
+	if l == nil {
+		return math.MaxInt64
+	}
+	return time.Since(l.state().heard)
+}
+
+// Alive reports whether a node has answered lately.
+func (m *Mesh) Alive(node roster.NodeID) bool { return m.aliveFor(node, 0) }
+
+// Steady reports whether a node has been alive for a while.
+func (m *Mesh) Steady(node roster.NodeID) bool { return m.aliveFor(node, steadyAfter) }
+
+func (m *Mesh) aliveFor(node roster.NodeID, d time.Duration) bool {
+	l := m.link(node)
+	if l == nil {
+		return node == m.cfg.Node
+	}
+	s := l.state()
+	return s.alive() && time.Since(s.since) >= d
+}
+
+// Watch returns a context that also ends when a node falls silent. A node that is silent
+// already has as long again to answer.
+func (m *Mesh) Watch(ctx context.Context, node roster.NodeID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	wait := silence - m.Silent(node)
+	if wait <= 0 {
+		wait = silence
+	}
+	go func() {
+		for wait > 0 && Sleep(ctx, wait) {
+			wait = silence - m.Silent(node)
+		}
+		cancel()
+	}()
+	return ctx, cancel
+}
+
+// Sleep waits for d, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// Open makes a call with a stream, which it does not keep, and returns the answer's stream.
+func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args any, stream []byte) (io.ReadCloser, error) {
+	l := m.link(node)
+	if l == nil {
+		return nil, catalog.ErrUnavailable
+	}
+	// The stamp is read after args were made, so it covers any promise in them.
+	from := fmt.Sprintf(fromFormat, m.cfg.Store, node, m.cfg.Node, m.cfg.Run, m.began, m.cfg.Stamp())
+	resp, err := m.cfg.Client.post(ctx, l.to.Addr, path, http.Header{fromHeader: {from}}, args, stream)
+	if err != nil {
+		return nil, fmt.Errorf("call %s: %w", l.to.Name, err)
+	}
+	switch resp.StatusCode {
+	case http.StatusOK, http.StatusInternalServerError:
+		l.answered()
+	case http.StatusGone:
+		m.cfg.Outdated(l.to.Name)
+	}
+	if err := failure(resp); err != nil {
+		resp.Body.Close()
+		return nil, fmt.Errorf("call %s: %w", l.to.Name, err)
+	}
+	return resp.Body, nil
+}
+
+// Call is like [Mesh.Open], but decodes the answer into reply, unless that is nil.
+func (m *Mesh) Call(ctx context.Context, node roster.NodeID, path string, args any, stream []byte, reply any) error {
+	body, err := m.Open(ctx, node, path, args, stream)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return decode(body, reply)
+}
+
+// Guard lets through the calls that are meant for this node and come from a sound disk.
+func (m *Mesh) Guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var store, began uint64
+		var to, from roster.NodeID
+		var now Sighting
+		_, err := fmt.Sscanf(r.Header.Get(fromHeader), fromFormat, &store, &to, &from, &now.Run, &began, &now.Stamp)
+		switch {
+		case err != nil || store != m.cfg.Store || to != m.cfg.Node:
+			http.Error(w, "another node has this address", http.StatusMisdirectedRequest)
+		case !m.cfg.Witness.Vouch(from, began, now):
+			http.Error(w, "the caller's disk has gone back in time", http.StatusGone)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}

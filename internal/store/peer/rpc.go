@@ -1,0 +1,183 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/record"
+)
+
+// A call is a POST whose body is the length of its arguments, the arguments, and any
+// stream. A failure has a status other than 200, and its code in codeHeader or else a text.
+const (
+	codeHeader = "Stet-Code"
+	maxArgs    = 1 << 31
+)
+
+// A DialFunc opens a TCP connection.
+type DialFunc func(ctx context.Context, network, addr string) (net.Conn, error)
+
+// A Client calls store nodes by address. Goroutines may share it.
+type Client struct{ transport *http.Transport }
+
+// NewClient returns a client that authenticates with conf. A nil dial means the system's.
+func NewClient(conf *tls.Config, dial DialFunc) *Client {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: 2 * time.Second}).DialContext
+	}
+	return &Client{&http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     conf,
+		TLSHandshakeTimeout: 5 * time.Second,
+		MaxIdleConnsPerHost: 128,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}}
+}
+
+// Close drops idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// Call makes a call and decodes its answer into reply, unless that is nil.
+func (c *Client) Call(ctx context.Context, addr, path string, args, reply any) error {
+	resp, err := c.post(ctx, addr, path, http.Header{}, args, nil)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if err := failure(resp); err != nil {
+		return err
+	}
+	return decode(resp.Body, reply)
+}
+
+// post does not touch stream after it has returned.
+func (c *Client) post(ctx context.Context, addr, path string, header http.Header, args any, stream []byte) (*http.Response, error) {
+	head := record.Encode(args)
+	head = append(binary.BigEndian.AppendUint32(nil, uint32(len(head))), head...)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(head))
+	if err != nil {
+		return nil, err
+	}
+	if len(stream) > 0 {
+		loan := &loan{data: stream}
+		defer loan.end()
+		req.ContentLength += int64(len(stream))
+		req.GetBody = func() (io.ReadCloser, error) {
+			return io.NopCloser(io.MultiReader(bytes.NewReader(head), io.NewSectionReader(loan, 0, int64(len(stream))))), nil
+		}
+		req.Body, _ = req.GetBody()
+	}
+	req.Header = header
+	// Every call may be repeated, so net/http may resend one that met a dead idle connection.
+	req.Header["Idempotency-Key"] = nil
+	return c.transport.RoundTrip(req)
+}
+
+// A loan lends bytes to net/http, which may go on reading a body after the call has failed.
+type loan struct {
+	mu   sync.Mutex
+	data []byte
+}
+
+func (l *loan) ReadAt(p []byte, off int64) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.data == nil {
+		return 0, context.Canceled
+	}
+	return copy(p, l.data[off:]), nil
+}
+
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.data = nil
+}
+
+func failure(resp *http.Response) error {
+	if resp.StatusCode == http.StatusOK {
+		return nil
+	}
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
+	if code, err := strconv.ParseUint(resp.Header.Get(codeHeader), 10, 8); err == nil {
+		return catalog.Code(code)
+	}
+	return errors.New(string(bytes.TrimSpace(text)))
+}
+
+func decode(body io.Reader, reply any) error {
+	data, err := io.ReadAll(body)
+	if err != nil || reply == nil {
+		return err
+	}
+	return record.Decode(data, reply)
+}
+
+// Stream returns the handler of a call whose stream is r.Body. Once serve has written to w,
+// an error can only cut the answer short.
+func Stream[A any](serve func(r *http.Request, args A, w io.Writer) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var args A
+		out := &answer{w: w}
+		err := readArgs(r, &args)
+		if err == nil {
+			err = serve(r, args, out)
+		}
+		if err == nil || out.begun {
+			return
+		}
+		if code, ok := errors.AsType[catalog.Code](err); ok {
+			w.Header().Set(codeHeader, strconv.Itoa(int(code)))
+			_, _ = io.Copy(io.Discard, r.Body) // a caller that is cut off while it sends never reads why
+		}
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+	})
+}
+
+// Handle returns the handler of a call without streams.
+func Handle[A, R any](serve func(ctx context.Context, args A) (R, error)) http.Handler {
+	return Stream(func(r *http.Request, args A, w io.Writer) error {
+		reply, err := serve(r.Context(), args)
+		if err == nil {
+			_, err = w.Write(record.Encode(reply))
+		}
+		return err
+	})
+}
+
+type answer struct {
+	w     io.Writer
+	begun bool
+}
+
+func (a *answer) Write(p []byte) (int, error) {
+	a.begun = true
+	return a.w.Write(p)
+}
+
+func readArgs(r *http.Request, args any) error {
+	var size uint32
+	if err := binary.Read(r.Body, binary.BigEndian, &size); err != nil {
+		return err
+	}
+	if size > maxArgs || int64(size) > r.ContentLength {
+		return fmt.Errorf("arguments of %d bytes", size)
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(r.Body, data); err != nil {
+		return err
+	}
+	return record.Decode(data, args)
+}

@@ -1,0 +1,51 @@
+package peer
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// A Sighting is the highest stamp that a node has shown, and the run that showed it.
+type Sighting struct{ Run, Stamp uint64 }
+
+// A Witness remembers how far other nodes' disks had got. Goroutines may share it.
+type Witness struct {
+	mu      sync.Mutex
+	seen    map[roster.NodeID]Sighting
+	changed bool
+}
+
+// NewWitness returns a witness that has these sightings from its last run.
+func NewWitness(seen map[roster.NodeID]Sighting) *Witness {
+	w := &Witness{seen: map[roster.NodeID]Sighting{}}
+	maps.Copy(w.seen, seen)
+	return w
+}
+
+// Vouch notes a node's stamp. It returns false if this run of the node began with a lower
+// stamp than another had reached, which proves that its disk has lost promises.
+func (w *Witness) Vouch(node roster.NodeID, began uint64, now Sighting) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	last := w.seen[node]
+	if now.Run != last.Run && began < last.Stamp {
+		return false
+	}
+	if now.Stamp > last.Stamp {
+		w.seen[node], w.changed = now, true
+	}
+	return true
+}
+
+// Changes returns all sightings if any has changed since the last call, or else nil.
+func (w *Witness) Changes() map[roster.NodeID]Sighting {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.changed {
+		return nil
+	}
+	w.changed = false
+	return maps.Clone(w.seen)
+}

@@ -1,0 +1,151 @@
+// Package roster decides which nodes make up a store and which of them hold each Raft group.
+// It does no I/O.
+package roster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// Copies is the number of replicas of each group, and so of each object.
+const Copies = 3
+
+// A NodeID names one life of a node's disk. A node that loses what it promised takes a new one.
+type NodeID uint64
+
+const serialBits = 24
+
+// NewNodeID returns a random ID, which is never zero.
+func NewNodeID() NodeID { return NodeID(1 + rand.Uint64N(1<<(64-serialBits)-2)) }
+
+// ReplicaID returns the Raft ID of the serial'th replica added to a group. No group ever
+// uses an ID twice, so a replica that starts empty has no vote to forget.
+func ReplicaID(node NodeID, serial uint64) uint64 { return uint64(node)<<serialBits | serial }
+
+// NodeOf returns the node that holds a replica.
+func NodeOf(replica uint64) NodeID { return NodeID(replica >> serialBits) }
+
+// SerialOf returns a replica's serial number in its group.
+func SerialOf(replica uint64) uint64 { return replica & (1<<serialBits - 1) }
+
+// A Member is a node of the store.
+type Member struct {
+	Name, Addr string
+	ID         NodeID
+	// Leaving is set by an operator, and Away by peers after a long silence.
+	// Either hands the member's replicas to others.
+	Leaving, Away bool
+}
+
+func (m Member) active() bool { return !m.Leaving && !m.Away }
+
+// A Fate says what became of a former member.
+type Fate uint8
+
+// The fates. The zero value is that of a node that is, or never was, a member.
+const (
+	Replaced Fate = iota + 1 // another disk took its name
+	Removed                  // it handed over its replicas and left
+)
+
+// A Roster is one version of a store's membership. It is never modified: changes return a copy.
+type Roster struct {
+	Store    uint64 // tells this store from all others
+	Version  uint64
+	Founders []Member
+	Members  []Member // sorted by name
+	Former   map[NodeID]Fate
+	// Placement names the holders of each group, its preferred leader first.
+	Placement [][]string
+}
+
+// Found returns the first roster of a store. Equal arguments give equal rosters.
+func Found(store uint64, founders []Member, groups int) *Roster {
+	r := &Roster{Store: store, Founders: founders, Members: founders, Placement: make([][]string, groups)}
+	return r.next(func(*Roster) {})
+}
+
+// First returns the roster that r's store began with.
+func (r *Roster) First() *Roster { return Found(r.Store, r.Founders, len(r.Placement)) }
+
+// ByName returns the member with that name.
+func (r *Roster) ByName(name string) (Member, bool) {
+	return r.find(func(m Member) bool { return m.Name == name })
+}
+
+// ByID returns the member with that ID.
+func (r *Roster) ByID(id NodeID) (Member, bool) {
+	return r.find(func(m Member) bool { return m.ID == id })
+}
+
+func (r *Roster) find(match func(Member) bool) (Member, bool) {
+	if i := slices.IndexFunc(r.Members, match); i >= 0 {
+		return r.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Holders returns the nodes that should hold a group, its preferred leader first.
+func (r *Roster) Holders(group int) []NodeID {
+	ids := make([]NodeID, 0, Copies)
+	for _, name := range r.Placement[group] {
+		m, _ := r.ByName(name)
+		ids = append(ids, m.ID)
+	}
+	return ids
+}
+
+// ErrTooFew refuses a change that would leave fewer nodes than copies.
+var ErrTooFew = errors.New("a store needs three nodes: add another first")
+
+// With returns a roster in which m is added, or takes the place of the member with its name.
+func (r *Roster) With(m Member) (*Roster, error) {
+	if r.Former[m.ID] != 0 {
+		return nil, fmt.Errorf("node %s is no longer a member", m.Name)
+	}
+	others := slices.DeleteFunc(slices.Clone(r.Members), func(o Member) bool { return o.Name == m.Name })
+	members := append(others, m)
+	if len(activeNames(members)) < Copies {
+		return nil, ErrTooFew
+	}
+	return r.next(func(n *Roster) {
+		n.Members = members
+		if old, ok := r.ByName(m.Name); ok && old.ID != m.ID {
+			n.Former[old.ID] = Replaced
+		}
+	}), nil
+}
+
+// Without returns a roster that forgets a leaving member, once no group has a replica on it.
+func (r *Roster) Without(id NodeID) *Roster {
+	return r.next(func(n *Roster) {
+		n.Members = slices.DeleteFunc(n.Members, func(m Member) bool { return m.ID == id })
+		n.Former[id] = Removed
+	})
+}
+
+func (r *Roster) next(change func(*Roster)) *Roster {
+	n := *r
+	n.Version++
+	n.Members = slices.Clone(r.Members)
+	n.Former = map[NodeID]Fate{}
+	maps.Copy(n.Former, r.Former)
+	change(&n)
+	slices.SortFunc(n.Members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	n.Placement = place(r.Placement, activeNames(n.Members))
+	return &n
+}
+
+func activeNames(members []Member) []string {
+	var names []string
+	for _, m := range members {
+		if m.active() {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}

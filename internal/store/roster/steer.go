@@ -1,0 +1,72 @@
+package roster
+
+import "slices"
+
+// A Seat is what a group's leader knows about one of the group's replicas.
+type Seat struct {
+	Replica uint64
+	Voter   bool
+	// Current means that the replica answers and has the log.
+	Current bool
+	// Whole means that it also had all the group's data at some time since the last change of seats.
+	Whole bool
+}
+
+// An Action is a kind of [Step].
+type Action uint8
+
+// The actions.
+const (
+	Rest    Action = iota
+	Add            // give Step.Node a replica without a vote
+	Promote        // let Step.Replica vote
+	Remove         // take Step.Replica out
+	Lead           // hand the leadership to Step.Replica
+)
+
+// A Step is one change to a group.
+type Step struct {
+	Action  Action
+	Node    NodeID
+	Replica uint64
+}
+
+// Steer returns the next step that brings a group closer to its placement. A replica votes
+// only once it has the log, and one that may hold the last copy of some data stays until
+// all that remain are whole.
+func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID) bool) Step {
+	wanted := r.Holders(group)
+	var kept, surplus []Seat
+	for _, node := range wanted {
+		if i := slices.IndexFunc(seats, func(s Seat) bool { return NodeOf(s.Replica) == node }); i >= 0 {
+			kept = append(kept, seats[i])
+		} else if alive(node) {
+			return Step{Action: Add, Node: node}
+		}
+	}
+	for _, s := range seats {
+		switch {
+		case slices.Contains(kept, s):
+			if !s.Voter && s.Current {
+				return Step{Action: Promote, Replica: s.Replica}
+			}
+		case !s.Voter:
+			return Step{Action: Remove, Replica: s.Replica}
+		default:
+			surplus = append(surplus, s)
+		}
+	}
+	if len(kept) < Copies || slices.ContainsFunc(kept, func(s Seat) bool { return !s.Voter }) {
+		return Step{}
+	}
+	whole := !slices.ContainsFunc(kept, func(s Seat) bool { return !s.Whole || !s.Current })
+	for _, s := range surplus {
+		if s.Replica != leader && (whole || r.Former[NodeOf(s.Replica)] == Replaced) {
+			return Step{Action: Remove, Replica: s.Replica}
+		}
+	}
+	if kept[0].Replica != leader && kept[0].Current {
+		return Step{Action: Lead, Replica: kept[0].Replica}
+	}
+	return Step{}
+}

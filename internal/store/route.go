@@ -1,0 +1,160 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+const (
+	askPath = "/peer/ask"
+	// askTimeout bounds a question to a group, and firstTry the wait for one replica.
+	askTimeout = 10 * time.Second
+	firstTry   = time.Second
+	// cutOffAfter is how long most of a group may be silent before questions are refused at once.
+	cutOffAfter = 2 * time.Second
+)
+
+// A question is a command, a key to get or a query, for any replica of a group.
+// Asking it again is harmless.
+type question struct {
+	Group   int
+	Command *catalog.Command `cbor:",omitempty"`
+	Key     string           `cbor:",omitempty"`
+	Query   *catalog.Query   `cbor:",omitempty"`
+}
+
+type answer struct {
+	Object catalog.Object `cbor:",omitzero"`
+	Page   catalog.Page   `cbor:",omitzero"`
+}
+
+// serveAsk puts a question to the local replica.
+func (n *node) serveAsk(ctx context.Context, q question) (a answer, err error) {
+	if q.Command != nil {
+		return a, n.host.Propose(ctx, q.Group, q.Command)
+	}
+	err = n.host.Read(ctx, q.Group, func(v catalog.View) (err error) {
+		if q.Query != nil {
+			a.Page, err = v.List(*q.Query)
+		} else {
+			a.Object, err = v.Get(q.Key)
+		}
+		return err
+	})
+	return a, err
+}
+
+// ask tries the group's replicas in turn until one gives a final answer.
+func (n *node) ask(ctx context.Context, q question) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	start := time.Now()
+	for try := 0; ; try++ {
+		nodes, err := n.candidates(q.Group)
+		if err != nil {
+			return answer{}, err
+		}
+		a, err := n.askNode(ctx, nodes[try%len(nodes)], q, max(firstTry, time.Since(start)))
+		if code, ok := errors.AsType[catalog.Code](err); err == nil {
+			return a, nil
+		} else if ok && code <= catalog.ErrVoid {
+			return answer{}, code
+		}
+		if !peer.Sleep(ctx, time.Duration(try)*10*time.Millisecond) {
+			return answer{}, fmt.Errorf("group %d: %w", q.Group, catalog.ErrUnavailable)
+		}
+	}
+}
+
+func (n *node) askNode(ctx context.Context, node roster.NodeID, q question, timeout time.Duration) (a answer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if node == n.me.ID {
+		return n.serveAsk(ctx, q)
+	}
+	ctx, unwatch := n.mesh.Watch(ctx, node)
+	defer unwatch()
+	err = n.mesh.Call(ctx, node, askPath, q, nil, &a)
+	return a, err
+}
+
+// candidates returns the nodes of a group's voters, the most promising first.
+func (n *node) candidates(group int) ([]roster.NodeID, error) {
+	all := n.holdings(group)
+	var nodes []roster.NodeID
+	rank := map[roster.NodeID]int{}
+	for _, h := range all {
+		switch node := roster.NodeOf(h.Replica); {
+		case h.Leader == 0 || !n.mesh.Alive(node):
+		case node == n.me.ID:
+			rank[node] = 3
+		case h.Leader == h.Replica:
+			rank[node] = 2
+		default:
+			rank[node] = 1
+		}
+	}
+	var voters []uint64
+	if len(all) > 0 {
+		voters = all[0].Seats.Voters
+	}
+	for _, replica := range voters {
+		if node := roster.NodeOf(replica); n.mesh.Silent(node) < cutOffAfter {
+			nodes = append(nodes, node)
+		}
+	}
+	if 2*len(nodes) <= len(voters) {
+		return nil, fmt.Errorf("group %d: %w", group, catalog.ErrUnavailable)
+	}
+	if alive := slices.DeleteFunc(slices.Clone(nodes), func(node roster.NodeID) bool { return !n.mesh.Alive(node) }); len(alive) > 0 {
+		nodes = alive
+	}
+	slices.SortFunc(nodes, func(a, b roster.NodeID) int { return rank[b] - rank[a] })
+	return nodes, nil
+}
+
+// tickets numbers this run's commands and blobs.
+type tickets struct {
+	mu      sync.Mutex
+	last    uint64
+	pending map[int][]uint64 // by group, in order: the commands that someone waits for
+}
+
+func (n *node) ticketLocked() catalog.Ticket {
+	n.tickets.last++
+	return catalog.Ticket{Node: n.me.ID, Run: n.me.Run, N: n.tickets.last}
+}
+
+func (n *node) ticket() catalog.Ticket {
+	n.tickets.mu.Lock()
+	defer n.tickets.mu.Unlock()
+	return n.ticketLocked()
+}
+
+// Commit runs a command in a group, once at most. It implements custody.Store.
+func (n *node) Commit(ctx context.Context, group int, c catalog.Command) error {
+	t := &n.tickets
+	t.mu.Lock()
+	if t.pending == nil {
+		t.pending = map[int][]uint64{}
+	}
+	c.Ticket = n.ticketLocked()
+	t.pending[group] = append(t.pending[group], c.Ticket.N)
+	c.Oldest = t.pending[group][0]
+	t.mu.Unlock()
+	defer func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.pending[group] = slices.DeleteFunc(t.pending[group], func(n uint64) bool { return n == c.Ticket.N })
+	}()
+	_, err := n.ask(ctx, question{Group: group, Command: &c})
+	return err
+}

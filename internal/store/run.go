@@ -1,0 +1,59 @@
+// Package store is Stet's replicated blob service, which speaks a subset of S3.
+//
+// A key hashes to one of many Raft groups. The group's three nodes hold its metadata (packages
+// catalog and groups) and, outside the log, its objects' data (custody and shelf). Any node
+// serves any request (s3). Package roster decides who holds what, and peer connects them.
+// This package joins them into a node.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stet-run/stet/internal/store/custody"
+	"github.com/stet-run/stet/internal/store/peer"
+)
+
+// An environment is the node's seams to the world.
+type environment struct {
+	fs   vfs.FS
+	dial peer.DialFunc
+	pace custody.Pace
+	// awayAfter is how long a member may be silent before others take over its replicas.
+	awayAfter time.Duration
+}
+
+func production() environment {
+	return environment{fs: privateFS{vfs.Default}, pace: custody.DefaultPace, awayAfter: 10 * time.Minute}
+}
+
+// errOutdated ends a life whose disk no longer holds all that it has promised.
+var errOutdated = errors.New("this disk is out of date")
+
+// Run serves as a store node until ctx ends, and then returns nil.
+func Run(ctx context.Context, cfg Config) error { return run(ctx, cfg, production()) }
+
+func run(ctx context.Context, cfg Config, env environment) error {
+	cfg = cfg.withDefaults()
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	for {
+		err := live(ctx, cfg, env)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, errOutdated) && !pebble.IsCorruptionError(err) {
+			return err
+		}
+		cfg.Log.Error("setting the metadata aside and rejoining as a new member", "err", err)
+		if err := setAside(env.fs, cfg.Dir); err != nil {
+			return fmt.Errorf("set metadata aside: %w", err)
+		}
+	}
+}

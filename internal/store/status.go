@@ -1,0 +1,107 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+func (n *node) serveStatus(ctx context.Context, _ struct{}) (Status, error) {
+	return n.status(ctx), nil
+}
+
+// status asks the groups' leaders, so that a node that is behind never calls itself ready.
+func (n *node) status(ctx context.Context) Status {
+	s := Status{Name: n.cfg.Name, State: Joining}
+	if why := n.waiting.Load(); why != nil {
+		s.Reason = *why
+	}
+	if !n.serving.Load() {
+		return s
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, _, err := n.readRoster(ctx)
+	r := n.roster.Load()
+	s.Members = map[string]string{}
+	for _, m := range r.Members {
+		s.Members[m.Name] = m.Addr
+	}
+	me, member := r.ByID(n.me.ID)
+	switch {
+	case r.Former[n.me.ID] == roster.Removed:
+		s.State, s.Reason = Left, ""
+	case !member || me.Away:
+	case me.Leaving:
+		s.State, s.Reason = Leaving, ""
+	default:
+		if err == nil {
+			err = n.checkGroups(ctx, r)
+		}
+		if s.State, s.Reason = Ready, ""; err != nil {
+			s.State, s.Reason = CatchingUp, err.Error()
+		}
+	}
+	return s
+}
+
+func (n *node) checkGroups(ctx context.Context, r *roster.Roster) error {
+	var checks errgroup.Group
+	for g := range r.Placement {
+		if _, err := n.candidates(g); err != nil {
+			checks.Go(func() error { return err })
+		} else if slices.Contains(r.Holders(g), n.me.ID) {
+			checks.Go(func() error {
+				if err := n.checkGroup(ctx, g); err != nil {
+					return fmt.Errorf("group %d: %w", g, err)
+				}
+				return nil
+			})
+		}
+	}
+	return checks.Wait()
+}
+
+func (n *node) checkGroup(ctx context.Context, group int) error {
+	if mine := n.host.Report(group); !slices.Contains(mine.Seats.Voters, mine.Replica) {
+		return errors.New("no vote yet")
+	}
+	if n.host.Read(ctx, group, func(catalog.View) error { return nil }) != nil {
+		return errors.New("behind its leader, or without one")
+	}
+	// While the replica that this one replaces still counts, the group cannot lose another node.
+	mine := n.host.Report(group)
+	if roster.SerialOf(mine.Replica) == mine.Seats.Serial && len(mine.Seats.Voters) > roster.Copies {
+		return errors.New("still taking over")
+	}
+	switch missing, audited := n.ledger.Missing(group); {
+	case !audited:
+		return errors.New("data not checked yet")
+	case missing > 0:
+		return fmt.Errorf("%d blobs missing", missing)
+	}
+	return nil
+}
+
+func (n *node) serveRemove(ctx context.Context, name string) (struct{}, error) {
+	return struct{}{}, n.amend(ctx, func(r *roster.Roster) (*roster.Roster, error) {
+		m, ok := r.ByName(name)
+		if !ok {
+			return nil, fmt.Errorf("the store has no member called %q", name)
+		}
+		m.Leaving = true
+		return r.With(m)
+	})
+}
+
+func (n *node) serveScrub(ctx context.Context, _ struct{}) (int, error) {
+	return n.keeper.Scrub(ctx, rate.NewLimiter(rate.Inf, 0))
+}
