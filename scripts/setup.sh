@@ -1,0 +1,23 @@
+#!/bin/bash
+# Installs the Debian or Ubuntu packages that the demo and the tests need and this machine lacks.
+# With the argument "lint" it adds the linters.
+set -euo pipefail
+
+# Actors see the host's system directories, so a program in a home directory does not count.
+PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin
+declare -A package_of=(
+  [mkfs.ext4]=e2fsprogs [curl]=curl [jq]=jq [gcc]=build-essential [make]=build-essential [git]=git
+  [perl]=perl [node]=nodejs [python3]=python3 [javac]=default-jdk-headless
+)
+if [[ ${1:-} == lint ]]; then
+  package_of+=([shellcheck]=shellcheck [pyflakes3]=pyflakes3 [mypy]=mypy [npm]=npm)
+fi
+missing=()
+for program in "${!package_of[@]}"; do
+  command -v "$program" >/dev/null || missing+=("${package_of[$program]}")
+done
+if ((${#missing[@]})); then
+  echo "Installing ${missing[*]}"
+  apt-get update -qq
+  DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "${missing[@]}" >/dev/null
+fi
