@@ -1,0 +1,65 @@
+package bench
+
+import (
+	"math"
+	"slices"
+	"sync"
+)
+
+// A Figure is one row of a benchmark: what was measured, over which agents.
+type Figure struct {
+	Group   string  `json:"group"`
+	Pace    Pace    `json:"pace"`
+	Name    string  `json:"name"`
+	Samples int     `json:"samples"`
+	P50     float64 `json:"p50"`
+	P99     float64 `json:"p99"`
+	Max     float64 `json:"max"`
+}
+
+// A tally collects samples. Goroutines may share it.
+type tally struct {
+	mu      sync.Mutex
+	order   []series
+	samples map[series][]float64
+}
+
+type series struct {
+	pace Pace
+	name string
+}
+
+func (t *tally) add(pace Pace, name string, value float64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	key := series{pace, name}
+	if t.samples == nil {
+		t.samples = map[series][]float64{}
+	}
+	if t.samples[key] == nil {
+		t.order = append(t.order, key)
+	}
+	t.samples[key] = append(t.samples[key], value)
+}
+
+func (t *tally) figures(group string) (figures []Figure) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, pace := range []Pace{Idle, Typical, Hot, anyPace} {
+		for _, key := range t.order {
+			if key.pace == pace {
+				v := slices.Sorted(slices.Values(t.samples[key]))
+				figures = append(figures, Figure{group, pace, key.name, len(v), percentile(v, 0.5), percentile(v, 0.99), v[len(v)-1]})
+			}
+		}
+	}
+	return figures
+}
+
+// anyPace marks a figure of the whole worker.
+const anyPace Pace = "all"
+
+// percentile uses the nearest rank, so the 99th of under 100 samples is their maximum.
+func percentile(sorted []float64, p float64) float64 {
+	return sorted[int(math.Ceil(p*float64(len(sorted))))-1]
+}
