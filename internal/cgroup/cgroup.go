@@ -123,8 +123,10 @@ func (g *Group) memoryFile(v1, v2 string) string {
 	return v1
 }
 
-// Kill sends SIGKILL to the processes of the group at p, if it exists.
-func Kill(p Paths) error {
+// Kill sends SIGKILL to every process, frozen or not, and does not wait.
+func (g *Group) Kill() error { return kill(g.paths) }
+
+func kill(p Paths) error {
 	if err := write(p.Unified, "cgroup.kill", "1"); err != nil && !gone(err) {
 		return fmt.Errorf("kill cgroup: %w", err)
 	}
@@ -134,7 +136,7 @@ func Kill(p Paths) error {
 // Remove kills the processes of the group at p, frozen or not, and removes it.
 // Parts that are already gone are no error.
 func Remove(p Paths) error {
-	if err := Kill(p); err != nil {
+	if err := kill(p); err != nil {
 		return err
 	}
 	deadline := time.Now().Add(removeTimeout)

@@ -111,7 +111,7 @@ func startChild(p plan) (c child, err error) {
 			Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS,
 			UidMappings: ids, GidMappings: ids, GidMappingsEnableSetgroups: true,
 			// The child keeps the host's root id for now, since this program may be private to it.
-			AmbientCaps: []uintptr{unix.CAP_SETUID, unix.CAP_SETGID, unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SYS_TIME, unix.CAP_SYS_RESOURCE, unix.CAP_DAC_OVERRIDE},
+			AmbientCaps: []uintptr{unix.CAP_SETUID, unix.CAP_SETGID, unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SYS_TIME, unix.CAP_DAC_OVERRIDE},
 			UseCgroupFD: true, CgroupFD: int(group.Fd()),
 			Setsid: true,
 		},

@@ -20,7 +20,6 @@ func enter(p plan) error {
 		{"change root", changeRoot},
 		{"set host name", func() error { return unix.Sethostname([]byte(p.Hostname)) }},
 		{"bring up loopback", loopbackUp},
-		{"forbid user namespaces", func() error { return os.WriteFile("/proc/sys/user/max_user_namespaces", []byte("0"), 0) }},
 		{"set clocks", func() error { return unshareClocks(p.Offsets) }},
 		{"install filter", installFilter},
 		{"execute init", func() error { return execInit(p.Init) }},

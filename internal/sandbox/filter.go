@@ -22,6 +22,8 @@ var absent = []uint32{
 	unix.SYS_MEMFD_SECRET, unix.SYS_MSEAL, unix.SYS_MAP_SHADOW_STACK, unix.SYS_MODIFY_LDT,
 	unix.SYS_PKEY_ALLOC, unix.SYS_PKEY_FREE, unix.SYS_PKEY_MPROTECT,
 	unix.SYS_MBIND, unix.SYS_SET_MEMPOLICY, unix.SYS_GET_MEMPOLICY, unix.SYS_SET_MEMPOLICY_HOME_NODE, unix.SYS_MIGRATE_PAGES, unix.SYS_MOVE_PAGES,
+	// A filter cannot read its flags.
+	unix.SYS_CLONE3,
 	// They tell of the host.
 	unix.SYS_SYSLOG, unix.SYS_USTAT, unix.SYS_SYSFS, unix.SYS_QUOTACTL, unix.SYS_QUOTACTL_FD, unix.SYS_USELIB,
 }
@@ -31,6 +33,9 @@ var forbidden = []uint32{
 	unix.SYS_MOUNT, unix.SYS_UMOUNT2, unix.SYS_PIVOT_ROOT, unix.SYS_OPEN_TREE, unix.SYS_MOVE_MOUNT, unix.SYS_MOUNT_SETATTR,
 	unix.SYS_FSOPEN, unix.SYS_FSCONFIG, unix.SYS_FSMOUNT, unix.SYS_FSPICK, unix.SYS_SETNS, unix.SYS_OPEN_BY_HANDLE_AT,
 }
+
+const newNamespaces = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
+	unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP | unix.CLONE_NEWTIME
 
 // Offsets in the kernel's struct seccomp_data. An argument's low half comes first.
 const (
@@ -60,8 +65,8 @@ func when(cond bpf.JumpTest, values []uint32, body ...program) (p program) {
 	return append(p, then...)
 }
 
-// filter returns the actor's seccomp program. Only fcntl and socket calls depend on
-// their arguments, so the kernel caches its verdict on all others.
+// filter returns the actor's seccomp program. The kernel caches its verdict on every
+// allowed call whose arguments it does not read.
 func filter() program {
 	allow := program{bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}}
 	protocols := func(allowed ...uint32) program {
@@ -77,6 +82,10 @@ func filter() program {
 		// sync would wait for every volume on the host. Only a cut makes writes last,
 		// and it takes them all, so there is nothing to do.
 		when(bpf.JumpEqual, []uint32{unix.SYS_SYNC}, answer(0)),
+		when(bpf.JumpEqual, []uint32{unix.SYS_CLONE, unix.SYS_UNSHARE},
+			load(dataArgs),
+			when(bpf.JumpBitsSet, []uint32{newNamespaces}, answer(unix.EPERM)),
+			allow),
 		when(bpf.JumpEqual, []uint32{unix.SYS_FCNTL},
 			load(dataArgs+8),
 			when(bpf.JumpEqual, []uint32{unix.F_NOTIFY}, answer(unix.EINVAL)), // as without dnotify

@@ -115,7 +115,7 @@ func Destroy(dir string) error {
 }
 
 // Kill sends SIGKILL to every process, frozen or not, and does not wait.
-func (s *Sandbox) Kill() error { return cgroup.Kill(s.state.Cgroup) }
+func (s *Sandbox) Kill() error { return s.group.Kill() }
 
 // Close kills the actor and removes the sandbox. Root keeps its content.
 // It waits for Root's file system, so if that may be stuck, call Kill and abort the
