@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/errand"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/page"
 )
@@ -21,39 +21,9 @@ const (
 	shmLocked  = 0o2000
 )
 
-// inIPCNamespace calls f on a thread that has joined the actor's IPC namespace.
-func (t *Tracker) inIPCNamespace(f func() error) error {
-	done := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		done <- func() error {
-			home, err := os.Open("/proc/thread-self/ns/ipc")
-			if err != nil {
-				return err
-			}
-			defer home.Close()
-			ns, err := t.sandbox.Namespace("ipc")
-			if err != nil {
-				return err
-			}
-			defer ns.Close()
-			if err := unix.Setns(int(ns.Fd()), unix.CLONE_NEWIPC); err != nil {
-				return fmt.Errorf("setns: %w", err)
-			}
-			err = f()
-			// A thread that cannot go home stays locked, and ends with this goroutine.
-			if unix.Setns(int(home.Fd()), unix.CLONE_NEWIPC) == nil {
-				runtime.UnlockOSThread()
-			}
-			return err
-		}()
-	}()
-	return <-done
-}
-
 // addSegments describes every segment of the namespace, attached or not.
 func (s *Set) addSegments() error {
-	err := s.tracker.inIPCNamespace(func() error {
+	err := errand.InNamespace(s.tracker.sandbox, "ipc", func() error {
 		var desc unix.SysvShmDesc // larger than the struct shm_info that is written first
 		last, err := unix.SysvShmCtl(0, shmInfo, &desc)
 		if err != nil {
@@ -109,7 +79,7 @@ func mapLink(pid int, addr, size uint64) string {
 // createSegment makes a segment with its old id and creator, and attaches it to init.
 func (t *Tracker) createSegment(init *tracee.Process, o *Object) (addr uint64, err error) {
 	seg := o.Segment
-	err = t.inIPCNamespace(func() error {
+	err = errand.InNamespace(t.sandbox, "ipc", func() error {
 		return os.WriteFile("/proc/sys/kernel/shm_next_id", fmt.Append(nil, seg.ID), 0)
 	})
 	if err != nil {
@@ -136,7 +106,7 @@ func (t *Tracker) createSegment(init *tracee.Process, o *Object) (addr uint64, e
 
 // finishSegment sets what would have been in the way of attaching.
 func (t *Tracker) finishSegment(o *Object) error {
-	return t.inIPCNamespace(func() error {
+	return errand.InNamespace(t.sandbox, "ipc", func() error {
 		id, host := int(o.Segment.ID), uint32(t.sandbox.HostID())
 		desc := unix.SysvShmDesc{Perm: unix.SysvIpcPerm{Uid: host + o.UID, Gid: host + o.GID, Mode: o.Mode}}
 		_, err := unix.SysvShmCtl(id, unix.IPC_SET, &desc)

@@ -1,0 +1,196 @@
+package memory
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/stage"
+)
+
+const (
+	maxRounds = 10
+	// A round that finds less than this leaves little enough for the pause.
+	settled = 1 << 20
+	// Protecting in slices, each just before it is copied, wastes fewer faults and copies.
+	sliceSize = 64 << 20
+	// The stage may keep this share of the actor's size in memory.
+	stageShare = 8
+	// A second Ahead for the same cut need not read smaps again.
+	listingLife = 2 * time.Second
+)
+
+// Ahead stages the pages that the running actor has written, round after round
+// until few are left or their number stops falling. The stop should follow at once.
+func (t *Tracker) Ahead(ctx context.Context) error {
+	t.dropExited()
+	spaces := slices.DeleteFunc(slices.Collect(maps.Values(t.spaces)), func(s *space) bool { return s.uffd < 0 })
+	var size atomic.Uint64
+	_ = each(len(spaces), func(i int) error {
+		s := spaces[i]
+		if len(s.listing) == 0 || time.Since(s.listed) > listingLife {
+			s.listing, _ = readMaps(s.dir + "/smaps") // a process may end at any time
+			s.listed = time.Now()
+		}
+		size.Add(resident(s.listing))
+		return nil
+	})
+	t.stage.SetLimit(max(stage.DefaultLimit, int64(size.Load()/stageShare)))
+
+	previous := ^uint64(0)
+	for round := range maxRounds {
+		var found atomic.Uint64
+		err := each(len(spaces), func(i int) error {
+			n, err := t.round(ctx, spaces[i], round == 0)
+			found.Add(n)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("copy memory ahead: %w", err)
+		}
+		if found.Load() < settled || found.Load() > previous-previous/8 || t.Method == Twin {
+			break
+		}
+		previous = found.Load()
+	}
+	return nil
+}
+
+// round protects and stages the written pages of one space, and returns how many bytes it staged.
+func (t *Tracker) round(ctx context.Context, s *space, first bool) (staged uint64, err error) {
+	s.registerNew()
+	if first && t.Method != Twin && len(s.owed) > 0 && !usesDirectIO(s.dir) {
+		// Owed ranges may be whole reservations. Unprotected, their data turns up below.
+		s.owed = slices.DeleteFunc(s.owed, func(r page.Range) bool { return s.uffd.unprotect(r) == nil })
+	}
+	for rest := everywhere; ; {
+		pages, err := matches(s.pagemap, rest, protectWritten(sliceSize))
+		if err != nil {
+			s.owed = s.owed.Union(page.Ranges{rest}) // any of it may have been protected
+			return staged, nil
+		}
+		if len(pages) == 0 {
+			return staged, nil
+		}
+		rest.Start = pages[len(pages)-1].End
+		unread := pages
+		if t.Method != Twin && !usesDirectIO(s.dir) {
+			s.saved = s.saved.Union(pages)
+			if unread, err = copyPages(ctx, t.stage, s.name, s.mem, pages); err != nil {
+				unread = pages
+			}
+			staged += pages.Len()
+		}
+		if len(unread) > 0 {
+			s.owed = s.owed.Union(unread)
+		}
+		if errors.Is(err, errGone) {
+			return staged, nil
+		} else if err != nil || pages.Len() < sliceSize {
+			return staged, err
+		}
+	}
+}
+
+// registerNew starts tracking the private mappings that are not tracked. What it
+// misses, because the actor is changing them, counts as written in the pause.
+func (s *space) registerNew() {
+	vmas, _ := readMaps(s.dir + "/maps")
+	// Registering turns off the kernel's fault-around, so leave alone a file that is only read.
+	holdsData := spansOf(s.listing, func(v *vma) bool { return v.anonymous > 0 })
+	wanted := func(v *vma) bool {
+		return v.Kind == Anonymous || v.Kind == PrivateFile && (v.Prot&unix.PROT_WRITE != 0 || holdsData.Contains(v.Start))
+	}
+	var untracked page.Ranges
+	for _, r := range withGaps(vmas, wanted) {
+		found, _ := matches(s.pagemap, r, query{inverted: isTracked, all: isTracked, report: isTracked})
+		untracked = append(untracked, found...)
+	}
+	isNew := func(v *vma) bool { return wanted(v) && untracked.Contains(v.Start) }
+	for _, r := range withGaps(vmas, isNew) {
+		if s.register(r) == nil {
+			continue
+		}
+		for _, v := range overlapping(vmas, r) {
+			_ = s.register(v.span()) // one of them cannot be tracked, such as a droppable one
+		}
+	}
+}
+
+// withGaps returns each run of mappings that pass keep, with the gaps in and
+// around it. Registering that much does not split a mapping that has just grown.
+func withGaps(vmas []vma, keep func(*vma) bool) page.Ranges {
+	const lowest = 64 << 10 // the usual vm.mmap_min_addr
+	var out page.Ranges
+	for i := range vmas {
+		if !keep(&vmas[i]) {
+			continue
+		}
+		r := page.Range{Start: min(lowest, vmas[i].Start), End: top}
+		if i > 0 {
+			r.Start = vmas[i-1].End
+		}
+		if i+1 < len(vmas) {
+			r.End = min(top, vmas[i+1].Start)
+		}
+		out = out.Append(r)
+	}
+	return out
+}
+
+// usesDirectIO reports whether a process has a descriptor with O_DIRECT. A device
+// may still be filling a page that was protected a moment ago, and its write
+// leaves no trace. Such pages are copied only at a cut, when no read is in flight.
+func usesDirectIO(dir string) bool {
+	infos, err := os.Open(dir + "/fdinfo")
+	if err != nil {
+		return true
+	}
+	defer infos.Close()
+	names, err := infos.Readdirnames(-1)
+	if err != nil {
+		return true
+	}
+	var buf [96]byte
+	for _, name := range names {
+		fd, err := unix.Openat(int(infos.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err == unix.ENOENT {
+			continue
+		} else if err != nil {
+			return true
+		}
+		n, _ := unix.Read(fd, buf[:])
+		unix.Close(fd)
+		_, value, _ := bytes.Cut(buf[:max(n, 0)], []byte("flags:\t"))
+		value, _, _ = bytes.Cut(value, []byte("\n"))
+		if flags, _ := strconv.ParseUint(string(value), 8, 32); flags&unix.O_DIRECT != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// each calls f for 0 to n-1 in parallel, waits for all, and returns the first error.
+func each(n int, f func(i int) error) error {
+	if n == 1 {
+		return f(0)
+	}
+	var g errgroup.Group
+	g.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for i := range n {
+		g.Go(func() error { return f(i) })
+	}
+	return g.Wait()
+}

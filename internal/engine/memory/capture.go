@@ -1,0 +1,305 @@
+package memory
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+// A Pending is a cut of memory that is held but not yet staged in full.
+// Exactly one of Finish and Abort must follow, soon after the pause.
+type Pending struct {
+	tracker *Tracker
+	procs   []*tracee.Process
+	table   *fileref.Table
+	shared  *shmem.Set
+	files   sync.Map // backing to fileref.ID
+	parts   []*part
+}
+
+// A part is the cut of one address space.
+type part struct {
+	*space
+	state AddressSpace
+	vmas  []vma
+	// flagsKnown says that vmas came from smaps.
+	flagsKnown bool
+
+	data   page.Ranges // the private pages that hold data at the cut
+	dirty  page.Ranges // those of them that must be copied
+	unsure page.Ranges // those of them that may turn out to have been discarded
+	twin   *twin
+}
+
+// Stats describes how a cut was held.
+type Stats struct {
+	// InPause is the bytes copied while the actor was stopped.
+	InPause uint64
+	// FromTwins is the bytes copied from twins afterwards.
+	FromTwins uint64
+}
+
+// Capture takes the cut of the processes, which must all stay stopped until it returns.
+// It names their mapped files in table, and their System V segments in shared.
+func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared *shmem.Set) (*Pending, error) {
+	defer t.stage.Hurry()()
+	groups := byAddressSpace(procs)
+	c := &Pending{tracker: t, procs: procs, table: table, shared: shared, parts: make([]*part, len(groups))}
+	err := each(len(groups), func(i int) error {
+		s, err := t.spaceOf(groups[i])
+		if err == nil {
+			c.parts[i] = &part{space: s, state: AddressSpace{Space: s.name}}
+			err = c.capture(c.parts[i], groups[i])
+		}
+		if err != nil {
+			return fmt.Errorf("memory of pid %d: %w", groups[i][0].NSPid, err)
+		}
+		return nil
+	})
+	if err != nil {
+		c.Abort()
+		return nil, err
+	}
+	return c, nil
+}
+
+// spaceOf returns the tracked space of processes that share one, or else an untracked one.
+func (t *Tracker) spaceOf(group []*tracee.Process) (*space, error) {
+	dir := pidDir(group[0].Pid)
+	for _, p := range group {
+		s := t.spaces[p.Tgid]
+		if s == nil || s.uffd < 0 || s.ownerExited() {
+			continue
+		}
+		alive, _ := anyTracked(s.pagemap)
+		if same, _ := tracked(dir); alive && same {
+			s.dir = dir
+			return s, nil
+		}
+	}
+	return t.succeed(group[0])
+}
+
+func (c *Pending) capture(pt *part, group []*tracee.Process) error {
+	p := group[0]
+	for _, member := range group {
+		pt.state.Pids = append(pt.state.Pids, member.NSPid)
+	}
+	pt.flagsKnown = pt.exact || len(pt.listing) == 0 || small(pt.listing)
+	pt.exact = false
+
+	var all survey
+	err := together(
+		func() error { return all.take(pt.pagemap, everywhere, false, pt.uffd < 0) },
+		func() error { return c.describe(pt, p) },
+		func() (err error) {
+			file := "/maps"
+			if pt.flagsKnown {
+				file = "/smaps"
+			}
+			if pt.vmas, err = readMaps(pt.dir + file); err != nil {
+				return err
+			}
+			return c.nameFiles(pt)
+		},
+	)
+	if err != nil {
+		return err
+	}
+	pt.vmas = without(pt.vmas, p.Reserved())
+	if err := pt.findDirty(&all); err != nil {
+		return err
+	}
+	now := pt.dirty
+	if c.wantsTwin(pt) {
+		// Without a twin, whatever the reason, the pause is longer and just as right.
+		if pt.twin = c.fork(pt, p); pt.twin != nil {
+			now = now.Subtract(pt.twin.pages)
+		}
+	}
+	return c.copy(context.Background(), pt, pt.mem, now)
+}
+
+func together(steps ...func() error) error {
+	return each(len(steps), func(i int) error { return steps[i]() })
+}
+
+// nameFiles gives each mapping of a file its id, and refuses what cannot be mapped again.
+func (c *Pending) nameFiles(pt *part) error {
+	if len(pt.vmas) == 0 {
+		return errGone
+	}
+	for i := range pt.vmas {
+		v := &pt.vmas[i]
+		var err error
+		switch {
+		case v.End > top:
+			err = tracee.Unsupported("memory above 128 TiB")
+		case v.Kind == Special && !isVDSO(v.Name) && v.Name != "[uprobes]":
+			err = tracee.Unsupported("the kernel's mapping %s", v.Name)
+		case v.Kind == Segment:
+			_, err = c.shared.AddLink(pt.link(v))
+		case v.Kind == PrivateFile || v.Kind == SharedFile:
+			v.File, err = c.fileOf(pt, v)
+		}
+		if err != nil {
+			return fmt.Errorf("mapping at %#x: %w", v.Start, err)
+		}
+		if !pt.flagsKnown {
+			v.Flags = pt.guessFlags(v)
+		}
+	}
+	return nil
+}
+
+func (s *space) link(v *vma) string { return fmt.Sprintf("%s/map_files/%x-%x", s.dir, v.Start, v.End) }
+
+func (c *Pending) fileOf(pt *part, v *vma) (fileref.ID, error) {
+	if id, ok := c.files.Load(v.backing); ok {
+		return id.(fileref.ID), nil
+	}
+	id, err := c.table.Add(pt.link(v))
+	if err == nil {
+		c.files.Store(v.backing, id)
+	}
+	return id, err
+}
+
+// guessFlags returns the flags for a mapping that may be gone before smaps is read.
+func (s *space) guessFlags(v *vma) Flags {
+	var st unix.Stat_t
+	switch {
+	case v.Kind.private():
+		return MayWrite | NoReserve
+	case v.Kind == Special:
+	case v.Prot&unix.PROT_WRITE != 0, unix.Lstat(s.link(v), &st) == nil && st.Mode&unix.S_IWUSR != 0:
+		return MayWrite
+	}
+	return 0
+}
+
+// findDirty works out which pages hold data and which of them to copy, from a
+// survey that could not tell a file's pages from private ones.
+func (pt *part) findDirty(all *survey) error {
+	anonymous := spansOf(pt.vmas, func(v *vma) bool { return v.Kind == Anonymous })
+	files := spansOf(pt.vmas, func(v *vma) bool { return v.Kind == PrivateFile })
+	var inFiles survey
+	for _, r := range files {
+		if err := inFiles.take(pt.pagemap, r, true, pt.uffd < 0); err != nil {
+			return err
+		}
+	}
+	pt.unsure = inFiles.unsure.Intersect(pt.saved.Intersect(files).Union(pt.owed))
+	pt.data = anonymous.Subtract(all.empty).Union(files.Subtract(inFiles.empty).Subtract(inFiles.unsure.Subtract(pt.unsure)))
+	pt.dirty = page.Normalize(slices.Concat(all.written.Intersect(anonymous), inFiles.written, pt.unsure, pt.owed.Intersect(pt.data)))
+	pt.state.Guards = all.guards
+	return nil
+}
+
+// copy stages pages of a part from the mem file of its process or its twin.
+func (c *Pending) copy(ctx context.Context, pt *part, mem int, pages page.Ranges) error {
+	unread, err := copyPages(ctx, c.tracker.stage, pt.name, mem, pages)
+	if err != nil || len(unread) == 0 {
+		return err
+	}
+	if bad := unread.Subtract(pt.unsure); len(bad) > 0 {
+		return tracee.Unsupported("the page at %#x, which cannot be read", bad[0].Start)
+	}
+	pt.data = pt.data.Subtract(unread) // discarded, and now beyond the end of the file
+	return nil
+}
+
+// Stats says how the cut is held.
+func (c *Pending) Stats() (s Stats) {
+	for _, pt := range c.parts {
+		var later uint64
+		if pt.twin != nil {
+			later = pt.twin.pages.Len()
+		}
+		s.InPause, s.FromTwins = s.InPause+pt.dirty.Len()-later, s.FromTwins+later
+	}
+	return s
+}
+
+// Finish stages the rest of the cut, and returns its state and the spaces that
+// it needs. An error that wraps [tracee.ErrBusy] calls for another cut.
+func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
+	vdso, err := tracee.VDSO()
+	if err == nil {
+		err = each(len(c.parts), func(i int) error {
+			pt := c.parts[i]
+			if err := together(pt.settleFlags, func() error { return c.drain(ctx, pt) }); err != nil {
+				return fmt.Errorf("memory of pid %d: %w", pt.state.Pids[0], err)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		c.Abort()
+		return nil, nil, err
+	}
+	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
+	var names []string
+	for _, pt := range c.parts {
+		// The kernel may empty droppable memory at any time, and a copy of a
+		// process must not repeat its random numbers, which are kept there.
+		data := pt.data.Subtract(flagged(pt.vmas, Droppable))
+		held := pt.saved.Union(pt.dirty)
+		t.stage.Discard(pt.name, held.Subtract(data)...)
+		pt.saved, pt.owed, pt.listing = held.Intersect(data), nil, nil
+		for _, v := range pt.vmas {
+			if v.Kind != Special || isVDSO(v.Name) {
+				pt.state.Mappings = append(pt.state.Mappings, v.Mapping)
+			}
+		}
+		state.Spaces, names, live[pt.space] = append(state.Spaces, pt.state), append(names, pt.name), true
+		t.keep(pt.space)
+	}
+	for pid, s := range t.spaces {
+		if !live[s] {
+			t.drop(pid)
+		}
+	}
+	return state, names, nil
+}
+
+// settleFlags completes the mappings of a part whose pause did not read smaps.
+func (pt *part) settleFlags() error {
+	if !pt.flagsKnown {
+		after, _ := readMaps(pt.dir + "/smaps")
+		if same, _ := tracked(pt.dir); !same {
+			after = nil // it has ended, or runs another program
+		}
+		if !inferFlags(pt.vmas, pt.listing, after) {
+			pt.exact = true
+			return fmt.Errorf("a mapping's flags changed around the cut: %w", tracee.ErrBusy)
+		}
+	}
+	for _, v := range pt.vmas {
+		if v.obstacle != "" {
+			return tracee.Unsupported("%s at %#x", v.obstacle, v.Start)
+		}
+	}
+	return nil
+}
+
+// Abort gives up the cut. The next one loses nothing by that.
+func (c *Pending) Abort() {
+	for _, pt := range c.parts {
+		if pt == nil {
+			continue
+		}
+		pt.twin.end()
+		pt.saved, pt.owed, pt.listing = pt.saved.Union(pt.dirty), pt.owed.Union(pt.dirty), nil
+		c.tracker.keep(pt.space)
+	}
+	c.parts = nil
+}

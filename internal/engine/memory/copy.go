@@ -1,0 +1,109 @@
+package memory
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/stage"
+)
+
+// batchSize is how much one goroutine reads before it hands over to the stage.
+const batchSize = 512 << 10
+
+var (
+	buffers = sync.Pool{New: func() any { p := stage.Buffer(batchSize); return &p }}
+	errGone = fmt.Errorf("address space is gone: %w", tracee.ErrBusy)
+)
+
+// copiers is how many goroutines read one address space. More only fight over its lock.
+func copiers() int { return min(runtime.GOMAXPROCS(0), 8) }
+
+// copyPages stages pages from the mem file of a process, and returns those that
+// could not be read.
+//
+// process_vm_readv would be faster, but it pins pages, and pinning gives the
+// process its own copy of a page that it shares with a fork.
+func copyPages(ctx context.Context, st *stage.Stage, name string, mem int, pages page.Ranges) (page.Ranges, error) {
+	var mu sync.Mutex
+	var unread []page.Range
+	g, failed := errgroup.WithContext(ctx)
+	g.SetLimit(copiers())
+	for batch := range batches(pages, batchSize) {
+		if failed.Err() != nil {
+			break
+		}
+		g.Go(func() error {
+			buf := buffers.Get().(*[]byte)
+			defer buffers.Put(buf)
+			read, err := readBatch(mem, batch, *buf)
+			if err != nil {
+				return err
+			}
+			if read.Len() < batch.Len() {
+				mu.Lock()
+				unread = append(unread, batch.Subtract(read)...)
+				mu.Unlock()
+			}
+			return st.WritePages(name, read, (*buf)[:read.Len()])
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return nil, err
+	}
+	return page.Normalize(unread), ctx.Err()
+}
+
+// batches splits pages into sets of at most size bytes.
+func batches(pages page.Ranges, size uint64) iter.Seq[page.Ranges] {
+	return func(yield func(page.Ranges) bool) {
+		var batch page.Ranges
+		room := size
+		for _, r := range pages {
+			for r.Len() > 0 {
+				n := min(r.Len(), room)
+				batch = append(batch, page.Range{Start: r.Start, End: r.Start + n})
+				r.Start += n
+				if room -= n; room == 0 {
+					if !yield(batch) {
+						return
+					}
+					batch, room = nil, size
+				}
+			}
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+}
+
+// readBatch packs the readable pages of batch into buf, and returns them.
+func readBatch(mem int, batch page.Ranges, buf []byte) (page.Ranges, error) {
+	read := make(page.Ranges, 0, len(batch))
+	for _, r := range batch {
+		for r.Len() > 0 {
+			n, err := unix.Pread(mem, buf[:r.Len()], int64(r.Start))
+			switch {
+			case err == unix.EINTR:
+			case err == unix.EIO:
+				r.Start += page.Size
+			case err != nil:
+				return nil, fmt.Errorf("read memory: %w", err)
+			case n == 0:
+				return nil, errGone
+			default:
+				read = read.Append(page.Range{Start: r.Start, End: r.Start + uint64(n)})
+				r.Start, buf = r.Start+uint64(n), buf[n:]
+			}
+		}
+	}
+	return read, nil
+}

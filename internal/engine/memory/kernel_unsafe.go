@@ -1,0 +1,98 @@
+package memory
+
+import (
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+// Requests and flags from linux/fs.h and linux/userfaultfd.h.
+const (
+	pagemapScan      = 0xC0606610
+	uffdAPI          = 0xC018AA3F
+	uffdRegister     = 0xC020AA00
+	uffdWriteProtect = 0xC018AA06
+	uffdCopy         = 0xC028AA03
+
+	uffdVersion        = 0xAA
+	uffdUserModeOnly   = 1
+	uffdFeatureHoles   = 1 << 13 // UFFD_FEATURE_WP_UNPOPULATED
+	uffdFeatureAsync   = 1 << 15
+	uffdRegisterModeWP = 2
+	uffdCopyModeWP     = 2
+)
+
+func ioctl[T any](fd int, request uintptr, arg *T) (int, error) {
+	for {
+		n, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(unsafe.Pointer(arg)))
+		if errno == 0 {
+			return int(n), nil
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// A userfault is a userfaultfd in asynchronous mode: the kernel resolves every
+// fault by itself, so the actor never waits for the worker.
+type userfault int
+
+func (u userfault) handshake() error {
+	_, err := ioctl(int(u), uffdAPI, &[3]uint64{uffdVersion, uffdFeatureAsync | uffdFeatureHoles})
+	return err
+}
+
+// register lets the mappings in r be write-protected.
+func (u userfault) register(r page.Range) error {
+	_, err := ioctl(int(u), uffdRegister, &[4]uint64{r.Start, r.Len(), uffdRegisterModeWP})
+	return err
+}
+
+// unprotect makes every page in r count as written.
+func (u userfault) unprotect(r page.Range) error {
+	_, err := ioctl(int(u), uffdWriteProtect, &[3]uint64{r.Start, r.Len()})
+	return err
+}
+
+// copy installs write-protected pages at addr, inside one registered mapping.
+func (u userfault) copy(p []byte, addr uint64) error {
+	for len(p) > 0 {
+		arg := struct {
+			to        uint64
+			from      *byte
+			len, mode uint64
+			copied    int64
+		}{addr, &p[0], uint64(len(p)), uffdCopyModeWP, 0}
+		if _, err := ioctl(int(u), uffdCopy, &arg); err != unix.EAGAIN {
+			return err
+		}
+		done := max(arg.copied, 0)
+		p, addr = p[done:], addr+uint64(done)
+	}
+	return nil
+}
+
+// A region is struct page_region.
+type region struct {
+	page.Range
+	is category
+}
+
+// scanOnce fills out with the regions of r that match q, and returns where it stopped.
+func scanOnce(pagemap int, r page.Range, q query, out []region) (n int, end uint64, err error) {
+	arg := struct {
+		size, flags, start, end, walkEnd uint64
+		vec                              *region
+		vecLen, maxPages                 uint64
+		inverted, all, any, report       category
+	}{96, 0, r.Start, r.End, 0, &out[0], uint64(len(out)), q.limit / page.Size, q.inverted, q.all, q.any, q.report}
+	if q.protect {
+		arg.flags = 1
+	}
+	n, err = ioctl(pagemap, pagemapScan, &arg)
+	runtime.KeepAlive(out)
+	return n, arg.walkEnd, err
+}

@@ -1,0 +1,130 @@
+package memory
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+const protectionKeys = 16
+
+// describe saves what the kernel knows of an address space apart from its mappings.
+func (c *Pending) describe(pt *part, p *tracee.Process) (err error) {
+	as := &pt.state
+	if as.Layout, err = readLayout(p.Pid); err != nil {
+		return err
+	}
+	if as.Exe, err = c.table.Add(p.Path("exe")); err != nil {
+		return fmt.Errorf("executable: %w", err)
+	}
+	filter, err := tracee.ReadFile(p.Path("coredump_filter"))
+	if err != nil {
+		return err
+	}
+	if as.Settings.CoredumpFilter, err = strconv.ParseUint(string(bytes.TrimSpace(filter)), 16, 32); err != nil {
+		return fmt.Errorf("coredump_filter: %w", err)
+	}
+	return askKernel(p, as)
+}
+
+// askKernel gets what only the process itself can find out.
+func askKernel(p *tracee.Process, as *AddressSpace) error {
+	if _, err := p.Batch(nil); err != nil {
+		return err
+	}
+	// The scratch memory is new, so it is locked only under mlockall(MCL_FUTURE),
+	// and its unused end is resident only without MCL_ONFAULT.
+	probe, resident := p.Reserved()[0].End-page.Size, make([]byte, 1)
+	calls := []tracee.Call{
+		tracee.NewCall(unix.SYS_BRK, 0),
+		tracee.NewCall(unix.SYS_PRCTL, unix.PR_GET_THP_DISABLE),
+		tracee.NewCall(unix.SYS_MINCORE, probe, page.Size, resident),
+		tracee.NewCall(unix.SYS_MSYNC, probe, page.Size, unix.MS_INVALIDATE),
+	}
+	// Protecting a page that cannot be mapped fails either way, but not with
+	// EINVAL if the key is allocated.
+	for key := 1; key < protectionKeys; key++ {
+		calls = append(calls, tracee.NewCall(unix.SYS_PKEY_MPROTECT, top, page.Size, unix.PROT_NONE, key))
+	}
+	results, err := p.Batch(calls)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(results[1].Err, results[2].Err); err != nil {
+		return fmt.Errorf("read settings: %w", err)
+	}
+	as.Layout.Brk, as.Settings.THPDisable = results[0].Value, results[1].Value
+	if errors.Is(results[3].Err, unix.EBUSY) {
+		as.Settings.LockFuture = unix.MCL_FUTURE
+		if resident[0]&1 == 0 {
+			as.Settings.LockFuture |= unix.MCL_ONFAULT
+		}
+	}
+	for i, r := range results[4:] {
+		if errors.Is(r.Err, unix.ENOMEM) {
+			as.Settings.Keys |= 2 << i
+		}
+	}
+	return nil
+}
+
+func readLayout(tid int) (l Layout, err error) {
+	// A thread's own stat file does not add up the times of all threads.
+	text, err := tracee.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", tid))
+	if err != nil {
+		return l, err
+	}
+	const firstAfterName = 3 // fields are numbered as in proc_pid_stat(5)
+	fields := bytes.Fields(text[bytes.LastIndexByte(text, ')')+1:])
+	for number, to := range map[int]*uint64{
+		26: &l.StartCode, 27: &l.EndCode, 28: &l.StartStack, 45: &l.StartData, 46: &l.EndData,
+		47: &l.StartBrk, 48: &l.ArgStart, 49: &l.ArgEnd, 50: &l.EnvStart, 51: &l.EnvEnd,
+	} {
+		if number-firstAfterName >= len(fields) {
+			return l, fmt.Errorf("stat has no field %d", number)
+		}
+		if *to, err = strconv.ParseUint(string(fields[number-firstAfterName]), 10, 64); err != nil {
+			return l, fmt.Errorf("stat: %w", err)
+		}
+	}
+	l.Auxv, err = tracee.ReadFile(pidDir(tid) + "/auxv")
+	l.Auxv = bytes.Clone(l.Auxv)
+	return l, err
+}
+
+// call returns the call that gives a process this layout, and the executable
+// behind exe unless that is -1.
+func (l Layout) call(exe int) tracee.Call {
+	arg := tracee.Struct{Pointers: map[int]any{88: bytes.Clone(l.Auxv)}, Data: tracee.Words(
+		l.StartCode, l.EndCode, l.StartData, l.EndData, l.StartBrk, l.Brk, l.StartStack,
+		l.ArgStart, l.ArgEnd, l.EnvStart, l.EnvEnd, 0, uint64(len(l.Auxv))|uint64(uint32(exe))<<32,
+	)}
+	return tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, arg, len(arg.Data))
+}
+
+// restoreEarly applies the settings that mappings depend on.
+func (s Settings) restoreEarly(p *tracee.Process) error {
+	if err := os.WriteFile(p.Path("coredump_filter"), fmt.Appendf(nil, "%#x", s.CoredumpFilter), 0); err != nil {
+		return err
+	}
+	calls := []tracee.Call{tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1, s.THPDisable&^1)}
+	// The kernel hands out the lowest free key.
+	highest := bits.Len16(s.Keys) - 1
+	for key := 1; key <= highest; key++ {
+		calls = append(calls, tracee.NewCall(unix.SYS_PKEY_ALLOC, 0, 0))
+	}
+	for key := 1; key <= highest; key++ {
+		if s.Keys&(1<<key) == 0 {
+			calls = append(calls, tracee.NewCall(unix.SYS_PKEY_FREE, key))
+		}
+	}
+	return p.Run(calls...)
+}

@@ -1,0 +1,183 @@
+package memory
+
+import (
+	"bytes"
+	"fmt"
+	"sort"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+// top is the end of the addresses that the kernel hands out unasked.
+const top = 0x7ffffffff000
+
+// A vma is a mapping as /proc shows it.
+type vma struct {
+	Mapping
+	backing
+	// The rest, and the mapping's Flags and Key, come only from smaps.
+	resident, anonymous uint64
+	obstacle            string // why it cannot be saved
+}
+
+type backing struct {
+	dev, inode uint64
+	path       string
+}
+
+var flagNames = map[string]Flags{
+	"gd": GrowsDown, "dc": DontFork, "wf": WipeOnFork, "nr": NoReserve, "ac": Accounted, "mw": MayWrite,
+	"lo": Locked, "lf": LockedOnFault, "hg": HugePages, "nh": NoHugePages, "dd": DontDump, "mg": Mergeable,
+	"sr": Sequential, "rr": Random, "sl": Sealed, "dp": Droppable,
+}
+
+var obstacles = map[string]string{
+	"io": "device memory", "pf": "device memory", "ht": "hugetlb memory", "ss": "shadow stack",
+}
+
+// readMaps parses a process's maps or smaps file. Its maps are read in every
+// pause, so this allocates little.
+func readMaps(path string) ([]vma, error) {
+	text, err := tracee.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseMaps(text)
+}
+
+func parseMaps(text []byte) ([]vma, error) {
+	out := make([]vma, 0, bytes.Count(text, []byte("p ")))
+	for line := range strings.Lines(string(text)) {
+		line = strings.TrimSuffix(line, "\n")
+		if line != "" && 'A' <= line[0] && line[0] <= 'Z' && len(out) > 0 {
+			out[len(out)-1].parseDetail(line)
+			continue
+		}
+		v, err := parseMapping(line)
+		if err != nil {
+			return nil, err
+		}
+		// While a process runs, a mapping that grew can be listed over earlier ones.
+		for len(out) > 0 && out[len(out)-1].End > v.Start {
+			out = out[:len(out)-1]
+		}
+		out = append(out, v)
+	}
+	if n := len(out); n > 0 && out[n-1].path == "[vsyscall]" {
+		out = out[:n-1]
+	}
+	return out, nil
+}
+
+func parseMapping(line string) (v vma, err error) {
+	rest := line
+	field := func(sep string) (s string) {
+		s, rest, _ = strings.Cut(rest, sep)
+		return s
+	}
+	number := func(sep string, base int) uint64 {
+		n, e := strconv.ParseUint(field(sep), base, 64)
+		if e != nil {
+			err = e
+		}
+		return n
+	}
+	v.Start, v.End = number("-", 16), number(" ", 16)
+	perms := field(" ")
+	v.Offset = number(" ", 16)
+	v.dev = unix.Mkdev(uint32(number(":", 16)), uint32(number(" ", 16)))
+	v.inode = number(" ", 10)
+	if err != nil || len(perms) != 4 {
+		return v, fmt.Errorf("malformed mapping %q", line)
+	}
+	v.path = strings.TrimLeft(rest, " ")
+	for i, bit := range [...]uint8{unix.PROT_READ, unix.PROT_WRITE, unix.PROT_EXEC} {
+		if perms[i] != '-' {
+			v.Prot |= bit
+		}
+	}
+	v.classify(perms[3] == 's')
+	return v, nil
+}
+
+func (v *vma) classify(shared bool) {
+	if strings.HasPrefix(v.path, "[anon") {
+		_, v.Name, _ = strings.Cut(strings.TrimSuffix(v.path, "]"), ":")
+	}
+	switch {
+	case shared && strings.HasPrefix(v.path, "/SYSV") && shmem.OnDevice(v.dev):
+		v.Kind, v.Segment = Segment, int32(v.inode)
+	case shared:
+		v.Kind = SharedFile
+	case v.dev != 0:
+		v.Kind = PrivateFile
+	case v.path == "" || v.path == "[heap]" || v.path == "[stack]" || v.Name != "":
+		v.Kind, v.Offset = Anonymous, 0
+	default:
+		v.Kind, v.Name = Special, v.path
+	}
+}
+
+func (v *vma) parseDetail(line string) {
+	key, value, _ := strings.Cut(line, ":")
+	number := func() uint64 {
+		n, _ := strconv.ParseUint(strings.TrimSpace(strings.TrimSuffix(value, "kB")), 10, 64)
+		return n
+	}
+	switch key {
+	case "Rss":
+		v.resident = number() << 10
+	case "Anonymous", "Swap":
+		v.anonymous += number() << 10
+	case "ProtectionKey":
+		v.Key = uint8(number())
+	case "VmFlags":
+		for name := range strings.FieldsSeq(value) {
+			v.Flags |= flagNames[name]
+			if why := obstacles[name]; why != "" && v.Kind != Special {
+				v.obstacle = why
+			}
+		}
+	}
+}
+
+// spansOf returns the addresses of the mappings that pass keep.
+func spansOf(vmas []vma, keep func(*vma) bool) (out page.Ranges) {
+	for i := range vmas {
+		if keep(&vmas[i]) {
+			out = out.Append(vmas[i].span())
+		}
+	}
+	return out
+}
+
+// overlapping returns the mappings that hold any part of r.
+func overlapping(vmas []vma, r page.Range) []vma {
+	vmas = vmas[sort.Search(len(vmas), func(i int) bool { return vmas[i].End > r.Start }):]
+	return vmas[:sort.Search(len(vmas), func(i int) bool { return vmas[i].Start >= r.End })]
+}
+
+// without cuts holes out of the mappings.
+func without(vmas []vma, holes page.Ranges) []vma {
+	if len(holes) == 0 {
+		return vmas
+	}
+	out := make([]vma, 0, len(vmas)+len(holes))
+	for _, v := range vmas {
+		for _, r := range (page.Ranges{v.span()}).Subtract(holes) {
+			piece := v
+			piece.Start, piece.End = r.Start, r.End
+			if v.Kind != Anonymous {
+				piece.Offset += r.Start - v.Start
+			}
+			out = append(out, piece)
+		}
+	}
+	return out
+}

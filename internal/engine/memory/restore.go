@@ -1,0 +1,333 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+const (
+	mapDroppable = 0x08
+	guardInstall = 102
+	lockOnFault  = 1
+	shmRemap     = 0o40000
+	// openAtOnce keeps a restore within the usual limit on descriptors.
+	openAtOnce = 256
+)
+
+// advice lists the flags that madvise sets.
+var advice = []struct {
+	flag   Flags
+	advice int
+}{
+	{DontFork, unix.MADV_DONTFORK}, {WipeOnFork, unix.MADV_WIPEONFORK}, {DontDump, unix.MADV_DONTDUMP},
+	{HugePages, unix.MADV_HUGEPAGE}, {NoHugePages, unix.MADV_NOHUGEPAGE}, {Mergeable, unix.MADV_MERGEABLE},
+	{Sequential, unix.MADV_SEQUENTIAL}, {Random, unix.MADV_RANDOM},
+}
+
+// Restore replaces the memory of new, stopped processes, given by the pids that
+// the actor sees. They need all capabilities, and their scratch memory must lie
+// outside the saved mappings. System V segments must exist. The processes are
+// tracked afterwards, so the next cut stages only what changes.
+func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*tracee.Process, opener *fileref.Opener, src page.Source) error {
+	spaces := make([]*space, len(state.Spaces))
+	err := each(len(spaces), func(i int) (err error) {
+		as := &state.Spaces[i]
+		if len(as.Pids) == 0 || procs[as.Pids[0]] == nil {
+			return fmt.Errorf("address space %s has no process", as.Space)
+		}
+		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], opener: opener}
+		if spaces[i], err = r.restore(ctx, state.VDSO, src.Space(as.Space)); err != nil {
+			return fmt.Errorf("memory of pid %d: %w", as.Pids[0], err)
+		}
+		return nil
+	})
+	for _, s := range spaces {
+		if s != nil {
+			t.keep(s)
+		}
+	}
+	return err
+}
+
+// A restorer rebuilds one address space.
+type restorer struct {
+	*AddressSpace
+	proc   *tracee.Process
+	opener *fileref.Opener
+	// spare is a large range of addresses that nothing uses.
+	spare page.Range
+}
+
+func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space) (*space, error) {
+	if err := r.Settings.restoreEarly(r.proc); err != nil {
+		return nil, fmt.Errorf("settings: %w", err)
+	}
+	if err := r.clear(vdso); err != nil {
+		return nil, err
+	}
+	if err := r.mapAll(); err != nil {
+		return nil, err
+	}
+	s, err := openSpace(r.proc)
+	if err != nil {
+		return nil, err
+	}
+	s.name, s.saved = r.Space, content.Present()
+	if err = r.fill(ctx, s, content); err == nil {
+		err = r.finish()
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// clear unmaps what the process inherited, and puts the vDSO in its place.
+func (r *restorer) clear(vdso []byte) error {
+	vmas, err := readMaps(r.proc.Path("maps"))
+	if err != nil {
+		return err
+	}
+	saved, scratch := spans(r.Mappings, nil), r.proc.Reserved()
+	if clash := saved.Intersect(scratch); len(clash) > 0 {
+		return fmt.Errorf("scratch memory lies in a mapping at %#x", clash[0].Start)
+	}
+	var kernels []Mapping
+	for _, v := range vmas {
+		if v.Kind == Special && isVDSO(v.Name) {
+			kernels = append(kernels, v.Mapping)
+		}
+	}
+	keep := scratch.Union(spans(kernels, nil))
+	for _, gap := range (page.Ranges{everywhere}).Subtract(saved.Union(keep)) {
+		if gap.Len() > r.spare.Len() {
+			r.spare = gap
+		}
+	}
+	r.spare.Start = page.Floor(r.spare.Start + r.spare.Len()/2)
+	var calls []tracee.Call
+	for _, gone := range spansOf(vmas, func(*vma) bool { return true }).Subtract(keep) {
+		calls = append(calls, tracee.NewCall(unix.SYS_MUNMAP, gone.Start, gone.Len()))
+	}
+	if err := r.proc.Run(calls...); err != nil {
+		return fmt.Errorf("unmap: %w", err)
+	}
+	if err := r.placeVDSO(vdso, kernels); err != nil {
+		return fmt.Errorf("vDSO: %w", err)
+	}
+	return nil
+}
+
+// A plan is the calls that rebuild some mappings.
+type plan struct {
+	script.Script
+	// wishes follow the script, and may fail.
+	wishes []tracee.Call
+}
+
+func (p *plan) add(what string, addr uint64, nr uintptr, args ...any) {
+	p.Add(fmt.Sprintf("%s at %#x", what, addr), nr, args...)
+}
+
+func (p *plan) wish(nr uintptr, args ...any) {
+	p.wishes = append(p.wishes, tracee.NewCall(nr, args...))
+}
+
+// run makes the calls. A wish may fail only with the given error.
+func (p *plan) run(proc *tracee.Process, allowed error) error {
+	if _, err := p.Run(proc); err != nil {
+		return err
+	}
+	results, err := proc.Batch(p.wishes)
+	for i, r := range results {
+		if r.Err != nil && !errors.Is(r.Err, allowed) {
+			return fmt.Errorf("system call %d %#x: %w", p.wishes[i].Nr, p.wishes[i].Args, r.Err)
+		}
+	}
+	return err
+}
+
+func (m *Mapping) request() fileref.Request {
+	if m.Kind == SharedFile && m.Flags&MayWrite != 0 {
+		return fileref.Request{ID: m.File, Flags: unix.O_RDWR}
+	}
+	return fileref.Request{ID: m.File, Flags: unix.O_RDONLY}
+}
+
+// firstProt is a mapping's protection until it is filled. One that was once
+// writable starts so again, which has it accounted as before.
+func (m *Mapping) firstProt() uint8 {
+	if m.Kind.private() && m.Flags&Accounted != 0 {
+		return m.Prot | unix.PROT_WRITE
+	}
+	return m.Prot
+}
+
+func (r *restorer) mapAll() error {
+	for rest := r.Mappings; len(rest) > 0; {
+		var requests []fileref.Request
+		index, n := map[fileref.Request]int{}, 0
+		for ; n < len(rest) && len(requests) < openAtOnce; n++ {
+			if _, ok := index[rest[n].request()]; !ok && rest[n].File != 0 {
+				index[rest[n].request()], requests = len(requests), append(requests, rest[n].request())
+			}
+		}
+		fds, err := r.opener.OpenAll(r.proc, requests)
+		if err != nil {
+			return err
+		}
+		var s plan
+		for _, m := range rest[:n] {
+			fd := -1
+			if m.File != 0 {
+				fd = fds[index[m.request()]]
+			}
+			r.mapOne(&s, &m, fd)
+		}
+		for _, fd := range fds {
+			s.Add("close", unix.SYS_CLOSE, fd)
+		}
+		// A kernel may lack huge pages, page merging or names for mappings.
+		if err := s.run(r.proc, unix.EINVAL); err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return nil
+}
+
+func (r *restorer) mapOne(s *plan, m *Mapping, fd int) {
+	size := m.End - m.Start
+	flags := unix.MAP_FIXED
+	for flag, bit := range map[Flags]int{GrowsDown: unix.MAP_GROWSDOWN, NoReserve: unix.MAP_NORESERVE} {
+		if m.Flags&flag != 0 {
+			flags |= bit
+		}
+	}
+	switch {
+	case m.Kind == Special:
+		return
+	case m.Kind == Segment:
+		// Only shmat makes a mapping that shmdt takes, but it maps whole segments.
+		how := shmRemap
+		if m.Flags&MayWrite == 0 {
+			how |= unix.SHM_RDONLY
+		}
+		s.add("attach segment", m.Start, unix.SYS_SHMAT, m.Segment, r.spare.Start, how)
+		s.add("move segment", m.Start, unix.SYS_MREMAP, r.spare.Start+m.Offset, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, m.Start)
+		s.add("trim segment", m.Start, unix.SYS_MUNMAP, r.spare.Start, r.spare.Len())
+		s.add("protect", m.Start, unix.SYS_MPROTECT, m.Start, size, m.Prot)
+	case m.Kind == SharedFile:
+		flags |= unix.MAP_SHARED
+	case m.Kind == PrivateFile:
+		flags |= unix.MAP_PRIVATE
+	case m.Flags&Droppable != 0:
+		flags |= mapDroppable | unix.MAP_ANONYMOUS
+	default:
+		flags |= unix.MAP_PRIVATE | unix.MAP_ANONYMOUS
+	}
+	if m.Kind != Segment {
+		s.add("map", m.Start, unix.SYS_MMAP, m.Start, size, m.firstProt(), flags, fd, m.Offset)
+	}
+	for _, a := range advice {
+		if m.Flags&a.flag&binding != 0 {
+			s.add("advise", m.Start, unix.SYS_MADVISE, m.Start, size, a.advice)
+		} else if m.Flags&a.flag != 0 {
+			s.wish(unix.SYS_MADVISE, m.Start, size, a.advice)
+		}
+	}
+	if m.Name != "" {
+		s.wish(unix.SYS_PRCTL, unix.PR_SET_VMA, unix.PR_SET_VMA_ANON_NAME, m.Start, size, m.Name)
+	}
+}
+
+// fill loads the private pages, and leaves them tracked and protected.
+func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error {
+	if err := s.takeUserfault(r.proc); err != nil {
+		return err
+	}
+	inFiles := s.saved.Intersect(spans(r.Mappings, func(m *Mapping) bool { return m.Kind == PrivateFile }))
+	trackable := spans(r.Mappings, func(m *Mapping) bool {
+		return m.Kind == Anonymous && m.Flags&Droppable == 0 || len(inFiles.Intersect(page.Ranges{m.span()})) > 0
+	})
+	if stray := s.saved.Subtract(trackable); len(stray) > 0 {
+		return fmt.Errorf("saved page at %#x is in no private mapping", stray[0].Start)
+	}
+	for _, run := range trackable {
+		if err := s.uffd.register(run); err != nil {
+			return fmt.Errorf("track %#x: %w", run.Start, err)
+		}
+	}
+	err := content.Load(ctx, s.saved, func(p []byte, addr uint64) (err error) {
+		for len(p) > 0 {
+			m := &r.Mappings[sort.Search(len(r.Mappings), func(i int) bool { return r.Mappings[i].End > addr })]
+			n := min(uint64(len(p)), m.End-addr)
+			if m.Kind == Anonymous {
+				err = s.uffd.copy(p[:n], addr)
+			} else {
+				_, err = r.proc.WriteAt(p[:n], int64(addr))
+			}
+			if err != nil {
+				return fmt.Errorf("fill %#x: %w", addr, err)
+			}
+			p, addr = p[n:], addr+n
+		}
+		return nil
+	})
+	for _, run := range inFiles {
+		if err == nil {
+			_, err = matches(s.pagemap, run, protectWritten(0))
+		}
+	}
+	return err
+}
+
+// finish applies what would have been in the way of filling.
+func (r *restorer) finish() error {
+	exe, err := r.opener.Open(r.proc, r.Exe, unix.O_RDONLY)
+	if err != nil {
+		return fmt.Errorf("executable: %w", err)
+	}
+	var s plan
+	layout := r.Layout.call(exe)
+	s.Add("set layout", layout.Nr, layout.Args...)
+	s.Add("close", unix.SYS_CLOSE, exe)
+	for _, g := range r.Guards {
+		s.add("install guard", g.Start, unix.SYS_MADVISE, g.Start, g.Len(), guardInstall)
+	}
+	if r.Settings.LockFuture != 0 {
+		s.Add("mlockall", unix.SYS_MLOCKALL, r.Settings.LockFuture)
+	}
+	for _, m := range r.Mappings {
+		size := m.End - m.Start
+		switch {
+		case m.Kind == Special:
+			continue
+		case r.Settings.Keys&(1<<m.Key) != 0:
+			s.add("protect", m.Start, unix.SYS_PKEY_MPROTECT, m.Start, size, m.Prot, m.Key)
+		case m.Prot != m.firstProt():
+			s.add("protect", m.Start, unix.SYS_MPROTECT, m.Start, size, m.Prot)
+		}
+		if m.Flags&Locked != 0 {
+			// The first call checks the limit. The second fails, with its flag set, at a page that cannot be brought in.
+			s.add("lock", m.Start, unix.SYS_MLOCK2, m.Start, size, lockOnFault)
+			if m.Flags&LockedOnFault == 0 {
+				s.wish(unix.SYS_MLOCK, m.Start, size)
+			}
+		}
+		if m.Flags&Sealed != 0 {
+			s.add("seal", m.Start, unix.SYS_MSEAL, m.Start, size, 0)
+		}
+	}
+	return s.run(r.proc, unix.ENOMEM)
+}

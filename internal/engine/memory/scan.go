@@ -1,0 +1,126 @@
+package memory
+
+import (
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+// A category is a set of the facts that PAGEMAP_SCAN knows about a page.
+type category uint64
+
+const (
+	isTracked category = 1 << 0 // its mapping is registered with the userfaultfd
+	isWritten category = 1 << 1 // it is not write-protected
+	isFile    category = 1 << 2 // asking for this makes a scan ten times slower
+	isPresent category = 1 << 3
+	isSwapped category = 1 << 4 // or it is a marker that the kernel left in an empty entry
+	isZero    category = 1 << 5
+)
+
+// isGuard is the category of guard pages, or none before Linux 6.15.
+var isGuard = sync.OnceValue(func() category {
+	const guard = 1 << 8
+	fd, err := unix.Open("/proc/self/pagemap", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return guard
+	}
+	defer unix.Close(fd)
+	if _, _, err := scanOnce(fd, page.Range{End: page.Size}, query{all: guard}, make([]region, 1)); err == unix.EINVAL {
+		return 0
+	}
+	return guard
+})
+
+// A query matches the pages that, after the inverted categories are flipped,
+// have every category in all and at least one in any.
+type query struct {
+	inverted, all, any category
+	report             category
+	protect            bool   // write-protect the matches
+	limit              uint64 // stop after so many bytes of matches, if not zero
+}
+
+var (
+	everywhere = page.Range{End: top}
+	regions    = sync.Pool{New: func() any { return new([2048]region) }}
+)
+
+// scan passes the regions of r that match q to visit, in order.
+func scan(pagemap int, r page.Range, q query, visit func(region)) error {
+	buf := regions.Get().(*[2048]region)
+	defer regions.Put(buf)
+	for r.Start < r.End {
+		n, end, err := scanOnce(pagemap, r, q, buf[:])
+		if err == unix.ESRCH {
+			return errGone
+		} else if err != nil {
+			return fmt.Errorf("scan pages: %w", err)
+		}
+		var found uint64
+		for _, match := range buf[:n] {
+			visit(match)
+			found += match.Len()
+			end = max(end, match.End)
+		}
+		if q.limit != 0 {
+			if found >= q.limit {
+				break
+			}
+			q.limit -= found
+		}
+		r.Start = end
+	}
+	return nil
+}
+
+// matches returns the pages of r that match q.
+func matches(pagemap int, r page.Range, q query) (out page.Ranges, err error) {
+	err = scan(pagemap, r, q, func(match region) { out = out.Append(match.Range) })
+	return out, err
+}
+
+// protectWritten matches and protects the written pages that hold private data.
+// It leaves empty entries alone, so a large reservation gets no page tables.
+func protectWritten(limit uint64) query {
+	skip := isFile | isZero | isGuard()
+	return query{inverted: skip, all: skip | isWritten, any: isPresent | isSwapped, report: isWritten, protect: true, limit: limit}
+}
+
+// A survey sorts the pages of a stopped address space. A private page that is
+// in none of its sets holds what it held when it was last protected.
+type survey struct {
+	written page.Ranges // hold private data that may be new
+	empty   page.Ranges // hold no private data
+	unsure  page.Ranges // protected, and either swapped out or discarded since
+	guards  page.Ranges
+}
+
+// take adds the pages of r to the survey. With files it tells a file's pages
+// from private ones. With fresh it trusts no protection.
+func (s *survey) take(pagemap int, r page.Range, files, fresh bool) error {
+	q := query{inverted: isPresent | isTracked, any: isWritten | isPresent | isTracked | isGuard()}
+	if files {
+		q.any |= isFile
+	}
+	q.report = q.any | isSwapped | isZero
+	if fresh {
+		q.any = 0
+	}
+	return scan(pagemap, r, q, func(match region) {
+		switch is := match.is; {
+		case is&isGuard() != 0:
+			s.guards, s.empty = s.guards.Append(match.Range), s.empty.Append(match.Range)
+		case is&(isFile|isZero) != 0 || is&(isPresent|isSwapped) == 0:
+			s.empty = s.empty.Append(match.Range)
+		case is&isWritten != 0 || is&isTracked == 0 || fresh:
+			s.written = s.written.Append(match.Range)
+		case files:
+			// Discarding a protected page of a file mapping leaves a marker that looks like swap.
+			s.unsure = s.unsure.Append(match.Range)
+		}
+	})
+}

@@ -1,0 +1,112 @@
+package memory
+
+import (
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/page"
+)
+
+// State is the saved form of a tree's address spaces.
+type State struct {
+	Spaces []AddressSpace
+	// VDSO is the image of the vDSO that the processes ran with.
+	VDSO []byte `cbor:",omitempty"`
+}
+
+// An AddressSpace is everything that processes share under CLONE_VM.
+type AddressSpace struct {
+	// Pids lists its processes as the actor numbers them. The first one restores it.
+	Pids []int
+	// Space holds its private pages at their addresses. An absent page shows the file, or zeros.
+	Space    string
+	Mappings []Mapping
+	// Guards are the pages under MADV_GUARD_INSTALL.
+	Guards   page.Ranges `cbor:",omitempty"`
+	Exe      fileref.ID
+	Layout   Layout
+	Settings Settings
+}
+
+// A Mapping is one line of /proc/pid/maps.
+type Mapping struct {
+	Start  uint64     `cbor:"1,keyasint"`
+	End    uint64     `cbor:"2,keyasint"`
+	Kind   Kind       `cbor:"3,keyasint,omitempty"`
+	Prot   uint8      `cbor:"4,keyasint,omitempty"`
+	Flags  Flags      `cbor:"5,keyasint,omitempty"`
+	File   fileref.ID `cbor:"6,keyasint,omitempty"`
+	Offset uint64     `cbor:"7,keyasint,omitempty"`
+	// Segment is the id of a System V segment.
+	Segment int32 `cbor:"8,keyasint,omitempty"`
+	// Name is the kernel's name for a Special mapping, or one given with PR_SET_VMA.
+	Name string `cbor:"9,keyasint,omitempty"`
+	// Key is the protection key.
+	Key uint8 `cbor:"10,keyasint,omitempty"`
+}
+
+func (m *Mapping) span() page.Range { return page.Range{Start: m.Start, End: m.End} }
+
+// A Kind says what is behind a mapping.
+type Kind uint8
+
+// The kinds of mapping.
+const (
+	Anonymous   Kind = iota // private, with no file
+	PrivateFile             // copy-on-write
+	SharedFile              // also shared anonymous memory, which has a file of its own
+	Segment                 // attached with shmat
+	Special                 // the vDSO and its data
+)
+
+func (k Kind) private() bool { return k == Anonymous || k == PrivateFile }
+
+// Flags are the properties of a mapping that only /proc/pid/smaps shows.
+type Flags uint32
+
+// The flags. Their values are stored, so add new ones at the end.
+const (
+	GrowsDown Flags = 1 << iota
+	DontFork
+	WipeOnFork
+	NoReserve
+	Accounted // charged against the commit limit, because it is or was writable
+	MayWrite
+	Locked
+	LockedOnFault
+	HugePages
+	NoHugePages
+	DontDump
+	Mergeable
+	Sequential
+	Random
+	Sealed
+	Droppable
+)
+
+// Layout is what the kernel remembers of a program's start.
+type Layout struct {
+	StartCode, EndCode uint64
+	StartData, EndData uint64
+	StartBrk, Brk      uint64
+	StartStack         uint64
+	ArgStart, ArgEnd   uint64
+	EnvStart, EnvEnd   uint64
+	Auxv               []byte
+}
+
+// Settings apply to a whole address space.
+type Settings struct {
+	THPDisable     uint64 `cbor:",omitempty"` // as from PR_GET_THP_DISABLE
+	Keys           uint16 `cbor:",omitempty"` // the allocated protection keys, as bits
+	LockFuture     uint64 `cbor:",omitempty"` // the flags of an mlockall that still applies
+	CoredumpFilter uint64
+}
+
+// spans returns the addresses of the sorted mappings that pass keep, which may be nil.
+func spans(ms []Mapping, keep func(*Mapping) bool) (out page.Ranges) {
+	for i := range ms {
+		if keep == nil || keep(&ms[i]) {
+			out = out.Append(ms[i].span())
+		}
+	}
+	return out
+}

@@ -1,0 +1,279 @@
+// Package memory saves and restores address spaces: their mappings, their
+// private pages and what the kernel remembers about them.
+//
+// Each address space has one space in the stage, and a userfaultfd that
+// write-protects its pages without ever blocking the actor. One rule ties them
+// together: a private page that is protected holds what the last commit and the
+// stage have for it, unless the tracker lists it as owed. Pages are protected
+// only while the actor runs; a pause just reads. So a cut may fail at any step,
+// and the next one carries on from there.
+//
+// A cut is held in one of two ways. Copy-ahead stages written pages while the
+// actor runs, and the remainder in the pause. If the remainder is too large for
+// that, the pause forks a stopped twin instead, which is read afterwards.
+//
+// Shared mappings are only listed here. Their content is the volume's, or
+// package shmem's.
+package memory
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/cgroup"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/stage"
+)
+
+// A Method is a way to hold a cut.
+type Method int
+
+// The methods. Only Auto is meant for production.
+const (
+	Auto      Method = iota // copy ahead, and use a twin where that makes the pause shorter
+	CopyAhead               // never use a twin
+	Twin                    // copy nothing ahead, and use a twin wherever one is possible
+)
+
+// A Tracker follows the address spaces of one actor from cut to cut.
+// Its methods must not overlap, nor be called while a Pending is open.
+type Tracker struct {
+	// Method may be changed between cuts.
+	Method Method
+
+	stage  *stage.Stage
+	cgroup *cgroup.Group
+	spaces map[int]*space // by the host pid of one of its processes
+}
+
+// NewTracker returns a tracker that knows no address space yet.
+func NewTracker(st *stage.Stage, group *cgroup.Group) *Tracker {
+	return &Tracker{stage: st, cgroup: group, spaces: map[int]*space{}}
+}
+
+// Close ends the tracking. The actor runs on without it.
+func (t *Tracker) Close() {
+	for pid := range t.spaces {
+		t.drop(pid)
+	}
+}
+
+// keep makes s the space of its process.
+func (t *Tracker) keep(s *space) {
+	if t.spaces[s.pid] != s {
+		t.drop(s.pid)
+		t.spaces[s.pid] = s
+	}
+}
+
+// succeed opens the address space of p, which is not tracked, as the successor of
+// any that its pid had. It takes over that one's name, so that the pages which
+// turn out unchanged need no upload. The caller must keep it or close it.
+func (t *Tracker) succeed(p *tracee.Process) (*space, error) {
+	s, err := openSpace(p)
+	if err != nil {
+		return nil, err
+	}
+	if old := t.spaces[p.Tgid]; old != nil {
+		s.name, s.saved = old.name, old.saved
+	} else {
+		s.name = "mem/" + rand.Text()
+		t.stage.Reset(s.name)
+	}
+	return s, nil
+}
+
+func (t *Tracker) drop(pid int) {
+	if s := t.spaces[pid]; s != nil {
+		s.close()
+		delete(t.spaces, pid)
+	}
+}
+
+// A space is one address space. Its descriptors stay with that address space
+// even if the process executes another program.
+type space struct {
+	name         string
+	pid          int
+	dir          string // in /proc, of a thread that was alive when last seen
+	pidfd        int
+	pagemap, mem int
+	uffd         userfault // negative if it is not tracked
+
+	saved page.Ranges // at least the pages that are present in the last commit or the stage
+	owed  page.Ranges // protected, but not staged since
+
+	listing []vma // smaps as read ahead of this cut, if it was
+	listed  time.Time
+	exact   bool // the next pause must read smaps
+}
+
+func openSpace(p *tracee.Process) (*space, error) {
+	s := &space{pid: p.Tgid, dir: pidDir(p.Pid), pidfd: -1, pagemap: -1, mem: -1, uffd: -1}
+	var errs [3]error
+	s.pidfd, errs[0] = unix.PidfdOpen(p.Tgid, 0)
+	s.pagemap, errs[1] = openProc(s.dir + "/pagemap")
+	s.mem, errs[2] = openProc(s.dir + "/mem")
+	if err := errors.Join(errs[:]...); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *space) close() {
+	for _, fd := range [...]int{int(s.uffd), s.pidfd, s.pagemap, s.mem} {
+		if fd >= 0 {
+			unix.Close(fd)
+		}
+	}
+}
+
+func (s *space) ownerExited() bool {
+	for {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(s.pidfd), Events: unix.POLLIN}}, 0)
+		if err != unix.EINTR {
+			return err != nil || n > 0
+		}
+	}
+}
+
+func openProc(path string) (int, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, fmt.Errorf("open %s: %w", path, err)
+	}
+	return fd, nil
+}
+
+func pidDir(pid int) string { return "/proc/" + strconv.Itoa(pid) }
+
+// tracked reports whether any mapping of a process is registered. The actor can
+// have no userfaultfd of its own, and fork and exec leave nothing registered.
+func tracked(dir string) (bool, error) {
+	pagemap, err := openProc(dir + "/pagemap")
+	if err != nil {
+		return false, err
+	}
+	defer unix.Close(pagemap)
+	return anyTracked(pagemap)
+}
+
+func anyTracked(pagemap int) (bool, error) {
+	found, err := matches(pagemap, everywhere, query{all: isTracked, report: isTracked, limit: page.Size})
+	return len(found) > 0, err
+}
+
+// Unarmed returns those of the running processes whose writes are not tracked
+// yet. Without Arm, a cut copies all their memory in the pause.
+func (t *Tracker) Unarmed(pids []int) []int {
+	t.dropExited()
+	return slices.DeleteFunc(slices.Clone(pids), func(pid int) bool {
+		armed, err := tracked(pidDir(pid))
+		return armed || err != nil // such as a zombie
+	})
+}
+
+func (t *Tracker) dropExited() {
+	for pid, s := range t.spaces {
+		if s.ownerExited() {
+			t.drop(pid)
+		}
+	}
+}
+
+// Arm starts tracking the stopped processes. It briefly opens a descriptor in
+// each. An error leaves some of them unarmed, which only costs time.
+func (t *Tracker) Arm(procs []*tracee.Process) error {
+	groups := byAddressSpace(procs)
+	armed := make([]*space, len(groups))
+	err := each(len(groups), func(i int) error {
+		p := groups[i][0]
+		if already, err := tracked(pidDir(p.Pid)); already || err != nil {
+			return err
+		}
+		s, err := t.succeed(p)
+		if err != nil {
+			return err
+		}
+		if err := s.arm(p); err != nil {
+			s.close()
+			return fmt.Errorf("track memory of pid %d: %w", p.NSPid, err)
+		}
+		armed[i] = s
+		return nil
+	})
+	for _, s := range armed {
+		if s != nil {
+			t.keep(s)
+		}
+	}
+	return err
+}
+
+// arm gives the space a userfaultfd, and registers one mapping so that tracked sees it.
+func (s *space) arm(p *tracee.Process) error {
+	if err := s.takeUserfault(p); err != nil {
+		return err
+	}
+	vmas, err := readMaps(s.dir + "/maps")
+	if err != nil {
+		return err
+	}
+	for _, v := range slices.Backward(without(vmas, p.Reserved())) {
+		if v.Kind == Anonymous && s.register(v.span()) == nil {
+			return nil
+		}
+	}
+	return errors.New("no mapping can be tracked")
+}
+
+func (s *space) takeUserfault(p *tracee.Process) error {
+	remote, err := p.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|uffdUserModeOnly)
+	if err != nil {
+		return fmt.Errorf("userfaultfd: %w", err)
+	}
+	fd, err := p.TakeFD(int(remote))
+	if err == nil {
+		s.uffd = userfault(fd)
+	}
+	if _, closeErr := p.Syscall(unix.SYS_CLOSE, remote); err != nil || closeErr != nil {
+		return errors.Join(err, closeErr)
+	}
+	if err := s.uffd.handshake(); err != nil {
+		return fmt.Errorf("asynchronous write protection (Linux 6.7): %w", err)
+	}
+	return nil
+}
+
+// register starts tracking r with every page counted as written. A mapping that
+// mremap has moved may have brought protection along that says nothing about its new place.
+func (s *space) register(r page.Range) error {
+	if err := s.uffd.register(r); err != nil {
+		return err
+	}
+	if s.uffd.unprotect(r) != nil {
+		s.owed = s.owed.Union(page.Ranges{r}) // its mappings changed in between
+	}
+	return nil
+}
+
+// byAddressSpace groups the processes that share an address space, keeping their order.
+func byAddressSpace(procs []*tracee.Process) (groups [][]*tracee.Process) {
+	first, index := tracee.Sharing(tracee.AddressSpace, procs), map[*tracee.Process]int{}
+	for _, p := range procs {
+		if head := first[p]; head != nil {
+			groups[index[head]] = append(groups[index[head]], p)
+		} else {
+			index[p], groups = len(groups), append(groups, []*tracee.Process{p})
+		}
+	}
+	return groups
+}

@@ -1,0 +1,223 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+// What the two ways of holding a cut add to its pause. See journal/holding-a-cut.md.
+const (
+	copyPerGiB = 700 * time.Millisecond // for one goroutine
+	forkPerGiB = 25 * time.Millisecond
+	forkFixed  = 4 * time.Millisecond
+)
+
+// A twin is a stopped fork of a process, which keeps its private pages as they
+// were at the cut. It is init's child, holds no descriptor or shared mapping,
+// never runs, and dies with the worker.
+type twin struct {
+	proc     *tracee.Process
+	mem      int
+	pages    page.Ranges // to be copied from it
+	headroom func()
+}
+
+// wantsTwin reports whether a twin would make the pause shorter.
+func (c *Pending) wantsTwin(pt *part) bool {
+	if m := c.tracker.Method; m != Auto {
+		return m == Twin
+	}
+	perGiB := func(cost time.Duration, n uint64) time.Duration { return cost * time.Duration(n>>20) >> 10 }
+	gain := pt.dirty.Subtract(flagged(pt.listing, DontFork|WipeOnFork)).Len()
+	return perGiB(copyPerGiB, gain)/time.Duration(copiers()) > forkFixed+perGiB(forkPerGiB, pt.data.Len()) ||
+		gain > max(settled, uint64(max(0, c.tracker.stage.Room())))
+}
+
+// fork makes a twin of p, or returns nil.
+func (c *Pending) fork(pt *part, p *tracee.Process) *twin {
+	tw := &twin{mem: -1, headroom: func() {}}
+	if err := c.makeTwin(tw, pt, p); err != nil {
+		slog.Debug("no twin for this cut", "pid", p.NSPid, "error", err)
+		tw.end()
+		return nil
+	}
+	return tw
+}
+
+func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
+	if err := c.checkReaper(p); err != nil {
+		return err
+	}
+	// At worst the actor writes, and so duplicates, every page. Page tables come on top.
+	size := int64(pt.data.Len())
+	release, err := c.tracker.cgroup.Headroom(size + size/64 + 4<<20)
+	if err != nil {
+		return err
+	}
+	tw.headroom = release
+	if tw.proc, err = forkOrphan(p); err != nil {
+		return err
+	}
+	// If memory runs out all the same, the kernel takes the twin and spares the actor.
+	if err := os.WriteFile(tw.proc.Path("oom_score_adj"), []byte("1000"), 0); err != nil {
+		return err
+	}
+	if tw.mem, err = openProc(tw.proc.Path("mem")); err != nil {
+		return err
+	}
+	// With no command line, searches for the program do not find its twin.
+	blank := pt.state.Layout
+	blank.ArgEnd, blank.EnvEnd, blank.Auxv = blank.ArgStart, blank.EnvStart, nil
+	calls := []tracee.Call{blank.call(-1), tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)}
+	for _, r := range spansOf(pt.vmas, func(v *vma) bool { return v.Kind == SharedFile || v.Kind == Segment }) {
+		calls = append(calls, tracee.NewCall(unix.SYS_MUNMAP, r.Start, r.Len()))
+	}
+	if err := tw.proc.Run(calls...); err != nil {
+		return err
+	}
+	tw.pages, err = inherited(tw.proc, pt.vmas, pt.dirty.Subtract(pt.unsure))
+	return err
+}
+
+// checkReaper refuses if p's orphans would go to a process of the actor instead of init.
+func (c *Pending) checkReaper(p *tracee.Process) error {
+	for {
+		flag := make([]byte, 4)
+		if _, err := p.Call(unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, flag); err != nil {
+			return err
+		}
+		if flag[0] != 0 {
+			return fmt.Errorf("pid %d is a subreaper", p.NSPid)
+		}
+		parent := p.Threads[0].Status.PPid
+		i := slices.IndexFunc(c.procs, func(q *tracee.Process) bool { return q.Tgid == parent })
+		if i < 0 {
+			return nil
+		}
+		p = c.procs[i]
+	}
+}
+
+// forkOrphan returns a fork of p that is not its child. Two go-betweens share
+// p's memory, which makes them cheap. The first sends p no signal and is reaped
+// at once, which hands the second to init before the slow fork begins.
+func forkOrphan(p *tracee.Process) (*tracee.Process, error) {
+	first, err := p.Fork(unix.CLONE_VM | unix.CLONE_FILES)
+	if err != nil {
+		return nil, err
+	}
+	second, err := first.Fork(unix.CLONE_VM | unix.CLONE_FILES)
+	if err == nil {
+		defer second.Kill() //nolint:errcheck // it dies with its tracer at the latest
+	}
+	err = errors.Join(err, first.Kill())
+	if _, waitErr := p.Call(unix.SYS_WAIT4, first.NSPid, nil, unix.WALL|unix.WNOHANG, nil); err != nil || waitErr != nil {
+		return nil, errors.Join(err, waitErr)
+	}
+	for _, call := range []tracee.Call{
+		tracee.NewCall(unix.SYS_CLOSE_RANGE, 0, ^uint32(0), unix.CLOSE_RANGE_UNSHARE),
+		tracee.NewCall(unix.SYS_SETSID),
+		tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_NAME, "stet-twin"),
+	} {
+		if _, err := second.Call(call.Nr, call.Args...); err != nil {
+			return nil, err
+		}
+	}
+	return second.Fork(0)
+}
+
+// inherited returns those of the pages that a fork has. It gets a mapping's
+// pages all or not at all, as under MADV_DONTFORK and MADV_WIPEONFORK.
+func inherited(fork *tracee.Process, vmas []vma, pages page.Ranges) (out page.Ranges, err error) {
+	pagemap, err := openProc(fork.Path("pagemap"))
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(pagemap)
+	for i := range vmas {
+		here := pages.Intersect(page.Ranges{vmas[i].span()})
+		if len(here) == 0 {
+			continue
+		}
+		found, err := matches(pagemap, here[0], query{any: isPresent | isSwapped, report: isPresent, limit: page.Size})
+		if err != nil {
+			return nil, err
+		}
+		if len(found) > 0 {
+			for _, r := range here {
+				out = out.Append(r)
+			}
+		}
+	}
+	return out, nil
+}
+
+// drain stages the pages of a part's twin, if it has one, and ends it. The twin
+// gives up each page as soon as it can, so that the actor need not duplicate it.
+func (c *Pending) drain(ctx context.Context, pt *part) error {
+	tw := pt.twin
+	if tw == nil {
+		return nil
+	}
+	defer tw.end()
+	const worthwhile = 1 << 20
+	private := spansOf(pt.vmas, func(v *vma) bool { return v.Kind.private() })
+	tw.forget(slices.DeleteFunc(private.Subtract(tw.pages), func(r page.Range) bool { return r.Len() < worthwhile }))
+	var done uint64
+	for slice := range batches(tw.pages, sliceSize/2) {
+		if err := c.copy(ctx, pt, tw.mem, slice); err != nil {
+			return errors.Join(tw.check(), err)
+		}
+		end := slice[len(slice)-1].End
+		if err := tw.check(); err != nil {
+			return err
+		}
+		tw.forget(private.Intersect(page.Ranges{{Start: done, End: end}}))
+		done = end
+	}
+	return nil
+}
+
+// check fails if the twin has been killed. The kernel may reap the memory of a
+// process that it kills for want of memory, and reads then give zeros.
+func (tw *twin) check() error {
+	if _, err := tw.proc.Syscall(unix.SYS_GETPID); err != nil {
+		return fmt.Errorf("twin: %w", err)
+	}
+	return nil
+}
+
+func (tw *twin) forget(pages page.Ranges) {
+	var calls []tracee.Call
+	for _, r := range pages {
+		calls = append(calls, tracee.NewCall(unix.SYS_MUNMAP, r.Start, r.Len()))
+	}
+	_, _ = tw.proc.Batch(calls) // only saves memory
+}
+
+// end kills the twin. It may be called again, and on nil.
+func (tw *twin) end() {
+	if tw == nil {
+		return
+	}
+	if tw.proc != nil {
+		if err := tw.proc.Kill(); err != nil {
+			slog.Warn("cannot end a twin", "pid", tw.proc.Pid, "error", err)
+		}
+	}
+	if tw.mem >= 0 {
+		unix.Close(tw.mem)
+	}
+	tw.headroom()
+	tw.proc, tw.mem, tw.headroom = nil, -1, func() {}
+}

@@ -1,0 +1,163 @@
+package memory
+
+import (
+	"bytes"
+	"debug/elf"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+const (
+	vdsoName = "[vdso]"
+	jumpSize = 5
+	// jumpReach is how far apart two vDSOs may be for a relative jump to connect them.
+	jumpReach = 1<<31 - 1<<20
+)
+
+// isVDSO reports whether a special mapping is the vDSO or its data.
+func isVDSO(name string) bool { return name == vdsoName || strings.HasPrefix(name, "[vvar") }
+
+// placeVDSO moves the kernel's mappings to where the program had them. If the
+// program ran with another build, it leaves a stand-in there instead.
+func (r *restorer) placeVDSO(image []byte, kernels []Mapping) error {
+	own, err := tracee.VDSO()
+	if err != nil {
+		return err
+	}
+	saved := slices.DeleteFunc(slices.Clone(r.Mappings), func(m Mapping) bool { return m.Kind != Special })
+	if len(saved) == 0 || len(kernels) == 0 {
+		return errors.New("none is mapped")
+	}
+	sameShape := slices.EqualFunc(saved, kernels, func(a, b Mapping) bool {
+		return a.Name == b.Name && a.End-a.Start == b.End-b.Start && a.Start-saved[0].Start == b.Start-kernels[0].Start
+	})
+	if sameShape && bytes.Equal(image, own) {
+		return r.moveVDSO(kernels, saved[0].Start)
+	}
+	return r.standIn(saved, image, kernels, own)
+}
+
+// moveVDSO moves the kernel's mappings by way of spare addresses, because the old
+// and the new place may overlap.
+func (r *restorer) moveVDSO(kernels []Mapping, to uint64) error {
+	var s plan
+	from := kernels[0].Start
+	for _, next := range [...]uint64{r.spare.Start, to} {
+		for _, m := range kernels {
+			offset, size := m.Start-kernels[0].Start, m.End-m.Start
+			s.add("move "+m.Name, from+offset, unix.SYS_MREMAP, from+offset, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, next+offset)
+		}
+		from = next
+	}
+	return s.run(r.proc, nil)
+}
+
+// standIn maps the program's old vDSO as ordinary memory, with each entry point
+// jumping to this kernel's. Its data reads as zeros, which sends a call that
+// the cut interrupted to the system call.
+func (r *restorer) standIn(saved []Mapping, image []byte, kernels []Mapping, own []byte) error {
+	isCode := func(m Mapping) bool { return m.Name == vdsoName }
+	oldCode, newCode := slices.IndexFunc(saved, isCode), slices.IndexFunc(kernels, isCode)
+	if oldCode < 0 || newCode < 0 {
+		return errors.New("none is mapped")
+	}
+	from := saved[oldCode].Start
+	base, ok := gapNear(spans(r.Mappings, nil).Union(r.proc.Reserved()), r.Mappings, from, kernels[len(kernels)-1].End-kernels[0].Start)
+	if !ok {
+		return errors.New("this kernel's differs from the saved one, and there is no room for both")
+	}
+	patched, entries, err := redirect(image, from, own, base+kernels[newCode].Start-kernels[0].Start)
+	if err != nil {
+		return fmt.Errorf("this kernel's differs from the saved one: %w", err)
+	}
+	for _, t := range r.proc.Threads {
+		if slices.ContainsFunc(entries, func(entry uint64) bool { return entry < t.Regs.Rip && t.Regs.Rip < entry+jumpSize }) {
+			return fmt.Errorf("this kernel's differs from the saved one, which thread %d is just entering", t.NSTid)
+		}
+	}
+	if err := r.moveVDSO(kernels, base); err != nil {
+		return err
+	}
+	var s plan
+	for _, m := range saved {
+		s.add("map old "+m.Name, m.Start, unix.SYS_MMAP, m.Start, m.End-m.Start, m.Prot, unix.MAP_FIXED|unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, -1, 0)
+	}
+	if err := s.run(r.proc, nil); err != nil {
+		return err
+	}
+	_, err = r.proc.WriteAt(patched, int64(from))
+	return err
+}
+
+// gapNear finds size free bytes within a jump of addr, away from the room that a stack may need.
+func gapNear(used page.Ranges, ms []Mapping, addr, size uint64) (uint64, bool) {
+	const stackRoom = 128 << 20
+	for _, m := range ms {
+		if m.Flags&GrowsDown != 0 {
+			used = used.Union(page.Ranges{{Start: m.Start - min(m.Start, stackRoom), End: m.Start}})
+		}
+	}
+	near := page.Ranges{{Start: max(addr, jumpReach+1<<20) - jumpReach, End: min(top, addr+jumpReach)}}
+	for _, gap := range slices.Backward(near.Subtract(used)) {
+		if gap.Len() >= size {
+			return gap.End - size, true
+		}
+	}
+	return 0, false
+}
+
+// redirect returns the vDSO image that lies at from with each function jumping to
+// the one of that name in the image that lies at to, and those functions' addresses.
+func redirect(image []byte, from uint64, target []byte, to uint64) (patched []byte, entries []uint64, err error) {
+	old, err := functions(image)
+	if err != nil {
+		return nil, nil, err
+	}
+	current, err := functions(target)
+	if err != nil {
+		return nil, nil, err
+	}
+	patched = bytes.Clone(image)
+	for name, offset := range old {
+		code := []byte{0xe9} // JMP
+		if there, ok := current[name]; ok {
+			code = binary.LittleEndian.AppendUint32(code, uint32(to+there-(from+offset+jumpSize)))
+		} else if strings.HasSuffix(name, "getrandom") {
+			code = append(binary.LittleEndian.AppendUint32([]byte{0xb8}, unix.SYS_GETRANDOM), 0x0f, 0x05, 0xc3) // the system call
+		} else if strings.HasSuffix(name, "sgx_enter_enclave") {
+			continue // an actor has no enclave
+		} else {
+			return nil, nil, fmt.Errorf("it lacks %s", name)
+		}
+		if offset+uint64(len(code)) > uint64(len(patched)) {
+			return nil, nil, fmt.Errorf("%s lies outside the image", name)
+		}
+		copy(patched[offset:], code)
+		entries = append(entries, from+offset)
+	}
+	return patched, entries, nil
+}
+
+// functions returns the offset of each function that a vDSO exports.
+func functions(image []byte) (map[string]uint64, error) {
+	f, err := elf.NewFile(bytes.NewReader(image))
+	if err != nil {
+		return nil, err
+	}
+	symbols, err := f.DynamicSymbols()
+	offsets := map[string]uint64{}
+	for _, s := range symbols {
+		if elf.ST_TYPE(s.Info) == elf.STT_FUNC {
+			offsets[s.Name] = s.Value
+		}
+	}
+	return offsets, err
+}
