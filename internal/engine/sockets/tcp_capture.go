@@ -20,6 +20,14 @@ type tcpSocket struct {
 
 func (t *TCP) tuple() tuple { return tuple{t.Local, t.Remote} }
 
+// age returns how long ago a socket that has sent nothing was connected, or -1.
+func (t *tcpSocket) age() int {
+	if t.info.State == synSent {
+		return -1
+	}
+	return int(t.info.Last_data_sent)
+}
+
 func tcpInfo(fd int) (*unix.TCPInfo, error) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
 	if err != nil {
@@ -65,7 +73,7 @@ func (c *capture) linkTCP() error {
 	}
 	// Ages are all that tells the order of an accept queue.
 	slices.SortStableFunc(c.tcp, func(a, b *tcpSocket) int {
-		return cmp.Or(cmp.Compare(b.info.Last_data_sent, a.info.Last_data_sent), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(b.age(), a.age()), cmp.Compare(a.ID, b.ID))
 	})
 	for _, t := range c.tcp {
 		c.state.TCP = append(c.state.TCP, t.TCP)

@@ -1,0 +1,191 @@
+package sockets_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/network"
+)
+
+func TestMain(m *testing.M) { enginetest.Main(m) }
+
+// programs holds each C file once it has been compiled.
+var programs sync.Map
+
+func start(t testing.TB, program string, args ...string) (*enginetest.Actor, *enginetest.Output) {
+	t.Helper()
+	compile, _ := programs.LoadOrStore(program, sync.OnceValue(func() []byte {
+		return enginetest.CompileC(t, "testdata/"+program+".c")
+	}))
+	a := enginetest.New(t)
+	a.Install("/app/"+program, compile.(func() []byte)())
+	return a, a.Start(append([]string{"/app/" + program}, args...)...)
+}
+
+// checkBoth has a scene that waits at its last hold make its checks three times:
+// after cuts alone, after a restore, and after a restore of that restore.
+func checkBoth(a *enginetest.Actor, out *enginetest.Output, beforeOriginal func()) {
+	a.Cut()
+	a.Cut()
+	if beforeOriginal != nil {
+		beforeOriginal()
+	}
+	out.Send("original\n")
+	out.Succeed()
+	a.Failover()
+	a.Cut()
+	out.Send("restored\n")
+	out.Succeed()
+	a.Failover()
+	out.Send("restored\n")
+	out.Succeed()
+}
+
+func TestScenes(t *testing.T) {
+	for program, scenes := range map[string]string{
+		"unix": "full_stream boundaries peek_offset names accept_queue senders credentials in_flight closed_peers",
+		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port " +
+			"options datagrams multicast netlink",
+	} {
+		for scene := range strings.FieldsSeq(scenes) {
+			t.Run(program+"/"+scene, func(t *testing.T) {
+				t.Parallel()
+				a, out := start(t, program, scene)
+				out.Expect("ready")
+				checkBoth(a, out, nil)
+			})
+		}
+	}
+}
+
+// Bytes that Linux does not show fail the cut by name, and only while they are hidden.
+func TestHiddenBytes(t *testing.T) {
+	for _, c := range []struct{ program, scene, want string }{
+		{"unix", "unaccepted_bytes", "yet to accept"},
+		{"inet", "unaccepted_bytes", "127.0.0.1:7000 has yet to accept"},
+		{"inet", "closed_client", "127.0.0.1:7000 has yet to accept"},
+		{"inet", "closed_sender", "yet to send"},
+	} {
+		t.Run(c.program+"/"+c.scene, func(t *testing.T) {
+			t.Parallel()
+			a, out := start(t, c.program, c.scene)
+			out.Expect("ready")
+			if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !errors.Is(err, tracee.ErrBusy) || !strings.Contains(err.Error(), c.want) {
+				t.Fatalf("got %v, want a passing obstacle that says %q", err, c.want)
+			}
+			out.Send("\n")
+			out.ExpectCount("ready", 2)
+			checkBoth(a, out, nil)
+		})
+	}
+}
+
+func netNS(t testing.TB, a *enginetest.Actor) *os.File {
+	t.Helper()
+	ns, err := a.Sandbox.NetNS()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { ns.Close() })
+	return ns
+}
+
+// dial connects to the scene's port as a worker's proxy does.
+func dial(t testing.TB, ns *os.File) net.Conn {
+	t.Helper()
+	conn, err := network.Dial(t.Context(), ns, 7000)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func TestOutsideConnectionsAreReset(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "inet", "outside")
+	out.Expect("listening")
+	ns := netNS(t, a)
+	open := dial(t, ns)
+	dial(t, ns).Close()
+	fmt.Fprint(dial(t, ns), "a request that waits")
+	out.Expect("ready")
+	checkBoth(a, out, func() { fmt.Fprint(open, "x") })
+}
+
+func echo(t testing.TB, ns *os.File, text string, wait bool) error {
+	conn, err := network.Dial(t.Context(), ns, 7000)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if _, err := io.WriteString(conn, text); err != nil || !wait {
+		return err
+	}
+	got, err := io.ReadAll(conn)
+	if err == nil && string(got) != text {
+		err = fmt.Errorf("sent %q, got %q", text, got)
+	}
+	return err
+}
+
+// A server whose accept queue is never empty is cut all the same, and its clients see nothing.
+func TestOutsideLoadDoesNotStarveCuts(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "inet", "server")
+	out.Expect("listening")
+	ns, stop := netNS(t, a), make(chan struct{})
+	var clients sync.WaitGroup
+	finish := sync.OnceFunc(func() { close(stop); clients.Wait() })
+	defer finish()
+	for i := range 8 {
+		clients.Go(func() {
+			for n := 0; ; n++ {
+				if err := echo(t, ns, fmt.Sprint(i, n), n%3 != 0); err != nil { // some hang up early
+					t.Error(err)
+					return
+				}
+				select {
+				case <-stop:
+					return
+				default:
+				}
+			}
+		})
+	}
+	for range 30 {
+		a.Cut()
+	}
+	finish()
+	a.Failover()
+	if err := echo(t, netNS(t, a), "again", true); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTrafficSurvives(t *testing.T) {
+	for seed := range 2 {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			a, out := start(t, "traffic", fmt.Sprint(seed))
+			for round := range 5 {
+				out.ExpectCount("ready", round+1)
+				for range 8 {
+					a.Cut()
+				}
+				a.Failover()
+				out.Send("\n")
+			}
+			out.ExpectCount("ready", 6)
+		})
+	}
+}

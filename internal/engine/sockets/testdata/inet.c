@@ -1,0 +1,258 @@
+#include "scene.h"
+#include <linux/filter.h>
+#include <linux/rtnetlink.h>
+
+typedef struct { int c, s; } connection;
+
+static connection connect_to(int l, const char *host) {
+	int c = dial(SOCK_STREAM, inet(host, ntohs(own(l).v4.sin_port)));
+	return (connection){c, take(l)};
+}
+
+static connection fresh(void) {
+	int l = listener(SOCK_STREAM, inet("127.0.0.1", 0));
+	connection n = connect_to(l, "127.0.0.1");
+	close(l);
+	return n;
+}
+
+static int state(int fd) { return get(fd, SOL_TCP, TCP_INFO) & 0xff; }
+
+static void families(void) {
+	const char *listen_at[] = {"0.0.0.0", "::1", "::"}, *host[] = {"127.0.0.9", "::1", "127.0.0.1"};
+	int l[3];
+	connection n[3];
+	address names[3][2];
+	for (int i = 0; i < 3; i++) {
+		l[i] = listener(SOCK_STREAM, inet(listen_at[i], 7000 + i));
+		n[i] = connect_to(l[i], host[i]);
+		names[i][0] = own(n[i].c), names[i][1] = own(n[i].s);
+		put(n[i].c, "request"), put(n[i].s, "reply");
+	}
+	hold();
+	for (int i = 0; i < 3; i++) {
+		CHECK(got(n[i].s, "request") && got(n[i].c, "reply") && talk(n[i].c, n[i].s));
+		CHECK(same(own(n[i].c), names[i][0]) && same(own(n[i].s), names[i][1]));
+		CHECK(same(own(l[i]), inet(listen_at[i], 7000 + i)) && !get(n[i].c, SOL_SOCKET, SO_REUSEADDR));
+		connection again = connect_to(l[i], host[i]);
+		CHECK(talk(again.c, again.s));
+	}
+}
+
+static void full_buffers(void) {
+	connection n = fresh(), small = fresh();
+	set(n.c, SOL_SOCKET, SO_REUSEADDR, 1);
+	set(small.c, SOL_SOCKET, SO_SNDBUF, 30000);
+	uint64_t there = flood(n.c, 65536), back = flood(n.s, 17), little = flood(small.c, 1000);
+	CHECK(!shutdown(n.c, SHUT_WR));
+	hold();
+	CHECK(get(n.c, SOL_SOCKET, SO_REUSEADDR) && !get(n.c, SOL_TCP, TCP_REPAIR) && get(small.c, SOL_SOCKET, SO_SNDBUF) == 60000);
+	CHECK(!shutdown(n.s, SHUT_WR) && !close(small.c));
+	CHECK(drain(n.s) == there && drain(n.c) == back && drain(small.s) == little);
+}
+
+// Bytes that had all arrived can all be read at once again.
+static void large_backlog(void) {
+	connection n = fresh();
+	int queued = 0, now;
+	set(n.s, SOL_SOCKET, SO_RCVLOWAT, 1 << 20);
+	while (queued < 1 << 20) await(n.c, POLLOUT), queued += put_stream(n.c, queued, 32768);
+	while (!ioctl(n.s, FIONREAD, &now) && now < queued) usleep(1000);
+	hold();
+	CHECK(!ioctl(n.s, FIONREAD, &now) && now == queued && !close(n.c) && drain(n.s) == (uint64_t)queued);
+}
+
+static void corked(void) {
+	connection n = fresh();
+	set(n.c, SOL_TCP, TCP_CORK, 1);
+	put(n.c, "held");
+	hold();
+	CHECK(get(n.c, SOL_TCP, TCP_CORK));
+	set(n.c, SOL_TCP, TCP_CORK, 0);
+	CHECK(got(n.s, "held"));
+}
+
+static void closing(void) {
+	connection half = fresh(), gone = fresh(), over = fresh(), reset = fresh(), deaf = fresh();
+	put(half.c, "bye"), put(gone.c, "bye"), put(over.c, "bye"), put(reset.s, "unread");
+	await(reset.c, POLLIN);
+	CHECK(!shutdown(half.c, SHUT_WR) && !close(gone.c) && !close(reset.c) && !shutdown(deaf.c, SHUT_RD));
+	CHECK(!shutdown(over.c, SHUT_WR) && !shutdown(over.s, SHUT_WR));
+	await(reset.s, 0), await(over.c, 0), await(over.s, 0), await(gone.s, POLLRDHUP), await(half.s, POLLRDHUP);
+	hold();
+	CHECK(state(half.s) == TCP_CLOSE_WAIT && got(half.s, "bye") && got(half.s, ""));
+	put(half.s, "still");
+	CHECK(got(half.c, "still"));
+	FAILS(write(half.c, "x", 1), EPIPE);
+	CHECK(state(gone.s) == TCP_CLOSE_WAIT && got(gone.s, "bye") && got(gone.s, ""));
+	CHECK(got(over.s, "bye") && got(over.s, "") && got(over.c, "") && !get(over.c, SOL_SOCKET, SO_ERROR));
+	FAILS(write(over.s, "x", 1), EPIPE);
+	CHECK(get(reset.s, SOL_SOCKET, SO_ERROR) == ECONNRESET && got(deaf.c, ""));
+}
+
+static void unconnected(void) {
+	int idle = socket(AF_INET6, SOCK_STREAM, 0), b = bound(SOCK_STREAM, inet("127.0.0.1", 7001));
+	int refused = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+	address nobody = inet("127.0.0.1", 7002), to = inet("::ffff:127.0.0.1", 7001);
+	FAILS(connect(refused, &nobody.sa, nobody.len), EINPROGRESS);
+	await(refused, 0);
+	hold();
+	CHECK(get(refused, SOL_SOCKET, SO_ERROR) == ECONNREFUSED);
+	CHECK(!listen(b, 1) && !connect(idle, &to.sa, to.len) && talk(idle, take(b)));
+}
+
+static void accept_queue(void) {
+	address at = inet("127.0.0.1", 7000);
+	int l = bound(SOCK_STREAM, at), c[3];
+	CHECK(!listen(l, 3));
+	set(l, SOL_TCP, TCP_NODELAY, 1);
+	for (int i = 0; i < 3; i++) c[i] = dial(SOCK_STREAM, at), usleep(30000);
+	close(dial(SOCK_STREAM, at));
+	int late = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0); // finds the queue full
+	FAILS(connect(late, &at.sa, at.len), EINPROGRESS);
+	hold();
+	for (int i = 0; i < 3; i++) {
+		int s = take(l);
+		CHECK(same(peer(s), own(c[i])) && get(s, SOL_TCP, TCP_NODELAY) && talk(c[i], s));
+	}
+	int a = take(l), b = take(l), first = same(peer(a), own(late));
+	CHECK(await(late, POLLOUT) == POLLOUT && !fcntl(late, F_SETFL, 0) && talk(late, first ? a : b) && got(first ? b : a, ""));
+}
+
+static void shared_port(void) {
+	struct pollfd l[3];
+	for (int i = 0; i < 3; i++) {
+		address a = inet(i < 2 ? "0.0.0.0" : "::", 7000);
+		l[i] = (struct pollfd){socket(a.sa.sa_family, SOCK_STREAM, 0), POLLIN};
+		i < 2 ? set(l[i].fd, SOL_SOCKET, SO_REUSEPORT, 1) : set(l[i].fd, SOL_IPV6, IPV6_V6ONLY, 1);
+		CHECK(!bind(l[i].fd, &a.sa, a.len) && !listen(l[i].fd, 100));
+	}
+	hold();
+	for (int i = 0; i < 64; i++) dial(SOCK_STREAM, inet("127.0.0.1", 7000));
+	CHECK(poll(l, 3, 0) == 2 && !l[2].revents && !get(l[2].fd, SOL_SOCKET, SO_REUSEPORT));
+	connect_to(l[2].fd, "::1");
+}
+
+static void options(void) {
+	int want[][3] = {
+		{SOL_SOCKET, SO_KEEPALIVE, 1}, {SOL_SOCKET, SO_PRIORITY, 3}, {SOL_SOCKET, SO_RCVLOWAT, 2}, {SOL_IP, IP_TTL, 9},
+		{SOL_TCP, TCP_NODELAY, 1}, {SOL_TCP, TCP_KEEPIDLE, 33}, {SOL_TCP, TCP_USER_TIMEOUT, 4000}};
+	connection n = fresh();
+	for (int i = 0; i < 7; i++) set(n.s, want[i][0], want[i][1], want[i][2]);
+	struct timeval t = {5, 0};
+	struct sock_filter deny = BPF_STMT(BPF_RET, 0);
+	int u = bound(SOCK_DGRAM, inet("127.0.0.1", 7000));
+	put_to(u, own(u), "before");
+	await(u, POLLIN);
+	CHECK(!setsockopt(u, SOL_SOCKET, SO_RCVTIMEO, &t, sizeof t));
+	CHECK(!setsockopt(u, SOL_SOCKET, SO_ATTACH_FILTER, &(struct sock_fprog){1, &deny}, sizeof(struct sock_fprog)));
+	hold();
+	for (int i = 0; i < 7; i++) CHECK(get(n.s, want[i][0], want[i][1]) == want[i][2]);
+	CHECK(!get(n.c, SOL_TCP, TCP_NODELAY) && get(u, SOL_SOCKET, SO_RCVTIMEO) == 5);
+	put_to(u, own(u), "after");
+	CHECK(got(u, "before") && empty(u));
+}
+
+static void datagrams(void) {
+	int r = bound(SOCK_DGRAM, inet("::", 7000)), gone = bound(SOCK_DGRAM, inet("127.0.0.5", 7001));
+	int c = dial(SOCK_DGRAM, inet("::1", 7000)), refused = dial(SOCK_DGRAM, inet("127.0.0.1", 7002));
+	int mute = dial(SOCK_DGRAM, inet("::1", 7000));
+	put_to(gone, inet("127.0.0.1", 7000), "one");
+	CHECK(put_stream(c, 0, 60000) == 60000 && !shutdown(mute, SHUT_WR));
+	put(c, "three"), put_to(r, own(c), "back"), put(refused, "anybody?");
+	close(gone), await(refused, 0), await(c, POLLIN);
+	hold();
+	CHECK(got_from(r, inet("::ffff:127.0.0.5", 7001), "one") && got_stream(r, 0, 65536, 0) == 60000);
+	CHECK(got_from(r, own(c), "three") && empty(r) && got(c, "back"));
+	CHECK(get(refused, SOL_SOCKET, SO_ERROR) == ECONNREFUSED);
+	FAILS(write(mute, "x", 1), EPIPE);
+}
+
+static void multicast(void) {
+	int u = bound(SOCK_DGRAM, inet("::", 7000));
+	struct ip_mreqn v4 = {inet("239.1.2.3", 0).v4.sin_addr, .imr_ifindex = 1};
+	struct ipv6_mreq v6 = {inet("ff05::7", 0).v6.sin6_addr, 1};
+	CHECK(!setsockopt(u, SOL_IP, IP_ADD_MEMBERSHIP, &v4, sizeof v4) && !setsockopt(u, SOL_IPV6, IPV6_JOIN_GROUP, &v6, sizeof v6));
+	hold();
+	CHECK(!setsockopt(u, SOL_IP, IP_DROP_MEMBERSHIP, &v4, sizeof v4) && !setsockopt(u, SOL_IPV6, IPV6_LEAVE_GROUP, &v6, sizeof v6));
+}
+
+static void netlink(void) {
+	address a = {.len = sizeof(struct sockaddr_nl)};
+	*(struct sockaddr_nl *)&a = (struct sockaddr_nl){AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_IPV6_IFADDR};
+	int fd = bound(SOCK_RAW, a);
+	a = own(fd);
+	hold();
+	struct { struct nlmsghdr h; struct ifinfomsg i; char room[8192]; } m = {{NLMSG_LENGTH(sizeof m.i), RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = 1}};
+	CHECK(same(own(fd), a) && write(fd, &m, m.h.nlmsg_len) > 0 && read(fd, &m, sizeof m) > 0 && m.h.nlmsg_type == RTM_NEWLINK);
+}
+
+// The test connects three times, closes the second, and leaves the third in the queue.
+static void outside(void) {
+	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
+	say("listening");
+	int open = take(l), closed = take(l), status;
+	await(closed, POLLRDHUP), await(l, POLLIN);
+	if (!fork()) { // blocked at the cut
+		char c;
+		_exit(read(open, &c, 1) == 1 ? 0 : errno);
+	}
+	int restored = hold();
+	CHECK(wait(&status) > 0 && WEXITSTATUS(status) == (restored ? ECONNRESET : 0));
+	CHECK(get(closed, SOL_SOCKET, SO_ERROR) == (restored ? ECONNRESET : 0));
+	CHECK(poll(&(struct pollfd){l, POLLIN}, 1, 0) == !restored);
+}
+
+static void server(void) {
+	int l = bound(SOCK_STREAM, inet("127.0.0.1", 7000));
+	CHECK(!listen(l, 128));
+	say("listening");
+	for (;;) {
+		char b[64];
+		int s = take(l);
+		ssize_t n = read(s, b, sizeof b);
+		usleep(200); // others queue up meanwhile
+		if (n > 0) send(s, b, n, 0);
+		close(s);
+	}
+}
+
+static void unaccepted_bytes(void) {
+	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
+	put(dial(SOCK_STREAM, own(l)), "early");
+	hold();
+	int s = take(l);
+	hold();
+	CHECK(got(s, "early"));
+}
+
+static void closed_client(void) {
+	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000)), c = dial(SOCK_STREAM, own(l));
+	put(c, "early");
+	close(c);
+	hold();
+	int s = take(l);
+	hold();
+	CHECK(got(s, "early") && got(s, ""));
+}
+
+static void closed_sender(void) {
+	connection n = fresh();
+	uint64_t total = flood(n.c, 65536), at = 0;
+	close(n.c);
+	hold();
+	while (state(n.s) != TCP_CLOSE_WAIT) {
+		ssize_t k = got_stream(n.s, at, 1000, MSG_DONTWAIT);
+		at += k > 0 ? k : 0;
+	}
+	hold();
+	for (ssize_t k; (k = got_stream(n.s, at, 65536, 0)) > 0;) at += k;
+	CHECK(at == total);
+}
+
+int main(int argc, char **argv) {
+	SCENE(families) SCENE(full_buffers) SCENE(large_backlog) SCENE(corked) SCENE(closing) SCENE(unconnected)
+	SCENE(accept_queue) SCENE(shared_port) SCENE(options) SCENE(datagrams) SCENE(multicast) SCENE(netlink)
+	SCENE(outside) SCENE(server) SCENE(unaccepted_bytes) SCENE(closed_client) SCENE(closed_sender)
+	return 2;
+}

@@ -1,0 +1,196 @@
+#include "scene.h"
+
+static void pair(int type, int s[2]) { CHECK(!socketpair(AF_UNIX, type, 0, s)); }
+
+static void put_fd(int via, const char *s, int fd) {
+	union { struct cmsghdr h; char b[CMSG_SPACE(sizeof fd)]; } c = {.h = {CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS}};
+	memcpy(CMSG_DATA(&c.h), &fd, sizeof fd);
+	struct iovec v = {(void *)s, strlen(s)};
+	CHECK(sendmsg(via, &(struct msghdr){0, 0, &v, 1, &c, sizeof c}, 0) == (ssize_t)strlen(s));
+}
+
+// got_with reads exactly s, and returns the control message of the type, or NULL.
+static void *got_with(int via, const char *s, int type) {
+	static union { struct cmsghdr h; char b[256]; } c;
+	char b[64];
+	struct iovec v = {b, strlen(s)};
+	struct msghdr m = {0, 0, &v, 1, &c, sizeof c};
+	CHECK(recvmsg(via, &m, MSG_DONTWAIT) == (ssize_t)strlen(s) && !memcmp(b, s, strlen(s)));
+	for (struct cmsghdr *h = CMSG_FIRSTHDR(&m); h; h = CMSG_NXTHDR(&m, h))
+		if (h->cmsg_type == type) return CMSG_DATA(h);
+	return NULL;
+}
+
+static int got_fd(int via, const char *s) { int *fd = got_with(via, s, SCM_RIGHTS); return fd ? *fd : -1; }
+
+static int peer_is(int fd, pid_t pid, uid_t uid, gid_t gid) {
+	struct ucred c;
+	CHECK(!getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &c, &(socklen_t){sizeof c}));
+	return c.pid == pid && c.uid == uid && c.gid == gid;
+}
+
+static void full_stream(void) {
+	int s[2];
+	pair(SOCK_STREAM, s);
+	uint64_t there = flood(s[0], 50000), back = flood(s[1], 7);
+	hold();
+	CHECK(!shutdown(s[0], SHUT_WR) && !shutdown(s[1], SHUT_WR));
+	CHECK(drain(s[1]) == there && drain(s[0]) == back);
+}
+
+static void boundaries(void) {
+	int s[2][2];
+	for (int i = 0; i < 2; i++) {
+		pair(i ? SOCK_DGRAM : SOCK_SEQPACKET, s[i]);
+		put(s[i][0], "");
+		for (int n = 0; n < 50; n++) CHECK(put_stream(s[i][0], n, n + 1) == n + 1);
+		CHECK(put_stream(s[i][0], 0, 65536) == 65536 && put_stream(s[i][0], 0, 16384) == 16384);
+		put(s[i][0], "last");
+	}
+	hold();
+	for (int i = 0; i < 2; i++) {
+		CHECK(got(s[i][1], ""));
+		for (int n = 0; n < 50; n++) CHECK(got_stream(s[i][1], n, 65536, 0) == n + 1);
+		CHECK(got_stream(s[i][1], 0, 65536, 0) == 65536 && got_stream(s[i][1], 0, 65536, 0) == 16384);
+		CHECK(got(s[i][1], "last") && empty(s[i][1]) && talk(s[i][0], s[i][1]));
+		CHECK(get(s[i][1], SOL_SOCKET, SO_PEEK_OFF) == -1);
+	}
+}
+
+static void peek_offset(void) {
+	int s[2];
+	char b[3];
+	pair(SOCK_STREAM, s);
+	put(s[0], "abcdef");
+	set(s[1], SOL_SOCKET, SO_PEEK_OFF, 0);
+	CHECK(recv(s[1], b, 2, MSG_PEEK) == 2);
+	hold();
+	CHECK(recv(s[1], b, 3, MSG_PEEK) == 3 && !memcmp(b, "cde", 3) && got(s[1], "abcdef"));
+}
+
+static void names(void) {
+	CHECK(!mkdir("a", 0777) && !mkdir("a/b", 0777) && !chdir("a/b"));
+	const char *name[] = {"@abstract", "/tmp/absolute", "../b/relative", "renamed", "deleted", "replaced"};
+	int l[6], c[6], s[6];
+	for (int i = 0; i < 6; i++) {
+		l[i] = listener(SOCK_STREAM, local(name[i]));
+		c[i] = dial(SOCK_STREAM, local(name[i])), s[i] = take(l[i]);
+	}
+	CHECK(!rename("renamed", "../moved") && !unlink("deleted") && !unlink("replaced"));
+	int second = listener(SOCK_STREAM, local("replaced"));
+	struct stat before, st;
+	CHECK(!chmod("relative", 0640) && !chown("relative", 12, 34) && !chdir("..") && !stat("b", &before));
+	hold();
+	for (int i = 0; i < 6; i++) {
+		address a = local(name[i]);
+		CHECK(same(own(l[i]), a) && same(own(s[i]), a) && same(peer(c[i]), a) && talk(c[i], s[i]));
+	}
+	const char *now[] = {"@abstract", "/tmp/absolute", "b/relative", "moved", NULL, "b/replaced"};
+	for (int i = 0; i < 6; i++) {
+		if (!now[i]) continue;
+		int fd = dial(SOCK_STREAM, local(now[i]));
+		CHECK(talk(fd, take(i == 5 ? second : l[i])));
+	}
+	CHECK(!stat("b/relative", &st) && st.st_mode == (S_IFSOCK | 0640) && st.st_uid == 12 && st.st_gid == 34);
+	CHECK(!stat("b", &st) && st.st_mtim.tv_nsec == before.st_mtim.tv_nsec);
+	CHECK(!unlink("b/relative") && !unlink("b/replaced") && !rmdir("b")); // nothing else is left there
+}
+
+static void accept_queue(void) {
+	int l = listener(SOCK_SEQPACKET, local("queue")), c[5];
+	for (int i = 0; i < 5; i++) c[i] = dial(SOCK_SEQPACKET, local("queue"));
+	CHECK(!shutdown(c[4], SHUT_WR));
+	hold();
+	for (int i = 0; i < 4; i++) CHECK(talk(c[i], take(l)));
+	CHECK(got(take(l), ""));
+}
+
+static void senders(void) {
+	int r = bound(SOCK_DGRAM, local("log")), a = bound(SOCK_DGRAM, local("@a")), gone = bound(SOCK_DGRAM, local("gone"));
+	int follower = dial(SOCK_DGRAM, local("log"));
+	put_to(gone, local("log"), "one");
+	put(follower, "two");
+	put_to(a, local("log"), "three");
+	close(gone);
+	address to = local("@a");
+	CHECK(!connect(r, &to.sa, to.len));
+	hold();
+	CHECK(got_from(r, local("gone"), "one") && got_from(r, (address){}, "two") && got_from(r, local("@a"), "three"));
+	put(r, "back");
+	CHECK(got_from(a, local("log"), "back") && same(peer(follower), local("log")));
+}
+
+static void credentials(void) {
+	int l = listener(SOCK_STREAM, local("@creds"));
+	set(l, SOL_SOCKET, SO_PASSCRED, 1);
+	pid_t child = fork();
+	if (!child) {
+		CHECK(!setgid(34) && !setuid(12));
+		int fd = dial(SOCK_STREAM, local("@creds"));
+		CHECK(got(fd, "accepted"));
+		put(fd, "child");
+		CHECK(got(fd, "go") && peer_is(fd, getppid(), 0, 0));
+		_exit(0);
+	}
+	int s = take(l), status;
+	put(s, "accepted");
+	await(s, POLLIN);
+	hold();
+	struct ucred *c = got_with(s, "child", SCM_CREDENTIALS);
+	CHECK(c && c->pid == child && c->uid == 12 && c->gid == 34 && peer_is(s, child, 12, 34));
+	put(s, "go");
+	CHECK(wait(&status) == child && status == 0);
+}
+
+static void in_flight(void) {
+	int s[2], p[2], inner[2];
+	pair(SOCK_STREAM, s);
+	pair(SOCK_DGRAM | SOCK_NONBLOCK, inner);
+	CHECK(!pipe(p));
+	put(p[1], "piped");
+	put_fd(inner[0], "deep", p[0]);
+	put(s[0], "head");
+	put_fd(s[0], "first", inner[1]);
+	put_fd(s[0], "2", s[1]); // its own receiver
+	put(s[0], "tail");
+	close(p[0]), close(inner[1]);
+	hold();
+	CHECK(got_fd(s[1], "head") == -1);
+	int fd = got_fd(s[1], "first");
+	CHECK(fcntl(fd, F_GETFL) & O_NONBLOCK && got(got_fd(fd, "deep"), "piped") && talk(fd, inner[0]));
+	CHECK(got(got_fd(s[1], "2"), "tail"));
+}
+
+static void closed_peers(void) {
+	int clean[2], reset[2], half[2], packet[2], dgram[2];
+	pair(SOCK_STREAM, clean), pair(SOCK_STREAM, reset), pair(SOCK_STREAM, half);
+	pair(SOCK_SEQPACKET, packet), pair(SOCK_DGRAM, dgram);
+	put(clean[0], "bye"), put(reset[0], "bye"), put(half[0], "bye"), put(packet[0], "bye"), put(dgram[0], "bye");
+	put(reset[1], "unread");
+	close(clean[0]), close(reset[0]), close(packet[0]), close(dgram[0]);
+	CHECK(!shutdown(half[0], SHUT_WR));
+	hold();
+	CHECK(got(clean[1], "bye") && got(clean[1], "") && got(packet[1], "bye") && got(packet[1], ""));
+	FAILS(write(clean[1], "x", 1), EPIPE);
+	CHECK(got(reset[1], "bye") && get(reset[1], SOL_SOCKET, SO_ERROR) == ECONNRESET);
+	CHECK(got(half[1], "bye") && got(half[1], ""));
+	put(half[1], "still");
+	CHECK(got(half[0], "still") && got(dgram[1], "bye"));
+	FAILS(write(dgram[1], "x", 1), ECONNREFUSED);
+}
+
+static void unaccepted_bytes(void) {
+	int l = listener(SOCK_STREAM, local("@late"));
+	put(dial(SOCK_STREAM, local("@late")), "early");
+	hold();
+	int s = take(l);
+	hold();
+	CHECK(got(s, "early"));
+}
+
+int main(int argc, char **argv) {
+	CHECK(!chdir("/tmp"));
+	SCENE(full_stream) SCENE(boundaries) SCENE(peek_offset) SCENE(names) SCENE(accept_queue)
+	SCENE(senders) SCENE(credentials) SCENE(in_flight) SCENE(closed_peers) SCENE(unaccepted_bytes)
+	return 2;
+}

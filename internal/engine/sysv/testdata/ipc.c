@@ -1,0 +1,73 @@
+// Each scene sets objects up, is moved, and checks them.
+#include <mqueue.h>
+#include <sys/msg.h>
+#include <sys/sem.h>
+
+#define SCENE(f) if (!strcmp(argv[1], #f)) { f(); return 0; }
+
+static void messages(void) {
+	CHECK(!msgctl(msgget(IPC_PRIVATE, 0600), IPC_RMID, 0)); // so that the id is not the first
+	int id = msgget(77, IPC_CREAT | 0640);
+	struct { long type; char text[8]; } m;
+	struct msqid_ds ds;
+	for (int i = 0; i < 5; i++) {
+		m.type = 9 - i, strcpy(m.text, "abcdefg");
+		CHECK(!msgsnd(id, &m, i, 0));
+	}
+	CHECK(!msgctl(id, IPC_STAT, &ds));
+	ds.msg_qbytes = 100, ds.msg_perm.uid = 12;
+	CHECK(!msgctl(id, IPC_SET, &ds));
+	checkpoint();
+	CHECK(msgget(77, 0) == id && !msgctl(id, IPC_STAT, &ds) && ds.msg_qnum == 5 && ds.msg_qbytes == 100);
+	CHECK(ds.msg_perm.uid == 12 && ds.msg_perm.cuid == 0 && ds.msg_perm.mode == 0640);
+	for (int i = 0; i < 5; i++)
+		CHECK(msgrcv(id, &m, 8, 0, IPC_NOWAIT) == i && m.type == 9 - i && !memcmp(m.text, "abcdefg", i));
+}
+
+static void semaphores(void) {
+	int id = semget(78, 5, IPC_CREAT | 0600), unused = semget(79, 1, IPC_CREAT | 0600), p[2];
+	unsigned short start[] = {5, 5, 32767, 0, 9}, held[] = {4, 305, 0, 32767, 10}, now[5];
+	struct semid_ds ds;
+	char c;
+	CHECK(!semctl(id, 0, SETALL, start) && !pipe(p));
+	pid_t child = fork();
+	if (!child) {
+		struct sembuf ops[] = {{0, -1, SEM_UNDO}, {1, 300, SEM_UNDO}, {2, -32767, SEM_UNDO}, {3, 32767, SEM_UNDO}, {4, 1, 0}};
+		CHECK(!semop(id, ops, 5) && write(p[1], "", 1) == 1);
+		for (;;) pause();
+	}
+	CHECK(read(p[0], &c, 1) == 1);
+	checkpoint();
+	CHECK(semget(78, 0, 0) == id && !semctl(id, 0, GETALL, now) && !memcmp(now, held, sizeof now));
+	CHECK(semctl(id, 4, GETPID) == child);
+	CHECK(!semctl(id, 0, IPC_STAT, &ds) && ds.sem_otime && !semctl(unused, 0, IPC_STAT, &ds) && !ds.sem_otime);
+	CHECK(!kill(child, SIGKILL) && wait(0) == child);
+	start[4]++;
+	CHECK(!semctl(id, 0, GETALL, now) && !memcmp(now, start, sizeof now));
+}
+
+static void posix_queue(void) {
+	struct mq_attr a = {.mq_maxmsg = 4, .mq_msgsize = 16};
+	mqd_t q = mq_open("/jobs", O_RDWR | O_CREAT | O_NONBLOCK, 0640, &a);
+	CHECK(!mq_send(q, "low", 3, 1) && !mq_send(q, "high", 4, 7) && !mq_send(q, "", 0, 1) && !mq_send(q, "last", 4, 1));
+	checkpoint();
+	const char *want[] = {"high", "low", "", "last"};
+	char b[16];
+	unsigned priority;
+	struct stat st;
+	CHECK(!mq_getattr(q, &a) && a.mq_maxmsg == 4 && a.mq_msgsize == 16 && a.mq_curmsgs == 4 && a.mq_flags == O_NONBLOCK);
+	CHECK(!stat("/dev/mqueue/jobs", &st) && (st.st_mode & 0777) == 0640);
+	for (int i = 0; i < 4; i++)
+		CHECK(mq_receive(q, b, 16, &priority) == (ssize_t)strlen(want[i]) && !memcmp(b, want[i], strlen(want[i])) && priority == (i ? 1 : 7));
+}
+
+static void notification(void) {
+	mqd_t q = mq_open("/jobs", O_RDWR | O_CREAT, 0600, NULL);
+	CHECK(!mq_notify(q, &(struct sigevent){.sigev_notify = SIGEV_NONE}));
+	refused("mq_notify");
+}
+
+int main(int argc, char **argv) {
+	SCENE(messages) SCENE(semaphores) SCENE(posix_queue) SCENE(notification)
+	return 2;
+}
