@@ -12,6 +12,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/sockets"
 )
 
 const threadNamespace = "/proc/thread-self/ns/net"
@@ -129,7 +131,7 @@ func dial(ctx context.Context, d *net.Dialer, ns *os.File, proto string, addr ne
 // listeners on 127.0.0.1, on ::1 and on the actor's own address.
 func Dial(ctx context.Context, netns *os.File, port int) (net.Conn, error) {
 	// The mark tells a cut that this end is not the actor's own.
-	d := &net.Dialer{Control: setOption(unix.SOL_SOCKET, unix.SO_MARK, 0x57e7)}
+	d := &net.Dialer{Control: setOption(unix.SOL_SOCKET, unix.SO_MARK, sockets.OutsideMark)}
 	var first error
 	for _, addr := range []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback(), Address} {
 		conn, err := dial(ctx, d, netns, "tcp", netip.AddrPortFrom(addr, uint16(port)))

@@ -89,6 +89,9 @@ func ParseAuthority(data []byte) (*Authority, error) {
 // PEM returns the authority's certificate and its secret key.
 func (a *Authority) PEM() []byte { return append(certPEM(a.cert.Raw), keyPEM(a.key)...) }
 
+// CertPEM returns the authority's certificate alone, which is no secret.
+func (a *Authority) CertPEM() []byte { return certPEM(a.cert.Raw) }
+
 // Issue creates the identity of one node or user. Stet itself needs no hosts:
 // they are the names and addresses by which other tools, such as curl, will
 // know the node.

@@ -1,0 +1,98 @@
+package archive
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+	"pgregory.net/rapid"
+)
+
+// describe gives the mode and content of everything in dir.
+func describe(dir string) map[string]string {
+	all := map[string]string{}
+	_ = filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		content, _ := os.Readlink(path)
+		if info.Mode().IsRegular() {
+			data, _ := os.ReadFile(path)
+			content = fmt.Sprint(data, info.ModTime().Unix())
+		}
+		all[strings.TrimPrefix(path, dir)] = fmt.Sprint(info.Mode(), content)
+		return err
+	})
+	return all
+}
+
+func TestRoundTrip(t *testing.T) {
+	src, dest := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+	if err := errors.Join(
+		os.WriteFile(src+"/run", []byte("#!/bin/sh"), 0o751),
+		os.WriteFile(src+"/odd \n\xff"+strings.Repeat("é", 100), nil, 0o400),
+		os.Mkdir(src+"/empty", 0o500),
+		os.Symlink("/nowhere", src+"/dangling"),
+		os.Symlink(".", src+"/loop"),
+		unix.Mkfifo(src+"/fifo", 0o600),
+	); err != nil {
+		t.Fatal(err)
+	}
+	var stream bytes.Buffer
+	var skipped []string
+	skip := func(path string) { skipped = append(skipped, filepath.Base(path)) }
+	if err := errors.Join(Pack(&stream, src, "top", skip), Unpack(&stream, "top", dest, skip)); err != nil {
+		t.Fatal(err)
+	}
+	want := describe(src)
+	delete(want, "/fifo")
+	if got := describe(dest); !maps.Equal(got, want) || !slices.Equal(skipped, []string{"fifo"}) {
+		t.Errorf("got %q, skipping %q\nwant %q", got, skipped, want)
+	}
+}
+
+func TestNoStreamChangesAnythingOutsideItsDestination(t *testing.T) {
+	parent := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		dir, _ := os.MkdirTemp(parent, "")
+		dest, victim := dir+"/dest", dir+"/victim"
+		if err := errors.Join(os.Mkdir(victim, 0o755), os.WriteFile(victim+"/a", []byte("mine"), 0o644)); err != nil {
+			t.Fatal(err)
+		}
+		if rapid.Bool().Draw(t, "an earlier copy left a link") {
+			_ = errors.Join(os.Mkdir(dest, 0o755), os.Symlink(victim, dest+"/a"))
+		}
+		before := describe(victim)
+		path := rapid.SampledFrom([]string{"top", "top/a", "top/b", "top/a/a", "top/b/a", "victim", "../victim", "../victim/a", "top/../victim/a", victim, victim + "/a"})
+		var stream bytes.Buffer
+		w := tar.NewWriter(&stream)
+		if rapid.Bool().Draw(t, "begins well") {
+			_ = w.WriteHeader(&tar.Header{Name: "top", Typeflag: tar.TypeDir, Mode: 0o755})
+		}
+		for range rapid.IntRange(1, 5).Draw(t, "entries") {
+			kind := rapid.SampledFrom([]byte{tar.TypeDir, tar.TypeReg, tar.TypeSymlink, tar.TypeLink, tar.TypeChar}).Draw(t, "kind")
+			_ = w.WriteHeader(&tar.Header{Name: path.Draw(t, "name"), Linkname: path.Draw(t, "link"), Typeflag: kind, Mode: 0o6777})
+		}
+		_ = Unpack(&stream, "top", dest, func(string) {})
+
+		if after := describe(victim); !maps.Equal(before, after) {
+			t.Fatalf("was %q, is %q", before, after)
+		}
+		var stat unix.Stat_t
+		if entries, _ := os.ReadDir(dir); unix.Stat(victim+"/a", &stat) != nil || stat.Nlink != 1 || len(entries) > 2 {
+			t.Fatalf("%d links to the victim, and %v beside it", stat.Nlink, entries)
+		}
+		_ = filepath.Walk(dest, func(path string, info fs.FileInfo, err error) error {
+			if err == nil && info.Mode()&(fs.ModeSetuid|fs.ModeSetgid|fs.ModeDevice) != 0 {
+				t.Fatalf("%s has mode %v", path, info.Mode())
+			}
+			return nil
+		})
+	})
+}

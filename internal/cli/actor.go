@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+)
+
+// An actorView is the JSON form of an actor. Outside scripts rely on it.
+type actorView struct {
+	Name         string `json:"name"`
+	State        string `json:"state"`
+	Node         string `json:"node"`
+	Epoch        uint64 `json:"epoch"`
+	Generation   uint64 `json:"generation"`
+	RestoredFrom uint64 `json:"restored_from"`
+	// CheckpointAge is 0 until the first generation.
+	CheckpointAge int64             `json:"checkpoint_age_ms"`
+	LastError     string            `json:"last_error"`
+	URLs          map[uint32]string `json:"urls"`
+
+	ID       string    `json:"id"`
+	Reason   string    `json:"reason"`
+	ExitCode *int32    `json:"exit_code,omitempty"`
+	Created  time.Time `json:"created"`
+	Command  []string  `json:"command"`
+	Interval int64     `json:"interval_ms"`
+	Memory   int64     `json:"memory_bytes"`
+	Disk     int64     `json:"disk_bytes"`
+	Usage    *usage    `json:"usage,omitempty"`
+}
+
+type usage struct {
+	Memory            int64   `json:"memory_bytes"`
+	Checkpoints       uint64  `json:"checkpoints"`
+	FailedCheckpoints uint64  `json:"failed_checkpoints"`
+	LastPause         float64 `json:"last_pause_ms"`
+	MaxPause          float64 `json:"max_pause_ms"`
+	Uploaded          int64   `json:"uploaded_bytes"`
+}
+
+func newActor(m *v1.Actor) actorView {
+	spec := m.GetSpec()
+	a := actorView{
+		Name: m.GetName(), State: m.GetState(), Node: m.GetNode(), Epoch: m.GetEpoch(), Generation: m.GetGeneration(),
+		RestoredFrom: m.GetRestoredFrom(), CheckpointAge: m.GetCheckpointAge().AsDuration().Milliseconds(),
+		LastError: m.GetLastError(), URLs: map[uint32]string{},
+		ID: m.GetId(), Reason: m.GetReason(), Created: m.GetCreated().AsTime(), Command: append([]string{}, spec.GetArgs()...),
+		Interval: max(0, spec.GetInterval().AsDuration().Milliseconds()), Memory: spec.GetMemoryBytes(), Disk: spec.GetDiskBytes(),
+	}
+	maps.Copy(a.URLs, m.GetUrls())
+	if m != nil {
+		a.ExitCode = m.ExitCode
+	}
+	if u := m.GetUsage(); u != nil {
+		ms := func(d *durationpb.Duration) float64 { return float64(d.AsDuration().Microseconds()) / 1000 }
+		a.Usage = &usage{u.MemoryBytes, u.Checkpoints, u.FailedCheckpoints, ms(u.LastPause), ms(u.MaxPause), u.UploadedBytes}
+	}
+	return a
+}
+
+func (a actorView) state() string {
+	if a.ExitCode != nil {
+		return fmt.Sprintf("%s (%d)", a.State, *a.ExitCode)
+	}
+	return a.State
+}
+
+func (a actorView) saved() string {
+	if a.Generation == 0 {
+		return "never"
+	}
+	return (time.Duration(a.CheckpointAge) * time.Millisecond).Round(100*time.Millisecond).String() + " ago"
+}
+
+func (a actorView) problem() string { return cmp.Or(a.LastError, a.Reason) }
+
+func (a actorView) writeURLs(w io.Writer) {
+	for _, port := range slices.Sorted(maps.Keys(a.URLs)) {
+		row(w, fmt.Sprintf("Port %d:", port), a.URLs[port])
+	}
+}
+
+// outcome reports an actor as a call has left it.
+func (a *app) outcome(m *v1.Actor, err error) error {
+	if err != nil {
+		return err
+	}
+	v := newActor(m)
+	return a.report(v, func(w io.Writer) {
+		fmt.Fprintf(w, "%s is %s", v.Name, v.state())
+		if v.Node != "" {
+			fmt.Fprintf(w, " on %s", v.Node)
+		}
+		if v.Generation != 0 {
+			fmt.Fprintf(w, " at generation %d", v.Generation)
+		}
+		fmt.Fprintln(w)
+		v.writeURLs(w)
+	})
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stet-run/stet/internal/actor"
+	"github.com/stet-run/stet/internal/bench"
+	"github.com/stet-run/stet/internal/config"
+	"github.com/stet-run/stet/internal/local"
+	"github.com/stet-run/stet/workloads"
+)
+
+type benchFlags struct {
+	bench.Bench
+	languages, paces []string
+	memory, files    config.Size
+	actors, workers  int
+	scratch          string
+}
+
+func (a *app) bench() *cobra.Command {
+	b := benchFlags{memory: 1 << 30, files: 5 << 30}
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure pauses, seconds lost and the other targets on a throwaway cluster",
+		Long: `Run self-checking agents on a cluster of its own, with and without checkpoints,
+then kill and drain their worker. By default each workload runs alone at each pace.
+With --actors, that many share one worker: 60% idle, 36% typical and 4% hot.
+Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.`,
+		Example: "  stet bench --workloads node --paces hot\n  stet bench --actors 75 --memory 200MiB --files 200MiB",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			groups, err := b.groups()
+			if err != nil {
+				return err
+			}
+			b.Progress = a
+			figures, err := b.measure(cmd.Context(), groups)
+			return errors.Join(err, a.report(figures, func(w io.Writer) {
+				row(w, "GROUP", "PACE", "FIGURE", "SAMPLES", "P50", "P99", "MAX")
+				for _, f := range figures {
+					fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%.2f\t%.2f\t%.2f\n", f.Group, f.Pace, f.Name, f.Samples, f.P50, f.P99, f.Max)
+				}
+			}))
+		},
+	}
+	f := cmd.Flags()
+	f.StringSliceVar(&b.languages, "workloads", []string{"c", "go", "java", "node", "python", "shell"}, "which agents to run")
+	f.StringSliceVar(&b.paces, "paces", []string{"typical", "hot"}, "idle, typical or hot, for agents that run alone")
+	f.IntVar(&b.actors, "actors", 0, "run this many agents together on one worker")
+	f.IntVar(&b.workers, "workers", local.DefaultWorkers, "number of workers")
+	f.Var(&b.memory, "memory", "each agent's memory")
+	f.Var(&b.files, "files", "each agent's files")
+	f.IntVar(&b.Windows, "windows", 12, "checkpoint intervals to watch, with and without checkpoints")
+	f.IntVar(&b.Deaths, "deaths", 5, "host deaths")
+	f.IntVar(&b.Drains, "drains", 1, "drains, each followed by a suspension and a cold restore")
+	f.StringVar(&b.scratch, "scratch", "/var/tmp", "`directory` under which the cluster keeps its data")
+	return cmd
+}
+
+func (b *benchFlags) size() bench.Size {
+	return bench.Size{MemoryMiB: int(b.memory >> 20), FilesMiB: int(b.files >> 20)}
+}
+
+func (b *benchFlags) groups() ([]bench.Group, error) {
+	if size := b.size(); size.MemoryMiB < 1 || size.FilesMiB < 1 || b.workers < 2 || len(b.languages) == 0 {
+		return nil, errors.New("give a workload, at least 1MiB of memory and of files, and at least 2 workers")
+	}
+	languages := make([]workloads.Language, len(b.languages))
+	for i, name := range b.languages {
+		var err error
+		if languages[i], err = workloads.Find(name); err != nil {
+			return nil, err
+		}
+	}
+	if b.actors > 0 {
+		group, err := bench.Node(languages, b.actors, b.size())
+		return []bench.Group{group}, err
+	}
+	return bench.Solo(languages, b.paces, b.size())
+}
+
+// measure runs the groups on a new cluster, and removes that unless something failed.
+func (b *benchFlags) measure(ctx context.Context, groups []bench.Group) (figures []bench.Figure, err error) {
+	figures = []bench.Figure{}
+	if b.Dir, err = os.MkdirTemp(b.scratch, "stet-bench-"); err != nil {
+		return figures, err
+	}
+	defer func() {
+		if err = errors.Join(err, local.Down(context.WithoutCancel(ctx), b.Dir, false, b.Progress)); err == nil || ctx.Err() != nil {
+			err = errors.Join(err, os.RemoveAll(b.Dir))
+		} else {
+			err = fmt.Errorf("%w\nthe cluster's logs and data are left in %s", err, b.Dir)
+		}
+	}()
+	_, err = local.Up(ctx, b.Dir, func(s *local.Settings) {
+		s.Workers, s.FirstPort, s.Bandwidth = b.workers, 0, config.Size(actor.DefaultBandwidth*b.size().Scale())
+	}, b.Progress)
+	if err != nil {
+		return figures, err
+	}
+	if b.Client, err = connectWith(filepath.Join(b.Dir, config.AdminFile)); err != nil {
+		return figures, err
+	}
+	defer b.Client.Close()
+	for _, group := range groups {
+		more, err := b.Run(ctx, group)
+		if figures = append(figures, more...); err != nil {
+			return figures, err
+		}
+	}
+	return figures, nil
+}

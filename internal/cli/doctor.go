@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stet-run/stet/internal/doctor"
+)
+
+func (a *app) doctor() *cobra.Command {
+	return &cobra.Command{
+		Use: "doctor", Short: "Check what this host lacks to run actors", Args: arguments(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			results := doctor.Run()
+			return errors.Join(needs(results), a.report(results, func(w io.Writer) {
+				for _, r := range results {
+					if r.OK {
+						row(w, r.Name, "ok")
+					} else {
+						row(w, r.Name, "missing")
+					}
+				}
+			}))
+		},
+	}
+}
+
+// needs returns an error that names each failed check and its remedy.
+func needs(results []doctor.Result) error {
+	var list string
+	for _, r := range results {
+		if !r.OK {
+			list += fmt.Sprintf("\n  %s: %s\n    remedy: %s", r.Name, r.Problem, r.Remedy)
+		}
+	}
+	if list != "" {
+		return errors.New("this host cannot run actors:" + list)
+	}
+	return nil
+}

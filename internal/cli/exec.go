@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+	"golang.org/x/term"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/internal/spec"
+)
+
+// signalGrace is how long a command has to end after a signal was passed on to it.
+const signalGrace = 2 * time.Second
+
+func (a *app) exec() *cobra.Command {
+	var (
+		e                client.Exec
+		interactive, tty bool
+	)
+	cmd := &cobra.Command{
+		Use:   "exec [-it] NAME -- COMMAND [ARG...]",
+		Short: "Run a command inside an actor",
+		Long: `Run a command inside an actor, with its streams and exit code. What it leaves
+running is part of the actor. With --session and no command, attach again to a
+command that is still there.`,
+		Args: arguments(1, many), ValidArgsFunction: completeActor,
+		PreRunE: func(cmd *cobra.Command, args []string) error {
+			// Flags may also stand between the name and the command.
+			if cmd.ArgsLenAtDash() < 0 {
+				if err := cmd.Flags().Parse(args[1:]); err != nil {
+					return usageError(cmd, err)
+				}
+				args = append(args[:1:1], cmd.Flags().Args()...)
+			}
+			if e.Actor, e.Args, e.Env = args[0], args[1:], environment(e.Env); len(e.Args) == 0 && e.Session != "" {
+				return nil
+			}
+			return spec.ValidateCommand(e.Args, e.Env)
+		},
+		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
+			e.Stdout, e.Stderr = a.stdout, a.stderr
+			if interactive {
+				e.Stdin = a.stdin
+			}
+			e.Interrupted = func() { a.Warn("the connection broke and is back; input or output may have been lost or repeated") }
+			// Signals go to the command, which decides whether to end.
+			ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+			defer cancel(nil)
+			e.Signals = passSignals(ctx, cancel)
+			if tty {
+				restore, err := a.takeTerminal(ctx, &e)
+				if err != nil {
+					return err
+				}
+				defer restore()
+			}
+			code, err := c.Exec(ctx, e)
+			return cmp.Or(err, error(exitCode(code)))
+		}),
+	}
+	f := cmd.Flags()
+	f.SetInterspersed(false)
+	f.BoolVarP(&interactive, "interactive", "i", false, "pass on standard input")
+	f.BoolVarP(&tty, "tty", "t", false, "give the command a terminal")
+	f.StringArrayVarP(&e.Env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from this environment")
+	f.StringVarP(&e.Dir, "workdir", "w", "", "working `directory` (default /app)")
+	f.StringVar(&e.Session, "session", "", "a `name` by which to attach again")
+	return cmd
+}
+
+// passSignals yields the signals that ask this process to end, and gives up on
+// a command that ignores them.
+func passSignals(ctx context.Context, giveUp context.CancelCauseFunc) <-chan syscall.Signal {
+	caught, passed := make(chan os.Signal, 1), make(chan syscall.Signal, 1)
+	signal.Notify(caught, unix.SIGINT, unix.SIGTERM)
+	go func() {
+		defer signal.Stop(caught)
+		select {
+		case sig := <-caught:
+			passed <- sig.(syscall.Signal)
+			time.AfterFunc(signalGrace, func() { giveUp(errors.New("interrupted; the command may still be running")) })
+		case <-ctx.Done():
+		}
+	}()
+	return passed
+}
+
+// takeTerminal gives the command a terminal, which follows ours if we have one.
+func (a *app) takeTerminal(ctx context.Context, e *client.Exec) (restore func(), err error) {
+	fd, ours := terminal(a.stdin)
+	size := func() *v1.TerminalSize {
+		if cols, rows, err := term.GetSize(fd); ours && err == nil && cols > 0 {
+			return &v1.TerminalSize{Rows: uint32(rows), Cols: uint32(cols)}
+		}
+		return &v1.TerminalSize{Rows: 24, Cols: 80}
+	}
+	e.Terminal, e.Env = size(), append([]string{"TERM=" + cmp.Or(os.Getenv("TERM"), "xterm")}, e.Env...)
+	if !ours || e.Stdin == nil {
+		return func() {}, nil
+	}
+	old, err := term.MakeRaw(fd)
+	if err != nil {
+		return nil, fmt.Errorf("set up the terminal: %w", err)
+	}
+	changed, sizes := make(chan os.Signal, 1), make(chan *v1.TerminalSize)
+	signal.Notify(changed, unix.SIGWINCH)
+	e.Resize = sizes
+	go func() {
+		for range changed {
+			select {
+			case sizes <- size():
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return func() {
+		signal.Stop(changed)
+		close(changed)
+		_ = term.Restore(fd, old) // it may have hung up
+	}, nil
+}

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/stet-run/stet/internal/client"
+)
+
+func (a *app) fsck() *cobra.Command {
+	type result struct {
+		Name        string   `json:"name"`
+		Generations uint64   `json:"generations"`
+		Bytes       int64    `json:"bytes"`
+		Problems    []string `json:"problems"`
+	}
+	return &cobra.Command{
+		Use: "fsck [NAME...]", Short: "Read every kept generation, and report damage", ValidArgsFunction: completeActor,
+		RunE: calling(func(ctx context.Context, c *client.Client, names []string) error {
+			if len(names) == 0 {
+				for m, err := range c.List(ctx) {
+					if err != nil {
+						return err
+					}
+					names = append(names, m.Name)
+				}
+			}
+			results := []result{}
+			var damaged []string
+			for i, name := range names {
+				a.Step("checking %s (%d of %d)", name, i+1, len(names))
+				m, err := c.Check(ctx, name)
+				if err != nil {
+					return err
+				}
+				if results = append(results, result{name, m.Generations, m.Bytes, append([]string{}, m.Problems...)}); len(m.Problems) > 0 {
+					damaged = append(damaged, name)
+				}
+			}
+			err := a.report(results, func(w io.Writer) {
+				row(w, "NAME", "GENERATIONS", "READ", "RESULT")
+				for _, r := range results {
+					verdict := "whole"
+					if len(r.Problems) > 0 {
+						verdict = strings.Join(r.Problems, "; ")
+					}
+					row(w, r.Name, r.Generations, humanize.IBytes(uint64(r.Bytes)), verdict)
+				}
+			})
+			if len(damaged) > 0 {
+				return fmt.Errorf("damage in %s: check the stores with 'stet node ls', or roll back to a whole generation", strings.Join(damaged, ", "))
+			}
+			return err
+		}),
+	}
+}

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/internal/config"
+)
+
+func (a *app) inspect() *cobra.Command {
+	return &cobra.Command{
+		Use: "inspect NAME", Short: "Show an actor", Args: arguments(1, 1), ValidArgsFunction: completeActor,
+		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
+			m, err := c.Inspect(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			v := newActor(m)
+			return a.report(v, v.writeDetails)
+		}),
+	}
+}
+
+func (a actorView) writeDetails(w io.Writer) {
+	row(w, "Name:", a.Name)
+	row(w, "State:", a.state())
+	if a.Reason != "" {
+		row(w, "Reason:", a.Reason)
+	}
+	row(w, "Node:", cmp.Or(a.Node, "-"))
+	row(w, "Command:", fmt.Sprintf("%q", a.Command))
+	row(w, "Created:", a.Created.Local().Format(time.DateTime))
+	row(w, "Limits:", fmt.Sprintf("%s of memory, %s of disk", config.Size(a.Memory), config.Size(a.Disk)))
+	row(w, "Epoch:", a.Epoch)
+	row(w, "Generation:", a.Generation)
+	if a.RestoredFrom != 0 {
+		row(w, "Restored from:", a.RestoredFrom)
+	}
+	if a.Interval == 0 {
+		row(w, "Saved:", a.saved()+"; only on request")
+	} else {
+		row(w, "Saved:", fmt.Sprintf("%s; every %v", a.saved(), time.Duration(a.Interval)*time.Millisecond))
+	}
+	if u := a.Usage; u != nil {
+		row(w, "Memory in use:", humanize.IBytes(uint64(u.Memory)))
+		row(w, "Checkpoints here:", fmt.Sprintf("%d, and %d failed; %s uploaded", u.Checkpoints, u.FailedCheckpoints, humanize.IBytes(uint64(u.Uploaded))))
+		row(w, "Pause:", fmt.Sprintf("last %.1f ms, longest %.1f ms", u.LastPause, u.MaxPause))
+	}
+	if a.LastError != "" {
+		row(w, "Last error:", a.LastError)
+	}
+	a.writeURLs(w)
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stet-run/stet/internal/config"
+	"github.com/stet-run/stet/internal/local"
+	"github.com/stet-run/stet/internal/pki"
+)
+
+// A bundle says where a node's or a user's bundle is.
+type bundle struct {
+	Name string   `json:"name"`
+	Role pki.Role `json:"role"`
+	Host string   `json:"host"`
+	Path string   `json:"path"`
+	file config.File
+}
+
+func (a *app) issue() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "issue ROLE NAME [HOST...]",
+		Short: "Make the bundle with which a node joins, or a user connects",
+		Long: `Make a bundle: one private file with credentials and settings. ROLE is worker,
+store, gateway, controller or admin. Other nodes reach a node at its first HOST.`,
+		Example: "  stet issue worker worker-9 10.0.0.9\n  stet issue admin ci --file ci.yaml",
+		Args:    arguments(2, many),
+		RunE: func(_ *cobra.Command, args []string) error {
+			dir, role, name, hosts := clusterDir(), pki.Role(args[0]), args[1], args[2:]
+			cluster, err := config.OpenCluster(dir)
+			if err != nil {
+				return err
+			}
+			if e, isLocal := local.Find(dir); isLocal && role != pki.Admin {
+				return fmt.Errorf("%s is a cluster on this machine, which no other can reach: use 'stet up --workers N'", dir)
+			} else if isLocal {
+				cluster.Shared.Controllers = e.Controllers
+			}
+			f, err := cluster.Issue(role, name, hosts...)
+			if err != nil {
+				return err
+			}
+			if path == "-" {
+				_, err := a.stdout.Write(f.Encode())
+				return err
+			}
+			b := bundle{Name: name, Role: role, Path: cmp.Or(path, config.BundlePath(dir, name))}
+			if len(hosts) > 0 {
+				b.Host = hosts[0]
+			}
+			if err := config.WritePrivate(b.Path, f.Encode()); err != nil {
+				return err
+			}
+			if role == pki.Admin {
+				return a.say(b, "Wrote %s. Use it by setting STET_CONFIG to its path.", b.Path)
+			}
+			return a.say(b, "Wrote %s. Copy it to %s and run 'stet %s --config FILE' there.", b.Path, b.Host, role)
+		},
+	}
+	cmd.Flags().StringVar(&path, "file", "", "where to write it; - prints it (default: bundles/NAME.yaml in STET_DIR)")
+	return cmd
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stet-run/stet/internal/client"
+)
+
+func (a *app) ls() *cobra.Command {
+	var quiet bool
+	cmd := &cobra.Command{
+		Use: "ls", Aliases: []string{"list", "ps"}, Short: "List actors", Args: arguments(0, 0),
+		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
+			actors := []actorView{}
+			for m, err := range c.List(ctx) {
+				if err != nil {
+					return err
+				}
+				actors = append(actors, newActor(m))
+			}
+			return a.report(actors, func(w io.Writer) {
+				if !quiet {
+					row(w, "NAME", "STATE", "NODE", "EPOCH", "GENERATION", "SAVED", "PROBLEM")
+				}
+				for _, v := range actors {
+					if quiet {
+						row(w, v.Name)
+					} else {
+						row(w, v.Name, v.state(), cmp.Or(v.Node, "-"), v.Epoch, v.Generation, v.saved(), cmp.Or(v.problem(), "-"))
+					}
+				}
+			})
+		}),
+	}
+	cmd.Flags().BoolVarP(&quiet, "quiet", "q", false, "print only names")
+	return cmd
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/client"
+)
+
+func (a *app) node() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "node", Short: "Show, drain and uncordon nodes", Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(&cobra.Command{
+		Use: "ls", Aliases: []string{"list"}, Short: "List the nodes of every role", Args: arguments(0, 0),
+		RunE: calling(a.listNodes),
+	}, &cobra.Command{
+		Use: "drain NODE...", Short: "Move workers' actors away, and return once they may be switched off", Args: arguments(1, many),
+		RunE: calling(func(ctx context.Context, c *client.Client, nodes []string) error {
+			reason := ""
+			err := c.Drain(ctx, nodes, func(r *v1.DrainResponse) {
+				if a.Step("draining: %d actors to go", r.Remaining); r.Reason != "" && r.Reason != reason {
+					reason = r.Reason
+					a.Warn("the drain waits: %s", reason)
+				}
+			})
+			if ctx.Err() != nil {
+				a.Warn("the drain goes on; end it with 'stet node uncordon %s'", strings.Join(nodes, " "))
+			}
+			if err != nil {
+				return err
+			}
+			return a.say(map[string]any{"drained": nodes}, "drained %s", strings.Join(nodes, ", "))
+		}),
+	}, &cobra.Command{
+		Use: "uncordon NODE...", Short: "End a drain, and let workers take actors again", Args: arguments(1, many),
+		RunE: calling(func(ctx context.Context, c *client.Client, nodes []string) error {
+			if err := c.Uncordon(ctx, nodes); err != nil {
+				return err
+			}
+			return a.say(map[string]any{"uncordoned": nodes}, "uncordoned %s", strings.Join(nodes, ", "))
+		}),
+	})
+	return cmd
+}
+
+func (a *app) listNodes(ctx context.Context, c *client.Client, _ []string) error {
+	type node struct {
+		Name       string `json:"name"`
+		Role       string `json:"role"`
+		State      string `json:"state"`
+		Address    string `json:"address"`
+		Detail     string `json:"detail"`
+		Actors     uint32 `json:"actors"`
+		Memory     int64  `json:"memory_bytes"`
+		MemoryFree int64  `json:"memory_free_bytes"`
+	}
+	known, err := c.Nodes(ctx)
+	if err != nil {
+		return err
+	}
+	nodes := []node{}
+	for _, n := range known {
+		nodes = append(nodes, node{n.Name, n.Role, n.State, n.Address, n.Detail, n.Actors, n.MemoryBytes, n.MemoryFreeBytes})
+	}
+	return a.report(nodes, func(w io.Writer) {
+		row(w, "NAME", "ROLE", "STATE", "ADDRESS", "ACTORS", "DETAIL")
+		for _, n := range nodes {
+			var actors any = "-"
+			if n.Role == "worker" {
+				actors = n.Actors
+			}
+			row(w, n.Name, n.Role, n.State, cmp.Or(n.Address, "-"), actors, cmp.Or(n.Detail, "-"))
+		}
+	})
+}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/archive"
+	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/internal/config"
+	"github.com/stet-run/stet/internal/spec"
+)
+
+func (a *app) run() *cobra.Command {
+	var (
+		s            spec.Actor
+		source, node string
+		memory, disk = config.Size(spec.DefaultMemory), config.Size(spec.DefaultDisk)
+	)
+	cmd := &cobra.Command{
+		Use:     "run --name NAME [flags] -- COMMAND [ARG...]",
+		Short:   "Start an actor, and return once it runs",
+		Example: "  stet run --name web --copy ./site --port 8000 -- python3 -m http.server",
+		PreRunE: func(cmd *cobra.Command, args []string) error {
+			s.Args, s.Env, s.Memory, s.Disk = args, environment(s.Env), int64(memory), int64(disk)
+			if s.Name == "" {
+				return usageError(cmd, errors.New("the actor needs a name: give --name"))
+			}
+			if s.Interval < 0 {
+				return fmt.Errorf("interval %v is negative: use 0 to save only on request", s.Interval)
+			} else if s.Interval == 0 {
+				s.Interval = spec.Never
+			}
+			if info, err := os.Stat(source); cmd.Flags().Changed("copy") && (err != nil || !info.IsDir()) {
+				return fmt.Errorf("cannot copy %q: give --copy an existing directory", source)
+			}
+			return s.Validate()
+		},
+		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
+			m := &v1.Spec{Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: s.Memory, DiskBytes: s.Disk, Image: s.Image}
+			for _, port := range s.Ports {
+				m.Ports = append(m.Ports, uint32(port))
+			}
+			var pack func(io.Writer) error
+			if source != "" {
+				pack = func(w io.Writer) error {
+					defer a.Step("starting %s", s.Name)
+					return archive.Pack(io.MultiWriter(w, a.meter()), source, ".", a.skipped)
+				}
+			}
+			a.Step("starting %s", s.Name)
+			return a.outcome(c.Run(ctx, m, node, pack))
+		}),
+	}
+	f := cmd.Flags()
+	f.SetInterspersed(false)
+	f.StringVar(&s.Name, "name", "", "the actor's name")
+	f.StringVar(&source, "copy", "", "a `directory` whose contents fill /app, the working directory")
+	f.StringArrayVarP(&s.Env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from this environment")
+	f.IntSliceVarP(&s.Ports, "port", "p", nil, "publish a `port` at a lasting URL")
+	f.DurationVar(&s.Interval, "interval", spec.DefaultInterval, "time between checkpoints; 0 saves only on request")
+	f.Var(&memory, "memory", "limit of memory")
+	f.Var(&disk, "disk", "size of its disk")
+	f.StringVar(&s.Image, "image", "", "an OCI image in place of the host's system directories")
+	f.StringVar(&node, "node", "", "the worker to start on")
+	return cmd
+}
+
+// environment gives each bare NAME its value here. One that is not set stays
+// bare, and is refused later.
+func environment(entries []string) []string {
+	for i, e := range entries {
+		if value, set := os.LookupEnv(e); set && !strings.Contains(e, "=") {
+			entries[i] = e + "=" + value
+		}
+	}
+	return entries
+}
+
+func (a *app) skipped(path string) {
+	a.Warn("left out %q: only files, directories and links are copied", path)
+}
+
+// A meter shows as progress how many bytes have been written to it.
+type meter struct {
+	*progress
+	total uint64
+}
+
+func (a *app) meter() io.Writer { return &meter{progress: a.progress} }
+
+func (m *meter) Write(p []byte) (int, error) {
+	m.total += uint64(len(p))
+	m.Step("copied %s", humanize.IBytes(m.total))
+	return len(p), nil
+}

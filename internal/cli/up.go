@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/stet-run/stet/internal/config"
+	"github.com/stet-run/stet/internal/doctor"
+	"github.com/stet-run/stet/internal/local"
+)
+
+func (a *app) up() *cobra.Command {
+	given := local.Settings{}
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Start a cluster on this machine, and bring back its actors",
+		Long: `Start three stores, three controllers, a gateway and some workers in the
+background, in the directory that STET_DIR names, and return when they are ready.
+The directory remembers the flags. On a running cluster, this ends every fault.`,
+		Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if given.Egress != "" {
+				if given.Egress, err = filepath.Abs(given.Egress); err != nil {
+					return err
+				}
+			}
+			if os.Geteuid() == 0 {
+				if err := needs(doctor.Run()); err != nil {
+					return err
+				}
+			}
+			e, err := local.Up(cmd.Context(), clusterDir(), func(s *local.Settings) { overrideSettings(cmd.Flags(), s, given) }, a)
+			if err != nil {
+				return err
+			}
+			return a.report(e, func(w io.Writer) { fmt.Fprintf(w, "The cluster in %s is up. Its gateway is %s.\n", e.Dir, e.Gateway) })
+		},
+	}
+	f := cmd.Flags()
+	f.IntVar(&given.Workers, "workers", local.DefaultWorkers, "number of workers")
+	f.IntVar(&given.FirstPort, "port", config.GatewayPort, "where to start looking for free ports on 127.0.0.1; 0 takes any")
+	f.StringSliceVar(&given.Allow, "allow", nil, "private `ranges` that actors may reach, such as 10.1.0.0/16")
+	f.StringSliceVar(&given.Deny, "deny", nil, "further `ranges` that actors may not reach")
+	f.StringSliceVar(&given.Resolvers, "resolvers", nil, "name `servers` for actors (default: the host's)")
+	f.StringVar(&given.Egress, "egress-netns", "", "`path` of a network namespace from which actors' connections leave (default: the host's)")
+	f.Var(&given.Bandwidth, "bandwidth", "each worker's bytes a second for routine checkpoints")
+	f.Var(&given.StageMemory, "stage-memory", "each worker's memory for changed pages before they spill to disk")
+	return cmd
+}
+
+// overrideSettings copies to s those settings whose flags were given.
+func overrideSettings(flags *pflag.FlagSet, s *local.Settings, given local.Settings) {
+	list := func(l []string) []string { return slices.Concat(l) } // nil if empty, as it is remembered
+	for name, set := range map[string]func(){
+		"workers":      func() { s.Workers = given.Workers },
+		"port":         func() { s.FirstPort = given.FirstPort },
+		"allow":        func() { s.Allow = list(given.Allow) },
+		"deny":         func() { s.Deny = list(given.Deny) },
+		"resolvers":    func() { s.Resolvers = list(given.Resolvers) },
+		"egress-netns": func() { s.Egress = given.Egress },
+		"bandwidth":    func() { s.Bandwidth = given.Bandwidth },
+		"stage-memory": func() { s.StageMemory = given.StageMemory },
+	} {
+		if flags.Changed(name) {
+			set()
+		}
+	}
+}

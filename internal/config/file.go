@@ -1,0 +1,127 @@
+// Package config reads and writes the settings of nodes and clients.
+//
+// One kind of file serves them all. A bundle is such a file that also holds its
+// owner's credentials, so that it is all that a machine needs to join. Each key
+// that is no secret is also a flag of the same name.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// The ports that roles use unless told otherwise.
+const (
+	GatewayPort        = 7300
+	ControllerPort     = 7301
+	ControllerPeerPort = 7302
+	StorePort          = 7303
+	StorePeerPort      = 7304
+	WorkerPort         = 7305
+)
+
+// DefaultDir is the cluster's directory when STET_DIR names none.
+const DefaultDir = "/var/lib/stet"
+
+// A File holds the settings of one node or client. The tag "for" lists the roles
+// that have a flag for the key.
+type File struct {
+	Dir           string `yaml:"dir,omitempty" for:"controller store worker" help:"directory for the node's data (default /var/lib/stet/nodes/NAME)"`
+	Listen        string `yaml:"listen,omitempty" for:"controller gateway store worker" help:"host:port to bind (default: the role's port on every address)"`
+	Advertise     string `yaml:"advertise,omitempty" for:"controller worker" help:"host:port by which other nodes reach this one"`
+	PeerListen    string `yaml:"peer-listen,omitempty" for:"controller store" help:"host:port to bind for nodes of the same role"`
+	PeerAdvertise string `yaml:"peer-advertise,omitempty" for:"store" help:"host:port by which other stores reach this one"`
+
+	Controllers     []string          `yaml:"controllers,omitempty" for:"controller gateway worker" help:"host:port of each controller"`
+	ControllerPeers map[string]string `yaml:"controller-peers,omitempty" for:"controller" help:"NAME=host:port of each controller's embedded etcd"`
+	StorePeers      map[string]string `yaml:"store-peers,omitempty" for:"controller store" help:"NAME=host:port on which each founding store meets the others"`
+
+	EtcdEndpoints []string `yaml:"etcd-endpoints,omitempty" for:"controller" help:"URLs of your own etcd, in place of the embedded one"`
+	EtcdCert      string   `yaml:"etcd-cert,omitempty" for:"controller" help:"file with the client certificate for that etcd"`
+	EtcdKey       string   `yaml:"etcd-key,omitempty" for:"controller" help:"file with its key"`
+	EtcdCA        string   `yaml:"etcd-ca,omitempty" for:"controller" help:"file with that etcd's authority"`
+
+	URL     string `yaml:"url,omitempty" for:"gateway" help:"base of the URLs that users are given"`
+	TLSCert string `yaml:"tls-cert,omitempty" for:"gateway" help:"file with the certificate for serving HTTPS"`
+	TLSKey  string `yaml:"tls-key,omitempty" for:"gateway" help:"file with its key"`
+
+	Allow       []string `yaml:"allow,omitempty" for:"worker" help:"private ranges that actors may reach"`
+	Deny        []string `yaml:"deny,omitempty" for:"worker" help:"further ranges that actors may not reach"`
+	Resolvers   []string `yaml:"resolvers,omitempty" for:"worker" help:"name servers for actors (default: the host's)"`
+	Hide        []string `yaml:"hide,omitempty" for:"worker" help:"host paths that actors must not see, beyond the node's own"`
+	Memory      Size     `yaml:"memory,omitempty" for:"worker" help:"memory in use by actors up to which the node takes more"`
+	Bandwidth   Size     `yaml:"bandwidth,omitempty" for:"worker" help:"bytes a second for routine checkpoints"`
+	StageMemory Size     `yaml:"stage-memory,omitempty" for:"worker" help:"memory for changed pages before they spill to disk"`
+
+	S3Endpoints []string `yaml:"s3-endpoints,omitempty" for:"controller worker" help:"URLs of the store"`
+	S3Region    string   `yaml:"s3-region,omitempty" for:"controller worker" help:"the bucket's region"`
+	S3Bucket    string   `yaml:"s3-bucket,omitempty" for:"controller store worker" help:"the bucket"`
+	S3AccessKey string   `yaml:"s3-access-key,omitempty"`
+	S3SecretKey string   `yaml:"s3-secret-key,omitempty"`
+	// S3CA is the authority of the endpoints, in PEM. Empty means the system's.
+	S3CA string `yaml:"s3-ca,omitempty"`
+
+	// Identity is what pki.Identity.PEM wrote. It gives the role and the name.
+	Identity string `yaml:"identity,omitempty"`
+}
+
+// Load reads a file. Unknown and repeated keys are errors.
+func Load(path string) (File, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return File{}, fmt.Errorf("read configuration: %w", err)
+	}
+	var f File
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&f); errors.Is(err, io.EOF) {
+		return File{}, fmt.Errorf("%s is empty: make a bundle with 'stet issue'", path)
+	} else if err != nil {
+		return File{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
+		return File{}, fmt.Errorf("%s holds more than one YAML document: keep one", path)
+	}
+	return f, nil
+}
+
+// Encode returns the text that Load reads.
+func (f File) Encode() []byte {
+	data, err := yaml.Marshal(f)
+	if err != nil {
+		panic(err) // a File holds only text
+	}
+	return data
+}
+
+// WritePrivate replaces the file at path, at once and durably, with one that
+// only its owner can read.
+func WritePrivate(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	tmp, err := os.CreateTemp(dir, ".new-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(tmp.Name())
+	_, err = tmp.Write(data)
+	if err := errors.Join(err, tmp.Sync(), tmp.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(tmp.Name(), path); err != nil {
+		return err
+	}
+	parent, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
