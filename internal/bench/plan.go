@@ -57,10 +57,10 @@ func member(language workloads.Language, pace Pace, size Size) (Member, error) {
 }
 
 // Solo returns a group for each language at each pace. Its one agent never rests unless it is idle.
-func Solo(languages []workloads.Language, paces []Pace, size Size) (groups []Group, err error) {
+func Solo(languages []workloads.Language, paces []string, size Size) (groups []Group, err error) {
 	for _, language := range languages {
 		for _, pace := range paces {
-			m, err := member(language, pace, size)
+			m, err := member(language, Pace(pace), size)
 			if err != nil {
 				return nil, err
 			}

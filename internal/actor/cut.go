@@ -1,0 +1,98 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/tape"
+	"github.com/stet-run/stet/internal/volume"
+)
+
+const (
+	// patience is how long one checkpoint goes on trying past passing obstacles.
+	patience = 10 * time.Second
+	// A pause is given up when its flush takes longer than usualFlush. On a node where
+	// that keeps happening the limit grows towards longestFlush, so that actors are still saved.
+	usualFlush, longestFlush = 80 * time.Millisecond, 2 * time.Second
+)
+
+// A cut is the processes, files and tapes of an actor at one instant.
+type cut struct {
+	*engine.Cut
+	files        *volume.Cut
+	logs, events tape.Mark
+}
+
+// takeCut captures the actor. With hold, the actor stays stopped if it succeeds.
+func (in *Instance) takeCut(ctx context.Context, hold bool) (*cut, error) {
+	began := time.Now()
+	for wait := 20 * time.Millisecond; ; wait *= 2 {
+		c, err := in.tryCut(ctx, hold)
+		if !errors.Is(err, tracee.ErrBusy) || time.Since(began)+wait > patience || ctx.Err() != nil {
+			return c, err
+		}
+		sleep(ctx, wait)
+	}
+}
+
+func (in *Instance) tryCut(ctx context.Context, hold bool) (_ *cut, err error) {
+	c := &cut{}
+	release := func() {}
+	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
+		Hold: hold,
+		Before: func(ctx context.Context) error {
+			release()
+			lift, err := in.volume.Prepare(ctx)
+			if release = func() {}; err == nil {
+				release = lift
+			}
+			return err
+		},
+		Stopped: func() (err error) {
+			c.logs, c.events = in.logs.Mark(), in.events.Mark()
+			c.files, err = in.cutVolume(ctx)
+			return err
+		},
+	})
+	release()
+	if err != nil {
+		return nil, errors.Join(err, c.close(false))
+	}
+	return c, nil
+}
+
+func (in *Instance) cutVolume(ctx context.Context) (*volume.Cut, error) {
+	began := time.Now()
+	limited, cancel := context.WithTimeout(ctx, in.flushLimit)
+	defer cancel()
+	files, err := in.volume.CutContext(limited)
+	if err != nil && limited.Err() != nil && ctx.Err() == nil {
+		in.flushLimit = min(in.flushLimit*3/2, longestFlush)
+		return nil, fmt.Errorf("%w: files did not reach the disk in %v", tracee.ErrBusy, round(time.Since(began)))
+	}
+	in.flushLimit = min(max(usualFlush, 2*time.Since(began)), in.flushLimit)
+	return files, err
+}
+
+// changes lists every space of the cut.
+func (in *Instance) changes(c *cut) ([]page.Change, error) {
+	files, err := c.files.Change()
+	return append(in.stage.Changes(c.Spaces), files, c.logs.Change(tape.LogSpace), c.events.Change(tape.EventSpace)), err
+}
+
+// close ends the cut. What it did not commit stays dirty for the next one.
+func (c *cut) close(committed bool) error {
+	if committed {
+		c.logs.Committed()
+		c.events.Committed()
+	}
+	if c.files == nil {
+		return nil
+	}
+	return c.files.Close(committed)
+}

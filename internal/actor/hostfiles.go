@@ -1,0 +1,49 @@
+package actor
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+)
+
+// A savedFile lets one actor at a time find out whether the store holds a host file.
+type savedFile struct {
+	turn  chan struct{}
+	saved bool // guarded by turn
+}
+
+// saveHostFiles returns once the store holds the content of each file.
+func (h *Host) saveHostFiles(ctx context.Context, files []fileref.HostFile) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for _, f := range files {
+		h.mu.Lock()
+		entry := h.savedFiles[f.Hash]
+		if entry == nil {
+			entry = &savedFile{turn: make(chan struct{}, 1)}
+			h.savedFiles[f.Hash] = entry
+		}
+		h.mu.Unlock()
+		group.Go(func() error {
+			select {
+			case entry.turn <- struct{}{}:
+				defer func() { <-entry.turn }()
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+			if entry.saved {
+				return nil
+			}
+			if err := h.repo.PutHostFile(ctx, f.Hash, func() (io.ReadCloser, error) { return h.hostFiles.Open(f) }); err != nil {
+				return fmt.Errorf("save host file %s: %w", f.Path, err)
+			}
+			entry.saved = true
+			return nil
+		})
+	}
+	return group.Wait()
+}
