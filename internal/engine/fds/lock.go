@@ -63,7 +63,7 @@ func parseLocks(info string, posix bool) (locks []Lock, err error) {
 
 // take adds the calls that take l through fd, which has these flags.
 func (l Lock) take(s *script.Script, fd, flags int) {
-	span := script.Struct(unix.Flock_t{Type: l.Type, Start: l.Start, Len: l.Len})
+	span := tracee.Words(uint64(l.Type), uint64(l.Start), uint64(l.Len), 0) // struct flock
 	switch l.Class {
 	case classPOSIX:
 		s.Add("F_SETLK", unix.SYS_FCNTL, fd, unix.F_SETLK, span)

@@ -1,0 +1,162 @@
+package fds_test
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/fileref"
+)
+
+func TestMain(m *testing.M) { enginetest.Main(m) }
+
+var scenarios = map[string]string{
+	"files": "offsets shared_table names directory special dead_process deleted deleted_shm deleted_system " +
+		"other_link tmpfiles removed_directory system_files locks leases owners pipes fifos in_flight",
+	"events":    "epolls epoll_numbers counters timers pidfds watches unread_events many",
+	"terminals": "queues closed_ends job_control",
+}
+
+func start(t testing.TB, program []byte, scenario string) (*enginetest.Actor, *enginetest.Output) {
+	a := enginetest.New(t)
+	var err error
+	a.HostFiles, err = fileref.OpenCache(t.TempDir(), func(_ context.Context, h fileref.HostFile, w io.Writer) error {
+		content, err := os.ReadFile(h.Path) // in place of the store
+		if err == nil {
+			_, err = w.Write(content)
+		}
+		return err
+	})
+	check(t, err)
+	a.Install("/app/program", program)
+	out := a.Start("/app/program", scenario)
+	out.Expect("ready\n")
+	return a, out
+}
+
+// Each scenario's checks must hold in the actor that was cut, in its restored copy,
+// and in the copy of that copy.
+func TestKinds(t *testing.T) {
+	for file, names := range scenarios {
+		program := enginetest.CompileC(t, "testdata/"+file+".c")
+		for name := range strings.FieldsSeq(names) {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				a, out := start(t, program, name)
+				a.Cut()
+				a.Cut()
+				out.Send("c")
+				out.Succeed()
+				a.Failover()
+				a.Cut()
+				out.Send("r")
+				out.Succeed()
+				a.Failover()
+				out.Send("r")
+				out.Succeed()
+				out.Expect("ok\n")
+			})
+		}
+	}
+}
+
+func TestRefusalsNameTheirCause(t *testing.T) {
+	t.Parallel()
+	enginetest.RunC(t, "testdata/files.c", "refusals")
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestHostFileIsCarried(t *testing.T) {
+	t.Parallel()
+	dir, err := os.MkdirTemp("/usr/lib", "stet-test-")
+	check(t, err)
+	defer os.RemoveAll(dir)
+	check(t, os.Chmod(dir, 0o755))
+	path := filepath.Join(dir, "lib.so")
+	upgrade := func(content string) {
+		check(t, os.WriteFile(path+".new", []byte(content), 0o644))
+		check(t, os.Rename(path+".new", path))
+	}
+	upgrade("build 1")
+	a := enginetest.New(t)
+	out := a.StartC("testdata/host.c", path)
+	see := func(step string) {
+		t.Helper()
+		out.Send(step)
+		out.Expect(step + ": build 1, build 1\n")
+	}
+	// cutAndFail does a worker's part: it uploads the build, and moves to a host with an empty cache.
+	cutAndFail := func(change func()) {
+		t.Helper()
+		files := a.Cut().HostFiles
+		i := slices.IndexFunc(files, func(h fileref.HostFile) bool { return h.Path == path })
+		if i < 0 {
+			t.Fatalf("the cut does not list %s", path)
+		}
+		r, err := a.HostFiles.Open(files[i])
+		check(t, err)
+		defer r.Close()
+		uploaded, err := io.ReadAll(r)
+		check(t, err)
+		change()
+		a.HostFiles, err = fileref.OpenCache(t.TempDir(), func(_ context.Context, _ fileref.HostFile, w io.Writer) error {
+			_, err := w.Write(uploaded)
+			return err
+		})
+		check(t, err)
+		a.Failover()
+	}
+	see("a")
+	upgrade("build 2") // under the running program
+	cutAndFail(func() {})
+	see("b")
+	if got := a.Run("cat", path); got != "build 2" {
+		t.Errorf("a new program sees %q", got)
+	}
+	cutAndFail(func() { check(t, os.Remove(path)) })
+	see("c")
+	cutAndFail(func() { upgrade("build 1") })
+	see("d")
+}
+
+// A watcher that keeps reading loses no event to a move, however busy its directory.
+func TestBusyWatcherMissesNothing(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, enginetest.CompileC(t, "testdata/events.c"), "busy_watcher")
+	for range 5 {
+		a.Move()
+	}
+	out.Send("r")
+	out.Succeed()
+}
+
+func BenchmarkPause(b *testing.B) {
+	for _, c := range [][2]string{{"files", "offsets"}, {"terminals", "queues"}, {"events", "many"}} {
+		b.Run(c[1], func(b *testing.B) {
+			a, _ := start(b, enginetest.CompileC(b, "testdata/"+c[0]+".c"), c[1])
+			a.Cut()
+			var pauses []time.Duration
+			for b.Loop() {
+				cut, err := a.TryCut(engine.CutOptions{}, true)
+				check(b, err)
+				pauses = append(pauses, cut.Pause)
+			}
+			slices.Sort(pauses)
+			b.ReportMetric(pauses[len(pauses)/2].Seconds()*1000, "median-ms")
+			b.ReportMetric(pauses[len(pauses)*99/100].Seconds()*1000, "p99-ms")
+		})
+	}
+}

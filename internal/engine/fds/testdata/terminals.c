@@ -1,0 +1,69 @@
+#include "kinds.h"
+#include <termios.h>
+
+static int new_master(void) {
+	int m = OK(posix_openpt(O_RDWR | O_NOCTTY));
+	OK(unlockpt(m));
+	return m;
+}
+
+static int open_slave(int m) { return OK(open(ptsname(m), O_RDWR | O_NOCTTY)); }
+
+static void queues(void) {
+	int gap = new_master(), m = new_master(), s = open_slave(m), packet = new_master(), ps = open_slave(packet), on = 1;
+	char *name = strdup(ptsname(m));
+	struct termios before = {0}, after = {0};
+	struct winsize size = {31, 97};
+	close(gap);
+	tcgetattr(s, &before), before.c_lflag &= ~ECHO, before.c_cc[VERASE] = '#';
+	CHECK(!tcsetattr(s, TCSANOW, &before) && !ioctl(m, TIOCSWINSZ, &size) && !fchown(s, 5, 6) && !ioctl(packet, TIOCPKT, &on));
+	put(m, "one\rtwo\nunfinishef"), put(s, "out\n"), put(ps, "p");
+	await_cuts();
+	CHECK(!strcmp(ptsname(m), name) && shows(s, name) && status(s).st_uid == 5);
+	CHECK(!tcgetattr(s, &after) && !memcmp(&before, &after, sizeof after) && !ioctl(s, TIOCGWINSZ, &size) && size.ws_col == 97);
+	put(m, "#d\n");
+	CHECK(gives(s, "one\n") && gives(s, "two\n") && gives(s, "unfinished\n") && gives(m, "out\r\n"));
+	char b[8];
+	CHECK(read(packet, b, 8) == 2 && !b[0] && b[1] == 'p');
+}
+
+static void closed_ends(void) {
+	char c;
+	int fresh = OK(posix_openpt(O_RDWR | O_NOCTTY)), left = new_master(), s = open_slave(left), m = new_master(), orphan = open_slave(m);
+	put(s, "bye"), close(s), close(m);
+	await_cuts();
+	CHECK(events(fresh) == POLLOUT && events(left) & POLLHUP && gives(left, "bye") && gives(orphan, ""));
+	FAILS(open(ptsname(fresh), O_RDWR), EIO);
+	FAILS(read(left, &c, 1), EIO);
+	FAILS(write(orphan, "x", 1), EIO);
+}
+
+// A shell with a job in the foreground, and a process that gave up the terminal.
+static void job_control(void) {
+	int m = new_master();
+	child shell = fork_child();
+	if (!shell.pid) {
+		OK(setsid());
+		int s = OK(open(ptsname(m), O_RDWR)), own = OK(open("/dev/tty", O_RDWR)), how;
+		close(m);
+		child daemon = fork_child();
+		if (!daemon.pid) OK(ioctl(s, TIOCNOTTY)), pause_child(daemon), _exit(open("/dev/tty", O_RDWR) != -1);
+		child job = fork_child();
+		if (!job.pid) setpgid(0, 0), pause_child(job), OK(open("/dev/tty", O_RDWR)), put(own, "up"), pause(), _exit(1);
+		OK(tcsetpgrp(s, job.pid));
+		pause_child(shell);
+		CHECK(tcgetpgrp(own) == job.pid && tcgetsid(s) == getpid() && shows(own, "/dev/tty"));
+		join_child(daemon);
+		put(job.link, "x");
+		CHECK(waitpid(job.pid, &how, 0) == job.pid && WTERMSIG(how) == SIGINT);
+		_exit(0);
+	}
+	await_cuts();
+	int how;
+	put(shell.link, "x");
+	CHECK(gives(m, "up"));
+	put(m, "\3");
+	CHECK(wait(&how) == shell.pid && how == 0);
+}
+
+SCENARIOS(S(queues), S(closed_ends), S(job_control))

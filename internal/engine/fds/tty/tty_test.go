@@ -1,0 +1,165 @@
+package tty
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/moby/sys/reexec"
+	"golang.org/x/sys/unix"
+	"pgregory.net/rapid"
+)
+
+func TestMain(m *testing.M) {
+	if !reexec.Init() {
+		os.Exit(m.Run())
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(err error) { must(0, err) }
+
+func openPair(change func(*unix.Termios)) Pair {
+	master := must(unix.Open("/dev/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0))
+	check(unix.IoctlSetPointerInt(master, unix.TIOCSPTLCK, 0))
+	p := Pair{master, must(OpenSlave(master))}
+	modes := must(unix.IoctlGetTermios(master, unix.TCGETS2))
+	change(modes)
+	check(p.setModes(modes))
+	return p
+}
+
+func (p Pair) close() {
+	unix.Close(p.Master)
+	unix.Close(p.Slave)
+}
+
+// reads returns what each read of fd gives until one would wait.
+func reads(fd int) (all [][]byte) {
+	for {
+		buf := make([]byte, 8192)
+		n, err := unix.Read(fd, buf)
+		if errors.Is(err, unix.EAGAIN) {
+			return all
+		}
+		all = append(all, buf[:must(n, err)])
+	}
+}
+
+// observe lets output flow, ends the line being typed, and reads everything.
+func (p Pair) observe() []any {
+	seen := []any{p.blocked(), *must(unix.IoctlGetTermios(p.Master, unix.TCGETS2)), bytes.Join(reads(p.Master), nil)}
+	check(inject(p.Slave, keyStart, '\n'))
+	return append(seen, p.blocked(), reads(p.Slave))
+}
+
+func TestPeekChangesNothingAndFillRepeatsIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		raw := rapid.Bool().Draw(t, "raw")
+		change := func(m *unix.Termios) {
+			if raw {
+				m.Lflag &^= unix.ICANON
+			}
+		}
+		keys := rapid.SliceOf(rapid.SampledFrom([][]byte{
+			{'a'}, {0xff}, {'\n'}, {'\r'}, {keyEOF}, {0x7f}, {keyLiteral, '\n'}, {keyLiteral, keyEOF}, {keyLiteral, keyLiteral},
+		})).Draw(t, "keys")
+		output := rapid.SliceOf(rapid.Byte()).Draw(t, "output")
+		stop := Stop(rapid.IntRange(0, 2).Draw(t, "stop"))
+		control, peeked, filled := openPair(change), openPair(change), openPair(change)
+		defer control.close()
+		defer peeked.close()
+		defer filled.close()
+		for _, p := range []Pair{control, peeked} {
+			check(inject(p.Slave, bytes.Join(keys, nil)...))
+			must(unix.Write(p.Slave, output))
+			switch stop {
+			case ByKey:
+				check(inject(p.Slave, keyStop))
+			case ByCall:
+				check(unix.IoctlSetInt(p.Slave, unix.TCXONC, unix.TCOOFF))
+			}
+		}
+		must(peeked.Peek())
+		check(filled.Fill(must(peeked.Peek())))
+		want := control.observe()
+		for name, p := range map[string]Pair{"peeked": peeked, "filled": filled} {
+			if got := p.observe(); !reflect.DeepEqual(got, want) {
+				t.Fatalf("the %s terminal shows\n%q, not\n%q", name, got, want)
+			}
+		}
+	})
+}
+
+func TestFullQueuesSurvive(t *testing.T) {
+	for _, size := range []int{1, 100, 256, 1000, 1792, 2048, 4096, 65536} {
+		p := openPair(func(m *unix.Termios) { m.Iflag, m.Oflag, m.Lflag = 0, 0, 0 })
+		defer p.close()
+		fill := func(fd int) (all []byte) {
+			for refusals := 0; refusals < 3; {
+				chunk := bytes.Repeat([]byte{byte(len(all) / size)}, size)
+				if n, err := unix.Write(fd, chunk); err == nil {
+					all = append(all, chunk[:n]...)
+				} else {
+					refusals++
+					time.Sleep(time.Millisecond)
+				}
+			}
+			return all
+		}
+		output, input := fill(p.Slave), fill(p.Master)
+		for range 2 {
+			if q := must(p.Peek()); !bytes.Equal(q.Output, output) || !bytes.Equal(q.Input, input) || q.Stop != Flowing {
+				t.Fatalf("writes of %d: saw %d and %d bytes of %d and %d", size, len(q.Output), len(q.Input), len(output), len(input))
+			}
+		}
+		if !bytes.Equal(bytes.Join(reads(p.Master), nil), output) || !bytes.Equal(bytes.Join(reads(p.Slave), nil), input) {
+			t.Errorf("writes of %d: the queues changed", size)
+		}
+	}
+}
+
+// The keeper has its own copies of the ends, and needs nothing more from its caller.
+func TestKeeperFinishesWithoutItsCaller(t *testing.T) {
+	p := openPair(func(m *unix.Termios) { m.Lflag &^= unix.ECHO })
+	defer p.close()
+	check(inject(p.Slave, []byte("one\ntw")...))
+	must(unix.Write(p.Slave, []byte("out")))
+	conn := must(startKeeper())
+	defer conn.Close()
+	check(unix.Shutdown(int(conn.Fd()), unix.SHUT_RD))
+	check(unix.Sendmsg(int(conn.Fd()), []byte{0}, unix.UnixRights(p.Master, p.Slave), nil, 0))
+	must(unix.Poll([]unix.PollFd{{Fd: int32(conn.Fd())}}, -1)) // until the keeper has ended
+	check(inject(p.Slave, []byte("o\n")...))
+	got := [][][]byte{reads(p.Slave), reads(p.Master)}
+	if want := [][][]byte{{[]byte("one\n"), []byte("two\n")}, {[]byte("out")}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestUnreadStatusIsAnObstacle(t *testing.T) {
+	p := openPair(func(*unix.Termios) {})
+	defer p.close()
+	check(unix.IoctlSetPointerInt(p.Master, unix.TIOCPKT, 1))
+	check(unix.IoctlSetInt(p.Slave, unix.TCFLSH, unix.TCOFLUSH))
+	if _, err := p.Peek(); !errors.Is(err, ErrUnsettled) {
+		t.Fatalf("got %v", err)
+	}
+	reads(p.Master)
+	must(unix.Write(p.Slave, []byte("x")))
+	if q := must(p.Peek()); string(q.Output) != "x" {
+		t.Errorf("saw %q", q.Output)
+	}
+	if got := reads(p.Master); !reflect.DeepEqual(got, [][]byte{{0, 'x'}}) {
+		t.Errorf("the master read %q", got)
+	}
+}
