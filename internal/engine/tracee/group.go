@@ -23,6 +23,7 @@ type Group struct {
 	root    int
 	options Options
 	tracers []*tracer
+	discard bool
 	settled atomic.Bool // Stop has returned the group.
 	astray  atomic.Bool // Some thread runs injected code, and nobody waits for it.
 
@@ -130,6 +131,12 @@ func (g *Group) Release() ([]Alarm, error) {
 	return g.alarms, err
 }
 
+// Discard is like Release, but the processes from [Thread.Clone] die without having run.
+func (g *Group) Discard() ([]Alarm, error) {
+	g.discard = true
+	return g.Release()
+}
+
 func unlessGone(err error) error {
 	if errors.Is(err, errGone) {
 		return nil
@@ -141,7 +148,7 @@ func unlessGone(err error) error {
 func (t *Thread) detach() error {
 	if p := t.Process; p != nil {
 		if p.made {
-			if t.Regs.Rip == 0 {
+			if t.Regs.Rip == 0 || p.group.discard {
 				return nil // It has no program, so it ends with the tracer.
 			}
 			if err := t.putBack(); err != nil {

@@ -239,9 +239,10 @@ func rewound(regs unix.PtraceRegs) unix.PtraceRegs {
 }
 
 // now reads the tree's monotonic clock.
-func (g *Group) now() time.Duration { return monotonic() + g.options.ClockOffset }
+func (g *Group) now() time.Duration { return Monotonic() + g.options.ClockOffset }
 
-func monotonic() time.Duration {
+// Monotonic reads the caller's monotonic clock.
+func Monotonic() time.Duration {
 	var ts unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts) // It cannot fail.
 	return time.Duration(ts.Nano())

@@ -1,0 +1,39 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// setAlarms arranges to end on time the waits that a pause has restarted.
+func (t *Tree) setAlarms(alarms []tracee.Alarm) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, a := range alarms {
+		if old := t.alarms[a.Tid]; old != nil {
+			old.Stop()
+		}
+		t.alarms[a.Tid] = time.AfterFunc(time.Until(a.At), func() { t.ring(a) })
+	}
+}
+
+func (t *Tree) cancelAlarms() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, timer := range t.alarms {
+		timer.Stop()
+	}
+	clear(t.alarms)
+}
+
+// ring stops a thread for a moment, which ends its wait. After a failure the wait ends
+// at the next cut or by its own timeout.
+func (t *Tree) ring(a tracee.Alarm) {
+	if !a.Due() {
+		return
+	}
+	if p, err := t.stop(t.ctx, a.Tid, threadLimit); err == nil {
+		_ = p.end(false)
+	}
+}

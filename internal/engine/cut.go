@@ -1,0 +1,271 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/stub"
+	"github.com/stet-run/stet/internal/engine/sysv"
+	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// CutOptions let the caller take part in a cut. The zero value is a plain cut.
+type CutOptions struct {
+	// Before runs while the actor still runs, shortly before each attempt to stop it.
+	Before func(context.Context) error
+	// Stopped runs at most once, beside the capture. Nothing in the tree runs until it returns.
+	Stopped func() error
+	// Hold leaves the tree stopped after a successful cut, until Resume or Close.
+	Hold bool
+	// Method says how to capture memory. The default is best.
+	Method memory.Method
+}
+
+// A Cut is a tree at one instant. Its pages are in the stage.
+type Cut struct {
+	// State is everything but the pages, for [Describe] and [Tree.Restore].
+	State []byte
+	// Spaces names the spaces that State needs.
+	Spaces    []string
+	HostFiles []fileref.HostFile
+	// At is the instant.
+	At time.Time
+	// Pause is the longest that the actor was stopped at a time, apart from a hold.
+	Pause time.Duration
+	// Memory tells how the memory was captured.
+	Memory memory.Stats
+}
+
+const (
+	// firstLimit is how long the first attempt keeps the tree waiting for its last thread.
+	// Each time that is not enough it grows by half, up to lastLimit.
+	firstLimit, lastLimit = 40 * time.Millisecond, 600 * time.Millisecond
+	// patience is how long Cut goes on trying.
+	patience = 2 * time.Second
+)
+
+// armAbove is how much untracked memory is worth a stop of its own, so that it can be
+// copied while the actor runs.
+const armAbove = 4 << 20
+
+// Cut captures the tree. A failure never harms the actor, and the next cut makes up for it.
+//
+// Cut retries passing obstacles for a while, but never calls Stopped twice. An error that
+// wraps [tracee.ErrBusy] is worth another try. State that cannot be saved gives a
+// [*tracee.UnsupportedError].
+func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
+	t.cutting.Lock()
+	defer t.cutting.Unlock()
+	ctx, cancel := t.bound(ctx)
+	defer cancel()
+	defer t.shared.Close()
+	t.memory.Method = o.Method
+	c := &cutter{Tree: t, CutOptions: o, limit: firstLimit}
+	for began := time.Now(); ; {
+		c.paused = 0
+		cut, err := c.try(ctx)
+		if !errors.Is(err, tracee.ErrBusy) || c.calledStopped || time.Since(began) > patience {
+			return cut, err
+		}
+		// The actor gets most of the time, and the jitter keeps out of step with its loops.
+		select {
+		case <-time.After(2*c.paused + rand.N(time.Millisecond+time.Since(began)/8)):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// A cutter is the state of one call of Cut.
+type cutter struct {
+	*Tree
+	CutOptions
+	limit         time.Duration
+	calledStopped bool
+	paused        time.Duration // In this attempt.
+	longest       time.Duration
+}
+
+// stopAll stops the tree, and allows more time after a failure.
+func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
+	began := time.Now()
+	p, err := c.stop(ctx, 0, c.limit)
+	if took := time.Since(began); err != nil && took >= c.limit {
+		c.count(c.limit)
+		c.limit = min(c.limit+c.limit/2, lastLimit)
+	}
+	return p, err
+}
+
+func (c *cutter) count(pause time.Duration) {
+	c.paused += pause
+	c.longest = max(c.longest, pause)
+}
+
+// A capture is what one pause has read.
+type capture struct {
+	state
+	objects *shmem.Set
+	table   *fileref.Table
+	pages   *memory.Pending
+}
+
+func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
+	if err := c.prepare(ctx); err != nil {
+		return nil, err
+	}
+	k := &capture{state: state{Version: stateVersion, CPU: LocalCPU()}, objects: c.shared.Begin()}
+	defer k.objects.Close()
+	k.table = fileref.NewTable(c.config.Sandbox, c.config.HostFiles, &c.finder, k.objects)
+	defer k.table.Close()
+
+	p, err := c.stopAll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	at := time.Now()
+	err = c.capture(p, k)
+	if err == nil && c.Hold {
+		defer func() {
+			if err == nil {
+				c.hold(p)
+			} else {
+				err = errors.Join(err, p.end(false))
+			}
+		}()
+	} else {
+		err = errors.Join(err, p.end(false))
+	}
+	c.count(time.Since(p.Began))
+	if err != nil {
+		if k.pages != nil {
+			k.pages.Abort()
+		}
+		return nil, err
+	}
+	cut, err := k.finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cut.At, cut.Pause = at, c.longest
+	return cut, nil
+}
+
+// prepare does all that can be done while the actor runs.
+func (c *cutter) prepare(ctx context.Context) error {
+	if c.Before != nil {
+		// It may be slow, so copy what there is first, and then what it left behind.
+		if err := errors.Join(c.copyAhead(ctx), c.Before(ctx)); err != nil {
+			return err
+		}
+	}
+	return c.copyAhead(ctx)
+}
+
+func (c *cutter) copyAhead(ctx context.Context) error {
+	pids, _ := tracee.Walk(c.config.Sandbox.Pid())
+	pids = pids[1:]
+	if privateBytes(c.memory.Unarmed(pids)) > armAbove {
+		// After a failure the pause copies that memory, which only costs time.
+		if p, err := c.stopAll(ctx); err == nil {
+			_ = c.memory.Arm(p.Procs[1:])
+			if err := p.end(false); err != nil {
+				return err
+			}
+			c.count(time.Since(p.Began))
+		}
+	}
+	if err := c.shared.Ahead(ctx, pids); err != nil {
+		return err
+	}
+	return c.memory.Ahead(ctx)
+}
+
+func privateBytes(pids []int) (sum uint64) {
+	for _, pid := range pids {
+		if proc, err := procfs.NewProc(pid); err == nil {
+			status, _ := proc.NewStatus() // One that has gone has none.
+			sum += status.RssAnon + status.VmSwap
+		}
+	}
+	return sum
+}
+
+// capture reads the stopped tree, every kind of state at once.
+func (c *cutter) capture(p *pause, k *capture) error {
+	defer c.config.Stage.Hurry()()
+	var beside, parts errgroup.Group
+	beside.Go(func() (err error) {
+		k.IPC, err = sysv.Capture(c.config.Sandbox, p.Procs)
+		return err
+	})
+	var lastPid int
+	parts.Go(func() (err error) {
+		k.Tasks, err = task.Capture(p.Group, k.table)
+		return err
+	})
+	parts.Go(func() (err error) {
+		k.pages, err = c.memory.Capture(p.Procs[1:], k.table, k.objects)
+		return err
+	})
+	parts.Go(func() (err error) {
+		if k.Descriptors, err = c.files.Capture(p.Procs, k.table); err != nil {
+			return err
+		}
+		// Descriptors are the usual passing obstacle, so the attempt is now likely to succeed.
+		if c.Stopped != nil {
+			c.calledStopped = true
+			beside.Go(c.Stopped)
+		}
+		lastPid, err = task.LastPid(p.Procs[0])
+		return err
+	})
+	slots, err := c.readSlots(0, stub.Slots)
+	if err = errors.Join(err, parts.Wait()); err == nil {
+		k.Tasks.LastPid = lastPid
+		err = k.objects.Capture()
+	}
+	err = errors.Join(err, beside.Wait())
+	if killed := p.Check(); killed != nil {
+		return killed // It explains any other error.
+	}
+	k.Sessions = slices.Collect(maps.Values(slots))
+	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
+	return err
+}
+
+// finish completes a capture while the actor runs again.
+func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
+	cut := &Cut{}
+	if k.Memory, cut.Spaces, err = k.pages.Finish(ctx); err != nil {
+		return nil, err
+	}
+	cut.Memory = k.pages.Stats()
+	if err := k.Tasks.Check(); err != nil {
+		return nil, err
+	}
+	if k.Files, err = k.table.Finish(); err != nil {
+		return nil, err
+	}
+	var shared []string
+	k.Shared, shared = k.objects.Finish()
+	cut.Spaces = slices.Concat(cut.Spaces, shared)
+	cut.HostFiles = k.Files.HostFiles()
+	if cut.State, err = cbor.Marshal(&k.state); err != nil {
+		return nil, fmt.Errorf("encode the state: %w", err)
+	}
+	return cut, nil
+}

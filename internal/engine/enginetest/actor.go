@@ -1,0 +1,272 @@
+// Package enginetest runs programs in a real sandbox on a real volume, cuts them, and
+// restores them in another, with no cluster. Its tests need root.
+//
+// A package that uses it calls [Main] from TestMain. Most tests are a C program that
+// sets up some state, calls checkpoint(), and checks the state: see [RunC].
+package enginetest
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/moby/sys/reexec"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/stub"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/volume"
+)
+
+// Timeout bounds every wait. Only a failing test comes near it.
+const Timeout = 2 * time.Minute
+
+// hostFiles is the one cache of host files of the test process.
+var hostFiles *fileref.Cache
+
+// Main runs the tests, or the child process that the binary was started as.
+func Main(m *testing.M) {
+	reexec.Register(volume.ServerName, func() { volume.Serve(openSpace) })
+	if reexec.Init() {
+		return
+	}
+	dir, err := os.MkdirTemp("", "stet-host-files-")
+	if err == nil {
+		hostFiles, err = fileref.OpenCache(dir, func(_ context.Context, h fileref.HostFile, _ io.Writer) error {
+			return fmt.Errorf("%s has changed during the test", h.Path)
+		})
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	code := m.Run()
+	os.RemoveAll(dir)
+	os.Exit(code)
+}
+
+// An Actor is a sandbox with its volume, engine and last committed cut. Its methods fail
+// the test on any error. The exported parts are new after each restore.
+type Actor struct {
+	Tree    *engine.Tree
+	Sandbox *sandbox.Sandbox
+	Volume  *volume.Volume
+	Stage   *stage.Stage
+	// Store and Last are the last committed cut, and Written the bytes that it added.
+	Store   *Store
+	Last    *engine.Cut
+	Written uint64
+	// Method is used for every cut.
+	Method memory.Method
+	// HostFiles may be replaced before a restore.
+	HostFiles *fileref.Cache
+
+	t       testing.TB
+	id, dir string
+	hosts   int
+	spawned int
+	pumps   sync.WaitGroup
+
+	mu      sync.Mutex
+	outputs map[string]*Output
+	saved   map[string][]byte // The outputs at the last committed cut.
+}
+
+// New starts an actor with nothing in it but init. The test's cleanup removes it.
+func New(t testing.TB) *Actor {
+	t.Helper()
+	// The path of a test's own directory can be too long for a socket.
+	dir, err := os.MkdirTemp("", "stet-actor-")
+	a := &Actor{t: t, id: rand.Text(), dir: dir, HostFiles: hostFiles, outputs: map[string]*Output{}}
+	a.must(err)
+	t.Cleanup(func() {
+		a.Kill()
+		a.must(os.RemoveAll(dir))
+	})
+	a.Store = NewStore(filepath.Join(dir, "store"))
+	a.boot(engine.Needs{}, nil)
+	return a
+}
+
+func (a *Actor) must(err error) {
+	a.t.Helper()
+	if err != nil {
+		a.t.Fatalf("%v%s", err, a.transcript())
+	}
+}
+
+func (a *Actor) context() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), Timeout)
+}
+
+// SandboxDir returns the directory from which another process can attach to the sandbox.
+func (a *Actor) SandboxDir() string { return a.hostPath("sandbox") }
+
+func (a *Actor) hostPath(name string) string {
+	return filepath.Join(a.dir, fmt.Sprint("host", a.hosts), name)
+}
+
+func (a *Actor) boot(needs engine.Needs, base []byte) {
+	a.t.Helper()
+	ctx, cancel := a.context()
+	defer cancel()
+	a.hosts++
+	var err error
+	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: 4 << 30, Base: base, Revive: needs.Revive})
+	a.must(err)
+	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{
+		ID: a.id, Hostname: "test", Dir: a.SandboxDir(), Root: a.Volume.Path(), Init: stub.ELF(),
+		Memory: 8 << 30, Pids: 4096, Monotonic: needs.Monotonic, Boottime: needs.Boottime,
+	})
+	a.must(err)
+	a.Attach()
+}
+
+// Attach joins the sandbox with a new engine and an empty stage, as a worker does that
+// has restarted. It follows Detach.
+func (a *Actor) Attach() {
+	a.t.Helper()
+	var err error
+	a.Stage, err = stage.Open(a.hostPath(""), stage.NewBudget(1<<30))
+	a.must(err)
+	a.Tree, err = engine.Attach(engine.Config{Sandbox: a.Sandbox, Stage: a.Stage, HostFiles: a.HostFiles})
+	a.must(err)
+	a.pumpAll()
+}
+
+// Detach closes the engine and leaves the actor running.
+func (a *Actor) Detach() {
+	a.t.Helper()
+	if a.Tree != nil {
+		err := errors.Join(a.Tree.Close(), a.Stage.Close())
+		a.pumps.Wait()
+		a.Tree = nil
+		a.must(err)
+	}
+}
+
+// Kill ends the actor at once, as its host's death does.
+func (a *Actor) Kill() {
+	a.t.Helper()
+	var err error
+	if a.Sandbox != nil {
+		err = a.Sandbox.Kill()
+	}
+	if a.Volume != nil {
+		a.Volume.Abort()
+	}
+	defer func() {
+		if a.Sandbox != nil {
+			err = errors.Join(err, a.Sandbox.Close())
+		}
+		if a.Volume != nil {
+			err = errors.Join(err, a.Volume.Close())
+		}
+		a.Sandbox, a.Volume = nil, nil
+		a.must(err)
+	}()
+	a.Detach()
+}
+
+// TryCut takes a cut, retrying passing obstacles as a worker does, and commits it if
+// commit is true. It sets the options' Stopped and Method, and keeps the caller's Stopped.
+func (a *Actor) TryCut(o engine.CutOptions, commit bool) (*engine.Cut, error) {
+	ctx, cancel := a.context()
+	defer cancel()
+	var files *volume.Cut
+	var outputs map[string][]byte
+	stopped := o.Stopped
+	o.Method, o.Stopped = a.Method, func() (err error) {
+		outputs = a.snapshotOutputs()
+		if files, err = a.Volume.Cut(); err == nil && stopped != nil {
+			err = stopped()
+		}
+		return err
+	}
+	for began := time.Now(); ; {
+		files = nil
+		cut, err := a.Tree.Cut(ctx, o)
+		if err == nil && commit {
+			err = a.commit(cut, files, outputs)
+		}
+		if files != nil {
+			err = errors.Join(err, files.Close(err == nil && commit))
+		}
+		if !errors.Is(err, tracee.ErrBusy) || time.Since(began) > 10*time.Second {
+			return cut, err
+		}
+	}
+}
+
+func (a *Actor) commit(cut *engine.Cut, files *volume.Cut, outputs map[string][]byte) error {
+	blocks, err := files.Change()
+	if err != nil {
+		return err
+	}
+	if a.Written, err = a.Store.Commit(append(a.Stage.Changes(cut.Spaces), blocks)); err != nil {
+		return err
+	}
+	a.Stage.Committed()
+	a.Last, a.saved = cut, outputs
+	return nil
+}
+
+// Cut takes a cut and commits it. The actor runs on.
+func (a *Actor) Cut() *engine.Cut {
+	a.t.Helper()
+	cut, err := a.TryCut(engine.CutOptions{}, true)
+	a.must(err)
+	return cut
+}
+
+// Hold is like Cut, but the actor stays stopped until Tree.Resume.
+func (a *Actor) Hold() *engine.Cut {
+	a.t.Helper()
+	cut, err := a.TryCut(engine.CutOptions{Hold: true}, true)
+	a.must(err)
+	return cut
+}
+
+// TryRestore kills the actor, and restores the last committed cut in a new sandbox on a
+// new volume, where it stays stopped until Tree.Resume. The outputs go back to that cut.
+func (a *Actor) TryRestore() error {
+	a.t.Helper()
+	a.Kill()
+	a.rewindOutputs()
+	needs, err := engine.Describe(a.Last.State)
+	a.must(err)
+	base, err := json.Marshal(a.Store.Space(volume.Space))
+	a.must(err)
+	a.boot(needs, base)
+	ctx, cancel := a.context()
+	defer cancel()
+	defer a.pumpAll()
+	return a.Tree.Restore(ctx, bytes.Clone(a.Last.State), a.Store)
+}
+
+// Failover kills the actor, and has it carry on from the last committed cut.
+func (a *Actor) Failover() {
+	a.t.Helper()
+	a.must(a.TryRestore())
+	a.must(a.Tree.Resume())
+}
+
+// Move has the actor carry on in a new sandbox, losing nothing.
+func (a *Actor) Move() {
+	a.t.Helper()
+	a.Hold()
+	a.Failover()
+}

@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/stub"
+	"github.com/stet-run/stet/internal/engine/sysv"
+	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+// Restore rebuilds a cut in a new sandbox that meets its [Needs], from its state and the
+// spaces in src. The tree stays stopped until Resume, and the next cut holds only what
+// has changed since. After an error nothing has run, and the sandbox is of no further use.
+func (t *Tree) Restore(ctx context.Context, state []byte, src page.Source) error {
+	s, err := decodeState(state)
+	if err != nil {
+		return err
+	}
+	if missing := s.CPU.Missing(LocalCPU()); len(missing) > 0 {
+		return fmt.Errorf("this processor lacks %s", strings.Join(missing, ", "))
+	}
+	if len(s.Sessions) > stub.Slots {
+		return fmt.Errorf("the saved state has %d sessions", len(s.Sessions))
+	}
+	t.cutting.Lock()
+	defer t.cutting.Unlock()
+	ctx, cancel := t.bound(ctx)
+	defer cancel()
+	p, err := t.stop(ctx, 0, threadLimit)
+	if err != nil {
+		return err
+	}
+	p.restored = true
+	if len(p.Procs) > 1 || len(t.Sessions()) > 0 {
+		err = errors.New("the sandbox has been used")
+	} else {
+		err = t.rebuild(ctx, s, p.Procs[0], src)
+	}
+	if err != nil {
+		return errors.Join(err, p.end(true))
+	}
+	t.hold(p)
+	return nil
+}
+
+// rebuild restores each kind of state. Until the last step every process has all of
+// init's capabilities.
+func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src page.Source) (err error) {
+	sb := t.config.Sandbox
+	objects, err := t.shared.Restore(ctx, s.Shared, init, src)
+	if err != nil {
+		return fmt.Errorf("shared memory: %w", err)
+	}
+	defer objects.Close()
+	opener, err := fileref.NewOpener(ctx, s.Files, sb, t.config.HostFiles, init, objects)
+	if err != nil {
+		return fmt.Errorf("files: %w", err)
+	}
+	defer func() { err = errors.Join(err, opener.Close()) }()
+	descriptors, err := fds.Prepare(s.Descriptors, init, opener)
+	if err != nil {
+		return fmt.Errorf("descriptors: %w", err)
+	}
+	defer func() { err = errors.Join(err, descriptors.Close()) }()
+	tree, err := task.Build(s.Tasks, init, func(leader *tracee.Process) error {
+		return descriptors.AdoptTerminal(leader, leader.NSPid)
+	})
+	if err != nil {
+		return err
+	}
+	for _, step := range []struct {
+		name string
+		run  func() error
+	}{
+		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
+		{"memory", func() error { return t.memory.Restore(ctx, s.Memory, tree.Procs, opener, src) }},
+		{"directories", func() error { return tree.EnterDirectories(opener) }},
+		{"descriptors", func() error { return descriptors.Restore(tree.Procs) }},
+		{"directories", func() error { return tree.EnterRoots(opener) }},
+		{"shared memory", objects.Finish},
+		{"threads", tree.Finish},
+		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
+	} {
+		if err := step.run(); err != nil {
+			return fmt.Errorf("%s: %w", step.name, err)
+		}
+	}
+	return nil
+}
+
+func (t *Tree) restoreSessions(slots []slot) error {
+	for index, s := range slots {
+		if err := t.writeSlot(index, s); err != nil {
+			return err
+		}
+	}
+	return t.openSessions()
+}

@@ -1,0 +1,268 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/stub"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// errForgotten ends the waits on a session.
+var errForgotten = errors.New("the session has been closed")
+
+// A Session is a command that Spawn started, with its streams and exit code. It is part
+// of the actor: it survives restores and worker restarts until Forget. Goroutines may share it.
+type Session struct {
+	tree  *Tree
+	id    string
+	index int // Of its slot.
+	pid   int // As the actor sees it.
+	tty   bool
+
+	stdin, stdout, stderr *os.File // The worker's copies of init's descriptors, or nil.
+
+	turn atomic.Uint32 // Which output to read first.
+	late atomic.Int64  // The bytes that ReadOutput has returned since the command ended.
+
+	ctx    context.Context // Ends at Forget or Close.
+	cancel context.CancelCauseFunc
+	found  chan struct{} // Closed once pidfd is set or known to stay nil.
+	pidfd  *os.File
+	done   chan struct{} // Closed once code or err is set.
+	code   int
+	err    error
+}
+
+// Session returns the session with that id, or nil.
+func (t *Tree) Session(id string) *Session {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.sessions[id]
+}
+
+// Sessions returns all sessions, in order of their ids.
+func (t *Tree) Sessions() []*Session {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.SortedFunc(maps.Values(t.sessions), func(a, b *Session) int { return cmp.Compare(a.id, b.id) })
+}
+
+// openSessions opens the sessions that init has a record of.
+func (t *Tree) openSessions() error {
+	slots, err := t.readSlots(0, stub.Slots)
+	for index, s := range slots {
+		if err == nil {
+			_, err = t.openSession(index, s)
+		}
+	}
+	return err
+}
+
+func (t *Tree) openSession(index int, record slot) (*Session, error) {
+	init, err := unix.PidfdOpen(t.config.Sandbox.Pid(), 0)
+	if err != nil {
+		return nil, fmt.Errorf("open init: %w", err)
+	}
+	defer unix.Close(init)
+	take := func(fd int32) *os.File {
+		if fd == noFD || err != nil {
+			return nil
+		}
+		var own int
+		if own, err = unix.PidfdGetfd(init, int(fd), 0); err != nil {
+			return nil
+		}
+		err = unix.SetNonblock(own, true)
+		return os.NewFile(uintptr(own), "stream")
+	}
+	s := &Session{
+		tree: t, id: record.id(), index: index, pid: int(record.Pid), tty: record.TTY,
+		stdin: take(record.Stdin), stdout: take(record.Stdout), stderr: take(record.Stderr),
+		found: make(chan struct{}), done: make(chan struct{}),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(t.ctx)
+	go func() {
+		defer close(s.done)
+		s.code, s.err = s.watch()
+	}()
+	if err != nil {
+		s.closeFiles()
+		return nil, fmt.Errorf("open the streams of session %s: %w", s.id, err)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.sessions[s.id] = s
+	return s, nil
+}
+
+// watch waits until init has recorded the end of the command.
+func (s *Session) watch() (code int, err error) {
+	defer func() {
+		if s.pidfd == nil {
+			close(s.found)
+		}
+		if s.ctx.Err() != nil && err != nil {
+			err = context.Cause(s.ctx)
+		}
+	}()
+	for wait := 50 * time.Microsecond; s.ctx.Err() == nil; wait = min(2*wait, 50*time.Millisecond) {
+		slots, err := s.tree.readSlots(s.index, 1)
+		if record := slots[s.index]; err != nil || record.Code != 0 && record.id() == s.id {
+			return record.exitCode(), err
+		}
+		if s.pidfd == nil {
+			if s.pidfd = s.find(); s.pidfd != nil {
+				close(s.found)
+				s.awaitExit()
+				continue
+			}
+		}
+		time.Sleep(wait)
+	}
+	return 0, s.ctx.Err()
+}
+
+// find opens the command's process, which is init's child until init reaps it.
+func (s *Session) find() *os.File {
+	init := s.tree.config.Sandbox.Pid()
+	matches := func(pid int) bool {
+		status, err := tracee.ReadStatus(pid)
+		return err == nil && status.PPid == init && status.NSTgid == s.pid
+	}
+	children, _ := tracee.Children(init) // The caller tries again.
+	for _, pid := range slices.Backward(children) {
+		if !matches(pid) {
+			continue
+		}
+		fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+		if err == nil && matches(pid) {
+			return os.NewFile(uintptr(fd), "process")
+		}
+		if err == nil {
+			unix.Close(fd)
+		}
+	}
+	return nil
+}
+
+func (s *Session) awaitExit() {
+	defer context.AfterFunc(s.ctx, func() { _ = s.pidfd.SetReadDeadline(time.Now()) })()
+	awaitReadable(s.pidfd)
+}
+
+// ID returns the name that Spawn was given.
+func (s *Session) ID() string { return s.id }
+
+// Pid returns the command's pid as the actor sees it.
+func (s *Session) Pid() int { return s.pid }
+
+// TTY reports whether the command has a terminal.
+func (s *Session) TTY() bool { return s.tty }
+
+// Wait returns the command's exit code once it has ended, or 128 plus the signal that killed it.
+func (s *Session) Wait(ctx context.Context) (int, error) {
+	select {
+	case <-s.done:
+		return s.code, s.err
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+}
+
+// Signal sends sig to the command's first process. It does nothing once that has ended.
+func (s *Session) Signal(sig unix.Signal) error {
+	if <-s.found; s.pidfd == nil {
+		return context.Cause(s.ctx)
+	}
+	err := control(s.pidfd, func(fd int) error { return unix.PidfdSendSignal(fd, sig, nil, 0) })
+	if errors.Is(err, unix.ESRCH) {
+		return nil
+	}
+	return err
+}
+
+// Resize sets the size of the command's terminal. It does nothing without one.
+func (s *Session) Resize(rows, cols uint16) error {
+	if !s.tty {
+		return nil
+	}
+	return s.outsidePause(s.ctx, s.stdout, func(fd int) error {
+		return unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &unix.Winsize{Row: rows, Col: cols})
+	})
+}
+
+func control(f *os.File, op func(fd int) error) error {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var opErr error
+	err = conn.Control(func(fd uintptr) { opErr = op(int(fd)) })
+	return cmp.Or(err, opErr)
+}
+
+// Forget closes the far ends of the command's streams, which hangs up its terminal, and
+// drops its exit code. What still runs stays part of the actor.
+func (s *Session) Forget() error {
+	t := s.tree
+	err := s.edit(func(record *slot) []int32 {
+		fds := []int32{record.Stdin, record.Stdout, record.Stderr}
+		*record = slot{}
+		s.cancel(errForgotten)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.sessions, s.id)
+		return fds
+	})
+	if s.ctx.Err() != nil {
+		s.closeFiles()
+	}
+	return err
+}
+
+// edit changes the session's slot, and then closes the descriptors of init that change returns.
+func (s *Session) edit(change func(*slot) []int32) error {
+	t := s.tree
+	return t.inInit(t.ctx, func(init *tracee.Process) error {
+		slots, err := t.readSlots(s.index, 1)
+		if err != nil || t.Session(s.id) != s {
+			return err
+		}
+		record := slots[s.index]
+		unused := change(&record)
+		if err := t.writeSlot(s.index, record); err != nil {
+			return err
+		}
+		return closeIn(init, unused)
+	})
+}
+
+func closeIn(p *tracee.Process, fds []int32) error {
+	var calls []tracee.Call
+	for _, fd := range fds {
+		if fd != noFD {
+			calls = append(calls, tracee.NewCall(unix.SYS_CLOSE, fd))
+		}
+	}
+	return p.Run(calls...)
+}
+
+func (s *Session) closeFiles() {
+	s.cancel(errForgotten)
+	<-s.done
+	for _, f := range []*os.File{s.stdin, s.stdout, s.stderr, s.pidfd} {
+		if f != nil {
+			f.Close()
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/stub"
+	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A Command is a program to run in the actor, as its root.
+type Command struct {
+	// Args[0] is looked up in the PATH of Env, unless it has a slash.
+	Args, Env []string
+	// Dir is the working directory, or "" for the root.
+	Dir string
+	// TTY gives it a terminal of Rows by Cols for all three streams.
+	TTY        bool
+	Rows, Cols uint16
+	// Stdin gives it a pipe to read. Otherwise it reads /dev/null.
+	Stdin bool
+}
+
+// An ExecError says that a command's directory or program cannot be used.
+type ExecError struct {
+	// Op is "run" or "enter".
+	Op, Path string
+	Err      unix.Errno
+}
+
+func (e *ExecError) Error() string { return fmt.Sprintf("cannot %s %q: %v", e.Op, e.Path, e.Err) }
+func (e *ExecError) Unwrap() error { return e.Err }
+
+// Spawn starts a command as the leader of a new session, and returns once its program
+// is loaded. The id, of 1 to 96 bytes, must not be in use. An actor has at most 256
+// sessions. A bad directory or program gives an [*ExecError].
+func (t *Tree) Spawn(ctx context.Context, id string, c Command) (session *Session, err error) {
+	if id == "" || len(id) > maxSessionID || strings.ContainsRune(id, 0) {
+		return nil, fmt.Errorf("invalid session name %.100q: use 1 to %d bytes", id, maxSessionID)
+	}
+	if len(c.Args) == 0 {
+		return nil, errors.New("no command to run")
+	}
+	err = t.inInit(ctx, func(init *tracee.Process) error {
+		index, err := t.freeSlot(id)
+		if err != nil {
+			return err
+		}
+		record := slot{Stdin: noFD, Stdout: noFD, Stderr: noFD, TTY: c.TTY}
+		copy(record.ID[:], id)
+		if err = launch(init, &record, c); err == nil {
+			err = t.writeSlot(index, record)
+		}
+		if err == nil {
+			session, err = t.openSession(index, record)
+		}
+		if err != nil {
+			return errors.Join(err, t.writeSlot(index, slot{}), closeIn(init, []int32{record.Stdin, record.Stdout, record.Stderr}))
+		}
+		return nil
+	})
+	return session, err
+}
+
+func (t *Tree) freeSlot(id string) (int, error) {
+	if t.Session(id) != nil {
+		return 0, fmt.Errorf("session %s exists", id)
+	}
+	used, err := t.readSlots(0, stub.Slots)
+	for index := range stub.Slots {
+		if _, taken := used[index]; !taken {
+			return index, err
+		}
+	}
+	return 0, fmt.Errorf("the actor has %d sessions, which is the limit: end one first", stub.Slots)
+}
+
+// launch forks the command, loads its program, and notes its pid and streams in record.
+func launch(init *tracee.Process, record *slot, c Command) (err error) {
+	near := []int32{noFD, noFD, noFD} // The command's descriptors 0 to 2.
+	defer func() { err = errors.Join(err, closeIn(init, near)) }()
+	if c.TTY {
+		err = openTerminal(init, record, near, c)
+	} else {
+		err = openPipes(init, record, near, c.Stdin)
+	}
+	if err != nil {
+		return fmt.Errorf("create the streams: %w", err)
+	}
+	first, err := init.Threads[0].Clone(uint64(unix.SIGCHLD), 0)
+	if err != nil {
+		return err
+	}
+	child := first.Process
+	record.Pid = int32(child.NSPid)
+
+	calls := []tracee.Call{tracee.NewCall(unix.SYS_SETSID)}
+	for target, fd := range near {
+		if c.TTY {
+			fd = near[0]
+		}
+		if fd != noFD {
+			calls = append(calls, tracee.NewCall(unix.SYS_DUP2, fd, target))
+		}
+	}
+	if c.TTY {
+		calls = append(calls, tracee.NewCall(unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0))
+	}
+	calls = append(calls, tracee.NewCall(unix.SYS_CLOSE_RANGE, 3, ^uint32(0), 0))
+	if err := errors.Join(child.Run(calls...), task.DropPrivilege(child, init)); err != nil {
+		return err
+	}
+	dir := cmp.Or(c.Dir, "/")
+	if _, err := child.Call(unix.SYS_CHDIR, dir); err != nil {
+		return blame("enter", dir, err)
+	}
+	return execute(child, c)
+}
+
+func openPipes(init *tracee.Process, record *slot, near []int32, stdin bool) error {
+	for i, far := range []*int32{&record.Stdin, &record.Stdout, &record.Stderr} {
+		if i == 0 && !stdin {
+			continue
+		}
+		ends := make([]byte, 8)
+		if _, err := init.Call(unix.SYS_PIPE2, ends, 0); err != nil {
+			return err
+		}
+		*far, near[i] = int32(binary.LittleEndian.Uint32(ends)), int32(binary.LittleEndian.Uint32(ends[4:]))
+		if i == 0 {
+			*far, near[i] = near[i], *far
+		}
+	}
+	return nil
+}
+
+func openTerminal(init *tracee.Process, record *slot, near []int32, c Command) error {
+	master, err := init.Call(unix.SYS_OPEN, "/dev/pts/ptmx", unix.O_RDWR|unix.O_NOCTTY)
+	if err != nil {
+		return err
+	}
+	record.Stdout = int32(master)
+	size := tracee.Words(uint64(c.Rows) | uint64(c.Cols)<<16)
+	if err := init.Run(tracee.NewCall(unix.SYS_IOCTL, master, unix.TIOCSPTLCK, make([]byte, 4)),
+		tracee.NewCall(unix.SYS_IOCTL, master, unix.TIOCSWINSZ, size)); err != nil {
+		return err
+	}
+	slave, err := init.Call(unix.SYS_IOCTL, master, unix.TIOCGPTPEER, unix.O_RDWR|unix.O_NOCTTY)
+	if err == nil {
+		near[0] = int32(slave)
+	}
+	return err
+}
+
+// execute searches for the program as a shell does.
+func execute(child *tracee.Process, c Command) error {
+	name := c.Args[0]
+	if strings.Contains(name, "/") {
+		return blame("run", name, child.Exec(name, c.Args, c.Env))
+	}
+	var dirs string
+	for _, entry := range c.Env {
+		if value, ok := strings.CutPrefix(entry, "PATH="); ok {
+			dirs = value
+		}
+	}
+	var failure error = unix.ENOENT
+	for dir := range strings.SplitSeq(dirs, ":") {
+		switch err := child.Exec(path.Join(dir, name), c.Args, c.Env); {
+		case errors.Is(err, unix.EACCES):
+			failure = err
+		case !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENOTDIR):
+			return blame("run", name, err)
+		}
+	}
+	return blame("run", name, failure)
+}
+
+// blame turns the failure of a system call into an [*ExecError], and leaves others as they are.
+func blame(op, path string, err error) error {
+	if errno, ok := errors.AsType[unix.Errno](err); ok {
+		return &ExecError{op, path, errno}
+	}
+	return err
+}

@@ -1,0 +1,79 @@
+package engine
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/sysv"
+	"github.com/stet-run/stet/internal/engine/task"
+)
+
+// stateVersion changes when an older engine would restore the state wrongly.
+const stateVersion = 1
+
+// state is everything in a cut but its pages.
+type state struct {
+	Version             int
+	Monotonic, Boottime time.Duration
+	CPU                 Features
+	Sessions            []slot
+
+	Tasks       *task.State
+	Memory      *memory.State
+	Shared      *shmem.State
+	Files       *fileref.State
+	Descriptors *fds.State
+	IPC         *sysv.State
+}
+
+// An actor's names may hold any bytes, and its lists may be long.
+var decoder, _ = cbor.DecOptions{
+	UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32,
+}.DecMode()
+
+func decodeState(data []byte) (*state, error) {
+	var header struct{ Version int }
+	if err := decoder.Unmarshal(data, &header); err != nil {
+		return nil, fmt.Errorf("decode the saved state: %w", err)
+	}
+	if header.Version != stateVersion {
+		return nil, fmt.Errorf("the saved state has version %d, and this engine reads version %d: use the release that saved it", header.Version, stateVersion)
+	}
+	s := &state{Tasks: &task.State{}, Memory: &memory.State{}, Shared: &shmem.State{}, Files: &fileref.State{}, Descriptors: &fds.State{}}
+	if err := decoder.Unmarshal(data, s); err != nil {
+		return nil, fmt.Errorf("decode the saved state: %w", err)
+	}
+	return s, nil
+}
+
+// Features describes a processor's instruction sets and register layout. It encodes as JSON.
+type Features = task.Features
+
+// LocalCPU returns this machine's features. The caller must not change them.
+func LocalCPU() Features { return task.LocalCPU() }
+
+// Needs is what a restore requires of its host, sandbox and volume.
+type Needs struct {
+	// Monotonic and Boottime are what the sandbox's clocks must start from.
+	Monotonic, Boottime time.Duration
+	// Revive lists the deleted inodes that the volume must link back in.
+	Revive    []uint64
+	HostFiles []fileref.HostFile
+	CPU       Features
+}
+
+// Describe returns what it takes to restore the state of a cut.
+func Describe(state []byte) (Needs, error) {
+	s, err := decodeState(state)
+	if err != nil {
+		return Needs{}, err
+	}
+	return Needs{s.Monotonic, s.Boottime, s.Files.Revive(), s.Files.HostFiles(), s.CPU}, nil
+}

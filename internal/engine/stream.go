@@ -1,0 +1,198 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// lateLimit bounds what ReadOutput returns after the command's end. It is what two pipes
+// can hold, so only the output of processes that were left behind is cut short.
+const lateLimit = 2 << 20
+
+// Copy copies both outputs until no process holds them any more. No cut falls between a
+// read and its write, so at a cut the writers hold exactly what the command has written
+// and the cut lacks. The writers must not block, because a cut waits for them.
+func (s *Session) Copy(ctx context.Context, stdout, stderr io.Writer) error {
+	for buf := make([]byte, 32<<10); ; {
+		err := s.read(ctx, nil, buf, func(n int, isStderr bool) (err error) {
+			if isStderr {
+				_, err = stderr.Write(buf[:n])
+			} else {
+				_, err = stdout.Write(buf[:n])
+			}
+			return err
+		})
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// ReadOutput reads from either output, and takes bytes only if it returns them. It gives
+// io.EOF once no process holds the outputs, or the command has ended and they are empty.
+// A terminal has only the one output.
+func (s *Session) ReadOutput(ctx context.Context, p []byte) (n int, stderr bool, err error) {
+	if len(p) == 0 {
+		return 0, false, nil
+	}
+	if s.late.Load() > lateLimit {
+		return 0, false, io.EOF
+	}
+	err = s.read(ctx, s.done, p, func(got int, isStderr bool) error {
+		n, stderr = got, isStderr
+		return nil
+	})
+	if isClosed(s.done) {
+		s.late.Add(int64(n))
+	}
+	return n, stderr, err
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// read reads once from an output, and calls deliver before any pause can begin. It gives
+// io.EOF when the outputs have ended, or are empty after until is closed.
+func (s *Session) read(ctx context.Context, until <-chan struct{}, p []byte, deliver func(n int, stderr bool) error) error {
+	for {
+		last := isClosed(until)
+		outputs := []*os.File{s.stdout, s.stderr}
+		if s.turn.Add(1)%2 == 0 { // Neither output may starve the other.
+			outputs[0], outputs[1] = outputs[1], outputs[0]
+		}
+		var open []*os.File
+		for _, f := range outputs {
+			if f == nil {
+				continue
+			}
+			var n int
+			var delivery error
+			err := s.outsidePause(ctx, f, func(fd int) (err error) {
+				if n, err = unix.Read(fd, p); n > 0 {
+					delivery = deliver(n, f == s.stderr)
+				}
+				return err
+			})
+			switch {
+			case n > 0:
+				return delivery
+			case errors.Is(err, unix.EAGAIN):
+				open = append(open, f)
+			case err != nil && !errors.Is(err, unix.EIO): // A terminal ends with EIO.
+				return err
+			}
+		}
+		if last || len(open) == 0 {
+			return io.EOF
+		}
+		if err := s.await(ctx, until, unix.EPOLLIN, open...); err != nil {
+			return err
+		}
+	}
+}
+
+// WriteInput writes to the command's input, never during a pause, and returns exactly how
+// much it wrote. Without an input it gives io.ErrClosedPipe.
+func (s *Session) WriteInput(ctx context.Context, p []byte) (done int, err error) {
+	f := s.stdin
+	if s.tty {
+		f = s.stdout
+	}
+	for done < len(p) && err == nil {
+		if f == nil {
+			return 0, io.ErrClosedPipe
+		}
+		err = s.outsidePause(ctx, f, func(fd int) error {
+			n, err := unix.Write(fd, p[done:])
+			done += max(n, 0)
+			return err
+		})
+		if errors.Is(err, unix.EAGAIN) {
+			err = s.await(ctx, nil, unix.EPOLLOUT, f)
+		}
+	}
+	return done, err
+}
+
+// CloseInput ends the command's input for good. It does nothing to a terminal, whose
+// input only the end-of-file character ends.
+func (s *Session) CloseInput() error {
+	if s.stdin == nil {
+		return nil
+	}
+	defer s.stdin.Close()
+	return s.edit(func(record *slot) []int32 {
+		defer func() { record.Stdin = noFD }()
+		return []int32{record.Stdin}
+	})
+}
+
+// outsidePause runs op, which must not block, while the tree is not stopped.
+func (s *Session) outsidePause(ctx context.Context, f *os.File, op func(fd int) error) error {
+	if err := s.tree.streams.enter(ctx); err != nil {
+		return err
+	}
+	defer s.tree.streams.leave()
+	if err := context.Cause(s.ctx); err != nil {
+		return err
+	}
+	return control(f, op)
+}
+
+// await returns when one of files may be ready for events, or until is closed.
+func (s *Session) await(ctx context.Context, until <-chan struct{}, events uint32, files ...*os.File) error {
+	// An epoll set lets the runtime wait for several files, and be interrupted by closing it.
+	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	err = unix.SetNonblock(set, true)
+	waiter := os.NewFile(uintptr(set), "streams")
+	defer waiter.Close()
+	for _, f := range files {
+		err = errors.Join(err, control(f, func(fd int) error {
+			return unix.EpollCtl(set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events})
+		}))
+	}
+	if err != nil {
+		return errors.Join(context.Cause(s.ctx), err)
+	}
+	ready := make(chan struct{})
+	go func() {
+		defer close(ready)
+		awaitReadable(waiter)
+	}()
+	select {
+	case <-ready:
+	case <-until:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+	return nil
+}
+
+// awaitReadable returns when f is readable, closed or past its deadline.
+func awaitReadable(f *os.File) {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = conn.Read(func(fd uintptr) bool {
+		n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		return n != 0
+	})
+}

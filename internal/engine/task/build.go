@@ -1,0 +1,141 @@
+package task
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+const threadFlags = unix.CLONE_VM | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
+
+// A Tree is a process tree that is being restored.
+type Tree struct {
+	// Procs holds the live processes by their pids, init included.
+	Procs map[int]*tracee.Process
+
+	state    *State
+	saved    map[int]*Process
+	threads  map[int]*tracee.Thread
+	init     *tracee.Process
+	ceilings []unix.Rlimit
+}
+
+// Build makes the saved processes and threads under a new init, with their ids, sessions
+// and groups. They are stopped copies of init, with all its capabilities and descriptors.
+// Of their registers only Rip is set so far.
+// It calls founded for each new session before its leader has any child in it.
+func Build(state *State, init *tracee.Process, founded func(leader *tracee.Process) error) (*Tree, error) {
+	steps, err := plan(state.Processes)
+	if err != nil {
+		return nil, err
+	}
+	tree := &Tree{
+		Procs: map[int]*tracee.Process{initPid: init}, threads: map[int]*tracee.Thread{initPid: init.Threads[0]},
+		state: state, saved: map[int]*Process{}, init: init,
+	}
+	for _, p := range state.Processes {
+		tree.saved[p.Pid] = p
+	}
+	var s script
+	queryLimits(&s, &tree.ceilings)
+	if err := s.run(init.Threads[0]); err != nil {
+		return nil, err
+	}
+	for _, st := range steps {
+		if err := tree.take(st, founded); err != nil {
+			return nil, fmt.Errorf("build the process tree: %w", err)
+		}
+	}
+	for _, p := range state.Processes {
+		if len(p.Threads) == 0 {
+			if err := tree.bury(p); err != nil {
+				return nil, fmt.Errorf("restore zombie %d: %w", p.Pid, err)
+			}
+		}
+	}
+	return tree, nil
+}
+
+func (tree *Tree) take(st step, founded func(*tracee.Process) error) (err error) {
+	p := tree.Procs[st.pid]
+	switch st.op {
+	case opFork:
+		return tree.fork(p, tree.saved[st.arg])
+	case opForkHelper:
+		helper, err := p.Threads[0].Clone(0, st.arg)
+		if err == nil {
+			tree.Procs[st.arg] = helper.Process
+		}
+		return err
+	case opRetire:
+		if err = tree.Procs[st.arg].Kill(); err == nil {
+			_, err = p.Call(unix.SYS_WAIT4, st.arg, nil, unix.WALL)
+		}
+		delete(tree.Procs, st.arg)
+	case opSetsid:
+		if _, err = p.Call(unix.SYS_SETSID); err == nil && tree.saved[st.pid] != nil {
+			err = founded(p)
+		}
+	case opSetpgid:
+		_, err = p.Call(unix.SYS_SETPGID, 0, st.arg)
+	case opSubreaper:
+		_, err = p.Call(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, st.arg)
+	}
+	return err
+}
+
+// fork makes a saved process and its threads.
+func (tree *Tree) fork(from *tracee.Process, saved *Process) error {
+	forker := from.Threads[0]
+	if from.NSPid == saved.Parent {
+		forker = tree.threads[saved.ParentThread]
+	}
+	first, err := forker.Clone(saved.Shares|uint64(saved.ExitSignal), saved.Pid)
+	if err != nil {
+		return err
+	}
+	tree.Procs[saved.Pid], tree.threads[saved.Pid] = first.Process, first
+	if len(saved.Threads) == 0 {
+		return nil
+	}
+	// The program may have lowered its limits below what it already holds.
+	var s script
+	for resource, l := range tree.ceilings {
+		if resource != unix.RLIMIT_STACK {
+			s.do("limits", unix.SYS_PRLIMIT64, 0, resource, tracee.Words(l.Max, l.Max), nil)
+		}
+	}
+	if err := errors.Join(first.Process.MoveScratch(saved.Scratch), s.run(first)); err != nil {
+		return err
+	}
+	for i, t := range saved.Threads {
+		if t.Tid == saved.Pid {
+			first.Regs.Rip = t.Regs.Rip
+			continue
+		}
+		source, flags := first, uint64(threadFlags)
+		if t.DirectoriesOf != 0 {
+			source = tree.threads[t.DirectoriesOf]
+		}
+		if t.DirectoriesOf != 0 || i == 0 {
+			flags |= unix.CLONE_FS
+		}
+		if tree.threads[t.Tid], err = source.Clone(flags, t.Tid); err != nil {
+			return err
+		}
+		tree.threads[t.Tid].Regs.Rip = t.Regs.Rip
+	}
+	return nil
+}
+
+func (tree *Tree) bury(saved *Process) error {
+	p := tree.Procs[saved.Pid]
+	delete(tree.Procs, saved.Pid)
+	if _, err := p.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Exited.Name)); err != nil {
+		return err
+	}
+	return p.Exit(saved.Exited.Status)
+}

@@ -1,0 +1,311 @@
+package task
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+const (
+	membarrierGetRegistrations = 1 << 9
+	archGetComponents          = 0x1022
+	archRequestComponent       = 0x1023
+	lastPidFile                = "/proc/sys/kernel/ns_last_pid"
+)
+
+// A capturer holds what the threads of one capture have in common. Its maps are fixed
+// before the threads are read.
+type capturer struct {
+	state   *State
+	files   *fileref.Table
+	procs   map[int]*Process // By the host's id.
+	threads map[*tracee.Thread]*Thread
+
+	init     *tracee.Process
+	initCPUs unix.CPUSet
+	initRoot fileref.ID
+	initOOM  int
+}
+
+// Capture saves the tasks of a stopped tree whose root is the actor's init.
+func Capture(g *tracee.Group, files *fileref.Table) (*State, error) {
+	c := &capturer{state: &State{}, files: files, init: g.Procs[0], procs: map[int]*Process{}, threads: map[*tracee.Thread]*Thread{}}
+	var rootErr, oomErr error
+	c.initRoot, rootErr = files.Add(c.init.Path("root"))
+	c.initOOM, oomErr = readNumber(c.init.Path("oom_score_adj"))
+	if err := errors.Join(rootErr, oomErr, unix.SchedGetaffinity(c.init.Pid, &c.initCPUs)); err != nil {
+		return nil, fmt.Errorf("read init: %w", err)
+	}
+	if err := c.family(g); err != nil {
+		return nil, err
+	}
+	if err := g.Each(c.thread); err != nil {
+		return nil, err
+	}
+	for _, p := range g.Procs[1:] {
+		if err := c.signals(p); err != nil {
+			return nil, err
+		}
+	}
+	return c.state, nil
+}
+
+// Check returns an error if no restore could rebuild the tree. Call it after the pause.
+func (s *State) Check() error {
+	_, err := plan(s.Processes)
+	return err
+}
+
+// sharable lists what a process may share with its parent.
+var sharable = []struct {
+	resource tracee.Resource
+	flag     uint64
+	name     string
+}{
+	{tracee.AddressSpace, unix.CLONE_VM, "memory"},
+	{tracee.Descriptors, unix.CLONE_FILES, "descriptors"},
+	{tracee.Directories, unix.CLONE_FS, "working directory"},
+	{tracee.Handlers, unix.CLONE_SIGHAND, "signal actions"},
+}
+
+// family lists the processes with their relations.
+func (c *capturer) family(g *tracee.Group) error {
+	parents := map[int]*tracee.Thread{}
+	add := func(s tracee.Status) *Process {
+		parent := parents[s.Tgid]
+		p := &Process{Pid: s.NSTgid, Session: max(s.NSSid, initPid), Group: max(s.NSPgid, initPid), Parent: parent.Process.NSPid, ParentThread: parent.NSTid}
+		c.procs[s.Tgid] = p
+		c.state.Processes = append(c.state.Processes, p)
+		return p
+	}
+	for _, p := range g.Procs {
+		for _, t := range p.Threads {
+			for _, child := range t.Children {
+				parents[child] = t
+			}
+		}
+		if p == c.init {
+			continue
+		}
+		saved := add(p.Threads[0].Status)
+		for _, t := range p.Threads {
+			c.threads[t] = &Thread{Tid: t.NSTid}
+			saved.Threads = append(saved.Threads, c.threads[t])
+		}
+	}
+	for _, z := range g.Zombies {
+		if err := add(z).readStat(z.Tgid, true); err != nil {
+			return err
+		}
+	}
+	for _, s := range sharable {
+		for p, other := range tracee.Sharing(s.resource, g.Procs) {
+			if tracee.Compare(s.resource, p.Pid, parents[p.Tgid].Tid) != 0 {
+				return tracee.Unsupported("pid %d, which shares its %s with pid %d but not with its parent", p.NSPid, s.name, other.NSPid)
+			}
+			c.procs[p.Tgid].Shares |= s.flag
+		}
+	}
+	return nil
+}
+
+// readStat reads what only the stat file tells.
+func (p *Process) readStat(tgid int, exited bool) error {
+	b, err := tracee.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", tgid))
+	if err != nil {
+		return err
+	}
+	const firstField, exitSignal, exitCode = 3, 38, 52 // As proc_pid_stat(5) numbers them.
+	open, end := bytes.IndexByte(b, '('), bytes.LastIndexByte(b, ')')
+	fields := bytes.Fields(b[end+1:])
+	if p.ExitSignal, err = strconv.Atoi(string(fields[exitSignal-firstField])); err != nil || !exited {
+		return err
+	}
+	status, err := strconv.Atoi(string(fields[exitCode-firstField]))
+	p.Exited = &Exited{Status: unix.WaitStatus(status), Name: b[open+1 : end]}
+	return err
+}
+
+func readNumber(path string) (int, error) {
+	b, err := tracee.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(bytes.TrimSpace(b)))
+}
+
+// thread saves one thread, and with the first one its process, all in one stop.
+func (c *capturer) thread(t *tracee.Thread) error {
+	var s, more script
+	p := t.Process
+	if t == p.Threads[0] {
+		c.queryReports(&s, p)
+	}
+	if p == c.init {
+		return s.run(t)
+	}
+	saved := c.threads[t]
+	if t == p.Threads[0] {
+		if err := c.queryProcess(&s, p); err != nil {
+			return err
+		}
+	} else if tracee.Compare(tracee.Descriptors, p.Pid, t.Tid) != 0 {
+		return tracee.Unsupported("thread %d of pid %d, which has descriptors of its own", t.NSTid, p.NSPid)
+	}
+	name, word, death := make([]byte, 16), make([]byte, 8), make([]byte, 4)
+	s.get("name", func(uint64) { saved.Name, _, _ = bytes.Cut(name, []byte{0}) }, unix.SYS_PRCTL, unix.PR_GET_NAME, name)
+	s.get("thread id address", func(uint64) { saved.ClearTid = le.Uint64(word) }, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, word)
+	s.get("parent death signal", func(uint64) { saved.ParentDeath = int(le.Uint32(death)) }, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, death)
+	tsc := make([]byte, 4)
+	s.get("time stamp mode", func(uint64) { saved.TSC = uint64(le.Uint32(tsc)) }, unix.SYS_PRCTL, unix.PR_GET_TSC, tsc)
+	s.get("machine check mode", func(v uint64) { saved.MachineCheck = v }, unix.SYS_PRCTL, unix.PR_MCE_KILL_GET)
+	s.get("personality", func(v uint64) { saved.Personality = v }, unix.SYS_PERSONALITY, uint32(0xffffffff))
+	saved.queryAltStack(&s)
+	saved.Credentials.query(&s, &more, t.Status)
+	saved.Regs, saved.Mask, saved.NoNewPrivs = t.Portable(), t.Mask, t.Status.NoNewPrivs
+
+	rseq, err := t.Rseq()
+	saved.Rseq, saved.RseqSize, saved.RseqSignature = rseq.Addr, rseq.Size, rseq.Signature
+	for _, read := range []func(){
+		func() { err = saved.Scheduling.query(&s, t, &c.initCPUs) },
+		func() { err = s.run(t) },
+		func() { err = more.run(t) },
+		func() { saved.Pending, err = capturePending(t, false) },
+		func() { saved.Extended, err = captureExtended(t) },
+		func() { saved.RobustList, err = t.RobustList() },
+		func() { saved.Filters, err = captureFilters(t, c.init.Threads[0].Status.SeccompFilters) },
+		func() { err = c.directories(t, saved) },
+		func() {
+			if t == p.Threads[0] {
+				c.procs[p.Tgid].Pending, err = capturePending(t, true)
+			}
+		},
+	} {
+		if err == nil {
+			read()
+		}
+	}
+	return err
+}
+
+func (c *capturer) queryProcess(s *script, p *tracee.Process) (err error) {
+	saved := c.procs[p.Tgid]
+	if saved.Timers, err = listTimers(p); err != nil {
+		return err
+	}
+	oom, err := readNumber(p.Path("oom_score_adj"))
+	if err != nil {
+		return err
+	}
+	if oom != c.initOOM {
+		saved.OOMScoreAdjust = &oom
+	}
+	saved.queryActions(s)
+	saved.queryTimers(s)
+	queryLimits(s, &saved.Limits)
+	subreaper, components := make([]byte, 4), make([]byte, 8)
+	s.get("subreaper", func(uint64) { saved.Subreaper = !isZero(subreaper) }, unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, subreaper)
+	s.get("dumpable", func(v uint64) { saved.Dumpable = v == 1 }, unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
+	s.get("membarrier", func(v uint64) { saved.Membarrier = v }, unix.SYS_MEMBARRIER, membarrierGetRegistrations)
+	s.get("register permissions", func(uint64) { saved.Tiles = le.Uint64(components)>>tileData&1 != 0 }, unix.SYS_ARCH_PRCTL, archGetComponents, components)
+	return saved.readStat(p.Tgid, p.Pid != p.Tgid)
+}
+
+// queryReports asks a parent which of its children it could wait for as stopped or continued.
+func (c *capturer) queryReports(s *script, parent *tracee.Process) {
+	for _, t := range parent.Threads {
+		for _, pid := range t.Children {
+			if child := c.procs[pid]; len(child.Threads) > 0 {
+				var info tracee.Siginfo
+				s.get("children", func(uint64) { child.Unreported = info.Signal() != 0 },
+					unix.SYS_WAITID, unix.P_PID, child.Pid, info[:], unix.WSTOPPED|unix.WCONTINUED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil)
+			}
+		}
+	}
+}
+
+// LastPid returns the value for [State.LastPid]. It briefly opens a descriptor in init,
+// because the content of the file depends on the reader's namespace.
+func LastPid(init *tracee.Process) (pid int, err error) {
+	var s script
+	text := make([]byte, 16)
+	s.do("last pid", unix.SYS_OPEN, lastPidFile, unix.O_RDONLY)
+	fd := s.last()
+	s.try("last pid", func(r tracee.Result) (err error) {
+		if r.Err == nil {
+			pid, err = strconv.Atoi(string(bytes.TrimSpace(text[:r.Value])))
+		}
+		return errors.Join(r.Err, err)
+	}, unix.SYS_READ, fd, text, len(text))
+	s.do("last pid", unix.SYS_CLOSE, fd)
+	err = s.run(init.Threads[0])
+	return pid, err
+}
+
+func (c *capturer) directories(t *tracee.Thread, saved *Thread) error {
+	p := t.Process
+	for _, earlier := range p.Threads {
+		if earlier == t {
+			break
+		}
+		if tracee.Compare(tracee.Directories, earlier.Tid, t.Tid) == 0 {
+			saved.DirectoriesOf = earlier.NSTid
+			return nil
+		}
+	}
+	if t == p.Threads[0] && c.procs[p.Tgid].Shares&unix.CLONE_FS != 0 {
+		return nil
+	}
+	work, workErr := c.files.Add(t.Path("cwd"))
+	root, rootErr := c.files.Add(t.Path("root"))
+	if err := errors.Join(workErr, rootErr); err != nil {
+		return fmt.Errorf("directories of pid %d: %w", t.NSTid, err)
+	}
+	saved.Directories = &Directories{Work: work, Umask: t.Status.Umask}
+	if root != c.initRoot {
+		saved.Directories.Root = root
+	}
+	return nil
+}
+
+// signals completes a process once all its threads have run their calls. Timers keep
+// running in a pause, so it reads them between two equal readings of the pending signals:
+// otherwise one that fires just then would be saved twice or not at all.
+func (c *capturer) signals(p *tracee.Process) error {
+	saved := c.procs[p.Tgid]
+	saved.Scratch = p.Scratch()
+	for _, t := range p.Threads {
+		saved.Stopped = max(saved.Stopped, int(t.JobStop()))
+	}
+	armed := slices.ContainsFunc(saved.Timers, func(t Timer) bool { return !isZero(t.Setting) })
+	for again := armed || len(saved.Intervals) > 0; again; {
+		var s script
+		saved.queryTimers(&s)
+		if err := s.run(p.Threads[0]); err != nil {
+			return err
+		}
+		again = false
+		reread := func(queue *[][]byte, t *tracee.Thread, shared bool) error {
+			now, err := capturePending(t, shared)
+			again, *queue = again || len(now) != len(*queue), now
+			return err
+		}
+		err := reread(&saved.Pending, p.Threads[0], true)
+		for _, timer := range saved.Timers {
+			if i := slices.IndexFunc(saved.Threads, func(t *Thread) bool { return t.Tid == int(timer.Thread) }); i >= 0 {
+				err = errors.Join(err, reread(&saved.Threads[i].Pending, p.Threads[i], false))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

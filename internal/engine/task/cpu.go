@@ -1,0 +1,87 @@
+package task
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// cpuid returns EAX, EBX, ECX and EDX.
+func cpuid(leaf, subleaf uint32) (r [4]uint32)
+
+// enabledComponents returns the register components that the kernel has turned on.
+func enabledComponents() uint32
+
+// Features describes what a program may have found out about its processor, and so may
+// rely on for the rest of its life.
+type Features struct {
+	// Flags are the instruction sets, in order, by their names in /proc/cpuinfo.
+	Flags []string `json:"flags"`
+	// Layout gives the offset of each component of the extended registers. Signal frames
+	// on a program's stacks have that layout.
+	Layout map[int]uint32 `json:"layout"`
+}
+
+// Missing names what a processor with have lacks to run a program that started with f.
+func (f Features) Missing(have Features) (missing []string) {
+	for _, flag := range f.Flags {
+		if !slices.Contains(have.Flags, flag) {
+			missing = append(missing, flag)
+		}
+	}
+	for _, n := range slices.Sorted(maps.Keys(f.Layout)) {
+		if have.Layout[n] != f.Layout[n] {
+			missing = append(missing, fmt.Sprintf("register component %d at offset %d", n, f.Layout[n]))
+		}
+	}
+	return missing
+}
+
+// LocalCPU returns this machine's features. The caller must not change them.
+func LocalCPU() Features { return localCPU() }
+
+const eax, ebx, ecx, edx = 0, 1, 2, 3
+
+// flagWords lists the bits of CPUID that announce instructions for programs.
+var flagWords = []struct {
+	leaf, subleaf uint32
+	register      int
+	names         map[int]string
+}{
+	{1, 0, ecx, map[int]string{0: "pni", 1: "pclmulqdq", 9: "ssse3", 12: "fma", 13: "cx16", 19: "sse4_1", 20: "sse4_2",
+		22: "movbe", 23: "popcnt", 25: "aes", 26: "xsave", 28: "avx", 29: "f16c", 30: "rdrand"}},
+	{7, 0, ebx, map[int]string{0: "fsgsbase", 3: "bmi1", 5: "avx2", 8: "bmi2", 11: "rtm", 16: "avx512f", 17: "avx512dq",
+		18: "rdseed", 19: "adx", 21: "avx512ifma", 23: "clflushopt", 24: "clwb", 28: "avx512cd", 29: "sha_ni",
+		30: "avx512bw", 31: "avx512vl"}},
+	{7, 0, ecx, map[int]string{1: "avx512vbmi", 4: "ospke", 5: "waitpkg", 6: "avx512_vbmi2", 8: "gfni", 9: "vaes",
+		10: "vpclmulqdq", 11: "avx512_vnni", 12: "avx512_bitalg", 14: "avx512_vpopcntdq", 22: "rdpid", 27: "movdiri", 28: "movdir64b"}},
+	{7, 0, edx, map[int]string{8: "avx512_vp2intersect", 14: "serialize", 16: "tsxldtrk", 22: "amx_bf16", 23: "avx512_fp16",
+		24: "amx_tile", 25: "amx_int8"}},
+	{7, 1, eax, map[int]string{0: "sha512", 1: "sm3", 2: "sm4", 4: "avx_vnni", 5: "avx512_bf16", 7: "cmpccxadd",
+		21: "amx_fp16", 23: "avx_ifma"}},
+	{7, 1, edx, map[int]string{4: "avx_vnni_int8", 5: "avx_ne_convert", 10: "avx_vnni_int16", 19: "avx10", 21: "apx"}},
+	{0xd, 1, eax, map[int]string{0: "xsaveopt", 1: "xsavec", 2: "xgetbv1"}},
+	{0x80000001, 0, ecx, map[int]string{0: "lahf_lm", 5: "abm", 6: "sse4a", 8: "3dnowprefetch", 11: "xop", 16: "fma4", 21: "tbm"}},
+	{0x80000001, 0, edx, map[int]string{27: "rdtscp"}},
+}
+
+var localCPU = sync.OnceValue(func() Features {
+	f := Features{Layout: map[int]uint32{}}
+	for _, w := range flagWords {
+		if highest := cpuid(w.leaf&0x80000000, 0)[eax]; w.leaf > highest {
+			continue
+		}
+		word := cpuid(w.leaf, w.subleaf)[w.register]
+		for bit, name := range w.names {
+			if word>>bit&1 != 0 {
+				f.Flags = append(f.Flags, name)
+			}
+		}
+	}
+	slices.Sort(f.Flags)
+	for n, c := range localLayout().components {
+		f.Layout[n] = uint32(c.offset)
+	}
+	return f
+})

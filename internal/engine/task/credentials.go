@@ -1,0 +1,129 @@
+package task
+
+import (
+	"bytes"
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// Credentials are a thread's ids and capabilities in the actor's user namespace.
+type Credentials struct {
+	// UIDs and GIDs are the real, effective, saved and file system ids.
+	UIDs, GIDs [4]uint32
+	// Groups is the kernel's array of supplementary groups.
+	Groups []byte `cbor:",omitempty"`
+
+	Inheritable, Permitted, Effective, Bounding, Ambient uint64
+	SecureBits                                           uint64 `cbor:",omitempty"`
+}
+
+// query adds the calls that fill c. Those that do not fit go to more.
+func (c *Credentials) query(s, more *script, status tracee.Status) {
+	c.Inheritable, c.Permitted, c.Effective = status.CapInheritable, status.CapPermitted, status.CapEffective
+	c.Bounding, c.Ambient = status.CapBounding, status.CapAmbient
+	ids := func(into *[4]uint32, getAll, setFS uintptr) {
+		b := make([]byte, 12)
+		s.do("ids", getAll, b[:4], b[4:8], b[8:])
+		// Asking for an invalid id changes nothing, and returns the present one.
+		s.get("ids", func(fs uint64) {
+			*into = [4]uint32{le.Uint32(b), le.Uint32(b[4:]), le.Uint32(b[8:]), uint32(fs)}
+		}, setFS, -1)
+	}
+	ids(&c.UIDs, unix.SYS_GETRESUID, unix.SYS_SETFSUID)
+	ids(&c.GIDs, unix.SYS_GETRESGID, unix.SYS_SETFSGID)
+	s.get("secure bits", func(v uint64) { c.SecureBits = v }, unix.SYS_PRCTL, unix.PR_GET_SECUREBITS)
+
+	const usual, most = 16, 65536
+	few := make([]byte, 4*usual)
+	s.try("groups", func(r tracee.Result) error {
+		if errors.Is(r.Err, unix.EINVAL) {
+			all := make([]byte, 4*most)
+			more.get("groups", func(n uint64) { c.Groups = bytes.Clone(all[:4*n]) }, unix.SYS_GETGROUPS, most, all)
+			return nil
+		}
+		if r.Err == nil {
+			c.Groups = few[:4*r.Value]
+		}
+		return r.Err
+	}, unix.SYS_GETGROUPS, usual, few)
+}
+
+// apply adds the calls that give c to a thread which has every capability in all.
+func (c *Credentials) apply(s *script, all uint64) {
+	const noSetuidFixup = 1 << 2 // Keeps the capabilities while the ids change.
+	capset := func(effective, permitted uint64) {
+		header, data := make([]byte, 8), make([]byte, 24)
+		le.PutUint32(header, unix.LINUX_CAPABILITY_VERSION_3)
+		for i, set := range []uint64{effective & all, permitted & all, c.Inheritable & all} {
+			le.PutUint32(data[4*i:], uint32(set))
+			le.PutUint32(data[12+4*i:], uint32(set>>32))
+		}
+		s.do("capabilities", unix.SYS_CAPSET, header, data)
+	}
+	s.do("secure bits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, noSetuidFixup)
+	s.do("groups", unix.SYS_SETGROUPS, len(c.Groups)/4, c.Groups)
+	s.do("group ids", unix.SYS_SETRESGID, c.GIDs[0], c.GIDs[1], c.GIDs[2])
+	s.do("group ids", unix.SYS_SETFSGID, c.GIDs[3])
+	s.do("user ids", unix.SYS_SETRESUID, c.UIDs[0], c.UIDs[1], c.UIDs[2])
+	s.do("user ids", unix.SYS_SETFSUID, c.UIDs[3])
+	capset(all, all)
+	for n := range 64 {
+		if (c.Ambient&all)>>n&1 != 0 {
+			s.do("ambient capabilities", unix.SYS_PRCTL, unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_RAISE, n)
+		}
+		if (all&^c.Bounding)>>n&1 != 0 {
+			s.do("bounding set", unix.SYS_PRCTL, unix.PR_CAPBSET_DROP, n)
+		}
+	}
+	s.do("secure bits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, c.SecureBits)
+	capset(c.Effective, c.Permitted)
+}
+
+// rootCapabilities are what a new command holds in the actor's user namespace: Docker's
+// default set, less raw sockets and device nodes.
+const rootCapabilities = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.CAP_FOWNER | 1<<unix.CAP_FSETID |
+	1<<unix.CAP_KILL | 1<<unix.CAP_SETGID | 1<<unix.CAP_SETUID | 1<<unix.CAP_SETPCAP | 1<<unix.CAP_NET_BIND_SERVICE |
+	1<<unix.CAP_SYS_CHROOT | 1<<unix.CAP_AUDIT_WRITE | 1<<unix.CAP_SETFCAP
+
+// DropPrivilege leaves a new child of init with the capabilities of the actor's root.
+func DropPrivilege(child, init *tracee.Process) error {
+	var s script
+	c := Credentials{Permitted: rootCapabilities, Effective: rootCapabilities, Bounding: rootCapabilities}
+	c.apply(&s, init.Threads[0].Status.CapPermitted)
+	return s.run(child.Threads[0])
+}
+
+// captureFilters returns the seccomp filters that t has beyond the sandbox's own.
+func captureFilters(t *tracee.Thread, inherited int) (filters []Filter, err error) {
+	for n := inherited; n < t.Status.SeccompFilters; n++ {
+		var f Filter
+		if f.Program, f.Flags, err = t.SeccompFilter(n); err != nil {
+			return nil, err
+		}
+		filters = append(filters, f)
+	}
+	return filters, nil
+}
+
+// commonFilters counts the oldest filters that all threads have. They must be added to
+// all at once, or the program could never add another one to all.
+func commonFilters(threads []*Thread) (n int) {
+	for i, f := range threads[0].Filters {
+		for _, t := range threads {
+			if len(t.Filters) <= i || !bytes.Equal(t.Filters[i].Program, f.Program) {
+				return i
+			}
+		}
+	}
+	return len(threads[0].Filters)
+}
+
+func addFilters(s *script, filters []Filter, flags uint64) {
+	for _, f := range filters {
+		program := tracee.Struct{Data: tracee.Words(uint64(len(f.Program)/8), 0), Pointers: map[int]any{8: f.Program}}
+		s.do("seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, f.Flags|flags, program)
+	}
+}

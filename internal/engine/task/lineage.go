@@ -1,0 +1,225 @@
+package task
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A process can only inherit its session, and only from the process that forks it. Its
+// parent may be in another session by now, and the leaders of its session and group may
+// be long gone. This file works out forks and calls that end in a given family all the same.
+
+// A step is one thing that process pid does in rebuilding a tree.
+type step struct {
+	op       op
+	pid, arg int
+}
+
+type op int
+
+const (
+	opFork       op = iota // Fork the saved process arg.
+	opForkHelper           // Fork a helper with the pid arg.
+	opRetire               // End and reap the helper arg.
+	opSetsid
+	opSetpgid   // Join the group arg.
+	opSubreaper // Start (arg 1) or stop (arg 0) adopting orphans.
+)
+
+type planner struct {
+	procs    map[int]*Process
+	order    []*Process
+	children map[int][]*Process
+	taken    map[int]bool
+
+	home    map[int]int  // For a session without its leader, the parent of a stand-in.
+	birth   map[int]int  // The session that a process must be born in, if it matters.
+	adopted map[int]bool // Processes that a helper in their session forks and orphans.
+
+	steps   []step
+	exists  map[int]bool
+	orphans []*Process // To be forked once their session exists.
+	last    []step
+}
+
+// plan returns the steps that build the processes under init.
+func plan(saved []*Process) ([]step, error) {
+	init := &Process{Pid: initPid, Session: initPid, Group: initPid}
+	l := &planner{
+		procs: map[int]*Process{initPid: init}, order: saved, children: map[int][]*Process{}, taken: map[int]bool{initPid: true},
+		home: map[int]int{}, birth: map[int]int{}, adopted: map[int]bool{}, exists: map[int]bool{},
+	}
+	for _, p := range saved {
+		l.procs[p.Pid] = p
+		l.children[p.Parent] = append(l.children[p.Parent], p)
+		l.taken[p.Pid], l.taken[p.Session], l.taken[p.Group] = true, true, true
+		for _, t := range p.Threads {
+			l.taken[t.Tid] = true
+		}
+	}
+	l.findHomes()
+	if err := l.findBirths(); err != nil {
+		return nil, err
+	}
+	l.grow(init)
+	for len(l.orphans) > 0 {
+		i := slices.IndexFunc(l.orphans, func(p *Process) bool { return l.exists[l.birth[p.Pid]] })
+		if i < 0 {
+			return nil, tangled(l.orphans[0])
+		}
+		p := l.orphans[i]
+		l.orphans = slices.Delete(l.orphans, i, i+1)
+		l.adopt(p)
+	}
+	l.joinGroups()
+	slices.Reverse(l.last)
+	return append(l.steps, l.last...), nil
+}
+
+func tangled(p *Process) error {
+	return tracee.Unsupported("pid %d, which no order of forks puts both under pid %d and in session %d", p.Pid, p.Parent, p.Session)
+}
+
+func (l *planner) add(op op, pid, arg int) { l.steps = append(l.steps, step{op, pid, arg}) }
+
+// covers reports whether pid is top or a descendant of it.
+func (l *planner) covers(top, pid int) bool {
+	for pid != top && pid != initPid {
+		pid = l.procs[pid].Parent
+	}
+	return pid == top
+}
+
+// findHomes places the stand-in for each dead session leader. It goes under the deepest
+// process that can only have adopted a member, or else above all members.
+func (l *planner) findHomes() {
+	adopter := map[int]int{}
+	for _, p := range l.order {
+		if l.procs[p.Session] != nil {
+			continue
+		}
+		parent := l.procs[p.Parent]
+		if parent.Session != p.Session && (parent.Session != parent.Pid || parent.Pid == initPid) {
+			if above, ok := adopter[p.Session]; !ok || l.covers(above, parent.Pid) {
+				adopter[p.Session] = parent.Pid
+			}
+		}
+		home, ok := l.home[p.Session]
+		if !ok {
+			home = parent.Pid
+		}
+		for !l.covers(home, parent.Pid) {
+			home = l.procs[home].Parent
+		}
+		l.home[p.Session] = home
+	}
+	maps.Copy(l.home, adopter)
+}
+
+// findBirths decides, from the leaves up, how each process comes by its session.
+func (l *planner) findBirths() error {
+	for _, p := range slices.Backward(l.order) {
+		if p.Session != p.Pid {
+			l.birth[p.Pid] = p.Session
+		}
+		session, parent := l.birth[p.Pid], l.procs[p.Parent]
+		if session == 0 || session == parent.Session {
+			continue
+		}
+		origin, dead := l.home[session]
+		if !dead {
+			origin = session
+		}
+		switch other := l.birth[parent.Pid]; {
+		case l.covers(parent.Pid, origin) && p.Shares == 0:
+			l.adopted[p.Pid] = true
+		case parent.Session == parent.Pid && parent.Pid != initPid && (other == 0 || other == session):
+			l.birth[parent.Pid] = session // The parent forked it before its own setsid.
+		default:
+			return tangled(p)
+		}
+	}
+	return nil
+}
+
+// grow has p, which exists now, take its session and fork its descendants.
+func (l *planner) grow(p *Process) {
+	var later []*Process
+	for _, child := range l.children[p.Pid] {
+		switch session := l.birth[child.Pid]; {
+		case l.adopted[child.Pid]:
+			l.orphans = append(l.orphans, child)
+		case session != 0 && session != p.Session:
+			l.add(opFork, p.Pid, child.Pid)
+			l.grow(child)
+		default:
+			later = append(later, child)
+		}
+	}
+	if p.Session == p.Pid && p.Pid != initPid {
+		l.add(opSetsid, p.Pid, 0)
+	}
+	l.exists[p.Pid] = true
+	for _, session := range slices.Sorted(maps.Keys(l.home)) {
+		if l.home[session] == p.Pid {
+			l.standIn(p.Pid, session)
+			l.add(opSetsid, session, 0)
+		}
+	}
+	for _, child := range later {
+		l.add(opFork, p.Pid, child.Pid)
+		l.grow(child)
+	}
+}
+
+// standIn has parent fork a helper that stays until the end.
+func (l *planner) standIn(parent, pid int) {
+	l.add(opForkHelper, parent, pid)
+	l.last = append(l.last, step{opRetire, parent, pid})
+	l.exists[pid], l.taken[pid] = true, true
+}
+
+func (l *planner) freePid() int {
+	pid := initPid
+	for l.taken[pid] {
+		pid++
+	}
+	return pid
+}
+
+// adopt forks p in its session and orphans it, so that it falls to its parent.
+func (l *planner) adopt(p *Process) {
+	leader, helper := l.birth[p.Pid], l.freePid()
+	l.add(opForkHelper, leader, helper)
+	l.add(opFork, helper, p.Pid)
+	l.add(opSubreaper, p.Parent, 1)
+	l.add(opRetire, leader, helper)
+	l.add(opSubreaper, p.Parent, 0)
+	l.grow(p)
+}
+
+// joinGroups founds each process group, and then has its members join it.
+func (l *planner) joinGroups() {
+	founded := map[int]bool{}
+	for _, p := range l.order {
+		if p.Group == p.Session || founded[p.Group] {
+			continue
+		}
+		founded[p.Group] = true
+		leader := l.procs[p.Group]
+		if leader == nil {
+			l.standIn(p.Pid, p.Group)
+		}
+		l.add(opSetpgid, p.Group, p.Group)
+		if leader != nil && leader.Group != p.Group {
+			l.standIn(leader.Pid, l.freePid()) // It keeps the group alive when the leader leaves.
+		}
+	}
+	for _, p := range l.order {
+		if p.Session != p.Pid {
+			l.add(opSetpgid, p.Pid, p.Group)
+		}
+	}
+}

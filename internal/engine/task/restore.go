@@ -1,0 +1,229 @@
+package task
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// eachLive calls f for every live process, parents first.
+func (tree *Tree) eachLive(f func(*Process, *tracee.Process) error) error {
+	for _, saved := range tree.state.Processes {
+		if len(saved.Threads) > 0 {
+			if err := f(saved, tree.Procs[saved.Pid]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// EnterDirectories gives the threads their working directories and umasks.
+func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
+	return tree.eachLive(func(saved *Process, p *tracee.Process) error {
+		for _, t := range saved.Threads {
+			if t.Directories == nil {
+				continue
+			}
+			fd, err := files.Open(p, t.Directories.Work, unix.O_PATH)
+			if err != nil {
+				return fmt.Errorf("working directory of pid %d: %w", t.Tid, err)
+			}
+			var s script
+			s.do("working directory", unix.SYS_FCHDIR, fd)
+			s.do("working directory", unix.SYS_CLOSE, fd)
+			s.do("umask", unix.SYS_UMASK, t.Directories.Umask)
+			if err := s.run(tree.threads[t.Tid]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// EnterRoots confines the threads that had changed their root. No file can be opened by
+// its saved path in them afterwards.
+func (tree *Tree) EnterRoots(files *fileref.Opener) error {
+	scripts := map[int]*script{}
+	err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
+		for _, t := range saved.Threads {
+			if t.Directories == nil || t.Directories.Root == 0 {
+				continue
+			}
+			root, err := files.Open(p, t.Directories.Root, unix.O_PATH)
+			if err != nil {
+				return fmt.Errorf("root directory of pid %d: %w", t.Tid, err)
+			}
+			s := new(script)
+			s.do("root directory", unix.SYS_OPEN, ".", unix.O_PATH)
+			work := s.last()
+			s.do("root directory", unix.SYS_FCHDIR, root)
+			s.do("root directory", unix.SYS_CHROOT, ".")
+			s.do("root directory", unix.SYS_FCHDIR, work)
+			s.do("root directory", unix.SYS_CLOSE, work)
+			s.do("root directory", unix.SYS_CLOSE, root)
+			scripts[t.Tid] = s
+		}
+		return nil
+	})
+	for tid, s := range scripts {
+		if err == nil {
+			err = s.run(tree.threads[tid])
+		}
+	}
+	return err
+}
+
+// Finish restores all that is left, once memory and descriptors are in place. The threads
+// then carry on from the cut when their group is released.
+func (tree *Tree) Finish() error {
+	if err := tree.eachLive(tree.stopJob); err != nil {
+		return err
+	}
+	if err := tree.eachLive(tree.finishProcess); err != nil {
+		return err
+	}
+	// Whatever changes credentials in a shared address space undoes this for all.
+	if err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
+		var s script
+		s.do("dumpable", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, flag(saved.Dumpable))
+		saved.armTimers(&s)
+		return s.run(p.Threads[0])
+	}); err != nil {
+		return err
+	}
+	return tree.setLastPid()
+}
+
+func flag(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// stopJob repeats the last stop or continuation of a process, and its parent's wait for it.
+func (tree *Tree) stopJob(saved *Process, p *tracee.Process) (err error) {
+	switch {
+	case saved.Stopped != 0:
+		if err = p.StopJob(unix.Signal(saved.Stopped)); err == nil && !saved.Unreported {
+			_, err = tree.Procs[saved.Parent].Call(unix.SYS_WAITID, unix.P_PID, saved.Pid, nil, unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
+		}
+	case saved.Unreported:
+		if err = p.StopJob(unix.SIGSTOP); err == nil {
+			// The parent is told once the thread has run again.
+			err = p.Run(tracee.NewCall(unix.SYS_KILL, saved.Pid, unix.SIGCONT))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("job control of pid %d: %w", saved.Pid, err)
+	}
+	return nil
+}
+
+func (tree *Tree) finishProcess(saved *Process, p *tracee.Process) error {
+	first := p.Threads[0]
+	if saved.OOMScoreAdjust != nil {
+		if err := os.WriteFile(p.Path("oom_score_adj"), []byte(strconv.Itoa(*saved.OOMScoreAdjust)), 0); err != nil {
+			return err
+		}
+	}
+	if err := saved.createTimers(first); err != nil {
+		return err
+	}
+	var s script
+	saved.applyActions(&s)
+	queue(&s, saved.Pid, 0, saved.Pending)
+	s.do("subreaper", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, flag(saved.Subreaper))
+	for command := uint64(1); command != 0; command <<= 1 {
+		if saved.Membarrier&command != 0 {
+			s.do("membarrier", unix.SYS_MEMBARRIER, command)
+		}
+	}
+	if saved.Tiles {
+		s.do("register permissions", unix.SYS_ARCH_PRCTL, archRequestComponent, tileData)
+	}
+	common := commonFilters(saved.Threads)
+	addFilters(&s, saved.Threads[0].Filters[:common], unix.SECCOMP_FILTER_FLAG_TSYNC)
+	if saved.Exited != nil {
+		s.do("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Exited.Name))
+		saved.Threads[0].Credentials.apply(&s, tree.init.Threads[0].Status.CapPermitted)
+	}
+	if err := s.run(first); err != nil {
+		return err
+	}
+	if saved.Exited != nil {
+		if err := p.ExitLeader(saved.Exited.Status.ExitStatus()); err != nil {
+			return fmt.Errorf("end the first thread of pid %d: %w", saved.Pid, err)
+		}
+	}
+	for _, t := range saved.Threads {
+		if err := tree.finishThread(saved, t, common); err != nil {
+			return err
+		}
+	}
+	applyLimits(&s, saved.Pid, saved.Limits, tree.ceilings)
+	return s.run(p.Threads[0])
+}
+
+func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int) error {
+	const robustListSize = 24
+	t := tree.threads[saved.Tid]
+	var s script
+	s.do("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Name))
+	s.do("thread id address", unix.SYS_SET_TID_ADDRESS, saved.ClearTid)
+	s.do("robust list", unix.SYS_SET_ROBUST_LIST, saved.RobustList, robustListSize)
+	s.do("personality", unix.SYS_PERSONALITY, saved.Personality)
+	s.do("time stamp mode", unix.SYS_PRCTL, unix.PR_SET_TSC, saved.TSC)
+	s.do("machine check mode", unix.SYS_PRCTL, unix.PR_MCE_KILL, unix.PR_MCE_KILL_SET, saved.MachineCheck)
+	if saved.Rseq != 0 {
+		s.do("restartable sequences", unix.SYS_RSEQ, saved.Rseq, saved.RseqSize, 0, saved.RseqSignature)
+	}
+	if saved.AltStack != nil {
+		s.do("signal stack", unix.SYS_SIGALTSTACK, saved.AltStack, nil)
+	}
+	queue(&s, p.Pid, saved.Tid, saved.Pending)
+	addFilters(&s, saved.Filters[commonFilters:], 0)
+	if saved.NoNewPrivs {
+		s.do("no new privileges", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
+	}
+	if err := saved.Scheduling.apply(&s, t); err != nil {
+		return err
+	}
+	saved.Credentials.apply(&s, tree.init.Threads[0].Status.CapPermitted)
+	s.do("parent death signal", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, saved.ParentDeath)
+	if err := s.run(t); err != nil {
+		return err
+	}
+	t.Regs, t.Mask = saved.Regs, saved.Mask
+	return restoreExtended(t, saved.Extended)
+}
+
+// setLastPid has init write the file, because the namespace that it changes is the
+// writer's. The sandbox's own view of it may be read-only.
+func (tree *Tree) setLastPid() error {
+	file, err := os.OpenFile(lastPidFile, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	fds, err := tree.init.GiveFDs([]int{int(file.Fd())})
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	var s script
+	text := strconv.Itoa(tree.state.LastPid)
+	s.try("last pid", func(r tracee.Result) error {
+		if errors.Is(r.Err, unix.EINVAL) {
+			return nil // This host's pids end sooner, so they start over.
+		}
+		return r.Err
+	}, unix.SYS_WRITE, fds[0], text, len(text))
+	s.do("last pid", unix.SYS_CLOSE, fds[0])
+	return s.run(tree.init.Threads[0])
+}

@@ -1,0 +1,90 @@
+package task
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// Scheduling is how a thread competes for processors and disks.
+type Scheduling struct {
+	Policy     uint32 `cbor:",omitempty"`
+	Flags      uint64 `cbor:",omitempty"`
+	Nice       int32  `cbor:",omitempty"`
+	Priority   uint32 `cbor:",omitempty"`
+	IOPriority uint64 `cbor:",omitempty"`
+	TimerSlack uint64
+	// CPUs is set only if the program has narrowed what init may use.
+	CPUs []int `cbor:",omitempty"`
+}
+
+const ioprioWhoProcess = 1
+
+func (c *Scheduling) query(s *script, t *tracee.Thread, initCPUs *unix.CPUSet) error {
+	s.get("timer slack", func(v uint64) { c.TimerSlack = v }, unix.SYS_PRCTL, unix.PR_GET_TIMERSLACK)
+	s.get("I/O priority", func(v uint64) { c.IOPriority = v }, unix.SYS_IOPRIO_GET, ioprioWhoProcess, 0)
+	var cpus unix.CPUSet
+	attr, err := unix.SchedGetAttr(t.Tid, 0)
+	if err = errors.Join(err, unix.SchedGetaffinity(t.Tid, &cpus)); err != nil {
+		return fmt.Errorf("scheduling of pid %d: %w", t.NSTid, err)
+	}
+	c.Policy, c.Flags, c.Nice, c.Priority = attr.Policy, attr.Flags&unix.SCHED_FLAG_RESET_ON_FORK, attr.Nice, attr.Priority
+	if cpus != *initCPUs {
+		for cpu := 0; len(c.CPUs) < cpus.Count(); cpu++ {
+			if cpus.IsSet(cpu) {
+				c.CPUs = append(c.CPUs, cpu)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Scheduling) apply(s *script, t *tracee.Thread) error {
+	s.do("timer slack", unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, c.TimerSlack)
+	const classShift = 13 // Without a class the priority follows the nice value.
+	if c.IOPriority>>classShift != 0 {
+		s.do("I/O priority", unix.SYS_IOPRIO_SET, ioprioWhoProcess, 0, c.IOPriority)
+	}
+	if err := unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Policy: c.Policy, Flags: c.Flags, Nice: c.Nice, Priority: c.Priority}, 0); err != nil {
+		return fmt.Errorf("scheduling of pid %d: %w", t.NSTid, err)
+	}
+	if c.CPUs == nil {
+		return nil
+	}
+	var cpus unix.CPUSet
+	for _, cpu := range c.CPUs {
+		cpus.Set(cpu)
+	}
+	err := unix.SchedSetaffinity(t.Tid, &cpus)
+	if errors.Is(err, unix.EINVAL) {
+		slog.Warn("a restored thread may run on any processor, because this host has none of those it chose", "tid", t.NSTid, "cpus", c.CPUs)
+		return nil
+	}
+	return err
+}
+
+const limitCount = unix.RLIMIT_RTTIME + 1
+
+func queryLimits(s *script, into *[]unix.Rlimit) {
+	for resource := range limitCount {
+		b := make([]byte, 16)
+		s.get("limits", func(uint64) {
+			*into = append(*into, unix.Rlimit{Cur: le.Uint64(b), Max: le.Uint64(b[8:])})
+		}, unix.SYS_PRLIMIT64, 0, resource, nil, b)
+	}
+}
+
+// applyLimits sets limits as far as ceilings, which nothing in a sandbox can raise, allow.
+func applyLimits(s *script, pid int, limits, ceilings []unix.Rlimit) {
+	for resource, l := range limits[:min(len(limits), len(ceilings))] {
+		ceiling := ceilings[resource].Max
+		if l.Cur > ceiling {
+			slog.Warn("a restored process has a lower limit, because this host allows no more", "pid", pid, "resource", resource, "was", l.Cur, "now", ceiling)
+		}
+		s.do("limits", unix.SYS_PRLIMIT64, 0, resource, tracee.Words(min(l.Cur, ceiling), min(l.Max, ceiling)), nil)
+	}
+}

@@ -1,0 +1,95 @@
+package task
+
+import (
+	"bytes"
+	"iter"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+const (
+	actionSize = 32
+	sigsetSize = 8
+)
+
+// catchable yields the signals that can have an action.
+func catchable() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for sig := 1; sig <= 64; sig++ {
+			if sig != int(unix.SIGKILL) && sig != int(unix.SIGSTOP) && !yield(sig) {
+				return
+			}
+		}
+	}
+}
+
+func isZero(b []byte) bool { return len(bytes.TrimRight(b, "\x00")) == 0 }
+
+func (p *Process) queryActions(s *script) {
+	p.Actions = map[int][]byte{}
+	for sig := range catchable() {
+		action := make([]byte, actionSize)
+		s.get("signal actions", func(uint64) {
+			if !isZero(action) {
+				p.Actions[sig] = action
+			}
+		}, unix.SYS_RT_SIGACTION, sig, nil, action, sigsetSize)
+	}
+}
+
+// applyActions also drops the signals that the restore itself has caused so far.
+func (p *Process) applyActions(s *script) {
+	const ignore = 1
+	for sig := range catchable() {
+		action := make([]byte, actionSize)
+		copy(action, p.Actions[sig])
+		s.do("signal actions", unix.SYS_RT_SIGACTION, sig, tracee.Words(ignore, 0, 0, 0), nil, sigsetSize)
+		s.do("signal actions", unix.SYS_RT_SIGACTION, sig, action, nil, sigsetSize)
+	}
+}
+
+// capturePending returns the siginfo of each signal in one of t's two queues.
+func capturePending(t *tracee.Thread, shared bool) (pending [][]byte, err error) {
+	infos, err := t.Pending(shared)
+	bare := t.Status.Pending
+	if shared {
+		bare = t.Status.SharedPending
+	}
+	for _, info := range infos {
+		pending = append(pending, bytes.TrimRight(info[:], "\x00"))
+		bare &^= 1 << (info.Signal() - 1)
+	}
+	// A signal has no siginfo if the kernel was out of room when it was sent.
+	for sig := range catchable() {
+		if bare>>(sig-1)&1 != 0 {
+			pending = append(pending, []byte{byte(sig)})
+		}
+	}
+	return pending, err
+}
+
+// queue adds the calls by which a thread sends signals to itself or, if tid is 0, by
+// which the first thread sends them to its process. Nobody else may choose the siginfo.
+func queue(s *script, pid, tid int, pending [][]byte) {
+	for _, saved := range pending {
+		var info tracee.Siginfo
+		copy(info[:], saved)
+		if tid == 0 {
+			s.do("pending signals", unix.SYS_RT_SIGQUEUEINFO, pid, info.Signal(), info[:])
+		} else {
+			s.do("pending signals", unix.SYS_RT_TGSIGQUEUEINFO, pid, tid, info.Signal(), info[:])
+		}
+	}
+}
+
+func (t *Thread) queryAltStack(s *script) {
+	const onStack, disabled = 1, 2
+	stack := make([]byte, 24)
+	s.get("signal stack", func(uint64) {
+		if stack[8] &^= onStack; stack[8]&disabled == 0 {
+			t.AltStack = stack
+		}
+	}, unix.SYS_SIGALTSTACK, nil, stack)
+}

@@ -1,0 +1,120 @@
+// Package task saves and restores what the kernel keeps for processes and threads,
+// apart from their memory and descriptors: ids and family, registers, signals, timers,
+// credentials, limits and directories.
+package task
+
+import (
+	"encoding/binary"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/fileref"
+)
+
+var le = binary.LittleEndian
+
+// initPid is the pid of the actor's init, which is never saved.
+const initPid = 1
+
+// State is the saved form of a process tree. All ids are as the actor sees them.
+type State struct {
+	// Processes has each parent before its children.
+	Processes []*Process
+	// LastPid is the last id that the namespace handed out.
+	LastPid int
+}
+
+// A Process is a live process, or a zombie if it has no threads.
+type Process struct {
+	Pid, Session, Group int
+	// Parent is the parent process, and ParentThread its thread that has the child.
+	Parent, ParentThread int
+	ExitSignal           int
+	// Shares holds clone's flags for what it shares with its parent.
+	Shares uint64 `cbor:",omitempty"`
+	// Exited is set if the first thread has exited.
+	Exited *Exited `cbor:",omitempty"`
+	// Threads are the live threads, the first one first.
+	Threads []*Thread `cbor:",omitempty"`
+	// Scratch is an address at which the tracer's scratch memory fits among the mappings.
+	Scratch uint64 `cbor:",omitempty"`
+
+	// Actions holds the kernel's sigaction for each signal that has any field set.
+	Actions map[int][]byte `cbor:",omitempty"`
+	// Pending holds the siginfo of each signal that waits for any thread, in order.
+	Pending [][]byte `cbor:",omitempty"`
+	// Stopped is the signal that has stopped the process, or 0.
+	Stopped int `cbor:",omitempty"`
+	// Unreported says that the parent can still wait for the last stop or continuation.
+	Unreported bool `cbor:",omitempty"`
+
+	// Intervals holds the itimerval of each running interval timer.
+	Intervals map[int][]byte `cbor:",omitempty"`
+	Timers    []Timer        `cbor:",omitempty"`
+
+	Limits    []unix.Rlimit `cbor:",omitempty"`
+	Subreaper bool          `cbor:",omitempty"`
+	Dumpable  bool          `cbor:",omitempty"`
+	// Membarrier holds the commands by which the process has registered, as bits.
+	Membarrier uint64 `cbor:",omitempty"`
+	// Tiles says that the process has been allowed to use the AMX registers.
+	Tiles bool `cbor:",omitempty"`
+	// OOMScoreAdjust is set if it differs from init's.
+	OOMScoreAdjust *int `cbor:",omitempty"`
+}
+
+// Exited is what remains of a thread that has exited.
+type Exited struct {
+	Status unix.WaitStatus
+	Name   []byte
+}
+
+// A Thread is a live thread.
+type Thread struct {
+	Tid  int
+	Name []byte
+	Regs unix.PtraceRegs
+	// Extended holds the other registers, whatever this processor's layout.
+	Extended Extended
+
+	Mask    uint64
+	Pending [][]byte `cbor:",omitempty"`
+	// AltStack is the kernel's stack_t, if the thread has one.
+	AltStack    []byte `cbor:",omitempty"`
+	ParentDeath int    `cbor:",omitempty"`
+
+	ClearTid      uint64 `cbor:",omitempty"`
+	RobustList    uint64 `cbor:",omitempty"`
+	Rseq          uint64 `cbor:",omitempty"`
+	RseqSize      uint32 `cbor:",omitempty"`
+	RseqSignature uint32 `cbor:",omitempty"`
+
+	Credentials Credentials
+	NoNewPrivs  bool `cbor:",omitempty"`
+	// Filters are the seccomp filters that the actor has added, the oldest first.
+	Filters []Filter `cbor:",omitempty"`
+
+	Scheduling  Scheduling
+	Personality uint64 `cbor:",omitempty"`
+	// TSC and MachineCheck are the modes that prctl has set.
+	TSC, MachineCheck uint64
+
+	// Directories is nil if the thread shares them: with the earlier thread
+	// DirectoriesOf if that is set, or else with its parent.
+	Directories   *Directories `cbor:",omitempty"`
+	DirectoriesOf int          `cbor:",omitempty"`
+}
+
+// Directories are a thread's place in the file system.
+type Directories struct {
+	Work fileref.ID
+	// Root is zero unless the thread has changed it.
+	Root  fileref.ID `cbor:",omitempty"`
+	Umask uint32
+}
+
+// A Filter is a seccomp program and the flags that it was added with.
+type Filter struct {
+	Program []byte
+	Flags   uint64 `cbor:",omitempty"`
+}

@@ -1,0 +1,138 @@
+package task
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A Timer is a POSIX timer.
+type Timer struct {
+	ID, Clock int32
+	// Notify, Signal, Value and Thread are the fields of its sigevent.
+	Notify, Signal int32
+	Value          uint64
+	Thread         int32 `cbor:",omitempty"`
+	// Setting is the kernel's itimerspec: the interval, then the time left.
+	Setting []byte
+}
+
+const (
+	notifySignal   = 0
+	notifyNone     = 1
+	notifyThreadID = 4
+)
+
+// listTimers reads all of a process's timers but their settings, in order of id.
+func listTimers(p *tracee.Process) (timers []Timer, err error) {
+	text, err := tracee.ReadFile(p.Path("timers"))
+	for r := bytes.NewReader(bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("/"), []byte(" ")), []byte("."), []byte(" "))); err == nil && r.Len() > 0; {
+		var t Timer
+		var how, whom string
+		var target int
+		if _, err := fmt.Fscanf(r, "ID: %d\nsignal: %d %x\nnotify: %s %s %d\nClockID: %d\n", &t.ID, &t.Signal, &t.Value, &how, &whom, &target, &t.Clock); err != nil {
+			return nil, fmt.Errorf("parse the timers of pid %d: %w", p.NSPid, err)
+		}
+		if i := slices.IndexFunc(p.Threads, func(t *tracee.Thread) bool { return t.Tid == target }); whom == "tid" && i >= 0 {
+			t.Notify, t.Thread = notifyThreadID, int32(p.Threads[i].NSTid)
+		} else if how == "none" || whom == "tid" {
+			t.Notify = notifyNone // Nobody hears of a timer whose thread has exited.
+		}
+		if err := t.nameClock(p); err != nil {
+			return nil, err
+		}
+		timers = append(timers, t)
+	}
+	slices.SortFunc(timers, func(a, b Timer) int { return int(a.ID - b.ID) })
+	return timers, err
+}
+
+// nameClock makes a clock that means "the processor time of the calling thread" name
+// that thread. The kernel does not tell who called, so it must be beyond doubt.
+func (t *Timer) nameClock(p *tracee.Process) error {
+	const perThread, kind, schedulerTime = 4, 3, 2
+	if t.Clock == unix.CLOCK_THREAD_CPUTIME_ID {
+		t.Clock = ^0<<3 | perThread | schedulerTime
+	}
+	if t.Clock >= 0 || t.Clock&perThread == 0 || ^(t.Clock>>3) != 0 {
+		return nil
+	}
+	owner := t.Thread
+	if len(p.Threads) == 1 {
+		owner = int32(p.Threads[0].NSTid)
+	}
+	if owner == 0 {
+		return tracee.Unsupported("timer %d of pid %d, which counts the processor time of an unknown thread", t.ID, p.NSPid)
+	}
+	t.Clock = ^owner<<3 | perThread | t.Clock&kind
+	return nil
+}
+
+func (p *Process) queryTimers(s *script) {
+	p.Intervals = map[int][]byte{}
+	for which := range 3 {
+		setting := make([]byte, 32)
+		s.get("interval timers", func(uint64) {
+			if !isZero(setting) {
+				p.Intervals[which] = setting
+			}
+		}, unix.SYS_GETITIMER, which, setting)
+	}
+	for i := range p.Timers {
+		p.Timers[i].Setting = make([]byte, 32)
+		s.do("timers", unix.SYS_TIMER_GETTIME, p.Timers[i].ID, p.Timers[i].Setting)
+	}
+}
+
+// createTimers makes the timers, unarmed. The kernel hands out ids in order, so it makes
+// and deletes those in between.
+func (p *Process) createTimers(t *tracee.Thread) error {
+	var s script
+	var next int32
+	create := func(clock int32, event []byte) {
+		id, want := make([]byte, 4), next
+		s.try("timers", func(r tracee.Result) error {
+			if got := int32(le.Uint32(id)); r.Err == nil && got != want {
+				return fmt.Errorf("got id %d for %d", got, want)
+			}
+			return r.Err
+		}, unix.SYS_TIMER_CREATE, clock, event, id)
+		next++
+	}
+	for _, timer := range p.Timers {
+		for next < timer.ID {
+			create(unix.CLOCK_MONOTONIC, nil)
+			s.do("timers", unix.SYS_TIMER_DELETE, next-1)
+			if len(s.calls) > 4096 {
+				if err := s.run(t); err != nil {
+					return err
+				}
+			}
+		}
+		event := make([]byte, 64)
+		le.PutUint64(event, timer.Value)
+		le.PutUint32(event[8:], uint32(timer.Signal))
+		le.PutUint32(event[12:], uint32(timer.Notify))
+		le.PutUint32(event[16:], uint32(timer.Thread))
+		create(timer.Clock, event)
+	}
+	return s.run(t)
+}
+
+func (p *Process) armTimers(s *script) {
+	for which, saved := range p.Intervals {
+		setting := bytes.Clone(saved)
+		if which == unix.ITIMER_REAL && isZero(setting[16:]) {
+			// It has fired, and would start again when its signal is taken.
+			copy(setting[16:], setting[:16])
+		}
+		s.do("interval timers", unix.SYS_SETITIMER, which, setting, nil)
+	}
+	for _, t := range p.Timers {
+		s.do("timers", unix.SYS_TIMER_SETTIME, t.ID, 0, t.Setting, nil)
+	}
+}

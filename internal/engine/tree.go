@@ -1,0 +1,218 @@
+// Package engine captures a running process tree and restores it in another sandbox.
+// It knows nothing of clusters or stores: a cut leaves pages in a stage and returns a
+// blob of state, and a restore takes the same back.
+//
+// Its subpackages each own one kind of state. This package runs them in order, and starts
+// the commands that make up the tree.
+//
+// Lock order: Tree.cutting, Tree.tracing, Tree.streams, Tree.mu.
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/stage"
+)
+
+// ErrClosed is returned by a tree, and by its sessions, after Close.
+var ErrClosed = errors.New("the engine has let go of the actor")
+
+// Config names the parts of an actor that the engine works on.
+type Config struct {
+	// Sandbox must have been started with the program from package stub as its init.
+	Sandbox   *sandbox.Sandbox
+	Stage     *stage.Stage
+	HostFiles *fileref.Cache
+}
+
+// A Tree is the processes of one actor. Goroutines may share it.
+type Tree struct {
+	config  Config
+	initMem *os.File
+	ctx     context.Context // Ends at Close.
+	cancel  context.CancelCauseFunc
+
+	cutting sync.Mutex // Guards the trackers.
+	memory  *memory.Tracker
+	shared  *shmem.Tracker
+	files   *fds.Tracker
+	finder  fileref.Finder
+
+	tracing chan struct{} // Holds a token while any thread of the actor is traced.
+	streams gate          // Shut while the whole tree is stopped.
+
+	mu       sync.Mutex
+	held     *pause
+	sessions map[string]*Session
+	alarms   map[int]*time.Timer // By the host's id of the thread.
+}
+
+// Attach takes charge of a new sandbox, or of one that has outlived its worker. The
+// first cut then holds everything, unless a restore comes before it.
+func Attach(c Config) (*Tree, error) {
+	mem, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", c.Sandbox.Pid()), os.O_RDWR, 0)
+	if err != nil {
+		return nil, fmt.Errorf("attach to init: %w", err)
+	}
+	t := &Tree{
+		config: c, initMem: mem, tracing: make(chan struct{}, 1), streams: newGate(),
+		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox),
+		sessions: map[string]*Session{}, alarms: map[int]*time.Timer{},
+	}
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	if err := t.openSessions(); err != nil {
+		return nil, errors.Join(fmt.Errorf("attach to init: %w", err), t.Close())
+	}
+	return t, nil
+}
+
+// Close lets go of the actor without killing it. A tree that a cut holds runs on, so
+// kill its sandbox first if it must not. A restored tree that was never resumed dies.
+func (t *Tree) Close() error {
+	t.cancel(ErrClosed)
+	t.cutting.Lock()
+	defer t.cutting.Unlock()
+	var err error
+	if p := t.takeHeld(); p != nil {
+		err = p.end(p.restored)
+	}
+	t.tracing <- struct{}{}
+	defer func() { <-t.tracing }()
+	t.cancelAlarms()
+	for _, s := range t.Sessions() {
+		s.closeFiles()
+	}
+	t.memory.Close()
+	t.shared.Close()
+	t.initMem.Close()
+	return err
+}
+
+// Resume lets a tree that a cut or a restore holds run. It does nothing to a running one.
+func (t *Tree) Resume() error {
+	if p := t.takeHeld(); p != nil {
+		return p.end(false)
+	}
+	return context.Cause(t.ctx)
+}
+
+func (t *Tree) hold(p *pause) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.held = p
+}
+
+func (t *Tree) takeHeld() (p *pause) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p, t.held = t.held, nil
+	return p
+}
+
+// bound returns a context that also ends at Close.
+func (t *Tree) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(t.ctx, func() { cancel(ErrClosed) })
+	return ctx, func() { stop(); cancel(nil) }
+}
+
+// A pause is a stop of the whole tree or of one thread.
+type pause struct {
+	*tracee.Group
+	tree     *Tree
+	whole    bool
+	restored bool
+}
+
+// stop stops the whole tree if tid is 0, or else that thread.
+func (t *Tree) stop(ctx context.Context, tid int, limit time.Duration) (_ *pause, err error) {
+	select {
+	case t.tracing <- struct{}{}:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	p := &pause{tree: t, whole: tid == 0}
+	if p.whole {
+		t.streams.shut()
+	}
+	monotonic, _ := t.config.Sandbox.Clocks()
+	options := tracee.Options{Limit: limit, ClockOffset: monotonic - tracee.Monotonic()}
+	switch err = t.checkRunnable(); {
+	case err != nil:
+	case p.whole:
+		p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
+	default:
+		p.Group, err = tracee.StopThread(ctx, tid, options)
+	}
+	if err != nil {
+		p.unlock()
+		return nil, err
+	}
+	return p, nil
+}
+
+// checkRunnable returns an error if the actor's threads could not run injected calls.
+func (t *Tree) checkRunnable() error {
+	select {
+	case <-t.ctx.Done():
+		return ErrClosed
+	case <-t.config.Sandbox.Done():
+		return sandbox.ErrGone
+	default:
+	}
+	freeze, err := os.ReadFile(filepath.Join(t.config.Sandbox.Cgroup().UnifiedPath(), "cgroup.freeze"))
+	if bytes.HasPrefix(freeze, []byte("1")) {
+		return fmt.Errorf("the actor is frozen: %w", tracee.ErrBusy)
+	}
+	return err
+}
+
+// end lets the threads go. With discard, the processes made in the pause die instead.
+func (p *pause) end(discard bool) error {
+	defer p.unlock()
+	release := p.Release
+	if discard {
+		release = p.Discard
+	}
+	alarms, err := release()
+	if p.whole {
+		p.tree.cancelAlarms()
+	}
+	p.tree.setAlarms(alarms)
+	return err
+}
+
+func (p *pause) unlock() {
+	if p.whole {
+		p.tree.streams.open()
+	}
+	<-p.tree.tracing
+}
+
+// threadLimit is how long one thread may take to stop. Nothing else waits for it.
+const threadLimit = 5 * time.Second
+
+// inInit runs f with init stopped and the rest of the tree running.
+func (t *Tree) inInit(ctx context.Context, f func(init *tracee.Process) error) error {
+	ctx, cancel := t.bound(ctx)
+	defer cancel()
+	p, err := t.stop(ctx, t.config.Sandbox.Pid(), threadLimit)
+	if err != nil {
+		return err
+	}
+	err = f(p.Procs[0])
+	return errors.Join(err, p.end(err != nil))
+}
