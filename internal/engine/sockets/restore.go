@@ -3,6 +3,7 @@ package sockets
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,10 +22,11 @@ type Restored struct {
 	procs map[int]*tracee.Process
 	state *State
 
-	fds   map[uint64]int
-	unix  map[uint64]*Unix
-	files map[uint64]int    // the file that a Unix socket is bound to
-	peers map[uint64]uint64 // whom a Unix socket is connected to so far
+	fds    map[uint64]int
+	spares map[kind][]int
+	unix   map[uint64]*Unix
+	files  map[uint64]int    // the file that a Unix socket is bound to
+	peers  map[uint64]uint64 // whom a Unix socket is connected to so far
 }
 
 // Restore makes the sockets again in a new sandbox, whose addresses must be up.
@@ -34,7 +36,7 @@ type Restored struct {
 // The sockets block, and are complete only after Fill.
 func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) (*Restored, error) {
 	r := &Restored{
-		sb: sb, procs: procs, state: st,
+		sb: sb, procs: procs, state: st, spares: map[kind][]int{},
 		fds: map[uint64]int{}, unix: map[uint64]*Unix{}, files: map[uint64]int{}, peers: map[uint64]uint64{},
 	}
 	if st == nil {
@@ -48,6 +50,9 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) (*Re
 		}
 		return errors.Join(r.restoreUnix(), r.restoreTCP(), r.restoreUDP())
 	})
+	for _, fds := range r.spares {
+		closeAll(fds)
+	}
 	if err != nil {
 		r.Close()
 		return nil, fmt.Errorf("restore sockets: %w", err)
@@ -95,13 +100,38 @@ func take(p *tracee.Process, inner int) (int, error) {
 	return fd, err
 }
 
-// actorSocket makes a socket with the actor's credentials.
+// actorSocket returns a new socket with the actor's credentials.
 func (r *Restored) actorSocket(k kind) (int, error) {
-	inner, err := r.init().Call(unix.SYS_SOCKET, k.family, k.typ, k.protocol)
-	if err != nil {
-		return -1, fmt.Errorf("create socket: %w", err)
+	if len(r.spares[k]) == 0 {
+		if err := r.makeSpares(k); err != nil {
+			return -1, fmt.Errorf("create socket: %w", err)
+		}
 	}
-	return take(r.init(), int(inner))
+	fd := r.spares[k][0]
+	r.spares[k] = r.spares[k][1:]
+	return fd, nil
+}
+
+// makeSpares has init make many sockets in one stop. That is quicker, and their
+// inode numbers rise, from which the next cut tells the order of an accept queue.
+func (r *Restored) makeSpares(k kind) error {
+	const many = 32
+	results, err := r.init().Batch(slices.Repeat([]tracee.Call{tracee.NewCall(unix.SYS_SOCKET, k.family, k.typ, k.protocol)}, many))
+	if err != nil {
+		return err
+	}
+	var closes []tracee.Call
+	for _, result := range results {
+		if result.Err != nil {
+			return result.Err
+		}
+		fd, err := r.init().TakeFD(int(result.Value))
+		if err != nil {
+			return err
+		}
+		r.spares[k], closes = append(r.spares[k], fd), append(closes, tracee.NewCall(unix.SYS_CLOSE, result.Value))
+	}
+	return r.init().Run(closes...)
 }
 
 // create makes c's socket, ready for bind.
