@@ -125,7 +125,22 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 			now = now.Subtract(pt.twin.pages)
 		}
 	}
-	return c.copy(context.Background(), pt, pt.mem, now)
+	if err := c.copy(context.Background(), pt, pt.mem, now); err != nil {
+		return err
+	}
+	// Reading has brought the unsure pages in, which shows whose they are.
+	var discarded page.Ranges
+	for _, r := range pt.unsure {
+		found, err := matches(pt.pagemap, r, query{all: isFile, report: isFile})
+		if err != nil {
+			return err
+		}
+		discarded = append(discarded, found...)
+	}
+	if len(discarded) > 0 {
+		pt.data = pt.data.Subtract(discarded)
+	}
+	return nil
 }
 
 func together(steps ...func() error) error {

@@ -71,10 +71,7 @@ func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space)
 	if err := r.Settings.restoreEarly(r.proc); err != nil {
 		return nil, fmt.Errorf("settings: %w", err)
 	}
-	if err := r.clear(vdso); err != nil {
-		return nil, err
-	}
-	if err := r.mapAll(); err != nil {
+	if err := script.Steps(func() error { return r.clear(vdso) }, r.attachSegments, r.mapAll); err != nil {
 		return nil, err
 	}
 	s, err := openSpace(r.proc)
@@ -139,6 +136,10 @@ func (p *plan) add(what string, addr uint64, nr uintptr, args ...any) {
 	p.Add(fmt.Sprintf("%s at %#x", what, addr), nr, args...)
 }
 
+func (p *plan) move(from, to, size uint64) {
+	p.add("move the mapping", from, unix.SYS_MREMAP, from, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, to)
+}
+
 func (p *plan) wish(nr uintptr, args ...any) {
 	p.wishes = append(p.wishes, tracee.NewCall(nr, args...))
 }
@@ -173,6 +174,34 @@ func (m *Mapping) firstProt() uint8 {
 	return m.Prot
 }
 
+// attachSegments maps System V segments with shmat, so that shmdt takes them. It
+// maps whole segments, from which the pieces of each attachment are moved into place.
+func (r *restorer) attachSegments() error {
+	type attachment struct {
+		id   int32
+		base uint64
+		how  int
+	}
+	pieces := map[attachment][]Mapping{}
+	for _, m := range r.Mappings {
+		if a := (attachment{m.Segment, m.Start - m.Offset, shmRemap}); m.Kind == Segment {
+			if m.Flags&MayWrite == 0 {
+				a.how |= unix.SHM_RDONLY
+			}
+			pieces[a] = append(pieces[a], m)
+		}
+	}
+	var s plan
+	for a, ms := range pieces {
+		s.add("attach segment", a.base, unix.SYS_SHMAT, a.id, r.spare.Start, a.how)
+		for _, m := range ms {
+			s.move(r.spare.Start+m.Offset, m.Start, m.End-m.Start)
+		}
+		s.add("trim segment", a.base, unix.SYS_MUNMAP, r.spare.Start, r.spare.Len())
+	}
+	return s.run(r.proc, nil)
+}
+
 func (r *restorer) mapAll() error {
 	for rest := r.Mappings; len(rest) > 0; {
 		var requests []fileref.Request
@@ -192,7 +221,7 @@ func (r *restorer) mapAll() error {
 			if m.File != 0 {
 				fd = fds[index[m.request()]]
 			}
-			r.mapOne(&s, &m, fd)
+			s.mapOne(&m, fd)
 		}
 		for _, fd := range fds {
 			s.Add("close", unix.SYS_CLOSE, fd)
@@ -206,7 +235,7 @@ func (r *restorer) mapAll() error {
 	return nil
 }
 
-func (r *restorer) mapOne(s *plan, m *Mapping, fd int) {
+func (p *plan) mapOne(m *Mapping, fd int) {
 	size := m.End - m.Start
 	flags := unix.MAP_FIXED
 	for flag, bit := range map[Flags]int{GrowsDown: unix.MAP_GROWSDOWN, NoReserve: unix.MAP_NORESERVE} {
@@ -217,16 +246,6 @@ func (r *restorer) mapOne(s *plan, m *Mapping, fd int) {
 	switch {
 	case m.Kind == Special:
 		return
-	case m.Kind == Segment:
-		// Only shmat makes a mapping that shmdt takes, but it maps whole segments.
-		how := shmRemap
-		if m.Flags&MayWrite == 0 {
-			how |= unix.SHM_RDONLY
-		}
-		s.add("attach segment", m.Start, unix.SYS_SHMAT, m.Segment, r.spare.Start, how)
-		s.add("move segment", m.Start, unix.SYS_MREMAP, r.spare.Start+m.Offset, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, m.Start)
-		s.add("trim segment", m.Start, unix.SYS_MUNMAP, r.spare.Start, r.spare.Len())
-		s.add("protect", m.Start, unix.SYS_MPROTECT, m.Start, size, m.Prot)
 	case m.Kind == SharedFile:
 		flags |= unix.MAP_SHARED
 	case m.Kind == PrivateFile:
@@ -236,18 +255,20 @@ func (r *restorer) mapOne(s *plan, m *Mapping, fd int) {
 	default:
 		flags |= unix.MAP_PRIVATE | unix.MAP_ANONYMOUS
 	}
-	if m.Kind != Segment {
-		s.add("map", m.Start, unix.SYS_MMAP, m.Start, size, m.firstProt(), flags, fd, m.Offset)
+	if m.Kind == Segment {
+		p.add("protect", m.Start, unix.SYS_MPROTECT, m.Start, size, m.Prot)
+	} else {
+		p.add("map", m.Start, unix.SYS_MMAP, m.Start, size, m.firstProt(), flags, fd, m.Offset)
 	}
 	for _, a := range advice {
 		if m.Flags&a.flag&binding != 0 {
-			s.add("advise", m.Start, unix.SYS_MADVISE, m.Start, size, a.advice)
+			p.add("advise", m.Start, unix.SYS_MADVISE, m.Start, size, a.advice)
 		} else if m.Flags&a.flag != 0 {
-			s.wish(unix.SYS_MADVISE, m.Start, size, a.advice)
+			p.wish(unix.SYS_MADVISE, m.Start, size, a.advice)
 		}
 	}
 	if m.Name != "" {
-		s.wish(unix.SYS_PRCTL, unix.PR_SET_VMA, unix.PR_SET_VMA_ANON_NAME, m.Start, size, m.Name)
+		p.wish(unix.SYS_PRCTL, unix.PR_SET_VMA, unix.PR_SET_VMA_ANON_NAME, m.Start, size, m.Name)
 	}
 }
 

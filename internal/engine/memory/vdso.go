@@ -52,8 +52,8 @@ func (r *restorer) moveVDSO(kernels []Mapping, to uint64) error {
 	from := kernels[0].Start
 	for _, next := range [...]uint64{r.spare.Start, to} {
 		for _, m := range kernels {
-			offset, size := m.Start-kernels[0].Start, m.End-m.Start
-			s.add("move "+m.Name, from+offset, unix.SYS_MREMAP, from+offset, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, next+offset)
+			offset := m.Start - kernels[0].Start
+			s.move(from+offset, next+offset, m.End-m.Start)
 		}
 		from = next
 	}

@@ -1,16 +1,5 @@
 // churn SEED changes its address space at random without rest, and compares it
 // with a model. It answers each line on its input with "ok" after a full check.
-#define _GNU_SOURCE
-#include <errno.h>
-#include <fcntl.h>
-#include <poll.h>
-#include <stdint.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/mman.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 enum { PAGE = 4096, PAGES = 3072, OBJECT = 256, GUARD_INSTALL = 102, GUARD_REMOVE = 103 };
 enum kind { UNMAPPED, ANON, PRIVATE_FILE, SHARED_FILE, MEMFD };
@@ -200,6 +189,7 @@ int main(int argc, char **argv) {
 	setbuf(stdout, NULL);
 	must(argc == 2);
 	seed = atol(argv[1]);
+	memset(mmap(0, 6 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, 6 << 20); // enough to be tracked
 	fds[ANON] = -1;
 	fds[PRIVATE_FILE] = open("/tmp/private", O_RDWR | O_CREAT, 0600);
 	fds[SHARED_FILE] = open("/tmp/shared", O_RDWR | O_CREAT, 0600);

@@ -1,0 +1,115 @@
+package memory_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/memory"
+)
+
+// BenchmarkCut takes a cut of a 1 GiB program every five seconds, and throws its pages
+// away. Use -benchtime 8x. The first cut is reported apart from the others.
+func BenchmarkCut(b *testing.B) {
+	program := enginetest.CompileC(b, "testdata/writer.c")
+	for _, load := range []struct {
+		name string
+		args []string
+	}{
+		{"typical", []string{"/app/program", "private", "5"}},
+		{"hot", []string{"/app/program", "private", "300"}},
+		{"flat", []string{"/app/program", "private", "0"}},
+		{"shared", []string{"/app/program", "shared", "5"}},
+		{"node", []string{"node", "--max-old-space-size=4096", "-e", nodeHeap}},
+	} {
+		for method, name := range []string{memory.Auto: "auto", memory.CopyAhead: "ahead", memory.Twin: "twin"} {
+			b.Run(load.name+"/"+name, func(b *testing.B) {
+				a := enginetest.New(b)
+				a.Method = memory.Method(method)
+				a.Install("/app/program", program)
+				out := a.Start(load.args...)
+				out.Expect("ready\n")
+				measureCuts(b, a, out)
+			})
+		}
+	}
+}
+
+// nodeHeap keeps about 1 GiB of small objects, replaces some, and reports as writer.c does.
+const nodeHeap = `
+const heap = Array.from({length: 4000}, () => fill());
+function fill() { return Array.from({length: 2500}, (_, i) => ({i, a: [i, i]})); }
+let last = performance.now(), gap = 0, turns = 0;
+setInterval(() => {
+  const now = performance.now();
+  gap = Math.max(gap, now - last), last = now;
+  if (++turns % 50 == 0) heap[Math.random() * heap.length | 0] = fill();
+}, 1);
+process.stdin.on("data", () => { console.log(gap, turns); gap = turns = 0; });
+console.log("ready");`
+
+func measureCuts(b *testing.B, a *enginetest.Actor, out *enginetest.Output) {
+	lines := 1
+	// report returns the program's longest stall and its work per second since the last report.
+	since := time.Now()
+	report := func() (gap, rate float64) {
+		out.Send("\n")
+		lines++
+		out.ExpectCount("\n", lines)
+		fields := strings.Fields(strings.Split(out.String(), "\n")[lines-1])
+		gap, _ = strconv.ParseFloat(fields[0], 64)
+		rate, _ = strconv.ParseFloat(fields[1], 64)
+		rate, since = rate/time.Since(since).Seconds(), time.Now()
+		return gap, rate
+	}
+	report()
+	time.Sleep(5 * time.Second)
+	_, control := report()
+	base, err := a.Sandbox.Cgroup().MemoryUsage()
+	check(b, err)
+	var peak atomic.Int64
+	ctx, stop := context.WithCancel(b.Context())
+	defer stop()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			used, _ := a.Sandbox.Cgroup().MemoryUsage()
+			staged, _ := a.Stage.Usage()
+			peak.Store(max(peak.Load(), used+staged-base))
+		}
+	}()
+	figures := map[string][]float64{}
+	cut := func(prefix string) {
+		began := time.Now()
+		c, err := a.TryCut(engine.CutOptions{}, false)
+		check(b, err)
+		took := time.Since(began)
+		a.Stage.Committed()
+		time.Sleep(5*time.Second - time.Since(began))
+		gap, rate := report()
+		for name, value := range map[string]float64{
+			"pause-ms": c.Pause.Seconds() * 1e3, "stall-ms": gap, "cut-ms": took.Seconds() * 1e3, "slowdown-%": 100 - 100*rate/control,
+			"extra-MiB": float64(peak.Swap(0) >> 20), "paused-MiB": float64(c.Memory.InPause) / (1 << 20), "twin-MiB": float64(c.Memory.FromTwins >> 20),
+		} {
+			figures[prefix+name] = append(figures[prefix+name], value)
+		}
+	}
+	cut("first-")
+	for b.Loop() {
+		cut("")
+	}
+	b.ReportMetric(0, "ns/op")
+	for name, values := range figures {
+		slices.Sort(values)
+		b.ReportMetric(values[len(values)/2], name)
+		if name == "pause-ms" || name == "stall-ms" {
+			b.ReportMetric(values[len(values)-1], fmt.Sprint("worst-", name))
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package memory
+
+import (
+	"bytes"
+	"encoding/binary"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+func parse(t *testing.T, lines ...string) []vma {
+	t.Helper()
+	vmas, err := parseMaps([]byte(strings.Join(lines, "\n")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return vmas
+}
+
+func TestParseMaps(t *testing.T) {
+	const rw = unix.PROT_READ | unix.PROT_WRITE
+	var got []Mapping
+	for _, v := range parse(t,
+		"1000-2000 r-xp 00003000 fe:00 12      /a file [stack] (deleted)",
+		"2000-3000 rw-p 00000000 00:00 0 ",
+		"2000-4000 rw-p 00000000 00:00 0       [heap]",
+		"4000-5000 ---p 00000000 00:00 0       [anon:a: b]",
+		"ProtectionKey:         2",
+		"VmFlags: mr mw me dc nr ",
+		"5000-6000 rw-s 00001000 00:01 7       [anon_shmem:c]",
+		"6000-7000 r--p 00000000 00:00 0       [vvar]",
+		"ffffffffff600000-ffffffffff601000 --xp 00000000 00:00 0   [vsyscall]",
+	) {
+		got = append(got, v.Mapping)
+	}
+	want := []Mapping{
+		{Start: 0x1000, End: 0x2000, Kind: PrivateFile, Prot: unix.PROT_READ | unix.PROT_EXEC, Offset: 0x3000},
+		{Start: 0x2000, End: 0x4000, Prot: rw},
+		{Start: 0x4000, End: 0x5000, Name: "a: b", Key: 2, Flags: MayWrite | DontFork | NoReserve},
+		{Start: 0x5000, End: 0x6000, Kind: SharedFile, Prot: rw, Offset: 0x1000, Name: "c"},
+		{Start: 0x6000, End: 0x7000, Kind: Special, Prot: unix.PROT_READ, Name: "[vvar]"},
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got  %+v\nwant %+v", got, want)
+	}
+	if _, err := parseMaps([]byte("1000 nonsense\n")); err == nil {
+		t.Error("a malformed line was accepted")
+	}
+}
+
+func TestInferFlags(t *testing.T) {
+	const line, other = "1000-3000 rw-p 00000000 00:00 0", "1000-3000 rw-p 00000000 fe:00 5 /file"
+	for name, c := range map[string]struct {
+		before, after []string
+		want          Flags
+		known         bool
+	}{
+		"unchanged":          {[]string{line, "VmFlags: dc"}, []string{line, "VmFlags: dc"}, DontFork, true},
+		"new":                {nil, []string{line, "VmFlags: dc"}, DontFork, true},
+		"replaced since":     {[]string{line, "VmFlags: wf"}, []string{other, "VmFlags: dc"}, WipeOnFork, true},
+		"new advice":         {[]string{line, "VmFlags:"}, []string{line, "VmFlags: hg"}, HugePages, true},
+		"new binding flag":   {[]string{line, "VmFlags:"}, []string{line, "VmFlags: dc"}, 0, false},
+		"split by such flag": {nil, []string{"1000-2000 rw-p 0 00:00 0", "VmFlags:", "2000-3000 rw-p 0 00:00 0", "VmFlags: wf"}, 0, false},
+	} {
+		cut := parse(t, line)
+		if known := inferFlags(cut, parse(t, c.before...), parse(t, c.after...)); known != c.known || known && cut[0].Flags != c.want {
+			t.Errorf("%s: flags %b, known %v", name, cut[0].Flags, known)
+		}
+	}
+}
+
+func TestBatchesCoverEachPageOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var pages page.Ranges
+		for pair := range slices.Chunk(slices.Sorted(slices.Values(rapid.SliceOf(rapid.Uint64Range(0, 500)).Draw(t, "bounds"))), 2) {
+			pages = pages.Append(page.Range{Start: pair[0] * page.Size, End: pair[len(pair)-1] * page.Size})
+		}
+		size := rapid.Uint64Range(1, 64).Draw(t, "size") * page.Size
+		var all page.Ranges
+		var sum uint64
+		for batch := range batches(pages, size) {
+			if batch.Len() == 0 || batch.Len() > size {
+				t.Fatalf("a batch of %d bytes", batch.Len())
+			}
+			all, sum = all.Union(batch), sum+batch.Len()
+		}
+		if !slices.Equal(all, pages) || sum != pages.Len() {
+			t.Fatalf("batches cover %v in %d bytes", all, sum)
+		}
+	})
+}
+
+func TestRedirectNamesAMissingFunction(t *testing.T) {
+	own, err := tracee.VDSO()
+	if err != nil {
+		t.Fatal(err)
+	}
+	offsets, err := functions(own)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const from, to = 0x7000_0000, 0x1000_0000
+	patched, _, err := redirect(own, from, own, to)
+	if err != nil {
+		t.Fatal(err)
+	}
+	jump := patched[offsets["__vdso_time"]:]
+	if distance := int32(binary.LittleEndian.Uint32(jump[1:])); jump[0] != 0xe9 || distance != to-from-jumpSize {
+		t.Errorf("time begins with % x", jump[:jumpSize])
+	}
+	lacking := bytes.Replace(own, []byte("__vdso_getcpu"), []byte("__vdso_getgpu"), 1)
+	if _, _, err := redirect(own, from, lacking, to); err == nil || !strings.Contains(err.Error(), "getcpu") {
+		t.Errorf("a vDSO without getcpu gives %v", err)
+	}
+}
