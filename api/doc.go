@@ -1,0 +1,5 @@
+// Package api holds the Connect definitions of Stet's services. The Go code
+// beside them is generated, with protoc, protoc-gen-go and protoc-gen-connect-go on PATH.
+package api
+
+//go:generate protoc --go_out=paths=source_relative:. --connect-go_out=paths=source_relative:. stet/v1/stet.proto stet/v1/cluster.proto

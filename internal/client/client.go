@@ -1,0 +1,228 @@
+// Package client calls Stet's API. It finds a controller that answers, repeats
+// calls that failed in passing, and keeps streams going while actors move.
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/rpc"
+)
+
+// patience is how long calls may keep failing in passing. It outlasts an election.
+const patience = 30 * time.Second
+
+// Config says how to reach a cluster.
+type Config struct {
+	// Controllers are host:port addresses.
+	Controllers []string
+	// Identity has the role admin.
+	Identity *pki.Identity
+}
+
+// A Client talks to one cluster. Goroutines may share it. The text of its
+// errors is fit to show, and [connect.CodeOf] gives their kind.
+type Client struct {
+	controllers *rpc.Controllers
+	api         stetv1connect.StetServiceClient
+}
+
+// New returns a client without connecting.
+func New(config Config) (*Client, error) {
+	controllers, err := rpc.NewControllers(config.Identity, config.Controllers)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{controllers, stetv1connect.NewStetServiceClient(controllers, rpc.ControllersURL)}, nil
+}
+
+// Close drops the connections that are not in use.
+func (c *Client) Close() { c.controllers.Close() }
+
+// A plainError shows a call's error without its code.
+type plainError struct{ error }
+
+func (e plainError) Error() string { return rpc.Message(e.error) }
+func (e plainError) Unwrap() error { return e.error }
+
+// A localError is the caller's own, which no retry cures.
+type localError struct{ error }
+
+// retry repeats try while it fails in passing. An attempt that lasted for
+// some time was being served, and renews the patience.
+func (c *Client) retry(ctx context.Context, try func() error) error {
+	giveUp := time.Now().Add(patience)
+	for attempt := 0; ; attempt++ {
+		began := time.Now()
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if local, ok := errors.AsType[localError](err); ok {
+			return local.error
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if time.Since(began) > patience/3 {
+			giveUp = time.Now().Add(patience)
+		}
+		// Timeouts may mean a busy machine. Refusals from all at the outset mean no cluster.
+		down, ok := errors.AsType[*rpc.UnreachableError](err)
+		refused := ok && attempt == 0 && !slices.ContainsFunc(down.Errs, isTimeout)
+		if !rpc.Passing(err) || refused || time.Now().After(giveUp) {
+			return plainError{err}
+		}
+		c.controllers.Rotate()
+		if err := rpc.Sleep(ctx, time.Duration(min(attempt, 5))*50*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+func isTimeout(err error) bool { return errors.Is(err, context.DeadlineExceeded) }
+
+func call[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (res *Res, err error) {
+	err = c.retry(ctx, func() error {
+		r, err := method(ctx, connect.NewRequest(req))
+		if err == nil {
+			res = r.Msg
+		}
+		return err
+	})
+	return res, err
+}
+
+// List yields every actor in the order of their names, and stops after an error.
+func (c *Client) List(ctx context.Context) iter.Seq2[*v1.Actor, error] {
+	return func(yield func(*v1.Actor, error) bool) {
+		for token := ""; ; {
+			page, err := call(ctx, c, c.api.List, &v1.ListRequest{PageToken: token})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, a := range page.Actors {
+				if !yield(a, nil) {
+					return
+				}
+			}
+			if token = page.NextPageToken; token == "" {
+				return
+			}
+		}
+	}
+}
+
+// Inspect describes an actor.
+func (c *Client) Inspect(ctx context.Context, name string) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Inspect, &v1.InspectRequest{Name: name})
+	return res.GetActor(), err
+}
+
+// Checkpoint commits a cut that begins after the call and returns its
+// generation, which is kept under label if that is not empty.
+func (c *Client) Checkpoint(ctx context.Context, name, label string) (uint64, error) {
+	res, err := call(ctx, c, c.api.Checkpoint, &v1.CheckpointRequest{Name: name, Label: label})
+	return res.GetGeneration(), err
+}
+
+// Remove ends an actor and frees its storage.
+func (c *Client) Remove(ctx context.Context, name string) error {
+	repeated := false
+	return c.retry(ctx, func() error {
+		_, err := c.api.Remove(ctx, connect.NewRequest(&v1.RemoveRequest{Name: name}))
+		if repeated && connect.CodeOf(err) == connect.CodeNotFound {
+			return nil
+		}
+		repeated = true
+		return err
+	})
+}
+
+// Move hands an actor to node, or to any other worker if node is empty.
+func (c *Client) Move(ctx context.Context, name, node string) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Move, &v1.MoveRequest{Name: name, Node: node})
+	return res.GetActor(), err
+}
+
+// Suspend saves an actor and stops it.
+func (c *Client) Suspend(ctx context.Context, name string) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Suspend, &v1.SuspendRequest{Name: name})
+	return res.GetActor(), err
+}
+
+// Resume returns once a suspended actor runs again.
+func (c *Client) Resume(ctx context.Context, name string) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Resume, &v1.ResumeRequest{Name: name})
+	return res.GetActor(), err
+}
+
+// Rollback returns once an actor runs from a kept generation.
+func (c *Client) Rollback(ctx context.Context, name string, generation uint64) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Rollback, &v1.RollbackRequest{Name: name, Generation: generation})
+	return res.GetActor(), err
+}
+
+// History lists an actor's kept generations, oldest first.
+func (c *Client) History(ctx context.Context, name string) ([]*v1.Generation, error) {
+	res, err := call(ctx, c, c.api.History, &v1.HistoryRequest{Name: name})
+	return res.GetGenerations(), err
+}
+
+// Check reads an actor's kept generations. Damage is in the result, and is no error.
+func (c *Client) Check(ctx context.Context, name string) (*v1.CheckResponse, error) {
+	return call(ctx, c, c.api.Check, &v1.CheckRequest{Name: name})
+}
+
+// Nodes describes the nodes of every role.
+func (c *Client) Nodes(ctx context.Context) ([]*v1.Node, error) {
+	res, err := call(ctx, c, c.api.ListNodes, &v1.ListNodesRequest{})
+	return res.GetNodes(), err
+}
+
+// Drain empties workers, and returns nil only when they may be switched off.
+// It calls progress, if not nil, at each change. The drain outlives ctx; Uncordon ends it.
+func (c *Client) Drain(ctx context.Context, nodes []string, progress func(*v1.DrainResponse)) error {
+	return c.retry(ctx, func() error {
+		stream, err := c.api.Drain(ctx, connect.NewRequest(&v1.DrainRequest{Nodes: nodes}))
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for stream.Receive() {
+			if progress != nil {
+				progress(stream.Msg())
+			}
+		}
+		return stream.Err()
+	})
+}
+
+// Uncordon lets workers take actors again.
+func (c *Client) Uncordon(ctx context.Context, nodes []string) error {
+	_, err := call(ctx, c, c.api.Uncordon, &v1.UncordonRequest{Nodes: nodes})
+	return err
+}
+
+// Halt saves and stops every actor until Wake. It returns the reason for each
+// actor, by name, that could not be saved.
+func (c *Client) Halt(ctx context.Context) (unsaved map[string]string, err error) {
+	res, err := call(ctx, c, c.api.Halt, &v1.HaltRequest{})
+	return res.GetUnsaved(), err
+}
+
+// Wake ends a halt, if there is one, and waits for the actors that should run.
+// It returns the reason for each actor, by name, that does not run yet.
+func (c *Client) Wake(ctx context.Context) (pending map[string]string, err error) {
+	res, err := call(ctx, c, c.api.Wake, &v1.WakeRequest{})
+	return res.GetPending(), err
+}

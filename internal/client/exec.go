@@ -1,0 +1,212 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"syscall"
+	"unicode/utf8"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+)
+
+// The input that may be unacknowledged is at most maxUnacked chunks.
+const (
+	inputChunk = 32 << 10
+	maxUnacked = 32
+)
+
+// Exec describes a command to run inside an actor, or a session to attach to.
+type Exec struct {
+	// Actor is the actor's name.
+	Actor string
+	// Session names the session, and is made up if empty. With no Args, it must exist.
+	Session   string
+	Args, Env []string
+	Dir       string
+	// Terminal, if not nil, gives the command a terminal of this size.
+	Terminal *v1.TerminalSize
+	// Stdin may be nil. A read from it may still be under way when Exec returns.
+	Stdin io.Reader
+	// Stdout and Stderr may be nil, which drops that output.
+	Stdout, Stderr io.Writer
+	// Resize and Signals, if not nil, are passed on to the command.
+	Resize  <-chan *v1.TerminalSize
+	Signals <-chan syscall.Signal
+	// Interrupted, if not nil, is called when the session is attached again
+	// after a break that may have lost or repeated input or output. A move is no such break.
+	Interrupted func()
+}
+
+// Exec runs a command to its end, following the actor as it moves, and returns
+// its exit code. If ctx ends first, the command goes on and can be attached again.
+func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
+	if err := checkText(e.Args, e.Env); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	e.Session = cmp.Or(e.Session, rand.Text()[:12])
+	s := &session{Exec: e}
+	if e.Stdin != nil {
+		s.input = make(chan inputRead)
+		go readInput(ctx, e.Stdin, s.input)
+	}
+	for s.exitCode == nil {
+		if err := c.retry(ctx, func() error { return s.attach(ctx, c) }); err != nil {
+			return 0, err
+		}
+	}
+	return int(*s.exitCode), nil
+}
+
+// checkText refuses what the API's strings cannot carry.
+func checkText(lists ...[]string) error {
+	for _, s := range slices.Concat(lists...) {
+		if !utf8.ValidString(s) {
+			return errors.New("an argument or environment entry is not UTF-8: pass such bytes in a file")
+		}
+	}
+	return nil
+}
+
+type inputRead struct {
+	data []byte
+	err  error
+}
+
+func readInput(ctx context.Context, r io.Reader, reads chan<- inputRead) {
+	for {
+		buf := make([]byte, inputChunk)
+		n, err := r.Read(buf)
+		select {
+		case reads <- inputRead{buf[:n], err}:
+		case <-ctx.Done():
+			return
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// A session is what an Exec remembers from one attachment to the next.
+type session struct {
+	Exec
+	input    chan inputRead
+	unacked  [][]byte
+	inputEOF bool
+	broken   bool // The last attachment ended without a last message.
+	exitCode *int32
+}
+
+type execStream = connect.BidiStreamForClient[v1.ExecRequest, v1.ExecResponse]
+
+// attach serves one stream. It returns nil if the command ended or the actor moved.
+func (s *session) attach(ctx context.Context, c *Client) error {
+	ctx, cancel := context.WithCancel(ctx)
+	stream := c.api.Exec(ctx)
+	defer func() { cancel(); _ = stream.CloseRequest(); _ = stream.CloseResponse() }()
+	// A failed send only says that the call is over; Receive says why.
+	send := func(r *v1.ExecRequest) { _ = stream.Send(r) }
+	send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{
+		Name: s.Actor, Session: s.Session, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
+	}}})
+	if _, err := stream.Receive(); err != nil {
+		return err
+	}
+	s.Args = nil // It has started, and must never start again.
+	if s.broken && s.Interrupted != nil {
+		s.Interrupted()
+	}
+	s.broken = true
+
+	acks, ended := make(chan uint32, 2*maxUnacked), make(chan error, 1)
+	go func() {
+		defer close(acks)
+		ended <- s.receive(stream, acks)
+	}()
+	for _, p := range s.unacked {
+		send(&v1.ExecRequest{Kind: &v1.ExecRequest_Stdin{Stdin: p}})
+	}
+	closeInput := &v1.ExecRequest{Kind: &v1.ExecRequest_CloseStdin{CloseStdin: true}}
+	if s.inputEOF {
+		send(closeInput)
+	}
+	var inputErr error
+	for {
+		input := s.input
+		if len(s.unacked) >= maxUnacked {
+			input = nil
+		}
+		select {
+		case read := <-input:
+			if len(read.data) > 0 {
+				s.unacked = append(s.unacked, read.data)
+				send(&v1.ExecRequest{Kind: &v1.ExecRequest_Stdin{Stdin: read.data}})
+			}
+			if s.inputEOF = read.err == io.EOF; s.inputEOF {
+				send(closeInput)
+			} else if read.err != nil {
+				inputErr = localError{fmt.Errorf("read input: %w", read.err)}
+				cancel()
+			}
+		case s.Terminal = <-s.Resize:
+			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Resize{Resize: s.Terminal}})
+		case sig := <-s.Signals:
+			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Signal{Signal: int32(sig)}})
+		case n, ok := <-acks:
+			if ok {
+				s.acknowledge(int(n))
+				continue
+			}
+			err := cmp.Or(inputErr, <-ended)
+			if s.broken = err != nil; s.exitCode != nil {
+				send(&v1.ExecRequest{Kind: &v1.ExecRequest_Done{Done: true}})
+				_, _ = stream.Receive() // The stream ends once the session is freed.
+			}
+			return err
+		}
+	}
+}
+
+func (s *session) acknowledge(n int) {
+	for n > 0 && len(s.unacked) > 0 {
+		step := min(n, len(s.unacked[0]))
+		if n, s.unacked[0] = n-step, s.unacked[0][step:]; len(s.unacked[0]) == 0 {
+			s.unacked = s.unacked[1:]
+		}
+	}
+}
+
+// receive handles the stream's messages up to its last.
+func (s *session) receive(stream *execStream, acks chan<- uint32) error {
+	for {
+		msg, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		switch kind := msg.Kind.(type) {
+		case *v1.ExecResponse_Stdout:
+			_, err = cmp.Or(s.Stdout, io.Discard).Write(kind.Stdout)
+		case *v1.ExecResponse_Stderr:
+			_, err = cmp.Or(s.Stderr, io.Discard).Write(kind.Stderr)
+		case *v1.ExecResponse_StdinWritten:
+			acks <- kind.StdinWritten
+		case *v1.ExecResponse_ExitCode:
+			s.exitCode = &kind.ExitCode
+			return nil
+		case *v1.ExecResponse_Moved:
+			return nil
+		}
+		if err != nil {
+			return localError{fmt.Errorf("write output: %w", err)}
+		}
+	}
+}

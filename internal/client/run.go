@@ -1,0 +1,65 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+)
+
+const archiveChunk = 1 << 20
+
+// Run creates an actor, on node if that is not empty, and returns once it
+// runs. If archive is not nil it writes the tar archive that fills /app, and
+// is called again for each retry.
+func (c *Client) Run(ctx context.Context, spec *v1.Spec, node string, archive func(io.Writer) error) (actor *v1.Actor, err error) {
+	req := &v1.RunRequest{Spec: spec, Node: node, RequestId: rand.Text()}
+	if err := checkText(spec.GetArgs(), spec.GetEnv()); err != nil {
+		return nil, err
+	}
+	if archive == nil {
+		res, err := call(ctx, c, c.api.Run, req)
+		return res.GetActor(), err
+	}
+	err = c.retry(ctx, func() error {
+		actor, err = c.runArchive(ctx, req, archive)
+		return err
+	})
+	return actor, err
+}
+
+func (c *Client) runArchive(ctx context.Context, req *v1.RunRequest, archive func(io.Writer) error) (*v1.Actor, error) {
+	stream := c.api.RunArchive(ctx)
+	// A failed send only says that the call is over; its answer says why.
+	sendErr := stream.Send(&v1.RunArchiveRequest{Run: req})
+	w := bufio.NewWriterSize(writerFunc(func(p []byte) (int, error) {
+		for n := 0; n < len(p) && sendErr == nil; n += archiveChunk {
+			sendErr = stream.Send(&v1.RunArchiveRequest{Data: p[n:min(n+archiveChunk, len(p))]})
+		}
+		return len(p), sendErr
+	}), archiveChunk)
+	if err := errors.Join(archive(w), w.Flush()); err != nil && sendErr == nil {
+		_, _ = stream.CloseAndReceive() // Without the end, the server undoes the call before it answers.
+		return nil, localError{err}
+	}
+	_ = stream.Send(&v1.RunArchiveRequest{End: true})
+	res, err := stream.CloseAndReceive()
+	if err != nil {
+		return nil, err
+	}
+	return res.Msg.Actor, nil
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// Fork starts a copy of an actor under a new name, from a kept generation or,
+// if generation is 0, from its state now. It returns once the copy runs.
+func (c *Client) Fork(ctx context.Context, name, newName string, generation uint64) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Fork, &v1.ForkRequest{Name: name, NewName: newName, Generation: generation, RequestId: rand.Text()})
+	return res.GetActor(), err
+}

@@ -1,0 +1,129 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/controller/sched"
+	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/lease"
+	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// storeTimeout bounds a read or swap of a head, which would otherwise wait out an outage in silence.
+const storeTimeout = 10 * time.Second
+
+var (
+	stopModes = map[sched.Kind]v1.StopRequest_Mode{
+		sched.Stop: v1.StopRequest_MODE_SAVE, sched.ForceStop: v1.StopRequest_MODE_FORCE, sched.Kill: v1.StopRequest_MODE_KILL,
+	}
+	outcomes = map[v1.Outcome_Result]sched.Outcome{
+		v1.Outcome_RESULT_DONE: sched.Done, v1.Outcome_RESULT_STALE: sched.Stale,
+		v1.Outcome_RESULT_FAILED: sched.Failed, v1.Outcome_RESULT_BAD_COMMAND: sched.BadCommand,
+	}
+	phases = map[snapshot.State]sched.Phase{
+		snapshot.Active: sched.Running, snapshot.Suspended: sched.Suspended, snapshot.Exited: sched.Exited, snapshot.Removed: sched.Removed,
+	}
+)
+
+// command carries out one of the scheduler's commands.
+func (t *term) command(ctx context.Context, c sched.Command) {
+	var r sched.Result
+	began := time.Now()
+	if c.Address != "" {
+		r = t.commandWorker(ctx, c)
+	} else {
+		r = t.commandStore(ctx, c)
+	}
+	if ctx.Err() == nil && (c.Kind != sched.Read || r.Error != "") {
+		slog.Info(string(c.Kind), "actor", c.ID, "to", c.To.Node, "took", time.Since(began), "stale", r.Outcome == sched.Stale, "error", r.Error)
+	}
+	t.do(func(now time.Duration) {
+		t.endCommandLocked(c.Token)
+		if t.ctx.Err() == nil {
+			t.sched.Done(now, c.ID, c.Token, r)
+		}
+	})
+}
+
+func (t *term) commandWorker(ctx context.Context, c sched.Command) sched.Result {
+	owner := func(o lease.Owner) *v1.Owner { return &v1.Owner{Node: o.Node, Lease: o.Lease} }
+	var res *connect.Response[v1.Outcome]
+	var err error
+	if c.Kind == sched.Start {
+		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, From: owner(c.From)}))
+	} else {
+		res, err = t.worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: owner(c.To), Mode: stopModes[c.Kind]}))
+	}
+	if err != nil {
+		return sched.Result{Outcome: sched.Unanswered, Error: rpc.Message(err)}
+	}
+	return sched.Result{Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, Report: reportOf(res.Msg.Report)}
+}
+
+func reportOf(r *v1.Report) *sched.Report {
+	if r == nil {
+		return nil
+	}
+	report := &sched.Report{Lease: r.Lease, Version: r.Version}
+	for _, in := range r.Instances {
+		report.Instances = append(report.Instances, sched.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, CPU: float64(in.Cpu)})
+	}
+	return report
+}
+
+func (t *term) commandStore(ctx context.Context, c sched.Command) (r sched.Result) {
+	brief, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	var err error
+	switch c.Kind {
+	case sched.Read:
+		var h snapshot.Head
+		if h, err = t.repo.Head(brief, c.ID); errors.Is(err, snapshot.ErrNotFound) {
+			err = nil
+		}
+		r.Head = &sched.Head{Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), Needs: string(h.Needs), Spec: h.Spec}
+	case sched.Release:
+		_, err = t.repo.Takeover(brief, c.ID, snapshot.Owner(c.From), snapshot.Owner{})
+	case sched.Suspend:
+		_, err = t.repo.Suspend(brief, c.ID)
+	case sched.Rollback:
+		_, err = t.repo.Rollback(ctx, c.ID, c.Generation)
+	case sched.Bury:
+		err = t.repo.Remove(brief, c.ID)
+	case sched.Sweep:
+		err = t.repo.Sweep(ctx, c.ID)
+	}
+	switch {
+	case errors.Is(err, snapshot.ErrFenced):
+		r.Outcome = sched.Stale
+	case err != nil:
+		r.Outcome, r.Error = sched.Failed, err.Error()
+	}
+	return r
+}
+
+// missingFeatures returns a function that compares two CPUs' features, and remembers: a fleet has few kinds.
+func missingFeatures() func(needs, have string) []string {
+	known := map[[2]string][]string{}
+	return func(needs, have string) []string {
+		missing, ok := known[[2]string{needs, have}]
+		if !ok {
+			var n, h task.Features
+			if err := errors.Join(json.Unmarshal([]byte(needs), &n), json.Unmarshal([]byte(have), &h)); err != nil {
+				missing = []string{"(unreadable: " + err.Error() + ")"}
+			} else {
+				missing = n.Missing(h)
+			}
+			known[[2]string{needs, have}] = missing
+		}
+		return missing
+	}
+}

@@ -1,0 +1,167 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/sync/errgroup"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/rpc"
+)
+
+// openEtcd sets s.etcd. If the embedded server fails later, so does the group.
+func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (stop func(), err error) {
+	if len(s.Etcd.Endpoints) > 0 {
+		tls, err := transport.TLSInfo{CertFile: s.Etcd.Cert, KeyFile: s.Etcd.Key, TrustedCAFile: s.Etcd.CA}.ClientConfig()
+		if err != nil {
+			return nil, fmt.Errorf("etcd credentials: %w", err)
+		}
+		s.etcd, err = clientv3.New(clientv3.Config{Endpoints: s.Etcd.Endpoints, TLS: tls, DialKeepAliveTime: 10 * time.Second})
+		return func() { s.etcd.Close() }, err
+	}
+	config, err := s.etcdConfig()
+	if err != nil {
+		return nil, err
+	}
+	if !wal.Exist(datadir.ToWALDir(config.Dir)) {
+		if err := s.askToRejoin(ctx, config); err != nil {
+			return nil, err
+		}
+	}
+	e, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd: %w", err)
+	}
+	// Closing gracefully would wait seconds to hand over Raft's leadership when the peers are stopping too.
+	stop = func() { e.Server.HardStop(); e.Close() }
+	stopped := errors.New("etcd has stopped: see the log above")
+	select {
+	case <-e.Server.ReadyNotify():
+	case <-e.Server.StopNotify():
+		stop()
+		return nil, stopped
+	case <-ctx.Done():
+		stop()
+		return nil, ctx.Err()
+	}
+	s.etcd = v3client.New(e.Server)
+	group.Go(func() error {
+		select {
+		case <-e.Server.StopNotify():
+			return stopped
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	return func() { s.etcd.Close(); stop() }, nil
+}
+
+func (s *server) etcdConfig() (*embed.Config, error) {
+	if s.Peers[s.Name] == "" {
+		return nil, fmt.Errorf("the peers do not include %s: list every controller, or give the endpoints of an etcd", s.Name)
+	}
+	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := s.Identity.WriteFiles(filepath.Join(s.Dir, "tls"))
+	if err != nil {
+		return nil, err
+	}
+	urls := func(address string) []url.URL { return []url.URL{{Scheme: "https", Host: address}} }
+	var members []string
+	for name, address := range s.Peers {
+		members = append(members, name+"=https://"+address)
+	}
+	c := embed.NewConfig()
+	c.Name, c.Dir = s.Name, filepath.Join(s.Dir, "etcd")
+	c.InitialCluster, c.InitialClusterToken = strings.Join(members, ","), "stet"
+	c.ListenPeerUrls, c.AdvertisePeerUrls = urls(cmp.Or(s.PeerListen, s.Peers[s.Name])), urls(s.Peers[s.Name])
+	// Its only client is in this process. The advertised URL marks a member that has started.
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, urls(s.Advertise)
+	c.PeerTLSInfo = transport.TLSInfo{
+		CertFile: files.Cert, KeyFile: files.Key, TrustedCAFile: files.Authority, ClientCertAuth: true,
+		ServerName: pki.Controller.ServerName(), AllowedHostnames: []string{pki.Controller.ServerName()}, SkipClientSANVerify: true,
+	}
+	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "10000"
+	c.StrictReconfigCheck = false // It would refuse Rejoin for the very absence that Rejoin ends.
+	c.LogLevel = "error"
+	return c, nil
+}
+
+// askToRejoin changes the configuration of a controller with an empty disk if
+// the others already know it: Raft allows no member to forget what it has promised.
+func (s *server) askToRejoin(ctx context.Context, config *embed.Config) error {
+	for _, address := range s.Controllers {
+		for ctx.Err() == nil {
+			call, cancel := context.WithTimeout(ctx, 10*time.Second)
+			res, err := stetv1connect.NewControlServiceClient(s.peers, "https://"+address).Rejoin(call,
+				connect.NewRequest(&v1.RejoinRequest{PeerUrl: config.AdvertisePeerUrls[0].String()}))
+			cancel()
+			if err == nil {
+				if res.Msg.Members != "" {
+					config.InitialCluster, config.ClusterState = res.Msg.Members, embed.ClusterStateFlagExisting
+				}
+				return nil
+			}
+			if !connect.IsWireError(err) {
+				break
+			}
+			slog.Warn("waiting to rejoin the controllers", "error", err)
+			_ = rpc.Sleep(ctx, time.Second)
+		}
+	}
+	return ctx.Err()
+}
+
+// Rejoin replaces the caller's member of etcd with a new one.
+func (s *server) Rejoin(ctx context.Context, req *connect.Request[v1.RejoinRequest]) (*connect.Response[v1.RejoinResponse], error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	list, err := s.etcd.MemberList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range list.Members {
+		if !slices.Contains(m.PeerURLs, req.Msg.PeerUrl) {
+			continue
+		}
+		if m.Name != "" && len(m.ClientURLs) == 0 {
+			return connect.NewResponse(&v1.RejoinResponse{}), nil
+		}
+		if _, err := s.etcd.MemberRemove(ctx, m.ID); err != nil {
+			return nil, err
+		}
+	}
+	added, err := s.etcd.MemberAdd(ctx, []string{req.Msg.PeerUrl})
+	if err != nil {
+		return nil, err
+	}
+	var members []string
+	for _, m := range added.Members {
+		name := cmp.Or(m.Name, fmt.Sprint(m.ID))
+		if m.ID == added.Member.ID {
+			name = callerOf(ctx).node
+		}
+		members = append(members, name+"="+m.PeerURLs[0])
+	}
+	return connect.NewResponse(&v1.RejoinResponse{Members: strings.Join(members, ",")}), nil
+}

@@ -1,0 +1,123 @@
+package controller
+
+import (
+	"context"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/rpc"
+)
+
+// callerHeader carries the role and node of a call that a controller passes on.
+const callerHeader = "Stet-Caller"
+
+var handlerOptions = connect.WithHandlerOptions(connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil))
+
+type caller struct {
+	role pki.Role
+	node string
+}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+
+// handler says who may call what, and which calls are the leader's.
+func (s *server) handler() http.Handler {
+	leader := http.HandlerFunc(s.toLeader)
+	mux := http.NewServeMux()
+	// A controller may pass on anyone's call.
+	allow := func(path string, h http.Handler, role pki.Role) { mux.Handle(path, rpc.Only(h, role, pki.Controller)) }
+	allow("/"+api.StetServiceName+"/", leader, pki.Admin)
+	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, s.Exec, handlerOptions), pki.Admin)
+	allow(api.StetServiceLogsProcedure, connect.NewServerStreamHandler(api.StetServiceLogsProcedure, s.Logs, handlerOptions), pki.Admin)
+	allow(api.StetServiceEventsProcedure, connect.NewServerStreamHandler(api.StetServiceEventsProcedure, s.Events, handlerOptions), pki.Admin)
+	allow(api.ControlServiceRenewProcedure, leader, pki.Worker)
+	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
+	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
+	allow(api.ControlServiceLocateProcedure, leader, pki.Controller)
+	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		role, node := pki.Peer(r.TLS)
+		if role != pki.Controller {
+			r.Header.Del(callerHeader)
+		} else if first, name, ok := strings.Cut(r.Header.Get(callerHeader), " "); ok {
+			role, node = pki.Role(first), name
+		}
+		mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{role, node})))
+	})
+}
+
+// toLeader serves a call if this controller leads, and otherwise passes it on, once.
+func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
+	l, err := s.awaitLeader(r.Context())
+	if err == nil && l.local == nil && r.Header.Get(callerHeader) != "" {
+		err = errNotLeader
+	}
+	if err != nil {
+		rpc.Refuse(w, r, err)
+		return
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
+	if l.local != nil {
+		l.local.ServeHTTP(w, r.WithContext(ctx))
+		return
+	}
+	proxy := httputil.ReverseProxy{
+		Transport:     s.peers.Transport,
+		FlushInterval: -1,
+		ErrorLog:      rpc.DebugLog(),
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Scheme, p.Out.URL.Host = "https", l.address
+			p.Out.Header.Set(callerHeader, string(callerOf(ctx).role)+" "+callerOf(ctx).node)
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			rpc.Refuse(w, r, rpc.Errorf(connect.CodeUnavailable, "the leading controller does not answer: %w", err))
+		},
+	}
+	proxy.ServeHTTP(w, r.WithContext(ctx))
+}
+
+var errNotLeader = rpc.Errorf(connect.CodeUnavailable, "the controllers are changing their leader: try again")
+
+// handler answers the calls that are the leader's.
+func (t *term) handler() http.Handler {
+	options := connect.WithHandlerOptions(handlerOptions, connect.WithInterceptors(t))
+	mux := http.NewServeMux()
+	mux.Handle(api.NewStetServiceHandler(t, options))
+	mux.Handle(api.NewControlServiceHandler(t, options))
+	return mux
+}
+
+// blame turns the failure of a call that its term did not outlast into one worth repeating.
+func (t *term) blame(err error) error {
+	if err != nil && t.ctx.Err() != nil {
+		return errNotLeader
+	}
+	return err
+}
+
+// WrapUnary implements connect.Interceptor.
+func (t *term) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		res, err := next(ctx, req)
+		return res, t.blame(err)
+	}
+}
+
+// WrapStreamingHandler implements connect.Interceptor.
+func (t *term) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error { return t.blame(next(ctx, conn)) }
+}
+
+// WrapStreamingClient implements connect.Interceptor.
+func (t *term) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}

@@ -1,0 +1,150 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/stet-run/stet/internal/controller/sched"
+	"github.com/stet-run/stet/internal/pki"
+)
+
+// The keys in etcd. Those under indexPrefix hold JSON.
+const (
+	leaderKey   = "/stet/v1/leader"
+	indexPrefix = "/stet/v1/index/"
+
+	actorKeys  = indexPrefix + "actors/"
+	workerKeys = indexPrefix + "workers/"
+	leaseKeys  = indexPrefix + "leases/"
+	memberKeys = indexPrefix + "members/"
+	haltedKey  = indexPrefix + "halted"
+	// completeKey says that every head in the store has its record.
+	completeKey = indexPrefix + "complete"
+)
+
+const (
+	etcdTimeout = 5 * time.Second
+	// The limits of one transaction, within etcd's defaults.
+	maxTxnOps, maxTxnBytes = 128, 256 << 10
+)
+
+// A member is a controller or a gateway.
+type member struct {
+	Name    string   `json:"name"`
+	Role    pki.Role `json:"role"`
+	Address string   `json:"address"`
+}
+
+type index struct {
+	sched.Index
+	members  []member
+	complete bool
+}
+
+func (s *server) loadIndex(ctx context.Context) (*index, error) {
+	x := &index{}
+	for from := indexPrefix; ; {
+		call, cancel := context.WithTimeout(ctx, etcdTimeout)
+		page, err := s.etcd.Get(call, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(indexPrefix)), clientv3.WithLimit(5000))
+		cancel()
+		if err != nil {
+			return nil, fmt.Errorf("load index: %w", err)
+		}
+		for _, kv := range page.Kvs {
+			if err := x.add(string(kv.Key), kv.Value); err != nil {
+				return nil, fmt.Errorf("load index: %s: %w", kv.Key, err)
+			}
+			from = string(kv.Key) + "\x00"
+		}
+		if !page.More {
+			return x, nil
+		}
+	}
+}
+
+func (x *index) add(key string, value []byte) error {
+	switch {
+	case strings.HasPrefix(key, actorKeys):
+		return appendJSON(&x.Actors, value)
+	case strings.HasPrefix(key, workerKeys):
+		return appendJSON(&x.Nodes, value)
+	case strings.HasPrefix(key, leaseKeys):
+		return appendJSON(&x.Leases, value)
+	case strings.HasPrefix(key, memberKeys):
+		return appendJSON(&x.members, value)
+	case key == haltedKey:
+		return json.Unmarshal(value, &x.Halted)
+	case key == completeKey:
+		return json.Unmarshal(value, &x.complete)
+	}
+	return nil
+}
+
+func appendJSON[T any](list *[]T, data []byte) error {
+	*list = append(*list, *new(T))
+	return json.Unmarshal(data, &(*list)[len(*list)-1])
+}
+
+// An entry is a write to the index. A nil value deletes the key.
+type entry struct {
+	key   string
+	value any
+}
+
+func entryOf(w sched.Write) (e entry) {
+	switch {
+	case w.Actor != nil:
+		e = entry{actorKeys + w.Actor.ID, w.Actor}
+	case w.Node != nil:
+		e = entry{workerKeys + w.Node.Name, w.Node}
+	case w.Lease != nil:
+		e = entry{leaseKeys + w.Lease.Node + "/" + w.Lease.Lease, w.Lease}
+	default:
+		e = entry{haltedKey, w.Halted}
+	}
+	if w.Delete {
+		e.value = nil
+	}
+	return e
+}
+
+// commit makes the writes in order, each only while the leader's key is the one
+// made at revision. With none, it still confirms that through a quorum.
+func (s *server) commit(ctx context.Context, revision int64, entries []entry) error {
+	for {
+		// Etcd answers a transaction without any operation from its local copy.
+		ops := []clientv3.Op{clientv3.OpGet(leaderKey)}
+		// Nor does it take two writes of one key.
+		seen := map[string]bool{}
+		for size := 0; len(entries) > 0 && len(ops) < maxTxnOps-1 && size < maxTxnBytes && !seen[entries[0].key]; entries = entries[1:] {
+			e := entries[0]
+			seen[e.key] = true
+			if e.value == nil {
+				ops = append(ops, clientv3.OpDelete(e.key))
+				continue
+			}
+			data, err := json.Marshal(e.value)
+			if err != nil {
+				return err
+			}
+			ops, size = append(ops, clientv3.OpPut(e.key, string(data))), size+len(data)
+		}
+		call, cancel := context.WithTimeout(ctx, etcdTimeout)
+		res, err := s.etcd.Txn(call).If(clientv3.Compare(clientv3.CreateRevision(leaderKey), "=", revision)).Then(ops...).Commit()
+		cancel()
+		switch {
+		case err != nil:
+			return fmt.Errorf("write index: %w", err)
+		case !res.Succeeded:
+			return errors.New("another controller leads")
+		case len(entries) == 0:
+			return nil
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/controller/sched"
+	"github.com/stet-run/stet/internal/lease"
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/store"
+)
+
+// present is how long after its last announcement a member counts as ready.
+const present = 3 * time.Second
+
+type presence struct {
+	member
+	heard time.Time
+}
+
+// Renew implements the API. The grant is the reply, and so follows a sync.
+func (t *term) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
+	m := req.Msg
+	r := sched.Renewal{
+		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
+		Capacity: sched.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, CPUs: int(m.Cpus)},
+		Report:   reportOf(m.Report), Features: string(m.Features),
+	}
+	if c := callerOf(ctx); c != (caller{pki.Worker, r.Owner.Node}) || r.Owner.Lease == "" || r.Address == "" {
+		return nil, rpc.Errorf(connect.CodePermissionDenied, "%s may renew only a lease of its own", c.node)
+	}
+	for {
+		var state lease.State
+		res := &v1.RenewResponse{}
+		t.do(func(now time.Duration) { state, res.ReportVersion = t.sched.Renew(now, r) })
+		if state != lease.Unlisted {
+			res.Closed = state != lease.Listed
+			return connect.NewResponse(res), t.sync(ctx)
+		}
+		if err := t.check(lease.Check{Owner: r.Owner}); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
+	}
+}
+
+// Announce implements the API.
+func (t *term) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
+	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address}
+	t.do(func(time.Duration) {
+		if old := t.members[m.Name]; old == nil || old.member != m {
+			t.next.entries = append(t.next.entries, entry{memberKeys + m.Name, m})
+		}
+		t.members[m.Name] = &presence{m, time.Now()}
+	})
+	return connect.NewResponse(&v1.AnnounceResponse{}), t.sync(ctx)
+}
+
+// gatewayURL returns the base of users' URLs, from the gateway whose name comes first, or "".
+func (t *term) gatewayURL() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(t.members)) {
+		if m := t.members[name]; m.Role == pki.Gateway {
+			return strings.TrimRight(m.Address, "/")
+		}
+	}
+	return ""
+}
+
+// ListNodes implements the API.
+func (t *term) ListNodes(ctx context.Context, _ *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error) {
+	if err := cmp.Or(await(ctx, t.warm), t.sync(ctx)); err != nil {
+		return nil, err
+	}
+	nodes := t.storeNodes(ctx)
+	t.look(func(now time.Duration) {
+		for _, m := range t.members {
+			n := &v1.Node{Name: m.Name, Role: string(m.Role), State: "down", Address: m.Address}
+			if time.Since(m.heard) < present {
+				n.State = "ready"
+			}
+			if m.Name == t.Name {
+				n.Detail = "leader"
+			}
+			nodes = append(nodes, n)
+		}
+		for _, name := range t.sched.Nodes() {
+			v, _ := t.sched.Node(now, name)
+			nodes = append(nodes, &v1.Node{
+				Name: name, Role: string(pki.Worker), State: v.State, Address: v.Address, Detail: v.Reason,
+				Actors: uint32(v.Actors), MemoryBytes: v.Memory, MemoryFreeBytes: v.MemoryFree,
+			})
+		}
+	})
+	slices.SortFunc(nodes, func(a, b *v1.Node) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	return connect.NewResponse(&v1.ListNodesResponse{Nodes: nodes}), nil
+}
+
+// storeNodes asks each store node in the configuration, and each that those know of.
+func (t *term) storeNodes(ctx context.Context) (nodes []*v1.Node) {
+	admin := store.NewAdmin(t.Identity.ClientTLS(pki.Store))
+	defer admin.Close()
+	var (
+		mu    sync.Mutex
+		wg    sync.WaitGroup
+		asked = map[string]bool{}
+		ask   func(peers map[string]string)
+	)
+	ask = func(peers map[string]string) {
+		mu.Lock()
+		defer mu.Unlock()
+		for name, address := range peers {
+			if asked[name] {
+				continue
+			}
+			n := &v1.Node{Name: name, Role: string(pki.Store), State: "down", Address: address}
+			asked[name], nodes = true, append(nodes, n)
+			wg.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+				defer cancel()
+				if status, err := admin.Status(ctx, address); err == nil {
+					n.State, n.Detail = string(status.State), status.Reason
+					ask(status.Members)
+				}
+			})
+		}
+	}
+	ask(t.StorePeers)
+	wg.Wait()
+	return nodes
+}
+
+// cordon changes all the named workers, or none.
+func (t *term) cordon(ctx context.Context, names []string, on bool) (err error) {
+	if len(names) == 0 {
+		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
+	}
+	if err := t.informed(ctx); err != nil {
+		return err
+	}
+	t.do(func(now time.Duration) {
+		for _, name := range names {
+			if _, ok := t.sched.Node(now, name); !ok {
+				err = rpc.Errorf(connect.CodeNotFound, "no worker is named %.80q: stet node ls shows those there are", name)
+				return
+			}
+		}
+		for _, name := range names {
+			t.sched.Cordon(name, on)
+		}
+	})
+	return cmp.Or(t.sync(ctx), err)
+}
+
+// Uncordon implements the API.
+func (t *term) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
+	return connect.NewResponse(&v1.UncordonResponse{}), t.cordon(ctx, req.Msg.Nodes, false)
+}
+
+// Drain implements the API.
+func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest], stream *connect.ServerStream[v1.DrainResponse]) error {
+	names := slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes)))
+	err := t.cordon(ctx, names, true)
+	for last := (*v1.DrainResponse)(nil); err == nil; {
+		progress, empty := &v1.DrainResponse{}, true
+		t.look(func(now time.Duration) {
+			for _, name := range names {
+				v, _ := t.sched.Node(now, name)
+				if !v.Cordoned {
+					err = rpc.Errorf(connect.CodeAborted, "the drain of %s was ended by an uncordon", name)
+				}
+				progress.Remaining += uint32(v.Remaining)
+				progress.Reason, empty = cmp.Or(progress.Reason, v.Reason), empty && v.Empty
+			}
+		})
+		if err == nil && (last == nil || last.Remaining != progress.Remaining || last.Reason != progress.Reason) {
+			last, err = progress, stream.Send(progress)
+		}
+		if err == nil && empty {
+			return t.sync(ctx)
+		}
+		err = cmp.Or(err, rpc.Sleep(ctx, again))
+	}
+	return err
+}

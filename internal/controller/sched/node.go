@@ -1,0 +1,227 @@
+package sched
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/lease"
+)
+
+// reachable is the age of a worker's last renewal up to which it gets commands.
+const reachable = 2500 * time.Millisecond
+
+// A NodeRecord is a worker's entry in the index.
+type NodeRecord struct {
+	Name     string `json:"name"`
+	Address  string `json:"address"`
+	Cordoned bool   `json:"cordoned,omitempty"`
+}
+
+type node struct {
+	NodeRecord
+	Capacity
+	features string
+	// current is the lease that it last renewed, and tenures all that have not ended.
+	current *tenure
+	tenures []*tenure
+
+	// The load that it reported, and what is on its way there.
+	memory, incomingMemory int64
+	cpu                    float64
+	incoming, outgoing     int
+	// left holds the actors that a drain took from it and that do not run yet.
+	left actorSet
+	// shunUntil is set when it fails a command.
+	shunUntil time.Duration
+	revokeAt  time.Duration
+	revokes   int
+}
+
+// A tenure is one lease of a node, with the actors that depend on it.
+type tenure struct {
+	owner         lease.Owner
+	node          *node
+	state         lease.State
+	heard         time.Duration
+	version       uint64
+	running, held actorSet
+	// involved holds the actors with a command that this lease carries out or receives.
+	involved actorSet
+}
+
+// Capacity is what a worker has to offer.
+type Capacity struct {
+	Memory, MemoryFree int64
+	CPUs               int
+}
+
+// A Renewal is a worker's request to extend its lease.
+type Renewal struct {
+	Owner    lease.Owner
+	Seq      uint64
+	Address  string
+	Capacity Capacity
+	// Report, and Features with it, is left out if the leader has the newest.
+	Report   *Report
+	Features string
+}
+
+// A Report lists all that runs under one lease. Versions start at 1.
+type Report struct {
+	Lease     string
+	Version   uint64
+	Instances []Instance
+}
+
+// An Instance is an actor that runs.
+type Instance struct {
+	ID     string
+	Epoch  uint64
+	Memory int64
+	CPU    float64
+}
+
+func (s *Scheduler) node(name string) *node {
+	n := s.nodes[name]
+	if n == nil {
+		n = &node{NodeRecord: NodeRecord{Name: name}, left: actorSet{}}
+		s.nodes[name], s.nodeList = n, append(s.nodeList, n)
+	}
+	return n
+}
+
+func (s *Scheduler) tenure(o lease.Owner) *tenure {
+	t := s.terms[o]
+	if t == nil {
+		t = &tenure{owner: o, node: s.node(o.Node), state: s.grantor.State(s.now, o), running: actorSet{}, held: actorSet{}, involved: actorSet{}}
+		s.terms[o] = t
+		if t.state != lease.Ended {
+			t.node.tenures = append(t.node.tenures, t)
+		}
+	}
+	return t
+}
+
+// answers reports whether the worker behind a lease should take a command.
+func (s *Scheduler) answers(t *tenure) bool {
+	return t != nil && t.state == lease.Listed && t.version > 0 && t == t.node.current && s.now-t.heard < reachable
+}
+
+// Renew takes a renewal, which is granted if the state is Listed. For an
+// Unlisted lease, pass its record to Observe and ask again. Version is that of
+// the last report taken.
+func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, version uint64) {
+	s.now = now
+	if state = s.grantor.Renew(now, r.Owner, r.Seq); state != lease.Listed {
+		return state, 0
+	}
+	t := s.tenure(r.Owner)
+	n, answered := t.node, s.answers(t)
+	t.heard, n.current, n.Capacity, n.revokes = now, t, r.Capacity, 0
+	if n.Address != r.Address {
+		n.Address = r.Address
+		s.write(Write{Node: new(n.NodeRecord)})
+	}
+	if r.Report != nil {
+		n.features = r.Features
+		s.report(t, r.Report)
+	}
+	if !answered && s.answers(t) {
+		clear(s.noRoom)
+		s.touchAll(t.running, t.held)
+	}
+	return state, t.version
+}
+
+// Observe takes a node's record from the store, read for the lease o.
+func (s *Scheduler) Observe(now time.Duration, o lease.Owner, r lease.Record) {
+	s.now = now
+	s.grantor.Observe(now, o, r)
+	if prior := (lease.Owner{Node: o.Node, Lease: r.Prior}); s.terms[prior] != nil {
+		s.grantor.Observe(now, prior, r)
+	}
+	s.tickLeases()
+}
+
+func (s *Scheduler) report(t *tenure, r *Report) {
+	if t.state != lease.Listed || r.Version < t.version {
+		return
+	}
+	t.version, t.node.memory, t.node.cpu = r.Version, 0, 0
+	delete(s.awaited, t.owner)
+	gone := make(actorSet, len(t.running))
+	for a := range t.running {
+		gone[a] = struct{}{}
+	}
+	for _, in := range r.Instances {
+		t.node.memory += in.Memory
+		t.node.cpu += in.CPU
+		a := s.find(in.ID)
+		if in.Epoch < a.epoch && !a.buried {
+			continue
+		}
+		if in.Epoch != a.epoch {
+			s.touch(a)
+		}
+		delete(gone, a)
+		a.epoch, a.memory = in.Epoch, in.Memory
+		s.locate(a, t)
+	}
+	for _, a := range gone.sorted() {
+		s.locate(a, nil)
+	}
+}
+
+func (s *Scheduler) touchAll(sets ...actorSet) {
+	for _, set := range sets {
+		for _, a := range set.sorted() {
+			s.touch(a)
+		}
+	}
+}
+
+func (s *Scheduler) tickLeases() {
+	checks, changes := s.grantor.Tick(s.now)
+	s.ready.Checks = append(s.ready.Checks, checks...)
+	s.ready.Leases = append(s.ready.Leases, changes...)
+	for _, c := range changes {
+		t := s.tenure(c.Owner)
+		switch t.state = c.State; t.state {
+		case lease.Listed:
+			s.write(Write{Lease: &t.owner})
+		case lease.Closing:
+			s.write(Write{Lease: &t.owner, Delete: true})
+			delete(s.awaited, t.owner)
+		case lease.Ended:
+			s.end(t)
+		}
+	}
+}
+
+// end frees every actor that waited for a lease.
+func (s *Scheduler) end(t *tenure) {
+	t.node.tenures = slices.DeleteFunc(t.node.tenures, func(o *tenure) bool { return o == t })
+	for _, a := range t.involved.sorted() {
+		if a.command.worker == t {
+			s.abandon(a)
+		}
+	}
+	for _, a := range t.running.sorted() {
+		s.locate(a, nil)
+	}
+	for _, a := range t.held.sorted() {
+		s.hold(a, nil)
+		a.head, a.retryAt, a.failures, a.reason = nil, 0, 0, ""
+		s.touch(a)
+	}
+}
+
+// revoke frees an actor from a worker that keeps its lease alive and does
+// nothing for the actor, such as one that reaches only the store.
+func (s *Scheduler) revoke(t *tenure) {
+	if n := t.node; t.state < lease.Closing && s.now >= n.revokeAt {
+		n.revokeAt = s.now + patience<<min(n.revokes, 5)
+		n.revokes++
+		s.grantor.Revoke(t.owner)
+	}
+}

@@ -1,0 +1,145 @@
+package sched
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// candidates is how many workers that fit are compared for one actor.
+	candidates = 16
+	// leastMemory is what an actor is taken to need until it reports more.
+	leastMemory = 64 << 20
+)
+
+// noRoom remembers for a moment that nothing of some size fits, so that a crowd
+// of pending actors does not make a search each.
+type noRoom struct {
+	memory int64
+	until  time.Duration
+	reason error
+}
+
+// A need is what an actor asks of a worker.
+type need struct {
+	memory   int64
+	features string
+	// not is the worker that it is leaving.
+	not    *node
+	avoid  []*node
+	prefer string
+}
+
+func (a *actor) need() need {
+	n := need{memory: max(a.memory, leastMemory), avoid: a.failedOn, prefer: a.prefer}
+	if a.at != nil {
+		n.features, n.not = a.at.node.features, a.at.node
+	} else if a.head != nil {
+		n.features = a.head.Needs
+	}
+	return n
+}
+
+// misfit says why a worker cannot take an actor, or returns "".
+func (s *Scheduler) misfit(n *node, need need) string {
+	switch {
+	case n == need.not:
+		return "already runs it"
+	case len(n.tenures) == 0:
+		return "is down"
+	case !s.answers(n.current):
+		return "does not answer"
+	case n.Cordoned:
+		return "is cordoned"
+	case n.MemoryFree-n.incomingMemory-n.Memory/50 < need.memory:
+		return "has too little free memory"
+	}
+	if need.features != "" && need.features != n.features {
+		if missing := s.missing(need.features, n.features); len(missing) > 0 {
+			return "lacks the CPU features " + strings.Join(missing, ", ")
+		}
+	}
+	return ""
+}
+
+// cost ranks the workers that fit. Actors on their way count thrice, which scatters those of a dead node.
+func (s *Scheduler) cost(n *node, need need) float64 {
+	cost := float64(n.memory+n.incomingMemory)/float64(max(n.Memory, 1)) + n.cpu/float64(max(n.CPUs, 1)) +
+		0.01*float64(len(n.current.running)+3*n.incoming)
+	if s.now < n.shunUntil {
+		cost += 1000
+	}
+	// The longer ago it failed there, the sooner it may try again.
+	return cost + 1000*float64(slices.Index(need.avoid, n)+1)
+}
+
+// place chooses a worker, or says why none fits.
+func (s *Scheduler) place(need need) (*node, error) {
+	if n := s.nodes[need.prefer]; n != nil && s.misfit(n, need) == "" {
+		return n, nil
+	}
+	if len(s.nodeList) == 0 {
+		return nil, errors.New("no worker has joined: start one")
+	}
+	if known := s.noRoom[need.features]; s.now < known.until && need.memory >= known.memory {
+		return nil, known.reason
+	}
+	var best *node
+	found := 0
+	for i := 0; i < len(s.nodeList) && found < candidates; i++ {
+		j := i + s.rand.IntN(len(s.nodeList)-i)
+		s.nodeList[i], s.nodeList[j] = s.nodeList[j], s.nodeList[i]
+		if n := s.nodeList[i]; s.misfit(n, need) == "" {
+			if found++; best == nil || s.cost(n, need) < s.cost(best, need) {
+				best = n
+			}
+		}
+	}
+	if best != nil {
+		return best, nil
+	}
+	reason := s.explain(need)
+	if need.not == nil || need.not.Cordoned {
+		s.noRoom[need.features] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
+	}
+	return nil, reason
+}
+
+// explain names one worker for each reason not to fit.
+func (s *Scheduler) explain(need need) error {
+	names := map[string][]string{}
+	for _, n := range s.nodeList {
+		if n.Cordoned && n == need.not {
+			need.not = nil
+		}
+		why := s.misfit(n, need)
+		names[why] = append(names[why], n.Name)
+	}
+	var parts []string
+	for why, nodes := range names {
+		part := slices.Min(nodes) + " " + why
+		if len(nodes) > 1 {
+			part += fmt.Sprintf(" (and %d more)", len(nodes)-1)
+		}
+		parts = append(parts, part)
+	}
+	slices.Sort(parts)
+	return fmt.Errorf("no worker fits: %s", strings.Join(parts, "; "))
+}
+
+// placeOn checks that the named worker fits, or chooses one if the name is empty.
+func (s *Scheduler) placeOn(name string, need need) (*node, error) {
+	if name == "" {
+		return s.place(need)
+	}
+	why := "is no worker of this cluster"
+	if n := s.nodes[name]; n != nil {
+		if why = s.misfit(n, need); why == "" {
+			return n, nil
+		}
+	}
+	return nil, fmt.Errorf("%.80s %s: choose another node", name, why)
+}

@@ -1,0 +1,151 @@
+package sched
+
+import (
+	"errors"
+	"time"
+)
+
+type requestKind int
+
+const (
+	move requestKind = iota
+	suspend
+	rollback
+)
+
+// A Request is a user's wish that takes several steps. It lasts for the term only.
+type Request struct {
+	kind       requestKind
+	node       string
+	generation uint64
+	before     Phase
+	// sent says that the instance of epoch was told to move.
+	sent  bool
+	epoch uint64
+
+	done bool
+	err  error
+}
+
+// Result reports whether the request is over, and why if it failed.
+func (r *Request) Result() (done bool, err error) { return r.done, r.err }
+
+func (r *Request) is(kind requestKind) bool { return r != nil && !r.done && r.kind == kind }
+
+func (r *Request) finish(failure string) {
+	if r != nil && !r.done {
+		if r.done = true; failure != "" {
+			r.err = errors.New(failure)
+		}
+	}
+}
+
+// Room returns why a new actor could not start now, on node if that is not empty.
+func (s *Scheduler) Room(now time.Duration, node string) error {
+	s.now = now
+	if s.halted {
+		return errors.New("the cluster is halted: bring it up first")
+	}
+	_, err := s.placeOn(node, need{memory: leastMemory})
+	return err
+}
+
+// Create reserves a name, which must be free, for an actor whose head is yet to be written.
+func (s *Scheduler) Create(r Record) {
+	a := &actor{Record: r}
+	s.actors[a.ID], a.Phase = a, ""
+	s.name(a)
+	s.setPhase(a, Creating)
+}
+
+// Launch runs an actor whose head has been written, on node if that fits.
+func (s *Scheduler) Launch(id, node string) {
+	if a := s.actors[id]; a != nil && a.Phase == Creating {
+		a.prefer = node
+		s.setPhase(a, Running)
+	}
+}
+
+// Discover adopts an actor that was found in the store, unless it is known.
+func (s *Scheduler) Discover(id string) { s.find(id) }
+
+// Remove ends an actor and frees its storage.
+func (s *Scheduler) Remove(id string) {
+	a := s.actors[id]
+	if a == nil || a.Phase == Removing || a.Phase == Removed {
+		return
+	}
+	if c := a.command; c != nil {
+		if a.at == nil && c.worker != nil {
+			s.hold(a, c.worker)
+		}
+		s.abandon(a)
+	}
+	a.request.finish("it was removed")
+	a.failures, a.retryAt, a.lastError = 0, 0, ""
+	s.setPhase(a, Removing)
+}
+
+// The calls below are for an actor whose View is not Busy.
+
+// Move hands an actor to the named worker, or to any other. The request is over when it runs again.
+func (s *Scheduler) Move(id, node string) *Request {
+	return s.begin(id, &Request{kind: move, node: node}, Running)
+}
+
+// Suspend saves an actor and stops it. If it cannot be saved, it keeps running.
+func (s *Scheduler) Suspend(id string) *Request {
+	return s.begin(id, &Request{kind: suspend}, Suspending)
+}
+
+// Resume lets a suspended actor run.
+func (s *Scheduler) Resume(id string) { s.begin(id, nil, Running) }
+
+// Rollback stops an actor and commits a kept generation again, which then runs.
+func (s *Scheduler) Rollback(id string, generation uint64) *Request {
+	return s.begin(id, &Request{kind: rollback, generation: generation}, Running)
+}
+
+func (s *Scheduler) begin(id string, r *Request, p Phase) *Request {
+	a := s.actors[id]
+	if r != nil {
+		r.before = a.Phase
+	}
+	a.request, a.head, a.failures, a.retryAt = r, nil, 0, 0
+	s.setPhase(a, p)
+	return r
+}
+
+// Cordon starts or ends the drain of a worker, which must be known.
+func (s *Scheduler) Cordon(name string, on bool) {
+	n := s.nodes[name]
+	if n.Cordoned == on {
+		return
+	}
+	n.Cordoned = on
+	s.write(Write{Node: new(n.NodeRecord)})
+	clear(s.noRoom)
+	for _, t := range n.tenures {
+		s.touchAll(t.running)
+	}
+}
+
+// Halt starts or ends a halt, during which every actor is saved and none runs.
+// It returns the IDs of those that it concerns.
+func (s *Scheduler) Halt(on bool) []string {
+	changed := s.halted != on
+	if s.halted = on; changed {
+		s.write(Write{Halted: &on})
+	}
+	var ids []string
+	for _, name := range s.names {
+		if a := s.byName[name]; a.Phase == Running || a.Phase == Suspending {
+			ids = append(ids, a.ID)
+			if changed {
+				a.failures, a.retryAt, a.lastError = 0, 0, ""
+				s.touch(a)
+			}
+		}
+	}
+	return ids
+}

@@ -1,0 +1,183 @@
+package controller
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/controller/sched"
+	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/tape"
+	"github.com/stet-run/stet/internal/wire"
+)
+
+// locate asks the leader where an actor is. From then on req holds its ID.
+func (s *server) locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateResponse, error) {
+	l, err := s.awaitLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
+	res, err := l.control.Locate(ctx, connect.NewRequest(req))
+	if rpc.Passing(err) {
+		return nil, rpc.Errorf(connect.CodeUnavailable, "ask the leading controller: %s", rpc.Message(err))
+	}
+	if err != nil {
+		return nil, err
+	}
+	req.Id = res.Msg.Id
+	return res.Msg, nil
+}
+
+// Logs implements the API.
+func (s *server) Logs(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
+	return s.tape(ctx, req.Msg, stream, tape.LogSpace, stetv1connect.WorkerServiceClient.Logs)
+}
+
+// Events implements the API.
+func (s *server) Events(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
+	return s.tape(ctx, req.Msg, stream, tape.EventSpace, stetv1connect.WorkerServiceClient.Events)
+}
+
+type tapeMethod func(stetv1connect.WorkerServiceClient, context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)
+
+// tape streams one of an actor's tapes from its worker or, while it runs nowhere, from the store.
+func (s *server) tape(ctx context.Context, req *v1.LogsRequest, stream *connect.ServerStream[v1.Record], space string, method tapeMethod) error {
+	after := req.After
+	send := func(r *v1.Record) error {
+		r.Name, after = req.Name, r.Cursor
+		return stream.Send(r)
+	}
+	var retries retrier
+	var read *v1.LocateResponse // The rest in which the store was last read.
+	for where := (&v1.LocateRequest{Name: req.Name, Pending: true}); ; {
+		at, err := s.locate(ctx, where)
+		switch {
+		case where.Id != "" && connect.CodeOf(err) == connect.CodeNotFound:
+			return nil
+		case err != nil:
+			return err
+		case at.Rest == "":
+			err = relayTape(ctx, method, s.worker(at.Address), &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
+			if err != nil {
+				err = retries.after(ctx, err)
+			} else if !req.Follow {
+				return nil
+			} else {
+				err = rpc.Sleep(ctx, again)
+			}
+		case at.Rest == read.GetRest() && at.Epoch == read.GetEpoch():
+			err = rpc.Sleep(ctx, 200*time.Millisecond)
+		default:
+			read, err = at, s.replay(ctx, at.Id, space, wire.Records(space, after, send))
+			if !req.Follow || at.Rest == string(sched.StateExited) {
+				return err
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// replay passes on the records of a tape in an actor's newest generation.
+func (s *server) replay(ctx context.Context, id, space string, each func(tape.Record) error) error {
+	brief, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	head, err := s.repo.Head(brief, id)
+	if err != nil {
+		return err
+	}
+	generation, err := s.repo.Open(brief, head.Latest().Manifest)
+	if err != nil {
+		return err
+	}
+	return tape.Replay(ctx, generation.Space(space), 0, each)
+}
+
+func relayTape(ctx context.Context, method tapeMethod, worker stetv1connect.WorkerServiceClient, req *v1.LogsRequest, send func(*v1.Record) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	from, err := method(worker, ctx, connect.NewRequest(req))
+	if err != nil {
+		return err
+	}
+	defer func() { cancel(); from.Close() }()
+	for from.Receive() {
+		if err := send(from.Msg()); err != nil {
+			return err
+		}
+	}
+	return from.Err()
+}
+
+// Exec implements the API. It waits for the actor and then relays one attachment.
+func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) error {
+	first, err := user.Receive()
+	if err != nil {
+		return err
+	}
+	start := first.GetStart()
+	if start == nil {
+		return rpc.Errorf(connect.CodeInvalidArgument, "the first message has no start: send one")
+	}
+	if start.Session == "" {
+		start.Session = rand.Text()
+	}
+	var retries retrier
+	for where := (&v1.LocateRequest{Name: start.Name}); ; {
+		at, err := s.locate(ctx, where)
+		if err != nil {
+			return err
+		}
+		if at.Rest != "" {
+			return errAtRest(where.Name, sched.State(at.Rest))
+		}
+		start.Name = at.Id
+		attached, err := relayExec(ctx, s.worker(at.Address), first, user)
+		if attached {
+			if rpc.Passing(err) {
+				return rpc.Errorf(connect.CodeUnavailable, "lost the worker of %s: %s", where.Name, rpc.Message(err))
+			}
+			return err
+		}
+		if err := retries.after(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, first *v1.ExecRequest, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) (attached bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	worker := client.Exec(ctx)
+	defer func() { cancel(); _ = worker.CloseRequest(); _ = worker.CloseResponse() }()
+	_ = worker.Send(first) // If it fails, Receive says why.
+	for {
+		res, err := worker.Receive()
+		if attached && errors.Is(err, io.EOF) {
+			return true, nil
+		}
+		if err != nil {
+			return attached, err
+		}
+		if !attached {
+			attached = true
+			go func() {
+				defer worker.CloseRequest()
+				for req, err := user.Receive(); err == nil && worker.Send(req) == nil; req, err = user.Receive() {
+				}
+			}()
+		}
+		if err := user.Send(res); err != nil {
+			return true, err
+		}
+	}
+}

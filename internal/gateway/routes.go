@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/tunnel"
+)
+
+// A route is what was last heard of an actor. It is replaced, never changed.
+type route struct {
+	tokens map[uint32]string
+	rest   string
+	// place is where it last ran, or nil.
+	place    *place
+	replaced chan struct{}
+}
+
+func (g *gateway) route(id string) *route {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.routes[id]
+}
+
+// watch keeps the routes up to date.
+func (g *gateway) watch(ctx context.Context) {
+	for warned := false; ctx.Err() == nil; {
+		began := time.Now()
+		err := g.watchOnce(ctx)
+		if warned = warned && time.Since(began) < time.Minute; !warned && ctx.Err() == nil {
+			warned = true
+			slog.Warn("routing on what is known until a controller answers", "error", err)
+		}
+		g.controllers.Rotate()
+		_ = rpc.Sleep(ctx, 100*time.Millisecond)
+	}
+}
+
+func (g *gateway) watchOnce(ctx context.Context) error {
+	stream, err := g.control.WatchRoutes(ctx, connect.NewRequest(&v1.WatchRoutesRequest{}))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for seen := map[string]bool{}; stream.Receive(); {
+		g.mu.Lock()
+		for _, r := range stream.Msg().Routes {
+			if g.applyLocked(ctx, r); seen != nil {
+				seen[r.Id] = true
+			}
+		}
+		if stream.Msg().Complete {
+			for id := range g.routes {
+				if !seen[id] {
+					g.applyLocked(ctx, &v1.Route{Id: id})
+				}
+			}
+			seen = nil
+			g.loaded.Store(true)
+		}
+		g.mu.Unlock()
+	}
+	return stream.Err()
+}
+
+func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
+	next := &route{tokens: r.Tokens, rest: r.Rest, replaced: make(chan struct{})}
+	at := tunnel.Instance{Address: r.Address, ID: r.Id, Epoch: r.Epoch}
+	if old := g.routes[r.Id]; old != nil {
+		close(old.replaced)
+		// With no address the last one is still the best guess: the leader may only be cut off from that worker.
+		if p := old.place; p != nil && len(r.Tokens) > 0 && r.Rest == "" && (r.Address == "" || p.Instance == at) {
+			next.place = p
+		} else if p != nil {
+			p.retire()
+		}
+	}
+	if len(r.Tokens) == 0 {
+		delete(g.routes, r.Id)
+		return
+	}
+	if next.place == nil && r.Address != "" {
+		next.place = g.newPlace(ctx, at)
+	}
+	g.routes[r.Id] = next
+}
+
+// announce keeps telling the leader that this gateway is ready.
+func (g *gateway) announce(ctx context.Context, url string) {
+	for ctx.Err() == nil {
+		pause := 50 * time.Millisecond
+		if g.loaded.Load() {
+			call, cancel := context.WithTimeout(ctx, 2*time.Second)
+			_, err := g.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: url}))
+			cancel()
+			if pause = time.Second; err != nil {
+				pause = 200 * time.Millisecond
+			}
+		}
+		_ = rpc.Sleep(ctx, pause)
+	}
+}

@@ -1,0 +1,39 @@
+// Package lease decides how long a worker may run its actors.
+//
+// A worker holds one lease. It opens it by writing its node's [Record] in the
+// store, and renews it with the leading controller or, failing that, by writing
+// the record again. Each grant lasts TTL from when its request was sent.
+//
+// The leader ends a silent lease in three steps: it seals the record, it stops
+// granting, and it waits out the last grant of either kind. Only then may the
+// lease's actors start elsewhere. A closed lease never reopens.
+//
+// [Holder] and [Grantor] are the two sides, as state machines without I/O. Their
+// times are readings of a monotonic clock, and are never compared between machines.
+package lease
+
+import "time"
+
+// TTL is how long a grant lasts.
+const TTL = 5 * time.Second
+
+const (
+	// interval is the time between renewals while all is well.
+	interval = time.Second
+	// retry is the time until an unanswered attempt gets company.
+	retry = 400 * time.Millisecond
+	// fallback is the age of the last grant at which the store is asked too.
+	fallback = 1500 * time.Millisecond
+	// silence is the time without news after which the leader reads the store.
+	silence = 2 * time.Second
+	// wait is TTL on the leader's clock, which may run 1% faster than the worker's.
+	wait = TTL + TTL/100
+	// sealLead is how early sealing starts, so that it is over when the wait is.
+	sealLead = 300 * time.Millisecond
+)
+
+// An Owner names one lease of one node. The zero value is nobody.
+type Owner struct {
+	Node  string
+	Lease string
+}

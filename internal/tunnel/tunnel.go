@@ -1,0 +1,193 @@
+// Package tunnel carries one TCP connection from a gateway, through a worker, to a port of an actor.
+//
+// The gateway upgrades an HTTP/1.1 connection under mutual TLS. The worker agrees
+// only once it has connected to the port, so a tunnel that fails to open has
+// delivered nothing. An orderly end passes through as one, and any other as a reset.
+package tunnel
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// The requests that a worker answers, as patterns of [http.ServeMux].
+const (
+	// ProbePattern is answered with 204 if the instance takes requests.
+	ProbePattern = "GET /actors/{id}/{epoch}"
+	// OpenPattern is answered with 101, or with 502 if nothing listens on the port.
+	OpenPattern = "GET /actors/{id}/{epoch}/{port}"
+)
+
+// Protocol is the token of the upgrade to raw TCP.
+const Protocol = "stet-tcp"
+
+// Switching is the reply that agrees to the upgrade.
+const Switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
+
+// Fresh is how long after a good probe a gateway may begin a request on a tunnel that is already open.
+const Fresh = 10 * time.Millisecond
+
+// ErrRefused means that the actor runs, and nothing listens on the port.
+var ErrRefused = errors.New("nothing listens on the port")
+
+// An Instance is one epoch of an actor, on the worker at Address.
+type Instance struct {
+	Address, ID string
+	Epoch       uint64
+}
+
+// ProbeURL returns the URL that matches ProbePattern.
+func (in Instance) ProbeURL() string {
+	return fmt.Sprintf("https://%s/actors/%s/%d", in.Address, in.ID, in.Epoch)
+}
+
+// Open returns a connection to a port of the instance. Ctx bounds only the opening.
+func (in Instance) Open(ctx context.Context, config *tls.Config, port string) (_ net.Conn, err error) {
+	req, err := http.NewRequest(http.MethodGet, in.ProbeURL()+"/"+port, nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", in.Address)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { Abort(conn) })
+	defer func() {
+		if !stop() && err == nil {
+			err = ctx.Err()
+		}
+		if err != nil {
+			Abort(conn)
+		}
+	}()
+	if err := req.Write(conn); err != nil {
+		return nil, err
+	}
+	r := bufio.NewReaderSize(conn, 512)
+	res, err := http.ReadResponse(r, req) //nolint:bodyclose // The connection is kept or closed.
+	switch {
+	case err != nil:
+		return nil, err
+	case res.StatusCode == http.StatusBadGateway:
+		return nil, ErrRefused
+	case res.StatusCode != http.StatusSwitchingProtocols:
+		return nil, fmt.Errorf("the worker answers %s", res.Status)
+	}
+	return withBuffered(conn, r), nil
+}
+
+// Accept takes over the connection of a request, and sends reply on it.
+func Accept(w http.ResponseWriter, reply string) (net.Conn, error) {
+	conn, rw, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.WriteString(conn, reply); err != nil {
+		Abort(conn)
+		return nil, err
+	}
+	return withBuffered(conn, rw.Reader), nil
+}
+
+// A bufferedConn begins with bytes that were read ahead.
+type bufferedConn struct {
+	net.Conn
+	ahead []byte
+}
+
+func withBuffered(conn net.Conn, r *bufio.Reader) net.Conn {
+	ahead, _ := r.Peek(r.Buffered())
+	return &bufferedConn{conn, ahead}
+}
+
+func (c *bufferedConn) Read(p []byte) (int, error) {
+	if len(c.ahead) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.ahead)
+	c.ahead = c.ahead[n:]
+	return n, nil
+}
+
+func (c *bufferedConn) NetConn() net.Conn { return c.Conn }
+func (c *bufferedConn) CloseWrite() error { return closeWrite(c.Conn) }
+
+func closeWrite(conn net.Conn) error {
+	if c, ok := conn.(interface{ CloseWrite() error }); ok {
+		return c.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+// Abort closes a connection with a reset, so that its peer cannot take a stream that was cut off for a whole one.
+func Abort(conn net.Conn) {
+	for {
+		outer, ok := conn.(interface{ NetConn() net.Conn })
+		if !ok {
+			break
+		}
+		conn = outer.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // It fails only if already closed.
+	}
+	conn.Close()
+}
+
+// Buffers is a pool of buffers for copying. It implements httputil.BufferPool.
+var Buffers buffers
+
+type buffers struct{}
+
+const bufferSize = 32 << 10
+
+var pool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
+func (buffers) Get() []byte  { return pool.Get().(*[bufferSize]byte)[:] }
+func (buffers) Put(b []byte) { pool.Put((*[bufferSize]byte)(b)) }
+
+// Join copies both ways between a client and an actor until both have ended, one
+// fails or ctx ends, and closes them. If allow is not nil it is asked before each
+// write and each orderly end, which has n == 0; a refusal aborts both.
+func Join(ctx context.Context, client, actor net.Conn, allow func(toActor bool, n int) bool) {
+	abort := func() { Abort(client); Abort(actor) }
+	defer context.AfterFunc(ctx, abort)()
+	pump := func(to, from net.Conn) {
+		buf := Buffers.Get()
+		defer Buffers.Put(buf)
+		allowed := func(n int) bool { return allow == nil || allow(to == actor, n) }
+		for {
+			n, err := from.Read(buf)
+			if n > 0 {
+				if !allowed(n) {
+					break
+				}
+				if _, err := to.Write(buf[:n]); err != nil {
+					break
+				}
+			}
+			if err == io.EOF && allowed(0) && closeWrite(to) == nil {
+				return
+			}
+			if err != nil {
+				break
+			}
+		}
+		abort()
+	}
+	var wg sync.WaitGroup
+	wg.Go(func() { pump(actor, client) })
+	pump(client, actor)
+	wg.Wait()
+	client.Close()
+	actor.Close()
+}

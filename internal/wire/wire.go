@@ -1,0 +1,40 @@
+// Package wire converts between the API's messages and the types that more than one role uses.
+package wire
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/tape"
+)
+
+var streamNames = map[tape.Stream]string{tape.Stdout: "stdout", tape.Stderr: "stderr", tape.System: "stet"}
+
+// Records returns a function that takes the records of the tape in space from
+// its start, and sends those that a reader at the cursor, which may be nil, has not seen.
+//
+// A failover takes a tape back to its last cut, and new records then reuse
+// offsets that the reader has passed. Their times tell them apart.
+func Records(space string, after *v1.Cursor, send func(*v1.Record) error) func(tape.Record) error {
+	return func(r tape.Record) error {
+		nanos := r.Time.UnixNano()
+		if after != nil && r.Offset < after.Offset && nanos <= after.UnixNanos {
+			return nil
+		}
+		after = nil
+		record := &v1.Record{
+			Time: timestamppb.New(r.Time), Stream: streamNames[r.Stream], Data: r.Data,
+			Cursor: &v1.Cursor{Offset: r.Next, UnixNanos: nanos},
+		}
+		if space == tape.EventSpace {
+			event, err := r.Event()
+			if err != nil {
+				return fmt.Errorf("event at %d: %w", r.Offset, err)
+			}
+			record.Stream, record.Data = event.Kind, []byte(event.Message)
+		}
+		return send(record)
+	}
+}

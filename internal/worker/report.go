@@ -1,0 +1,125 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/procfs"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/rpc"
+)
+
+type memory struct{ total, free int64 }
+
+// A usage is an instance's load as last reported, and its CPU time as last sampled.
+type usage struct {
+	memory  int64
+	cpu     float64
+	cpuTime time.Duration
+	sampled time.Time
+}
+
+func (w *worker) reportLocked() *v1.Report {
+	report := &v1.Report{Lease: w.tenure.lease, Version: w.version}
+	for id, r := range w.running {
+		if r.tenure.Load() == w.tenure && r.ctx.Err() == nil {
+			report.Instances = append(report.Instances, &v1.Report_Instance{Id: id, Epoch: r.epoch, MemoryBytes: r.usage.memory, Cpu: float32(r.usage.cpu)})
+		}
+	}
+	return report
+}
+
+// changed has the leader told at once that the set of instances has changed.
+func (w *worker) changed() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.version++
+	w.hurry()
+}
+
+func (w *worker) all() []*running {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Collect(maps.Values(w.running))
+}
+
+// watchUsage samples the load, and makes a new report only when it has changed much.
+func (w *worker) watchUsage() error {
+	for rpc.Sleep(w.ctx, time.Second) == nil {
+		for _, r := range w.all() {
+			s, now := r.Status(), time.Now()
+			w.mu.Lock()
+			u := &r.usage
+			cpu := max(0, float64(s.CPUTime-u.cpuTime)/float64(now.Sub(u.sampled)))
+			u.cpuTime, u.sampled = s.CPUTime, now
+			if math.Abs(float64(s.Memory-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
+				u.memory, u.cpu = s.Memory, cpu
+				w.version++
+			}
+			w.mu.Unlock()
+		}
+		if err := w.sampleMemory(); err != nil {
+			slog.Warn("cannot sample the load", "error", err)
+		}
+	}
+	return nil
+}
+
+func (w *worker) sampleMemory() error {
+	var info procfs.Meminfo
+	fs, err := procfs.NewDefaultFS()
+	if err == nil {
+		info, err = fs.Meminfo()
+	}
+	if err == nil && (info.MemTotalBytes == nil || info.MemAvailableBytes == nil) {
+		err = errors.New("/proc/meminfo lacks a total")
+	}
+	if err != nil {
+		return fmt.Errorf("read free memory: %w", err)
+	}
+	m := &memory{int64(*info.MemTotalBytes), int64(*info.MemAvailableBytes)}
+	if w.Memory > 0 {
+		w.mu.Lock()
+		free := w.Memory
+		for _, r := range w.running {
+			free -= r.usage.memory
+		}
+		w.mu.Unlock()
+		m.total, m.free = min(m.total, w.Memory), max(0, min(m.free, free))
+	}
+	w.memory.Store(m)
+	return nil
+}
+
+// Status implements the API.
+func (w *worker) Status(_ context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
+	res := &v1.StatusResponse{}
+	for _, id := range req.Msg.Ids {
+		r := w.find(id)
+		if r == nil || r.ctx.Err() != nil {
+			continue
+		}
+		s := r.Status()
+		a := &v1.Actor{
+			Id: id, Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(s.LastError),
+			Usage: &v1.Usage{
+				MemoryBytes: s.Memory, Checkpoints: s.Checkpoints, FailedCheckpoints: s.Failed,
+				LastPause: durationpb.New(s.LastPause), MaxPause: durationpb.New(s.MaxPause), UploadedBytes: int64(s.StoredBytes),
+			},
+		}
+		if !s.CutAt.IsZero() {
+			a.CheckpointAge = durationpb.New(max(time.Since(s.CutAt), 0))
+		}
+		res.Actors = append(res.Actors, a)
+	}
+	return connect.NewResponse(res), nil
+}
