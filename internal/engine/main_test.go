@@ -1,6 +1,8 @@
 package engine_test
 
 import (
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
@@ -8,18 +10,17 @@ import (
 
 func TestMain(m *testing.M) { enginetest.Main(m) }
 
-func TestShellCarriesOn(t *testing.T) {
+// TestState runs a program for each kind of state. Its first line says what it checks.
+func TestState(t *testing.T) {
 	t.Parallel()
-	a := enginetest.New(t)
-	shell := a.Start("sh")
-	shell.Send("x=41; echo set\n")
-	shell.Expect("set\n")
-	t.Log(a.Cut().Pause, a.Cut().Pause, a.Cut().Pause)
-	a.Move()
-	a.Move()
-	shell.Send("echo $((x+1)); exit 7\n")
-	shell.Expect("42\n")
-	if code := shell.Wait(); code != 7 {
-		t.Errorf("exit code %d, want 7", code)
+	programs, err := filepath.Glob("testdata/state/*.c")
+	if err != nil || len(programs) == 0 {
+		t.Fatalf("no programs: %v", err)
+	}
+	for _, path := range programs {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".c"), func(t *testing.T) {
+			t.Parallel()
+			enginetest.RunC(t, path)
+		})
 	}
 }

@@ -32,7 +32,7 @@ import (
 )
 
 // Timeout bounds every wait. Only a failing test comes near it.
-const Timeout = 2 * time.Minute
+const Timeout = time.Minute
 
 // hostFiles is the one cache of host files of the test process.
 var hostFiles *fileref.Cache

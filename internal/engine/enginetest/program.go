@@ -28,7 +28,7 @@ func CompileC(t testing.TB, path string, flags ...string) []byte {
 	if err := os.WriteFile(header, prelude, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return build(t, out, exec.Command("gcc", append([]string{"-O1", "-Wall", "-Werror", "-pthread", "-include", header, "-o", out, path}, flags...)...))
+	return build(t, out, exec.Command("gcc", append([]string{"-O1", "-Wall", "-Werror", "-Wno-return-type", "-pthread", "-include", header, "-o", out, path}, flags...)...))
 }
 
 // CompileGo builds a Go package or file on the host, and returns the executable.

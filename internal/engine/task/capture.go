@@ -118,18 +118,10 @@ func (c *capturer) family(g *tracee.Group) error {
 
 // readStat reads what only the stat file tells.
 func (p *Process) readStat(tgid int, exited bool) error {
-	b, err := tracee.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", tgid))
-	if err != nil {
-		return err
+	stat, err := tracee.ReadStat(tgid)
+	if p.ExitSignal = stat.ExitSignal; exited {
+		p.Exited = &Exited{Status: unix.WaitStatus(stat.ExitCode), Name: stat.Name}
 	}
-	const firstField, exitSignal, exitCode = 3, 38, 52 // As proc_pid_stat(5) numbers them.
-	open, end := bytes.IndexByte(b, '('), bytes.LastIndexByte(b, ')')
-	fields := bytes.Fields(b[end+1:])
-	if p.ExitSignal, err = strconv.Atoi(string(fields[exitSignal-firstField])); err != nil || !exited {
-		return err
-	}
-	status, err := strconv.Atoi(string(fields[exitCode-firstField]))
-	p.Exited = &Exited{Status: unix.WaitStatus(status), Name: b[open+1 : end]}
 	return err
 }
 
@@ -156,8 +148,6 @@ func (c *capturer) thread(t *tracee.Thread) error {
 		if err := c.queryProcess(&s, p); err != nil {
 			return err
 		}
-	} else if tracee.Compare(tracee.Descriptors, p.Pid, t.Tid) != 0 {
-		return tracee.Unsupported("thread %d of pid %d, which has descriptors of its own", t.NSTid, p.NSPid)
 	}
 	name, word, death := make([]byte, 16), make([]byte, 8), make([]byte, 4)
 	s.get("name", func(uint64) { saved.Name, _, _ = bytes.Cut(name, []byte{0}) }, unix.SYS_PRCTL, unix.PR_GET_NAME, name)

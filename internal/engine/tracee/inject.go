@@ -110,7 +110,7 @@ func fitting(calls []Call, room int) int {
 // runBatch lays out results, buffers and code at base, runs the code, and appends to done.
 func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, error) {
 	first := len(done)
-	a := arena{base: base, data: make([]byte, 8*(len(calls)+1), 4096)}
+	a := arena{base: base, data: make([]byte, 8*len(calls), 8*len(calls)+4096)}
 	slot := func(i int) uint64 { return base + 8*uint64(i) }
 	values := make([][6]uint64, len(calls))
 	for i, c := range calls {

@@ -134,12 +134,13 @@ func (t *Thread) clockSleepLeft() (time.Duration, bool) {
 }
 
 func (t *Thread) futexTimeout() (time.Duration, bool) {
-	const operation, relativeWait = 0x7f, 0
-	if t.Regs.Rsi&operation != relativeWait {
+	if !isRelativeFutexWait(t.Regs.Rsi) {
 		return 0, false
 	}
 	return t.timespec(t.Regs.R10)
 }
+
+func isRelativeFutexWait(operation uint64) bool { return operation&0x7f == 0 }
 
 func (t *Thread) socketTimeout(option int) (time.Duration, bool) {
 	fd, err := t.Process.TakeFD(int(int32(t.Regs.Rdi)))

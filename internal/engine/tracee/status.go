@@ -114,6 +114,28 @@ func ReadStatus(tid int) (s Status, err error) {
 	return s, nil
 }
 
+// Stat is what only a thread's stat file under /proc tells.
+type Stat struct {
+	Name                            []byte
+	State                           byte
+	ExitSignal, Processor, ExitCode int
+}
+
+// ReadStat returns the stat of the thread with the host's id tid.
+func ReadStat(tid int) (Stat, error) {
+	b, err := ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", tid))
+	if err != nil {
+		return Stat{}, err
+	}
+	open, end := bytes.IndexByte(b, '('), bytes.LastIndexByte(b, ')')
+	fields := bytes.Fields(b[end+1:])
+	field := func(number int) int { // As proc_pid_stat(5) counts.
+		n, _ := strconv.Atoi(string(fields[number-3])) // The kernel wrote it.
+		return n
+	}
+	return Stat{b[open+1 : end], fields[0][0], field(38), field(39), field(52)}, nil
+}
+
 // Children returns the host's ids of a thread's children. The list is sure to be
 // whole only while none of them exits.
 func Children(tid int) ([]int, error) {

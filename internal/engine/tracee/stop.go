@@ -54,10 +54,14 @@ type stopper struct {
 
 func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Group, error) {
 	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, threads: map[int]*Thread{}}
-	naps := observeNaps(tids)
 	for i := range min(1+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0)) {
 		s.tracers = append(s.tracers, startTracer(s.Group, i))
 	}
+	var naps map[int]nap
+	_ = s.tracers[0].do(func() error { // A new tracer takes every job.
+		naps = observeNaps(tids)
+		return nil
+	})
 	err := s.converge(tids, whole)
 	if err == nil {
 		s.assemble()

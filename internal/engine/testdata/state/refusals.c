@@ -1,0 +1,28 @@
+// State that cannot be saved fails the cut by name, does no harm, and is no obstacle once it is gone.
+#include <sys/ptrace.h>
+
+static pthread_barrier_t gate;
+
+static void *apart(void *arg) {
+	CHECK(unshare(CLONE_FILES) == 0);
+	pthread_barrier_wait(&gate);
+	pthread_barrier_wait(&gate);
+	return 0;
+}
+
+int main(void) {
+	pid_t child = fork();
+	if (!child) for (;;) pause();
+	CHECK(ptrace(PTRACE_SEIZE, child, 0, 0) == 0);
+	refused("debugger");
+	CHECK(kill(child, SIGKILL) == 0 && waitpid(child, 0, 0) == child);
+
+	pthread_t t;
+	pthread_barrier_init(&gate, 0, 2);
+	pthread_create(&t, 0, apart, 0);
+	pthread_barrier_wait(&gate);
+	refused("its own descriptor table");
+	pthread_barrier_wait(&gate);
+	pthread_join(t, 0);
+	checkpoint();
+}
