@@ -72,10 +72,16 @@ func filter() program {
 	protocols := func(allowed ...uint32) program {
 		return slices.Concat(load(dataArgs+2*8), when(bpf.JumpEqual, allowed, allow), answer(unix.EPROTONOSUPPORT))
 	}
+	refuse := func(nr uint32, errno unix.Errno, commands ...uint32) program {
+		return when(bpf.JumpEqual, []uint32{nr}, load(dataArgs+8), when(bpf.JumpEqual, commands, answer(errno)), allow)
+	}
 	return slices.Concat(
 		load(dataArch),
 		when(bpf.JumpNotEqual, []uint32{unix.AUDIT_ARCH_X86_64}, answer(unix.ENOSYS)),
 		load(dataNr),
+		refuse(unix.SYS_FCNTL, unix.EINVAL, unix.F_NOTIFY),
+		// The keys of encrypted directories would not be saved.
+		refuse(unix.SYS_IOCTL, unix.EOPNOTSUPP, unix.FS_IOC_SET_ENCRYPTION_POLICY, unix.FS_IOC_ADD_ENCRYPTION_KEY),
 		when(bpf.JumpGreaterThan, []uint32{lastReviewed}, answer(unix.ENOSYS)),
 		when(bpf.JumpEqual, absent, answer(unix.ENOSYS)),
 		when(bpf.JumpEqual, forbidden, answer(unix.EPERM)),
@@ -85,10 +91,6 @@ func filter() program {
 		when(bpf.JumpEqual, []uint32{unix.SYS_CLONE, unix.SYS_UNSHARE},
 			load(dataArgs),
 			when(bpf.JumpBitsSet, []uint32{newNamespaces}, answer(unix.EPERM)),
-			allow),
-		when(bpf.JumpEqual, []uint32{unix.SYS_FCNTL},
-			load(dataArgs+8),
-			when(bpf.JumpEqual, []uint32{unix.F_NOTIFY}, answer(unix.EINVAL)), // as without dnotify
 			allow),
 		when(bpf.JumpEqual, []uint32{unix.SYS_SOCKET, unix.SYS_SOCKETPAIR},
 			load(dataArgs),

@@ -1,7 +1,10 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,7 +16,7 @@ type Place int
 const (
 	Elsewhere Place = iota // proc, dev, devpts, /run/stet, a memfd...
 	OnVolume               // directly on the volume
-	OnOverlay              // in a system directory: a directory, or a file that the actor made or changed
+	OnOverlay              // in a system directory: a directory, or a file that the actor made, changed or deleted
 	OnHost                 // in a system directory, unchanged
 )
 
@@ -21,13 +24,15 @@ const (
 type mount struct {
 	Path string
 	ID   uint64
-	// HostDevice is the device of an overlay's unchanged files, and 0 for other mounts.
+	// Upper is the host's path of an overlay's upper layer, and "" for other mounts.
+	Upper string
+	// HostDevice is the device of the files that began in an overlay's lower layer.
 	HostDevice uint64
 }
 
 // Locate says where the file behind fd lives, deleted or not. O_PATH will do.
-// The inode is the file's number in Root's file system, or 0 if it has none there
-// or is a directory of an overlay.
+// The inode is the file's number in Root's file system. It is 0 if there is none, and
+// in an overlay for a directory, or for a host's file that the actor has deleted.
 func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 	var st unix.Statx_t
 	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_TYPE|unix.STATX_INO|unix.STATX_MNT_ID, &st); err != nil {
@@ -36,15 +41,40 @@ func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 	for _, m := range s.state.Mounts {
 		switch {
 		case m.ID != st.Mnt_id:
-		case m.HostDevice == 0:
+		case m.Upper == "":
 			return OnVolume, st.Ino, nil
 		case st.Mode&unix.S_IFMT == unix.S_IFDIR:
 			return OnOverlay, 0, nil
 		case m.HostDevice == unix.Mkdev(st.Dev_major, st.Dev_minor):
-			return OnHost, 0, nil
+			return m.locateByName(fd)
 		default:
 			return OnOverlay, st.Ino, nil
 		}
 	}
 	return Elsewhere, 0, nil
+}
+
+// locateByName looks for a copy of a file that began on the host. An overlay keeps
+// such a file's device and number for as long as it is cached, copied up or not.
+func (m mount) locateByName(fd int) (Place, uint64, error) {
+	path, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd))
+	if err != nil {
+		return Elsewhere, 0, fmt.Errorf("locate file: %w", err)
+	}
+	if strings.HasSuffix(path, " (deleted)") {
+		return OnOverlay, 0, nil
+	}
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	upper, err := unix.Openat2(unix.AT_FDCWD, m.Upper+strings.TrimPrefix(path, m.Path), &how)
+	if errors.Is(err, unix.ENOENT) {
+		return OnHost, 0, nil
+	}
+	var st unix.Stat_t
+	if err == nil {
+		err = errors.Join(unix.Fstat(upper, &st), unix.Close(upper))
+	}
+	if err != nil {
+		return Elsewhere, 0, fmt.Errorf("locate file: %w", err)
+	}
+	return OnOverlay, st.Ino, nil
 }

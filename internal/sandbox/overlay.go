@@ -18,12 +18,27 @@ var systemDirs = []string{
 	"/var/lib/dpkg", "/var/lib/rpm",
 }
 
+// The ballast holds blocks and inodes while the actor runs, because mounting an overlay
+// needs a few for a moment, and an actor that has filled its volume must restore too.
+const (
+	ballast     = privateDir + "/ballast"
+	ballastDirs = 8
+)
+
 func (a *assembly) mountSystemDirs() error {
 	root, err := os.OpenRoot(plainRoot)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
+	if err := root.RemoveAll("." + ballast); err != nil {
+		return err
+	}
+	defer func() {
+		for n := range ballastDirs {
+			_ = root.MkdirAll(fmt.Sprint(".", ballast, "/", n), 0o700) // as many as there is room for
+		}
+	}()
 	for _, dir := range systemDirs {
 		if info, err := os.Lstat(dir); err != nil || !info.IsDir() {
 			continue
@@ -71,7 +86,7 @@ func (a *assembly) mountSystemDir(root *os.Root, dir string) error {
 		return err
 	}
 	// Without CAP_DAC_READ_SEARCH the overlay stores no handle of a host's file in the
-	// volume, and with xino off a file's device tells which layer it is in.
+	// volume, and with xino off a file's device tells which layer it began in.
 	err = withFileCreds(a.HostID, ^uint64(1<<unix.CAP_DAC_READ_SEARCH|1<<unix.CAP_SYS_RESOURCE), func() error {
 		return mountAt("overlay", newRoot+dir, "overlay", unix.MS_NODEV|unix.MS_NOATIME, fmt.Sprintf(
 			"xino=off,index=off,metacopy=off,uuid=off,redirect_dir=on,lowerdir=%s,upperdir=%s,workdir=%s",
@@ -80,10 +95,37 @@ func (a *assembly) mountSystemDir(root *os.Root, dir string) error {
 	if err != nil {
 		return err
 	}
-	var st unix.Stat_t
-	if err := unix.Stat(filepath.Join(newRoot, dir, probe), &st); err != nil {
-		return fmt.Errorf("find the lower layer's device: %w", err)
+	device, err := examine(filepath.Join(newRoot, dir, probe))
+	if err != nil {
+		return err
 	}
-	a.mounts = append(a.mounts, mount{Path: dir, HostDevice: st.Dev})
+	a.mounts = append(a.mounts, mount{Path: dir, Upper: a.Root + privateDir + upper, HostDevice: device})
 	return os.Remove(filepath.Join(masks, probe))
+}
+
+// examine returns the device of a file in an overlay's lower layer, and checks that
+// the overlay is as the engine and the actor need it.
+func examine(path string) (device uint64, err error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	var st unix.Stat_t
+	var fs unix.Statfs_t
+	if err := errors.Join(unix.Fstat(int(f.Fd()), &st), unix.Fstatfs(int(f.Fd()), &fs)); err != nil {
+		return 0, err
+	}
+	if fs.Flags&unix.ST_RDONLY != 0 { // the kernel's answer to a failure in the work directory
+		return 0, errors.New("the overlay cannot write to the volume")
+	}
+	mapping, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
+	if err != nil {
+		return 0, err
+	}
+	maps, err := os.ReadFile("/proc/self/maps")
+	if err = errors.Join(err, unix.Munmap(mapping)); err == nil && !strings.Contains(string(maps), path) {
+		err = errors.New(`this kernel misnames files mapped from nested overlays: use one with "ovl: Fix nested backing file paths", such as Linux 6.16`)
+	}
+	return st.Dev, err
 }

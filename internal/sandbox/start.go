@@ -103,7 +103,7 @@ func (c *Config) complete() error {
 		}
 		hide = append(hide, cmp.Or(resolved, abs))
 	}
-	c.Hide = hide
+	c.Root, c.Hide = hide[1], hide
 	sum := sha256.Sum256([]byte(hide[0]))
 	c.Cgroup = cmp.Or(c.Cgroup, fmt.Sprintf("stet-%s-%x", c.ID, sum[:6]))
 	return nil

@@ -148,6 +148,7 @@ func BenchmarkPause(b *testing.B) {
 			began := time.Now()
 			writer.Go(func() {
 				runtime.LockOSThread() // the kernel throttles by thread
+				due := began
 				for i := 0; !done.Load(); i++ {
 					start := time.Now()
 					running.Lock()
@@ -155,7 +156,11 @@ func BenchmarkPause(b *testing.B) {
 					running.Unlock()
 					longest.Store(max(longest.Load(), int64(time.Since(start))))
 					if steps.Add(1); c.rate > 0 {
-						time.Sleep(time.Second*stepBytes/time.Duration(c.rate<<20) - time.Since(start))
+						due = due.Add(time.Second * stepBytes / time.Duration(c.rate<<20))
+						if time.Since(due) > 10*time.Millisecond { // lost time is not made up
+							due = time.Now()
+						}
+						time.Sleep(time.Until(due))
 					}
 				}
 			})

@@ -17,6 +17,9 @@ import (
 
 // features are named in full, so that every host makes a file system that every other
 // can mount. A cut needs no journal, and is checksummed when it is stored.
+//
+// Nothing is encrypted. That feature is the one way to keep ext4 from caching files in
+// large folios, with which one byte written to a mapping dirties up to 2 MiB.
 const features = "none,extent,flex_bg,uninit_bg,sparse_super,sparse_super2,dir_index,dir_nlink,large_dir," +
 	"filetype,ext_attr,extra_isize,large_file,huge_file,encrypt"
 
@@ -28,7 +31,7 @@ const mountOptions = "errors=remount-ro,nobarrier,noinit_itable,nodioread_nolock
 func groupSize(size int64) int64 { return min(128<<20, size/16&^(1<<20-1)) }
 
 func format(ctx context.Context, dev string, size int64) error {
-	return e2fsprogs(ctx, "", "mke2fs", "-q", "-F", "-O", features, "-m", "0",
+	return e2fsprogs(ctx, "", "mke2fs", "-q", "-F", "-O", features, "-m", "0.5",
 		"-b", strconv.Itoa(page.Size), "-g", strconv.FormatInt(groupSize(size)/page.Size, 10), "-G", "64",
 		"-I", "256", "-i", "8192", "-E", "nodiscard,lazy_itable_init=1,num_backup_sb=0,root_owner=0:0", dev)
 }

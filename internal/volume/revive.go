@@ -21,6 +21,12 @@ import (
 // under its inode number. Its user removes it once the files are open.
 const RevivedDir = "/.stet-revived"
 
+// spareInodes are held back for RevivedDir, in case the actor uses all others.
+// Blocks for it are among those that the file system reserves for the host's root.
+const spareInodes = 32
+
+func sparePath(mount string, n int) string { return fmt.Sprint(mount, "/spare", n) }
+
 // relink gives each deleted inode a name in lost+found, before the file system on dev
 // is mounted. Without a journal ext4 keeps no list of them, and they would stay
 // allocated for ever. A deleted directory cannot come back, and is freed.
@@ -60,7 +66,15 @@ func revive(mount string, linked []uint64) error {
 		return nil
 	}
 	dir := filepath.Join(mount, rootDir, RevivedDir)
-	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
+	err := os.Mkdir(dir, 0o700)
+	for n := 0; n < spareInodes && errors.Is(err, unix.ENOSPC); n++ {
+		_ = os.Remove(sparePath(mount, n)) // an earlier restore may have used it
+		err = os.Mkdir(dir, 0o700)
+	}
+	if err != nil {
 		return err
 	}
 	found := filepath.Join(mount, "lost+found")

@@ -141,8 +141,11 @@ func mountDevice(ctx context.Context, c Config, st *state, mount string) error {
 		if err := mountExt4(dev.Name(), mount); err != nil {
 			return err
 		}
+		for n := range spareInodes {
+			err = errors.Join(err, os.WriteFile(sparePath(mount, n), nil, 0o600))
+		}
 		root := filepath.Join(mount, rootDir)
-		return errors.Join(os.Mkdir(root, 0o755), os.Chmod(root, 0o755))
+		return errors.Join(err, os.Mkdir(root, 0o755), os.Chmod(root, 0o755))
 	}
 	linked, err := relink(ctx, dev, c.Revive)
 	if err != nil {

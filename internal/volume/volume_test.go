@@ -89,9 +89,11 @@ func TestMappedWritesAreInTheCut(t *testing.T) {
 	check(t, err)
 	defer func() { check(t, unix.Munmap(m)) }()
 	for i := range 3 {
-		m[5000+i]++
-		want[5000+i]++
-		im.commit(t, v)
+		m[500_000+i]++
+		want[500_000+i]++
+		if n := im.commit(t, v).Written.Len(); i > 0 && n > 4*4096 {
+			t.Errorf("one byte dirtied %d", n)
+		}
 	}
 	expectFile(t, openVolume(t, im.config(t)), "file", want)
 }
@@ -271,12 +273,24 @@ func TestFullHostDiskFailsTheVolume(t *testing.T) {
 	}
 }
 
-func TestFullVolumeIsNoFailure(t *testing.T) {
+func TestFullVolumeIsSavedAndRestored(t *testing.T) {
 	t.Parallel()
 	v, im := newVolume(t, MinSize)
-	if err := os.WriteFile(filepath.Join(v.Path(), "a"), make([]byte, MinSize), 0o644); !errors.Is(err, unix.ENOSPC) {
-		t.Fatalf("write: %v", err)
+	check(t, os.Chmod(v.Path(), 0o777))
+	f, err := os.Create(filepath.Join(v.Path(), "deleted"))
+	check(t, err)
+	defer f.Close()
+	var st unix.Stat_t
+	check(t, unix.Stat(f.Name(), &st), os.Remove(f.Name()))
+	out := shell(t, v.Path(), `setpriv --reuid=1 --regid=1 --clear-groups sh -c 'seq 9000 | xargs touch 2>/dev/null; cat /dev/zero >1' || true`)
+	if !strings.Contains(out, "No space") {
+		t.Fatal(out)
 	}
+	im.commit(t, v)
+	c := im.config(t)
+	c.Revive = []uint64{st.Ino}
+	v = openVolume(t, c)
+	expectFile(t, v, fmt.Sprint(RevivedDir, "/", st.Ino), nil)
 	im.commit(t, v)
 	im.fsck(t)
 }
