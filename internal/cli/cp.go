@@ -18,6 +18,7 @@ import (
 )
 
 func (a *app) cp() *cobra.Command {
+	var from, to location
 	return &cobra.Command{
 		Use:   "cp SOURCE NAME:PATH | NAME:PATH DEST",
 		Short: "Copy files into or out of an actor",
@@ -27,12 +28,14 @@ As with cp -r, the copy goes inside a destination that is a directory, and a
 source that ends in /. stands for its contents. Paths in the actor start at /app.
 Write a local path that holds a colon as ./a:b. The actor needs tar.`,
 		Args: arguments(2, 2),
-		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
-			from, to := parseLocation(args[0]), parseLocation(args[1])
-			switch {
-			case (from.actor == "") == (to.actor == ""):
+		PreRunE: func(_ *cobra.Command, args []string) error {
+			if from, to = parseLocation(args[0]), parseLocation(args[1]); (from.actor == "") == (to.actor == "") {
 				return errors.New("exactly one side must be in an actor: write it as NAME:PATH")
-			case from.actor == "":
+			}
+			return nil
+		},
+		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
+			if from.actor == "" {
 				return a.copyIn(ctx, c, from, to)
 			}
 			return a.copyOut(ctx, c, from, to)

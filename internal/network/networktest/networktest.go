@@ -17,8 +17,8 @@ import (
 
 // The addresses of a World. Host belongs to the host, the others to the outside.
 var (
-	Host    = netip.MustParseAddr("192.0.2.1")
-	Public  = netip.MustParseAddr("192.0.2.2")
+	Host    = netip.MustParseAddr("198.51.100.1")
+	Public  = netip.MustParseAddr("198.51.100.2")
 	Private = netip.MustParseAddr("10.99.0.2")
 	// NameServer is on the host's loopback. It resolves every name to Public.
 	NameServer = netip.MustParseAddrPort("127.0.0.53:53")
