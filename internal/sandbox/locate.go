@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,7 +17,7 @@ type Place int
 const (
 	Elsewhere Place = iota // proc, dev, devpts, /run/stet, a memfd...
 	OnVolume               // directly on the volume
-	OnOverlay              // in a system directory: a directory, or a file that the actor made, changed or deleted
+	OnOverlay              // in a system directory: a directory, or a file that the actor made or changed
 	OnHost                 // in a system directory, unchanged
 )
 
@@ -28,14 +29,16 @@ type mount struct {
 	Upper string
 	// HostDevice is the device of the files that began in an overlay's lower layer.
 	HostDevice uint64
+	// Since is when an overlay was mounted.
+	Since time.Time
 }
 
 // Locate says where the file behind fd lives, deleted or not. O_PATH will do.
 // The inode is the file's number in Root's file system. It is 0 if there is none, and
-// in an overlay for a directory, or for a host's file that the actor has deleted.
+// in an overlay for a directory, or a host's file that the actor changed and then deleted.
 func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 	var st unix.Statx_t
-	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_TYPE|unix.STATX_INO|unix.STATX_MNT_ID, &st); err != nil {
+	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_MNT_ID, &st); err != nil {
 		return Elsewhere, 0, fmt.Errorf("locate file: %w", err)
 	}
 	for _, m := range s.state.Mounts {
@@ -46,7 +49,7 @@ func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 		case st.Mode&unix.S_IFMT == unix.S_IFDIR:
 			return OnOverlay, 0, nil
 		case m.HostDevice == unix.Mkdev(st.Dev_major, st.Dev_minor):
-			return m.locateByName(fd)
+			return m.findCopy(fd, &st)
 		default:
 			return OnOverlay, st.Ino, nil
 		}
@@ -54,14 +57,17 @@ func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 	return Elsewhere, 0, nil
 }
 
-// locateByName looks for a copy of a file that began on the host. An overlay keeps
+// findCopy looks for a copy of a file that began on the host. An overlay keeps
 // such a file's device and number for as long as it is cached, copied up or not.
-func (m mount) locateByName(fd int) (Place, uint64, error) {
+func (m mount) findCopy(fd int, file *unix.Statx_t) (Place, uint64, error) {
 	path, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd))
 	if err != nil {
 		return Elsewhere, 0, fmt.Errorf("locate file: %w", err)
 	}
 	if strings.HasSuffix(path, " (deleted)") {
+		if file.Nlink > 0 && time.Unix(file.Btime.Sec, int64(file.Btime.Nsec)).Before(m.Since) {
+			return OnHost, 0, nil // a copy would be younger than the mount
+		}
 		return OnOverlay, 0, nil
 	}
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -99,7 +100,7 @@ func (a *assembly) mountSystemDir(root *os.Root, dir string) error {
 	if err != nil {
 		return err
 	}
-	a.mounts = append(a.mounts, mount{Path: dir, Upper: a.Root + privateDir + upper, HostDevice: device})
+	a.mounts = append(a.mounts, mount{Path: dir, Upper: a.Root + privateDir + upper, HostDevice: device, Since: time.Now()})
 	return os.Remove(filepath.Join(masks, probe))
 }
 

@@ -172,13 +172,27 @@ func TestLocate(t *testing.T) {
 		f.Close()
 	}
 
-	f, err := s.Open("/etc/passwd", unix.O_PATH)
-	check(t, err)
-	defer f.Close()
-	check(t, s.Extract(t.Context(), archive(t, regular("passwd")), "/etc"))
-	if place, inode, err := s.Locate(int(f.Fd())); place != OnOverlay || inode != 0 || err != nil {
-		t.Errorf("a replaced file: got %d, %d, %v", place, inode, err)
+	for name, want := range map[string]Place{"passwd": OnOverlay, "group": OnHost, "hosts": OnHost} {
+		f, err := s.Open("/etc/"+name, unix.O_PATH)
+		check(t, err)
+		check(t, s.Extract(t.Context(), archive(t, regular(name)), "/etc"))
+		if place, inode, err := s.Locate(int(f.Fd())); place != want || inode != 0 || err != nil {
+			t.Errorf("%s after it was replaced: got %d, %d, %v", name, place, inode, err)
+		}
+		f.Close()
 	}
+}
+
+func TestPackagesInstall(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("dpkg"); err != nil {
+		t.Skip("the host has no dpkg")
+	}
+	c := newConfig(t)
+	put(t, c.Root+"/app/p/DEBIAN/control", "Package: p\nVersion: 1\nArchitecture: all\nMaintainer: none\nDescription: none\n", 0o644)
+	put(t, c.Root+"/app/p/usr/bin/greet", "#!/bin/sh\necho hello\n", 0o755)
+	check(t, run(t, c, "chmod -R go+rX p; (dpkg-deb -b p && apt-get install -y ./p.deb) >log 2>&1 || cat log", "").Close())
+	run(t, c, "greet; dpkg -S /usr/bin/greet", "hello p: /usr/bin/greet")
 }
 
 func TestClocksStartWhereTheyAreTold(t *testing.T) {

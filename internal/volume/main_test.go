@@ -21,6 +21,7 @@ import (
 
 func TestMain(m *testing.M) {
 	reexec.Register(ServerName, func() { Serve(openImage) })
+	reexec.Register(workerName, testWorker)
 	if !reexec.Init() {
 		os.Exit(m.Run())
 	}

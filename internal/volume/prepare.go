@@ -2,57 +2,59 @@ package volume
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"math"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+// A flush this short or this small means that the next will fit into a pause.
 const (
-	// quickFlush is a flush short enough that the next will fit into a pause.
 	quickFlush = 4 * time.Millisecond
-	maxFlushes = 12
-	tightDirty = 8 << 20
+	smallFlush = 256 << 10
 )
 
 // Prepare makes the next cut quick, while the actor runs. It discards freed blocks
-// and flushes until little is left. An actor that writes faster than that is slowed
-// until release, which the caller runs after the cut.
+// and flushes until little is left. An actor that writes about as fast as that is
+// slowed until release, which the caller runs after the cut.
 func (v *Volume) Prepare(ctx context.Context) (release func(), err error) {
 	if err := v.trim(ctx); err != nil {
 		return nil, err
 	}
-	limited := false
-	release = sync.OnceFunc(func() {
-		if limited {
-			_ = v.limitDirty(0) // fails only if the device is gone
-		}
-	})
-	last := time.Duration(1 << 62)
-	for range maxFlushes {
-		start := time.Now()
-		if err := v.flush(ctx); err != nil {
-			release()
+	var dirty int64
+	for last := int64(math.MaxInt64); ; last = dirty {
+		began := time.Now()
+		if dirty, err = v.countedFlush(ctx); err != nil {
 			return nil, err
 		}
-		took := time.Since(start)
-		if took < quickFlush || limited && took > last/4*3 {
+		if dirty <= smallFlush || time.Since(began) < quickFlush {
+			return func() {}, nil
+		}
+		if dirty > last/3*2 {
 			break
 		}
-		if !limited && took > last/4*3 {
-			limited = true
-			if err := v.limitDirty(tightDirty); err != nil {
-				release()
-				return nil, err
-			}
-		}
-		last = took
+	}
+	release = sync.OnceFunc(func() { _ = v.limitDirty(0) }) // fails only if the device is gone
+	if err := v.squeeze(ctx, dirty); err != nil {
+		release()
+		return nil, err
 	}
 	return release, nil
+}
+
+// countedFlush flushes, and returns how many bytes that wrote.
+func (v *Volume) countedFlush(ctx context.Context) (int64, error) {
+	before, err := v.written()
+	if err != nil {
+		return 0, err
+	}
+	if err := v.flush(ctx); err != nil {
+		return 0, err
+	}
+	after, err := v.written()
+	return after - before, err
 }
 
 // trim tells the server which blocks are free, so that they are not saved.
@@ -71,15 +73,4 @@ func (v *Volume) trim(ctx context.Context) error {
 			return fitrim(fd, minFree)
 		}))
 	})
-}
-
-// limitDirty makes writers wait while the device has n dirty bytes. Zero lifts the limit.
-func (v *Volume) limitDirty(n int) error {
-	set := func(name string, value int) error {
-		return os.WriteFile(fmt.Sprintf("/sys/block/loop%d/bdi/%s", v.state.Loop, name), []byte(strconv.Itoa(value)), 0)
-	}
-	if n == 0 {
-		return errors.Join(set("strict_limit", 0), set("max_ratio", 100))
-	}
-	return errors.Join(set("max_bytes", n), set("strict_limit", 1))
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -96,6 +97,33 @@ func TestMappedWritesAreInTheCut(t *testing.T) {
 		}
 	}
 	expectFile(t, openVolume(t, im.config(t)), "file", want)
+}
+
+func TestPrepareEndsUnderAWriterThatNeverRests(t *testing.T) {
+	t.Parallel()
+	v, _ := newVolume(t, smallSize)
+	ctx, stop := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer stop()
+	writer.Go(func() {
+		for p, n := make([]byte, 1<<20), 0; ctx.Err() == nil; n++ {
+			_ = os.WriteFile(fmt.Sprint(v.Path(), "/", n%100), p, 0o644)
+		}
+	})
+	strict := func() string {
+		return shell(t, "/", fmt.Sprintf("cat /sys/block/loop%d/bdi/strict_limit", v.state.Loop))
+	}
+	check(t, v.squeeze(ctx, 100<<20))
+	if strict() != "1\n" {
+		t.Error("the writer is not slowed")
+	}
+	check(t, v.limitDirty(0))
+	release, err := v.Prepare(ctx)
+	check(t, err)
+	if release(); strict() != "0\n" {
+		t.Error("the writer is still slowed")
+	}
 }
 
 func TestFreedBlocksAreNotSaved(t *testing.T) {
@@ -190,32 +218,14 @@ func TestDeviceNumberSurvivesAMove(t *testing.T) {
 	}
 }
 
-func TestNewWorkerKeepsTheOpenCutDirty(t *testing.T) {
-	t.Parallel()
-	old, im := newVolume(t, smallSize)
-	a := writeRandom(t, old, "a", 1<<20)
-	takeCut(t, old)
-	if _, err := old.Cut(); err == nil {
-		t.Error("two cuts are open")
-	}
-	old.server.Close() // as the worker's death does
-	old.root.Close()
-	b := writeRandom(t, old, "b", 1<<20)
-
-	v, err := Attach(old.dir)
-	check(t, err)
-	defer v.Close()
-	im.commit(t, v)
-	restored := openVolume(t, im.config(t))
-	expectFile(t, restored, "a", a)
-	expectFile(t, restored, "b", b)
-}
-
 func TestKilledServerIsFinal(t *testing.T) {
 	t.Parallel()
 	v, _ := newVolume(t, smallSize)
 	writeRandom(t, v, "a", 1<<20)
 	cut, change := takeCut(t, v)
+	if _, err := v.Cut(); err == nil {
+		t.Error("two cuts are open")
+	}
 	check(t, unix.Kill(v.state.Pid, unix.SIGKILL))
 	<-v.Failed()
 	if _, err := change.Data.ReadAt(make([]byte, 4096), int64(change.Written[0].Start)); err == nil {
