@@ -29,7 +29,7 @@ import (
 )
 
 // openEtcd sets s.etcd. If the embedded server fails later, so does the group.
-func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (stop func(), err error) {
+func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), error) {
 	if len(s.Etcd.Endpoints) > 0 {
 		tls, err := transport.TLSInfo{CertFile: s.Etcd.Cert, KeyFile: s.Etcd.Key, TrustedCAFile: s.Etcd.CA}.ClientConfig()
 		if err != nil {
@@ -52,7 +52,7 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (stop func
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
 	// Closing gracefully would wait seconds to hand over Raft's leadership when the peers are stopping too.
-	stop = func() { e.Server.HardStop(); e.Close() }
+	stop := func() { e.Server.HardStop(); e.Close() }
 	stopped := errors.New("etcd has stopped: see the log above")
 	select {
 	case <-e.Server.ReadyNotify():

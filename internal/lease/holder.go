@@ -140,7 +140,9 @@ func (h *Holder) Done(a Attempt, v Verdict) {
 		h.next = [3]time.Duration{0, timers.Never, timers.Never}
 	case v == Granted:
 		h.deadline = max(h.deadline, a.Sent+TTL)
-		h.next[a.Way] = max(h.next[a.Way], a.Sent+interval)
+		if hurried := h.next[a.Way] == 0; !hurried {
+			h.next[a.Way] = max(h.next[a.Way], a.Sent+interval)
+		}
 		if a.Way == Controller {
 			h.next[Store], h.asking = max(h.next[Store], a.Sent+fallback), false
 		}

@@ -128,6 +128,9 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	}
 	if !answered && s.answers(t) {
 		clear(s.noRoom)
+		for a := range t.held {
+			a.retryAt = 0
+		}
 		s.touchAll(t.running, t.held)
 	}
 	return state, t.version
