@@ -33,8 +33,8 @@ type description struct {
 	index int
 	slot  *slot // one of its descriptors
 	inode inode
-	// unread is the size of an inotify queue.
-	unread int
+	// hidden is the size of an inotify queue that could not be read.
+	hidden int
 }
 
 type inode struct{ dev, ino uint64 }
@@ -243,8 +243,7 @@ func (c *capture) describeAnonymous(d *description, fd int, kind string) (err er
 	case "eventpoll":
 		d.Kind = KindEpoll
 	case "inotify":
-		d.Kind = KindInotify
-		d.unread, err = unix.IoctlGetInt(fd, unix.TIOCINQ)
+		err = d.peekEvents(fd)
 	case "eventfd":
 		d.Kind, d.Eventfd = KindEventfd, parseEventfd(&info)
 	case "timerfd":

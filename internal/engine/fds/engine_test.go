@@ -2,6 +2,7 @@ package fds_test
 
 import (
 	"context"
+	"flag"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,7 +16,12 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 )
 
-func TestMain(m *testing.M) { enginetest.Main(m) }
+func TestMain(m *testing.M) {
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
+	}
+	enginetest.Main(m)
+}
 
 var scenarios = map[string]string{
 	"files": "offsets shared_table names directory special dead_process deleted deleted_shm deleted_system " +
@@ -52,14 +58,14 @@ func TestKinds(t *testing.T) {
 				a, out := start(t, program, name)
 				a.Cut()
 				a.Cut()
-				out.Send("c")
+				out.Send("x")
 				out.Succeed()
 				a.Failover()
 				a.Cut()
-				out.Send("r")
+				out.Send("x")
 				out.Succeed()
 				a.Failover()
-				out.Send("r")
+				out.Send("x")
 				out.Succeed()
 				out.Expect("ok\n")
 			})
@@ -139,7 +145,7 @@ func TestBusyWatcherMissesNothing(t *testing.T) {
 	for range 5 {
 		a.Move()
 	}
-	out.Send("r")
+	out.Send("x")
 	out.Succeed()
 }
 

@@ -5,12 +5,17 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -18,9 +23,8 @@ import (
 type Inotify struct {
 	// Watches are in order of WD.
 	Watches []Watch `cbor:",omitempty"`
-	// Overflow says that events were waiting, which cannot be read without taking
-	// them from the actor. The restored queue holds IN_Q_OVERFLOW in their place.
-	Overflow bool `cbor:",omitempty"`
+	// Events wait to be read.
+	Events []notify.Event `cbor:",omitempty"`
 }
 
 // A Watch is on the inode that either Handle or File names.
@@ -31,13 +35,14 @@ type Watch struct {
 	File   fileref.ID      `cbor:",omitempty"`
 }
 
-// patience decides how long cuts wait for an actor to read its inotify events.
+// patience decides how long cuts wait for an actor to read its inotify events, on
+// a host that cannot show them.
 type patience struct {
 	since time.Time // when cuts began to wait, or zero
 	stuck int       // how many bytes were waiting when a cut last went ahead
 }
 
-const inotifyPatience = 500 * time.Millisecond
+const inotifyPatience = 2 * time.Second
 
 // wait reports whether a cut should be retried because so many bytes are unread.
 func (p *patience) wait(unread int, now time.Time) bool {
@@ -52,11 +57,34 @@ func (p *patience) wait(unread int, now time.Time) bool {
 	return false
 }
 
+// peekEvents saves the queue of d. Where it cannot be read, an overflow stands in for it.
+func (d *description) peekEvents(fd int) error {
+	notify.Load()
+	d.Kind, d.Inotify = KindInotify, &Inotify{}
+	unread, err := notify.Unread(fd)
+	if err != nil || unread == 0 {
+		return err
+	}
+	switch d.Inotify.Events, err = notify.Peek(fd); {
+	case errors.Is(err, notify.ErrAgain):
+		return fmt.Errorf("%w: %w", err, tracee.ErrBusy)
+	case errors.Is(err, notify.ErrUnavailable):
+		warnOnce.Do(func() {
+			slog.Warn("a restored actor will get IN_Q_OVERFLOW for inotify events that it had not read", "err", err)
+		})
+		d.Inotify.Events, d.hidden = []notify.Event{notify.Overflow()}, unread
+		return nil
+	}
+	return err
+}
+
+var warnOnce sync.Once
+
 func (c *capture) captureInotifies() error {
 	instances := c.ofKind(KindInotify)
 	unread := 0
 	for _, d := range instances {
-		unread += d.unread
+		unread += d.hidden
 	}
 	if c.patience.wait(unread, time.Now()) {
 		return fmt.Errorf("inotify events wait to be read: %w", tracee.ErrBusy)
@@ -65,13 +93,12 @@ func (c *capture) captureInotifies() error {
 		return nil
 	}
 	var root unix.Stat_t
-	if err := unix.Stat(fmt.Sprintf("/proc/%d/root", c.sb.Pid()), &root); err != nil {
+	if err := unix.Stat(c.procs[0].Path("root"), &root); err != nil {
 		return fmt.Errorf("stat the actor's root: %w", err)
 	}
 	for _, d := range instances {
-		d.Inotify = &Inotify{Overflow: d.unread > 0}
 		for line := range linesOf(d.slot.info.rest, "inotify ") {
-			w, err := c.parseWatch(line, root.Dev)
+			w, err := c.parseWatch(line, inode{root.Dev, root.Ino})
 			if err != nil {
 				return fmt.Errorf("%v: %w", d.slot, err)
 			}
@@ -82,7 +109,7 @@ func (c *capture) captureInotifies() error {
 	return nil
 }
 
-func (c *capture) parseWatch(line string, volume uint64) (Watch, error) {
+func (c *capture) parseWatch(line string, root inode) (Watch, error) {
 	f := fields{text: line}
 	w := Watch{WD: int(f.number("wd:", 16)), Mask: uint32(f.number("mask:", 16))}
 	dev, ino := userDevice(f.number("sdev:", 16)), f.number("ino:", 16)
@@ -94,124 +121,65 @@ func (c *capture) parseWatch(line string, volume uint64) (Watch, error) {
 	}
 	switch w.File = c.files.Deleted(dev, ino); {
 	case w.File != 0:
-	case dev == volume:
+	case inode{dev, ino} == root:
+		w.File, err = c.files.Add(c.procs[0].Path("root"))
+	case dev == root.dev:
 		w.Handle = &h
 	default:
 		w.File = c.files.AddWanted(dev, h)
 	}
-	return w, nil
+	return w, err
 }
 
 // restoreWatches must come last, so that the restore causes no events.
 func (r *Restorer) restoreWatches() error {
-	if !slices.ContainsFunc(r.state.Descs, func(d Desc) bool { return d.Kind == KindInotify }) {
+	instances := r.ofKind(KindInotify)
+	if len(instances) == 0 {
 		return nil
 	}
-	root, err := r.sb.Open("/", unix.O_RDONLY|unix.O_DIRECTORY)
-	if err != nil {
-		return err
-	}
-	// Its close is an event too, so a watch on the root waits until after it.
-	type pending struct {
-		instance, handle int
-		Watch
-	}
-	var onRoot []pending
-	var rootStat, st unix.Stat_t
-	err = unix.Fstat(int(root.Fd()), &rootStat)
-	for i, d := range r.state.Descs {
-		if d.Kind != KindInotify || err != nil {
-			continue
-		}
-		if d.Inotify.Overflow {
-			err = overflow(r.copies[i])
-		}
-		for _, w := range d.Inotify.Watches {
-			handle := -1
-			if err != nil {
-				break
-			} else if w.Handle != nil {
-				handle, err = w.Handle.Open(int(root.Fd()))
-			} else {
-				handle, err = r.opener.Handle(w.File)
-			}
-			if err != nil {
-				err = fmt.Errorf("find the file of inotify watch %d: %w", w.WD, err)
-			} else if unix.Fstat(handle, &st) == nil && st.Dev == rootStat.Dev && st.Ino == rootStat.Ino {
-				onRoot = append(onRoot, pending{r.copies[i], handle, w})
-			} else {
-				err = w.add(r.copies[i], handle)
-			}
-		}
-	}
-	root.Close()
-	for _, p := range onRoot {
-		err = errors.Join(err, p.add(p.instance, p.handle))
-	}
-	for i, d := range r.state.Descs {
-		if err == nil && d.Kind == KindInotify && len(d.Inotify.Watches) > 0 {
-			err = unix.IoctlSetInt(r.copies[i], setNextWD, d.Inotify.Watches[len(d.Inotify.Watches)-1].WD+1)
+	err := script.Steps(
+		func() error { return r.watchHandles(instances) },
+		func() error {
+			return r.watch(instances, false, func(w Watch) (int, error) { return r.opener.Handle(w.File) })
+		})
+	for _, i := range instances {
+		if watches := r.state.Descs[i].Inotify.Watches; err == nil && len(watches) > 0 {
+			err = notify.SetNextWD(r.copies[i], watches[len(watches)-1].WD+1)
 		}
 	}
 	return err
 }
 
-const setNextWD = 0x40044900 // INOTIFY_IOC_SETNEXTWD
-
-// add watches the file behind handle, which it closes.
-func (w Watch) add(instance, handle int) error {
-	defer unix.Close(handle)
-	if err := unix.IoctlSetInt(instance, setNextWD, w.WD); err != nil {
-		return fmt.Errorf("choose inotify watch %d: %w", w.WD, err)
-	}
-	// Every watch has IN_UNMOUNT, and asking for it makes an empty mask valid.
-	wd, err := unix.InotifyAddWatch(instance, fileref.SelfLink(handle), w.Mask|unix.IN_UNMOUNT)
+// watchHandles needs the root directory open. Closing it is an event, so a watch on
+// the root has no handle and comes later, and no child may inherit it meanwhile.
+func (r *Restorer) watchHandles(instances []int) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	root, err := r.sb.Open("/", unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
-		return fmt.Errorf("add inotify watch %d: %w", w.WD, err)
-	} else if wd != w.WD {
-		return fmt.Errorf("inotify watch %d came back as %d", w.WD, wd)
+		return err
 	}
-	return nil
+	defer root.Close()
+	mount := int(root.Fd())
+	return r.watch(instances, true, func(w Watch) (int, error) { return w.Handle.Open(mount) })
 }
 
-// overflow leaves IN_Q_OVERFLOW as the only event of a new instance. It floods the
-// queue with events of a file of its own, and reads all but the last.
-func overflow(instance int) error {
-	file, err := unix.MemfdCreate("overflow", unix.MFD_CLOEXEC)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(file)
-	link := fileref.SelfLink(file)
-	wd, err := unix.InotifyAddWatch(instance, link, unix.IN_OPEN|unix.IN_CLOSE)
-	if err != nil {
-		return fmt.Errorf("flood an inotify queue: %w", err)
-	}
-	size := 0
-	for before := -1; size > before; {
-		before = size
-		fd, err := unix.Open(link, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		unix.Close(fd)
-		if size, err = unix.IoctlGetInt(instance, unix.TIOCINQ); err != nil {
-			return err
+// watch adds the watches that have a handle, or the others, on the files that open gives.
+func (r *Restorer) watch(instances []int, withHandle bool, open func(Watch) (int, error)) error {
+	for _, i := range instances {
+		for _, w := range r.state.Descs[i].Inotify.Watches {
+			if (w.Handle != nil) != withHandle {
+				continue
+			}
+			fd, err := open(w)
+			if err != nil {
+				return fmt.Errorf("find the file of inotify watch %d: %w", w.WD, err)
+			}
+			err = notify.Watch(r.copies[i], w.WD, fileref.SelfLink(fd), w.Mask)
+			if unix.Close(fd); err != nil {
+				return err
+			}
 		}
 	}
-	if size <= unix.SizeofInotifyEvent {
-		return errors.New("flood an inotify queue: no events came")
-	}
-	// The queue is full, so this adds no IN_IGNORED.
-	if _, err := unix.InotifyRmWatch(instance, uint32(wd)); err != nil {
-		return err
-	}
-	for flood := make([]byte, size-unix.SizeofInotifyEvent); len(flood) > 0; {
-		n, err := unix.Read(instance, flood)
-		if err != nil {
-			return err
-		}
-		flood = flood[n:]
-	}
-	return unix.IoctlSetInt(instance, setNextWD, 1)
+	return nil
 }

@@ -45,9 +45,9 @@ func TestPatienceNeverStarvesCuts(t *testing.T) {
 		{time.Second + time.Millisecond, 0, false}, // the actor has read
 		{2 * time.Second, 32, true},
 		{2*time.Second + inotifyPatience, 64, false}, // it has not
-		{3 * time.Second, 64, false},
-		{4 * time.Second, 96, false},
-		{5 * time.Second, 16, true}, // it reads again
+		{time.Minute, 64, false},
+		{2 * time.Minute, 96, false},
+		{3 * time.Minute, 16, true}, // it reads again
 	} {
 		if got := p.wait(step.unread, start.Add(step.at)); got != step.wait {
 			t.Errorf("step %d: wait = %v", i, got)

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
@@ -102,6 +104,9 @@ func (r *Restorer) ofKind(kind Kind) (descs []int) {
 
 // withCopy calls f with a copy of one of init's descriptors.
 func (r *Restorer) withCopy(number int, f func(fd int) error) error {
+	// A child that inherited the copy would keep it open until it executes.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	fd, err := r.init.TakeFD(number)
 	if err != nil {
 		return err
@@ -230,6 +235,8 @@ func (r *Restorer) configure() error {
 			err = d.Eventfd.fill(fd)
 		case d.Kind == KindTimerfd:
 			err = d.Timerfd.start(fd, r.sb)
+		case d.Kind == KindInotify:
+			err = notify.Fill(fd, d.Inotify.Events)
 		case d.Kind == KindFile && d.Pos != 0:
 			_, err = unix.Seek(fd, d.Pos, unix.SEEK_SET)
 			if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ESPIPE) || r.opener.File(d.File).Dead {

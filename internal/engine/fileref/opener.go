@@ -1,10 +1,12 @@
 package fileref
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -19,6 +21,9 @@ import (
 type Opener struct {
 	state *State
 	sb    *sandbox.Sandbox
+	init  *tracee.Process
+	// standIn is held while init has a child that stands in for a dead process.
+	standIn sync.Mutex
 	// handles[i] leads to Files[i], or is -1 if its path does.
 	handles []int
 }
@@ -33,7 +38,7 @@ type Request struct {
 // /proc for dead processes, and host files of which this host has another build.
 // init must be stopped and have no children yet.
 func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects) (*Opener, error) {
-	o := &Opener{state: s, sb: sb, handles: make([]int, len(s.Files))}
+	o := &Opener{state: s, sb: sb, init: init, handles: make([]int, len(s.Files))}
 	for i := range o.handles {
 		o.handles[i] = -1
 	}
@@ -54,7 +59,7 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 	}
 	err := script.Steps(g.Wait,
 		func() error { return o.raiseGhosts(init) },
-		func() error { return o.openDead(init) })
+		o.openDead)
 	if err != nil {
 		o.Close()
 		return nil, err
@@ -79,31 +84,19 @@ func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int) (err err
 
 // openDead opens each entry of a dead process in the directory of one that then dies.
 // Such a file cannot be opened again, so its handle is the description itself.
-func (o *Opener) openDead(init *tracee.Process) error {
+func (o *Opener) openDead() error {
 	for i, f := range o.state.Files {
-		m := processEntry.FindStringSubmatch(string(f.Path))
-		if !f.Dead || m == nil {
+		if !f.Dead {
 			continue
 		}
-		pid, _ := strconv.Atoi(m[1])
-		if m[2] != "" {
-			pid, _ = strconv.Atoi(m[2])
-		}
-		if pid == init.NSPid {
-			pid = 0
-		}
-		err := script.WithDoomed(init, pid, func(pid int) error {
-			dir := "/proc/" + strconv.Itoa(pid)
-			if m[2] != "" {
-				dir += "/task/" + strconv.Itoa(pid)
-			}
-			fd, err := init.Call(unix.SYS_OPEN, dir+m[3], unix.O_RDONLY|unix.O_NOFOLLOW)
+		err := o.withStandIn(f, func(dir, entry string) error {
+			fd, err := o.init.Call(unix.SYS_OPEN, dir+entry, unix.O_RDONLY|unix.O_NOFOLLOW)
 			if err != nil {
 				// The stand-in has no such descriptor, say. Dead entries all answer alike.
-				fd, err = init.Call(unix.SYS_OPEN, dir+"/stat", unix.O_RDONLY)
+				fd, err = o.init.Call(unix.SYS_OPEN, dir+"/stat", unix.O_RDONLY)
 			}
 			if err == nil {
-				o.handles[i], err = takeAndClose(init, int(fd))
+				o.handles[i], err = takeAndClose(o.init, int(fd))
 			}
 			return err
 		})
@@ -112,6 +105,43 @@ func (o *Opener) openDead(init *tracee.Process) error {
 		}
 	}
 	return nil
+}
+
+// withStandIn calls use while a process stands in for the dead one of f, under its
+// pid if that is free. dir is the stand-in's directory, and entry the rest of f's path.
+func (o *Opener) withStandIn(f File, use func(dir, entry string) error) error {
+	m := processEntry.FindStringSubmatch(string(f.Path))
+	if m == nil {
+		return errors.New("not an entry of a process")
+	}
+	o.standIn.Lock()
+	defer o.standIn.Unlock()
+	pid, _ := strconv.Atoi(cmp.Or(m[2], m[1]))
+	with := func(pid int) error {
+		return script.WithDoomed(o.init, pid, func(pid int) error {
+			dir := "/proc/" + strconv.Itoa(pid)
+			if m[2] != "" {
+				dir += "/task/" + strconv.Itoa(pid)
+			}
+			return use(dir, m[3])
+		})
+	}
+	if err := with(pid); !errors.Is(err, unix.EEXIST) {
+		return err
+	}
+	return with(0)
+}
+
+// Chdir makes a directory t's working directory, on the terms of [Opener.Open].
+func (o *Opener) Chdir(t *tracee.Thread, id ID) error {
+	if f := o.File(id); f.Dead {
+		return o.withStandIn(f, func(dir, entry string) error { return t.Run(tracee.NewCall(unix.SYS_CHDIR, dir+entry)) })
+	}
+	fd, err := o.Open(t.Process, id, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	return t.Run(tracee.NewCall(unix.SYS_FCHDIR, fd), tracee.NewCall(unix.SYS_CLOSE, fd))
 }
 
 func takeAndClose(p *tracee.Process, fd int) (int, error) {

@@ -150,12 +150,14 @@ static void watches(void) {
 	CHECK(next(other, unlinked, IN_MODIFY, "") && inotify_add_watch(fd, "new", IN_OPEN) == last + 1);
 }
 
-// The actor that was cut keeps its event. A restored one learns that it missed some.
 static void unread_events(void) {
-	int fd = OK(inotify_init1(IN_NONBLOCK)), wd = OK(inotify_add_watch(fd, ".", IN_CREATE));
-	OK(mknod("a", S_IFREG, 0));
-	CHECK(await_cuts() == 'r' ? next(fd, -1, IN_Q_OVERFLOW, "") : next(fd, wd, IN_CREATE, "a"));
-	CHECK(!mknod("b", S_IFREG, 0) && next(fd, wd, IN_CREATE, "b"));
+	struct { struct inotify_event e; char name[16]; } b[4];
+	int fd = OK(inotify_init1(IN_NONBLOCK)), wd = OK(inotify_add_watch(fd, ".", IN_CREATE | IN_MOVE));
+	CHECK(!mkdir("a", 0755) && !rename("a", "b"));
+	await_cuts();
+	CHECK(read(fd, b, sizeof b) == 3 * sizeof *b && b[0].e.wd == wd && b[0].e.mask == (IN_CREATE | IN_ISDIR));
+	CHECK(!strcmp(b[1].name, "a") && !strcmp(b[2].name, "b") && b[1].e.cookie && b[1].e.cookie == b[2].e.cookie);
+	CHECK(!mknod("c", S_IFREG, 0) && next(fd, wd, IN_CREATE, "c"));
 }
 
 static void busy_watcher(void) {

@@ -79,8 +79,10 @@ static void dead_process(void) {
 	if (!k.pid) pause_child(k), _exit(0);
 	sprintf(path, "/proc/%d", k.pid);
 	int dir = OK(open(path, O_RDONLY)), file = OK(openat(dir, "stat", O_RDONLY));
+	OK(fchdir(dir));
 	join_child(k);
 	await_cuts();
+	CHECK(!getcwd(path, sizeof path));
 	FAILS(read(file, b, 8), ESRCH);
 	CHECK(openat(dir, "stat", O_RDONLY) == -1);
 	FAILS(kill(k.pid, 0), ESRCH);

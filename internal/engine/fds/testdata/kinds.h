@@ -4,12 +4,11 @@
 #define OK(x) ({ long r_ = (long)(x); if (r_ < 0) CHECK(!#x); r_; })
 #define FAILS(x, e) CHECK((x) == -1 && errno == (e))
 
-// await_cuts waits while the test takes its cuts. It returns 'r' if they were restored.
-static inline char await_cuts(void) {
+// await_cuts waits while the test takes its cuts.
+static inline void await_cuts(void) {
 	char c;
 	dprintf(1, "ready\n");
 	CHECK(read(0, &c, 1) == 1);
-	return c;
 }
 
 static inline void put(int fd, const char *s) { CHECK(write(fd, s, strlen(s)) == (long)strlen(s)); }

@@ -3,6 +3,7 @@ package tty
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"os"
 	"reflect"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 func TestMain(m *testing.M) {
 	if !reexec.Init() {
+		check(flag.Set("rapid.seed", "1"))
 		os.Exit(m.Run())
 	}
 }
