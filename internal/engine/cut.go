@@ -214,7 +214,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	})
 	var lastPid int
 	parts.Go(func() (err error) {
-		k.Tasks, err = task.Capture(p.Group, k.table)
+		k.Tasks, err = task.Capture(p.Group, k.table, c.config.Sandbox.HostID())
 		return err
 	})
 	parts.Go(func() (err error) {

@@ -3,6 +3,8 @@ package task
 import (
 	"errors"
 	"fmt"
+	"log/slog"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -56,7 +58,26 @@ func Build(state *State, init *tracee.Process, founded func(leader *tracee.Proce
 			}
 		}
 	}
-	return tree, nil
+	return tree, tree.eachLive(tree.logIn)
+}
+
+// logIn sets the login uid, which children inherit and nothing in a sandbox can unset.
+func (tree *Tree) logIn(saved *Process, p *tracee.Process) error {
+	if saved.LoginUID == nil {
+		return nil
+	}
+	text := strconv.Itoa(*saved.LoginUID)
+	for _, t := range p.Threads {
+		fd := tracee.ResultOf(0)
+		err := t.Run(tracee.NewCall(unix.SYS_OPEN, "/proc/thread-self/loginuid", unix.O_WRONLY),
+			tracee.NewCall(unix.SYS_WRITE, fd, text, len(text)), tracee.NewCall(unix.SYS_CLOSE, fd))
+		if errors.Is(err, unix.EPERM) || errors.Is(err, unix.ENOENT) {
+			slog.Warn("a restored thread has lost its login uid, because this host has its own or none", "tid", t.NSTid, "was", text)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (tree *Tree) take(st step, founded func(*tracee.Process) error) (err error) {

@@ -28,18 +28,22 @@ type capturer struct {
 	procs   map[int]*Process // By the host's id.
 	threads map[*tracee.Thread]*Thread
 
-	init     *tracee.Process
-	initCPUs unix.CPUSet
-	initRoot fileref.ID
-	initOOM  int
+	init      *tracee.Process
+	initCPUs  unix.CPUSet
+	initRoot  fileref.ID
+	initOOM   int
+	initLogin int
+	hostID    int
 }
 
-// Capture saves the tasks of a stopped tree whose root is the actor's init.
-func Capture(g *tracee.Group, files *fileref.Table) (*State, error) {
-	c := &capturer{state: &State{}, files: files, init: g.Procs[0], procs: map[int]*Process{}, threads: map[*tracee.Thread]*Thread{}}
+// Capture saves the tasks of a stopped tree whose root is the actor's init. hostID is
+// the host's id for the actor's root.
+func Capture(g *tracee.Group, files *fileref.Table, hostID int) (*State, error) {
+	c := &capturer{hostID: hostID, state: &State{}, files: files, init: g.Procs[0], procs: map[int]*Process{}, threads: map[*tracee.Thread]*Thread{}}
 	var rootErr, oomErr error
 	c.initRoot, rootErr = files.Add(c.init.Path("root"))
 	c.initOOM, oomErr = readNumber(c.init.Path("oom_score_adj"))
+	c.initLogin = readLogin(c.init)
 	if err := errors.Join(rootErr, oomErr, unix.SchedGetaffinity(c.init.Pid, &c.initCPUs)); err != nil {
 		return nil, fmt.Errorf("read init: %w", err)
 	}
@@ -133,6 +137,12 @@ func readNumber(path string) (int, error) {
 	return strconv.Atoi(string(bytes.TrimSpace(b)))
 }
 
+// readLogin returns the host's id of the user who logged in, or 0 on a kernel that keeps none.
+func readLogin(p *tracee.Process) int {
+	uid, _ := readNumber(p.Path("loginuid"))
+	return uid
+}
+
 // thread saves one thread, and with the first one its process, all in one stop.
 func (c *capturer) thread(t *tracee.Thread) error {
 	var s, more script
@@ -196,6 +206,9 @@ func (c *capturer) queryProcess(s *script, p *tracee.Process) (err error) {
 	}
 	if oom != c.initOOM {
 		saved.OOMScoreAdjust = &oom
+	}
+	if login := readLogin(p); login != c.initLogin {
+		saved.LoginUID = new(login - c.hostID)
 	}
 	saved.queryActions(s)
 	saved.queryTimers(s)

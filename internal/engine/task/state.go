@@ -59,6 +59,8 @@ type Process struct {
 	Membarrier uint64 `cbor:",omitempty"`
 	// Tiles says that the process has been allowed to use the AMX registers.
 	Tiles bool `cbor:",omitempty"`
+	// LoginUID is set if it differs from init's.
+	LoginUID *int `cbor:",omitempty"`
 	// OOMScoreAdjust is set if it differs from init's.
 	OOMScoreAdjust *int `cbor:",omitempty"`
 }

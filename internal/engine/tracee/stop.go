@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,9 +47,10 @@ func StopThread(ctx context.Context, tid int, o Options) (*Group, error) {
 // A stopper is the state of one attempt to stop a tree.
 type stopper struct {
 	*Group
-	threads map[int]*Thread
-	next    int            // The tracer for the next thread.
-	dead    map[int]Status // The exited leaders that the last survey found.
+	threadsMu sync.Mutex // Guards threads and their states while tracers seize.
+	threads   map[int]*Thread
+	next      int            // The tracer for the next thread.
+	dead      map[int]Status // The exited leaders that the last survey found.
 }
 
 func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Group, error) {
@@ -77,8 +78,8 @@ func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Gr
 
 // converge seizes threads until a survey of the stopped ones finds no others.
 func (s *stopper) converge(tids []int, whole bool) error {
-	for {
-		if err := s.seize(tids); err != nil {
+	for pids := []int(nil); ; {
+		if err := s.seize(tids, pids); err != nil {
 			return err
 		}
 		if s.Began.IsZero() {
@@ -106,7 +107,7 @@ func (s *stopper) converge(tids []int, whole bool) error {
 			return err
 		}
 		var err error
-		if tids, err = s.missing(); err != nil || len(tids) == 0 {
+		if tids, pids, err = s.missing(); err != nil || len(tids) == 0 {
 			return err
 		}
 		if err := s.checkLimit(tids[0]); err != nil {
@@ -133,136 +134,17 @@ func (s *stopper) inState(state threadState) (found []*Thread) {
 	return found
 }
 
-// seize attaches to those of tids that are alive and not yet held. They run on.
-func (s *stopper) seize(tids []int) error {
-	var fresh []*Thread
-	for _, tid := range tids {
-		if t := s.threads[tid]; t == nil || t.state == ended {
-			t = &Thread{Tid: tid, tracer: s.tracers[s.next%len(s.tracers)]}
-			s.next++
-			s.threads[tid] = t
-			fresh = append(fresh, t)
-		}
-	}
-	return s.onTracers(func(tr *tracer) (first error) {
-		for _, t := range fresh {
-			if t.tracer != tr {
-				continue
-			}
-			if err := ptrace(unix.PTRACE_SEIZE, t.Tid, 0, baseOptions); err != nil {
-				t.state = ended
-				first = cmp.Or(first, explainRefusal(t.Tid, err))
-				continue
-			}
-			tr.threads = append(tr.threads, t)
-		}
-		return first
-	}, func() {
-		// Seizing waits for an exec, which waits for its killed siblings to be reaped.
-		for tid := range s.threads {
-			_, _ = s.peek(tid) // The thread's next poll finds it gone.
-		}
-	})
-}
-
-// explainRefusal says why a thread could not be seized, or nothing if it has exited.
-func explainRefusal(tid int, refusal error) error {
-	status, err := ReadStatus(tid)
-	switch {
-	case err != nil || errors.Is(refusal, errGone) || status.State == 'Z' || status.State == 'X':
-		return nil
-	case status.TracerPid == 0:
-		// An exec by another thread may just have taken over the id.
-		return fmt.Errorf("trace pid %d: %w: %w", status.NSTid, refusal, ErrBusy)
-	}
-	if tracer, err := ReadStatus(status.TracerPid); err != nil || tracer.Tgid == os.Getpid() {
-		return fmt.Errorf("pid %d is still traced: %w", status.NSTid, ErrBusy)
-	}
-	return Unsupported("pid %d, which a debugger is tracing", status.NSTid)
-}
-
-// gather interrupts the tracer's running threads and waits a round for them to stop.
-func (tr *tracer) gather() error {
-	var waiting []*Thread
-	for _, t := range tr.threads {
-		if t.state == running {
-			_ = ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0) // The poll notices one that is gone.
-			waiting = append(waiting, t)
-		}
-	}
-	for b := newBackoff(); len(waiting) > 0; b.wait() {
-		last := b.elapsed() > roundTime
-		for _, t := range waiting {
-			if err := t.catch(); err != nil {
-				return err
-			}
-		}
-		if waiting = slices.DeleteFunc(waiting, func(t *Thread) bool { return t.state != running }); last {
-			break
-		}
-	}
-	return nil
-}
-
-// catch looks once at an interrupted thread, and takes it if it has stopped.
-func (t *Thread) catch() error {
-	e, err := t.poll()
-	if err != nil || !e.isStop() {
-		return err
-	}
-	if unix.PtraceGetRegs(t.Tid, &t.Regs) != nil {
-		return nil // It was killed just now, and the next poll reaps it.
-	}
-	if t.jobStop == 0 && undoInterruption(&t.Regs) && t.setRegs(&t.Regs) != nil {
-		return nil
-	}
-	if sig := e.signal(); sig != 0 {
-		// Let it take the signal. It stops again before the handler's first instruction.
-		return unlessGone(errors.Join(ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0), ptrace(unix.PTRACE_CONT, t.Tid, 0, uintptr(sig))))
-	}
-	t.state = stopped
-	return nil
-}
-
-// unblock removes what the stop itself has put in the way of the late threads.
-func (s *stopper) unblock(late []*Thread) error {
-	var borrowers []*Thread
-	for _, t := range late {
-		status, err := ReadStatus(t.Tid)
-		switch {
-		case err != nil:
-		case status.State == 'Z' && status.Threads > 1 && status.Tgid == t.Tid:
-			t.state = undead
-		case status.State == 'D':
-			// The parent of a vfork waits until its child executes or exits. The
-			// child is found again once the parent has stopped.
-			children, _ := Children(t.Tid)
-			for _, pid := range children {
-				if child := s.threads[pid]; child != nil && child.state == stopped && Compare(AddressSpace, t.Tid, pid) == 0 {
-					borrowers = append(borrowers, child)
-				}
-			}
-		}
-	}
-	return s.onTracers(func(tr *tracer) error {
-		tr.reap() // An exec waits for its killed siblings.
-		for _, t := range borrowers {
-			if t.tracer == tr && t.state == stopped {
-				if err := unlessGone(t.detach()); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	}, nil)
-}
+// replaced is the error for a leader whose id an exec has given to another tracer's thread.
+func replaced(s Status) error { return fmt.Errorf("an exec replaced pid %d: %w", s.NSTid, ErrBusy) }
 
 // survey reads the status and children of the tracer's stopped threads. One that has
 // been killed counts as running again.
 func (tr *tracer) survey() (err error) {
 	for _, t := range tr.threads {
 		if t.state == undead {
-			_, _ = t.poll() // Its state has the outcome.
+			if e, _ := t.poll(); e.isStop() {
+				t.state = running // Another thread has executed a program, and so taken its id.
+			}
 		}
 		if t.state != stopped {
 			continue
@@ -270,8 +152,8 @@ func (tr *tracer) survey() (err error) {
 		if t.Status, err = ReadStatus(t.Tid); err != nil {
 			return err
 		}
-		if t.Status.TracerPid != tr.tid {
-			return fmt.Errorf("an exec replaced pid %d: %w", t.Status.NSTid, ErrBusy)
+		if t.Status.State == 't' && t.Status.TracerPid != tr.tid {
+			return replaced(t.Status)
 		}
 		if t.Status.State != 't' || (t.Status.Pending|t.Status.SharedPending)&(1<<(unix.SIGKILL-1)) != 0 {
 			t.state = running
@@ -284,8 +166,9 @@ func (tr *tracer) survey() (err error) {
 	return nil
 }
 
-// missing returns the threads that the last survey shows not to be at rest yet.
-func (s *stopper) missing() (tids []int, err error) {
+// missing returns the threads that the last survey shows not to be at rest yet, and the
+// processes that have threads which it does not know.
+func (s *stopper) missing() (tids, pids []int, err error) {
 	for _, t := range s.inState(running) {
 		tids = append(tids, t.Tid)
 	}
@@ -312,7 +195,7 @@ func (s *stopper) missing() (tids []int, err error) {
 			alive = status.Threads - 1
 		}
 		if alive != len(threads) {
-			tids = append(append(tids, pid), listThreads(pid)...)
+			tids, pids = append(tids, pid), append(pids, pid)
 		}
 		if len(threads) > 0 {
 			reached++
@@ -323,9 +206,9 @@ func (s *stopper) missing() (tids []int, err error) {
 	}
 	s.dead = dead
 	if len(tids) == 0 && reached != len(members) {
-		return nil, fmt.Errorf("a process left the tree: %w", ErrBusy)
+		return nil, nil, fmt.Errorf("a process left the tree: %w", ErrBusy)
 	}
-	return tids, nil
+	return tids, pids, nil
 }
 
 // members returns the stopped threads of each process, the leader first and the rest by id.
@@ -372,6 +255,10 @@ func (s *stopper) assemble() {
 
 // settle completes what is known of a stopped thread, and readies it for injected calls.
 func (t *Thread) settle(n nap) error {
+	// An exec by another thread may have replaced the one that was caught.
+	if err := unix.PtraceGetRegs(t.Tid, &t.Regs); err != nil {
+		return gone(err)
+	}
 	var mask [8]byte
 	if err := errors.Join(t.checkInjectable(), ptraceBuffer(unix.PTRACE_GETSIGMASK, t.Tid, 8, mask[:])); err != nil {
 		return err

@@ -24,6 +24,7 @@ type Thread struct {
 	// The rest belongs to the tracer.
 	tracer  *tracer
 	state   threadState
+	round   int         // Tells the round of the stop in which it was seized.
 	jobStop unix.Signal // The signal of the job control stop that it last reported.
 	cloned  int         // The host's id of its latest clone.
 	lost    bool        // It runs injected code, and nobody waits for it.

@@ -7,6 +7,8 @@ int main(void) {
 	CPU_ZERO(&cpus);
 	CPU_SET(sched_getcpu(), &cpus);
 	CHECK(sched_setaffinity(0, sizeof cpus, &cpus) == 0);
+	int login = open("/proc/self/loginuid", O_WRONLY), logged_in = write(login, "33", 2) == 2; // A host may not allow it.
+	close(login);
 	int oom = open("/proc/self/oom_score_adj", O_RDWR), high = dup2(1, 200);
 	CHECK(write(oom, "777", 3) == 3 && close(oom) == 0);
 	CHECK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){50, 60}) == 0 && setrlimit(RLIMIT_FSIZE, &(struct rlimit){1234, 99999}) == 0);
@@ -19,6 +21,7 @@ int main(void) {
 	char text[8] = {0};
 	CHECK(sched_getaffinity(0, sizeof cpus2, &cpus2) == 0 && CPU_EQUAL(&cpus, &cpus2));
 	CHECK(read(open("/proc/self/oom_score_adj", O_RDONLY), text, 7) == 4 && atoi(text) == 777);
+	CHECK(!logged_in || (read(open("/proc/self/loginuid", O_RDONLY), text, 7) == 2 && memcmp(text, "33", 2) == 0));
 	CHECK(getrlimit(RLIMIT_NOFILE, &l) == 0 && l.rlim_cur == 50 && l.rlim_max == 60 && fcntl(high, F_GETFD) == 0);
 	CHECK(getrlimit(RLIMIT_FSIZE, &l) == 0 && l.rlim_cur == 1234 && l.rlim_max == 99999);
 	CHECK(sched_getscheduler(0) == (SCHED_BATCH | SCHED_RESET_ON_FORK) && getpriority(PRIO_PROCESS, 0) == 17);

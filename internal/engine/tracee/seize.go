@@ -1,0 +1,173 @@
+package tracee
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// seize attaches to those of tids that are alive and not yet held, and then chases the
+// threads of the processes in pids. Before the pause has begun, they all run on.
+func (s *stopper) seize(tids, pids []int) error {
+	first := s.next
+	s.next += len(tids) + len(pids)
+	return s.onTracers(func(tr *tracer) (err error) {
+		for i, id := range slices.Concat(tids, pids) {
+			switch {
+			case (first+i)%len(s.tracers) != tr.index || err != nil:
+			case i < len(tids):
+				_, err = s.seizeOne(tr, id)
+			default:
+				err = s.chase(tr, id)
+			}
+		}
+		return err
+	}, func() {
+		// Seizing waits for an exec, which waits for its killed siblings to be reaped.
+		s.threadsMu.Lock()
+		tids := slices.Collect(maps.Keys(s.threads))
+		s.threadsMu.Unlock()
+		for _, tid := range tids {
+			_, _ = s.peek(tid) // The thread's next poll finds it gone.
+		}
+	})
+}
+
+// seizeOne has tr attach to a thread, and reports whether that thread was new.
+func (s *stopper) seizeOne(tr *tracer, tid int) (bool, error) {
+	s.threadsMu.Lock()
+	t := s.threads[tid]
+	if t != nil && (t.state != ended || t.round == s.next) {
+		s.threadsMu.Unlock()
+		return false, nil
+	}
+	t = &Thread{Tid: tid, tracer: tr, state: ended, round: s.next}
+	s.threads[tid] = t
+	s.threadsMu.Unlock()
+	if err := ptrace(unix.PTRACE_SEIZE, tid, 0, baseOptions); err != nil {
+		return true, explainRefusal(tid, err)
+	}
+	if !s.Began.IsZero() {
+		_ = ptrace(unix.PTRACE_INTERRUPT, tid, 0, 0) // The poll notices one that is gone.
+	}
+	s.threadsMu.Lock()
+	t.state = running
+	s.threadsMu.Unlock()
+	tr.threads = append(tr.threads, t)
+	return true, nil
+}
+
+// chase seizes a process's threads, the newest first, until no more appear. A thread
+// that starts another and exits lives for less time than a survey takes.
+func (s *stopper) chase(tr *tracer, pid int) error {
+	for again := true; again && time.Since(s.Began) < s.options.Limit; {
+		again = false
+		for _, tid := range slices.Backward(listThreads(pid)) {
+			fresh, err := s.seizeOne(tr, tid)
+			if err != nil {
+				return err
+			}
+			again = again || fresh
+		}
+	}
+	return nil
+}
+
+// explainRefusal says why a thread could not be seized, or nothing if it has exited.
+func explainRefusal(tid int, refusal error) error {
+	status, err := ReadStatus(tid)
+	switch {
+	case err != nil || errors.Is(refusal, errGone) || status.State == 'Z' || status.State == 'X':
+		return nil
+	case status.TracerPid == 0:
+		// An exec by another thread may just have taken over the id.
+		return fmt.Errorf("trace pid %d: %w: %w", status.NSTid, refusal, ErrBusy)
+	}
+	if tracer, err := ReadStatus(status.TracerPid); err != nil || tracer.Tgid == os.Getpid() {
+		return fmt.Errorf("pid %d is still traced: %w", status.NSTid, ErrBusy)
+	}
+	return Unsupported("pid %d, which a debugger is tracing", status.NSTid)
+}
+
+// gather interrupts the tracer's running threads and waits a round for them to stop.
+func (tr *tracer) gather() error {
+	var waiting []*Thread
+	for _, t := range tr.threads {
+		if t.state == running {
+			_ = ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0) // The poll notices one that is gone.
+			waiting = append(waiting, t)
+		}
+	}
+	for b := newBackoff(); len(waiting) > 0; b.wait() {
+		last := b.elapsed() > roundTime
+		for _, t := range waiting {
+			if err := t.catch(); err != nil {
+				return err
+			}
+		}
+		if waiting = slices.DeleteFunc(waiting, func(t *Thread) bool { return t.state != running }); last {
+			break
+		}
+	}
+	return nil
+}
+
+// catch looks once at an interrupted thread, and takes it if it has stopped.
+func (t *Thread) catch() error {
+	e, err := t.poll()
+	if err != nil || !e.isStop() {
+		return unlessGone(err)
+	}
+	if unix.PtraceGetRegs(t.Tid, &t.Regs) != nil {
+		return nil // It was killed just now, and the next poll reaps it.
+	}
+	if t.jobStop == 0 && undoInterruption(&t.Regs) && t.setRegs(&t.Regs) != nil {
+		return nil
+	}
+	if sig := e.signal(); sig != 0 {
+		// Let it take the signal. It stops again before the handler's first instruction.
+		return unlessGone(errors.Join(ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0), ptrace(unix.PTRACE_CONT, t.Tid, 0, uintptr(sig))))
+	}
+	t.state = stopped
+	return nil
+}
+
+// unblock removes what the stop itself has put in the way of the late threads.
+func (s *stopper) unblock(late []*Thread) error {
+	var borrowers []*Thread
+	for _, t := range late {
+		status, err := ReadStatus(t.Tid)
+		switch {
+		case err != nil:
+		case status.State == 't' && status.TracerPid != t.tracer.tid:
+			return replaced(status)
+		case status.State == 'Z' && status.Threads > 1 && status.Tgid == t.Tid:
+			t.state = undead
+		case status.State == 'D':
+			// The parent of a vfork waits until its child executes or exits. The
+			// child is found again once the parent has stopped.
+			children, _ := Children(t.Tid)
+			for _, pid := range children {
+				if child := s.threads[pid]; child != nil && child.state == stopped && Compare(AddressSpace, t.Tid, pid) == 0 {
+					borrowers = append(borrowers, child)
+				}
+			}
+		}
+	}
+	return s.onTracers(func(tr *tracer) error {
+		tr.reap() // An exec waits for its killed siblings.
+		for _, t := range borrowers {
+			if t.tracer == tr && t.state == stopped {
+				if err := unlessGone(t.detach()); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}, nil)
+}
