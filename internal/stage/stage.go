@@ -13,6 +13,8 @@ import (
 	"math/bits"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/page"
 )
 
@@ -66,8 +68,30 @@ func (s *Stage) Hurry() (done func()) {
 	})
 }
 
-// Room returns how many more bytes the node's budget lets the stage keep in memory.
-func (s *Stage) Room() int64 { return s.ram.budget.total - s.ram.budget.Used() }
+// Reserve sets memory aside for writes under Hurry, until so many bytes are ready
+// or the budget is spent. Those writes then take no page faults.
+func (s *Stage) Reserve(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for !s.closed && int64(len(s.ram.reserve))*blockSize < bytes {
+		block := s.ram.budget.take()
+		if block == nil {
+			return
+		}
+		_ = unix.Madvise(block, unix.MADV_POPULATE_WRITE) // only for speed
+		s.ram.reserve = append(s.ram.reserve, block)
+	}
+}
+
+// Room returns how many more bytes the stage can keep in memory under Hurry, and
+// how many of them need no page faults.
+func (s *Stage) Room() (total, ready int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reserved := int64(len(s.ram.reserve)) * blockSize
+	total, ready = s.ram.budget.room()
+	return total + reserved, ready + reserved
+}
 
 // Usage returns the bytes of memory and of disk that the stage occupies.
 func (s *Stage) Usage() (memory, disk int64) {
@@ -143,7 +167,7 @@ func (s *Stage) place(name string, pages page.Ranges, n int) ([]place, error) {
 			if !at.inMemory() {
 				s.free(*at)
 				if !s.ram.hasFree() && grow {
-					grow = (s.urgent > 0 || s.ram.size()+blockSize <= s.limit) && s.ram.grow()
+					grow = (s.urgent > 0 || int64(len(s.ram.blocks)+1)*blockSize <= s.limit) && s.ram.grow(s.urgent > 0)
 				}
 				if s.ram.hasFree() {
 					*at = memorySlot(s.ram.take())

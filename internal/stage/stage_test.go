@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -83,6 +85,7 @@ func TestCommitsFollowTheModel(t *testing.T) {
 		}
 		defer s.Close()
 		actor, committed, stamp := model{}, model{}, uint64(1)
+		calm := func() {}
 		name := rapid.SampledFrom(names)
 		pages := rapid.Custom(func(t *rapid.T) page.Ranges {
 			var rs []page.Range
@@ -123,7 +126,13 @@ func TestCommitsFollowTheModel(t *testing.T) {
 				s.Reset(n)
 				delete(actor, n)
 			},
-			"limit":         func(t *rapid.T) { s.SetLimit(rapid.Int64Range(0, 4*blockSize).Draw(t, "limit")) },
+			"limit":   func(t *rapid.T) { s.SetLimit(rapid.Int64Range(0, 4*blockSize).Draw(t, "limit")) },
+			"reserve": func(t *rapid.T) { s.Reserve(rapid.Int64Range(0, 2*blockSize).Draw(t, "reserve")) },
+			"hurry": func(*rapid.T) {
+				calm()
+				calm = s.Hurry()
+			},
+			"calm":          func(*rapid.T) { calm() },
 			"failed commit": func(t *rapid.T) { cut(t) },
 			"commit": func(t *rapid.T) {
 				committed = cut(t)
@@ -265,4 +274,24 @@ func BenchmarkWrite(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestBudgetGivesBackMemoryThatStaysIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(4 * blockSize)
+		idle := func() int {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			return len(b.idle)
+		}
+		b.give(b.take(), b.take(), b.take())
+		b.give(b.take())
+		for _, want := range []int{3, 1, 0} {
+			if got := idle(); got != want {
+				t.Fatalf("%d blocks are idle, want %d", got, want)
+			}
+			time.Sleep(idleLife)
+			synctest.Wait()
+		}
+	})
 }

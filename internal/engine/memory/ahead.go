@@ -21,13 +21,13 @@ import (
 )
 
 const (
-	maxRounds = 10
-	// A round that finds less than this leaves little enough for the pause.
+	maxRounds = 12
+	// This much is little enough to leave for the pause.
 	settled = 1 << 20
 	// Protecting in slices, each just before it is copied, wastes fewer faults and copies.
 	sliceSize = 64 << 20
-	// The stage may keep this share of the actor's size in memory.
-	stageShare = 8
+	// The stage keeps up to a tenth of the actor's size in memory, and more near the pause.
+	stageShare = 10
 	// A second Ahead for the same cut need not read smaps again.
 	listingLife = 2 * time.Second
 )
@@ -47,44 +47,62 @@ func (t *Tracker) Ahead(ctx context.Context) error {
 		size.Add(resident(s.listing))
 		return nil
 	})
-	t.stage.SetLimit(max(stage.DefaultLimit, int64(size.Load()/stageShare)))
+	share := max(stage.DefaultLimit, int64(size.Load()/stageShare))
+	t.stage.SetLimit(share)
 
-	previous := ^uint64(0)
+	var best, stalls uint64
 	for round := range maxRounds {
-		var found atomic.Uint64
+		var staged, left atomic.Uint64
+		areas := make([][]area, len(spaces))
 		err := each(len(spaces), func(i int) error {
-			n, err := t.round(ctx, spaces[i], round == 0)
-			found.Add(n)
+			areas[i] = spaces[i].registerNew()
+			n, err := t.round(ctx, spaces[i], areas[i])
+			staged.Add(n)
 			return err
 		})
 		if err != nil {
 			return fmt.Errorf("copy memory ahead: %w", err)
 		}
-		if found.Load() < settled || found.Load() > previous-previous/8 || t.Method == Twin {
+		if round == 0 {
+			best = staged.Load()
+			t.stage.Reserve(min(int64(staged.Load())/4+settled, share/4))
+		}
+		_ = each(len(spaces), func(i int) error {
+			left.Add(spaces[i].unprotected(areas[i]))
+			return nil
+		})
+		if left.Load() > best-best/4 {
+			stalls++
+		}
+		// One stall may be a hiccup of the host's, and is worth another round if that is short.
+		if left.Load() < settled || stalls > 1 || stalls > 0 && left.Load() > uint64(2*share) || t.Method == Twin {
 			break
 		}
-		previous = found.Load()
+		best = min(best, left.Load())
+		if left.Load() < uint64(share/2) {
+			t.stage.SetLimit(share + share/2) // the last rounds are quicker without the disk
+		}
 	}
 	return nil
 }
 
+// An area is a run of tracked mappings, either all anonymous or all of files.
+type area struct {
+	page.Range
+	files bool
+}
+
 // round protects and stages the written pages of one space, and returns how many bytes it staged.
-func (t *Tracker) round(ctx context.Context, s *space, first bool) (staged uint64, err error) {
-	s.registerNew()
-	if first && t.Method != Twin && len(s.owed) > 0 && !usesDirectIO(s.dir) {
+func (t *Tracker) round(ctx context.Context, s *space, areas []area) (staged uint64, err error) {
+	if t.Method != Twin && len(s.owed) > 0 && !usesDirectIO(s.dir) {
 		// Owed ranges may be whole reservations. Unprotected, their data turns up below.
 		s.owed = slices.DeleteFunc(s.owed, func(r page.Range) bool { return s.uffd.unprotect(r) == nil })
 	}
-	for rest := everywhere; ; {
-		pages, err := matches(s.pagemap, rest, protectWritten(sliceSize))
-		if err != nil {
-			s.owed = s.owed.Union(page.Ranges{rest}) // any of it may have been protected
-			return staged, nil
+	for len(areas) > 0 && err == nil {
+		var pages page.Ranges
+		if pages, areas = s.protectSlice(areas); len(pages) == 0 {
+			break
 		}
-		if len(pages) == 0 {
-			return staged, nil
-		}
-		rest.Start = pages[len(pages)-1].End
 		unread := pages
 		if t.Method != Twin && !usesDirectIO(s.dir) {
 			s.saved = s.saved.Union(pages)
@@ -96,17 +114,46 @@ func (t *Tracker) round(ctx context.Context, s *space, first bool) (staged uint6
 		if len(unread) > 0 {
 			s.owed = s.owed.Union(unread)
 		}
-		if errors.Is(err, errGone) {
-			return staged, nil
-		} else if err != nil || pages.Len() < sliceSize {
-			return staged, err
+	}
+	if errors.Is(err, errGone) {
+		err = nil
+	}
+	return staged, err
+}
+
+// protectSlice protects the next written pages, and returns them and the areas that remain.
+func (s *space) protectSlice(areas []area) (page.Ranges, []area) {
+	var pages []page.Range
+	for room := uint64(sliceSize); len(areas) > 0; areas = areas[1:] {
+		a := areas[0]
+		found, err := matches(s.pagemap, a.Range, protectWritten(a.files, room))
+		if err != nil {
+			s.owed = s.owed.Union(page.Ranges{a.Range}) // any of it may have been protected
+		}
+		pages = append(pages, found...)
+		if found.Len() >= room {
+			a.Start = found[len(found)-1].End
+			return page.Normalize(pages), append([]area{a}, areas[1:]...)
+		}
+		room -= found.Len()
+	}
+	return page.Normalize(pages), nil
+}
+
+// unprotected returns about how many bytes a pause would have to copy now.
+func (s *space) unprotected(areas []area) (n uint64) {
+	q := query{inverted: isZero | isTracked, all: isPresent | isZero, any: isWritten | isTracked, report: isPresent}
+	for _, a := range areas {
+		if !a.files {
+			_ = scan(s.pagemap, a.Range, q, func(r region) { n += r.Len() })
 		}
 	}
+	return n
 }
 
 // registerNew starts tracking the private mappings that are not tracked. What it
 // misses, because the actor is changing them, counts as written in the pause.
-func (s *space) registerNew() {
+func (s *space) registerNew() (areas []area) {
 	vmas, _ := readMaps(s.dir + "/maps")
 	// Registering turns off the kernel's fault-around, so leave alone a file that is only read.
 	holdsData := spansOf(s.listing, func(v *vma) bool { return v.anonymous > 0 })
@@ -127,6 +174,13 @@ func (s *space) registerNew() {
 			_ = s.register(v.span()) // one of them cannot be tracked, such as a droppable one
 		}
 	}
+	for _, r := range withGaps(vmas, func(v *vma) bool { return v.Kind == Anonymous }) {
+		areas = append(areas, area{Range: r})
+	}
+	for _, r := range spansOf(vmas, func(v *vma) bool { return v.Kind == PrivateFile && wanted(v) }) {
+		areas = append(areas, area{r, true})
+	}
+	return areas
 }
 
 // withGaps returns each run of mappings that pass keep, with the gaps in and

@@ -28,6 +28,8 @@ func BenchmarkCut(b *testing.B) {
 		{"flat", []string{"/app/program", "private", "0"}},
 		{"shared", []string{"/app/program", "shared", "5"}},
 		{"node", []string{"node", "--max-old-space-size=4096", "-e", nodeHeap}},
+		{"java", beside(`echo "$0" >A.java && java -Xmx2g A.java`, javaHeap)},
+		{"build", beside("while go build -a -p 8 net/http; do :; done", "")},
 	} {
 		for method, name := range []string{memory.Auto: "auto", memory.CopyAhead: "ahead", memory.Twin: "twin"} {
 			b.Run(load.name+"/"+name, func(b *testing.B) {
@@ -41,6 +43,17 @@ func BenchmarkCut(b *testing.B) {
 		}
 	}
 }
+
+// beside runs a script beside a shell that reports no stall and no slowdown.
+func beside(script, arg string) []string {
+	return []string{"sh", "-c", "(" + script + ") & sleep 5; echo ready; while read -r _; do echo 0 1; done", arg}
+}
+
+// javaHeap keeps 1 GiB of arrays, and replaces about 100 MiB of them a second.
+const javaHeap = `class A { public static void main(String[] args) throws Exception {
+  var heap = new byte[1 << 18][4096];
+  for (int i = 1; ; i++) { heap[(int) (Math.random() * heap.length)] = new byte[4096]; if (i % 25 == 0) Thread.sleep(1); }
+}}`
 
 // nodeHeap keeps about 1 GiB of small objects, replaces some, and reports as writer.c does.
 const nodeHeap = `

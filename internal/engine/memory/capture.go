@@ -2,6 +2,7 @@ package memory
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -96,33 +97,48 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 	pt.flagsKnown = pt.exact || len(pt.listing) == 0 || small(pt.listing)
 	pt.exact = false
 
-	var all survey
+	// Mapping the scratch memory would have to wait for a survey, so it comes first.
+	mapScratch := sync.OnceValue(func() error {
+		_, err := p.Batch(nil)
+		return err
+	})
+	var all, inFiles survey
 	err := together(
-		func() error { return all.take(pt.pagemap, everywhere, false, pt.uffd < 0) },
-		func() error { return c.describe(pt, p) },
+		func() error {
+			if err := mapScratch(); err != nil {
+				return err
+			}
+			return together(
+				func() error { return all.takeAll(pt.pagemap, divide(pt.listing), pt.uffd < 0) },
+				func() error { return c.describe(pt, p) },
+			)
+		},
 		func() (err error) {
 			file := "/maps"
 			if pt.flagsKnown {
 				file = "/smaps"
 			}
-			if pt.vmas, err = readMaps(pt.dir + file); err != nil {
+			pt.vmas, err = readMaps(pt.dir + file)
+			if err := errors.Join(err, mapScratch()); err != nil {
 				return err
 			}
-			return c.nameFiles(pt)
+			pt.vmas = without(pt.vmas, p.Reserved())
+			files := pt.spansOf(PrivateFile)
+			return together(
+				func() error { return c.nameFiles(pt) },
+				func() error { return inFiles.takeFiles(pt.pagemap, files, pt.uffd < 0) },
+			)
 		},
 	)
 	if err != nil {
 		return err
 	}
-	pt.vmas = without(pt.vmas, p.Reserved())
-	if err := pt.findDirty(&all); err != nil {
-		return err
-	}
+	pt.findDirty(&all, &inFiles)
 	now := pt.dirty
 	if c.wantsTwin(pt) {
 		// Without a twin, whatever the reason, the pause is longer and just as right.
 		if pt.twin = c.fork(pt, p); pt.twin != nil {
-			now = now.Subtract(pt.twin.pages)
+			now = now.Intersect(pt.twin.lacking)
 		}
 	}
 	if err := c.copy(context.Background(), pt, pt.mem, now); err != nil {
@@ -201,22 +217,17 @@ func (s *space) guessFlags(v *vma) Flags {
 	return 0
 }
 
-// findDirty works out which pages hold data and which of them to copy, from a
-// survey that could not tell a file's pages from private ones.
-func (pt *part) findDirty(all *survey) error {
-	anonymous := spansOf(pt.vmas, func(v *vma) bool { return v.Kind == Anonymous })
-	files := spansOf(pt.vmas, func(v *vma) bool { return v.Kind == PrivateFile })
-	var inFiles survey
-	for _, r := range files {
-		if err := inFiles.take(pt.pagemap, r, true, pt.uffd < 0); err != nil {
-			return err
-		}
-	}
+func (pt *part) spansOf(kind Kind) page.Ranges {
+	return spansOf(pt.vmas, func(v *vma) bool { return v.Kind == kind })
+}
+
+// findDirty works out which pages hold data and which of them to copy.
+func (pt *part) findDirty(all, inFiles *survey) {
+	anonymous, files := pt.spansOf(Anonymous), pt.spansOf(PrivateFile)
 	pt.unsure = inFiles.unsure.Intersect(pt.saved.Intersect(files).Union(pt.owed))
 	pt.data = anonymous.Subtract(all.empty).Union(files.Subtract(inFiles.empty).Subtract(inFiles.unsure.Subtract(pt.unsure)))
 	pt.dirty = page.Normalize(slices.Concat(all.written.Intersect(anonymous), inFiles.written, pt.unsure, pt.owed.Intersect(pt.data)))
 	pt.state.Guards = all.guards
-	return nil
 }
 
 // copy stages pages of a part from the mem file of its process or its twin.
@@ -237,7 +248,7 @@ func (c *Pending) Stats() (s Stats) {
 	for _, pt := range c.parts {
 		var later uint64
 		if pt.twin != nil {
-			later = pt.twin.pages.Len()
+			later = pt.dirty.Subtract(pt.twin.lacking).Len()
 		}
 		s.InPause, s.FromTwins = s.InPause+pt.dirty.Len()-later, s.FromTwins+later
 	}

@@ -35,11 +35,8 @@ func (c *Pending) describe(pt *part, p *tracee.Process) (err error) {
 	return askKernel(p, as)
 }
 
-// askKernel gets what only the process itself can find out.
+// askKernel gets what only the process itself can find out. Its scratch memory must be mapped.
 func askKernel(p *tracee.Process, as *AddressSpace) error {
-	if _, err := p.Batch(nil); err != nil {
-		return err
-	}
 	// The scratch memory is new, so it is locked only under mlockall(MCL_FUTURE),
 	// and its unused end is resident only without MCL_ONFAULT.
 	probe, resident := p.Reserved()[0].End-page.Size, make([]byte, 1)

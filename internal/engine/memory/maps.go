@@ -3,6 +3,7 @@ package memory
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sort"
 	"strconv"
 	"strings"
@@ -163,21 +164,20 @@ func overlapping(vmas []vma, r page.Range) []vma {
 	return vmas[:sort.Search(len(vmas), func(i int) bool { return vmas[i].Start >= r.End })]
 }
 
-// without cuts holes out of the mappings.
+// without cuts the tracer's scratch memory out of the mappings, in place.
 func without(vmas []vma, holes page.Ranges) []vma {
-	if len(holes) == 0 {
-		return vmas
-	}
-	out := make([]vma, 0, len(vmas)+len(holes))
-	for _, v := range vmas {
-		for _, r := range (page.Ranges{v.span()}).Subtract(holes) {
-			piece := v
-			piece.Start, piece.End = r.Start, r.End
-			if v.Kind != Anonymous {
-				piece.Offset += r.Start - v.Start
+	for _, hole := range holes {
+		hit := overlapping(vmas, hole)
+		at := sort.Search(len(vmas), func(i int) bool { return vmas[i].End > hole.Start })
+		var rest []vma
+		for _, v := range hit {
+			for _, r := range (page.Ranges{v.span()}).Subtract(page.Ranges{hole}) {
+				piece := v // of anonymous memory: nothing else merges with the scratch
+				piece.Start, piece.End = r.Start, r.End
+				rest = append(rest, piece)
 			}
-			out = append(out, piece)
 		}
+		vmas = slices.Replace(vmas, at, at+len(hit), rest...)
 	}
-	return out
+	return vmas
 }

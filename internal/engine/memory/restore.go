@@ -307,7 +307,7 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 	})
 	for _, run := range inFiles {
 		if err == nil {
-			_, err = matches(s.pagemap, run, protectWritten(0))
+			_, err = matches(s.pagemap, run, protectWritten(true, 0))
 		}
 	}
 	return err

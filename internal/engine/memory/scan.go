@@ -85,8 +85,11 @@ func matches(pagemap int, r page.Range, q query) (out page.Ranges, err error) {
 
 // protectWritten matches and protects the written pages that hold private data.
 // It leaves empty entries alone, so a large reservation gets no page tables.
-func protectWritten(limit uint64) query {
-	skip := isFile | isZero | isGuard()
+func protectWritten(files bool, limit uint64) query {
+	skip := isZero | isGuard()
+	if files {
+		skip |= isFile
+	}
 	return query{inverted: skip, all: skip | isWritten, any: isPresent | isSwapped, report: isWritten, protect: true, limit: limit}
 }
 
@@ -123,4 +126,50 @@ func (s *survey) take(pagemap int, r page.Range, files, fresh bool) error {
 			s.unsure = s.unsure.Append(match.Range)
 		}
 	})
+}
+
+// takeFiles surveys mappings of files.
+func (s *survey) takeFiles(pagemap int, files page.Ranges, fresh bool) error {
+	for _, r := range files {
+		if err := s.take(pagemap, r, true, fresh); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeAll surveys consecutive pieces at once. It counts a file's pages as private.
+func (s *survey) takeAll(pagemap int, pieces []page.Range, fresh bool) error {
+	found := make([]survey, len(pieces))
+	err := each(len(pieces), func(i int) error { return found[i].take(pagemap, pieces[i], false, fresh) })
+	join := func(to *page.Ranges, more page.Ranges) {
+		if len(more) > 0 {
+			*to = append(to.Append(more[0]), more[1:]...)
+		}
+	}
+	for _, f := range found {
+		join(&s.written, f.written)
+		join(&s.empty, f.empty)
+		join(&s.guards, f.guards)
+	}
+	return err
+}
+
+// divide splits all addresses into pieces that take about equally long to survey,
+// going by an earlier listing.
+func divide(listing []vma) (pieces []page.Range) {
+	const perMapping, least = 1 << 20, 256 << 20 // in bytes of memory that take as long
+	size := max(least, (resident(listing)+uint64(len(listing))*perMapping)/uint64(copiers()))
+	var start, work uint64
+	for i := range listing {
+		v := &listing[i]
+		steps := 1 + v.resident/size*2
+		for step := range steps {
+			end := v.Start + page.Ceil((v.End-v.Start)/steps*(step+1))
+			if work += (v.resident + perMapping) / steps; work >= size && end < top {
+				pieces, start, work = append(pieces, page.Range{Start: start, End: end}), end, 0
+			}
+		}
+	}
+	return append(pieces, page.Range{Start: start, End: top})
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,9 +18,12 @@ import (
 
 // What the two ways of holding a cut add to its pause. See journal/holding-a-cut.md.
 const (
-	copyPerGiB = 700 * time.Millisecond // for one goroutine
-	forkPerGiB = 25 * time.Millisecond
-	forkFixed  = 4 * time.Millisecond
+	copyPerGiB  = 900 * time.Millisecond // for one goroutine
+	faultPerGiB = 800 * time.Millisecond // for fresh memory to copy into
+	forkPerGiB  = 35 * time.Millisecond
+	forkFixed   = 5 * time.Millisecond
+	// Less than this is written even to disk sooner than a twin is made.
+	forkWorth = 4 << 20
 )
 
 // A twin is a stopped fork of a process, which keeps its private pages as they
@@ -28,7 +32,7 @@ const (
 type twin struct {
 	proc     *tracee.Process
 	mem      int
-	pages    page.Ranges // to be copied from it
+	lacking  page.Ranges // where it cannot stand in for the process
 	headroom func()
 }
 
@@ -37,10 +41,14 @@ func (c *Pending) wantsTwin(pt *part) bool {
 	if m := c.tracker.Method; m != Auto {
 		return m == Twin
 	}
-	perGiB := func(cost time.Duration, n uint64) time.Duration { return cost * time.Duration(n>>20) >> 10 }
-	gain := pt.dirty.Subtract(flagged(pt.listing, DontFork|WipeOnFork)).Len()
-	return perGiB(copyPerGiB, gain)/time.Duration(copiers()) > forkFixed+perGiB(forkPerGiB, pt.data.Len()) ||
-		gain > max(settled, uint64(max(0, c.tracker.stage.Room())))
+	if pt.dirty.Len() < forkWorth {
+		return false
+	}
+	gain := int64(pt.dirty.Subtract(flagged(pt.listing, DontFork|WipeOnFork)).Len())
+	room, ready := c.tracker.stage.Room()
+	perGiB := func(cost time.Duration, n int64) time.Duration { return cost * time.Duration(max(n, 0)>>20) >> 10 }
+	copying := perGiB(copyPerGiB, gain)/time.Duration(copiers()) + perGiB(faultPerGiB, gain-ready)
+	return copying > forkFixed+perGiB(forkPerGiB, int64(pt.data.Len())) || gain > max(room, forkWorth)
 }
 
 // fork makes a twin of p, or returns nil.
@@ -85,7 +93,8 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 	if err := tw.proc.Run(calls...); err != nil {
 		return err
 	}
-	tw.pages, err = inherited(tw.proc, pt.vmas, pt.dirty.Subtract(pt.unsure))
+	lacking, err := notInherited(tw.proc, pt.vmas, pt.dirty)
+	tw.lacking = lacking.Union(pt.unsure)
 	return err
 }
 
@@ -136,27 +145,27 @@ func forkOrphan(p *tracee.Process) (*tracee.Process, error) {
 	return second.Fork(0)
 }
 
-// inherited returns those of the pages that a fork has. It gets a mapping's
-// pages all or not at all, as under MADV_DONTFORK and MADV_WIPEONFORK.
-func inherited(fork *tracee.Process, vmas []vma, pages page.Ranges) (out page.Ranges, err error) {
+// notInherited returns the mappings whose dirty pages a fork lacks. It gets a
+// mapping's pages all or not at all, as under MADV_DONTFORK and MADV_WIPEONFORK.
+func notInherited(fork *tracee.Process, vmas []vma, dirty page.Ranges) (out page.Ranges, err error) {
 	pagemap, err := openProc(fork.Path("pagemap"))
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(pagemap)
 	for i := range vmas {
-		here := pages.Intersect(page.Ranges{vmas[i].span()})
-		if len(here) == 0 {
+		r := vmas[i].span()
+		dirty = dirty[sort.Search(len(dirty), func(i int) bool { return dirty[i].End > r.Start }):]
+		if len(dirty) == 0 || dirty[0].Start >= r.End {
 			continue
 		}
-		found, err := matches(pagemap, here[0], query{any: isPresent | isSwapped, report: isPresent, limit: page.Size})
+		first := max(r.Start, dirty[0].Start)
+		found, err := matches(pagemap, page.Range{Start: first, End: first + page.Size}, query{any: isPresent | isSwapped, report: isPresent})
 		if err != nil {
 			return nil, err
 		}
-		if len(found) > 0 {
-			for _, r := range here {
-				out = out.Append(r)
-			}
+		if len(found) == 0 {
+			out = out.Append(r)
 		}
 	}
 	return out, nil
@@ -171,10 +180,11 @@ func (c *Pending) drain(ctx context.Context, pt *part) error {
 	}
 	defer tw.end()
 	const worthwhile = 1 << 20
+	pages := pt.dirty.Subtract(tw.lacking)
 	private := spansOf(pt.vmas, func(v *vma) bool { return v.Kind.private() })
-	tw.forget(slices.DeleteFunc(private.Subtract(tw.pages), func(r page.Range) bool { return r.Len() < worthwhile }))
+	tw.forget(slices.DeleteFunc(private.Subtract(pages), func(r page.Range) bool { return r.Len() < worthwhile }))
 	var done uint64
-	for slice := range batches(tw.pages, sliceSize/2) {
+	for slice := range batches(pages, sliceSize/2) {
 		if err := c.copy(ctx, pt, tw.mem, slice); err != nil {
 			return errors.Join(tw.check(), err)
 		}

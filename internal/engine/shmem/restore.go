@@ -18,13 +18,14 @@ type Objects struct {
 	tracker *Tracker
 	state   *State
 	handles []int // O_PATH
+	created map[ID]int
 }
 
 // Restore makes and fills the objects of state, by way of a sandbox's init, so
 // that they and their pages are the actor's. The next cut stages only what changes.
 // The caller must close the result.
 func (t *Tracker) Restore(ctx context.Context, state *State, init *tracee.Process, src page.Source) (*Objects, error) {
-	o := &Objects{tracker: t, state: state}
+	o := &Objects{tracker: t, state: state, created: map[ID]int{}}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range state.Objects {
@@ -67,6 +68,11 @@ func (o *Objects) create(init *tracee.Process, object *Object) (addr uint64, m *
 			return 0, nil, err
 		}
 		defer func() { err = errors.Join(err, init.Run(tracee.NewCall(unix.SYS_CLOSE, fd))) }()
+		var own int
+		if own, err = init.TakeFD(int(fd)); err != nil {
+			return 0, nil, err
+		}
+		o.created[ID(len(o.handles)+1)] = own
 		if _, err = init.Call(unix.SYS_FTRUNCATE, fd, object.Size); err == nil && object.Size > 0 {
 			addr, err = init.Call(unix.SYS_MMAP, 0, object.Size, readWrite, unix.MAP_SHARED, fd, 0)
 		}
@@ -118,6 +124,16 @@ func (o *Objects) PathFD(id ID) (int, error) {
 	return o.handles[id-1], nil
 }
 
+// CreatedFD returns the open file that memfd_create gave for an object, or -1 if
+// it is no memfd. Unlike any that is opened later, it may be written through and
+// still lets the memfd be executed. It stays open until Close.
+func (o *Objects) CreatedFD(id ID) int {
+	if fd, ok := o.created[id]; ok {
+		return fd
+	}
+	return -1
+}
+
 // Finish sets owners, modes and seals, and removes the segments that were
 // marked for removal. Call it once every mapping and descriptor is restored.
 func (o *Objects) Finish() error {
@@ -127,7 +143,7 @@ func (o *Objects) Finish() error {
 		if object.Segment != nil {
 			err = o.tracker.finishSegment(object)
 		} else {
-			err = o.tracker.finishFile(object, selfLink(o.handles[i]))
+			err = o.finishFile(object, ID(i+1))
 		}
 		if err != nil {
 			return fmt.Errorf("shared memory %s: %w", object.Space, err)
@@ -136,21 +152,15 @@ func (o *Objects) Finish() error {
 	return nil
 }
 
-func (t *Tracker) finishFile(o *Object, link string) error {
-	host := t.sandbox.HostID()
-	if err := errors.Join(unix.Chown(link, host+int(o.UID), host+int(o.GID)), unix.Chmod(link, o.Mode)); err != nil {
+func (o *Objects) finishFile(object *Object, id ID) error {
+	host, link := o.tracker.sandbox.HostID(), selfLink(o.handles[id-1])
+	if err := errors.Join(unix.Chown(link, host+int(object.UID), host+int(object.GID)), unix.Chmod(link, object.Mode)); err != nil {
 		return fmt.Errorf("set owner and mode: %w", err)
 	}
-	if o.Memfd == nil || o.Memfd.Seals == 0 {
-		return nil
-	}
-	fd, err := unix.Open(link, unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err == nil {
-		defer unix.Close(fd)
-		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, o.Memfd.Seals)
-	}
-	if err != nil {
-		return fmt.Errorf("seal: %w", err)
+	if object.Memfd != nil {
+		if _, err := unix.FcntlInt(uintptr(o.created[id]), unix.F_ADD_SEALS, object.Memfd.Seals); err != nil {
+			return fmt.Errorf("seal: %w", err)
+		}
 	}
 	return nil
 }
@@ -160,5 +170,8 @@ func (o *Objects) Close() {
 	for _, fd := range o.handles {
 		unix.Close(fd)
 	}
-	o.handles = nil
+	for _, fd := range o.created {
+		unix.Close(fd)
+	}
+	o.handles, o.created = nil, nil
 }
