@@ -3,7 +3,6 @@ package sockets
 import (
 	"fmt"
 
-	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/errand"
@@ -11,16 +10,28 @@ import (
 	"github.com/stet-run/stet/internal/sandbox"
 )
 
+// A Tracker takes one actor's cuts, one at a time. The zero value is ready for use.
+type Tracker struct {
+	// blind holds the sockets in whose queues a cut may miss an empty datagram.
+	blind map[uint64]bool
+}
+
+// Capture is a first cut.
+func Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, passed func(fd int) (ref int, err error)) (*State, error) {
+	return new(Tracker).Capture(sb, procs, socks, passed)
+}
+
 // A capture is one call of Capture.
 type capture struct {
+	*Tracker
 	sb     *sandbox.Sandbox
-	diag   *netlink.Conn
+	diag   diagSocket
 	nsPids map[int]int // by host pid
 	passed func(fd int) (int, error)
 
 	state    State
 	todo     []Socket
-	seen     map[uint64]bool
+	holders  map[uint64]int // by inode
 	inFlight map[uint64]int // our descriptors for sockets that were found in queues
 	fresh    map[kind][][]byte
 	lastID   uint64
@@ -38,13 +49,17 @@ type capture struct {
 //
 // It calls passed for each descriptor in flight that is not a socket. That
 // function takes over fd, and returns a reference for Restored.Fill.
-func Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, passed func(fd int) (ref int, err error)) (*State, error) {
+func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, passed func(fd int) (ref int, err error)) (*State, error) {
 	if len(socks) == 0 {
 		return &State{}, nil
 	}
+	if t.blind == nil {
+		t.blind = map[uint64]bool{}
+	}
+	t.forgetDrained(socks)
 	c := &capture{
-		sb: sb, passed: passed, lastID: 1 << 62,
-		nsPids: map[int]int{}, seen: map[uint64]bool{}, inFlight: map[uint64]int{},
+		Tracker: t, sb: sb, passed: passed, lastID: 1 << 62,
+		nsPids: map[int]int{}, holders: map[uint64]int{}, inFlight: map[uint64]int{},
 		fresh: map[kind][][]byte{}, dumps: map[kind][]inetEntry{},
 	}
 	for _, p := range procs {
@@ -66,10 +81,10 @@ func Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, passe
 }
 
 func (c *capture) run() (err error) {
-	if c.diag, err = netlink.Dial(unix.NETLINK_SOCK_DIAG, nil); err != nil {
+	if c.diag.fd, err = newSocket(kind{unix.AF_NETLINK, unix.SOCK_DGRAM, unix.NETLINK_SOCK_DIAG}); err != nil {
 		return err
 	}
-	defer c.diag.Close()
+	defer unix.Close(c.diag.fd)
 	for i := 0; i < len(c.todo); i++ { // reading a queue may add more
 		if err := c.add(c.todo[i]); err != nil {
 			return fmt.Errorf("socket of pid %d: %w", c.todo[i].NSPid, err)
@@ -83,10 +98,10 @@ func (c *capture) run() (err error) {
 
 // enqueue adds s to the sockets to save, and reports whether it is new.
 func (c *capture) enqueue(s Socket) bool {
-	if c.seen[s.Inode] {
+	if _, ok := c.holders[s.Inode]; ok {
 		return false
 	}
-	c.seen[s.Inode] = true
+	c.holders[s.Inode] = s.NSPid
 	c.todo = append(c.todo, s)
 	return true
 }
@@ -149,6 +164,28 @@ func (c *capture) innerID(id uint32) int {
 
 func (c *capture) innerCreds(u *unix.Ucred) Creds {
 	return Creds{Pid: c.nsPids[int(u.Pid)], UID: c.innerID(u.Uid), GID: c.innerID(u.Gid)}
+}
+
+// A BacklogError is a passing obstacle that one process will clear by accepting
+// or reading. It helps to stop that process a little after the others.
+type BacklogError struct {
+	// Pid is the host's id of the process.
+	Pid int
+	err error
+}
+
+func (e *BacklogError) Error() string { return e.err.Error() }
+func (e *BacklogError) Unwrap() error { return e.err }
+
+// backlog is like busy, for an obstacle that the holder of a socket can clear.
+func (c *capture) backlog(inode uint64, format string, args ...any) error {
+	e := &BacklogError{err: busy(format, args...)}
+	for pid, nsPid := range c.nsPids {
+		if nsPid == c.holders[inode] {
+			e.Pid = pid
+		}
+	}
+	return e
 }
 
 func busy(format string, args ...any) error {

@@ -1,10 +1,13 @@
 package sockets
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync"
+	"syscall"
 	"time"
 
 	"github.com/mdlayher/netlink"
@@ -33,11 +36,36 @@ const (
 	shutWrite = 2
 )
 
-func (c *capture) query(request []byte, flags netlink.HeaderFlags) ([]netlink.Message, error) {
-	replies, err := c.diag.Execute(netlink.Message{
-		Header: netlink.Header{Type: unix.SOCK_DIAG_BY_FAMILY, Flags: netlink.Request | flags},
-		Data:   request,
-	})
+// A diagSocket asks sock_diag about the namespace that it was opened in.
+// Goroutines may share it. The kernel answers within the call that asks, so it
+// makes plain calls: a trip through Go's poller would cost ten times the lookup.
+type diagSocket struct {
+	fd  int
+	mu  sync.Mutex
+	buf [32 << 10]byte // the most that the kernel sends at once
+}
+
+// query returns the body of each reply.
+func (d *diagSocket) query(request []byte, flags uint16) (replies [][]byte, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	b := native.AppendUint32(nil, uint32(unix.SizeofNlMsghdr+len(request)))
+	b = native.AppendUint16(native.AppendUint16(b, unix.SOCK_DIAG_BY_FAMILY), unix.NLM_F_REQUEST|flags)
+	_, err = unix.Write(d.fd, append(native.AppendUint64(b, 0), request...))
+	for done := false; !done && err == nil; done = done || flags == 0 {
+		var n int
+		var messages []syscall.NetlinkMessage
+		if n, err = unix.Read(d.fd, d.buf[:]); err == nil {
+			messages, err = syscall.ParseNetlinkMessage(bytes.Clone(d.buf[:n]))
+		}
+		for _, m := range messages {
+			if m.Header.Type != unix.NLMSG_DONE && m.Header.Type != unix.NLMSG_ERROR {
+				replies = append(replies, m.Data)
+			} else {
+				done, err = true, errno(unix.Errno(-int32(native.Uint32(m.Data))))
+			}
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("query sock_diag: %w", err)
 	}
@@ -71,12 +99,12 @@ func (c *capture) dumpUnix() (map[uint64]*unixEntry, error) {
 	request[0] = unix.AF_UNIX
 	native.PutUint32(request[4:], ^uint32(0))
 	native.PutUint32(request[12:], showPeer|showWaiting|showQueues)
-	replies, err := c.query(request, netlink.Dump)
+	replies, err := c.diag.query(request, unix.NLM_F_DUMP)
 	table := make(map[uint64]*unixEntry, len(replies))
 	for _, m := range replies {
-		e := &unixEntry{state: m.Data[2]}
-		table[uint64(native.Uint32(m.Data[4:]))] = e
-		err = errors.Join(err, eachAttribute(m.Data[16:], func(typ uint16, v []byte) {
+		e := &unixEntry{state: m[2]}
+		table[uint64(native.Uint32(m[4:]))] = e
+		err = errors.Join(err, eachAttribute(m[16:], func(typ uint16, v []byte) {
 			switch typ {
 			case attrPeer:
 				e.hasPeer, e.peer = true, uint64(native.Uint32(v))
@@ -161,13 +189,13 @@ func (c *capture) dumpInet(family, protocol int) ([]inetEntry, error) {
 	if entries, ok := c.dumps[k]; ok {
 		return entries, nil
 	}
-	replies, err := c.query(inetRequest(family, protocol), netlink.Dump)
+	replies, err := c.diag.query(inetRequest(family, protocol), unix.NLM_F_DUMP)
 	if err != nil {
 		return nil, err
 	}
 	entries := make([]inetEntry, len(replies))
 	for i, m := range replies {
-		if entries[i], err = parseInet(m.Data); err != nil {
+		if entries[i], err = parseInet(m); err != nil {
 			return nil, err
 		}
 	}
@@ -184,14 +212,14 @@ func (c *capture) findTCP(t tuple) (inetEntry, error) {
 	copy(request[12:], t.local.Addr().AsSlice())
 	copy(request[28:], t.remote.Addr().AsSlice())
 	native.PutUint32(request[44:], max(zoneOf(t.local.Addr()), loopback))
-	replies, err := c.query(request, 0)
+	replies, err := c.diag.query(request, 0)
 	if errors.Is(err, unix.ENOENT) {
 		return inetEntry{}, nil
 	}
 	if err != nil {
 		return inetEntry{}, err
 	}
-	e, err := parseInet(replies[0].Data)
+	e, err := parseInet(replies[0])
 	if e.state == listening { // what would get the packet, for want of a connection
 		return inetEntry{}, err
 	}

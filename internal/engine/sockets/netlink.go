@@ -15,7 +15,7 @@ func (c *capture) addNetlink(fd int, com Common) error {
 	}
 	// Only the kernel can send a message that comes from the kernel.
 	if ready&(unix.POLLIN|unix.POLLERR) != 0 {
-		return busy("unread messages in a netlink socket")
+		return c.backlog(com.ID, "unread messages in a netlink socket")
 	}
 	own, err := getAddress(unix.SYS_GETSOCKNAME, fd)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -104,9 +105,9 @@ func peekAt(fd, from, back int, headers []*header) ([]piece, error) {
 	return pieces, nil
 }
 
-// peekFirst makes one peek at the head of the queue. It reports false if that is empty.
-func peekFirst(fd int, com *Common, size int) (piece, bool, error) {
-	h := newHeader(make([]byte, unix.SizeofSockaddrAny), make([]byte, size), make([]byte, controlSize))
+// peekFirst makes one peek at the head of the queue, into buf. It reports false if that is empty.
+func peekFirst(fd int, com *Common, buf []byte) (piece, bool, error) {
+	h := newHeader(make([]byte, unix.SizeofSockaddrAny), buf, make([]byte, controlSize))
 	if back := com.peekOffset(); back >= 0 {
 		pieces, err := peekAt(fd, -1, back, []*header{h})
 		if len(pieces) == 0 {
@@ -162,21 +163,39 @@ func (c *capture) peekQueue(fd int, com *Common, limit int) ([]piece, error) {
 	}
 }
 
-// peekDatagrams reads a whole queue of datagrams.
+// peekDatagrams reads a whole queue of datagrams, which poll says is not empty.
+//
+// A peek at an offset skips an empty datagram that has been peeked at before. A
+// plain peek does not, so the first in a queue can always be seen. Any other can
+// be seen once, and then the queue cannot be saved until it has been seen empty.
 func (c *capture) peekDatagrams(fd int, com *Common, limit int) ([]piece, error) {
-	// A peek at an offset skips an empty datagram that has been peeked at
-	// before. A plain peek does not, so make one, and the skip is certain.
-	head, ok, err := peekFirst(fd, com, 1)
-	if !ok || err != nil {
-		closeAll(head.fds)
-		return nil, err
+	head, ok, err := peekFirst(fd, com, make([]byte, 1))
+	var rest []piece
+	if ok && err == nil && c.blind[com.ID] {
+		err = c.backlog(com.ID, "empty datagram behind others in a socket's queue")
+	} else if ok && err == nil {
+		rest, err = c.peekQueue(fd, com, limit)
 	}
-	rest, err := c.peekQueue(fd, com, limit)
-	if len(head.data) > 0 || err != nil {
+	if slices.ContainsFunc(rest, func(p piece) bool { return len(p.data) == 0 }) {
+		c.blind[com.ID] = true
+	}
+	if !ok || err != nil || len(head.data) > 0 {
 		closeAll(head.fds)
 		return rest, err
 	}
 	return append([]piece{head}, rest...), nil
+}
+
+// forgetDrained clears the mark of each socket that has been closed or drained.
+func (t *Tracker) forgetDrained(socks []Socket) {
+	for inode := range t.blind {
+		i := slices.IndexFunc(socks, func(s Socket) bool { return s.Inode == inode })
+		if i < 0 {
+			delete(t.blind, inode)
+		} else if ready, err := events(socks[i].FD); err == nil && ready&unix.POLLIN == 0 {
+			delete(t.blind, inode)
+		}
+	}
 }
 
 // piece decodes the result of a recvmsg that returned n.

@@ -57,7 +57,6 @@ func (w tally) undelivered(r tally) int {
 var errMoving = errors.New("connection is moving")
 
 func (c *capture) savePair(a, b *tcpSocket) error {
-	a.Phase, a.Peer, b.Phase, b.Peer = Paired, b.ID, Paired, a.ID
 	if err := errors.Join(c.saveInside(a), c.saveInside(b)); err != nil {
 		return err
 	}
@@ -86,7 +85,7 @@ func (c *capture) savePairBytes(a, b *tcpSocket) error {
 	a.Client, b.Client = ta.syn(tb) == 1, tb.syn(ta) == 1
 	toA, toB := tb.undelivered(ta), ta.undelivered(tb)
 	if toA+toB > 0 {
-		if err := errors.Join(c.quiet(a, tb.unacknowledged(ta)), c.quiet(b, ta.unacknowledged(tb))); err != nil {
+		if err := errors.Join(c.quiet(a, ta, tb), c.quiet(b, tb, ta)); err != nil {
 			return err
 		}
 	}
@@ -99,13 +98,12 @@ func (c *capture) savePairBytes(a, b *tcpSocket) error {
 	return errors.Join(a.saveInbound(ta.in, tailA), b.saveInbound(tb.in, tailB))
 }
 
-// quiet returns errMoving if t may send a packet by itself very soon. It owes
-// its peer an acknowledgment if owed is positive.
+// quiet returns errMoving if t may send a packet by itself very soon.
 //
 // While a send queue is open for reading, the kernel answers any packet by
 // counting the whole queue as sent. That loses nothing, but the actor would
 // wait for a retransmission.
-func (c *capture) quiet(t *tcpSocket, owed int) error {
+func (c *capture) quiet(t *tcpSocket, own, peer tally) error {
 	const (
 		margin = 5 * time.Millisecond
 		// An acknowledgment is delayed by 40 ms, on a clock that may tick every 10 ms.
@@ -115,7 +113,11 @@ func (c *capture) quiet(t *tcpSocket, owed int) error {
 	if err != nil {
 		return err
 	}
-	if e.timer && e.expires < margin || owed > 0 && t.info.Last_data_recv >= ackDueSoon {
+	// With a packet to send and room for it, only pacing can be holding it.
+	mss := int(t.info.Snd_mss)
+	paced := own.unsent >= mss && int(t.info.Snd_wnd)-(own.out-own.unsent) >= mss
+	ackDue := peer.unacknowledged(own) > 0 && t.info.Last_data_recv >= ackDueSoon
+	if paced || ackDue || e.timer && e.expires < margin {
 		return errMoving
 	}
 	return nil
@@ -159,7 +161,7 @@ func (t *tcpSocket) saveInbound(n int, tail []byte) error {
 	if n == 0 {
 		return nil
 	}
-	p, _, err := peekFirst(t.fd, &t.Common, n)
+	p, _, err := peekFirst(t.fd, &t.Common, make([]byte, n, n+len(tail)))
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -56,7 +58,8 @@ func (c *capture) addTCP(fd int, com Common) error {
 		return err
 	}
 	c.tcp = append(c.tcp, &tcpSocket{&TCP{Common: com, Local: t.local, Remote: t.remote}, fd, info})
-	return nil
+	_, err = c.freshOptions(com.kind()) // while this thread is in the namespace
+	return err
 }
 
 // linkTCP saves the TCP sockets, now that all are known.
@@ -75,31 +78,63 @@ func (c *capture) linkTCP() error {
 	slices.SortStableFunc(c.tcp, func(a, b *tcpSocket) int {
 		return cmp.Or(cmp.Compare(b.age(), a.age()), cmp.Compare(a.ID, b.ID))
 	})
+	var todo []func() error
 	for _, t := range c.tcp {
 		c.state.TCP = append(c.state.TCP, t.TCP)
-		var err error
-		if t.Phase != Paired { // a pair's counters tell for sure
-			t.Client = c.listenerFor(t.Local) == nil
+		if t.Phase == Paired { // saved with its peer
+			continue
 		}
-		switch peer := connected[t.tuple().reverse()]; {
-		case t.Phase == Paired: // saved with its peer
-		case t.info.State == listening:
-			t.Phase, t.Backlog = Listening, int(t.info.Sacked)
-			err = c.saveOptions(t.fd, &t.Common)
-		case t.info.State == closed:
-			err = c.saveUnconnected(t)
-		case peer == t:
-			err = tracee.Unsupported("TCP socket connected to itself")
-		case peer != nil && t.info.State != synSent && peer.info.State != synSent:
-			err = c.savePair(t, peer)
-		default:
-			err = c.saveSingle(t)
-		}
-		if err != nil {
-			return fmt.Errorf("TCP socket at %v: %w", t.Local, err)
-		}
+		save := c.planTCP(t, connected[t.tuple().reverse()])
+		todo = append(todo, func() error {
+			if err := save(); err != nil {
+				return fmt.Errorf("TCP socket at %v: %w", t.Local, err)
+			}
+			return nil
+		})
+	}
+	if err := inParallel(todo); err != nil {
+		return err
 	}
 	return c.saveClosedClients(connected)
+}
+
+// planTCP returns the function that saves t and its peer, which may be nil.
+// That touches no other socket, and need not run in the actor's namespace.
+func (c *capture) planTCP(t, peer *tcpSocket) func() error {
+	t.Client = c.listenerFor(t.Local) == nil // a guess, unless a pair's counters tell
+	switch {
+	case t.info.State == listening:
+		t.Phase, t.Backlog = Listening, int(t.info.Sacked)
+		return func() error { return c.saveOptions(t.fd, &t.Common) }
+	case t.info.State == closed:
+		return func() error { return c.saveUnconnected(t) }
+	case peer == t:
+		return func() error { return tracee.Unsupported("TCP socket connected to itself") }
+	case peer != nil && t.info.State != synSent && peer.info.State != synSent:
+		t.Phase, t.Peer, peer.Phase, peer.Peer = Paired, peer.ID, Paired, t.ID
+		return func() error { return c.savePair(t, peer) }
+	}
+	return func() error { return c.saveSingle(t) }
+}
+
+// inParallel calls the functions on a few goroutines, and gives up at the first error.
+func inParallel(todo []func() error) error {
+	const most = 8
+	var group errgroup.Group
+	var next atomic.Int64
+	work := func() error {
+		for i := next.Add(1); i <= int64(len(todo)); i = next.Add(1) {
+			if err := todo[i-1](); err != nil {
+				next.Store(int64(len(todo)))
+				return err
+			}
+		}
+		return nil
+	}
+	for range min(len(todo), most) - 1 {
+		group.Go(work)
+	}
+	return cmp.Or(work(), group.Wait())
 }
 
 // saveInside saves the options and flags of a socket that is not merely reset.
@@ -166,7 +201,7 @@ func (c *capture) saveSingle(t *tcpSocket) (err error) {
 	case !outside && (was == synSent || unaccepted) && c.listenerFor(t.Remote) != nil:
 		t.Phase = Waiting
 		if t.info.Bytes_sent > 0 || int(t.info.Notsent_bytes) > count(wroteFIN(state)) {
-			return busy("unread bytes in a connection that %v has yet to accept", t.Remote)
+			return c.backlog(c.listenerFor(t.Remote).ID, "unread bytes in a connection that %v has yet to accept", t.Remote)
 		}
 		return c.saveInside(t)
 	case state == synSent:
@@ -176,7 +211,7 @@ func (c *capture) saveSingle(t *tcpSocket) (err error) {
 		t.Phase, t.Failed = Ended, true
 		return nil
 	case !gotFIN(state) && peer.out > 1:
-		return busy("closed socket at %v has yet to send %d bytes", t.Remote, peer.out-1)
+		return c.backlog(t.ID, "closed socket at %v has yet to send %d bytes", t.Remote, peer.out-1)
 	}
 	t.Phase = Widowed
 	if err := c.saveInside(t); err != nil {
@@ -226,7 +261,7 @@ func (c *capture) saveClosedClients(held map[tuple]*tcpSocket) error {
 				continue
 			}
 			held[client] = l // several listeners may share the port
-			if err := c.saveClosedClient(e); err != nil {
+			if err := c.saveClosedClient(l, e); err != nil {
 				return err
 			}
 		}
@@ -234,7 +269,7 @@ func (c *capture) saveClosedClients(held map[tuple]*tcpSocket) error {
 	return nil
 }
 
-func (c *capture) saveClosedClient(queued inetEntry) error {
+func (c *capture) saveClosedClient(l *tcpSocket, queued inetEntry) error {
 	client, err := c.findTCP(queued.reverse())
 	if err != nil || client.foreign() {
 		return err
@@ -244,7 +279,7 @@ func (c *capture) saveClosedClient(queued inetEntry) error {
 		return err
 	}
 	if queued.state != closeWait || queued.in > 1 {
-		return busy("unread bytes in a connection that %v has yet to accept", queued.local)
+		return c.backlog(l.ID, "unread bytes in a connection that %v has yet to accept", queued.local)
 	}
 	c.state.TCP = append(c.state.TCP, &TCP{
 		Common: Common{ID: c.newID(), Family: familyOf(queued.local.Addr()), Type: unix.SOCK_STREAM, Protocol: unix.IPPROTO_TCP},

@@ -148,7 +148,7 @@ func (c *capture) peekStream(fd int, u *unixSocket) ([]piece, error) {
 	if total == 0 {
 		return nil, nil
 	}
-	p, _, err := peekFirst(fd, &u.Common, total)
+	p, _, err := peekFirst(fd, &u.Common, make([]byte, total))
 	if err == nil && len(p.data) == total && p.fds == nil {
 		return []piece{p}, nil
 	}
@@ -239,7 +239,7 @@ func (c *capture) linkUnix() error {
 			case client != nil && client.entry.out == 0:
 				l.Waiting, waiting[id] = append(l.Waiting, id), true
 			case client != nil || id == 0:
-				return busy("unread bytes or a closed client in a connection that Unix socket %q has yet to accept", l.Name)
+				return c.backlog(l.ID, "unread bytes or a closed client in a connection that Unix socket %q has yet to accept", l.Name)
 			} // Any other client is outside, and the actor has seen nothing of it.
 		}
 	}

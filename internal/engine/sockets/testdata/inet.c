@@ -250,7 +250,18 @@ static void closed_sender(void) {
 	CHECK(at == total);
 }
 
+// Many connections at rest, for the benchmark: its own, or else from the test.
+static void crowd(int n, int inside) {
+	int l = bound(SOCK_STREAM, inet("127.0.0.1", 7000));
+	CHECK(!listen(l, 4096));
+	bound(SOCK_DGRAM, inet("127.0.0.1", 7000));
+	say("listening");
+	for (int i = 0; i < n; i++) inside ? put(connect_to(l, "127.0.0.1").c, "unread") : (void)take(l);
+	hold();
+}
+
 int main(int argc, char **argv) {
+	if (argc == 4) crowd(atoi(argv[2]), !strcmp(argv[3], "inside"));
 	SCENE(families) SCENE(full_buffers) SCENE(large_backlog) SCENE(corked) SCENE(closing) SCENE(unconnected)
 	SCENE(accept_queue) SCENE(shared_port) SCENE(options) SCENE(datagrams) SCENE(multicast) SCENE(netlink)
 	SCENE(outside) SCENE(server) SCENE(unaccepted_bytes) SCENE(closed_client) SCENE(closed_sender)
