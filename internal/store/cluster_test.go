@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +44,8 @@ type testNode struct {
 	disk *vfs.MemFS
 	stop func() // nil while the node is down
 	s3   blob.Store
+	// outages is odd while the node's power is being cut. What it answers then would never have been sent.
+	outages atomic.Int64
 }
 
 func must[T any](v T, err error) T {
@@ -171,6 +174,7 @@ func (c *cluster) shutDown(i int) {
 func (c *cluster) powerOff(rng *rand.Rand, nodes ...int) {
 	// Nothing that a node does after its disk is copied may reach another.
 	for _, i := range nodes {
+		c.nodes[i].outages.Add(1)
 		c.isolate(i)
 	}
 	var disks []*vfs.MemFS
@@ -183,6 +187,7 @@ func (c *cluster) powerOff(rng *rand.Rand, nodes ...int) {
 	}
 	for _, i := range nodes {
 		c.reconnect(i)
+		c.nodes[i].outages.Add(1)
 	}
 }
 
@@ -224,10 +229,20 @@ type gatedConn struct {
 	pair   [2]string
 	closed chan struct{}
 	once   sync.Once
+	hurry  atomic.Bool
+}
+
+// SetWriteDeadline is called only for TLS's last words, which real TCP would buffer without waiting.
+func (g *gatedConn) SetWriteDeadline(time.Time) error {
+	g.hurry.Store(true)
+	return nil
 }
 
 func (g *gatedConn) wait() error {
 	for g.c.isCut(g.pair) {
+		if g.hurry.Load() {
+			return os.ErrDeadlineExceeded
+		}
 		select {
 		case <-g.closed:
 			return net.ErrClosed

@@ -50,7 +50,7 @@ type node struct {
 	ledger  *custody.Ledger
 	keeper  *custody.Keeper
 	gossip  gossip
-	tickets tickets
+	tickets *tickets
 	serving atomic.Bool
 }
 
@@ -116,6 +116,7 @@ func (n *node) assemble() error {
 	if err != nil {
 		return err
 	}
+	n.tickets = newTickets(n.me, n.groups())
 	n.witness, n.ledger = peer.NewWitness(seen), custody.NewLedger(n.groups())
 	n.mesh = peer.NewMesh(peer.Config{
 		Client: n.client, Store: n.roster.Load().Store, Node: n.me.ID, Run: n.me.Run,

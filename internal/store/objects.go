@@ -16,7 +16,7 @@ import (
 // maxInline is the size up to which an object lives in its metadata.
 const maxInline = 16 << 10
 
-var errStarting = fmt.Errorf("this node is starting: %w", catalog.ErrUnavailable)
+var errStarting = fmt.Errorf("%w: this node is starting", catalog.ErrUnavailable)
 
 func (n *node) groupOf(key string) (int, error) {
 	if !n.serving.Load() {
@@ -85,15 +85,16 @@ func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, 
 		return err
 	}
 	for ; size > 0; size -= custody.MaxBlob {
-		e := catalog.Extent{Blob: n.ticket(), Size: min(size, custody.MaxBlob)}
+		e := catalog.Extent{Blob: n.tickets.blob(group), Size: min(size, custody.MaxBlob)}
 		holders, err := n.keeper.Write(ctx, group, e, body)
+		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
 		if err != nil {
 			for i, e := range o.Extents {
 				n.keeper.Discard(context.WithoutCancel(ctx), group, e.Blob, put.Holders[i])
 			}
+			n.tickets.end(group, put)
 			return err
 		}
-		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
 	}
 	return nil
 }

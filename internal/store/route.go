@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -69,7 +68,7 @@ func (n *node) ask(ctx context.Context, q question) (answer, error) {
 			return answer{}, code
 		}
 		if !peer.Sleep(ctx, time.Duration(try)*10*time.Millisecond) {
-			return answer{}, fmt.Errorf("group %d: %w", q.Group, catalog.ErrUnavailable)
+			return answer{}, fmt.Errorf("%w: group %d does not answer", catalog.ErrUnavailable, q.Group)
 		}
 	}
 }
@@ -112,7 +111,7 @@ func (n *node) candidates(group int) ([]roster.NodeID, error) {
 		}
 	}
 	if 2*len(nodes) <= len(voters) {
-		return nil, fmt.Errorf("group %d: %w", group, catalog.ErrUnavailable)
+		return nil, fmt.Errorf("%w: most nodes of group %d are silent", catalog.ErrUnavailable, group)
 	}
 	if alive := slices.DeleteFunc(slices.Clone(nodes), func(node roster.NodeID) bool { return !n.mesh.Alive(node) }); len(alive) > 0 {
 		nodes = alive
@@ -121,40 +120,10 @@ func (n *node) candidates(group int) ([]roster.NodeID, error) {
 	return nodes, nil
 }
 
-// tickets numbers this run's commands and blobs.
-type tickets struct {
-	mu      sync.Mutex
-	last    uint64
-	pending map[int][]uint64 // by group, in order: the commands that someone waits for
-}
-
-func (n *node) ticketLocked() catalog.Ticket {
-	n.tickets.last++
-	return catalog.Ticket{Node: n.me.ID, Run: n.me.Run, N: n.tickets.last}
-}
-
-func (n *node) ticket() catalog.Ticket {
-	n.tickets.mu.Lock()
-	defer n.tickets.mu.Unlock()
-	return n.ticketLocked()
-}
-
 // Commit runs a command in a group, once at most. It implements custody.Store.
 func (n *node) Commit(ctx context.Context, group int, c catalog.Command) error {
-	t := &n.tickets
-	t.mu.Lock()
-	if t.pending == nil {
-		t.pending = map[int][]uint64{}
-	}
-	c.Ticket = n.ticketLocked()
-	t.pending[group] = append(t.pending[group], c.Ticket.N)
-	c.Oldest = t.pending[group][0]
-	t.mu.Unlock()
-	defer func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.pending[group] = slices.DeleteFunc(t.pending[group], func(n uint64) bool { return n == c.Ticket.N })
-	}()
+	n.tickets.begin(group, &c)
+	defer n.tickets.end(group, &c)
 	_, err := n.ask(ctx, question{Group: group, Command: &c})
 	return err
 }

@@ -50,6 +50,8 @@ type Command struct {
 	Ticket Ticket `cbor:"1,keyasint"`
 	// Oldest is the least N among the tickets that the proposer still waits for in this group.
 	Oldest uint64 `cbor:"2,keyasint"`
+	// Settled is an N up to which the proposer has committed or given up all its blobs in this group.
+	Settled uint64 `cbor:"11,keyasint,omitempty"`
 
 	Op        Op        `cbor:"3,keyasint"`
 	Key       string    `cbor:"4,keyasint,omitempty"`
@@ -70,7 +72,13 @@ type session struct {
 }
 
 // void reports whether no later command can commit a blob of the session's node.
-func (s *session) void(blob Ticket) bool { return blob.Run < s.Run || blob.Compare(s.Fence) <= 0 }
+func (s *session) void(blob Ticket) bool { return blob.Compare(s.Fence) <= 0 }
+
+func (s *session) fence(blob Ticket) {
+	if !s.void(blob) {
+		s.Fence = blob
+	}
+}
 
 // Effects are what a run of commands means for one replica's blobs.
 type Effects struct {
@@ -119,6 +127,7 @@ func (t *Txn) Apply(c *Command, replicas []uint64) Code {
 		s.Oldest = c.Oldest
 		maps.DeleteFunc(s.Results, func(n uint64, _ Code) bool { return n < s.Oldest })
 	}
+	s.fence(Ticket{Node: c.Ticket.Node, Run: s.Run, N: c.Settled})
 	code := t.run(c, replicas)
 	s.Results[c.Ticket.N] = code
 	return code
@@ -146,9 +155,7 @@ func (t *Txn) run(c *Command, replicas []uint64) Code {
 		}
 		t.closeUpload(c.Upload, t.parts(c.Upload))
 	case Fence:
-		if s := t.session(c.Blob.Node); c.Blob.Compare(s.Fence) > 0 {
-			s.Fence = c.Blob
-		}
+		t.session(c.Blob.Node).fence(c.Blob)
 	default:
 		t.note(fmt.Errorf("command of unknown kind %d: upgrade this node", c.Op))
 	}

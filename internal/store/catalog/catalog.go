@@ -38,7 +38,7 @@ var reasons = map[Code]string{
 	ErrSmallPart:    "a part before the last is under 5 MiB",
 	ErrTooLarge:     "object too large",
 	ErrVoid:         "the uploaded data was moved or collected before it was committed",
-	ErrUnavailable:  "too few store nodes answer",
+	ErrUnavailable:  "store unavailable",
 	ErrBusy:         "too many requests at once",
 	ErrFull:         "store disks are full",
 }

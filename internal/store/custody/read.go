@@ -51,16 +51,16 @@ func (k *Keeper) gather(ctx context.Context, group int, span shelf.Span, emit fu
 	emit = blameSink(emit)
 	for {
 		before := span.First
-		var failures error
+		var failures []error
 		for _, node := range k.sources(group) {
 			err := k.readFrom(ctx, node, group, &span, emit)
 			if sink, ok := errors.AsType[sinkError](err); ok || err == nil {
 				return sink.error
 			}
-			failures = errors.Join(failures, err)
+			failures = append(failures, err)
 		}
 		if span.First == before {
-			return fmt.Errorf("read block %d of blob %s: %w", before, span.Blob, errors.Join(catalog.ErrUnavailable, failures))
+			return unavailable(fmt.Sprintf("no good copy of block %d of blob %s", before, span.Blob), failures)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (k *Keeper) borrow(ctx context.Context, size int64) (frames []byte, release
 }
 
 // Write reads a new blob of 1 to [MaxBlob] bytes from body, and returns the replicas that
-// have synced it: all that answer, and [catalog.MinCopies] at least.
+// have synced it: all that answer, and unless it fails, [catalog.MinCopies] at least.
 func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io.Reader) (holders []uint64, err error) {
 	frames, release, err := k.borrow(ctx, e.Size)
 	if err != nil {
@@ -84,32 +84,35 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 		copies.Wait()
 		release()
 	})
-	var failures error
+	var failures []error
 	var patience <-chan time.Time
 	for range targets {
 		select {
 		case o := <-outcomes:
 			if o.err != nil {
-				failures = errors.Join(failures, o.err)
+				failures = append(failures, o.err)
 			} else if holders = append(holders, o.replica); len(holders) == catalog.MinCopies {
 				patience = time.After(stragglerTime)
 			}
 		case <-patience:
 			return holders, nil
 		case <-ctx.Done():
-			return nil, catalog.ErrUnavailable
+			return holders, catalog.ErrUnavailable
 		}
 	}
 	if len(holders) >= catalog.MinCopies {
 		return holders, nil
 	}
-	k.Discard(ctx, group, e.Blob, holders)
 	for _, code := range []catalog.Code{catalog.ErrFull, catalog.ErrBusy} {
-		if errors.Is(failures, code) {
-			return nil, code
+		if errors.Is(errors.Join(failures...), code) {
+			return holders, code
 		}
 	}
-	return nil, errors.Join(catalog.ErrUnavailable, failures)
+	return holders, unavailable("too few copies were written", failures)
+}
+
+func unavailable(what string, failures []error) error {
+	return fmt.Errorf("%w: %s: %q", catalog.ErrUnavailable, what, failures)
 }
 
 func (k *Keeper) silent(replica uint64) bool { return !k.Mesh.Alive(roster.NodeOf(replica)) }

@@ -37,7 +37,7 @@ const (
 type Backend interface {
 	Get(ctx context.Context, key string) (catalog.Object, error)
 	List(ctx context.Context, q catalog.Query) (catalog.Page, error)
-	// Stage reads size bytes of body into a put's object. They are not visible until Do.
+	// Stage reads size bytes of body into a put's object. If it succeeds, Do must follow.
 	Stage(ctx context.Context, put *catalog.Command, body io.Reader, size int64) error
 	Do(ctx context.Context, c catalog.Command) error
 	// Read writes n bytes of an object that Get returned, from off on.

@@ -75,9 +75,10 @@ func (s *Shelf) Write(group int, e catalog.Extent, fill func(emit func(frames []
 		err = s.fs.Rename(tmp, s.file(group, e.Blob))
 	}
 	if err == nil {
-		return SyncDir(s.fs, s.group(group))
+		err = SyncDir(s.fs, s.group(group))
+	} else {
+		_ = s.fs.Remove(tmp) // if this fails too, Open removes it
 	}
-	_ = s.fs.Remove(tmp) // if this fails too, Open removes it
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return catalog.ErrFull
 	}

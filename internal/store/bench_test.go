@@ -1,0 +1,227 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/moby/sys/reexec"
+	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/store/peer"
+)
+
+type childConfig struct {
+	Config Config
+	PEM    []byte
+}
+
+func TestMain(m *testing.M) {
+	reexec.Register("store-node", func() {
+		var c childConfig
+		if err := json.NewDecoder(os.Stdin).Decode(&c); err != nil {
+			panic(err)
+		}
+		c.Config.Identity = must(pki.Parse(c.PEM))
+		slog.SetLogLoggerLevel(slog.LevelError)
+		panic(Run(context.Background(), c.Config))
+	})
+	if !reexec.Init() {
+		m.Run()
+	}
+}
+
+// spawn runs a node as a process of its own.
+func (c *cluster) spawn(i int) *exec.Cmd {
+	child := childConfig{c.nodes[i].cfg, c.nodes[i].cfg.Identity.PEM()}
+	child.Config.Identity, child.Config.Log = nil, nil
+	cmd := reexec.Command("store-node")
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(must(json.Marshal(child))), os.Stderr
+	if err := cmd.Start(); err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	return cmd
+}
+
+func spawnCluster(b *testing.B, size int) (c *cluster, procs []*exec.Cmd) {
+	c = newCluster(b, size, onDisk)
+	for i := range size {
+		procs = append(procs, c.spawn(i))
+	}
+	c.waitReady(c.all()...)
+	time.Sleep(2 * time.Second) // leaders spread
+	return c, procs
+}
+
+// measure shares b.N calls among clients, and reports their rate and latency.
+func measure(b *testing.B, clients, size int, newClient func() func() error) {
+	calls := make([]func() error, clients)
+	for i := range calls {
+		calls[i] = newClient()
+	}
+	took := make([]time.Duration, b.N)
+	var next, failed atomic.Int64
+	var wg sync.WaitGroup
+	b.SetBytes(int64(size))
+	b.ResetTimer()
+	for _, call := range calls {
+		wg.Go(func() {
+			for i := next.Add(1) - 1; i < int64(b.N); i = next.Add(1) - 1 {
+				start := time.Now()
+				if err := call(); err != nil && failed.Add(1) == 1 {
+					b.Log(err)
+				}
+				took[i] = time.Since(start)
+			}
+		})
+	}
+	wg.Wait()
+	b.StopTimer()
+	slices.Sort(took)
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
+	b.ReportMetric(took[b.N/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(took[b.N*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(float64(failed.Load()), "failed")
+}
+
+// swapper returns a call that swaps a 4 KiB object of its own, as a worker does a head.
+func swapper(ctx context.Context, s blob.Store) func() error {
+	key, data, cond := fmt.Sprint("head/", rand.Uint64()), content(0, 4<<10), blob.Condition{}
+	return func() (err error) {
+		binary.LittleEndian.PutUint64(data, rand.Uint64())
+		cond.ETag, err = s.Put(ctx, key, data, cond)
+		return err
+	}
+}
+
+// BenchmarkLoad runs on three nodes, on STORE_NODES of them, or on the other S3 service that
+// STORE_CONFIG describes as a blob.Config in JSON.
+func BenchmarkLoad(b *testing.B) {
+	var cfg blob.Config
+	if text := os.Getenv("STORE_CONFIG"); text == "" {
+		c, _ := spawnCluster(b, must(strconv.Atoi(cmp.Or(os.Getenv("STORE_NODES"), "3"))))
+		cfg = c.clientConfig(c.all()...)
+	} else if err := json.Unmarshal([]byte(text), &cfg); err != nil {
+		b.Fatal(err)
+	}
+	ctx, s, pack := b.Context(), must(blob.NewS3(cfg)), content(1, 16<<20)
+	for _, clients := range []int{1, 128} {
+		b.Run(fmt.Sprint("swap/clients=", clients), func(b *testing.B) {
+			measure(b, clients, 0, func() func() error { return swapper(ctx, s) })
+		})
+	}
+	for _, load := range []struct{ size, clients int }{{256 << 10, 1}, {256 << 10, 32}, {16 << 20, 8}} {
+		b.Run(fmt.Sprintf("put/KiB=%d/clients=%d", load.size>>10, load.clients), func(b *testing.B) {
+			measure(b, load.clients, load.size, func() func() error {
+				return func() error {
+					_, err := s.Put(ctx, fmt.Sprint("put/", rand.N(64)), pack[:load.size], blob.Condition{})
+					return err
+				}
+			})
+		})
+	}
+	const packs = 16
+	for i := range packs {
+		must(s.Put(ctx, fmt.Sprint("pack/", i), pack, blob.Condition{}))
+	}
+	for _, size := range []int{64 << 10, 1 << 20, 4 << 20} {
+		b.Run(fmt.Sprintf("read/KiB=%d/clients=32", size>>10), func(b *testing.B) {
+			measure(b, 32, size, func() func() error {
+				p := make([]byte, size)
+				return func() error {
+					return s.ReadAt(ctx, fmt.Sprint("pack/", rand.N(packs)), p, rand.Int64N(int64(len(pack)-size)))
+				}
+			})
+		})
+	}
+}
+
+// BenchmarkStall reports the longest that a write through a healthy node takes while another fails and returns.
+func BenchmarkStall(b *testing.B) {
+	for name, signal := range map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP} {
+		b.Run(name, func(b *testing.B) {
+			c, procs := spawnCluster(b, 3)
+			var stalls []time.Duration
+			var failed atomic.Int64
+			for round := 0; b.Loop(); round++ {
+				victim := round % 3
+				ctx, stop := context.WithCancel(b.Context())
+				worst := make([]time.Duration, 32)
+				var wg sync.WaitGroup
+				for i := range worst {
+					s := c.nodes[(victim+1+i%2)%3].s3
+					wg.Go(func() {
+						for data := content(i, []int{100, 100_000}[i/2%2]); peer.Sleep(ctx, 50*time.Millisecond); {
+							start := time.Now()
+							if _, err := s.Put(b.Context(), fmt.Sprint("key", i), data, blob.Condition{}); err != nil {
+								failed.Add(1)
+							}
+							worst[i] = max(worst[i], time.Since(start))
+						}
+					})
+				}
+				time.Sleep(500 * time.Millisecond)
+				_ = procs[victim].Process.Signal(signal)
+				time.Sleep(3 * time.Second)
+				if _ = procs[victim].Process.Signal(syscall.SIGCONT); signal == syscall.SIGKILL {
+					procs[victim] = c.spawn(victim)
+				}
+				c.waitReady(victim)
+				time.Sleep(2 * time.Second)
+				stop()
+				wg.Wait()
+				stalls = append(stalls, slices.Max(worst))
+			}
+			slices.Sort(stalls)
+			b.ReportMetric(stalls[len(stalls)/2].Seconds()*1e3, "median-ms")
+			b.ReportMetric(slices.Max(stalls).Seconds()*1e3, "worst-ms")
+			b.ReportMetric(float64(failed.Load()), "failed")
+		})
+	}
+}
+
+// BenchmarkRebuild reports how long a wiped node takes to be ready again with 512 MiB in 544 objects.
+func BenchmarkRebuild(b *testing.B) {
+	c, procs := spawnCluster(b, 3)
+	for i, pack := 0, content(1, 8<<20); i < 544; i++ {
+		c.put(i%3, fmt.Sprint(i), pack[:map[bool]int{true: 8 << 20, false: 512 << 10}[i < 32]])
+	}
+	for b.Loop() {
+		_, _ = procs[0].Process.Kill(), procs[0].Wait()
+		if err := os.RemoveAll(c.nodes[0].cfg.Dir); err != nil {
+			b.Fatal(err)
+		}
+		procs[0] = c.spawn(0)
+		c.waitReady(0)
+	}
+}
+
+// BenchmarkIdle reports what one node costs when nobody uses the store.
+func BenchmarkIdle(b *testing.B) {
+	_, procs := spawnCluster(b, 3)
+	proc := must(procfs.NewProc(procs[0].Process.Pid))
+	before := must(proc.Stat()).CPUTime()
+	for b.Loop() {
+		time.Sleep(5 * time.Second)
+	}
+	after := must(proc.Stat())
+	b.ReportMetric(100*(after.CPUTime()-before)/b.Elapsed().Seconds(), "%core")
+	b.ReportMetric(float64(after.ResidentMemory()>>20), "MiB")
+}

@@ -1,0 +1,249 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/shelf"
+)
+
+// damage flips a bit in one block of a node's only blob, as a failing disk would.
+func (c *cluster) damage(i, block int) {
+	c.t.Helper()
+	c.waitBlobs(1, i)
+	f := must(c.nodes[i].disk.OpenReadWrite(c.blobs(i)[0], vfs.WriteCategoryUnspecified))
+	defer f.Close()
+	b, at := []byte{0}, int64(block*shelf.Frame+7)
+	must(f.ReadAt(b, at))
+	b[0] ^= 0x10
+	must(f.WriteAt(b, at))
+}
+
+func (c *cluster) scrub(i int) int {
+	return must(c.admin.Scrub(c.t.Context(), c.nodes[i].cfg.PeerListen))
+}
+
+func TestWipeAndCorruptionLeaveAGoodCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	objects := map[string][]byte{"pack": content(1, 1<<20)}
+	c.put(0, "pack", objects["pack"])
+	c.waitReady()
+	c.wipe(0)
+	c.damage(1, 40)
+	c.expect(1, objects)
+	c.start(0)
+	c.waitReady()
+	c.expect(0, objects)
+	for i := range 3 {
+		if n := c.scrub(i); n != 0 {
+			t.Errorf("node %d is ready with %d damaged blobs", i, n)
+		}
+	}
+}
+
+func TestScrubMendsThreeDamagedCopies(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	objects := map[string][]byte{"pack": content(1, 1<<20)}
+	c.put(0, "pack", objects["pack"])
+	for i := range 3 {
+		c.damage(i, 20*i)
+	}
+	if n := c.scrub(0); n != 1 {
+		t.Errorf("the scrub found %d damaged blobs", n)
+	}
+	c.waitReady(0)
+	if n := c.scrub(0); n != 0 {
+		t.Errorf("ready with %d damaged blobs", n)
+	}
+	for i := range 3 {
+		c.expect(i, objects)
+	}
+}
+
+func TestLostBlockIsAnErrorAndShows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	data := content(1, 1<<20)
+	c.put(0, "pack", data)
+	for i := range 3 {
+		c.damage(i, 30)
+	}
+	if _, _, err := c.nodes[0].s3.Get(t.Context(), "pack"); err == nil || errors.Is(err, blob.ErrNotFound) {
+		t.Errorf("get: %v", err)
+	}
+	p := make([]byte, 100_000)
+	c.eventually("read beside the damage", func() error { return c.nodes[1].s3.ReadAt(t.Context(), "pack", p, 31*shelf.Block) })
+	if !bytes.Equal(p, data[31*shelf.Block:][:len(p)]) {
+		t.Error("wrong bytes beside the damage")
+	}
+	c.eventually("report the loss", func() error {
+		if s := must(c.status(0)); s.State == Ready {
+			t.Fatal("ready without a good copy")
+		} else if !strings.Contains(s.Reason, "1 blobs missing") {
+			return errors.New(s.Reason)
+		}
+		return nil
+	})
+	c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), "pack") })
+	c.waitReady()
+}
+
+func TestMissingCopiesAreRestored(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.shutDown(2)
+	c.fill(0, "key", 30)
+	c.start(2)
+	c.waitReady(2)
+	if n := len(c.blobs(2)); n != 20 {
+		t.Errorf("ready with %d of 20 blobs", n)
+	}
+	for _, path := range c.blobs(1) {
+		if err := c.nodes[1].disk.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.waitBlobs(20, 1)
+}
+
+// Each round cuts the power of all nodes in the middle of writes, and keeps only two of them.
+func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	rng := rand.New(rand.NewPCG(1, 2))
+	for round := range 6 {
+		var mu sync.Mutex
+		acknowledged := map[string][]byte{}
+		var wg sync.WaitGroup
+		for w := range 6 {
+			n := c.nodes[w%3]
+			outages := n.outages.Load()
+			wg.Go(func() {
+				for j := 0; n.outages.Load() == outages; j++ {
+					key, data := fmt.Sprint(round, "-", w, "-", j), content(j, []int{200, 40_000}[j%2])
+					if _, err := n.s3.Put(t.Context(), key, data, blob.Condition{}); err == nil && n.outages.Load() == outages {
+						mu.Lock()
+						acknowledged[key] = data
+						mu.Unlock()
+					}
+				}
+			})
+		}
+		c.eventually("write", func() error {
+			mu.Lock()
+			defer mu.Unlock()
+			if len(acknowledged) < 50 {
+				return errors.New("no progress")
+			}
+			return nil
+		})
+		c.powerOff(rng, 0, 1, 2)
+		wg.Wait()
+		c.start((round + 1) % 3)
+		c.start((round + 2) % 3)
+		c.expect((round+1)%3, acknowledged)
+		c.start(round % 3)
+		c.waitReady()
+	}
+}
+
+func TestOrphansAreCollected(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for i, n := range c.nodes {
+		n.env.pace.Orphan = 3 * time.Second
+		c.start(i)
+	}
+	c.waitReady()
+	objects := c.fill(0, "key", 6)
+	c.put(0, "replaced", content(1, 50_000))
+	c.put(0, "replaced", content(2, 50_000))
+	// This is what an upload leaves whose node died for good before it proposed.
+	orphan := catalog.Ticket{Node: 77, Run: 1, N: 5}
+	must(c.nodes[1].disk.Create("/node/data/3/"+orphan.String(), vfs.WriteCategoryUnspecified)).Close()
+	c.waitBlobs(3*5, 0, 1, 2)
+	c.expect(1, objects)
+}
+
+// A scarceFS has no free space while full is set.
+type scarceFS struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+func (s scarceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if s.full.Load() {
+		return vfs.DiskUsage{AvailBytes: shelf.Reserve}, nil
+	}
+	return s.FS.GetDiskUsage(path)
+}
+
+func TestFullDisks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var full [3]atomic.Bool
+	for i, n := range c.nodes {
+		n.env.fs = scarceFS{n.disk, &full[i]}
+		c.start(i)
+	}
+	c.waitReady()
+	full[0].Store(true)
+	objects := c.fill(0, "key", 6)
+	c.waitState(CatchingUp, 0)
+	full[1].Store(true)
+	c.eventually("refuse", func() error {
+		_, err := c.nodes[0].s3.Put(t.Context(), "big", content(1, 4<<20), blob.Condition{})
+		if err == nil {
+			t.Fatal("one copy was enough")
+		} else if strings.Contains(err.Error(), "InsufficientStorage") {
+			return nil
+		}
+		return err
+	})
+	c.put(0, "head", []byte("leases and heads go on"))
+	c.expect(0, objects)
+	c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), "key1") })
+	full[0].Store(false)
+	full[1].Store(false)
+	c.waitReady()
+	c.waitBlobs(3*3, 0, 1, 2)
+}
+
+func TestHungDiskStallsNoOtherNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var hang sync.RWMutex
+	c.nodes[0].env.fs = errorfs.Wrap(c.nodes[0].disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			hang.RLock()
+			defer hang.RUnlock()
+		}
+		return nil
+	}))
+	for i := range 3 {
+		c.start(i)
+	}
+	c.waitReady()
+	hang.Lock()
+	resume := sync.OnceFunc(hang.Unlock)
+	defer resume()
+	objects := c.fill(1, "key", 12)
+	c.expect(2, objects)
+	resume()
+	c.waitReady()
+	c.waitBlobs(8, 0)
+}

@@ -1,0 +1,128 @@
+package roster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func founded(groups int) *Roster {
+	return Found(1, []Member{{Name: "n1", ID: 1}, {Name: "n2", ID: 2}, {Name: "n3", ID: 3}}, groups)
+}
+
+// change adds a node, wipes one or has one leave.
+func change(t *rapid.T, r *Roster) *Roster {
+	m := rapid.SampledFrom(r.Members).Draw(t, "member")
+	switch fresh := NodeID(10 + r.Version); rapid.SampledFrom([]string{"add", "wipe", "leave"}).Draw(t, "change") {
+	case "add":
+		m = Member{Name: fmt.Sprint("n", fresh), ID: fresh}
+	case "wipe":
+		m.ID = fresh
+	case "leave":
+		m.Leaving = true
+	}
+	next, err := r.With(m)
+	if err != nil {
+		return r
+	}
+	return next
+}
+
+func TestPlacementIsEvenAndMovesLittle(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := founded(rapid.IntRange(1, 40).Draw(t, "groups"))
+		for range 12 {
+			next := change(t, r)
+			load, moved := map[string]int{}, 0
+			for _, name := range activeNames(next.Members) {
+				load[name] = 0
+			}
+			nodes := len(load)
+			for g, holders := range next.Placement {
+				if len(slices.Compact(slices.Sorted(slices.Values(holders)))) != Copies {
+					t.Fatalf("group %d is on %v", g, holders)
+				}
+				for _, name := range holders {
+					load[name]++
+					if !slices.Contains(r.Placement[g], name) {
+						moved++
+					}
+				}
+			}
+			loads := slices.Collect(maps.Values(load))
+			if len(load) != nodes || slices.Max(loads)-slices.Min(loads) > 1 || moved > 2*slices.Max(loads) {
+				t.Fatalf("loads are %v after %d moves", load, moved)
+			}
+			r = next
+		}
+	})
+}
+
+// A group is steered while members change and replicas catch up, in any order.
+func TestSteeringIsSafeAndArrives(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := founded(4)
+		var seats []Seat
+		for _, node := range r.Holders(0) {
+			seats = append(seats, Seat{ReplicaID(node, 0), true, true, true})
+		}
+		leader, serial := seats[0].Replica, uint64(0)
+		alive := func(node NodeID) bool { return r.Former[node] == 0 }
+		steer := func() Action {
+			step := r.Steer(0, leader, seats, alive)
+			i := slices.IndexFunc(seats, func(s Seat) bool { return s.Replica == step.Replica })
+			switch step.Action {
+			case Rest:
+				return Rest
+			case Lead:
+				leader = step.Replica
+				return Lead
+			case Add:
+				serial++
+				seats = append(seats, Seat{Replica: ReplicaID(step.Node, serial)})
+			case Promote:
+				if seats[i].Voter = true; !seats[i].Current {
+					t.Fatal("a replica without the log got a vote")
+				}
+			case Remove:
+				gone := seats[i]
+				seats = slices.Delete(seats, i, i+1)
+				safe := slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return !s.Voter || !s.Whole && alive(NodeOf(gone.Replica)) })
+				if gone.Replica == leader || gone.Voter && len(safe) < Copies {
+					t.Fatalf("removed %+v and left %+v", gone, seats)
+				}
+			}
+			for i := range seats {
+				seats[i].Whole = false
+			}
+			return step.Action
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"change": func(t *rapid.T) { r = change(t, r) },
+			"steer":  func(*rapid.T) { steer() },
+			"catch up": func(t *rapid.T) {
+				s := &seats[rapid.IntRange(0, len(seats)-1).Draw(t, "seat")]
+				s.Current, s.Whole = true, s.Current
+			},
+		})
+		for steps, action := 0, Add; action != Rest; steps++ {
+			for i := range seats {
+				seats[i].Current, seats[i].Whole = true, true
+			}
+			if action = steer(); steps > 100 {
+				t.Fatal("the group never rests")
+			}
+		}
+		var nodes []NodeID
+		for _, s := range seats {
+			nodes = append(nodes, NodeOf(s.Replica))
+		}
+		want := r.Holders(0)
+		if NodeOf(leader) != want[0] || !slices.Equal(slices.Sorted(slices.Values(nodes)), slices.Sorted(slices.Values(want))) {
+			t.Fatalf("rests on %v under %d, want %v", nodes, NodeOf(leader), want)
+		}
+	})
+}

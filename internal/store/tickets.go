@@ -1,0 +1,62 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+)
+
+// tickets numbers a run's commands and blobs, and knows which of them are still in play.
+// Each command carries that knowledge, so that its group can forget results and void orphans.
+type tickets struct {
+	mu   sync.Mutex
+	last catalog.Ticket
+	// Both are by group, and each list is in order.
+	commands, blobs [][]uint64
+}
+
+func newTickets(me self, groups int) *tickets {
+	return &tickets{
+		last:     catalog.Ticket{Node: me.ID, Run: me.Run},
+		commands: make([][]uint64, groups),
+		blobs:    make([][]uint64, groups),
+	}
+}
+
+// blob names a new blob. It stays in play until a command that holds it ends.
+func (t *tickets) blob(group int) catalog.Ticket {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last.N++
+	t.blobs[group] = append(t.blobs[group], t.last.N)
+	return t.last
+}
+
+func (t *tickets) begin(group int, c *catalog.Command) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last.N++
+	t.commands[group] = append(t.commands[group], t.last.N)
+	c.Ticket, c.Oldest, c.Settled = t.last, t.commands[group][0], t.last.N
+	if blobs := t.blobs[group]; len(blobs) > 0 {
+		c.Settled = blobs[0] - 1
+	}
+}
+
+// end takes a command and its blobs out of play. It need not have begun.
+func (t *tickets) end(group int, c *catalog.Command) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.commands[group] = without(t.commands[group], c.Ticket.N)
+	for _, e := range c.Object.Extents {
+		t.blobs[group] = without(t.blobs[group], e.Blob.N)
+	}
+}
+
+func without(sorted []uint64, n uint64) []uint64 {
+	if i, found := slices.BinarySearch(sorted, n); found {
+		return slices.Delete(sorted, i, i+1)
+	}
+	return sorted
+}
