@@ -33,7 +33,7 @@ func (t *Tree) ring(a tracee.Alarm) {
 	if !a.Due() {
 		return
 	}
-	if p, err := t.stop(t.ctx, a.Tid, threadLimit); err == nil {
+	if p, err := t.stop(t.ctx, a.Tid, alone); err == nil {
 		_ = p.end(false)
 	}
 }

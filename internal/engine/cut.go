@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -53,6 +54,8 @@ const (
 	// firstLimit is how long the first attempt keeps the tree waiting for its last thread.
 	// Each time that is not enough it grows by half, up to lastLimit.
 	firstLimit, lastLimit = 40 * time.Millisecond, 600 * time.Millisecond
+	// longestGrace is how long a server may get to catch up with its stopped clients.
+	longestGrace = 32 * time.Millisecond
 	// patience is how long Cut goes on trying.
 	patience = 2 * time.Second
 )
@@ -73,12 +76,17 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	defer cancel()
 	defer t.shared.Close()
 	t.memory.Method = o.Method
-	c := &cutter{Tree: t, CutOptions: o, limit: firstLimit}
+	c := &cutter{Tree: t, CutOptions: o, stopping: tracee.Options{Limit: firstLimit}}
 	for began := time.Now(); ; {
 		c.paused = 0
 		cut, err := c.try(ctx)
 		if !errors.Is(err, tracee.ErrBusy) || c.calledStopped || time.Since(began) > patience {
 			return cut, err
+		}
+		if backlog, ok := errors.AsType[*sockets.BacklogError](err); ok {
+			// A busy server always has a backlog, unless its clients stop first.
+			c.stopping.Late = append(c.stopping.Late, backlog.Pid)
+			c.stopping.Grace = min(max(2*c.stopping.Grace, time.Millisecond), longestGrace)
 		}
 		// The actor gets most of the time, and the jitter keeps out of step with its loops.
 		select {
@@ -93,7 +101,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 type cutter struct {
 	*Tree
 	CutOptions
-	limit         time.Duration
+	stopping      tracee.Options
 	calledStopped bool
 	paused        time.Duration // In this attempt.
 	longest       time.Duration
@@ -102,10 +110,10 @@ type cutter struct {
 // stopAll stops the tree, and allows more time after a failure.
 func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
 	began := time.Now()
-	p, err := c.stop(ctx, 0, c.limit)
-	if took := time.Since(began); err != nil && took >= c.limit {
-		c.count(c.limit)
-		c.limit = min(c.limit+c.limit/2, lastLimit)
+	p, err := c.stop(ctx, 0, c.stopping)
+	if limit := c.stopping.Limit; err != nil && time.Since(began) >= limit {
+		c.count(limit)
+		c.stopping.Limit = min(limit+limit/2, lastLimit)
 	}
 	return p, err
 }

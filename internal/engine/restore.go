@@ -33,7 +33,7 @@ func (t *Tree) Restore(ctx context.Context, state []byte, src page.Source) error
 	defer t.cutting.Unlock()
 	ctx, cancel := t.bound(ctx)
 	defer cancel()
-	p, err := t.stop(ctx, 0, threadLimit)
+	p, err := t.stop(ctx, 0, alone)
 	if err != nil {
 		return err
 	}

@@ -138,7 +138,7 @@ type pause struct {
 }
 
 // stop stops the whole tree if tid is 0, or else that thread.
-func (t *Tree) stop(ctx context.Context, tid int, limit time.Duration) (_ *pause, err error) {
+func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pause, err error) {
 	select {
 	case t.tracing <- struct{}{}:
 	case <-ctx.Done():
@@ -149,7 +149,7 @@ func (t *Tree) stop(ctx context.Context, tid int, limit time.Duration) (_ *pause
 		t.streams.shut()
 	}
 	monotonic, _ := t.config.Sandbox.Clocks()
-	options := tracee.Options{Limit: limit, ClockOffset: monotonic - tracee.Monotonic()}
+	options.ClockOffset = monotonic - tracee.Monotonic()
 	switch err = t.checkRunnable(); {
 	case err != nil:
 	case p.whole:
@@ -202,14 +202,14 @@ func (p *pause) unlock() {
 	<-p.tree.tracing
 }
 
-// threadLimit is how long one thread may take to stop. Nothing else waits for it.
-const threadLimit = 5 * time.Second
+// alone is for stopping one thread, for which nothing else waits.
+var alone = tracee.Options{Limit: 5 * time.Second}
 
 // inInit runs f with init stopped and the rest of the tree running.
 func (t *Tree) inInit(ctx context.Context, f func(init *tracee.Process) error) error {
 	ctx, cancel := t.bound(ctx)
 	defer cancel()
-	p, err := t.stop(ctx, t.config.Sandbox.Pid(), threadLimit)
+	p, err := t.stop(ctx, t.config.Sandbox.Pid(), alone)
 	if err != nil {
 		return err
 	}

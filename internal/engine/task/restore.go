@@ -26,21 +26,14 @@ func (tree *Tree) eachLive(f func(*Process, *tracee.Process) error) error {
 
 // EnterDirectories gives the threads their working directories and umasks.
 func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
-	return tree.eachLive(func(saved *Process, p *tracee.Process) error {
+	return tree.eachLive(func(saved *Process, _ *tracee.Process) error {
 		for _, t := range saved.Threads {
 			if t.Directories == nil {
 				continue
 			}
-			fd, err := files.Open(p, t.Directories.Work, unix.O_PATH)
-			if err != nil {
+			thread := tree.threads[t.Tid]
+			if err := errors.Join(files.Chdir(thread, t.Directories.Work), thread.Run(tracee.NewCall(unix.SYS_UMASK, t.Directories.Umask))); err != nil {
 				return fmt.Errorf("working directory of pid %d: %w", t.Tid, err)
-			}
-			var s script
-			s.do("working directory", unix.SYS_FCHDIR, fd)
-			s.do("working directory", unix.SYS_CLOSE, fd)
-			s.do("umask", unix.SYS_UMASK, t.Directories.Umask)
-			if err := s.run(tree.threads[t.Tid]); err != nil {
-				return err
 			}
 		}
 		return nil

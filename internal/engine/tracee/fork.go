@@ -217,6 +217,6 @@ func (p *Process) Exec(path string, args, env []string) error {
 			return r.Err
 		}
 		p.space.scratch, t.Mask = 0, 0
-		return gone(unix.PtraceGetRegs(t.Tid, &t.Regs))
+		return t.getRegs(&t.Regs)
 	})
 }

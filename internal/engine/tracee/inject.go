@@ -228,9 +228,9 @@ func (t *Thread) stepLocked(c Call) (r Result, err error) {
 			}
 		}
 		var regs unix.PtraceRegs
-		err := unix.PtraceGetRegs(t.Tid, &regs)
+		err := t.getRegs(&regs)
 		r = resultOf(regs.Rax)
-		return gone(err)
+		return err
 	})
 	if err == nil && len(a.outputs) > 0 && c.Nr != unix.SYS_EXECVE {
 		_, err = t.Process.ReadAt(a.data, int64(a.base))

@@ -11,7 +11,11 @@ func ptrace(request, tid int, addr, data uintptr) error {
 	return ptraceError(errno)
 }
 
+// afterRequest lets a test end the tracer at each step in turn.
+var afterRequest = func() {}
+
 func ptraceError(errno unix.Errno) error {
+	afterRequest()
 	if errno == 0 {
 		return nil
 	}
@@ -27,6 +31,11 @@ func ptraceCount(request, tid int, addr uintptr, buf []byte) (int, error) {
 func ptraceBuffer(request, tid int, addr uintptr, buf []byte) error {
 	_, err := ptraceCount(request, tid, addr, buf)
 	return err
+}
+
+func ptraceRegs(request, tid int, regs *unix.PtraceRegs) error {
+	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(tid), 0, uintptr(unsafe.Pointer(regs)), 0, 0)
+	return ptraceError(errno)
 }
 
 // ptraceRegset gets or sets a register set, and returns its size.

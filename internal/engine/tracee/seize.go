@@ -123,7 +123,7 @@ func (t *Thread) catch() error {
 	if err != nil || !e.isStop() {
 		return unlessGone(err)
 	}
-	if unix.PtraceGetRegs(t.Tid, &t.Regs) != nil {
+	if t.getRegs(&t.Regs) != nil {
 		return nil // It was killed just now, and the next poll reaps it.
 	}
 	if t.jobStop == 0 && undoInterruption(&t.Regs) && t.setRegs(&t.Regs) != nil {

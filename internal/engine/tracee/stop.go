@@ -19,6 +19,10 @@ type Options struct {
 	Limit time.Duration
 	// ClockOffset is the tree's monotonic clock less the caller's.
 	ClockOffset time.Duration
+	// Late lists processes that run on for Grace after the others have stopped, so that
+	// they can finish what the others have asked of them.
+	Late  []int
+	Grace time.Duration
 }
 
 const (
@@ -63,7 +67,10 @@ func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Gr
 		naps = observeNaps(tids)
 		return nil
 	})
-	err := s.converge(tids, whole)
+	err := s.stopEarly(tids)
+	if err == nil {
+		err = s.converge(tids, whole)
+	}
 	if err == nil {
 		s.assemble()
 		err = s.Each(func(t *Thread) error { return t.settle(naps[t.Tid]) })
@@ -74,6 +81,24 @@ func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Gr
 	}
 	s.settled.Store(true)
 	return s.Group, nil
+}
+
+// stopEarly stops all but the late processes, and gives those their grace.
+func (s *stopper) stopEarly(tids []int) error {
+	if len(s.options.Late) == 0 {
+		return nil
+	}
+	early := slices.Clone(tids)
+	for _, pid := range s.options.Late {
+		late := listThreads(pid)
+		early = slices.DeleteFunc(early, func(tid int) bool { return tid != s.root && slices.Contains(late, tid) })
+	}
+	if err := s.converge(early, false); err != nil {
+		return err
+	}
+	time.Sleep(s.options.Grace)
+	s.options.Limit += s.options.Grace
+	return nil
 }
 
 // converge seizes threads until a survey of the stopped ones finds no others.
@@ -256,8 +281,8 @@ func (s *stopper) assemble() {
 // settle completes what is known of a stopped thread, and readies it for injected calls.
 func (t *Thread) settle(n nap) error {
 	// An exec by another thread may have replaced the one that was caught.
-	if err := unix.PtraceGetRegs(t.Tid, &t.Regs); err != nil {
-		return gone(err)
+	if err := t.getRegs(&t.Regs); err != nil {
+		return err
 	}
 	var mask [8]byte
 	if err := errors.Join(t.checkInjectable(), ptraceBuffer(unix.PTRACE_GETSIGMASK, t.Tid, 8, mask[:])); err != nil {

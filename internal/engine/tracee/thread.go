@@ -104,7 +104,13 @@ func (t *Thread) do(f func() error) error {
 	})
 }
 
-func (t *Thread) setRegs(regs *unix.PtraceRegs) error { return gone(unix.PtraceSetRegs(t.Tid, regs)) }
+func (t *Thread) getRegs(regs *unix.PtraceRegs) error {
+	return ptraceRegs(unix.PTRACE_GETREGS, t.Tid, regs)
+}
+
+func (t *Thread) setRegs(regs *unix.PtraceRegs) error {
+	return ptraceRegs(unix.PTRACE_SETREGS, t.Tid, regs)
+}
 
 func (t *Thread) setMask(mask uint64) error {
 	return ptraceBuffer(unix.PTRACE_SETSIGMASK, t.Tid, 8, Words(mask))

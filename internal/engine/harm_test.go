@@ -1,0 +1,146 @@
+package engine_test
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/moby/sys/reexec"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/stage"
+)
+
+func init() { reexec.Register("capturer", capturer) }
+
+// capturer cuts the sandbox in its first argument for ever, and prints a line before each stop.
+func capturer() {
+	sb, sandboxErr := sandbox.Attach(os.Args[1])
+	st, stageErr := stage.Open(os.Args[2], stage.NewBudget(1<<30))
+	cache, cacheErr := fileref.OpenCache(os.Args[2], nil)
+	method, _ := strconv.Atoi(os.Args[3])
+	if err := errors.Join(sandboxErr, stageErr, cacheErr); err != nil {
+		log.Fatal(err)
+	}
+	tree, err := engine.Attach(engine.Config{Sandbox: sb, Stage: st, HostFiles: cache})
+	for err == nil || errors.Is(err, tracee.ErrBusy) {
+		_, err = tree.Cut(context.Background(), engine.CutOptions{Method: memory.Method(method), Before: func(context.Context) error {
+			_, err := fmt.Println()
+			return err
+		}})
+	}
+	log.Fatal(err)
+}
+
+func TestCapturerMayDieAtAnyInstant(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/restless.c")
+	out.Expect("running\n")
+	a.Detach()
+	random := rand.New(rand.NewPCG(1, 2))
+	for n := range *cuts / 2 {
+		cmd := reexec.Command("capturer", a.SandboxDir(), t.TempDir(), fmt.Sprint(n%3))
+		var complaint strings.Builder
+		cmd.SysProcAttr, cmd.Stderr = nil, &complaint
+		stdout, err := cmd.StdoutPipe()
+		must(t, errors.Join(err, cmd.Start()))
+		_, err = bufio.NewReader(stdout).ReadString('\n')
+		time.Sleep(time.Duration(random.Float64() * random.Float64() * float64(30*time.Millisecond)))
+		if _ = errors.Join(cmd.Process.Kill(), cmd.Wait()); err != nil || cmd.ProcessState.Exited() {
+			t.Fatalf("capturer %d ended by itself: %v %s", n, err, &complaint)
+		}
+	}
+	a.Attach()
+	a.Move()
+	finishRestless(t, out)
+}
+
+func TestFailedCutsDoNoHarm(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/restless.c")
+	out.Expect("running\n")
+	failure := errors.New("injected")
+	for n := range 40 {
+		for _, o := range []engine.CutOptions{
+			{Before: func(context.Context) error { return failure }},
+			{Stopped: func() error { return failure }, Hold: true},
+		} {
+			if _, err := a.TryCut(o, true); !errors.Is(err, failure) {
+				t.Fatalf("the cut gave %v", err)
+			}
+		}
+		// The context ends a little later each time, and so at every step of a cut.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(n)*500*time.Microsecond)
+		_, err := a.Tree.Cut(ctx, engine.CutOptions{})
+		if cancel(); err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, tracee.ErrBusy) {
+			t.Fatal(err)
+		}
+		if n%10 == 9 {
+			a.Move()
+		}
+	}
+	finishRestless(t, out)
+}
+
+// The fence may freeze an actor at any instant, also in the middle of a cut.
+func TestFreezeDuringACut(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/restless.c")
+	out.Expect("running\n")
+	freeze := func(value string) error {
+		return os.WriteFile(filepath.Join(a.Sandbox.Cgroup().UnifiedPath(), "cgroup.freeze"), []byte(value), 0)
+	}
+	for n := range 6 {
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		frozen := make(chan error, 1)
+		time.AfterFunc(time.Duration(n)*2*time.Millisecond, func() { frozen <- freeze("1") })
+		var err error
+		for err == nil {
+			_, err = a.Tree.Cut(ctx, engine.CutOptions{})
+		}
+		cancel()
+		must(t, errors.Join(<-frozen, freeze("0")))
+		if !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, tracee.ErrBusy) {
+			t.Fatal(err)
+		}
+		a.Cut()
+	}
+	a.Failover()
+	finishRestless(t, out)
+}
+
+func TestRestoreRefusesWhatItCannotRead(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.Start("sleep", "1000")
+	state := a.Cut().State
+	if err := a.Tree.Restore(t.Context(), state, a.Store); err == nil {
+		t.Error("a sandbox in use took a restore")
+	}
+	for want, bad := range map[string]string{
+		"version 2": strings.Replace(string(state), "Version\x01", "Version\x02", 1),
+		"decode":    string(state[:len(state)/2]),
+		"lacks":     strings.Replace(string(state), "xsave", "xsavf", 1),
+	} {
+		if err := enginetest.New(t).Tree.Restore(t.Context(), []byte(bad), a.Store); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want an error with %q, got %v", want, err)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package task
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// A kernel models the rules for parents, sessions and groups. Its methods report whether
+// the real one would allow the call.
+type kernel struct {
+	procs      map[int]*Process
+	subreapers map[int]bool
+}
+
+func newKernel() *kernel {
+	return &kernel{map[int]*Process{initPid: {Pid: initPid, Session: initPid, Group: initPid}}, map[int]bool{}}
+}
+
+func (k *kernel) any(match func(*Process) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(k.procs)), match)
+}
+
+func (k *kernel) fork(parent, pid int) bool {
+	if k.any(func(p *Process) bool { return p.Pid == pid || p.Session == pid || p.Group == pid }) {
+		return false
+	}
+	k.procs[pid] = &Process{Pid: pid, Parent: parent, Session: k.procs[parent].Session, Group: k.procs[parent].Group}
+	return true
+}
+
+func (k *kernel) setsid(pid int) bool {
+	if k.any(func(p *Process) bool { return p.Group == pid }) {
+		return false
+	}
+	k.procs[pid].Session, k.procs[pid].Group = pid, pid
+	return true
+}
+
+func (k *kernel) setpgid(pid, group int) bool {
+	self := k.procs[pid]
+	if self.Session == pid || group != pid && !k.any(func(p *Process) bool { return p.Group == group && p.Session == self.Session }) {
+		return false
+	}
+	self.Group = group
+	return true
+}
+
+func (k *kernel) exit(pid int) {
+	heir := k.procs[pid].Parent
+	for heir != initPid && !k.subreapers[heir] {
+		heir = k.procs[heir].Parent
+	}
+	delete(k.procs, pid)
+	delete(k.subreapers, pid)
+	for _, p := range k.procs {
+		if p.Parent == pid {
+			p.Parent = heir
+		}
+	}
+}
+
+func (k *kernel) take(s step) bool {
+	if k.procs[s.pid] == nil {
+		return false
+	}
+	switch s.op {
+	case opFork, opForkHelper:
+		return k.fork(s.pid, s.arg)
+	case opRetire:
+		defer k.exit(s.arg)
+		return k.procs[s.arg].Parent == s.pid
+	case opSetsid:
+		return k.setsid(s.pid)
+	case opSetpgid:
+		return k.setpgid(s.pid, s.arg)
+	}
+	k.subreapers[s.pid] = s.arg == 1
+	return true
+}
+
+// saved lists the processes as a capture does.
+func (k *kernel) saved() (list []*Process) {
+	for queue := []int{initPid}; len(queue) > 0; queue = queue[1:] {
+		for _, pid := range slices.Sorted(maps.Keys(k.procs)) {
+			if k.procs[pid].Parent == queue[0] {
+				list, queue = append(list, k.procs[pid]), append(queue, pid)
+			}
+		}
+	}
+	return list
+}
+
+// Every history of forks, exits and changes of session and group must be rebuilt exactly.
+// Only one in which subreapers come and go may be refused instead.
+func TestPlanRebuildsAnyFamily(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		k, subreapers := newKernel(), rapid.Bool().Draw(t, "subreapers")
+		for next := range rapid.IntRange(1, 120).Draw(t, "length") {
+			pids := slices.Sorted(maps.Keys(k.procs))
+			pid := pids[len(pids)-1-rapid.IntRange(0, len(pids)-1).Draw(t, "pid")]
+			switch action := rapid.SampledFrom([]rune("fffssxxgjr")).Draw(t, "action"); {
+			case action == 'f' || pid == initPid:
+				k.fork(pid, next+2)
+			case action == 's':
+				k.setsid(pid)
+			case action == 'x':
+				k.exit(pid)
+			case action == 'g':
+				k.setpgid(pid, pid)
+			case action == 'j':
+				k.setpgid(pid, k.procs[rapid.SampledFrom(pids).Draw(t, "peer")].Group)
+			default:
+				k.subreapers[pid] = subreapers && !k.subreapers[pid]
+			}
+		}
+		want := k.saved()
+		steps, err := plan(want)
+		if err != nil {
+			if !subreapers {
+				t.Fatal(err)
+			}
+			return
+		}
+		rebuilt := newKernel()
+		for _, s := range steps {
+			if !rebuilt.take(s) {
+				t.Fatalf("the kernel refuses %+v of %+v", s, steps)
+			}
+		}
+		if !slices.EqualFunc(want, rebuilt.saved(), func(a, b *Process) bool {
+			return a.Pid == b.Pid && a.Parent == b.Parent && a.Session == b.Session && a.Group == b.Group
+		}) {
+			t.Fatalf("the steps %+v build another family", steps)
+		}
+	})
+}

@@ -1,0 +1,196 @@
+package tracee_test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/moby/sys/reexec"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+var patient = tracee.Options{Limit: enginetest.Timeout}
+
+func TestMain(m *testing.M) {
+	reexec.Register("doomed-tracer", doomedTracer)
+	enginetest.Main(m)
+}
+
+// A victim is a program on the host that answers each line with "intact".
+type victim struct {
+	t      *testing.T
+	pid    int
+	input  io.Writer
+	output *bufio.Reader
+}
+
+func startVictim(t *testing.T, source string) *victim {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "victim")
+	must(t, os.WriteFile(path, enginetest.CompileC(t, source), 0o700))
+	cmd := exec.Command(path)
+	input, err := cmd.StdinPipe()
+	must(t, err)
+	output, w, err := os.Pipe()
+	must(t, err)
+	cmd.Stdout, cmd.Stderr = w, w
+	must(t, errors.Join(cmd.Start(), w.Close()))
+	t.Cleanup(func() {
+		_ = errors.Join(cmd.Process.Kill(), input.Close(), cmd.Wait(), output.Close())
+	})
+	must(t, output.SetDeadline(time.Now().Add(5*enginetest.Timeout)))
+	v := &victim{t, cmd.Process.Pid, input, bufio.NewReader(output)}
+	v.expect("at the start")
+	return v
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (v *victim) expect(when string) {
+	v.t.Helper()
+	if line, err := v.output.ReadString('\n'); line != "intact\n" {
+		v.t.Fatalf("%s the program says %q (%v)", when, line, err)
+	}
+}
+
+func (v *victim) check(when string) {
+	v.t.Helper()
+	_, _ = io.WriteString(v.input, "\n") // Its last words say more than this error.
+	v.expect(when)
+}
+
+// exercise does everything to a tree that a cut does.
+func exercise(pid int) error {
+	g, err := tracee.Stop(context.Background(), pid, patient)
+	if err != nil {
+		return err
+	}
+	p := g.Procs[0]
+	err = g.Each(func(t *tracee.Thread) error {
+		return t.Run(tracee.NewCall(unix.SYS_SIGALTSTACK, nil, make([]byte, 24)), tracee.NewCall(unix.SYS_GETTID))
+	})
+	twin, forkErr := p.Fork(0)
+	if err = errors.Join(err, forkErr); err == nil {
+		_, err = twin.Syscall(unix.SYS_GETPID)
+	}
+	_, releaseErr := g.Release()
+	if twin != nil {
+		err = errors.Join(err, twin.Kill())
+	}
+	return errors.Join(err, releaseErr)
+}
+
+// doomedTracer exercises the pid in its first argument, and dies after as many requests as the second says.
+func doomedTracer() {
+	pid, _ := strconv.Atoi(os.Args[1])
+	last, _ := strconv.Atoi(os.Args[2])
+	var requests atomic.Int64
+	tracee.SetAfterRequest(func() {
+		if requests.Add(1) == int64(last) {
+			_ = unix.Kill(os.Getpid(), unix.SIGKILL)
+		}
+	})
+	if err := exercise(pid); err != nil {
+		fmt.Print(err)
+		os.Exit(1)
+	}
+}
+
+func TestTracerMayDieAfterAnyRequest(t *testing.T) {
+	v := startVictim(t, "testdata/victim.c")
+	for step := 1; ; step++ {
+		cmd := reexec.Command("doomed-tracer", strconv.Itoa(v.pid), strconv.Itoa(step))
+		cmd.SysProcAttr = nil
+		out, err := cmd.CombinedOutput()
+		v.check(fmt.Sprint("after request ", step))
+		if err == nil && step > 60 {
+			t.Logf("the tracer died after each of %d requests", step-1)
+			return
+		}
+		if cmd.ProcessState.Exited() {
+			t.Fatalf("step %d: the tracer ended by itself: %v %s", step, err, out)
+		}
+	}
+}
+
+func TestStopLeavesNoTrace(t *testing.T) {
+	v := startVictim(t, "testdata/victim.c")
+	v.check("before any stop")
+	maps := func() []byte {
+		b, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", v.pid))
+		must(t, err)
+		return b
+	}
+	before := maps()
+	for range 100 {
+		must(t, exercise(v.pid))
+		v.check("after a stop")
+	}
+	if after := maps(); !bytes.Equal(before, after) {
+		t.Errorf("mappings before:\n%s\nafter:\n%s", before, after)
+	}
+}
+
+func TestBatchLargerThanTheScratch(t *testing.T) {
+	v := startVictim(t, "testdata/victim.c")
+	g, err := tracee.Stop(t.Context(), v.pid, patient)
+	must(t, err)
+	p := g.Procs[0]
+	calls := []tracee.Call{tracee.NewCall(unix.SYS_OPEN, "/proc/self/comm", unix.O_RDONLY)}
+	var buffers [][]byte
+	for i := range 20000 {
+		buffers = append(buffers, make([]byte, 100))
+		calls = append(calls, tracee.NewCall(unix.SYS_PREAD64, tracee.ResultOf(0), buffers[i], 100, i%6))
+	}
+	results, err := p.Batch(append(calls, tracee.NewCall(unix.SYS_CLOSE, tracee.ResultOf(0)), tracee.NewCall(unix.SYS_CLOSE, -1)))
+	must(t, err)
+	for i, b := range buffers {
+		if got := string(b[:results[i+1].Value]); got != "victim\n"[i%6:] {
+			t.Fatalf("call %d read %q", i, got)
+		}
+	}
+	if last := results[len(results)-1]; !errors.Is(last.Err, unix.EBADF) {
+		t.Errorf("closing -1 gave %v", last.Err)
+	}
+	if _, err := p.Call(unix.SYS_WRITE, 1, make([]byte, 2<<20), 0); !errors.Is(err, unix.E2BIG) {
+		t.Errorf("a buffer past the limit gave %v", err)
+	}
+	_, err = g.Release()
+	must(t, err)
+	if _, err := p.Syscall(unix.SYS_GETPID); err == nil {
+		t.Error("a call ran after the release")
+	}
+	v.check("after the batch")
+}
+
+func TestThreadThatCannotStop(t *testing.T) {
+	v := startVictim(t, "testdata/vfork.c")
+	for range 3 {
+		_, err := tracee.Stop(t.Context(), v.pid, tracee.Options{Limit: 20 * time.Millisecond})
+		if !errors.Is(err, tracee.ErrBusy) || !strings.Contains(err.Error(), "did not stop") {
+			t.Fatalf("stopping a vfork that never ends gave %v", err)
+		}
+	}
+	v.check("after the failed stops")
+	must(t, exercise(v.pid))
+	v.check("after the vfork")
+}
