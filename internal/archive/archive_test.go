@@ -24,7 +24,7 @@ func describe(dir string) map[string]string {
 		content, _ := os.Readlink(path)
 		if info.Mode().IsRegular() {
 			data, _ := os.ReadFile(path)
-			content = fmt.Sprint(data, info.ModTime().Unix())
+			content = fmt.Sprint(string(data), info.ModTime().Unix())
 		}
 		all[strings.TrimPrefix(path, dir)] = fmt.Sprint(info.Mode(), content)
 		return err

@@ -7,6 +7,7 @@ package archive
 
 import (
 	"archive/tar"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -71,7 +72,7 @@ func add(out *tar.Writer, path, name string, info fs.FileInfo) (err error) {
 		return err
 	}
 	defer f.Close()
-	if _, err = io.CopyN(out, f, header.Size); err == io.EOF {
+	if _, err = io.CopyN(out, f, header.Size); errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s shrank while it was read: try again", path)
 	}
 	return err

@@ -139,8 +139,8 @@ func calling(body func(ctx context.Context, c *client.Client, args []string) err
 func completeActor(cmd *cobra.Command, args []string, prefix string) (names []string, _ cobra.ShellCompDirective) {
 	if c, err := connect(); err == nil && len(args) == 0 {
 		defer c.Close()
-		for actor := range c.List(cmd.Context()) {
-			if actor != nil && strings.HasPrefix(actor.Name, prefix) {
+		for actor, err := range c.List(cmd.Context()) {
+			if err == nil && strings.HasPrefix(actor.Name, prefix) {
 				names = append(names, actor.Name)
 			}
 		}

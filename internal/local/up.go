@@ -179,7 +179,7 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 		return err
 	}
 	defer api.Close()
-	waiting, giveUp := "the controllers", time.Now().Add(readyTimeout)
+	waiting, why, giveUp := "the controllers", "", time.Now().Add(readyTimeout)
 	return poll(ctx, func() (bool, error) {
 		for _, n := range nodes {
 			if err := c.checkStarted(n); err != nil {
@@ -187,17 +187,17 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 			}
 		}
 		if time.Now().After(giveUp) {
-			return false, fmt.Errorf("not ready after %v, still waiting for %s: see the logs in %s", readyTimeout, waiting, c.path("logs"))
+			return false, fmt.Errorf("not ready after %v, still waiting for %s%s: see the logs in %s", readyTimeout, waiting, why, c.path("logs"))
 		}
 		r.Step("waiting for %s", waiting)
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
 		known, err := api.Nodes(ctx)
 		if err != nil {
-			waiting = fmt.Sprintf("the controllers (%v)", err)
+			waiting, why = "the controllers", fmt.Sprintf(" (%v)", err)
 			return false, nil
 		}
-		waiting = strings.Join(unready(nodes, known), ", ")
+		waiting, why = strings.Join(unready(nodes, known), ", "), ""
 		return waiting == "", nil
 	})
 }

@@ -25,9 +25,6 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-// binaryJanitor is never run early; it must only stay reachable.
-var binaryJanitor *janitor
-
 var binary = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("STET_BINARY"); path != "" {
 		return filepath.Abs(path)
@@ -37,7 +34,7 @@ var binary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	// The delay lets the janitors of clusters use the binary first.
-	if binaryJanitor, err = newJanitor(`sleep 2; rm -rf "$1"`, dir); err != nil {
+	if _, err := newJanitor(`sleep 2; rm -rf "$1"`, dir); err != nil {
 		return "", err
 	}
 	path := filepath.Join(dir, "stet")
@@ -52,8 +49,8 @@ var binary = sync.OnceValues(func() (string, error) {
 // A janitor runs a shell script when told to, or else when this process ends,
 // however it ends.
 type janitor struct {
-	cmd  *exec.Cmd
 	line io.Closer
+	done chan error
 }
 
 func newJanitor(script string, args ...string) (*janitor, error) {
@@ -63,10 +60,16 @@ func newJanitor(script string, args ...string) (*janitor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &janitor{cmd, line}, cmd.Start()
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	j := &janitor{line, make(chan error, 1)}
+	// Waiting also keeps the collector from closing the line.
+	go func() { j.done <- cmd.Wait(); j.line.Close() }()
+	return j, nil
 }
 
 func (j *janitor) run() error {
 	j.line.Close()
-	return j.cmd.Wait()
+	return <-j.done
 }
