@@ -54,13 +54,13 @@ func (t *term) command(ctx context.Context, c sched.Command) {
 }
 
 func (t *term) commandWorker(ctx context.Context, c sched.Command) sched.Result {
-	owner := func(o lease.Owner) *v1.Owner { return &v1.Owner{Node: o.Node, Lease: o.Lease} }
 	var res *connect.Response[v1.Outcome]
 	var err error
 	if c.Kind == sched.Start {
-		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, From: owner(c.From)}))
+		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken}))
 	} else {
-		res, err = t.worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: owner(c.To), Mode: stopModes[c.Kind]}))
+		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
+		res, err = t.worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, Mode: stopModes[c.Kind]}))
 	}
 	if err != nil {
 		return sched.Result{Outcome: sched.Unanswered, Error: rpc.Message(err)}
@@ -89,13 +89,18 @@ func (t *term) commandStore(ctx context.Context, c sched.Command) (r sched.Resul
 		if h, err = t.repo.Head(brief, c.ID); errors.Is(err, snapshot.ErrNotFound) {
 			err = nil
 		}
-		r.Head = &sched.Head{Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), Needs: string(h.Needs), Spec: h.Spec}
+		r.Head = &sched.Head{Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), Needs: string(h.Needs), Spec: h.Spec}
 	case sched.Release:
 		_, err = t.repo.Takeover(brief, c.ID, snapshot.Owner(c.From), snapshot.Owner{})
 	case sched.Suspend:
 		_, err = t.repo.Suspend(brief, c.ID)
 	case sched.Rollback:
-		_, err = t.repo.Rollback(ctx, c.ID, c.Generation)
+		var h snapshot.Head
+		if h, err = t.repo.Head(brief, c.ID); err == nil && h.Token != c.HeadToken {
+			err = snapshot.ErrFenced
+		} else if err == nil {
+			_, err = t.repo.Rollback(ctx, h, c.Generation)
+		}
 	case sched.Bury:
 		err = t.repo.Remove(brief, c.ID)
 	case sched.Sweep:

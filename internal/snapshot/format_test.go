@@ -42,10 +42,13 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 					t.Skip()
 				}
 				target := rapid.SampledFrom(a.Head().Kept).Draw(t, "target").Generation
-				_, err := repo.Takeover(bg, "a", a.Head().Owner, Owner{})
+				released, err := repo.Claim(bg, a.Head(), Owner{})
 				must(t, err)
-				h, err := repo.Rollback(bg, "a", target)
+				h, err := repo.Rollback(bg, released, target)
 				must(t, err)
+				if _, err := repo.Claim(bg, released, second); !errors.Is(err, ErrFenced) {
+					t.Fatalf("a claim on an outdated head: %v", err)
+				}
 				if saved[h.Generation] != nil {
 					t.Fatalf("generation %d was used again", h.Generation)
 				}

@@ -32,6 +32,15 @@ func (r *Repo) create(ctx context.Context, first Head) (Head, error) {
 // is zero. The caller must know that from runs it no longer. If the owner is not from,
 // or the actor has ended, it returns the head as it is and [ErrFenced].
 func (r *Repo) Takeover(ctx context.Context, id string, from, to Owner) (Head, error) {
+	return r.takeover(ctx, id, to, func(h *Head) bool { return h.Owner == from })
+}
+
+// Claim is like [Repo.Takeover], but only from exactly the head that the caller has seen.
+func (r *Repo) Claim(ctx context.Context, seen Head, to Owner) (Head, error) {
+	return r.takeover(ctx, seen.ID, to, func(h *Head) bool { return h.Token == seen.Token })
+}
+
+func (r *Repo) takeover(ctx context.Context, id string, to Owner, expected func(*Head) bool) (Head, error) {
 	var epoch uint64
 	return r.update(ctx, id, func(h *Head, again bool) error {
 		switch {
@@ -39,7 +48,7 @@ func (r *Repo) Takeover(ctx context.Context, id string, from, to Owner) (Head, e
 			return ErrFenced
 		case again && h.heldBy(to, epoch):
 			return errDone
-		case h.Owner != from:
+		case !expected(h):
 			return ErrFenced
 		}
 		h.hand(to)
@@ -79,14 +88,14 @@ func (r *Repo) Remove(ctx context.Context, id string) error {
 }
 
 // Rollback commits a kept generation again as the newest, and leaves the actor
-// suspended. It returns [ErrFenced] if the actor has an owner.
-func (r *Repo) Rollback(ctx context.Context, id string, generation uint64) (Head, error) {
+// suspended. It returns [ErrFenced] if the actor has an owner, or a head other than seen.
+func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head, error) {
 	var pushed Kept
-	return r.update(ctx, id, func(h *Head, again bool) error {
+	return r.update(ctx, seen.ID, func(h *Head, again bool) error {
 		if again && h.has(pushed) {
 			return errDone
 		}
-		if h.owned() {
+		if h.owned() || h.Token != seen.Token {
 			return ErrFenced
 		}
 		target, err := h.restorable(generation)
