@@ -10,6 +10,7 @@ import (
 	"net/rpc"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -90,6 +91,9 @@ func evictLoop(file *blockFile) {
 		if n := file.cached.Load(); n >= evictBytes || (n > 0 || pending) && now.Sub(last) >= evictAfter {
 			file.cached.Add(-n)
 			must(file.evict())
+			if n < evictBytes {
+				debug.FreeOSMemory() // a quiet server would keep the buffers of its last burst
+			}
 			last, pending = now, n > 0
 		}
 	}
