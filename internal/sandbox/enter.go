@@ -20,6 +20,9 @@ func enter(p plan) error {
 		{"change root", changeRoot},
 		{"set host name", func() error { return unix.Sethostname([]byte(p.Hostname)) }},
 		{"bring up loopback", loopbackUp},
+		// A connection that the worker opens then keeps its mark on the accepting side,
+		// which tells a cut that it leads outside.
+		{"inherit socket marks", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_fwmark_accept", []byte("1"), 0) }},
 		{"set clocks", func() error { return unshareClocks(p.Offsets) }},
 		{"install filter", installFilter},
 		{"execute init", func() error { return execInit(p.Init) }},
