@@ -39,7 +39,7 @@ func (c *cluster) halt(ctx context.Context, hub *os.File, r Reporter) error {
 	if !slices.ContainsFunc(nodesOf(pki.Worker, c.Workers), func(n node) bool { return c.group(n.name).Populated() }) {
 		return nil
 	}
-	if err := c.mend(hub, published(), r); err != nil {
+	if err := c.launch(ctx, hub, published(), nil, r); err != nil {
 		return err
 	}
 	api, err := c.client()
@@ -47,10 +47,6 @@ func (c *cluster) halt(ctx context.Context, hub *os.File, r Reporter) error {
 		return err
 	}
 	defer api.Close()
-	// A controller that has just been started refuses at first.
-	if err := c.awaitReady(ctx, nil, r); err != nil {
-		return err
-	}
 	r.Step("saving the actors")
 	unsaved, err := api.Halt(ctx)
 	if err != nil {

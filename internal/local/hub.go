@@ -59,11 +59,17 @@ func (c *cluster) listen() (files []*os.File, err error) {
 	return files, nil
 }
 
+func (c *cluster) hubRuns() bool { return c.group(hubGroup).find(hubName) != 0 }
+
 // startHub starts the hub process unless it runs. That may change the ports.
 func (c *cluster) startHub(ns *os.File) error {
-	g := c.group(hubGroup)
-	if g.Populated() {
+	if c.hubRuns() {
 		return nil
+	}
+	// First, since a hub that is still dying holds its ports.
+	g := c.group(hubGroup)
+	if err := g.destroy(); err != nil {
+		return err
 	}
 	path := c.Egress
 	if path == "" {
@@ -81,7 +87,7 @@ func (c *cluster) startHub(ns *os.File) error {
 	if err != nil {
 		return fmt.Errorf("listen on loopback: %w", err)
 	}
-	if err := errors.Join(c.save(), g.destroy()); err != nil {
+	if err := c.save(); err != nil {
 		return err
 	}
 	ready, signal, err := os.Pipe()

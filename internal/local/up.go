@@ -55,7 +55,7 @@ func Up(ctx context.Context, dir string, change func(*Settings), r Reporter) (e 
 			}
 			defer hub.Close()
 		}
-		if err := c.launch(ctx, hub, r); err != nil {
+		if err := c.launch(ctx, hub, c.nodes(), c.nodes(), r); err != nil {
 			if stopped != nil {
 				err = errors.Join(err, c.destroy())
 			}
@@ -152,12 +152,22 @@ func (c *cluster) mend(hub *os.File, nodes []node, r Reporter) error {
 	)
 }
 
-func (c *cluster) launch(ctx context.Context, hub *os.File, r Reporter) error {
-	r.Step("starting %d nodes", len(c.nodes()))
-	if err := c.mend(hub, c.nodes(), r); err != nil {
-		return err
+var errHubDied = errors.New("the hub has died")
+
+// launch mends the cluster with the nodes in start, and waits until the API
+// answers and calls those in await ready. A hub that has just been killed looks
+// alive for a moment, so one that is found dead gets a second start.
+func (c *cluster) launch(ctx context.Context, hub *os.File, start, await []node, r Reporter) (err error) {
+	for range 2 {
+		r.Step("starting the nodes")
+		if err := c.mend(hub, start, r); err != nil {
+			return err
+		}
+		if err = c.awaitReady(ctx, await, r); !errors.Is(err, errHubDied) {
+			return err
+		}
 	}
-	return c.awaitReady(ctx, c.nodes(), r)
+	return c.failure(hubGroup)
 }
 
 func (c *cluster) client() (*client.Client, error) {
@@ -181,6 +191,9 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 	defer api.Close()
 	waiting, why, giveUp := "the controllers", "", time.Now().Add(readyTimeout)
 	return poll(ctx, func() (bool, error) {
+		if !c.hubRuns() {
+			return false, errHubDied
+		}
 		for _, n := range nodes {
 			if err := c.checkStarted(n); err != nil {
 				return false, err
