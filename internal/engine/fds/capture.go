@@ -1,14 +1,17 @@
 package fds
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -19,6 +22,8 @@ import (
 type Tracker struct {
 	sb       *sandbox.Sandbox
 	patience patience
+	network  sockets.Tracker
+	ranks    ranks
 }
 
 // NewTracker returns a tracker for the actor in sb.
@@ -78,11 +83,8 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	if err := parallel(c.descs, 16, c.describe); err != nil {
 		return nil, err
 	}
-	// Sockets come first, since they bring the descriptions that are in flight.
-	for _, step := range []func() error{c.captureSockets, c.captureInotifies, c.capturePipes, c.captureEpolls, c.captureTerminals} {
-		if err := step(); err != nil {
-			return nil, err
-		}
+	if err := script.Steps(c.captureSocketsAndEpolls, c.captureInotifies, c.capturePipes, c.captureTerminals); err != nil {
+		return nil, err
 	}
 	for _, t := range tables {
 		saved := Table{Pid: t.proc.NSPid, Slots: make([]Slot, 0, len(t.slots))}
@@ -100,37 +102,6 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 		c.state.Descs[i] = d.Desc
 	}
 	return &c.state, nil
-}
-
-// group finds which slots share a description, and numbers the descriptions.
-func (c *capture) group(slots []*slot) error {
-	c.families = make(map[likeness]*family, len(slots))
-	var families []*family
-	for _, s := range slots {
-		f := c.familyOf(s)
-		if f.waiting = append(f.waiting, s); len(f.waiting) == 1 {
-			families = append(families, f)
-		}
-	}
-	if err := parallel(families, 64, (*family).adoptWaiting); err != nil {
-		return err
-	}
-	for _, s := range slots {
-		if s.desc.slot == s {
-			c.number(s.desc)
-		}
-	}
-	return nil
-}
-
-func (c *capture) familyOf(s *slot) *family {
-	key := likenessOf(&s.info)
-	f := c.families[key]
-	if f == nil {
-		f = &family{}
-		c.families[key] = f
-	}
-	return f
 }
 
 func (c *capture) number(d *description) {
@@ -205,6 +176,9 @@ func (c *capture) describe(d *description) (err error) {
 			return tracee.Unsupported("device %d:%d", unix.Major(st.Rdev), unix.Minor(st.Rdev))
 		}
 	}
+	if strings.HasPrefix(d.slot.info.rest, "eventfd-count:") {
+		return c.describeAnonymous(d, fd, "eventfd") // without the cost of its link
+	}
 	link, err := fileref.Readlink(fd)
 	if err != nil {
 		return err
@@ -276,19 +250,27 @@ func (c *capture) addSocket(d *description, fd int) {
 	c.sockets = append(c.sockets, sockets.Socket{Inode: d.inode.ino, FD: fd, NSPid: holder})
 }
 
-func (c *capture) captureSockets() (err error) {
+// captureSocketsAndEpolls does the two slow kinds at once. Sockets bring the
+// descriptions that are in flight, so if there are any, epoll has to start again.
+func (c *capture) captureSocketsAndEpolls() (err error) {
+	inTables := c.descs
+	var epolls errgroup.Group
+	epolls.Go(func() error { return captureEpolls(inTables) })
 	var one sync.Mutex
-	c.state.Sockets, err = sockets.Capture(c.sb, c.procs, c.sockets, func(fd int) (int, error) {
+	c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, func(fd int) (int, error) {
 		one.Lock()
 		defer one.Unlock()
 		return c.inFlight(fd)
 	})
-	return err
+	if first := epolls.Wait(); err != nil || len(c.descs) == len(inTables) {
+		return cmp.Or(err, first)
+	}
+	return captureEpolls(c.descs)
 }
 
 // ofKind returns the descriptions of one kind.
-func (c *capture) ofKind(kind Kind) (descs []*description) {
-	for _, d := range c.descs {
+func ofKind(all []*description, kind Kind) (descs []*description) {
+	for _, d := range all {
 		if d.Kind == kind {
 			descs = append(descs, d)
 		}

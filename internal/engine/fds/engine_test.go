@@ -24,9 +24,9 @@ func TestMain(m *testing.M) {
 }
 
 var scenarios = map[string]string{
-	"files": "offsets shared_table names directory special dead_process deleted deleted_shm deleted_system " +
+	"files": "offsets shared_table names directory special executable_memfd dead_process deleted deleted_shm deleted_system " +
 		"other_link tmpfiles removed_directory system_files locks leases owners pipes fifos in_flight",
-	"events":    "epolls epoll_numbers counters timers pidfds watches unread_events many",
+	"events":    "epolls epoll_numbers counters timers pidfds watches unread_events many many_alike",
 	"terminals": "queues closed_ends job_control",
 }
 
@@ -85,13 +85,32 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func TestHostFileIsCarried(t *testing.T) {
-	t.Parallel()
+// hostDir returns a new directory of the host's that actors see.
+func hostDir(t *testing.T) string {
 	dir, err := os.MkdirTemp("/usr/lib", "stet-test-")
 	check(t, err)
-	defer os.RemoveAll(dir)
+	t.Cleanup(func() { os.RemoveAll(dir) })
 	check(t, os.Chmod(dir, 0o755))
-	path := filepath.Join(dir, "lib.so")
+	return dir
+}
+
+func TestHostDirectoryIsGone(t *testing.T) {
+	t.Parallel()
+	dir := hostDir(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/vanished.c", dir)
+	out.Expect("ready")
+	a.Cut()
+	check(t, os.Remove(dir))
+	a.Failover()
+	a.Move()
+	out.Send("x")
+	out.Succeed()
+}
+
+func TestHostFileIsCarried(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(hostDir(t), "lib.so")
 	upgrade := func(content string) {
 		check(t, os.WriteFile(path+".new", []byte(content), 0o644))
 		check(t, os.Rename(path+".new", path))
@@ -150,7 +169,7 @@ func TestBusyWatcherMissesNothing(t *testing.T) {
 }
 
 func BenchmarkPause(b *testing.B) {
-	for _, c := range [][2]string{{"files", "offsets"}, {"terminals", "queues"}, {"events", "many"}} {
+	for _, c := range [][2]string{{"files", "offsets"}, {"terminals", "queues"}, {"events", "many"}, {"events", "many_alike"}} {
 		b.Run(c[1], func(b *testing.B) {
 			a, _ := start(b, enginetest.CompileC(b, "testdata/"+c[0]+".c"), c[1])
 			a.Cut()

@@ -27,23 +27,27 @@ type Interest struct {
 // spent reports whether it is a one-shot entry that has fired. Every other has EPOLLHUP.
 func (in Interest) spent() bool { return in.Events&unix.EPOLLHUP == 0 }
 
-func (c *capture) captureEpolls() error {
+func captureEpolls(all []*description) error {
 	var byInode map[inode][]*description
-	epolls := c.ofKind(KindEpoll)
+	epolls := ofKind(all, KindEpoll)
 	if len(epolls) > 0 {
-		byInode = make(map[inode][]*description, len(c.descs))
-		for _, d := range c.descs {
+		byInode = make(map[inode][]*description, len(all))
+		for _, d := range all {
 			byInode[d.inode] = append(byInode[d.inode], d)
 		}
 	}
 	return parallel(epolls, 2, func(d *description) error {
 		seen := map[int]int{}
+		d.Epoll = nil
 		for line := range linesOf(d.slot.info.rest, "tfd:") {
 			f := fields{text: "tfd:" + line}
 			in := Interest{FD: int(f.number("tfd:", 10)), Events: uint32(f.number("events:", 16)), Data: f.number("data:", 16)}
 			candidates := byInode[inode{userDevice(f.number("sdev:", 16)), f.number("ino:", 16)}]
+			if len(candidates) == 0 {
+				candidates = all // stat and fdinfo can disagree about an inode, as on an overlay
+			}
 			if f.err == nil {
-				in.Target, f.err = c.findTarget(d.slot, in.FD, seen[in.FD], candidates)
+				in.Target, f.err = findTarget(d.slot, in.FD, seen[in.FD], candidates)
 			}
 			if f.err != nil {
 				return fmt.Errorf("%v: %w", d.slot, f.err)
@@ -57,19 +61,16 @@ func (c *capture) captureEpolls() error {
 
 // findTarget returns the index of the nth description that epoll watches under the
 // number fd. candidates are those of the right inode.
-func (c *capture) findTarget(epoll *slot, fd, nth int, candidates []*description) (int, error) {
-	// The kernel walks the whole instance for each comparison, so avoid them.
-	if len(candidates) == 1 {
-		return candidates[0].index, nil
-	}
+func findTarget(epoll *slot, fd, nth int, candidates []*description) (int, error) {
 	var likely []*description
 	if t := epoll.table; t != nil {
 		if i, ok := slices.BinarySearchFunc(t.slots, fd, func(s *slot, fd int) int { return cmp.Compare(s.fd, fd) }); ok && t.slots[i].desc != nil {
 			likely = append(likely, t.slots[i].desc)
 		}
 	}
-	if len(candidates) == 0 {
-		candidates = c.descs // stat and fdinfo can disagree about an inode, as on an overlay
+	// The kernel walks the whole instance for each comparison, so avoid them.
+	if len(candidates) == 1 && slices.Equal(likely, candidates) {
+		return candidates[0].index, nil
 	}
 	for _, list := range [][]*description{likely, candidates} {
 		for _, d := range list {
@@ -78,7 +79,7 @@ func (c *capture) findTarget(epoll *slot, fd, nth int, candidates []*description
 			}
 		}
 	}
-	return 0, tracee.Unsupported("an epoll entry (%d) for a file that no process has open", fd)
+	return 0, fmt.Errorf("epoll entry %d is for a file that no process has open: %w", fd, tracee.ErrBusy)
 }
 
 func epollEvent(events uint32, data uint64) []byte {

@@ -81,7 +81,7 @@ func (d *description) peekEvents(fd int) error {
 var warnOnce sync.Once
 
 func (c *capture) captureInotifies() error {
-	instances := c.ofKind(KindInotify)
+	instances := ofKind(c.descs, KindInotify)
 	unread := 0
 	for _, d := range instances {
 		unread += d.hidden

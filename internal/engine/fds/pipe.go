@@ -34,9 +34,6 @@ type PipeEnd struct {
 	Unwoken bool `cbor:",omitempty"`
 }
 
-// largeFile is the flag that open sets and pipe does not. Package unix has it as zero.
-const largeFile = 0o100000
-
 type livePipe struct {
 	Pipe
 	ends   []*description
@@ -46,7 +43,7 @@ type livePipe struct {
 
 func (c *capture) addPipeEnd(d *description, fd int, st *unix.Stat_t) (err error) {
 	d.Kind, d.Pipe = KindPipe, &PipeEnd{}
-	if d.Flags&largeFile != 0 {
+	if d.Flags&fileref.LargeFile != 0 { // which open sets and pipe does not
 		link, err := fileref.Readlink(fd)
 		if err == nil && !strings.HasPrefix(link, "pipe:") {
 			d.File, err = c.files.AddKnown(fd, st, link)
@@ -80,7 +77,7 @@ func (c *capture) addPipeEnd(d *description, fd int, st *unix.Stat_t) (err error
 
 func (c *capture) capturePipes() error {
 	var all, filled []*livePipe
-	for _, d := range c.ofKind(KindPipe) {
+	for _, d := range ofKind(c.descs, KindPipe) {
 		p := c.pipes[d.inode]
 		if d != p.ends[0] {
 			continue
@@ -220,7 +217,7 @@ func (r *Restorer) createPipes() error {
 	for i, d := range r.state.Descs {
 		switch {
 		case d.Kind != KindPipe:
-		case d.File == 0 && d.Flags&largeFile == 0:
+		case d.File == 0 && d.Flags&fileref.LargeFile == 0:
 			r.copies[i], err = r.init.TakeFD(first[d.Pipe.Pipe][d.Flags&1])
 		case d.File == 0:
 			reopened = append(reopened, i)

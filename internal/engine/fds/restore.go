@@ -141,7 +141,7 @@ func (r *Restorer) openFiles(descs []int, flags int) error {
 	requests := make([]fileref.Request, len(descs))
 	for i, desc := range descs {
 		d := &r.state.Descs[desc]
-		requests[i] = fileref.Request{ID: d.File, Flags: d.Flags | flags}
+		requests[i] = fileref.Request{ID: d.File, Flags: d.Flags | flags, Distinct: true}
 		if d.Kind == KindPipe {
 			requests[i].Flags &^= unix.O_DIRECT // only fcntl can ask a FIFO for packets
 		}

@@ -1,16 +1,12 @@
 package fds
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -128,87 +124,6 @@ func scan(tables []*table) ([]*slot, error) {
 		t.slots = slices.DeleteFunc(t.slots, closed)
 	}
 	return slices.DeleteFunc(all, closed), err
-}
-
-// A likeness is what all descriptors of one description have in common.
-type likeness struct {
-	mount, ino uint64
-	pos        int64
-	flags      int
-	eventfd    string // all eventfds share an inode, but each shows an id
-}
-
-func likenessOf(info *fdinfo) likeness {
-	l := likeness{mount: info.mount, ino: info.ino, pos: info.pos, flags: info.flags &^ unix.O_CLOEXEC}
-	if _, id, ok := strings.Cut(info.rest, "eventfd-id:"); ok {
-		l.eventfd = id
-	}
-	return l
-}
-
-// A family is the descriptions of one likeness, in kcmp's order.
-type family struct {
-	members []*description
-	waiting []*slot
-}
-
-// adopt sets s.desc, and reports whether that description is new.
-func (f *family) adopt(s *slot) (fresh bool, err error) {
-	i, known := slices.BinarySearchFunc(f.members, s, func(d *description, s *slot) int {
-		order, e := kcmp(d.slot.tid, s.tid, kcmpFile, d.slot.fd, s.fd)
-		err = cmp.Or(err, e)
-		return order
-	})
-	if !known {
-		f.members = slices.Insert(f.members, i, &description{slot: s})
-	}
-	s.desc = f.members[i]
-	return !known, err
-}
-
-func (f *family) adoptWaiting() error {
-	for _, s := range f.waiting {
-		if _, err := f.adopt(s); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// parallel calls f for each item, on more goroutines only where each gets a share
-// of so many items. It returns one of the errors.
-func parallel[T any](items []T, share int, f func(T) error) error {
-	// Past this many, goroutines only contend for the lock of our own descriptor table.
-	const most = 16
-	var (
-		next  atomic.Int64
-		first atomic.Pointer[error]
-		wg    sync.WaitGroup
-	)
-	work := func() {
-		for first.Load() == nil {
-			start := int(next.Add(int64(share))) - share
-			if start >= len(items) {
-				return
-			}
-			for _, item := range items[start:min(start+share, len(items))] {
-				if err := f(item); err != nil {
-					failure := err
-					first.CompareAndSwap(nil, &failure)
-					return
-				}
-			}
-		}
-	}
-	for range min(len(items)/share, runtime.GOMAXPROCS(0), most) - 1 {
-		wg.Go(work)
-	}
-	work()
-	wg.Wait()
-	if err := first.Load(); err != nil {
-		return *err
-	}
-	return nil
 }
 
 // growOwnTable makes room in this process's descriptor table once. Each growth

@@ -188,7 +188,7 @@ func (c *capture) captureControl(t *Terminal, master int) error {
 		if id, err := unix.Getsid(p.Pid); err != nil || id != int(sid) {
 			continue
 		}
-		if p.Pid == int(sid) {
+		if p.Tgid == int(sid) {
 			t.Session = p.NSPid
 			continue
 		}

@@ -3,6 +3,7 @@ package fileref
 import (
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 
 	"github.com/prometheus/procfs"
@@ -14,7 +15,18 @@ import (
 
 // A Finder finds the paths of inodes by searching their file system, and remembers
 // them for the next cut of the same actor. The zero value is ready.
-type Finder struct{ known map[fid]string }
+type Finder struct {
+	known map[fid]string
+	// misses counts the searches in a row that did not find an inode.
+	misses map[fid]int
+}
+
+// nowhere is the path of a watched file that the host has removed or replaced.
+// The actor's overlays do not notice that, so the watch lives on.
+const nowhere = "/.stet-vanished"
+
+// kernelMade matches the paths that are not the host's files, and that a restore makes late.
+var kernelMade = regexp.MustCompile(`^/(dev|proc|sys|run)(/|$)`)
 
 // A fid identifies an inode even where its handle cannot be opened.
 type fid struct {
@@ -35,8 +47,14 @@ func fidAt(dev uint64, dir int, name string) fid {
 // find sets the path of each entry that wants one.
 func (f *Finder) find(sb *sandbox.Sandbox, entries []*entry) error {
 	s := search{sb: sb, found: map[fid]string{}, missing: map[fid]bool{}}
+	misses := map[fid]int{}
 	for _, e := range entries {
 		if e.wanted == nil {
+			continue
+		}
+		// One search can miss a file that is being renamed.
+		if e.watched && f.misses[*e.wanted] >= 2 {
+			misses[*e.wanted], s.found[*e.wanted] = 2, nowhere
 			continue
 		}
 		s.missing[*e.wanted] = true
@@ -49,13 +67,17 @@ func (f *Finder) find(sb *sandbox.Sandbox, entries []*entry) error {
 			return fmt.Errorf("search for files: %w", err)
 		}
 	}
-	f.known = s.found
+	for id := range s.missing {
+		misses[id] = f.misses[id] + 1
+	}
+	f.known, f.misses = s.found, misses
 	if len(s.missing) > 0 {
 		return fmt.Errorf("no path leads to a watched or unlinked file: %w", tracee.ErrBusy)
 	}
 	for _, e := range entries {
 		if e.wanted != nil {
-			e.file.Path = Path(s.found[*e.wanted])
+			name := s.found[*e.wanted]
+			e.file = File{Path: Path(name), System: e.watched && !kernelMade.MatchString(name)}
 		}
 	}
 	return nil

@@ -67,7 +67,7 @@ func (t *Table) addOtherName(fd int, name string) (ID, error) {
 	// Only an overlay's directories have its device.
 	for dir := path.Dir(name); dir != "/"; dir = path.Dir(dir) {
 		if st, err := lstat(t.sb, dir); err == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR {
-			return t.addWanted(fidAt(st.Dev, fd, "")), nil
+			return t.addWanted(fidAt(st.Dev, fd, ""), false), nil
 		}
 	}
 	return 0, tracee.Unsupported("a deleted name outside any directory")

@@ -19,9 +19,11 @@ import (
 
 // An Opener opens the files of a State in a new sandbox. Goroutines may share it.
 type Opener struct {
-	state *State
-	sb    *sandbox.Sandbox
-	init  *tracee.Process
+	state       *State
+	sb          *sandbox.Sandbox
+	init        *tracee.Process
+	shared      *shmem.Objects
+	memfdsTaken sync.Map
 	// standIn is held while init has a child that stands in for a dead process.
 	standIn sync.Mutex
 	// handles[i] leads to Files[i], or is -1 if its path does.
@@ -32,13 +34,15 @@ type Opener struct {
 type Request struct {
 	ID    ID
 	Flags int
+	// Distinct asks for a description that no other such request gets. A mapping needs none.
+	Distinct bool
 }
 
 // NewOpener brings back the files that no path leads to: deleted files, entries of
 // /proc for dead processes, and host files of which this host has another build.
 // init must be stopped and have no children yet.
 func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects) (*Opener, error) {
-	o := &Opener{state: s, sb: sb, init: init, handles: make([]int, len(s.Files))}
+	o := &Opener{state: s, sb: sb, init: init, shared: shared, handles: make([]int, len(s.Files))}
 	for i := range o.handles {
 		o.handles[i] = -1
 	}
@@ -57,9 +61,7 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 			})
 		}
 	}
-	err := script.Steps(g.Wait,
-		func() error { return o.raiseGhosts(init) },
-		o.openDead)
+	err := script.Steps(g.Wait, o.raiseGhosts, o.replaceVanished, o.openDead)
 	if err != nil {
 		o.Close()
 		return nil, err
@@ -78,6 +80,22 @@ func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int) (err err
 	}
 	if o.handles[i], err = cache.carry(ctx, h); err != nil {
 		return fmt.Errorf("this host has another build of %s, or none: %w", h.Path, err)
+	}
+	return nil
+}
+
+// replaceVanished stands a removed directory in for each directory or watched file that
+// only the old host had, as if an upgrade had removed it under the running actor.
+func (o *Opener) replaceVanished() error {
+	for i, f := range o.state.Files {
+		if !f.System {
+			continue
+		}
+		if _, err := lstat(o.sb, string(f.Path)); errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
+			if err := o.raise(Ghost{Mode: unix.S_IFDIR | 0o755}, []int{i}); err != nil {
+				return fmt.Errorf("this host lacks %q: %w", f.Path, err)
+			}
+		}
 	}
 	return nil
 }
@@ -175,7 +193,7 @@ func (o *Opener) Handle(id ID) (int, error) {
 // Open has p open a file, and returns the descriptor there. p must still have all
 // capabilities and the sandbox's root. Flags that create or truncate are ignored.
 func (o *Opener) Open(p *tracee.Process, id ID, flags int) (fd int, err error) {
-	fds, err := o.OpenAll(p, []Request{{id, flags}})
+	fds, err := o.OpenAll(p, []Request{{ID: id, Flags: flags}})
 	if err != nil {
 		return -1, err
 	}
@@ -185,12 +203,15 @@ func (o *Opener) Open(p *tracee.Process, id ID, flags int) (fd int, err error) {
 // OpenAll is like Open for many files, in their order.
 func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 	var handles, lent []int
-	for _, r := range requests {
+	asIs := make([]bool, len(requests)) // the handle is the description to give
+	for i, r := range requests {
 		if r.ID < 1 || int(r.ID) > len(o.handles) {
 			return nil, errors.New("no such file in the cut")
 		}
-		if h := o.handles[r.ID-1]; h >= 0 {
-			handles = append(handles, h)
+		if h := o.createdMemfd(r); h >= 0 {
+			handles, asIs[i] = append(handles, h), true
+		} else if h := o.handles[r.ID-1]; h >= 0 {
+			handles, asIs[i] = append(handles, h), o.File(r.ID).Dead
 		}
 	}
 	if len(handles) > 0 {
@@ -201,7 +222,7 @@ func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 	}
 	var s script.Script
 	next := lent
-	for _, r := range requests {
+	for i, r := range requests {
 		const ignored = unix.O_CREAT | unix.O_EXCL | unix.O_TRUNC | unix.O_ASYNC
 		f, flags := o.File(r.ID), r.Flags&^ignored|unix.O_NOCTTY
 		if flags&unix.O_TMPFILE == unix.O_TMPFILE {
@@ -212,7 +233,7 @@ func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 		case o.handles[r.ID-1] < 0:
 			s.Add(label, unix.SYS_OPEN, string(f.Path), flags)
 			continue
-		case f.Dead:
+		case asIs[i]:
 			s.Add(label, unix.SYS_DUP, next[0])
 		default:
 			s.Add(label, unix.SYS_OPEN, SelfLink(next[0]), flags&^unix.O_NOFOLLOW)
@@ -228,6 +249,24 @@ func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 	}
 	return fds[:len(requests)], nil
 }
+
+// createdMemfd returns the description that memfd_create made, if it serves r, or -1.
+// It is the only writable one that does not keep the file from being executed.
+func (o *Opener) createdMemfd(r Request) int {
+	object := o.File(r.ID).Shared
+	if object == 0 || r.Flags&^(unix.O_CLOEXEC|unix.O_NONBLOCK|unix.O_APPEND|LargeFile) != unix.O_RDWR {
+		return -1
+	}
+	if r.Distinct {
+		if _, taken := o.memfdsTaken.LoadOrStore(object, true); taken {
+			return -1
+		}
+	}
+	return o.shared.CreatedFD(object)
+}
+
+// LargeFile is O_LARGEFILE as the kernel reports it. Package unix has it as zero.
+const LargeFile = 0o100000
 
 // Close lets go of the files that only the opener holds.
 func (o *Opener) Close() error {

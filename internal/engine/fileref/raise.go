@@ -10,12 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/script"
-	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/volume"
 )
 
 // raiseGhosts gives each ghost its old names for just long enough to take handles on them.
-func (o *Opener) raiseGhosts(init *tracee.Process) error {
+func (o *Opener) raiseGhosts() error {
 	names := make([][]int, len(o.state.Ghosts))
 	for i, f := range o.state.Files {
 		if f.Ghost != 0 {
@@ -23,7 +22,7 @@ func (o *Opener) raiseGhosts(init *tracee.Process) error {
 		}
 	}
 	for n, g := range o.state.Ghosts {
-		if err := o.raise(init, g, names[n]); err != nil {
+		if err := o.raise(g, names[n]); err != nil {
 			return fmt.Errorf("bring back the deleted file %q: %w", o.state.Files[names[n][0]].Path, err)
 		}
 	}
@@ -38,12 +37,12 @@ func (o *Opener) raiseGhosts(init *tracee.Process) error {
 	if revived {
 		s.Add("remove "+volume.RevivedDir, unix.SYS_RMDIR, volume.RevivedDir)
 	}
-	_, err := s.Run(init)
+	_, err := s.Run(o.init)
 	return err
 }
 
 // raise sets the handles of the files that are g's names.
-func (o *Opener) raise(init *tracee.Process, g Ghost, names []int) (err error) {
+func (o *Opener) raise(g Ghost, names []int) (err error) {
 	inode := -1 // a handle on it, once it exists
 	if g.OtherName != 0 {
 		if inode, err = o.Handle(g.OtherName); err != nil {
@@ -53,10 +52,10 @@ func (o *Opener) raise(init *tracee.Process, g Ghost, names []int) (err error) {
 	}
 	for n, i := range names {
 		name := string(o.state.Files[i].Path)
-		sc := scaffold{sb: o.sb, init: init}
+		sc := scaffold{sb: o.sb, init: o.init}
 		if o.handles[i], err = sc.plant(g, name, inode); err == nil && n == 0 && g.anew() {
 			inode = o.handles[i]
-			err = o.furnish(init, g, inode)
+			err = o.furnish(g, inode)
 		}
 		if n == 0 && g.anew() {
 			// A new inode needs one name to stay while it gets the others.
@@ -80,13 +79,13 @@ func (g Ghost) revivedPath() string {
 }
 
 // furnish gives a new inode g's content and attributes.
-func (o *Opener) furnish(init *tracee.Process, g Ghost, handle int) error {
+func (o *Opener) furnish(g Ghost, handle int) error {
 	if g.Mode&unix.S_IFMT == unix.S_IFREG {
 		if err := o.fill(g, handle); err != nil {
 			return err
 		}
 	}
-	lent, err := init.GiveFDs([]int{handle})
+	lent, err := o.init.GiveFDs([]int{handle})
 	if err != nil {
 		return err
 	}
@@ -98,7 +97,7 @@ func (o *Opener) furnish(init *tracee.Process, g Ghost, handle int) error {
 	}
 	s.Add("set times", unix.SYS_UTIMENSAT, unix.AT_FDCWD, link, script.Struct([2]unix.Timespec{g.Atime, g.Mtime}), 0)
 	s.Add("close", unix.SYS_CLOSE, lent[0])
-	_, err = s.Run(init)
+	_, err = s.Run(o.init)
 	return err
 }
 

@@ -48,6 +48,8 @@ type File struct {
 	Ghost int `cbor:",omitempty"`
 	// Shared names a memfd or other shared memory.
 	Shared shmem.ID `cbor:",omitempty"`
+	// System marks what another host may lack, other than content: a directory, say.
+	System bool `cbor:",omitempty"`
 	// Dead marks an entry of /proc whose process or thread has gone.
 	Dead bool `cbor:",omitempty"`
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -57,7 +58,8 @@ type entry struct {
 	// host is a handle on a host file that Finish must identify, or -1.
 	host int
 	// wanted is an inode whose path Finish must find.
-	wanted *fid
+	wanted  *fid
+	watched bool
 }
 
 // A ghostRef is a ghost's number, and the first file that led to it.
@@ -124,21 +126,27 @@ func (t *Table) Deleted(dev, ino uint64) ID {
 // AddWanted names an inode that nothing holds open, by its device and its handle
 // as inotify shows them. Finish searches for it.
 func (t *Table) AddWanted(dev uint64, h Handle) ID {
-	return t.addWanted(fid{dev, h.Type, string(h.Bytes)})
+	return t.addWanted(fid{dev, h.Type, string(h.Bytes)}, true)
 }
 
-func (t *Table) addWanted(id fid) ID {
+func (t *Table) addWanted(id fid, watched bool) ID {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	e := &entry{id: ID(len(t.entries) + 1), host: -1, wanted: &id}
+	e := &entry{id: ID(len(t.entries) + 1), host: -1, wanted: &id, watched: watched}
 	t.entries = append(t.entries, e)
 	return e.id
 }
 
+// ownDescriptors is this process's fd directory. Walking to it would double the cost of a Readlink.
+var ownDescriptors = sync.OnceValue(func() int {
+	fd, _ := unix.Open("/proc/self/fd", unix.O_PATH|unix.O_CLOEXEC, 0) // Readlink reports a failure.
+	return fd
+})
+
 // Readlink returns what /proc shows for the caller's descriptor fd.
 func Readlink(fd int) (string, error) {
 	var buf [unix.PathMax]byte
-	n, err := unix.Readlink(SelfLink(fd), buf[:])
+	n, err := unix.Readlinkat(ownDescriptors(), strconv.Itoa(fd), buf[:])
 	if errors.Is(err, unix.ENAMETOOLONG) {
 		return "", tracee.Unsupported("a file whose path is longer than 4095 bytes")
 	} else if err != nil {
@@ -171,9 +179,6 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 	e.file.Path = Path(path)
 	regular := st.Mode&unix.S_IFMT == unix.S_IFREG
 	inProc := strings.HasPrefix(path, "/proc/")
-	if !deleted && !regular && !inProc {
-		return nil
-	}
 	place, ino, err := t.sb.Locate(fd)
 	switch {
 	case err != nil:
@@ -188,6 +193,7 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 			err = fmt.Errorf("it describes another open file: %w", tracee.ErrBusy)
 		}
 	case !deleted:
+		e.file.System = place == sandbox.OnHost || place == sandbox.OnOverlay && !regular
 	case place == sandbox.Elsewhere && strings.HasPrefix(path, runDir):
 		// The worker replaces these files. A restored reader gets the new host's.
 	default:

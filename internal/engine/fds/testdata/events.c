@@ -169,12 +169,16 @@ static void busy_watcher(void) {
 	}
 }
 
+static void raise_limit(void) {
+	struct rlimit limit;
+	CHECK(!getrlimit(RLIMIT_NOFILE, &limit) && (limit.rlim_cur = limit.rlim_max, !setrlimit(RLIMIT_NOFILE, &limit)));
+}
+
 // many holds 5,000 descriptors: a fifth each of files, pipe ends, sockets, eventfds and duplicates.
 static void many(void) {
 	static int files[1000], pipes[500][2], socks[500][2], counts[1000], copies[1000];
 	char name[16];
-	struct rlimit limit;
-	CHECK(!getrlimit(RLIMIT_NOFILE, &limit) && (limit.rlim_cur = limit.rlim_max, !setrlimit(RLIMIT_NOFILE, &limit)));
+	raise_limit();
 	int ep = OK(epoll_create1(0));
 	for (int i = 0; i < 1000; i++) {
 		sprintf(name, "%d", i);
@@ -197,4 +201,14 @@ static void many(void) {
 	}
 }
 
-SCENARIOS(S(epolls), S(epoll_numbers), S(counters), S(timers), S(pidfds), S(watches), S(unread_events), S(busy_watcher), S(many))
+// 5,000 descriptions that only kcmp can tell apart, every tenth with a second descriptor.
+static void many_alike(void) {
+	static int fds[5000];
+	raise_limit();
+	close(create("f", "x"));
+	for (int i = 0; i < 5000; i++) fds[i] = OK(i % 10 == 9 ? dup(fds[i - 1]) : open("f", O_RDONLY));
+	await_cuts();
+	for (int i = 0; i < 5000; i++) CHECK(gives(fds[i], i % 10 == 9 ? "" : "x"));
+}
+
+SCENARIOS(S(many_alike), S(epolls), S(epoll_numbers), S(counters), S(timers), S(pidfds), S(watches), S(unread_events), S(busy_watcher), S(many))

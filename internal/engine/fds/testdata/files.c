@@ -73,6 +73,15 @@ static void special(void) {
 	FAILS(mq_receive(q, b, 8, 0), EAGAIN);
 }
 
+static void executable_memfd(void) {
+	static char program[1 << 20];
+	int fd = OK(memfd_create("true", 0)), how;
+	OK(write(fd, program, OK(read(OK(open("/bin/true", O_RDONLY)), program, sizeof program))));
+	await_cuts();
+	if (!OK(fork())) fexecve(fd, (char *[]){"true", 0}, environ), _exit(1);
+	CHECK(wait(&how) > 0 && how == 0);
+}
+
 static void dead_process(void) {
 	char path[64], b[8];
 	child k = fork_child();
@@ -305,6 +314,6 @@ static void refusals(void) {
 	checkpoint();
 }
 
-SCENARIOS(S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(dead_process), S(deleted), S(deleted_shm),
+SCENARIOS(S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
 	S(deleted_system), S(other_link), S(tmpfiles), S(removed_directory), S(system_files), S(locks), S(leases), S(owners),
 	S(pipes), S(fifos), S(in_flight))
