@@ -100,8 +100,14 @@ func measureCuts(b *testing.B, a *enginetest.Actor, out *enginetest.Output) {
 	figures := map[string][]float64{}
 	cut := func(prefix string) {
 		began := time.Now()
-		c, err := a.TryCut(engine.CutOptions{}, false)
+		release := func() {}
+		c, err := a.TryCut(engine.CutOptions{Before: func(ctx context.Context) (err error) {
+			release()
+			release, err = a.Volume.Prepare(ctx)
+			return err
+		}}, false)
 		check(b, err)
+		release()
 		took := time.Since(began)
 		a.Stage.Committed()
 		time.Sleep(5*time.Second - time.Since(began))

@@ -38,13 +38,18 @@ var advice = []struct {
 // outside the saved mappings. System V segments must exist. The processes are
 // tracked afterwards, so the next cut stages only what changes.
 func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*tracee.Process, opener *fileref.Opener, src page.Source) error {
+	estate := t.estate
+	t.estate.shares, t.estate.mapped = nil, nil
+	if err := estate.leave(); err != nil {
+		return err
+	}
 	spaces := make([]*space, len(state.Spaces))
 	err := each(len(spaces), func(i int) (err error) {
 		as := &state.Spaces[i]
 		if len(as.Pids) == 0 || procs[as.Pids[0]] == nil {
 			return fmt.Errorf("address space %s has no process", as.Space)
 		}
-		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], opener: opener}
+		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], opener: opener, inherited: estate.shares[as]}
 		if spaces[i], err = r.restore(ctx, state.VDSO, src.Space(as.Space)); err != nil {
 			return fmt.Errorf("memory of pid %d: %w", as.Pids[0], err)
 		}
@@ -61,8 +66,9 @@ func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*trac
 // A restorer rebuilds one address space.
 type restorer struct {
 	*AddressSpace
-	proc   *tracee.Process
-	opener *fileref.Opener
+	proc      *tracee.Process
+	opener    *fileref.Opener
+	inherited share
 	// spare is a large range of addresses that nothing uses.
 	spare page.Range
 }
@@ -89,7 +95,7 @@ func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space)
 	return s, nil
 }
 
-// clear unmaps what the process inherited, and puts the vDSO in its place.
+// clear unmaps what the process has of init's, and puts the vDSO in its place.
 func (r *restorer) clear(vdso []byte) error {
 	vmas, err := readMaps(r.proc.Path("maps"))
 	if err != nil {
@@ -105,7 +111,7 @@ func (r *restorer) clear(vdso []byte) error {
 			kernels = append(kernels, v.Mapping)
 		}
 	}
-	keep := scratch.Union(spans(kernels, nil))
+	keep := scratch.Union(spans(kernels, nil)).Union(r.inherited.mappings)
 	for _, gap := range (page.Ranges{everywhere}).Subtract(saved.Union(keep)) {
 		if gap.Len() > r.spare.Len() {
 			r.spare = gap
@@ -221,7 +227,7 @@ func (r *restorer) mapAll() error {
 			if m.File != 0 {
 				fd = fds[index[m.request()]]
 			}
-			s.mapOne(&m, fd)
+			s.mapOne(&m, fd, m.Kind == Segment || m.meets(r.inherited.mappings))
 		}
 		for _, fd := range fds {
 			s.Add("close", unix.SYS_CLOSE, fd)
@@ -235,7 +241,8 @@ func (r *restorer) mapAll() error {
 	return nil
 }
 
-func (p *plan) mapOne(m *Mapping, fd int) {
+// mapOne makes a mapping, or adapts one that exists.
+func (p *plan) mapOne(m *Mapping, fd int, exists bool) {
 	size := m.End - m.Start
 	flags := unix.MAP_FIXED
 	for flag, bit := range map[Flags]int{GrowsDown: unix.MAP_GROWSDOWN, NoReserve: unix.MAP_NORESERVE} {
@@ -255,8 +262,8 @@ func (p *plan) mapOne(m *Mapping, fd int) {
 	default:
 		flags |= unix.MAP_PRIVATE | unix.MAP_ANONYMOUS
 	}
-	if m.Kind == Segment {
-		p.add("protect", m.Start, unix.SYS_MPROTECT, m.Start, size, m.Prot)
+	if exists {
+		p.add("protect", m.Start, unix.SYS_MPROTECT, m.Start, size, m.firstProt())
 	} else {
 		p.add("map", m.Start, unix.SYS_MMAP, m.Start, size, m.firstProt(), flags, fd, m.Offset)
 	}
@@ -279,7 +286,7 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 	}
 	inFiles := s.saved.Intersect(spans(r.Mappings, func(m *Mapping) bool { return m.Kind == PrivateFile }))
 	trackable := spans(r.Mappings, func(m *Mapping) bool {
-		return m.Kind == Anonymous && m.Flags&Droppable == 0 || len(inFiles.Intersect(page.Ranges{m.span()})) > 0
+		return m.Kind == Anonymous && m.Flags&Droppable == 0 || m.meets(inFiles)
 	})
 	if stray := s.saved.Subtract(trackable); len(stray) > 0 {
 		return fmt.Errorf("saved page at %#x is in no private mapping", stray[0].Start)
@@ -289,13 +296,23 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 			return fmt.Errorf("track %#x: %w", run.Start, err)
 		}
 	}
-	err := content.Load(ctx, s.saved, func(p []byte, addr uint64) (err error) {
+	var trim plan
+	for _, extra := range r.inherited.pages.Subtract(s.saved) {
+		trim.add("discard", extra.Start, unix.SYS_MADVISE, extra.Start, extra.Len(), unix.MADV_DONTNEED)
+	}
+	if err := trim.run(r.proc, nil); err != nil {
+		return err
+	}
+	err := content.Load(ctx, s.saved.Subtract(r.inherited.own), func(p []byte, addr uint64) (err error) {
 		for len(p) > 0 {
 			m := &r.Mappings[sort.Search(len(r.Mappings), func(i int) bool { return r.Mappings[i].End > addr })]
 			n := min(uint64(len(p)), m.End-addr)
-			if m.Kind == Anonymous {
+			switch {
+			case m.meets(r.inherited.mappings):
+				err = amend(r.proc, p[:n], addr)
+			case m.Kind == Anonymous:
 				err = s.uffd.copy(p[:n], addr)
-			} else {
+			default:
 				_, err = r.proc.WriteAt(p[:n], int64(addr))
 			}
 			if err != nil {
@@ -305,9 +322,9 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 		}
 		return nil
 	})
-	for _, run := range inFiles {
+	for _, run := range inFiles.Union(s.saved.Intersect(r.inherited.mappings)) {
 		if err == nil {
-			_, err = matches(s.pagemap, run, protectWritten(true, 0))
+			_, err = matches(s.pagemap, run, protectWritten(false, 0))
 		}
 	}
 	return err

@@ -1,6 +1,8 @@
 package memory
 
 import (
+	"sort"
+
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/page"
 )
@@ -44,6 +46,11 @@ type Mapping struct {
 }
 
 func (m *Mapping) span() page.Range { return page.Range{Start: m.Start, End: m.End} }
+
+func (m *Mapping) meets(s page.Ranges) bool {
+	i := sort.Search(len(s), func(i int) bool { return s[i].End > m.Start })
+	return i < len(s) && s[i].Start < m.End
+}
 
 // A Kind says what is behind a mapping.
 type Kind uint8

@@ -51,6 +51,7 @@ type Tracker struct {
 	stage  *stage.Stage
 	cgroup *cgroup.Group
 	spaces map[int]*space // by the host pid of one of its processes
+	estate estate         // from Preload to Restore
 }
 
 // NewTracker returns a tracker that knows no address space yet.

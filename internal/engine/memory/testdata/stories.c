@@ -302,14 +302,28 @@ static void after_exec(void) {
 	_exit(0);
 }
 
-// Saving a page that a fork shares must not give either process a copy of its own.
+// Neither saving nor restoring may give a fork its own copy of a page that it shares.
 STORY(keeps_sharing) {
-	char text[4096];
-	filled(32 * MIB, 1);
-	if (fork() == 0) pause();
-	ask("cut");
-	slurp("/proc/self/smaps_rollup", text, sizeof text);
-	CHECK(atol(strstr(text, "Shared_Dirty:") + 13) >= 32 << 10);
+	char text[4096], *p = filled(32 * MIB, 1);
+	int go[2], status;
+	CHECK(pipe(go) == 0 && mprotect(p + 4 * MIB, MIB, PROT_READ) == 0);
+	for (int i = 0; i < 2; i++) {
+		if (fork() > 0) continue;
+		p[i * PAGE] = 2;
+		CHECK(madvise(p + MIB, MIB, MADV_DONTNEED) == 0 && munmap(p + (8 + i) * MIB, MIB) == 0 && read(go[0], text, 1) == 1);
+		CHECK(p[i * PAGE] == 2 && p[!i * PAGE] == 1 && all(p + MIB, MIB, 0) && all(p + 2 * MIB, 6 * MIB, 1) && faults(p + (8 + i) * MIB));
+		_exit(0);
+	}
+	memset(p + 2 * MIB, 3, MIB);
+	CHECK(madvise(p + 3 * MIB, MIB, MADV_DONTNEED) == 0);
+	const char *requests[] = {"cut", "move", "small", "move"};
+	for (int i = 0; i < 4; i++) {
+		ask(requests[i]);
+		slurp("/proc/self/smaps_rollup", text, sizeof text);
+		CHECK(atol(strstr(text, "Shared_Dirty:") + 13) >= 28 << 10);
+	}
+	CHECK(all(p, 2 * MIB, 1) && all(p + 2 * MIB, MIB, 3) && all(p + 3 * MIB, MIB, 0) && all(p + 4 * MIB, 28 * MIB, 1));
+	CHECK(write(go[1], "go", 2) == 2 && wait(&status) > 0 && status == 0 && wait(&status) > 0 && status == 0);
 }
 
 static void *read_directly(void *buf) {

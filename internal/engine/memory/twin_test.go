@@ -1,0 +1,76 @@
+package memory_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// awaitTwin returns the pid of the twin that the pause in progress makes, once it is ready.
+func awaitTwin(a *enginetest.Actor) (int, error) {
+	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
+		orphans, _ := tracee.Children(a.Sandbox.Pid())
+		for _, pid := range orphans {
+			read := func(name string) string {
+				text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))
+				return string(text)
+			}
+			fds, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
+			if maps := read("maps"); read("comm") == "stet-twin\n" && read("oom_score_adj") == "1000\n" && read("cmdline") == "" &&
+				err == nil && len(fds) == 0 && maps != "" && !strings.Contains(maps, "rw-s") {
+				return pid, nil
+			}
+		}
+	}
+	return 0, errors.New("init has no child that holds nothing but private memory")
+}
+
+// The kernel kills the twin first when memory runs out.
+func TestLosingTheTwinCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, memory.Twin, enginetest.CompileC(t, "testdata/stories.c"), "incremental")
+	out.Expect("<<cut>>")
+	attempts := 0
+	_, err := a.TryCut(engine.CutOptions{Hold: true, Stopped: func() error {
+		if attempts++; attempts > 1 {
+			return nil
+		}
+		pid, err := awaitTwin(a)
+		if err != nil {
+			return err
+		}
+		return unix.Kill(pid, unix.SIGKILL)
+	}}, true)
+	check(t, err)
+	compareWithStore(t, a)
+	if left := processes(a); len(left) != 1 {
+		t.Errorf("the actor has the processes %v", left)
+	}
+}
+
+func TestFailedCutsLoseNoPage(t *testing.T) {
+	program := enginetest.CompileC(t, "testdata/churn.c")
+	for name, method := range methods {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, _ := start(t, method, program, "9")
+			planted := errors.New("planted")
+			for range 10 {
+				if _, err := a.TryCut(engine.CutOptions{Stopped: func() error { return planted }}, true); !errors.Is(err, planted) {
+					t.Fatal(err)
+				}
+				answer(t, a, "compare")
+			}
+		})
+	}
+}
