@@ -15,9 +15,10 @@ import (
 
 const (
 	// victim is the worker on which every test starts.
-	victim = "worker-1"
-	// limit bounds each command, and the wait for a restore.
-	limit = 3 * time.Minute
+	victim       = "worker-1"
+	commandLimit = 3 * time.Minute
+	// restoreLimit is what Stet promises.
+	restoreLimit = time.Minute
 )
 
 // A cluster is a local cluster of our own.
@@ -29,7 +30,7 @@ func startCluster(ctx context.Context, program string) (*cluster, error) {
 		return nil, err
 	}
 	c := &cluster{program, dir}
-	if _, err := c.stet(ctx, "up"); err != nil {
+	if _, err := c.stet(ctx, "up", "--port", "0", "--deny", "0.0.0.0/0"); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
 	return c, nil
@@ -43,7 +44,7 @@ func (c *cluster) stop() error {
 }
 
 func (c *cluster) stet(ctx context.Context, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := context.WithTimeout(ctx, commandLimit)
 	defer cancel()
 	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, c.program, args...)
@@ -99,6 +100,18 @@ func (c *cluster) start(ctx context.Context, t *test) error {
 		return err
 	}
 	_, err = c.stet(ctx, append([]string{"run", "--name", t.actor, "--node", victim, "--copy", app, "--"}, t.launch()...)...)
+	if err != nil {
+		return err
+	}
+	// A first node is only a wish, and a test that is not on the victim is never restored.
+	a, err := c.inspect(ctx, t)
+	for deadline := time.Now().Add(restoreLimit); err == nil && a.Node != victim; time.Sleep(time.Second) {
+		// The victim has just been started again, and may not be taking actors yet.
+		if _, err = c.stet(ctx, "move", t.actor, "--to", victim); err == nil || time.Now().After(deadline) {
+			break
+		}
+		a, err = c.inspect(ctx, t)
+	}
 	if err == nil {
 		_, err = c.exec(ctx, t, t.awaitLaunch())
 	}
@@ -139,20 +152,27 @@ func (c *cluster) judge(ctx context.Context, t *test) {
 	}
 }
 
-func (c *cluster) awaitRestore(ctx context.Context, t *test) error {
-	var actor struct {
-		State, Node  string
-		RestoredFrom uint64 `json:"restored_from"`
-		LastError    string `json:"last_error"`
+// An actor is what inspect says of one.
+type actor struct {
+	State, Node  string
+	RestoredFrom uint64 `json:"restored_from"`
+	LastError    string `json:"last_error"`
+}
+
+func (c *cluster) inspect(ctx context.Context, t *test) (a actor, err error) {
+	out, err := c.stet(ctx, "inspect", t.actor, "-o", "json")
+	if err == nil {
+		err = json.Unmarshal([]byte(out), &a)
 	}
-	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
-		out, err := c.stet(ctx, "inspect", t.actor, "-o", "json")
-		if err == nil {
-			err = json.Unmarshal([]byte(out), &actor)
-		}
-		if err != nil || actor.State == "running" && actor.Node != victim && actor.RestoredFrom > 0 {
+	return a, err
+}
+
+func (c *cluster) awaitRestore(ctx context.Context, t *test) (err error) {
+	var a actor
+	for deadline := time.Now().Add(restoreLimit); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
+		if a, err = c.inspect(ctx, t); err != nil || a.State == "running" && a.Node != victim && a.RestoredFrom > 0 {
 			return err
 		}
 	}
-	return fmt.Errorf("not restored: it is %s: %s", actor.State, actor.LastError)
+	return fmt.Errorf("not restored: it is %s: %s", a.State, a.LastError)
 }

@@ -16,6 +16,7 @@ const (
 	passed    verdict = "passed"
 	refused   verdict = "refused"   // a cut failed, said why, and did the test no harm
 	unstarted verdict = "unstarted" // the test cannot run in an actor at all
+	differs   verdict = "differs"   // it failed, as the -differ flag foresaw
 	wrong     verdict = "wrong"
 )
 

@@ -16,11 +16,6 @@ type Tracker struct {
 	blind map[uint64]bool
 }
 
-// Capture is a first cut.
-func Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, passed func(fd int) (ref int, err error)) (*State, error) {
-	return new(Tracker).Capture(sb, procs, socks, passed)
-}
-
 // A capture is one call of Capture.
 type capture struct {
 	*Tracker

@@ -144,7 +144,7 @@ type inetEntry struct {
 	mark            uint32
 }
 
-// foreign reports whether the worker opened a socket that the actor does not hold.
+// foreign reports whether a socket that the actor does not hold is the worker's, or connected to it.
 func (e inetEntry) foreign() bool { return e.inode != 0 || e.mark == OutsideMark }
 
 func inetRequest(family, protocol int) []byte {

@@ -89,6 +89,33 @@ func TestHiddenBytes(t *testing.T) {
 	}
 }
 
+// Linux shows an empty datagram behind others only once. A later cut must not drop it.
+func TestEmptyDatagramIsNotLost(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "unix", "empty_datagram")
+	out.Expect("ready")
+	a.Cut()
+	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); err == nil || !strings.Contains(err.Error(), "empty datagram") {
+		t.Fatalf("got %v, want a cut that fails by name", err)
+	}
+	a.Failover()
+	a.Cut()
+	out.Send("\n")
+	out.ExpectCount("ready", 2)
+	checkBoth(a, out, nil)
+}
+
+func TestInsideLoadDoesNotStarveCuts(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "inet", "own_clients")
+	out.Expect("ready")
+	for range 5 {
+		a.Cut()
+		a.Move()
+	}
+	checkBoth(a, out, nil)
+}
+
 func netNS(t testing.TB, a *enginetest.Actor) *os.File {
 	t.Helper()
 	ns, err := a.Sandbox.NetNS()

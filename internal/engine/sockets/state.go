@@ -4,20 +4,20 @@
 // connection to anything else comes back reset. A restore replays ordinary
 // calls (bind, connect, write, shutdown), so sequence numbers are not kept.
 //
-// Capture takes nothing out of a queue and clears no error. The few reads that
+// A cut takes nothing out of a queue and clears no error. The few reads that
 // need an option changed for a moment run in a process of their own, which
 // changes it back even if the worker dies meanwhile.
 //
 // Linux shows nobody the bytes in a connection that has not been accepted, nor
-// those that a closed socket has yet to send. While there are any, Capture
-// returns an error that wraps tracee.ErrBusy.
+// those that a closed socket has yet to send. While there are any, a cut
+// fails with a *BacklogError.
 package sockets
 
 import "net/netip"
 
 // OutsideMark is the SO_MARK of every socket that the worker opens in an
-// actor's network namespace. It tells a cut, even after that socket has been
-// closed, that the connection leads outside.
+// actor's network namespace. The accepted end inherits it (tcp_fwmark_accept),
+// and so tells a cut that the connection leads outside.
 const OutsideMark = 0x57e7
 
 // A Socket is one of the actor's sockets, as its descriptor tables show it.

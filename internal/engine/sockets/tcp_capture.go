@@ -181,9 +181,14 @@ func (c *capture) saveUnconnected(t *tcpSocket) error {
 }
 
 // saveSingle saves a connection whose other end the actor does not hold.
-func (c *capture) saveSingle(t *tcpSocket) (err error) {
+func (c *capture) saveSingle(t *tcpSocket) error {
+	mark, err := unix.GetsockoptInt(t.fd, unix.SOL_SOCKET, unix.SO_MARK)
+	if err != nil {
+		return err
+	}
 	var peer inetEntry
-	if t.tuple().inside() {
+	outside := !t.tuple().inside() || mark == OutsideMark
+	if !outside {
 		if peer, err = c.findTCP(t.tuple().reverse()); err != nil {
 			return err
 		}
@@ -193,7 +198,7 @@ func (c *capture) saveSingle(t *tcpSocket) (err error) {
 	if t.info, err = tcpInfo(t.fd); err != nil {
 		return err
 	}
-	outside := !t.tuple().inside() || peer.foreign()
+	outside = outside || peer.foreign()
 	unaccepted := !wroteFIN(peer.state) && (peer.state != 0 || t.info.Bytes_received == 0)
 	switch state := t.info.State; {
 	case state == closed:
@@ -256,7 +261,7 @@ func (c *capture) saveClosedClients(held map[tuple]*tcpSocket) error {
 		}
 		for _, e := range entries {
 			client := e.reverse()
-			if e.inode != 0 || e.state != established && e.state != closeWait ||
+			if e.foreign() || e.state != established && e.state != closeWait ||
 				!l.takes(e.local) || !e.inside() || held[client] != nil {
 				continue
 			}

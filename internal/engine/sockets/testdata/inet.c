@@ -217,6 +217,24 @@ static void server(void) {
 	}
 }
 
+// Clients in the actor keep a slow server's queue full of requests.
+static void own_clients(void) {
+	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
+	for (int i = 0; i < 5; i++) {
+		if (fork()) continue;
+		if (i) close(l);
+		for (int fd;; close(fd)) {
+			if (i) fd = dial(SOCK_STREAM, inet("127.0.0.1", 7000)), put(fd, "ping");
+			else fd = take(l), usleep(1000), put(fd, "pong");
+			CHECK(got(fd, i ? "pong" : "ping"));
+		}
+	}
+	close(l);
+	hold();
+	usleep(50000);
+	CHECK(waitpid(-1, 0, WNOHANG) == 0);
+}
+
 static void unaccepted_bytes(void) {
 	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
 	put(dial(SOCK_STREAM, own(l)), "early");
@@ -264,6 +282,6 @@ int main(int argc, char **argv) {
 	if (argc == 4) crowd(atoi(argv[2]), !strcmp(argv[3], "inside"));
 	SCENE(families) SCENE(full_buffers) SCENE(large_backlog) SCENE(corked) SCENE(closing) SCENE(unconnected)
 	SCENE(accept_queue) SCENE(shared_port) SCENE(options) SCENE(datagrams) SCENE(multicast) SCENE(netlink)
-	SCENE(outside) SCENE(server) SCENE(unaccepted_bytes) SCENE(closed_client) SCENE(closed_sender)
+	SCENE(outside) SCENE(server) SCENE(own_clients) SCENE(unaccepted_bytes) SCENE(closed_client) SCENE(closed_sender)
 	return 2;
 }

@@ -188,9 +188,18 @@ static void unaccepted_bytes(void) {
 	CHECK(got(s, "early"));
 }
 
+static void empty_datagram(void) {
+	int s[2];
+	pair(SOCK_DGRAM, s);
+	put(s[0], "a"), put(s[0], ""), put(s[0], "b");
+	hold();
+	CHECK(got(s[1], "a") && got(s[1], "") && got(s[1], "b"));
+	hold();
+}
+
 int main(int argc, char **argv) {
 	CHECK(!chdir("/tmp"));
 	SCENE(full_stream) SCENE(boundaries) SCENE(peek_offset) SCENE(names) SCENE(accept_queue)
-	SCENE(senders) SCENE(credentials) SCENE(in_flight) SCENE(closed_peers) SCENE(unaccepted_bytes)
+	SCENE(senders) SCENE(credentials) SCENE(in_flight) SCENE(closed_peers) SCENE(unaccepted_bytes) SCENE(empty_datagram)
 	return 2;
 }
