@@ -56,6 +56,7 @@ func TestRunLeavesOneActorOrNone(t *testing.T) {
 	c.checkFreed()
 
 	c.nodes["w2"].host.broken.Store(false)
+	refused(t, errOf(c.Run(c.ctx, specOf("a", "agent"), "w1", nil)), connect.CodeFailedPrecondition, "start on w1")
 	a := must(c.Run(c.ctx, specOf("a", "agent"), "w2", archive))(t)
 	equal(t, fmt.Sprint(a.State, " ", a.Node, " ", a.Epoch, a.RestoredFrom), "running w2 1 0")
 	equal(t, c.get(a.Urls[httpPort]+"/seed"), fmt.Sprint(3<<20))

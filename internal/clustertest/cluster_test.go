@@ -61,8 +61,9 @@ type node struct {
 	isolated atomic.Bool
 }
 
-// newCluster starts controllers c1..., workers w1... and the gateway g.
-func newCluster(t testing.TB, controllers, workers int) *cluster {
+// newCluster starts controllers c1..., workers w1... and the gateway g. With
+// endpoints of an etcd, the controllers embed none.
+func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{
@@ -78,7 +79,7 @@ func newCluster(t testing.TB, controllers, workers int) *cluster {
 		name := fmt.Sprint("c", i+1)
 		config := controller.Config{
 			Name: name, Dir: t.TempDir(), Listen: address, Advertise: address, Controllers: c.controllers, Peers: peers,
-			Identity: c.issue(pki.Controller, name),
+			Identity: c.issue(pki.Controller, name), Etcd: controller.Etcd{Endpoints: etcd},
 		}
 		c.add(name, &node{dir: config.Dir, run: func(ctx context.Context) error { return controller.RunOn(ctx, config, c.store) }})
 	}

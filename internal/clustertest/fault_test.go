@@ -3,10 +3,12 @@ package clustertest
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"go.etcd.io/etcd/server/v3/embed"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/blob/blobtest"
@@ -119,6 +121,20 @@ func TestOutagesStopNoActor(t *testing.T) {
 	c.kill(leader) // The wiped one is needed for a quorum.
 	equal(t, c.where("b"), "running on w2 in epoch 1")
 	equal(t, c.get(url+"/count"), fmt.Sprint(count))
+}
+
+func TestControllersShareAnOutsideEtcd(t *testing.T) {
+	t.Parallel()
+	config, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config.Dir, config.LogLevel, config.ListenClientUrls, config.ListenPeerUrls = t.TempDir(), "fatal", anyPort, anyPort
+	config.EnableGRPCGateway = false
+	etcd := must(embed.StartEtcd(config))(t)
+	t.Cleanup(etcd.Close)
+	c := newCluster(t, 2, 2, "http://"+etcd.Clients[0].Addr().String())
+	c.run("a", "w1")
+	_, leader := c.states()
+	c.kill(leader)
+	equal(t, must(c.Move(c.ctx, "a", "w2"))(t).Node, "w2")
 }
 
 func TestIndexIsRebuiltFromTheStore(t *testing.T) {

@@ -38,7 +38,9 @@ func (t *term) command(ctx context.Context, c sched.Command) {
 	var r sched.Result
 	began := time.Now()
 	if c.Address != "" {
-		r = t.commandWorker(ctx, c)
+		if r = t.commandWorker(ctx, c); r.Outcome == sched.Unanswered {
+			r = t.commandWorker(ctx, c) // The first may have met a connection from before a reboot.
+		}
 	} else {
 		r = t.commandStore(ctx, c)
 	}

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -57,7 +58,9 @@ type Etcd struct {
 
 type server struct {
 	Config
-	etcd  *clientv3.Client
+	etcd *clientv3.Client
+	// raft is the embedded etcd, or nil.
+	raft  *etcdserver.EtcdServer
 	store blob.Store
 	repo  *snapshot.Repo
 	// peers and workers are the clients of those roles.

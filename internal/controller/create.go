@@ -19,11 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/spec"
 )
 
-const (
-	maxRequestID = 128
-	// firstTries is how many steps may fail in a row before a new actor is given up.
-	firstTries = 5
-)
+const maxRequestID = 128
 
 // Run implements the API.
 func (t *term) Run(ctx context.Context, req *connect.Request[v1.RunRequest]) (*connect.Response[v1.RunResponse], error) {
@@ -126,7 +122,7 @@ func (t *term) create(ctx context.Context, actor spec.Actor, node, requestID str
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "the request id is too long: use at most %d bytes", maxRequestID)
 	}
 	actor.URLSecret = rand.Text()
-	id, fresh, err := t.reserve(ctx, sched.Record{ID: snapshot.NewID(), Spec: actor, RequestID: requestID, Created: time.Now()}, node)
+	id, fresh, err := t.reserve(ctx, sched.Record{ID: snapshot.NewID(), Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node})
 	if err != nil {
 		return nil, err
 	}
@@ -137,12 +133,12 @@ func (t *term) create(ctx context.Context, actor spec.Actor, node, requestID str
 		if err != nil {
 			return nil, t.undo(ctx, id, fmt.Errorf("create %s: %w", actor.Name, err))
 		}
-		t.do(func(time.Duration) { t.sched.Launch(id, node) })
+		t.do(func(time.Duration) { t.sched.Launch(id) })
 	}
 	// A caller that leaves does not leave behind an actor that can never start.
 	giveUp := false
 	v, err := t.watch(t.ctx, id, func(v sched.View) (bool, error) {
-		giveUp = !v.Started && v.Reason != "" && (v.BadCommand || v.Failures >= firstTries && v.State != sched.StateUnreachable)
+		giveUp = !v.Started && v.Reason != "" && (v.BadCommand || v.Failures >= sched.FirstTries && v.State != sched.StateUnreachable)
 		switch {
 		case giveUp && v.BadCommand:
 			return true, rpc.Errorf(connect.CodeInvalidArgument, "start %s: %s", actor.Name, v.LastError)
@@ -161,7 +157,7 @@ func (t *term) create(ctx context.Context, actor spec.Actor, node, requestID str
 }
 
 // reserve takes a name for r, or returns the actor that the same request has already launched.
-func (t *term) reserve(ctx context.Context, r sched.Record, node string) (id string, fresh bool, err error) {
+func (t *term) reserve(ctx context.Context, r sched.Record) (id string, fresh bool, err error) {
 	if err := t.informed(ctx); err != nil {
 		return "", false, err
 	}
@@ -170,7 +166,7 @@ func (t *term) reserve(ctx context.Context, r sched.Record, node string) (id str
 		taken := false
 		t.do(func(now time.Duration) {
 			if other, taken = t.sched.View(now, t.sched.Lookup(r.Spec.Name)); !taken {
-				if err = t.sched.Room(now, node); err == nil {
+				if err = t.sched.Room(now, r.FirstNode); err == nil {
 					t.sched.Create(r)
 				}
 			}

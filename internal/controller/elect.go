@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -57,41 +58,58 @@ func (s *server) awaitLeader(ctx context.Context) (*leader, error) {
 
 // campaign leads or follows, one term after another.
 func (s *server) campaign(ctx context.Context) error {
-	for {
+	for failures := 0; ; {
 		err := s.oneTerm(ctx)
 		s.setLeader("", nil)
 		if ctx.Err() != nil {
 			return nil
 		}
-		if err != nil {
-			slog.Warn("no leader", "error", err)
-			_ = rpc.Sleep(ctx, 100*time.Millisecond)
+		if err == nil {
+			failures = 0
+			continue
 		}
+		slog.Warn("looking for a leader", "cause", err)
+		_ = rpc.Sleep(ctx, time.Duration(min(failures, 10))*20*time.Millisecond)
+		failures++
 	}
 }
 
 func (s *server) oneTerm(ctx context.Context) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	// With its own etcd, the controller that leads Raft leads all. That takes one
+	// election after a death, where waiting for the key to lapse would add seconds.
+	mayStand, mayDepose := true, false
+	if s.raft != nil {
+		changed := s.raft.LeaderChangedNotify()
+		mayStand = s.raft.Leader() == s.raft.MemberID()
+		mayDepose = mayStand
+		go func() {
+			if await(ctx, changed) == nil {
+				end(errors.New("etcd has a new leader"))
+			}
+		}()
+	}
 	call, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
 	res, err := s.etcd.Get(call, leaderKey)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if len(res.Kvs) == 0 {
+	case len(res.Kvs) == 0 && mayStand:
 		return s.stand(ctx)
-	}
-	kv := res.Kvs[0]
-	if string(kv.Value) == s.Advertise {
-		// It is left from an earlier term, and nobody need wait for it to lapse.
-		_, err := s.etcd.Revoke(call, clientv3.LeaseID(kv.Lease))
+	case len(res.Kvs) == 0:
+	case mayDepose || string(res.Kvs[0].Value) == s.Advertise:
+		_, err := s.etcd.Revoke(call, clientv3.LeaseID(res.Kvs[0].Lease))
 		return err
+	default:
+		s.setLeader(string(res.Kvs[0].Value), nil)
 	}
-	s.setLeader(string(kv.Value), nil)
-	return s.awaitVacancy(ctx, res.Header.Revision)
+	return s.awaitChange(ctx, res.Header.Revision)
 }
 
-// awaitVacancy returns when the leader's key changes after revision.
-func (s *server) awaitVacancy(ctx context.Context, revision int64) error {
+// awaitChange returns when the leader's key changes after revision.
+func (s *server) awaitChange(ctx context.Context, revision int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	res := <-s.etcd.Watch(clientv3.WithRequireLeader(ctx), leaderKey, clientv3.WithRev(revision+1))
@@ -107,6 +125,7 @@ func (s *server) stand(ctx context.Context) error {
 		return err
 	}
 	defer func() {
+		s.setLeader("", nil)
 		ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
 		defer cancel()
 		_, _ = s.etcd.Revoke(ctx, grant.ID) // Otherwise it lapses.
@@ -127,6 +146,7 @@ func (s *server) stand(ctx context.Context) error {
 		}
 		end(errors.New("the leader's place has lapsed"))
 	}()
+	go func() { end(cmp.Or(s.awaitChange(ctx, won.Header.Revision), errors.New("another controller leads"))) }()
 	return s.lead(ctx, won.Header.Revision)
 }
 

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
@@ -47,12 +48,22 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 			return nil, err
 		}
 	}
+	logging := zap.NewProductionConfig()
+	logging.Level, logging.DisableStacktrace = zap.NewAtomicLevelAt(zap.ErrorLevel), true
+	logger, err := logging.Build()
+	if err != nil {
+		return nil, err
+	}
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
 	e, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	// Closing gracefully would wait seconds to hand over Raft's leadership when the peers are stopping too.
-	stop := func() { e.Server.HardStop(); e.Close() }
+	stop := func() {
+		logging.Level.SetLevel(zap.FatalLevel) // Etcd reports its own closing as an error.
+		e.Server.HardStop()                    // Close alone waits seconds for peers that may be stopping too.
+		e.Close()
+	}
 	stopped := errors.New("etcd has stopped: see the log above")
 	select {
 	case <-e.Server.ReadyNotify():
@@ -63,7 +74,7 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 		stop()
 		return nil, ctx.Err()
 	}
-	s.etcd = v3client.New(e.Server)
+	s.etcd, s.raft = v3client.New(e.Server), e.Server
 	group.Go(func() error {
 		select {
 		case <-e.Server.StopNotify():
@@ -103,7 +114,6 @@ func (s *server) etcdConfig() (*embed.Config, error) {
 	}
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "10000"
 	c.StrictReconfigCheck = false // It would refuse Rejoin for the very absence that Rejoin ends.
-	c.LogLevel = "error"
 	return c, nil
 }
 

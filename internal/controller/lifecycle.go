@@ -117,6 +117,9 @@ func (t *term) Move(ctx context.Context, req *connect.Request[v1.MoveRequest]) (
 		}
 		return t.sched.Move(v.ID, req.Msg.Node), nil
 	})
+	if err == nil && req.Msg.Node != "" && a.Node != req.Msg.Node {
+		err = rpc.Errorf(connect.CodeAborted, "%s did not stay on %s, and is %s on %q: see that worker's log", a.Name, req.Msg.Node, a.State, a.Node)
+	}
 	return connect.NewResponse(&v1.MoveResponse{Actor: a}), err
 }
 
@@ -183,7 +186,7 @@ func (t *term) Halt(ctx context.Context, _ *connect.Request[v1.HaltRequest]) (*c
 func (t *term) Wake(ctx context.Context, _ *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
 	pending, err := t.halt(ctx, false, func(v sched.View) (bool, string) {
 		if v.State == sched.StatePending {
-			return v.Failures >= firstTries, v.Reason
+			return v.Failures >= sched.FirstTries, v.Reason
 		}
 		return v.State == sched.StateRunning || v.State == sched.StateSuspended, ""
 	})

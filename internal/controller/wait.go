@@ -118,5 +118,6 @@ func (t *term) request(ctx context.Context, id string, begin func(sched.View) (*
 		}
 		return done, err
 	})
+	t.do(func(time.Duration) { r.Withdraw(); t.notifyLocked(id) })
 	return err
 }

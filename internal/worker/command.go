@@ -115,7 +115,7 @@ func (w *worker) acquire(ctx context.Context, req *v1.StartRequest, self snapsho
 	if err != nil {
 		return head, err
 	}
-	if head.Epoch != req.Epoch || head.Owner != ownerOf(req.From) {
+	if head.Token != req.HeadToken {
 		return head, errStale
 	}
 	w.mu.Lock()
@@ -124,7 +124,7 @@ func (w *worker) acquire(ctx context.Context, req *v1.StartRequest, self snapsho
 	if unused {
 		return head, nil
 	}
-	return w.repo.Takeover(ctx, req.Id, head.Owner, self)
+	return w.repo.Claim(ctx, head, self)
 }
 
 // release gives up a head that has no instance here.

@@ -33,9 +33,12 @@ var errDisplaced = rpc.Errorf(connect.CodeAborted, "someone else has attached to
 // A session has at most one attachment at a time.
 type session struct {
 	Session
-	// attached is held by the attachment, and displace, which running.mu guards, ends the newest.
-	attached sync.Mutex
+	// displace, which running.mu guards, ends the newest attachment.
 	displace context.CancelCauseFunc
+	attached atomic.Int32
+	// reading and writing keep a displaced attachment apart from the next. They
+	// are not held for a send, which a client that has stopped can block for ever.
+	reading, writing sync.Mutex
 	// stopReaper is called once the session is freed.
 	stopReaper context.CancelFunc
 }
@@ -49,13 +52,30 @@ func (r *running) keep(in Session) *session {
 	r.sessions[s.ID()] = s
 	go func() {
 		for _, err := s.Wait(ctx); err == nil && rpc.Sleep(ctx, keepEnded) == nil; {
-			if s.attached.TryLock() {
+			if s.attached.Load() == 0 {
 				r.free(s)
-				s.attached.Unlock()
 			}
 		}
 	}()
 	return s
+}
+
+func (s *session) read(ctx context.Context, p []byte) (n int, stderr bool, err error) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	if ctx.Err() != nil {
+		return 0, false, ctx.Err()
+	}
+	return s.ReadOutput(ctx, p)
+}
+
+func (s *session) write(ctx context.Context, p []byte) (int, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if ctx.Err() != nil {
+		return 0, ctx.Err()
+	}
+	return s.WriteInput(ctx, p)
 }
 
 func (r *running) free(s *session) {
@@ -120,8 +140,8 @@ func (w *worker) Exec(ctx context.Context, stream *execStream) error {
 	s.displace(errDisplaced)
 	s.displace = cancel
 	r.mu.Unlock()
-	s.attached.Lock()
-	defer s.attached.Unlock()
+	s.attached.Add(1)
+	defer s.attached.Add(-1)
 	if start.Terminal != nil {
 		_ = s.Resize(size(start.Terminal)) // What else fails with it is reported.
 	}
@@ -236,7 +256,7 @@ func (a *attachment) copyInput(ctx context.Context, input <-chan *v1.ExecRequest
 			_ = a.session.CloseInput() // It may have been closed before a move.
 			continue
 		}
-		n, err := a.session.WriteInput(ctx, req.GetStdin())
+		n, err := a.session.write(ctx, req.GetStdin())
 		a.queued.Add(-int64(n))
 		if n > 0 && a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_StdinWritten{StdinWritten: uint32(n)}}) != nil || err != nil {
 			return
@@ -246,7 +266,7 @@ func (a *attachment) copyInput(ctx context.Context, input <-chan *v1.ExecRequest
 
 func (a *attachment) copyOutput(ctx context.Context) (exitCode int, _ error) {
 	for buf := make([]byte, outputChunk); ; {
-		n, stderr, err := a.session.ReadOutput(ctx, buf)
+		n, stderr, err := a.session.read(ctx, buf)
 		if n > 0 {
 			res := &v1.ExecResponse{Kind: &v1.ExecResponse_Stdout{Stdout: buf[:n]}}
 			if stderr {

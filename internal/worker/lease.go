@@ -118,7 +118,7 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 	memory := w.memory.Load()
 	req := &v1.RenewRequest{
 		Owner: &v1.Owner{Node: w.Name, Lease: a.Lease}, StoreSeq: a.Seq, Address: w.Advertise,
-		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)),
+		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
 	}
 	w.mu.Lock()
 	if w.known != w.version && w.tenure.lease == a.Lease {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/rpc"
 )
 
@@ -69,6 +70,22 @@ func (w *worker) watchUsage() error {
 		}
 		if err := w.sampleMemory(); err != nil {
 			slog.Warn("cannot sample the load", "error", err)
+		}
+	}
+	return nil
+}
+
+// watchStore keeps the leader from sending actors to a worker that could not restore them.
+func (w *worker) watchStore() error {
+	for pause := lease.TTL; rpc.Sleep(w.ctx, pause) == nil; {
+		ctx, cancel := context.WithTimeout(w.ctx, storeTimeout)
+		_, _, err := lease.Update(ctx, w.store, w.Name, lease.Check{}.Apply)
+		cancel()
+		if away := err != nil; w.storeAway.Swap(away) != away {
+			w.hurry()
+		}
+		if pause = lease.TTL; err != nil {
+			pause = 200 * time.Millisecond
 		}
 	}
 	return nil

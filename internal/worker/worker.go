@@ -62,8 +62,9 @@ type worker struct {
 	controllers *rpc.Controllers
 	control     stetv1connect.ControlServiceClient
 	// news tells the lease's goroutine that the report has changed.
-	news   chan struct{}
-	memory atomic.Pointer[memory]
+	news      chan struct{}
+	memory    atomic.Pointer[memory]
+	storeAway atomic.Bool
 
 	mu      sync.Mutex // Guards the rest.
 	tenure  *tenure
@@ -129,6 +130,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		}
 		group.Go(w.holdLease)
 		group.Go(w.watchUsage)
+		group.Go(w.watchStore)
 		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway), w.handler())
 	})
 	if err := group.Wait(); parent.Err() == nil {

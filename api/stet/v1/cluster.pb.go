@@ -193,7 +193,9 @@ type RenewRequest struct {
 	// The CPU's features and register layout, as JSON. Sent with a report.
 	Features []byte `protobuf:"bytes,7,opt,name=features,proto3" json:"features,omitempty"`
 	// Left out if the leader already has the newest.
-	Report        *Report `protobuf:"bytes,8,opt,name=report,proto3" json:"report,omitempty"`
+	Report *Report `protobuf:"bytes,8,opt,name=report,proto3" json:"report,omitempty"`
+	// The worker's last read of the store failed.
+	StoreAway     bool `protobuf:"varint,9,opt,name=store_away,json=storeAway,proto3" json:"store_away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *RenewRequest) GetReport() *Report {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *RenewRequest) GetStoreAway() bool {
+	if x != nil {
+		return x.StoreAway
+	}
+	return false
 }
 
 type RenewResponse struct {
@@ -404,9 +413,9 @@ type StartRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The worker's own lease.
 	Lease string `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
-	// The head must have this epoch and owner: that lease, one that has ended, or none.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	From          *Owner `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	// The head must still have this token. It names that lease, one that has ended, or none.
+	HeadToken     string `protobuf:"bytes,3,opt,name=head_token,json=headToken,proto3" json:"head_token,omitempty"`
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,18 +464,18 @@ func (x *StartRequest) GetLease() string {
 	return ""
 }
 
+func (x *StartRequest) GetHeadToken() string {
+	if x != nil {
+		return x.HeadToken
+	}
+	return ""
+}
+
 func (x *StartRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
-}
-
-func (x *StartRequest) GetFrom() *Owner {
-	if x != nil {
-		return x.From
-	}
-	return nil
 }
 
 type StopRequest struct {
@@ -1233,7 +1242,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\x93\x02\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xb2\x02\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -1242,7 +1251,9 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x11memory_free_bytes\x18\x05 \x01(\x03R\x0fmemoryFreeBytes\x12\x12\n" +
 	"\x04cpus\x18\x06 \x01(\rR\x04cpus\x12\x1a\n" +
 	"\bfeatures\x18\a \x01(\fR\bfeatures\x12'\n" +
-	"\x06report\x18\b \x01(\v2\x0f.stet.v1.ReportR\x06report\"N\n" +
+	"\x06report\x18\b \x01(\v2\x0f.stet.v1.ReportR\x06report\x12\x1d\n" +
+	"\n" +
+	"store_away\x18\t \x01(\bR\tstoreAway\"N\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\"\xd7\x01\n" +
@@ -1254,12 +1265,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12\x10\n" +
-	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\"n\n" +
+	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\"i\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\"\n" +
-	"\x04from\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x04from\"\xb8\x01\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
+	"\n" +
+	"head_token\x18\x03 \x01(\tR\theadToken\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xb8\x01\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
@@ -1377,43 +1389,42 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
 	20, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	2,  // 3: stet.v1.StartRequest.from:type_name -> stet.v1.Owner
-	2,  // 4: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
-	0,  // 5: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	1,  // 6: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	5,  // 7: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	22, // 8: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	21, // 9: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	16, // 10: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	3,  // 11: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	15, // 12: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	18, // 13: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	11, // 14: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	13, // 15: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	6,  // 16: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	7,  // 17: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	9,  // 18: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	23, // 19: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	24, // 20: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	25, // 21: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	25, // 22: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 23: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	17, // 24: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	19, // 25: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	12, // 26: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	14, // 27: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	8,  // 28: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	8,  // 29: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	10, // 30: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	26, // 31: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	27, // 32: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	28, // 33: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	28, // 34: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	23, // [23:35] is the sub-list for method output_type
-	11, // [11:23] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 3: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
+	0,  // 4: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
+	1,  // 5: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
+	5,  // 6: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	22, // 7: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	21, // 8: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	16, // 9: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	3,  // 10: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	15, // 11: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	18, // 12: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	11, // 13: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	13, // 14: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	6,  // 15: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	7,  // 16: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	9,  // 17: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	23, // 18: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	24, // 19: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	25, // 20: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	25, // 21: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 22: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	17, // 23: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	19, // 24: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	12, // 25: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	14, // 26: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	8,  // 27: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	8,  // 28: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	10, // 29: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	26, // 30: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	27, // 31: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	28, // 32: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	28, // 33: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	22, // [22:34] is the sub-list for method output_type
+	10, // [10:22] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }

@@ -34,12 +34,15 @@ type Record struct {
 	Phase     Phase      `json:"phase"`
 	RequestID string     `json:"request_id,omitempty"`
 	Created   time.Time  `json:"created,omitzero"`
-	// Started says that it has been seen to run.
-	Started bool `json:"started,omitempty"`
+	// FirstNode, if set, is where it is to start. Started says that it has been seen to run.
+	FirstNode string `json:"first_node,omitempty"`
+	Started   bool   `json:"started,omitempty"`
 }
 
 // A Head is what the scheduler needs of an actor's head.
 type Head struct {
+	// Token changes with every write.
+	Token string
 	// Phase is Running, Suspended, Exited or Removed, or empty if there is no head.
 	Phase Phase
 	Epoch uint64
@@ -69,7 +72,6 @@ type actor struct {
 
 	command *Command
 	request *Request
-	prefer  string
 
 	failures   int
 	failedOn   []*node
@@ -157,7 +159,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 	}
 	if t != nil {
 		t.running[a] = struct{}{}
-		a.failures, a.failedOn, a.badCommand, a.prefer, a.startedAt = 0, nil, false, "", s.now
+		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
 		s.hold(a, nil)
 		s.leave(a, nil)
 		if !a.Started && a.Phase == Running {

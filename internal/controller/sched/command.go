@@ -15,7 +15,7 @@ type Kind string
 
 // Commands for the worker at Address.
 const (
-	// Start takes the head from From, if it is still in Epoch, for the lease To, and runs the actor.
+	// Start takes the head from From, if it still has HeadToken, for the lease To, and runs the actor.
 	Start Kind = "start"
 	// Stop saves the instance of Epoch and gives its head to To, which may be nobody.
 	// With no instance, it gives up a head that names the worker.
@@ -32,9 +32,10 @@ const (
 	Read Kind = "read"
 	// Release takes the head from the ended lease From, and leaves it to nobody.
 	Release Kind = "release"
-	// Suspend marks a head that nobody owns as suspended.
+	// Suspend marks a head that nobody owns as suspended. It always writes,
+	// which makes any Start that is still on its way stale.
 	Suspend Kind = "suspend"
-	// Rollback commits Generation again, to a head that nobody owns.
+	// Rollback commits Generation again, to a head that still has HeadToken.
 	Rollback Kind = "rollback"
 	// Bury makes the head a tombstone.
 	Bury Kind = "bury"
@@ -49,6 +50,7 @@ type Command struct {
 	ID, Address       string
 	Epoch, Generation uint64
 	From, To          lease.Owner
+	HeadToken         string
 
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
@@ -89,6 +91,9 @@ func (s *Scheduler) send(a *actor, c Command) {
 	}
 	if c.target != nil {
 		c.To, c.memory = c.target.owner, a.need().memory
+	}
+	if a.head != nil {
+		c.HeadToken = a.head.Token
 	}
 	a.command, a.head = &c, nil
 	s.count(a, 1)
@@ -159,6 +164,7 @@ func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 	}
 	c := s.finish(a)
 	if r.Report != nil && r.Report.Lease == c.worker.owner.Lease {
+		c.worker.node.shunUntil = 0
 		s.report(c.worker, r.Report)
 	}
 	switch r.Outcome {
@@ -190,6 +196,11 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		if a.at == c.worker && a.epoch == c.Epoch {
 			s.locate(a, nil)
 		}
+	case Suspend:
+		if a.Phase == Suspending && a.at == nil {
+			a.request.finish("")
+			s.rest(a, Suspended)
+		}
 	case Rollback:
 		a.request.finish("")
 	case Bury:
@@ -213,7 +224,7 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 	case c.Kind == Start:
 		n := c.worker.node
 		a.failedOn = append(slices.DeleteFunc(a.failedOn, func(o *node) bool { return o == n }), n)
-		a.prefer, a.badCommand, limit = "", r.Outcome == BadCommand, 15*time.Second
+		a.badCommand, limit = r.Outcome == BadCommand, 15*time.Second
 		if a.badCommand {
 			a.lastError = r.Error
 		}

@@ -7,8 +7,12 @@ import (
 	"github.com/stet-run/stet/internal/lease"
 )
 
-// reachable is the age of a worker's last renewal up to which it gets commands.
-const reachable = 2500 * time.Millisecond
+const (
+	// reachable is the age of a worker's last renewal up to which it gets commands.
+	reachable = 2500 * time.Millisecond
+	// remembered is how long a worker that is down stays listed, and cordoned if it is.
+	remembered = 24 * time.Hour
+)
 
 // A NodeRecord is a worker's entry in the index.
 type NodeRecord struct {
@@ -53,6 +57,8 @@ type tenure struct {
 type Capacity struct {
 	Memory, MemoryFree int64
 	CPUs               int
+	// StoreAway says that it cannot reach the store.
+	StoreAway bool
 }
 
 // A Renewal is a worker's request to extend its lease.
@@ -86,8 +92,20 @@ func (s *Scheduler) node(name string) *node {
 	if n == nil {
 		n = &node{NodeRecord: NodeRecord{Name: name}, left: actorSet{}}
 		s.nodes[name], s.nodeList = n, append(s.nodeList, n)
+		s.expiry.Set(n, s.now+remembered)
 	}
 	return n
+}
+
+// expireNodes forgets the workers that have long been down.
+func (s *Scheduler) expireNodes() {
+	for n, ok := s.expiry.Pop(s.now); ok; n, ok = s.expiry.Pop(s.now) {
+		if len(n.tenures) == 0 {
+			delete(s.nodes, n.Name)
+			s.nodeList = slices.DeleteFunc(s.nodeList, func(o *node) bool { return o == n })
+			s.write(Write{Node: &n.NodeRecord, Delete: true})
+		}
+	}
 }
 
 func (s *Scheduler) tenure(o lease.Owner) *tenure {
@@ -117,6 +135,9 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	}
 	t := s.tenure(r.Owner)
 	n, answered := t.node, s.answers(t)
+	if n.current != t {
+		n.shunUntil = 0
+	}
 	t.heard, n.current, n.Capacity, n.revokes = now, t, r.Capacity, 0
 	if n.Address != r.Address {
 		n.Address = r.Address
@@ -204,6 +225,7 @@ func (s *Scheduler) tickLeases() {
 // end frees every actor that waited for a lease.
 func (s *Scheduler) end(t *tenure) {
 	t.node.tenures = slices.DeleteFunc(t.node.tenures, func(o *tenure) bool { return o == t })
+	s.expiry.Set(t.node, s.now+remembered)
 	for _, a := range t.involved.sorted() {
 		if a.command.worker == t {
 			s.abandon(a)

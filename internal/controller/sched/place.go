@@ -28,13 +28,12 @@ type need struct {
 	memory   int64
 	features string
 	// not is the worker that it is leaving.
-	not    *node
-	avoid  []*node
-	prefer string
+	not   *node
+	avoid []*node
 }
 
 func (a *actor) need() need {
-	n := need{memory: max(a.memory, leastMemory), avoid: a.failedOn, prefer: a.prefer}
+	n := need{memory: max(a.memory, leastMemory), avoid: a.failedOn}
 	if a.at != nil {
 		n.features, n.not = a.at.node.features, a.at.node
 	} else if a.head != nil {
@@ -46,7 +45,7 @@ func (a *actor) need() need {
 // misfit says why a worker cannot take an actor, or returns "".
 func (s *Scheduler) misfit(n *node, need need) string {
 	switch {
-	case n == need.not:
+	case n == need.not && !n.Cordoned:
 		return "already runs it"
 	case len(n.tenures) == 0:
 		return "is down"
@@ -54,6 +53,11 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "does not answer"
 	case n.Cordoned:
 		return "is cordoned"
+	// An actor that runs has much to lose on a doubtful worker. One that does not may as well try.
+	case need.not != nil && n.StoreAway:
+		return "cannot reach the store"
+	case need.not != nil && s.now < n.shunUntil:
+		return "has left a command unanswered"
 	case n.MemoryFree-n.incomingMemory-n.Memory/50 < need.memory:
 		return "has too little free memory"
 	}
@@ -69,7 +73,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 func (s *Scheduler) cost(n *node, need need) float64 {
 	cost := float64(n.memory+n.incomingMemory)/float64(max(n.Memory, 1)) + n.cpu/float64(max(n.CPUs, 1)) +
 		0.01*float64(len(n.current.running)+3*n.incoming)
-	if s.now < n.shunUntil {
+	if s.now < n.shunUntil || n.StoreAway {
 		cost += 1000
 	}
 	// The longer ago it failed there, the sooner it may try again.
@@ -78,13 +82,10 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 
 // place chooses a worker, or says why none fits.
 func (s *Scheduler) place(need need) (*node, error) {
-	if n := s.nodes[need.prefer]; n != nil && s.misfit(n, need) == "" {
-		return n, nil
-	}
 	if len(s.nodeList) == 0 {
 		return nil, errors.New("no worker has joined: start one")
 	}
-	if known := s.noRoom[need.features]; s.now < known.until && need.memory >= known.memory {
+	if known := s.noRoom[need.features]; need.not == nil && s.now < known.until && need.memory >= known.memory {
 		return nil, known.reason
 	}
 	var best *node
@@ -102,7 +103,7 @@ func (s *Scheduler) place(need need) (*node, error) {
 		return best, nil
 	}
 	reason := s.explain(need)
-	if need.not == nil || need.not.Cordoned {
+	if need.not == nil {
 		s.noRoom[need.features] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
 	}
 	return nil, reason
@@ -112,9 +113,6 @@ func (s *Scheduler) place(need need) (*node, error) {
 func (s *Scheduler) explain(need need) error {
 	names := map[string][]string{}
 	for _, n := range s.nodeList {
-		if n.Cordoned && n == need.not {
-			need.not = nil
-		}
 		why := s.misfit(n, need)
 		names[why] = append(names[why], n.Name)
 	}

@@ -66,6 +66,9 @@ func (s *Scheduler) wantsRest(a *actor) bool {
 // steer stops or moves a running actor, if that is wished.
 func (s *Scheduler) steer(a *actor) {
 	t, n := a.at, a.at.node
+	if a.Phase == Suspended {
+		s.setPhase(a, Suspending)
+	}
 	if r := a.request; r.is(move) && (r.node == n.Name || r.sent && r.epoch != a.epoch) {
 		r.finish("")
 	}
@@ -123,16 +126,13 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 	case h.Phase == Exited:
 		a.request.finish("it has exited")
 		s.rest(a, Exited)
-	case a.Phase == Suspending && h.Phase == Running:
-		s.send(a, Command{Kind: Suspend})
 	case a.Phase == Suspending:
-		a.request.finish("")
-		s.rest(a, Suspended)
+		s.send(a, Command{Kind: Suspend})
 	case s.halted:
 		a.request.finish("the cluster is halted")
 		s.rest(a, Running)
 	default:
-		to, err := s.place(a.need())
+		to, err := s.placeOn(a.firstNode(), a.need())
 		if err != nil {
 			s.stall(a, err.Error())
 			a.head = h // A stale one is found out when it is used.
@@ -140,6 +140,17 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		}
 		s.send(a, Command{Kind: Start, Epoch: h.Epoch, From: h.Owner, worker: to.current, target: to.current})
 	}
+}
+
+// FirstTries is how many steps of a new actor may fail in a row before its creator should give it up.
+const FirstTries = 6
+
+// firstNode returns the node that a new actor insists on, until it is plain that its creator has gone.
+func (a *actor) firstNode() string {
+	if a.Started || a.failures > FirstTries+2 {
+		return ""
+	}
+	return a.FirstNode
 }
 
 func (s *Scheduler) rest(a *actor, p Phase) {

@@ -30,6 +30,13 @@ type Request struct {
 // Result reports whether the request is over, and why if it failed.
 func (r *Request) Result() (done bool, err error) { return r.done, r.err }
 
+// Withdraw ends a move that nobody waits for, which could otherwise wait for ever. R may be nil.
+func (r *Request) Withdraw() {
+	if r.is(move) {
+		r.finish("it was withdrawn")
+	}
+}
+
 func (r *Request) is(kind requestKind) bool { return r != nil && !r.done && r.kind == kind }
 
 func (r *Request) finish(failure string) {
@@ -58,10 +65,9 @@ func (s *Scheduler) Create(r Record) {
 	s.setPhase(a, Creating)
 }
 
-// Launch runs an actor whose head has been written, on node if that fits.
-func (s *Scheduler) Launch(id, node string) {
+// Launch runs an actor whose head has been written.
+func (s *Scheduler) Launch(id string) {
 	if a := s.actors[id]; a != nil && a.Phase == Creating {
-		a.prefer = node
 		s.setPhase(a, Running)
 	}
 }

@@ -84,6 +84,7 @@ type Scheduler struct {
 
 	nodes    map[string]*node
 	nodeList []*node
+	expiry   timers.Queue[*node]
 	terms    map[lease.Owner]*tenure
 	// awaited holds the listed leases that have not reported in this term.
 	awaited map[lease.Owner]bool
@@ -140,7 +141,7 @@ func (s *Scheduler) Next() time.Duration {
 	if !s.Warm() {
 		return min(s.warmAt, s.grantor.Next())
 	}
-	return min(s.timers.Next(), s.grantor.Next())
+	return min(s.timers.Next(), s.grantor.Next(), s.expiry.Next())
 }
 
 // Ready lets time pass and returns what is to be done.
@@ -150,6 +151,7 @@ func (s *Scheduler) Ready(now time.Duration) Ready {
 		clear(s.awaited)
 	}
 	s.tickLeases()
+	s.expireNodes()
 	if s.Warm() {
 		for a, ok := s.timers.Pop(now); ok; a, ok = s.timers.Pop(now) {
 			s.touch(a)

@@ -166,6 +166,9 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		}
 		v.Remaining, v.Empty = len(remaining), known && len(remaining) == 0
 	}
+	if s.answers(n.current) && n.StoreAway {
+		v.Reason = "it cannot reach the store"
+	}
 	switch {
 	case !open:
 		v.State = "down"

@@ -79,14 +79,14 @@ func (r *run) start(c sched.Command, old *instance, done func(sched.Outcome)) {
 		switch {
 		case !ok:
 			done(sched.Failed)
-		case h.Epoch != c.Epoch || h.Owner != c.From:
+		case h.Token != c.HeadToken:
 			done(sched.Stale)
 		case h.Owner == self && h.Epoch > r.spent[c.ID]:
 			restore(h.Head, sched.Done)
 		default:
 			r.store.swap(c.ID, func(h *sched.Head) bool {
 				h.Needs = r.Features
-				return takeover(c.From, self)(h)
+				return h.Token == c.HeadToken && takeover(c.From, self)(h)
 			}, restore)
 		}
 	})
@@ -96,7 +96,7 @@ func (r *run) handOver(in *instance, to lease.Owner, done func(sched.Outcome)) {
 	in.leaving = true
 	r.store.swap(in.id, func(h *sched.Head) bool {
 		ours := h.Epoch == in.epoch && h.Owner.Node == r.Name
-		if h.Epoch, h.Owner = h.Epoch+1, to; to == (lease.Owner{}) {
+		if hand(h, to); to == (lease.Owner{}) {
 			h.Phase = sched.Suspended
 		}
 		return ours

@@ -105,10 +105,10 @@ func (s *Sim) Do(f func(*sched.Scheduler)) {
 func (s *Sim) Create(name, node string) {
 	s.Do(func(sc *sched.Scheduler) {
 		actor, l := spec.Actor{Name: name}, s.leader
-		sc.Create(sched.Record{ID: name, Spec: actor})
+		sc.Create(sched.Record{ID: name, Spec: actor, FirstNode: node})
 		l.pending = append(l.pending, func() {
 			s.put(name, head{Head: sched.Head{Phase: sched.Running, Spec: actor}})
-			sc.Launch(name, node)
+			sc.Launch(name)
 			l.step()
 		})
 	})
@@ -212,7 +212,7 @@ func (l *leader) command(c sched.Command) {
 		swap(takeover(c.From, lease.Owner{}))
 	case sched.Suspend, sched.Rollback:
 		swap(func(h *sched.Head) bool {
-			ok := unowned(h) && (c.Kind == sched.Rollback || h.Phase != sched.Exited)
+			ok := unowned(h) && (c.Kind == sched.Rollback && h.Token == c.HeadToken || c.Kind == sched.Suspend && h.Phase != sched.Exited)
 			h.Phase = sched.Suspended
 			return ok
 		})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/stet-run/stet/internal/controller/sched"
@@ -96,7 +97,7 @@ func (s *Sim) put(id string, h head) bool {
 	if old.version != h.version {
 		return false
 	}
-	if h.Epoch != old.Epoch {
+	if h.Epoch != old.Epoch || h.Owner.Node != old.Owner.Node && h.Phase != sched.Removed {
 		for _, in := range s.instances[id] {
 			if in.live() {
 				s.violate("%s was taken from %s, where it may still run", id, in.worker.Name)
@@ -107,6 +108,7 @@ func (s *Sim) put(id string, h head) bool {
 		}
 	}
 	h.version++
+	h.Token = strconv.Itoa(h.version)
 	s.heads[id] = &h
 	return true
 }
@@ -117,7 +119,13 @@ func takeover(from, to lease.Owner) func(*sched.Head) bool {
 		if h.Owner != from || h.Phase != sched.Running && h.Phase != sched.Suspended {
 			return false
 		}
-		h.Epoch, h.Owner, h.Phase = h.Epoch+1, to, sched.Running
+		hand(h, to)
 		return true
+	}
+}
+
+func hand(h *sched.Head, to lease.Owner) {
+	if h.Owner, h.Phase = to, sched.Running; to != (lease.Owner{}) {
+		h.Epoch++
 	}
 }

@@ -50,6 +50,8 @@ func play(t *testing.T, s *Sim, words []string) {
 		w.ControllersCutUntil, w.StoreCutUntil = s.now+d, s.now+d
 	case "cut-controllers":
 		w.ControllersCutUntil = s.now + d
+	case "cut-store":
+		w.StoreCutUntil = s.now + d
 	case "restores":
 		s.RestoreFailures = map[string]float64{"fail": 1}[name]
 	case "lose-index":
@@ -67,7 +69,11 @@ func play(t *testing.T, s *Sim, words []string) {
 			s.tracef("%s", strings.TrimSpace(fmt.Sprintf("%s is %s with %v %s", name, v.State, w.Actors(), v.Reason)))
 			return
 		}
-		v, _ := s.leader.sched.View(s.now, name)
+		v, ok := s.leader.sched.View(s.now, name)
+		if !ok {
+			s.tracef("%s is unknown", name)
+			return
+		}
 		s.tracef("%s", strings.TrimSpace(fmt.Sprintf("%s is %s and runs on %v %s", name, v.State, s.Running(name), v.Reason)))
 	default:
 		t.Fatalf("unknown verb %q", verb)

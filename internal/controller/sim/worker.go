@@ -121,8 +121,10 @@ func (w *Worker) Break(id string) {
 // Exit ends an actor's program.
 func (w *Worker) Exit(id string) {
 	if in, h := w.instances[id], w.sim.heads[id]; in != nil && in.live() && h.Phase == sched.Running {
-		h.Phase, h.Owner, h.version = sched.Exited, lease.Owner{}, h.version+1
 		w.drop(id)
+		exited := *h
+		exited.Phase, exited.Owner = sched.Exited, lease.Owner{}
+		w.sim.put(id, exited)
 	}
 }
 
@@ -134,8 +136,8 @@ func (w *Worker) drop(id string) {
 
 // checkThaw is called when an instance may have begun to run.
 func (s *Sim) checkThaw(in *instance) {
-	if in.live() && s.heads[in.id].Epoch != in.epoch {
-		s.violate("%s runs on %s in epoch %d, and its head is in epoch %d", in.id, in.worker.Name, in.epoch, s.heads[in.id].Epoch)
+	if h := s.heads[in.id]; in.live() && h.Phase != sched.Removed && (h.Epoch != in.epoch || h.Owner.Node != in.worker.Name) {
+		s.violate("%s runs on %s in epoch %d, and its head names %q in epoch %d", in.id, in.worker.Name, in.epoch, h.Owner.Node, h.Epoch)
 	}
 }
 
@@ -178,7 +180,7 @@ func (r *run) renew(a lease.Attempt) {
 	}
 	req := sched.Renewal{
 		Owner: r.owner(), Seq: a.Seq, Address: r.Name, Features: r.Features,
-		Capacity: sched.Capacity{Memory: r.Memory, MemoryFree: r.Memory - int64(len(r.instances))*ActorMemory, CPUs: 64},
+		Capacity: sched.Capacity{Memory: r.Memory, MemoryFree: r.Memory - int64(len(r.instances))*ActorMemory, CPUs: 64, StoreAway: r.sim.now < r.StoreCutUntil},
 	}
 	if r.known != r.version {
 		req.Report = r.report()
