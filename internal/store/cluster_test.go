@@ -314,7 +314,7 @@ func (c *cluster) waitReady(nodes ...int) {
 // content returns bytes that depend on the seed alone.
 func content(seed, size int) []byte {
 	data := make([]byte, size)
-	rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(data)
+	must(rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(data))
 	return data
 }
 

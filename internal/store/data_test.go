@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -221,6 +222,34 @@ func TestFullDisks(t *testing.T) {
 	full[1].Store(false)
 	c.waitReady()
 	c.waitBlobs(3*3, 0, 1, 2)
+}
+
+// Something else takes the reserve too, on every node.
+func TestMetadataWaitsForSpace(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var full atomic.Bool
+	defer full.Store(false)
+	for i, n := range c.nodes {
+		n.env.fs = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		c.start(i)
+	}
+	c.waitReady()
+	objects := c.fill(0, "before", 6)
+	full.Store(true)
+	for _, size := range []int{100, 100_000} {
+		if _, err := c.nodes[0].s3.Put(t.Context(), "during", content(1, size), blob.Condition{}); err == nil {
+			t.Errorf("%d bytes were acknowledged without being written", size)
+		}
+	}
+	full.Store(false)
+	c.fill(1, "after", 6)
+	c.expect(2, objects)
 }
 
 func TestHungDiskStallsNoOtherNode(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/record"
@@ -96,19 +95,3 @@ func hasAside(disk vfs.FS, dir string) bool {
 	_, err := disk.Stat(path.Join(dir, asideDir))
 	return !errors.Is(err, fs.ErrNotExist)
 }
-
-// A privateFS creates files that only their owner can read.
-type privateFS struct{ vfs.FS }
-
-func (p privateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := p.FS.Create(name, category)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Fchmod(int(f.Fd()), 0o600); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
-}
-
-func (p privateFS) Unwrap() vfs.FS { return p.FS }

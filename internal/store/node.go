@@ -73,7 +73,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	defer n.client.Close()
 	n.ctx, n.fail = context.WithCancelCause(ctx)
 	defer n.fail(nil)
-	if n.db, err = openDB(cfg, env.fs, n.fail); err != nil {
+	if n.db, err = openDB(cfg, patientFS{env.fs, ctx, cfg.Log}, n.fail); err != nil {
 		return fmt.Errorf("open %s: %w", cfg.Dir, errors.Join(err, context.Cause(n.ctx)))
 	}
 	defer func() { err = errors.Join(err, n.db.Close()) }()
@@ -82,7 +82,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	}
 	defer n.shutDown()
 
-	calls := http.NewServeMux()
+	calls := newMux()
 	calls.Handle(helloPath, storesOnly(peer.Handle(n.serveHello)))
 	calls.Handle(statusPath, peer.Handle(n.serveStatus))
 	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin), calls); err != nil {
@@ -138,7 +138,7 @@ func (n *node) assemble() error {
 
 // start takes part in Raft only after each peer that answers has vouched for the disk.
 func (n *node) start(calls *http.ServeMux) {
-	peers := http.NewServeMux()
+	peers := newMux()
 	peers.Handle(pingPath, peer.Handle(n.servePing))
 	calls.Handle("/peer/", storesOnly(n.mesh.Guard(peers)))
 	n.rosterMu.Lock()
@@ -198,6 +198,15 @@ func (n *node) listen(addr string, conf *tls.Config, handler http.Handler) error
 	context.AfterFunc(n.ctx, func() { server.Close() })
 	n.servers.Go(func() { n.fail(server.Serve(tls.NewListener(l, conf))) })
 	return nil
+}
+
+// newMux returns a mux whose calls are added as the node becomes able to serve them.
+func newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		peer.Refuse(w, "the node is starting, or does not know this call", http.StatusServiceUnavailable)
+	})
+	return mux
 }
 
 func storesOnly(next http.Handler) http.Handler {

@@ -35,8 +35,9 @@ const (
 
 // A Condition guards a change of a key. The zero value allows any.
 type Condition struct {
-	Absent bool   `cbor:"1,keyasint,omitempty"`
-	ETag   string `cbor:"2,keyasint,omitempty"` // "*" matches any object
+	Absent  bool   `cbor:"1,keyasint,omitempty"`
+	ETag    string `cbor:"2,keyasint,omitempty"` // "*" matches any object
+	NotETag string `cbor:"3,keyasint,omitempty"`
 }
 
 // A Part is one entry of a request to complete an upload.
@@ -252,7 +253,8 @@ func (t *Txn) check(c *Command) (Object, Code) {
 	switch want := c.Condition; {
 	case want.ETag != "" && !found:
 		return old, ErrNotFound
-	case want.Absent && found, want.ETag != "" && want.ETag != "*" && want.ETag != old.ETag:
+	case found && (want.Absent || want.NotETag != "" && want.NotETag == old.ETag),
+		want.ETag != "" && want.ETag != "*" && want.ETag != old.ETag:
 		return old, ErrPrecondition
 	}
 	return old, 0

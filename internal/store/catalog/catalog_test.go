@@ -66,8 +66,9 @@ func TestRepeatsHaveNoEffectAndTheFirstResult(t *testing.T) {
 				c := blobPut(ticket(1, n), ticket(1, n+1), 1, 2)
 				c.Oldest, c.Object.ETag = oldest, fmt.Sprint(n)
 				c.Op = rapid.SampledFrom([]Op{Put, Put, Delete}).Draw(t, "op")
-				c.Condition = rapid.SampledFrom([]Condition{{}, {Absent: true}, {ETag: held}, {ETag: "other"}}).Draw(t, "condition")
-				allowed := (!c.Condition.Absent || held == "") && (c.Condition.ETag == "" || c.Condition.ETag == held)
+				c.Condition = rapid.SampledFrom([]Condition{{}, {Absent: true}, {ETag: held}, {ETag: "other"}, {NotETag: held}, {NotETag: "other"}}).Draw(t, "condition")
+				allowed := (!c.Condition.Absent || held == "") && (c.Condition.ETag == "" || c.Condition.ETag == held) &&
+					(held == "" || c.Condition.NotETag != held)
 				code, _ := s.apply(0, c)
 				if allowed != (code == 0) {
 					t.Fatalf("%+v on %q: %v", c.Condition, held, code)
@@ -115,7 +116,9 @@ func TestVoidBlobIsNeverCommitted(t *testing.T) {
 		"restarted":     {Command{Ticket: ticket(2, 1), Op: Delete}, true},
 	} {
 		s := state{db.NewIndexedBatch()}
-		s.apply(0, test.before)
+		if code, _ := s.apply(0, test.before); code != 0 {
+			t.Fatal(code)
+		}
 		void := must(s.view(0).Void(blob))
 		code, _ := s.apply(0, blobPut(ticket(1, 6), blob, 1, 2))
 		if void != test.void || void == (code == 0) || void == must(s.view(0).Needs(blob)) {
@@ -147,7 +150,9 @@ func TestMergedPagesListEverythingOnce(t *testing.T) {
 		want := map[string]bool{}
 		for n, name := range rapid.SliceOfN(text(5), 0, 60).Draw(t, "names") {
 			key := "o" + name
-			s.apply(GroupOf(key, groups), Command{Ticket: ticket(1, uint64(n)), Op: Put, Key: key})
+			if code, _ := s.apply(GroupOf(key, groups), Command{Ticket: ticket(1, uint64(n)), Op: Put, Key: key}); code != 0 {
+				t.Fatal(code)
+			}
 			if rest, ok := strings.CutPrefix(key, q.Prefix); ok {
 				if i := strings.Index(rest, q.Delimiter); q.Delimiter != "" && i >= 0 {
 					key = q.Prefix + rest[:i] + q.Delimiter

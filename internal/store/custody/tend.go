@@ -20,8 +20,8 @@ import (
 
 const (
 	maxRepairs = 16
-	// auditDuty keeps the audits of a large group to a small share of the time.
-	auditDuty = 500
+	// restPerFile keeps the audits of a large group to a small share of the time.
+	restPerFile = 10 * time.Millisecond
 	// scrubRate is how many bytes a second the routine scrub reads.
 	scrubRate = 32 << 20
 )
@@ -34,11 +34,11 @@ func (k *Keeper) tend(ctx context.Context, group int) {
 	// The pause lets copies arrive that were still on their way.
 	for peer.Sleep(ctx, 50*time.Millisecond) {
 		if _, audited := k.Ledger.Missing(group); !audited || time.Now().After(nextAudit) {
-			start := time.Now()
-			if err := k.audit(ctx, group, orphans); err != nil && ctx.Err() == nil {
+			files, err := k.audit(ctx, group, orphans)
+			if err != nil && ctx.Err() == nil {
 				k.Log.Warn("audit failed", "group", group, "err", err)
 			}
-			nextAudit = time.Now().Add(max(k.Pace.Audit, min(auditDuty*time.Since(start), time.Hour)))
+			nextAudit = time.Now().Add(max(k.Pace.Audit, min(time.Duration(files)*restPerFile, time.Hour)))
 		}
 		wait := time.Until(nextAudit)
 		if k.repair(ctx, group) {
@@ -55,14 +55,15 @@ func (k *Keeper) tend(ctx context.Context, group int) {
 }
 
 // audit books the blobs that a group's catalog has and its directory lacks, and deletes
-// those that the catalog will never have. Orphans holds when each doubtful file was first seen.
-func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticket]time.Time) error {
+// those that the catalog will never have. It returns the number of files.
+// Orphans holds when each doubtful file was first seen.
+func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticket]time.Time) (int, error) {
 	var epoch int
 	k.Ledger.with(group, func(a *account) { epoch = a.epoch })
 	// Listing comes first: no file in the list can belong to a replica that is created later.
 	files, err := k.Shelf.List(group)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if k.Host.Report(group).Replica == 0 {
 		k.Ledger.with(group, func(a *account) { clear(a.wanted) })
@@ -71,7 +72,7 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 				k.remove(group, blob)
 			}
 		}
-		return nil
+		return 0, nil
 	}
 	var void []catalog.Ticket
 	doubtful := map[catalog.Ticket]time.Time{}
@@ -100,9 +101,9 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 		return nil
 	})
 	if errors.Is(err, catalog.ErrUnavailable) {
-		return nil // the replica has no state yet; getting one resets its account
+		return 0, nil // the replica has no state yet; getting one resets its account
 	} else if err != nil {
-		return err
+		return 0, err
 	}
 	k.Ledger.with(group, func(a *account) { a.audited = a.epoch == epoch })
 	for _, blob := range void {
@@ -110,7 +111,7 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 	}
 	clear(orphans)
 	maps.Copy(orphans, doubtful)
-	return k.fence(ctx, group, orphans)
+	return len(files), k.fence(ctx, group, orphans)
 }
 
 // fence makes old orphans void, so that the next audit may delete them. Age only picks

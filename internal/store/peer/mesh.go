@@ -6,6 +6,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ import (
 
 const (
 	fromHeader = "Stet-From"
-	fromFormat = "%x %x %x %x %x %x" // store, to, from, run, first stamp, stamp
+	fromFormat = "%x %x %x %x %x %x"
 
 	pingEvery   = 200 * time.Millisecond
 	pingTimeout = time.Second
@@ -170,9 +171,19 @@ func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args a
 	if l == nil {
 		return nil, catalog.ErrUnavailable
 	}
-	// The stamp is read after args were made, so it covers any promise in them.
-	from := fmt.Sprintf(fromFormat, m.cfg.Store, node, m.cfg.Node, m.cfg.Run, m.began, m.cfg.Stamp())
-	resp, err := m.cfg.Client.post(ctx, l.to.Addr, path, http.Header{fromHeader: {from}}, args, stream)
+	req, err := newRequest(ctx, l.to.Addr, path, bytes.NewReader(frame(args)))
+	if err != nil {
+		return nil, err
+	}
+	if len(stream) > 0 {
+		defer lend(req, stream)()
+	}
+	return m.send(l, req)
+}
+
+func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
+	req.Header.Set(fromHeader, fmt.Sprintf(fromFormat, m.cfg.Store, l.to.ID, m.cfg.Node, m.cfg.Run, m.began, m.cfg.Stamp()))
+	resp, err := m.cfg.Client.transport.RoundTrip(req)
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", l.to.Name, err)
 	}
@@ -199,18 +210,28 @@ func (m *Mesh) Call(ctx context.Context, node roster.NodeID, path string, args a
 	return decode(body, reply)
 }
 
+// A caller is what a call says about itself.
+type caller struct {
+	store    uint64
+	to, node roster.NodeID
+	began    uint64 // its stamp when its run began
+	Sighting
+}
+
+func callerOf(r *http.Request) (c caller, err error) {
+	_, err = fmt.Sscanf(r.Header.Get(fromHeader), fromFormat, &c.store, &c.to, &c.node, &c.Run, &c.began, &c.Stamp)
+	return c, err
+}
+
 // Guard lets through the calls that are meant for this node and come from a sound disk.
 func (m *Mesh) Guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var store, began uint64
-		var to, from roster.NodeID
-		var now Sighting
-		_, err := fmt.Sscanf(r.Header.Get(fromHeader), fromFormat, &store, &to, &from, &now.Run, &began, &now.Stamp)
+		from, err := callerOf(r)
 		switch {
-		case err != nil || store != m.cfg.Store || to != m.cfg.Node:
-			http.Error(w, "another node has this address", http.StatusMisdirectedRequest)
-		case !m.cfg.Witness.Vouch(from, began, now):
-			http.Error(w, "the caller's disk has gone back in time", http.StatusGone)
+		case err != nil || from.store != m.cfg.Store || from.to != m.cfg.Node:
+			Refuse(w, "another node has this address", http.StatusMisdirectedRequest)
+		case !m.cfg.Witness.Vouch(from.node, from.began, from.Sighting):
+			Refuse(w, "the caller's disk has gone back in time", http.StatusGone)
 		default:
 			next.ServeHTTP(w, r)
 		}

@@ -18,11 +18,11 @@ import (
 	"github.com/stet-run/stet/internal/store/record"
 )
 
-// A call is a POST whose body is the length of its arguments, the arguments, and any
-// stream. A failure has a status other than 200, and its code in codeHeader or else a text.
+// A call is a POST whose body is a frame of arguments, then any stream.
+// A failure has a status other than 200, and its code in codeHeader or else a text.
 const (
 	codeHeader = "Stet-Code"
-	maxArgs    = 1 << 31
+	maxFrame   = 4 << 30 // a snapshot of a group is one frame
 )
 
 // A DialFunc opens a TCP connection.
@@ -51,7 +51,11 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // Call makes a call and decodes its answer into reply, unless that is nil.
 func (c *Client) Call(ctx context.Context, addr, path string, args, reply any) error {
-	resp, err := c.post(ctx, addr, path, http.Header{}, args, nil)
+	req, err := newRequest(ctx, addr, path, bytes.NewReader(frame(args)))
+	if err != nil {
+		return err
+	}
+	resp, err := c.transport.RoundTrip(req)
 	if err != nil {
 		return err
 	}
@@ -62,27 +66,25 @@ func (c *Client) Call(ctx context.Context, addr, path string, args, reply any) e
 	return decode(resp.Body, reply)
 }
 
-// post does not touch stream after it has returned.
-func (c *Client) post(ctx context.Context, addr, path string, header http.Header, args any, stream []byte) (*http.Response, error) {
-	head := record.Encode(args)
-	head = append(binary.BigEndian.AppendUint32(nil, uint32(len(head))), head...)
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(head))
-	if err != nil {
-		return nil, err
+func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.Request, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, body)
+	if err == nil {
+		// Every call may be repeated, so net/http may resend one that met a dead idle connection.
+		req.Header["Idempotency-Key"] = nil
 	}
-	if len(stream) > 0 {
-		loan := &loan{data: stream}
-		defer loan.end()
-		req.ContentLength += int64(len(stream))
-		req.GetBody = func() (io.ReadCloser, error) {
-			return io.NopCloser(io.MultiReader(bytes.NewReader(head), io.NewSectionReader(loan, 0, int64(len(stream))))), nil
-		}
-		req.Body, _ = req.GetBody()
+	return req, err
+}
+
+// lend appends a stream to a request's body. Nothing touches the stream once end has returned.
+func lend(req *http.Request, stream []byte) (end func()) {
+	l, head := &loan{data: stream}, req.GetBody
+	req.ContentLength += int64(len(stream))
+	req.GetBody = func() (io.ReadCloser, error) {
+		args, err := head()
+		return io.NopCloser(io.MultiReader(args, io.NewSectionReader(l, 0, int64(len(stream))))), err
 	}
-	req.Header = header
-	// Every call may be repeated, so net/http may resend one that met a dead idle connection.
-	req.Header["Idempotency-Key"] = nil
-	return c.transport.RoundTrip(req)
+	req.Body, _ = req.GetBody() // a body in memory cannot fail
+	return l.end
 }
 
 // A loan lends bytes to net/http, which may go on reading a body after the call has failed.
@@ -131,7 +133,7 @@ func Stream[A any](serve func(r *http.Request, args A, w io.Writer) error) http.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var args A
 		out := &answer{w: w}
-		err := readArgs(r, &args)
+		err := readFrame(r.Body, &args)
 		if err == nil {
 			err = serve(r, args, out)
 		}
@@ -142,8 +144,19 @@ func Stream[A any](serve func(r *http.Request, args A, w io.Writer) error) http.
 			w.Header().Set(codeHeader, strconv.Itoa(int(code)))
 			_, _ = io.Copy(io.Discard, r.Body) // a caller that is cut off while it sends never reads why
 		}
-		http.Error(w, err.Error(), http.StatusInternalServerError)
+		if r.ContentLength < 0 {
+			Refuse(w, err.Error(), http.StatusInternalServerError)
+		} else {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
 	})
+}
+
+// Refuse fails a call at once. To keep the connection, net/http would first read the
+// call's stream to its end.
+func Refuse(w http.ResponseWriter, why string, status int) {
+	w.Header().Set("Connection", "close")
+	http.Error(w, why, status)
 }
 
 // Handle returns the handler of a call without streams.
@@ -167,17 +180,23 @@ func (a *answer) Write(p []byte) (int, error) {
 	return a.w.Write(p)
 }
 
-func readArgs(r *http.Request, args any) error {
-	var size uint32
-	if err := binary.Read(r.Body, binary.BigEndian, &size); err != nil {
+func frame(v any) []byte {
+	data := record.Encode(v)
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(data)), uint64(len(data))), data...)
+}
+
+// readFrame returns [io.EOF] only if r has nothing more.
+func readFrame(r io.Reader, v any) error {
+	var size uint64
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
 		return err
 	}
-	if size > maxArgs || int64(size) > r.ContentLength {
-		return fmt.Errorf("arguments of %d bytes", size)
+	if size > maxFrame {
+		return fmt.Errorf("a frame of %d bytes is too large", size)
 	}
 	data := make([]byte, size)
-	if _, err := io.ReadFull(r.Body, data); err != nil {
-		return err
+	if _, err := io.ReadFull(r, data); err != nil {
+		return io.ErrUnexpectedEOF
 	}
-	return record.Decode(data, args)
+	return record.Decode(data, v)
 }

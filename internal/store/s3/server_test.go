@@ -109,7 +109,7 @@ var exchanges = []struct {
 	{"PUT /stet/k", chunked + "6", "5\r\nhello\r\n0\r\nx-amz-checksum-crc32:NhCmhg==\r\n\r\n", 400, "IncompleteBody"},
 	{"PUT /stet/k", chunked + "6000000000", "", 400, "EntityTooLarge"},
 	{"PUT /stet/k", "If-Match:", "hello", 400, "InvalidArgument"},
-	{"PUT /stet/k", `If-None-Match: "tag"`, "hello", 501, "NotImplemented"},
+	{"PUT /stet/k", `If-None-Match: "tag", "other"`, "hello", 400, "InvalidArgument"},
 	{"PUT /stet/k", "X-Amz-Server-Side-Encryption: AES256", "hello", 501, "NotImplemented"},
 	{"PUT /stet/k", "X-Amz-Meta-Big: " + strings.Repeat("x", maxHeaders), "hello", 400, "MetadataTooLarge"},
 	{"PUT /stet/k?acl", "", "hello", 501, "NotImplemented"},

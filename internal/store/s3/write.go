@@ -73,15 +73,15 @@ func randomID() string {
 
 // condition refuses what it cannot honour: an ignored condition would break a caller's fence.
 func (q *request) condition() (c catalog.Condition, err error) {
-	if tags := q.r.Header.Values("If-Match"); len(tags) > 0 {
-		if c.ETag = unquote(tags[0]); len(tags) > 1 || c.ETag == "" || strings.Contains(c.ETag, ",") {
-			return c, invalid("If-Match takes one tag")
+	for name, tag := range map[string]*string{"If-Match": &c.ETag, "If-None-Match": &c.NotETag} {
+		if tags := q.r.Header.Values(name); len(tags) > 0 {
+			if *tag = unquote(tags[0]); len(tags) > 1 || *tag == "" || strings.Contains(*tag, ",") {
+				return c, invalid("on a write, " + name + " takes one tag")
+			}
 		}
 	}
-	if tags := q.r.Header.Values("If-None-Match"); len(tags) > 0 {
-		if c.Absent = true; len(tags) > 1 || unquote(tags[0]) != "*" {
-			return c, unsupported("on a write, any If-None-Match but *")
-		}
+	if c.NotETag == "*" {
+		c.Absent, c.NotETag = true, ""
 	}
 	if q.r.Header.Get("If-Unmodified-Since") != "" {
 		return c, unsupported("on a write, If-Unmodified-Since")

@@ -74,6 +74,8 @@ func (k Key) Verify(r *http.Request, query url.Values, now time.Time) (*Signatur
 		life, late = time.Duration(seconds)*time.Second, ErrExpired
 		credential, headers, s.last = query.Get("X-Amz-Credential"), query.Get("X-Amz-SignedHeaders"), query.Get("X-Amz-Signature")
 		s.time, s.Payload = query.Get("X-Amz-Date"), cmp.Or(s.Payload, Unsigned)
+	} else if query.Has("Signature") { // version 2
+		return nil, ErrMalformed
 	} else {
 		return nil, ErrAnonymous
 	}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/store/peer"
+)
+
+// A privateFS creates files that only their owner can read.
+type privateFS struct{ vfs.FS }
+
+func (p privateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := p.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Fchmod(int(f.Fd()), 0o600); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// A patientFS waits for space on a full disk, where Pebble would end the process. The node
+// then promises nothing until there is room. A failed sync is never repeated: its data may be gone.
+type patientFS struct {
+	vfs.FS
+	ctx context.Context
+	log *slog.Logger
+}
+
+func (p patientFS) persist(try func() error) error {
+	for n := 0; ; n++ {
+		err := try()
+		if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) {
+			return err
+		}
+		if n%600 == 0 {
+			p.log.Error("the disk is full: waiting for space for metadata")
+		}
+		if !peer.Sleep(p.ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func (p patientFS) open(try func() (vfs.File, error)) (f vfs.File, err error) {
+	if err := p.persist(func() error { f, err = try(); return err }); err != nil {
+		return nil, err
+	}
+	return patientFile{f, p}, nil
+}
+
+func (p patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return p.open(func() (vfs.File, error) { return p.FS.Create(name, category) })
+}
+
+func (p patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return p.open(func() (vfs.File, error) { return p.FS.ReuseForWrite(old, name, category) })
+}
+
+type patientFile struct {
+	vfs.File
+	fs patientFS
+}
+
+func (f patientFile) Write(p []byte) (written int, err error) {
+	err = f.fs.persist(func() error {
+		n, err := f.File.Write(p[written:])
+		written += n
+		return err
+	})
+	return written, err
+}
+
+// Preallocate is only a hint, and Write waits for whatever it could not reserve.
+func (f patientFile) Preallocate(offset, length int64) error {
+	_ = f.File.Preallocate(offset, length)
+	return nil
+}
