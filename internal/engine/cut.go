@@ -149,6 +149,9 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	if err == nil && c.Hold {
 		defer func() {
 			if err == nil {
+				err = p.Tidy()
+			}
+			if err == nil {
 				c.hold(p)
 			} else {
 				err = errors.Join(err, p.end(false))

@@ -43,6 +43,9 @@ func (t *Tree) Restore(ctx context.Context, state []byte, src page.Source) error
 	} else {
 		err = t.rebuild(ctx, s, p.Procs[0], src)
 	}
+	if err == nil {
+		err = p.Tidy()
+	}
 	if err != nil {
 		return errors.Join(err, p.end(true))
 	}
@@ -69,6 +72,9 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		return fmt.Errorf("descriptors: %w", err)
 	}
 	defer func() { err = errors.Join(err, descriptors.Close()) }()
+	if err := t.memory.Preload(ctx, s.Memory, init, src); err != nil {
+		return fmt.Errorf("memory: %w", err)
+	}
 	tree, err := task.Build(s.Tasks, init, func(leader *tracee.Process) error {
 		return descriptors.AdoptTerminal(leader, leader.NSPid)
 	})

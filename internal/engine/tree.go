@@ -42,6 +42,7 @@ type Config struct {
 type Tree struct {
 	config  Config
 	initMem *os.File
+	filters int             // The number of the sandbox's own seccomp filters.
 	ctx     context.Context // Ends at Close.
 	cancel  context.CancelCauseFunc
 
@@ -63,12 +64,16 @@ type Tree struct {
 // Attach takes charge of a new sandbox, or of one that has outlived its worker. The
 // first cut then holds everything, unless a restore comes before it.
 func Attach(c Config) (*Tree, error) {
+	init, err := tracee.ReadStatus(c.Sandbox.Pid())
+	if err != nil {
+		return nil, sandbox.ErrGone
+	}
 	mem, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", c.Sandbox.Pid()), os.O_RDWR, 0)
 	if err != nil {
 		return nil, fmt.Errorf("attach to init: %w", err)
 	}
 	t := &Tree{
-		config: c, initMem: mem, tracing: make(chan struct{}, 1), streams: newGate(),
+		config: c, initMem: mem, filters: init.SeccompFilters, tracing: make(chan struct{}, 1), streams: newGate(),
 		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox),
 		sessions: map[string]*Session{}, alarms: map[int]*time.Timer{},
 	}
@@ -149,7 +154,7 @@ func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pa
 		t.streams.shut()
 	}
 	monotonic, _ := t.config.Sandbox.Clocks()
-	options.ClockOffset = monotonic - tracee.Monotonic()
+	options.ClockOffset, options.Filters = monotonic-tracee.Monotonic(), t.filters
 	switch err = t.checkRunnable(); {
 	case err != nil:
 	case p.whole:

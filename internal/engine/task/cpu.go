@@ -80,7 +80,7 @@ var localCPU = sync.OnceValue(func() Features {
 		}
 	}
 	slices.Sort(f.Flags)
-	for n, c := range localLayout().components {
+	for n, c := range localLayout() {
 		f.Layout[n] = uint32(c.offset)
 	}
 	return f

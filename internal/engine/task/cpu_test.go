@@ -8,12 +8,12 @@ import (
 
 // Two vendors' layouts: the second has a gap where retired components were.
 var (
-	packed = layout{2440, map[int]component{2: {576, 256}, 5: {832, 64}, 9: {2432, 8}}}
-	gapped = layout{2696, map[int]component{2: {576, 256}, 5: {1088, 64}, 9: {2688, 8}}}
+	packed = layout{2: {576, 256}, 5: {832, 64}, 9: {2432, 8}}
+	gapped = layout{2: {576, 256}, 5: {1088, 64}, 9: {2688, 8}}
 )
 
 func TestRegistersMoveBetweenLayouts(t *testing.T) {
-	from, to := make([]byte, packed.size), make([]byte, gapped.size)
+	from, to := make([]byte, 2440), make([]byte, 2696)
 	for i := range from {
 		from[i] = byte(i*7 + i>>8)
 	}
@@ -28,7 +28,7 @@ func TestRegistersMoveBetweenLayouts(t *testing.T) {
 	if inUse := le.Uint64(to[inUseOffset:]); inUse != legacyBits|1<<5|1<<9 || !isZero(to[576:][:256]) {
 		t.Errorf("components in use: %#b", inUse)
 	}
-	if err := (layout{832, map[int]component{2: {576, 256}}}).join(to, saved); err == nil {
+	if err := (layout{2: {576, 256}}).join(to, saved); err == nil {
 		t.Error("registers went to a processor that lacks them")
 	}
 }

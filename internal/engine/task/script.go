@@ -9,30 +9,35 @@ import (
 // A script is a batch of system calls, each with a name for its error and a use for its result.
 type script struct {
 	calls []tracee.Call
-	names []string
-	uses  []func(tracee.Result) error
+	notes []note
+}
+
+type note struct {
+	name string
+	try  func(tracee.Result) error // If nil, the call must succeed.
+	get  func(uint64)              // May be nil.
+}
+
+func (s *script) add(n note, nr uintptr, args []any) {
+	if s.calls == nil {
+		s.calls, s.notes = make([]tracee.Call, 0, 20), make([]note, 0, 20)
+	}
+	s.calls, s.notes = append(s.calls, tracee.NewCall(nr, args...)), append(s.notes, n)
 }
 
 // try adds a call whose result, good or bad, goes to use.
 func (s *script) try(name string, use func(tracee.Result) error, nr uintptr, args ...any) {
-	s.calls = append(s.calls, tracee.NewCall(nr, args...))
-	s.names = append(s.names, name)
-	s.uses = append(s.uses, use)
+	s.add(note{name: name, try: use}, nr, args)
 }
 
 // get adds a call that must succeed, and then gives its value to use.
 func (s *script) get(name string, use func(uint64), nr uintptr, args ...any) {
-	s.try(name, func(r tracee.Result) error {
-		if r.Err == nil {
-			use(r.Value)
-		}
-		return r.Err
-	}, nr, args...)
+	s.add(note{name: name, get: use}, nr, args)
 }
 
 // do adds a call that must succeed.
 func (s *script) do(name string, nr uintptr, args ...any) {
-	s.try(name, func(r tracee.Result) error { return r.Err }, nr, args...)
+	s.add(note{name: name}, nr, args)
 }
 
 // last stands for the result of the call that was added last.
@@ -46,8 +51,15 @@ func (s *script) run(t *tracee.Thread) error {
 	defer func() { *s = script{} }()
 	results, err := t.Batch(s.calls)
 	for i, r := range results {
-		if err := s.uses[i](r); err != nil {
-			return fmt.Errorf("%s of pid %d: %w", s.names[i], t.NSTid, err)
+		n := s.notes[i]
+		if n.try != nil {
+			r.Err = n.try(r)
+		}
+		if r.Err != nil {
+			return fmt.Errorf("%s of pid %d: %w", n.name, t.NSTid, r.Err)
+		}
+		if n.get != nil {
+			n.get(r.Value)
 		}
 	}
 	return err

@@ -22,20 +22,17 @@ type Extended struct {
 	Components map[int][]byte `cbor:",omitempty"`
 }
 
-// A layout is a processor's standard form of the XSAVE area.
-type layout struct {
-	size       int
-	components map[int]component
-}
+// A layout is a processor's standard form of the XSAVE area, by the components' numbers.
+type layout map[int]component
 
 type component struct{ offset, size int }
 
 var localLayout = sync.OnceValue(func() layout {
-	l := layout{size: int(cpuid(0xd, 0)[ebx]), components: map[int]component{}}
+	l := layout{}
 	for n := 2; n < 32; n++ {
 		if enabledComponents()>>n&1 != 0 {
 			r := cpuid(0xd, uint32(n))
-			l.components[n] = component{offset: int(r[ebx]), size: int(r[eax])}
+			l[n] = component{offset: int(r[ebx]), size: int(r[eax])}
 		}
 	}
 	return l
@@ -43,7 +40,7 @@ var localLayout = sync.OnceValue(func() layout {
 
 func (l layout) split(area []byte) Extended {
 	e := Extended{Legacy: bytes.Clone(area[:legacySize]), Components: map[int][]byte{}}
-	for n, c := range l.components {
+	for n, c := range l {
 		if le.Uint64(area[inUseOffset:])>>n&1 != 0 {
 			e.Components[n] = bytes.Clone(area[c.offset:][:c.size])
 		}
@@ -59,7 +56,7 @@ func (l layout) join(area []byte, e Extended) error {
 	le.PutUint32(area[maskOffset:], mask)
 	inUse := uint64(legacyBits)
 	for n, data := range e.Components {
-		c := l.components[n]
+		c := l[n]
 		if c.size != len(data) {
 			return fmt.Errorf("this processor has no register component %d of %d bytes", n, len(data))
 		}
@@ -70,28 +67,24 @@ func (l layout) join(area []byte, e Extended) error {
 	return nil
 }
 
-func captureExtended(t *tracee.Thread) (Extended, error) {
-	area := make([]byte, localLayout().size)
-	if _, err := t.XState(area); err != nil {
-		return Extended{}, err
-	}
-	e := localLayout().split(area)
-	if e.Components[tileData] != nil {
-		// The kernel has no room for them in a thread that has never used them.
-		return e, tracee.Unsupported("the AMX registers that pid %d is using", t.NSTid)
-	}
-	return e, nil
+func captureExtended(t *tracee.Thread) (e Extended, err error) {
+	err = t.XState(func(area []byte) error {
+		if e = localLayout().split(area); e.Components[tileData] != nil {
+			// The kernel has no room for them in a thread that has never used them.
+			return tracee.Unsupported("the AMX registers that pid %d is using", t.NSTid)
+		}
+		return nil
+	})
+	return e, err
 }
 
 func restoreExtended(t *tracee.Thread, e Extended) error {
-	area := make([]byte, localLayout().size)
-	n, err := t.XState(area)
-	if err == nil {
-		err = localLayout().join(area, e)
-	}
-	if err == nil {
-		err = t.SetXState(area[:n])
-	}
+	err := t.XState(func(area []byte) error {
+		if err := localLayout().join(area, e); err != nil {
+			return err
+		}
+		return t.SetXState(area)
+	})
 	if err != nil {
 		return fmt.Errorf("registers of pid %d: %w", t.NSTid, err)
 	}

@@ -92,6 +92,10 @@ func (p *program) epilogue(regs unix.PtraceRegs, mask uint64) {
 	} {
 		p.set(r.register, r.value)
 	}
+	p.jump(regs.Rip)
+}
+
+func (p *program) jump(addr uint64) {
 	p.emit(0xff, 0x25, 0, 0, 0, 0) // JMP to the address that follows
-	p.text = le.AppendUint64(p.text, regs.Rip)
+	p.text = le.AppendUint64(p.text, addr)
 }

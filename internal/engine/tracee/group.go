@@ -92,19 +92,24 @@ func (g *Group) Check() error {
 	})
 }
 
+// Tidy removes the scratch memory, so that a later release need not run anything in the
+// processes. It works even when they are frozen by then, or the group's context has ended.
+func (g *Group) Tidy() error {
+	if g.astray.Load() {
+		return nil // That thread still needs its scratch memory.
+	}
+	return g.Each(func(t *Thread) error {
+		if t != t.Process.Threads[0] {
+			return nil
+		}
+		return unlessGone(t.do(t.unmapScratch))
+	})
+}
+
 // Release lets every thread go on, and returns the alarms that their waits need. The
 // processes from [Process.Fork] stay until they are killed.
 func (g *Group) Release() ([]Alarm, error) {
-	// A thread that is astray still needs its scratch memory.
-	var err error
-	if !g.astray.Load() {
-		err = g.Each(func(t *Thread) error {
-			if t != t.Process.Threads[0] {
-				return nil
-			}
-			return unlessGone(t.do(t.unmapScratch))
-		})
-	}
+	err := g.Tidy()
 	var ending sync.Map
 	err = errors.Join(err, g.onTracers(func(tr *tracer) (err error) {
 		var clings, keeps bool

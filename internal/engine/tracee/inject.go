@@ -110,7 +110,7 @@ func fitting(calls []Call, room int) int {
 // runBatch lays out results, buffers and code at base, runs the code, and appends to done.
 func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, error) {
 	first := len(done)
-	a := arena{base: base, data: make([]byte, 8*len(calls), 8*len(calls)+4096)}
+	a := arena{base: base, data: append(t.tracer.buffer[:0], make([]byte, 8*len(calls))...)}
 	slot := func(i int) uint64 { return base + 8*uint64(i) }
 	values := make([][6]uint64, len(calls))
 	for i, c := range calls {
@@ -146,6 +146,7 @@ func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, e
 	p.syscall(unix.SYS_RT_TGSIGQUEUEINFO, uint64(t.Process.NSPid), uint64(t.NSTid), uint64(doorbell), bellAddr)
 	p.syscall(unix.SYS_RT_SIGPROCMASK, sigSetMask, maskAddr, 0, 8)
 	p.epilogue(t.Regs, t.Mask)
+	t.tracer.buffer = p.text
 
 	if err := t.divert(&p, entry, t.awaitDoorbell); err != nil {
 		return nil, err

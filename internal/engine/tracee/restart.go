@@ -80,6 +80,7 @@ type wait struct {
 
 var (
 	epollWait   = wait{true, 0, func(t *Thread) (time.Duration, bool) { return milliseconds(t.Regs.R10) }}
+	endlessWait = wait{true, 0, func(*Thread) (time.Duration, bool) { return 0, false }}
 	receiveWait = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(unix.SO_RCVTIMEO) }}
 	sendWait    = wait{true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.socketTimeout(unix.SO_SNDTIMEO) }}
 )
@@ -89,7 +90,9 @@ var waits = map[uint32]wait{
 	unix.SYS_EPOLL_PWAIT:     epollWait,
 	unix.SYS_EPOLL_PWAIT2:    {true, 0, func(t *Thread) (time.Duration, bool) { return t.timespec(t.Regs.R10) }},
 	unix.SYS_RT_SIGTIMEDWAIT: {true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.timespec(t.Regs.Rdx) }},
-	unix.SYS_SEMOP:           {true, 0, func(*Thread) (time.Duration, bool) { return 0, false }},
+	unix.SYS_SEMOP:           endlessWait,
+	unix.SYS_IOCTL:           endlessWait,
+	unix.SYS_FALLOCATE:       endlessWait,
 	unix.SYS_SEMTIMEDOP:      {true, unix.EAGAIN, func(t *Thread) (time.Duration, bool) { return t.timespec(t.Regs.R10) }},
 
 	unix.SYS_READ: receiveWait, unix.SYS_READV: receiveWait, unix.SYS_RECVFROM: receiveWait, unix.SYS_RECVMSG: receiveWait,
@@ -201,6 +204,16 @@ func (t *Thread) keepDeadline(n nap) {
 		nr, regs.Rax = unix.SYS_RESTART_SYSCALL, restartNoHand
 	}
 	regs.Orig_rax = joinCall(nr, mark)
+}
+
+// keepWaiting covers a call like ppoll that blocks, only while it waits, a signal which is
+// pending. The stop lifts that block. The handler then runs before the call starts again,
+// as after any stop, and must not make it fail.
+func (t *Thread) keepWaiting() {
+	pending := t.Status.Pending | t.Status.SharedPending
+	if t.Regs.Rax == restartNoHand && pending&^t.Status.Blocked == 0 && pending&^t.Mask != 0 {
+		t.Regs = rewound(t.Regs)
+	}
 }
 
 // Portable returns the registers with which a copy of the thread carries on. A call that

@@ -20,7 +20,7 @@ const (
 	// neither merges with a mapping of the program nor shifts a later one.
 	scratchHint = 0x4e57_e700_0000
 	// Each tracer has one lane of the scratch. A large batch takes them all.
-	laneSize    = 128 << 10
+	laneSize    = 64 << 10
 	scratchSize = maxTracers * laneSize
 	// nicheSize is how much of the vDSO's tail holds code.
 	nicheSize = 384
@@ -208,7 +208,7 @@ func (p *Process) nicheLocked() (uint64, error) {
 	}
 	niche := base + uint64(len(used))
 	for _, t := range p.Threads {
-		if !p.made && t.Regs.Rip-niche < nicheSize {
+		if !p.made && t.caughtAt-niche < nicheSize {
 			return 0, fmt.Errorf("thread %d is still leaving an earlier cut: %w", t.NSTid, ErrBusy)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,22 +35,24 @@ func ReadFile(path string) ([]byte, error) {
 		return nil, fmt.Errorf("open %s: %w", path, gone(err))
 	}
 	defer unix.Close(fd)
-	var b []byte
-	for {
-		b = slices.Grow(b, 512)
-		if len(b) == 0 {
-			b = slices.Grow(b, 2048)
-		}
+	buf := readBuffers.Get().(*[]byte)
+	defer readBuffers.Put(buf)
+	for b := (*buf)[:0]; ; {
+		b = slices.Grow(b, 4096)
+		*buf = b
 		n, err := unix.Read(fd, b[len(b):cap(b)])
 		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", path, gone(err))
 		}
 		if n == 0 {
-			return b, nil
+			return bytes.Clone(b), nil
 		}
 		b = b[:len(b)+n]
 	}
 }
+
+// readBuffers keep garbage, and so the collector, out of pauses.
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // ReadStatus returns the status of the thread with the host's id tid.
 func ReadStatus(tid int) (s Status, err error) {

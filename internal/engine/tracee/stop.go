@@ -19,6 +19,8 @@ type Options struct {
 	Limit time.Duration
 	// ClockOffset is the tree's monotonic clock less the caller's.
 	ClockOffset time.Duration
+	// Filters is the number of seccomp filters that are not the programs' own.
+	Filters int
 	// Late lists processes that run on for Grace after the others have stopped, so that
 	// they can finish what the others have asked of them.
 	Late  []int
@@ -59,9 +61,7 @@ type stopper struct {
 
 func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Group, error) {
 	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, threads: map[int]*Thread{}}
-	for i := range min(1+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0)) {
-		s.tracers = append(s.tracers, startTracer(s.Group, i))
-	}
+	s.startTracers(min(1+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0)))
 	var naps map[int]nap
 	_ = s.tracers[0].do(func() error { // A new tracer takes every job.
 		naps = observeNaps(tids)
@@ -290,15 +290,34 @@ func (t *Thread) settle(n nap) error {
 	}
 	t.Mask = le.Uint64(mask[:])
 	before := t.Regs
-	if t.Regs.Orig_rax != noSyscall {
+	var err error
+	if t.Regs.Orig_rax == noSyscall {
+		err = t.abortRseq()
+	} else {
+		err = t.finishTransfer()
 		t.keepDeadline(n)
-	} else if err := t.abortRseq(); err != nil {
+		t.keepWaiting()
+	}
+	if err != nil || t.Regs == before {
 		return err
 	}
-	if t.Regs == before {
-		return nil
-	}
 	return t.setRegs(&t.Regs)
+}
+
+// rescueTransfer settles a thread of a failed stop if the stop has cut its transfer short.
+func (s *stopper) rescueTransfer(t *Thread) {
+	if _, short := t.shortTransfer(); !short || t.lost {
+		return
+	}
+	if t.Process == nil {
+		// Nothing is known of who shares its memory, so only one such thread goes at a time.
+		s.threadsMu.Lock()
+		defer s.threadsMu.Unlock()
+		t.Status, _ = ReadStatus(t.Tid)
+		p := newProcess(s.Group, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid))
+		defer func() { p.close(); t.Process = nil }()
+	}
+	_ = t.settle(nap{}) // After an error the short count stands.
 }
 
 // giveUp lets go after a failed stop. The threads that are about to stop get time to do
@@ -312,7 +331,10 @@ func (s *stopper) giveUp() {
 					_ = ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0)
 					_ = t.catch()
 				}
-				if t.state == stopped && t.Process == nil {
+				if t.state == stopped {
+					s.rescueTransfer(t)
+				}
+				if t.state == stopped && t.Process == nil && !t.lost {
 					_ = t.detach()
 				}
 			}

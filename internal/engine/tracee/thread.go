@@ -3,6 +3,7 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,13 +23,14 @@ type Thread struct {
 	Children []int
 
 	// The rest belongs to the tracer.
-	tracer  *tracer
-	state   threadState
-	round   int         // Tells the round of the stop in which it was seized.
-	jobStop unix.Signal // The signal of the job control stop that it last reported.
-	cloned  int         // The host's id of its latest clone.
-	lost    bool        // It runs injected code, and nobody waits for it.
-	keep    bool        // It stays stopped after the group's release.
+	tracer   *tracer
+	state    threadState
+	round    int         // Tells the round of the stop in which it was seized.
+	caughtAt uint64      // Its instruction pointer when it stopped.
+	jobStop  unix.Signal // The signal of the job control stop that it last reported.
+	cloned   int         // The host's id of its latest clone.
+	lost     bool        // It runs injected code, and nobody waits for it.
+	keep     bool        // It stays stopped after the group's release.
 }
 
 type threadState int
@@ -125,16 +127,22 @@ func (t *Thread) Path(name string) string {
 // It is up to date after a call has run in the thread.
 func (t *Thread) JobStop() unix.Signal { return t.jobStop }
 
-// XState fills buf with the extended registers in XSAVE's standard form, and returns their size.
-func (t *Thread) XState(buf []byte) (n int, err error) {
-	err = t.do(func() (err error) {
-		n, err = ptraceRegset(unix.PTRACE_GETREGSET, t.Tid, unix.NT_X86_XSTATE, buf)
-		return err
+// XState calls use with the extended registers in XSAVE's standard form. It may change
+// them and pass them to SetXState, but must not keep them.
+func (t *Thread) XState(use func(area []byte) error) error {
+	const room = 32 << 10 // Three times the largest so far.
+	return t.do(func() error {
+		t.tracer.buffer = slices.Grow(t.tracer.buffer[:0], room)
+		area := t.tracer.buffer[:room]
+		n, err := ptraceRegset(unix.PTRACE_GETREGSET, t.Tid, unix.NT_X86_XSTATE, area)
+		if err != nil {
+			return err
+		}
+		return use(area[:n])
 	})
-	return n, err
 }
 
-// SetXState sets the extended registers from a buffer of the size that XState gives.
+// SetXState sets the extended registers.
 func (t *Thread) SetXState(buf []byte) error {
 	return t.do(func() error {
 		_, err := ptraceRegset(unix.PTRACE_SETREGSET, t.Tid, unix.NT_X86_XSTATE, buf)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxTracers = 8
+	maxTracers = 16
 	// reapEvery is how often an idle tracer looks for threads that were killed. Until it
 	// has reaped them, their pid namespace cannot end.
 	reapEvery = 20 * time.Millisecond
@@ -26,27 +26,32 @@ type tracer struct {
 	index int
 	tid   int
 	jobs  chan func()
+	ready chan struct{}
 	done  chan struct{}
 
 	// These belong to the tracer's own goroutine, or to Stop between jobs.
 	threads  []*Thread
 	released bool
+	buffer   []byte // For laying out batches.
 }
 
-func startTracer(g *Group, index int) *tracer {
-	tr := &tracer{group: g, index: index, jobs: make(chan func()), done: make(chan struct{})}
-	ready := make(chan struct{})
-	go tr.serve(ready)
-	<-ready
-	return tr
+func (g *Group) startTracers(n int) {
+	for i := range n {
+		tr := &tracer{group: g, index: i, jobs: make(chan func()), ready: make(chan struct{}), done: make(chan struct{})}
+		g.tracers = append(g.tracers, tr)
+		go tr.serve()
+	}
+	for _, tr := range g.tracers {
+		<-tr.ready
+	}
 }
 
-func (tr *tracer) serve(ready chan struct{}) {
+func (tr *tracer) serve() {
 	runtime.LockOSThread()
 	if unix.Gettid() == os.Getpid() {
 		// The main thread never ends. Occupy it while another one starts.
-		go tr.serve(ready)
-		<-ready
+		go tr.serve()
+		<-tr.ready
 		runtime.UnlockOSThread()
 		return
 	}
@@ -55,7 +60,7 @@ func (tr *tracer) serve(ready chan struct{}) {
 	// Both only shorten pauses, so a refusal is no error.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
 	_ = unix.Setpriority(unix.PRIO_PROCESS, tr.tid, -15)
-	close(ready)
+	close(tr.ready)
 	tick := time.NewTicker(reapEvery)
 	defer tick.Stop()
 	for !tr.released || slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.keep && t.state == stopped }) {
