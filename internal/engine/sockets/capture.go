@@ -2,6 +2,7 @@ package sockets
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -29,6 +30,7 @@ type capture struct {
 	holders  map[uint64]int // by inode
 	inFlight map[uint64]int // our descriptors for sockets that were found in queues
 	fresh    map[kind][][]byte
+	queued   atomic.Int64 // bytes saved so far
 	lastID   uint64
 	scratch  []byte
 
@@ -140,6 +142,17 @@ func (c *capture) identify(s Socket) (Common, error) {
 		return com, err
 	}
 	return com, r.err
+}
+
+// maxQueued bounds the worker's memory for the queues of one cut.
+const maxQueued = 256 << 20
+
+// charge counts queued bytes against maxQueued.
+func (c *capture) charge(n int) error {
+	if c.queued.Add(int64(n)) > maxQueued {
+		return tracee.Unsupported("over %d MiB of unread bytes in sockets", maxQueued>>20)
+	}
+	return nil
 }
 
 // newID returns an ID that is no inode's.

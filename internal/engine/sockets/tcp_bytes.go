@@ -1,6 +1,7 @@
 package sockets
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -95,7 +96,7 @@ func (c *capture) savePairBytes(a, b *tcpSocket) error {
 	if err := errors.Join(errA, errB); err != nil {
 		return err
 	}
-	return errors.Join(a.saveInbound(ta.in, tailA), b.saveInbound(tb.in, tailB))
+	return cmp.Or(c.saveInbound(a, ta.in, tailA), c.saveInbound(b, tb.in, tailB))
 }
 
 // quiet returns errMoving if t may send a packet by itself very soon.
@@ -156,10 +157,10 @@ func (t *tcpSocket) peekUnsent(n, size int) ([]byte, error) {
 }
 
 // saveInbound saves the first n bytes of the receive queue, and then tail.
-func (t *tcpSocket) saveInbound(n int, tail []byte) error {
+func (c *capture) saveInbound(t *tcpSocket, n int, tail []byte) error {
 	t.Inbound, t.Delivered = tail, n
-	if n == 0 {
-		return nil
+	if err := c.charge(n + len(tail)); err != nil || n == 0 {
+		return err
 	}
 	p, _, err := peekFirst(t.fd, &t.Common, make([]byte, n, n+len(tail)))
 	if err != nil {
@@ -173,10 +174,10 @@ func (t *tcpSocket) saveInbound(n int, tail []byte) error {
 }
 
 // saveDelivered saves the bytes of a connection on which no more can arrive.
-func (t *tcpSocket) saveDelivered() error {
+func (c *capture) saveDelivered(t *tcpSocket) error {
 	n, err := unix.IoctlGetInt(t.fd, unix.SIOCINQ)
 	if err != nil {
 		return err
 	}
-	return t.saveInbound(n, nil)
+	return c.saveInbound(t, n, nil)
 }

@@ -177,7 +177,7 @@ func (c *capture) saveUnconnected(t *tcpSocket) error {
 	if err := c.saveInside(t); err != nil || t.Phase != Ended {
 		return err
 	}
-	return t.saveDelivered()
+	return c.saveDelivered(t)
 }
 
 // saveSingle saves a connection whose other end the actor does not hold.
@@ -222,7 +222,7 @@ func (c *capture) saveSingle(t *tcpSocket) error {
 	if err := c.saveInside(t); err != nil {
 		return err
 	}
-	return t.saveDelivered()
+	return c.saveDelivered(t)
 }
 
 func count(b bool) int {

@@ -62,6 +62,7 @@ func (c *capture) saveDatagrams(fd int, u *UDP) error {
 	pieces, err := c.peekDatagrams(fd, &u.Common, u.ReceiveBuffer+math.MaxUint16)
 	for _, p := range pieces {
 		u.Queue = append(u.Queue, Datagram{From: decodeInet(p.from), Data: p.data})
+		err = cmp.Or(err, c.charge(len(p.data)))
 	}
 	return err
 }

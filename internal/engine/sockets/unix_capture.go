@@ -2,6 +2,7 @@ package sockets
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -125,6 +126,7 @@ func (c *capture) saveUnixQueue(fd int, u *unixSocket) error {
 	}
 	for _, p := range pieces {
 		m := Message{Data: p.data}
+		err = cmp.Or(err, c.charge(len(p.data)))
 		if p.creds != nil && p.creds.Pid != 0 {
 			m.Creds = new(c.innerCreds(p.creds))
 		}

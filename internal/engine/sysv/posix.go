@@ -15,9 +15,6 @@ import (
 
 const queueDir = "/dev/mqueue"
 
-// maxQueueBytes bounds the room that a cut sets aside for one POSIX queue.
-const maxQueueBytes = 64 << 20
-
 // A POSIXQueue is a POSIX message queue.
 type POSIXQueue struct {
 	Name              []byte
@@ -41,7 +38,7 @@ func QueueName(fd int) (string, error) {
 	return path.Base(link), nil
 }
 
-func (ns namespace) savePOSIXQueues(st *State) error {
+func (ns *namespace) savePOSIXQueues(st *State) error {
 	dir, err := ns.sb.Open(queueDir, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
 		return err
@@ -62,7 +59,7 @@ func (ns namespace) savePOSIXQueues(st *State) error {
 }
 
 // withQueue calls f with a descriptor for q that does not block.
-func (ns namespace) withQueue(q *POSIXQueue, f func(q *POSIXQueue, fd int) error) error {
+func (ns *namespace) withQueue(q *POSIXQueue, f func(q *POSIXQueue, fd int) error) error {
 	file, err := ns.sb.Open(path.Join(queueDir, string(q.Name)), unix.O_RDWR|unix.O_NONBLOCK)
 	if err == nil {
 		defer file.Close()
@@ -77,7 +74,7 @@ func (ns namespace) withQueue(q *POSIXQueue, f func(q *POSIXQueue, fd int) error
 	return nil
 }
 
-func (ns namespace) savePOSIXQueue(q *POSIXQueue, fd int) error {
+func (ns *namespace) savePOSIXQueue(q *POSIXQueue, fd int) error {
 	var st unix.Stat_t
 	status := make([]byte, 128)
 	_, errRead := unix.Pread(fd, status, 0)
@@ -92,8 +89,8 @@ func (ns namespace) savePOSIXQueue(q *POSIXQueue, fd int) error {
 	if pid != 0 {
 		return tracee.Unsupported("request from mq_notify")
 	}
-	if attrs.count*attrs.maxSize > maxQueueBytes {
-		return tracee.Unsupported("POSIX message queue of over %d MiB", maxQueueBytes>>20)
+	if err := ns.charge(attrs.count * attrs.maxSize); err != nil {
+		return err
 	}
 	q.Mode, q.UID, q.GID = st.Mode&^unix.S_IFMT, ns.inner(st.Uid), ns.inner(st.Gid)
 	q.MaxCount, q.MaxSize = attrs.maxCount, attrs.maxSize
@@ -129,7 +126,7 @@ func (q *POSIXQueue) saveMessages(fd, n int) error {
 	return nil
 }
 
-func (ns namespace) restorePOSIXQueue(q *POSIXQueue) error {
+func (ns *namespace) restorePOSIXQueue(q *POSIXQueue) error {
 	attrs := tracee.Words(0, uint64(q.MaxCount), uint64(q.MaxSize), 0, 0, 0, 0, 0)
 	err := ns.procs[1].Run(
 		tracee.NewCall(unix.SYS_MQ_OPEN, string(q.Name), unix.O_CREAT|unix.O_EXCL, 0o600, attrs),

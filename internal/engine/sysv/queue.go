@@ -18,7 +18,7 @@ type Queue struct {
 	Messages []Message `cbor:",omitempty"`
 }
 
-func (ns namespace) saveQueues(st *State) error {
+func (ns *namespace) saveQueues(st *State) error {
 	var status queueStatus // also has room for struct msginfo
 	last, err := msgctl(0, msgInfo, &status)
 	if err != nil {
@@ -26,6 +26,9 @@ func (ns namespace) saveQueues(st *State) error {
 	}
 	stat := func(index int) (int, error) { return msgctl(index, msgStatAny, &status) }
 	return each(last, stat, func(id int) error {
+		if err := ns.charge(int64(status.bytes)); err != nil {
+			return err
+		}
 		q := &Queue{Object: ns.object(id, status.perm), Capacity: status.capacity}
 		st.Queues = append(st.Queues, q)
 		buf := make([]byte, typeSize+status.bytes)
@@ -40,7 +43,7 @@ func (ns namespace) saveQueues(st *State) error {
 	})
 }
 
-func (ns namespace) restoreQueue(q *Queue) error {
+func (ns *namespace) restoreQueue(q *Queue) error {
 	err := ns.create("msg", q.Object, tracee.NewCall(unix.SYS_MSGGET, q.Key, createFlags))
 	if err == nil {
 		for _, m := range q.Messages {

@@ -31,7 +31,7 @@ const undoLists tracee.Resource = 6
 
 const maxValue = math.MaxInt16
 
-func (ns namespace) saveSemaphores(st *State, procs []*tracee.Process) error {
+func (ns *namespace) saveSemaphores(st *State, procs []*tracee.Process) error {
 	var status setStatus // also has room for struct seminfo
 	last, err := semctl(0, 0, semInfo, &status)
 	if err != nil {
@@ -169,14 +169,14 @@ func (s *SemaphoreSet) saveUndos(p *tracee.Process) error {
 	return nil
 }
 
-func (ns namespace) restoreSemaphores(s *SemaphoreSet) error {
+func (ns *namespace) restoreSemaphores(s *SemaphoreSet) error {
 	if err := ns.fillSemaphores(s); err != nil {
 		return fmt.Errorf("semaphore set %d: %w", s.ID, err)
 	}
 	return nil
 }
 
-func (ns namespace) fillSemaphores(s *SemaphoreSet) error {
+func (ns *namespace) fillSemaphores(s *SemaphoreSet) error {
 	if err := ns.create("sem", s.Object, tracee.NewCall(unix.SYS_SEMGET, s.Key, len(s.Values), createFlags)); err != nil {
 		return err
 	}

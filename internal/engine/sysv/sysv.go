@@ -47,14 +47,24 @@ var limits = []string{
 
 // A namespace is an actor's IPC namespace, which the calling thread has joined.
 type namespace struct {
-	sb    *sandbox.Sandbox
-	procs map[int]*tracee.Process // by the pid that the actor sees
+	sb     *sandbox.Sandbox
+	procs  map[int]*tracee.Process // by the pid that the actor sees
+	queued int64                   // bytes set aside for messages so far
+}
+
+// charge counts bytes against the worker's memory for the queues of one cut.
+func (ns *namespace) charge(n int64) error {
+	const most = 64 << 20
+	if ns.queued += n; ns.queued > most {
+		return tracee.Unsupported("over %d MiB in message queues", most>>20)
+	}
+	return nil
 }
 
 // Capture saves the namespace. Every process of the actor must be stopped and in
 // procs. It runs calls in them only if there are semaphores.
 func Capture(sb *sandbox.Sandbox, procs []*tracee.Process) (*State, error) {
-	ns, st := namespace{sb, map[int]*tracee.Process{}}, &State{}
+	ns, st := &namespace{sb: sb, procs: map[int]*tracee.Process{}}, &State{}
 	for _, p := range procs {
 		ns.procs[p.NSPid] = p
 	}
@@ -88,7 +98,7 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) erro
 	if st.empty() {
 		return nil
 	}
-	ns := namespace{sb, procs}
+	ns := &namespace{sb: sb, procs: procs}
 	err := errand.InNamespace(sb, "ipc", func() error {
 		for _, name := range limits {
 			if err := ns.setLimit(name, st.Limits[name]); err != nil {
@@ -114,7 +124,7 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) erro
 }
 
 // setLimit writes a file under /proc/sys, as only the namespace's own root may.
-func (ns namespace) setLimit(name, value string) error {
+func (ns *namespace) setLimit(name, value string) error {
 	err := ns.procs[1].Run(
 		tracee.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_WRONLY),
 		tracee.NewCall(unix.SYS_WRITE, tracee.ResultOf(0), value, len(value)),
@@ -125,24 +135,24 @@ func (ns namespace) setLimit(name, value string) error {
 	return nil
 }
 
-func (ns namespace) inner(id uint32) int { return int(id) - ns.sb.HostID() }
-func (ns namespace) outer(id int) uint32 { return uint32(id + ns.sb.HostID()) }
+func (ns *namespace) inner(id uint32) int { return int(id) - ns.sb.HostID() }
+func (ns *namespace) outer(id int) uint32 { return uint32(id + ns.sb.HostID()) }
 
-func (ns namespace) object(id int, p unix.SysvIpcPerm) Object {
+func (ns *namespace) object(id int, p unix.SysvIpcPerm) Object {
 	return Object{
 		ID: id, Key: int(p.Key), Mode: p.Mode,
 		UID: ns.inner(p.Uid), GID: ns.inner(p.Gid), CreatorUID: ns.inner(p.Cuid), CreatorGID: ns.inner(p.Cgid),
 	}
 }
 
-func (ns namespace) permissions(o Object) unix.SysvIpcPerm {
+func (ns *namespace) permissions(o Object) unix.SysvIpcPerm {
 	return unix.SysvIpcPerm{Uid: ns.outer(o.UID), Gid: ns.outer(o.GID), Mode: o.Mode}
 }
 
 const createFlags = unix.IPC_CREAT | unix.IPC_EXCL | 0o600
 
 // create makes an object with its old id and creator. Its kind is "msg" or "sem".
-func (ns namespace) create(kind string, o Object, get tracee.Call) error {
+func (ns *namespace) create(kind string, o Object, get tracee.Call) error {
 	const keep = -1
 	if err := os.WriteFile("/proc/sys/kernel/"+kind+"_next_id", fmt.Append(nil, o.ID), 0); err != nil {
 		return err
