@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -93,15 +94,7 @@ func extractEntry(h *tar.Header, content io.Reader, top *os.File) error {
 	mode := uint32(h.Mode & 0o7777)
 	switch h.Typeflag {
 	case tar.TypeReg, tar.TypeGNUSparse:
-		fd, err := unix.Openat(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
-		if err != nil {
-			return err
-		}
-		f := os.NewFile(uintptr(fd), name)
-		_, err = io.Copy(f, content)
-		if err := errors.Join(err, unix.Fchmod(fd, mode), f.Close()); err != nil {
-			return err
-		}
+		err = writeFile(dir, name, mode, content)
 	case tar.TypeSymlink:
 		err = unix.Symlinkat(h.Linkname, dir, name)
 	case tar.TypeFifo:
@@ -120,6 +113,37 @@ func extractEntry(h *tar.Header, content io.Reader, top *os.File) error {
 		return err
 	}
 	return setTime(parent, name, h)
+}
+
+// writeFile creates a file, and returns once a program in it can be executed.
+//
+// A process that another goroutine is starting holds a copy of the descriptor until
+// its own exec, and meanwhile the file is "busy". A lock lasts as long as the last copy.
+func writeFile(dir int, name string, mode uint32, content io.Reader) error {
+	fd, err := unix.Openat(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return err
+	}
+	f := os.NewFile(uintptr(fd), name)
+	_, err = io.Copy(f, content)
+	if err != nil || mode&0o111 == 0 {
+		return errors.Join(err, unix.Fchmod(fd, mode), f.Close())
+	}
+	again, err := os.Open(fmt.Sprint("/proc/self/fd/", fd))
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	defer again.Close()
+	if err := errors.Join(unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB), unix.Fchmod(fd, mode), f.Close()); err != nil {
+		return err
+	}
+	// The wait is bounded, since a running actor could take the lock itself.
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if unix.Flock(int(again.Fd()), unix.LOCK_SH|unix.LOCK_NB) == nil {
+			return unix.Flock(int(again.Fd()), unix.LOCK_UN)
+		}
+	}
+	return nil
 }
 
 func setTime(dir *os.File, name string, h *tar.Header) error {
