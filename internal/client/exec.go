@@ -151,7 +151,7 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 				s.unacked = append(s.unacked, read.data)
 				send(&v1.ExecRequest{Kind: &v1.ExecRequest_Stdin{Stdin: read.data}})
 			}
-			if s.inputEOF = read.err == io.EOF; s.inputEOF {
+			if s.inputEOF = errors.Is(read.err, io.EOF); s.inputEOF {
 				send(closeInput)
 			} else if read.err != nil {
 				inputErr = localError{fmt.Errorf("read input: %w", read.err)}

@@ -97,12 +97,7 @@ func (t *term) commandStore(ctx context.Context, c sched.Command) (r sched.Resul
 	case sched.Suspend:
 		_, err = t.repo.Suspend(brief, c.ID)
 	case sched.Rollback:
-		var h snapshot.Head
-		if h, err = t.repo.Head(brief, c.ID); err == nil && h.Token != c.HeadToken {
-			err = snapshot.ErrFenced
-		} else if err == nil {
-			_, err = t.repo.Rollback(ctx, h, c.Generation)
-		}
+		_, err = t.repo.Rollback(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, c.Generation)
 	case sched.Bury:
 		err = t.repo.Remove(brief, c.ID)
 	case sched.Sweep:
@@ -111,8 +106,10 @@ func (t *term) commandStore(ctx context.Context, c sched.Command) (r sched.Resul
 	switch {
 	case errors.Is(err, snapshot.ErrFenced):
 		r.Outcome = sched.Stale
-	case err != nil:
+	case errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt):
 		r.Outcome, r.Error = sched.Failed, err.Error()
+	case err != nil:
+		r.Outcome, r.Error = sched.Unanswered, err.Error()
 	}
 	return r
 }

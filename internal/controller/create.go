@@ -194,7 +194,11 @@ func (t *term) reserve(ctx context.Context, r sched.Record) (id string, fresh bo
 
 // undo removes an actor that did not start, and returns the cause. If the store is away, the removal ends later.
 func (t *term) undo(ctx context.Context, id string, cause error) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	wait := storeTimeout
+	if errors.Is(cause, context.DeadlineExceeded) {
+		wait = 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	_ = t.remove(ctx, id)
 	return cause

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httputil"
 	"strings"
@@ -96,10 +97,14 @@ func (t *term) handler() http.Handler {
 	return mux
 }
 
-// blame turns the failure of a call that its term did not outlast into one worth repeating.
+// blame turns the failure of a call that its term did not outlast into one worth
+// repeating. A timeout without a code is the store's.
 func (t *term) blame(err error) error {
 	if err != nil && t.ctx.Err() != nil {
 		return errNotLeader
+	}
+	if errors.Is(err, context.DeadlineExceeded) && connect.CodeOf(err) == connect.CodeUnknown {
+		return rpc.Errorf(connect.CodeDeadlineExceeded, "the store does not answer: check its nodes with stet node ls (%w)", err)
 	}
 	return err
 }

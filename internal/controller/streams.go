@@ -171,7 +171,7 @@ func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, fi
 		if !attached {
 			attached = true
 			go func() {
-				defer worker.CloseRequest()
+				defer func() { _ = worker.CloseRequest() }()
 				for req, err := user.Receive(); err == nil && worker.Send(req) == nil; req, err = user.Receive() {
 				}
 			}()

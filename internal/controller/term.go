@@ -91,7 +91,7 @@ func (t *term) do(f func(now time.Duration)) {
 		slog.Info("lease", "node", c.Owner.Node, "lease", c.Owner.Lease, "state", c.State)
 	}
 	for _, c := range ready.Checks {
-		go t.check(c)
+		go func() { _ = t.check(c) }() // The scheduler asks again.
 	}
 	for _, w := range ready.Writes {
 		t.next.entries = append(t.next.entries, entryOf(w))

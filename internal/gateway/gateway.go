@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log"
 	"net"
 	"net/http"
 	"net/url"
@@ -43,6 +44,7 @@ type gateway struct {
 	control     stetv1connect.ControlServiceClient
 	probes      *http.Transport
 	tunnelTLS   *tls.Config
+	log         *log.Logger
 	// loaded says that every route has been received once.
 	loaded atomic.Bool
 	held   atomic.Int64
@@ -75,7 +77,7 @@ func Run(ctx context.Context, config Config) error {
 	g := &gateway{
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
-		routes: map[string]*route{},
+		routes: map[string]*route{}, log: rpc.DebugLog(),
 	}
 	defer g.probes.CloseIdleConnections()
 	g.tunnelTLS.NextProtos = []string{"http/1.1"}

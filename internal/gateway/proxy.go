@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/tunnel"
 )
 
@@ -72,7 +71,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 is so already.
 		proxy := httputil.ReverseProxy{
 			Transport: sender{g, t}, BufferPool: tunnel.Buffers, FlushInterval: 5 * time.Millisecond,
-			ErrorHandler: fail, ErrorLog: rpc.DebugLog(),
+			ErrorHandler: fail, ErrorLog: g.log,
 			Rewrite: func(p *httputil.ProxyRequest) {
 				plain, _ := url.PathUnescape(path) // EscapedPath made it.
 				p.Out.URL = &url.URL{Scheme: "http", Host: "actor:" + t.port, Path: plain, RawPath: path, RawQuery: r.URL.RawQuery, ForceQuery: r.URL.ForceQuery}

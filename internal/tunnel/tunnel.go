@@ -175,7 +175,7 @@ func Join(ctx context.Context, client, actor net.Conn, allow func(toActor bool, 
 					break
 				}
 			}
-			if err == io.EOF && allowed(0) && closeWrite(to) == nil {
+			if errors.Is(err, io.EOF) && allowed(0) && closeWrite(to) == nil {
 				return
 			}
 			if err != nil {

@@ -34,6 +34,9 @@ type Record struct {
 	Phase     Phase      `json:"phase"`
 	RequestID string     `json:"request_id,omitempty"`
 	Created   time.Time  `json:"created,omitzero"`
+	// Rollback, if not 0, is the generation to commit again before it may run. It is
+	// stored because a swap that timed out can still land, and so must be repeated until it resolves.
+	Rollback uint64 `json:"rollback,omitempty"`
 	// FirstNode, if set, is where it is to start. Started says that it has been seen to run.
 	FirstNode string `json:"first_node,omitempty"`
 	Started   bool   `json:"started,omitempty"`
@@ -112,7 +115,11 @@ func (s *Scheduler) adopt(a *actor, h *Head) {
 		a.Spec.Name = a.Spec.Name[:min(len(a.Spec.Name), 62-len(a.ID))] + "-" + a.ID
 	}
 	s.name(a)
-	s.setPhase(a, h.Phase)
+	if h.Phase == Suspended {
+		s.setPhase(a, Suspending) // A Start from before the index was lost may still be on its way.
+	} else {
+		s.setPhase(a, h.Phase)
+	}
 }
 
 func (s *Scheduler) name(a *actor) {
@@ -131,8 +138,10 @@ func (s *Scheduler) setPhase(a *actor, p Phase) {
 		s.names = slices.Delete(s.names, i, i+1)
 		delete(s.byName, a.Spec.Name)
 	}
-	s.write(Write{Actor: new(a.Record)})
+	s.save(a)
 }
+
+func (s *Scheduler) save(a *actor) { s.write(Write{Actor: new(a.Record)}) }
 
 // forget drops an actor of which nothing is left.
 func (s *Scheduler) forget(a *actor) {
@@ -164,7 +173,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		s.leave(a, nil)
 		if !a.Started && a.Phase == Running {
 			a.Started = true
-			s.write(Write{Actor: new(a.Record)})
+			s.save(a)
 		}
 	}
 	s.touch(a)

@@ -202,12 +202,18 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 			s.rest(a, Suspended)
 		}
 	case Rollback:
-		a.request.finish("")
+		s.endRollback(a, "")
 	case Bury:
 		a.buried, a.failures = true, 0
 	case Sweep:
 		s.forget(a)
 	}
+}
+
+func (s *Scheduler) endRollback(a *actor, failure string) {
+	a.Rollback = 0
+	s.save(a)
+	a.request.finish(failure)
 }
 
 func (s *Scheduler) fail(a *actor, c *Command, r Result) {
@@ -228,17 +234,19 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		if a.badCommand {
 			a.lastError = r.Error
 		}
+	case c.Kind == Sweep:
+		limit = time.Minute
 	case r.Outcome == Unanswered:
 	case c.Kind == Stop && c.target == nil && a.Phase == Suspending:
 		s.setPhase(a, Running)
 		a.request.finish(r.Error)
-	case c.Kind == Stop:
+	case c.Kind == Stop && a.request.is(move):
 		a.request.finish(r.Error)
 	case c.Kind == Rollback:
-		s.setPhase(a, a.request.before)
-		a.request.finish(r.Error)
-	case c.Kind == Sweep:
-		limit = time.Minute
+		if a.request != nil && a.request.before == Suspended {
+			s.setPhase(a, Suspending)
+		}
+		s.endRollback(a, r.Error)
 	}
 	s.backOff(a, limit)
 }

@@ -60,7 +60,7 @@ func (s *Scheduler) stall(a *actor, reason string) {
 
 // wantsRest reports whether an actor should be saved and owned by nobody.
 func (s *Scheduler) wantsRest(a *actor) bool {
-	return s.halted || a.Phase != Running || a.request.is(rollback)
+	return s.halted || a.Phase != Running || a.Rollback != 0
 }
 
 // steer stops or moves a running actor, if that is wished.
@@ -78,7 +78,7 @@ func (s *Scheduler) steer(a *actor) {
 		a.reason, a.failures = "", 0
 	case !s.answers(t):
 		a.reason = n.Name + " does not answer" // A renewal or the lease's end brings the next step.
-	case s.halted || a.request.is(rollback):
+	case s.halted || a.Rollback != 0:
 		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, worker: t})
 	case s.wantsRest(a):
 		s.send(a, Command{Kind: Stop, Epoch: a.epoch, worker: t})
@@ -121,8 +121,8 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 	case t != nil && s.wantsRest(a):
 		a.lastError = "its worker " + t.node.Name + " was lost"
 		s.send(a, Command{Kind: Release, From: h.Owner})
-	case a.request.is(rollback):
-		s.send(a, Command{Kind: Rollback, Generation: a.request.generation})
+	case a.Rollback != 0:
+		s.send(a, Command{Kind: Rollback, Generation: a.Rollback})
 	case h.Phase == Exited:
 		a.request.finish("it has exited")
 		s.rest(a, Exited)

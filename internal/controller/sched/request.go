@@ -13,12 +13,11 @@ const (
 	rollback
 )
 
-// A Request is a user's wish that takes several steps. It lasts for the term only.
+// A Request is a user's wish that takes several steps. It is known for the term only.
 type Request struct {
-	kind       requestKind
-	node       string
-	generation uint64
-	before     Phase
+	kind   requestKind
+	node   string
+	before Phase
 	// sent says that the instance of epoch was told to move.
 	sent  bool
 	epoch uint64
@@ -109,14 +108,15 @@ func (s *Scheduler) Resume(id string) { s.begin(id, nil, Running) }
 
 // Rollback stops an actor and commits a kept generation again, which then runs.
 func (s *Scheduler) Rollback(id string, generation uint64) *Request {
-	return s.begin(id, &Request{kind: rollback, generation: generation}, Running)
+	a := s.actors[id]
+	r := &Request{kind: rollback, before: a.Phase}
+	a.Rollback, a.Phase = generation, Running
+	s.save(a)
+	return s.begin(id, r, Running)
 }
 
 func (s *Scheduler) begin(id string, r *Request, p Phase) *Request {
 	a := s.actors[id]
-	if r != nil {
-		r.before = a.Phase
-	}
 	a.request, a.head, a.failures, a.retryAt = r, nil, 0, 0
 	s.setPhase(a, p)
 	return r

@@ -68,7 +68,7 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 	}
 	v := View{
 		Record: a.Record, State: StatePending, Epoch: a.epoch, Reason: a.reason, LastError: a.lastError, Failures: a.failures, BadCommand: a.badCommand,
-		Busy: a.Phase == Creating || a.request != nil && !a.request.done,
+		Busy: a.Phase == Creating || a.Rollback != 0 || a.request != nil && !a.request.done,
 	}
 	t, c := cmp.Or(a.at, a.holder), a.command
 	if c != nil && c.Kind == Start {

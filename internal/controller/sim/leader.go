@@ -193,7 +193,12 @@ func (l *leader) command(c sched.Command) {
 		l.step()
 	}
 	swap := func(change func(*sched.Head) bool) {
-		l.store.swap(c.ID, change, func(_ sched.Head, o sched.Outcome) { done(sched.Result{Outcome: o}) })
+		l.store.swap(c.ID, change, func(_ sched.Head, o sched.Outcome) {
+			if o == sched.Failed {
+				o = sched.Unanswered
+			}
+			done(sched.Result{Outcome: o})
+		})
 	}
 	if c.Kind != sched.Read {
 		s.tracef("%s %s%s%s%s", c.Kind, c.ID, prefixed(" on ", c.Address), prefixed(" from ", c.From.Lease), prefixed(" to ", c.To.Lease))

@@ -13,7 +13,10 @@ import (
 	"github.com/stet-run/stet/internal/lease"
 )
 
-var seeds = flag.Uint64("seeds", 150, "how many seeds each test of the simulation runs")
+var (
+	seeds     = flag.Uint64("seeds", 150, "how many seeds each test of the simulation runs")
+	firstSeed = flag.Uint64("seed", 0, "the first seed for random faults; with -seeds 1, its run is traced")
+)
 
 // cluster returns workers that run their actors, at a random point between renewals.
 func cluster(seed uint64, workers, actors int) *Sim {
@@ -199,8 +202,11 @@ func chaos(seed uint64, s *Sim) {
 
 func TestNeverTwoInstancesAndNeverStuck(t *testing.T) {
 	failovers := 0
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		s := cluster(seed, 5, 20)
+		if *seeds == 1 {
+			s.Trace = t.Output()
+		}
 		chaos(seed, s)
 		checkSettled(t, s, seed)
 		failovers += s.Failovers

@@ -62,6 +62,10 @@ func play(t *testing.T, s *Sim, words []string) {
 		s.Do(func(sc *sched.Scheduler) { sc.Move(name, arg) })
 	case "suspend":
 		s.Do(func(sc *sched.Scheduler) { sc.Suspend(name) })
+	case "resume":
+		s.Do(func(sc *sched.Scheduler) { sc.Resume(name) })
+	case "pause":
+		w.Pause(d)
 	case "drain":
 		s.Do(func(sc *sched.Scheduler) { sc.Cordon(name, true) })
 	case "show":
