@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"errors"
 	"runtime"
 	"unsafe"
 
@@ -66,7 +67,7 @@ func (u userfault) copy(p []byte, addr uint64) error {
 			len, mode uint64
 			copied    int64
 		}{addr, &p[0], uint64(len(p)), uffdCopyModeWP, 0}
-		if _, err := ioctl(int(u), uffdCopy, &arg); err != unix.EAGAIN {
+		if _, err := ioctl(int(u), uffdCopy, &arg); !errors.Is(err, unix.EAGAIN) {
 			return err
 		}
 		done := max(arg.copied, 0)

@@ -69,7 +69,11 @@ func TestStories(t *testing.T) {
 }
 
 func answer(t *testing.T, a *enginetest.Actor, request string) {
-	switch request {
+	switch verb, words, _ := strings.Cut(request, " "); verb {
+	case "refused":
+		if _, err := a.TryCut(engine.CutOptions{}, true); err == nil || !strings.Contains(err.Error(), words) {
+			t.Fatalf("the cut gives %v", err)
+		}
 	case "cut":
 		a.Cut()
 	case "fail":

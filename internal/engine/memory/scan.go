@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -29,7 +30,7 @@ var isGuard = sync.OnceValue(func() category {
 		return guard
 	}
 	defer unix.Close(fd)
-	if _, _, err := scanOnce(fd, page.Range{End: page.Size}, query{all: guard}, make([]region, 1)); err == unix.EINVAL {
+	if _, _, err := scanOnce(fd, page.Range{End: page.Size}, query{all: guard}, make([]region, 1)); errors.Is(err, unix.EINVAL) {
 		return 0
 	}
 	return guard
@@ -55,7 +56,7 @@ func scan(pagemap int, r page.Range, q query, visit func(region)) error {
 	defer regions.Put(buf)
 	for r.Start < r.End {
 		n, end, err := scanOnce(pagemap, r, q, buf[:])
-		if err == unix.ESRCH {
+		if errors.Is(err, unix.ESRCH) {
 			return errGone
 		} else if err != nil {
 			return fmt.Errorf("scan pages: %w", err)

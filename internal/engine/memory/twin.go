@@ -63,9 +63,6 @@ func (c *Pending) fork(pt *part, p *tracee.Process) *twin {
 }
 
 func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
-	if err := c.checkReaper(p); err != nil {
-		return err
-	}
 	// At worst the actor writes, and so duplicates, every page. Page tables come on top.
 	size := int64(pt.data.Len())
 	release, err := c.tracker.cgroup.Headroom(size + size/64 + 4<<20)
@@ -73,7 +70,7 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 		return err
 	}
 	tw.headroom = release
-	if tw.proc, err = forkOrphan(p); err != nil {
+	if tw.proc, err = c.forkOrphan(p); err != nil {
 		return err
 	}
 	// If memory runs out all the same, the kernel takes the twin and spares the actor.
@@ -98,51 +95,61 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 	return err
 }
 
-// checkReaper refuses if p's orphans would go to a process of the actor instead of init.
-func (c *Pending) checkReaper(p *tracee.Process) error {
-	for {
-		flag := make([]byte, 4)
-		if _, err := p.Call(unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, flag); err != nil {
-			return err
+// parent returns p's parent, or nil if that is init.
+func (c *Pending) parent(p *tracee.Process) *tracee.Process {
+	for _, q := range c.procs {
+		if q.Tgid == p.Threads[0].Status.PPid {
+			return q
 		}
-		if flag[0] != 0 {
-			return fmt.Errorf("pid %d is a subreaper", p.NSPid)
-		}
-		parent := p.Threads[0].Status.PPid
-		i := slices.IndexFunc(c.procs, func(q *tracee.Process) bool { return q.Tgid == parent })
-		if i < 0 {
-			return nil
-		}
-		p = c.procs[i]
 	}
+	return nil
 }
 
-// forkOrphan returns a fork of p that is not its child. Two go-betweens share
-// p's memory, which makes them cheap. The first sends p no signal and is reaped
-// at once, which hands the second to init before the slow fork begins.
-func forkOrphan(p *tracee.Process) (*tracee.Process, error) {
-	first, err := p.Fork(unix.CLONE_VM | unix.CLONE_FILES)
+// goBetween returns a child of init that shares p's memory, which makes it cheap.
+func (c *Pending) goBetween(p *tracee.Process) (*tracee.Process, error) {
+	const cheap = unix.CLONE_VM | unix.CLONE_FILES
+	if c.parent(p) == nil {
+		return p.Fork(cheap | unix.CLONE_PARENT)
+	}
+	for q, flag := p, make([]byte, 4); q != nil; q = c.parent(q) {
+		if _, err := q.Call(unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, flag); err != nil {
+			return nil, err
+		} else if flag[0] != 0 {
+			return nil, fmt.Errorf("pid %d adopts orphans", q.NSPid)
+		}
+	}
+	// This child sends no signal, and is reaped at once, which hands its own child to init.
+	first, err := p.Fork(cheap)
 	if err != nil {
 		return nil, err
 	}
-	second, err := first.Fork(unix.CLONE_VM | unix.CLONE_FILES)
-	if err == nil {
-		defer second.Kill() //nolint:errcheck // it dies with its tracer at the latest
-	}
+	second, err := first.Fork(cheap)
 	err = errors.Join(err, first.Kill())
-	if _, waitErr := p.Call(unix.SYS_WAIT4, first.NSPid, nil, unix.WALL|unix.WNOHANG, nil); err != nil || waitErr != nil {
-		return nil, errors.Join(err, waitErr)
+	_, waitErr := p.Call(unix.SYS_WAIT4, first.NSPid, nil, unix.WALL|unix.WNOHANG, nil)
+	if err = errors.Join(err, waitErr); err != nil && second != nil {
+		return nil, errors.Join(err, second.Kill())
 	}
+	return second, err
+}
+
+// forkOrphan returns a fork of p that is init's child, with no descriptors and in
+// another session.
+func (c *Pending) forkOrphan(p *tracee.Process) (*tracee.Process, error) {
+	between, err := c.goBetween(p)
+	if err != nil {
+		return nil, err
+	}
+	defer between.Kill() //nolint:errcheck // it dies with its tracer at the latest
 	for _, call := range []tracee.Call{
 		tracee.NewCall(unix.SYS_CLOSE_RANGE, 0, ^uint32(0), unix.CLOSE_RANGE_UNSHARE),
 		tracee.NewCall(unix.SYS_SETSID),
 		tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_NAME, "stet-twin"),
 	} {
-		if _, err := second.Call(call.Nr, call.Args...); err != nil {
+		if _, err := between.Call(call.Nr, call.Args...); err != nil {
 			return nil, err
 		}
 	}
-	return second.Fork(0)
+	return between.Fork(0)
 }
 
 // notInherited returns the mappings whose dirty pages a fork lacks. It gets a

@@ -14,6 +14,15 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
+// MaxObjects is how many objects an actor may have. A cut holds a descriptor for each.
+const MaxObjects = 2048
+
+// Only some objects are mapped, so that no actor can use up the worker's addresses.
+const (
+	minView, maxView = 2 << 20, 16 << 30
+	maxViews         = 32
+)
+
 // A Set collects the objects of one cut.
 type Set struct {
 	tracker *Tracker
@@ -91,6 +100,9 @@ func (s *Set) Add(fd int) (ID, error) {
 	if id := s.byKey[k]; id != 0 {
 		return id, nil
 	}
+	if len(s.members) == MaxObjects {
+		return 0, tracee.Unsupported("more than %d objects of shared memory", MaxObjects)
+	}
 	m := &member{key: k, Object: Object{Size: uint64(st.Size), Mode: st.Mode &^ unix.S_IFMT}}
 	m.UID, m.GID = s.tracker.inside(st.Uid), s.tracker.inside(st.Gid)
 	if m.fd, err = unix.Open(selfLink(fd), unix.O_RDONLY|unix.O_NOATIME|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
@@ -126,10 +138,15 @@ func (s *Set) Capture() error {
 func (s *Set) update() error {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
+	views := 0
 	for _, m := range s.members {
 		mirror := s.tracker.mirror(m.key)
 		m.Space = mirror.space
-		g.Go(func() error { return mirror.update(s.tracker.stage, m.fd, m.Size) })
+		mapped := minView <= m.Size && m.Size <= maxView && views < maxViews
+		if mapped {
+			views++
+		}
+		g.Go(func() error { return mirror.update(s.tracker.stage, m.fd, m.Size, mapped) })
 	}
 	return g.Wait()
 }

@@ -39,7 +39,8 @@ type mirror struct {
 	mu     sync.Mutex
 	chunks map[uint64]*hashes // by offset / chunkSize
 
-	// view maps the object from Ahead to the end of the cut, so that the pause takes no page faults.
+	// view maps a large object from Ahead to the end of the cut, so that the pause
+	// neither copies it nor takes page faults.
 	view []byte
 }
 
@@ -71,11 +72,11 @@ func (m *mirror) unmap() {
 
 // update stages the difference between the mirror and the object behind fd.
 // If the object changes meanwhile, the mirror still describes what was staged.
-func (m *mirror) update(st *stage.Stage, fd int, size uint64) error {
-	if size = page.Ceil(size); uint64(len(m.view)) != size {
+func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool) error {
+	if size = page.Ceil(size); uint64(len(m.view)) != size || !mapped {
 		m.unmap()
 	}
-	if m.view == nil && size > 0 {
+	if m.view == nil && mapped {
 		view, err := unix.Mmap(fd, 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
 		if err != nil {
 			return fmt.Errorf("mmap: %w", err)
@@ -100,14 +101,14 @@ func (m *mirror) update(st *stage.Stage, fd int, size uint64) error {
 			delete(m.chunks, n)
 			continue
 		}
-		g.Go(func() error { return m.updateChunk(st, n*chunkSize, known, here) })
+		g.Go(func() error { return m.updateChunk(st, fd, n*chunkSize, known, here) })
 	}
 	return g.Wait()
 }
 
 var errShrunk = errors.New("object shrank while it was read")
 
-func (m *mirror) updateChunk(st *stage.Stage, base uint64, known *hashes, data page.Ranges) (err error) {
+func (m *mirror) updateChunk(st *stage.Stage, fd int, base uint64, known *hashes, data page.Ranges) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if r := recover(); r != nil {
@@ -119,6 +120,11 @@ func (m *mirror) updateChunk(st *stage.Stage, base uint64, known *hashes, data p
 	}()
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
+	source, err := m.read(fd, base, data[len(data)-1].End, *buf)
+	if err != nil {
+		return err
+	}
+	// Changed pages gather at the front of the buffer, which may be the source too.
 	next, content := *known, (*buf)[:0]
 	var changed, gone page.Ranges
 	for i := range known {
@@ -128,8 +134,8 @@ func (m *mirror) updateChunk(st *stage.Stage, base uint64, known *hashes, data p
 			if next[i] = (xxh3.Uint128{}); next[i] != known[i] {
 				gone = gone.Append(r)
 			}
-		case known[i] != hash(m.view[r.Start:r.End]):
-			content = append(content, m.view[r.Start:r.End]...)
+		case known[i] != hash(source[r.Start-base:r.End-base]):
+			content = append(content, source[r.Start-base:r.End-base]...)
 			next[i], known[i] = hash(content[len(content)-page.Size:]), unknown
 			changed = changed.Append(r)
 		}
@@ -145,6 +151,25 @@ func (m *mirror) updateChunk(st *stage.Stage, base uint64, known *hashes, data p
 		*known = next
 	}
 	return err
+}
+
+// read returns the object from start to end, in buf unless it is mapped.
+func (m *mirror) read(fd int, start, end uint64, buf []byte) ([]byte, error) {
+	if m.view != nil {
+		return m.view[start:end], nil
+	}
+	buf = buf[:end-start]
+	for rest := buf; len(rest) > 0; {
+		n, err := unix.Pread(fd, rest, int64(end)-int64(len(rest)))
+		if n == 0 {
+			clear(rest)
+			break
+		} else if err != nil && err != unix.EINTR {
+			return nil, fmt.Errorf("read: %w", err)
+		}
+		rest = rest[max(n, 0):]
+	}
+	return buf, nil
 }
 
 // allocated lists the pages that are not holes. Reading a hole through a mapping would fill it.

@@ -32,6 +32,7 @@ func (t *Tracker) Restore(ctx context.Context, state *State, init *tracee.Proces
 		object := &state.Objects[i]
 		addr, m, err := o.create(init, object)
 		g.Go(func() error {
+			err := err
 			if err == nil && object.Size > 0 {
 				err = fill(ctx, init, addr, object, m, src.Space(object.Space))
 			}

@@ -6,6 +6,7 @@
 //   move     take a cut, and restore it elsewhere
 //   abroad   the same, on a kernel with another vDSO
 //   small    take a cut, which must write little
+//   refused  take a cut, which must fail with these words
 //   done     the story has ended well
 #include <sys/auxv.h>
 #include <sys/shm.h>
@@ -240,6 +241,17 @@ STORY(shared) {
 	CHECK(anon[PAGE] == 'c');
 }
 
+STORY(many_objects) {
+	char *p[300];
+	for (int i = 0; i < 300; i++) (p[i] = map(i % 5 ? PAGE : 4 * MIB, RW, MAP_SHARED | MAP_ANONYMOUS, -1))[9] = i;
+	ask("cut");
+	for (int i = 0; i < 300; i += 3) p[i][9]++;
+	ask("move");
+	for (int i = 0; i < 300; i++) CHECK(p[i][9] == (char)(i + !(i % 3)));
+	for (int i = 0; i < 1800; i++) map(PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1);
+	refused("more than 2048 objects of shared memory");
+}
+
 STORY(segments) {
 	struct shmid_ds ds;
 	CHECK(shmctl(shmget(IPC_PRIVATE, PAGE, 0600), IPC_RMID, 0) == 0 && seteuid(70) == 0);
@@ -349,14 +361,26 @@ STORY(direct_io) {
 
 static void count(int sig) { turn++; }
 
-STORY(unseen) {
-	char *p = filled(8 * MIB, 1);
+static void watch_for_children(char *p) {
+	turn = 0;
 	signal(SIGCHLD, count);
-	for (int i = 0; i < 6; i++) {
+	for (int i = 0; i < 4; i++) {
 		CHECK(prctl(PR_SET_CHILD_SUBREAPER, i % 2) == 0);
 		memset(p, i, 8 * MIB);
 		ask("compare");
 		CHECK(turn == 0 && waitpid(-1, NULL, __WALL | WNOHANG) < 0 && errno == ECHILD);
+	}
+}
+
+// Neither a process nor its parent hears of its twin, even if they adopt orphans.
+STORY(unseen) {
+	char *p = filled(8 * MIB, 1);
+	watch_for_children(p);
+	for (int adopts = 0; adopts < 2; adopts++) {
+		turn = 0;
+		CHECK(prctl(PR_SET_CHILD_SUBREAPER, adopts) == 0);
+		in_child(watch_for_children, p);
+		CHECK(turn == 1 && waitpid(-1, NULL, __WALL | WNOHANG) < 0 && errno == ECHILD);
 	}
 }
 
