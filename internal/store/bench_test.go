@@ -6,11 +6,13 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -42,9 +44,14 @@ func TestMain(m *testing.M) {
 		slog.SetLogLoggerLevel(slog.LevelError)
 		panic(Run(context.Background(), c.Config))
 	})
-	if !reexec.Init() {
-		m.Run()
+	if reexec.Init() {
+		return
 	}
+	// The tests spend most of their time waiting for elections, so even two cores can run several.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(6, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
+	m.Run()
 }
 
 // spawn runs a node as a process of its own.

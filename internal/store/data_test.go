@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -252,17 +254,52 @@ func TestMetadataWaitsForSpace(t *testing.T) {
 	c.expect(2, objects)
 }
 
-func TestHungDiskStallsNoOtherNode(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	var hang sync.RWMutex
-	c.nodes[0].env.fs = errorfs.Wrap(c.nodes[0].disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+// hangable returns a disk whose writes wait while hang is locked.
+func hangable(disk vfs.FS, hang *sync.RWMutex) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			hang.RLock()
 			defer hang.RUnlock()
 		}
 		return nil
 	}))
+}
+
+// While no disk syncs, each create is proposed again through other replicas. Then all copies commit.
+func TestRepeatedProposalIsNotRefusedByItself(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	var hang sync.RWMutex
+	for i, n := range c.nodes {
+		n.env.fs = hangable(n.disk, &hang)
+		c.start(i)
+	}
+	c.waitReady()
+	hang.Lock()
+	time.AfterFunc(5*firstTry/2, hang.Unlock)
+	var created atomic.Int64
+	var wg sync.WaitGroup
+	for i := range 40 {
+		wg.Go(func() {
+			in := &s3.PutObjectInput{Bucket: new("stet"), Key: new(fmt.Sprint(i)), IfNoneMatch: new("*")}
+			_, err := c.sdk(i%4, "secret").PutObject(t.Context(), in, func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+			if err == nil {
+				created.Add(1)
+			} else if !strings.Contains(err.Error(), "ServiceUnavailable") {
+				t.Errorf("the only create of its key: %v", err)
+			}
+		})
+	}
+	if wg.Wait(); created.Load() == 0 {
+		t.Error("no create outlasted the hang")
+	}
+}
+
+func TestHungDiskStallsNoOtherNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var hang sync.RWMutex
+	c.nodes[0].env.fs = hangable(c.nodes[0].disk, &hang)
 	for i := range 3 {
 		c.start(i)
 	}

@@ -33,6 +33,20 @@ func TestEveryNodeIsWipedInTurn(t *testing.T) {
 	c.expect(0, objects)
 }
 
+func TestNodeIsWipedAgainWhileItRejoins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	objects := c.fill(0, "key", 30)
+	for life := 800 * time.Millisecond; life <= 2200*time.Millisecond; life += 200 * time.Millisecond {
+		c.wipe(2)
+		c.start(2)
+		time.Sleep(life)
+	}
+	c.waitReady()
+	c.shutDown(0)
+	c.expect(2, objects)
+}
+
 // Nodes 0 and 1 commit without node 2. Then 0 dies and 1 forgets. If 1 could vote, it would
 // elect 2, and the commit would be lost.
 func TestWipedNodeDoesNotElectOneThatIsBehind(t *testing.T) {

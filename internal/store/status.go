@@ -77,7 +77,7 @@ func (n *node) checkGroup(ctx context.Context, group int) error {
 	if n.host.Read(ctx, group, func(catalog.View) error { return nil }) != nil {
 		return errors.New("behind its leader, or without one")
 	}
-	// While the replica that this one replaces still counts, the group cannot lose another node.
+	// While the replica that this one relieves still counts, the group cannot lose another node.
 	mine := n.host.Report(group)
 	if roster.SerialOf(mine.Replica) == mine.Seats.Serial && len(mine.Seats.Voters) > roster.Copies {
 		return errors.New("still taking over")

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -126,7 +127,7 @@ type writeArgs struct {
 func (k *Keeper) copyTo(ctx context.Context, args writeArgs, frames []byte) error {
 	node := roster.NodeOf(args.Replica)
 	if node == k.Node {
-		return k.keep(args, func(emit func([]byte) error) error { return emit(frames) })
+		return k.keep(args, bytes.NewReader(frames))
 	}
 	ctx, cancel := k.Mesh.Watch(ctx, node)
 	defer cancel()
@@ -134,13 +135,10 @@ func (k *Keeper) copyTo(ctx context.Context, args writeArgs, frames []byte) erro
 }
 
 func (k *Keeper) serveWrite(r *http.Request, args writeArgs, _ io.Writer) error {
-	return k.keep(args, func(emit func([]byte) error) error {
-		span := shelf.Whole(args.Extent)
-		return span.Verify(r.Body, emit)
-	})
+	return k.keep(args, r.Body)
 }
 
-func (k *Keeper) keep(args writeArgs, fill func(emit func([]byte) error) error) error {
+func (k *Keeper) keep(args writeArgs, frames io.Reader) error {
 	if k.Host.Report(args.Group).Replica != args.Replica {
 		return fmt.Errorf("no such replica of group %d", args.Group)
 	}
@@ -148,7 +146,8 @@ func (k *Keeper) keep(args writeArgs, fill func(emit func([]byte) error) error) 
 		return catalog.ErrBusy
 	}
 	defer k.receives.Release(1)
-	return k.Shelf.Write(args.Group, args.Extent, fill)
+	span := shelf.Whole(args.Extent)
+	return k.Shelf.Write(args.Group, args.Extent, func(emit func([]byte) error) error { return span.Verify(frames, emit) })
 }
 
 // Discard deletes, where it can, the copies of a blob that was never proposed.

@@ -61,6 +61,21 @@ func TestPlacementIsEvenAndMovesLittle(t *testing.T) {
 	})
 }
 
+// However far the replacement has got, the other two nodes are a quorum if it is wiped again.
+func TestSecondWipeOfOneNodeLeavesAQuorum(t *testing.T) {
+	r, _ := founded(1).With(Member{Name: "n3", ID: 4})
+	seat := func(node NodeID, voter bool) Seat { return Seat{ReplicaID(node, 0), voter, true, true} }
+	seats := []Seat{seat(1, true), seat(2, true), seat(3, true), seat(4, false)}
+	alive := func(node NodeID) bool { return node != 3 }
+	if step := r.Steer(0, seats[0].Replica, seats, alive); step != (Step{Action: Remove, Replica: seats[2].Replica}) {
+		t.Errorf("with the wiped replica still a voter: %+v", step)
+	}
+	seats = slices.Delete(seats, 2, 3)
+	if step := r.Steer(0, seats[0].Replica, seats, alive); step != (Step{Action: Promote, Replica: seats[2].Replica}) {
+		t.Errorf("without it: %+v", step)
+	}
+}
+
 // A group is steered while members change and replicas catch up, in any order.
 func TestSteeringIsSafeAndArrives(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -91,7 +106,8 @@ func TestSteeringIsSafeAndArrives(t *testing.T) {
 				gone := seats[i]
 				seats = slices.Delete(seats, i, i+1)
 				safe := slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return !s.Voter || !s.Whole && alive(NodeOf(gone.Replica)) })
-				if gone.Replica == leader || gone.Voter && len(safe) < Copies {
+				need := map[bool]int{true: Copies, false: Copies - 1}[alive(NodeOf(gone.Replica))]
+				if gone.Replica == leader || gone.Voter && len(safe) < need {
 					t.Fatalf("removed %+v and left %+v", gone, seats)
 				}
 			}

@@ -34,7 +34,16 @@ type Step struct {
 // Steer returns the next step that brings a group closer to its placement. A replica votes
 // only once it has the log, and one that may hold the last copy of some data stays until
 // all that remain are whole.
+//
+// A group of four voters stops for good if two are lost. So a wiped replica goes before its
+// successor comes, and a fourth voter is made only when the one it relieves can go at once.
 func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID) bool) Step {
+	voters := slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return !s.Voter })
+	for _, s := range voters {
+		if r.Former[NodeOf(s.Replica)] == Replaced && s.Replica != leader && len(voters) >= Copies {
+			return Step{Action: Remove, Replica: s.Replica}
+		}
+	}
 	wanted := r.Holders(group)
 	var kept, surplus []Seat
 	for _, node := range wanted {
@@ -47,7 +56,7 @@ func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID
 	for _, s := range seats {
 		switch {
 		case slices.Contains(kept, s):
-			if !s.Voter && s.Current {
+			if !s.Voter && s.Current && (s.Whole || len(voters) < Copies) {
 				return Step{Action: Promote, Replica: s.Replica}
 			}
 		case !s.Voter:
@@ -61,7 +70,7 @@ func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID
 	}
 	whole := !slices.ContainsFunc(kept, func(s Seat) bool { return !s.Whole || !s.Current })
 	for _, s := range surplus {
-		if s.Replica != leader && (whole || r.Former[NodeOf(s.Replica)] == Replaced) {
+		if s.Replica != leader && whole {
 			return Step{Action: Remove, Replica: s.Replica}
 		}
 	}

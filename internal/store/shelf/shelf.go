@@ -59,6 +59,7 @@ func SyncDir(disk vfs.FS, dir string) error {
 }
 
 // Write durably stores the frames that fill emits, in place of any earlier copy.
+// Like the disk, emit may modify its argument.
 // Without room for them it fails with [catalog.ErrFull].
 func (s *Shelf) Write(group int, e catalog.Extent, fill func(emit func(frames []byte) error) error) error {
 	promised := s.writing.Add(Framed(e.Size))
