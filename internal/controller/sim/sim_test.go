@@ -93,6 +93,10 @@ func TestOneFaultStopsNoActor(t *testing.T) {
 func TestDeadNodeIsReassignedAsItsLeaseEnds(t *testing.T) {
 	for seed := range *seeds / 5 {
 		s := cluster(seed, 21, 21*80)
+		if seed%2 == 1 { // Earlier renewals through the store must cost no time.
+			s.Workers[0].ControllersCutUntil = s.now + 600*time.Millisecond
+			s.Run(4 * time.Second)
+		}
 		w, writes, died := s.Workers[0], s.Writes, s.now
 		actors := w.Actors()
 		w.Kill()
