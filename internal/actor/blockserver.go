@@ -16,6 +16,7 @@ import (
 type volumeBase struct {
 	Store    blob.Config  `json:"store"`
 	Manifest snapshot.Ref `json:"manifest"`
+	Shelf    string       `json:"shelf"`
 }
 
 func init() { reexec.Register(volume.ServerName, func() { volume.Serve(openBase) }) }
@@ -29,7 +30,7 @@ func openBase(ctx context.Context, encoded []byte) (page.Space, error) {
 	if err != nil {
 		return nil, err
 	}
-	saved, err := snapshot.NewRepo(store).Open(ctx, base.Manifest)
+	saved, err := snapshot.NewRepo(store).WithShelf(base.Shelf).Open(ctx, base.Manifest)
 	if err != nil {
 		return nil, err
 	}

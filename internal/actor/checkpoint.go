@@ -12,17 +12,10 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-const (
-	// A handover first saves the running actor, up to warmRounds times, until a round is under smallCut.
-	warmRounds, smallCut = 2, 16 << 20
-	// heldUpload bounds how long an actor stays stopped for a handover that the store does not take.
-	heldUpload = time.Minute
-)
-
 // A request says what a checkpoint is for.
 type request struct {
 	name     string
-	handover *snapshot.Owner
+	handover *Handover
 }
 
 // A saved is the outcome of a checkpoint.
@@ -59,49 +52,6 @@ func (in *Instance) Checkpoint(ctx context.Context, name string) (uint64, error)
 	}
 }
 
-// Handover stops the actor, commits all it has done and gives it to another owner in
-// the same swap; the zero Owner suspends it. The instance then ends. After an error
-// the actor runs on here, unless the instance has ended.
-// quiet, if not nil, is called just before the last cut.
-// ctx is ignored once the swap has been sent, because its outcome must be known.
-func (in *Instance) Handover(ctx context.Context, to snapshot.Owner, quiet func()) (snapshot.Head, error) {
-	in.hurried.Add(1)
-	defer in.hurried.Add(-1)
-	ctx, cancel := in.bound(ctx)
-	defer cancel()
-	reply := make(chan saved, 1)
-	select {
-	case in.tasks <- func() { reply <- in.handOver(ctx, to, quiet) }:
-		result := <-reply
-		return result.head, result.err
-	case <-ctx.Done():
-		return snapshot.Head{}, context.Cause(ctx)
-	}
-}
-
-func (in *Instance) handOver(ctx context.Context, to snapshot.Owner, quiet func()) saved {
-	// These rounds shorten the blackout, and prove that the store works before the actor stops.
-	for range warmRounds {
-		result := in.save(ctx, request{})
-		if result.err != nil {
-			return result
-		}
-		if result.size < smallCut {
-			break
-		}
-	}
-	if quiet != nil {
-		quiet()
-	}
-	ctx, cancel := context.WithTimeout(ctx, heldUpload)
-	defer cancel()
-	result := in.save(ctx, request{handover: &to})
-	if result.err == nil {
-		in.cancel(errHandedOver)
-	}
-	return result
-}
-
 // save takes, uploads and commits one cut, and accounts for the outcome.
 // Precondition: it runs on the instance's goroutine.
 func (in *Instance) save(ctx context.Context, req request) saved {
@@ -133,7 +83,7 @@ func (in *Instance) save(ctx context.Context, req request) saved {
 
 func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req request) (result saved) {
 	began, hold := time.Now(), req.handover != nil
-	c, err := in.takeCut(ctx, hold)
+	c, err := in.takeCut(ctx, req.handover)
 	if err != nil {
 		return saved{err: err}
 	}
@@ -156,7 +106,10 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 	if err != nil {
 		return saved{err: err}
 	}
-	opts := snapshot.CommitOptions{Name: req.name, Handover: req.handover}
+	opts := snapshot.CommitOptions{Name: req.name}
+	if hold {
+		opts.Handover = &req.handover.To
+	}
 	if in.volume.Fetching() {
 		opts.Hold = []uint64{in.record.RestoredFrom}
 	}

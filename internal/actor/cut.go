@@ -28,11 +28,11 @@ type cut struct {
 	logs, events tape.Mark
 }
 
-// takeCut captures the actor. With hold, the actor stays stopped if it succeeds.
-func (in *Instance) takeCut(ctx context.Context, hold bool) (*cut, error) {
+// takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
+func (in *Instance) takeCut(ctx context.Context, handover *Handover) (*cut, error) {
 	began := time.Now()
 	for wait := 20 * time.Millisecond; ; wait *= 2 {
-		c, err := in.tryCut(ctx, hold)
+		c, err := in.tryCut(ctx, handover)
 		if !errors.Is(err, tracee.ErrBusy) || time.Since(began)+wait > patience || ctx.Err() != nil {
 			return c, err
 		}
@@ -40,16 +40,19 @@ func (in *Instance) takeCut(ctx context.Context, hold bool) (*cut, error) {
 	}
 }
 
-func (in *Instance) tryCut(ctx context.Context, hold bool) (_ *cut, err error) {
+func (in *Instance) tryCut(ctx context.Context, handover *Handover) (_ *cut, err error) {
 	c := &cut{}
 	release := func() {}
 	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
-		Hold: hold,
+		Hold: handover != nil,
 		Before: func(ctx context.Context) error {
 			release()
 			lift, err := in.volume.Prepare(ctx)
 			if release = func() {}; err == nil {
 				release = lift
+			}
+			if err == nil && handover != nil {
+				handover.Quiet()
 			}
 			return err
 		},

@@ -58,6 +58,7 @@ type Host struct {
 
 	mu        sync.Mutex // guards the fields below
 	instances map[string]*Instance
+	warm      map[string]*warmCopy
 	// savedFiles has, for the hash of a host file, a lock around whether the store is known to hold it.
 	savedFiles map[string]*savedFile
 }
@@ -77,12 +78,12 @@ func OpenHost(config Config) (*Host, error) {
 	h := &Host{
 		config: config, repo: snapshot.NewRepo(store),
 		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth),
-		instances: map[string]*Instance{}, savedFiles: map[string]*savedFile{},
+		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
 	if h.needs, err = json.Marshal(engine.LocalCPU()); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(h.actorsDir(), 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(h.actorsDir(), 0o700), os.RemoveAll(h.warmDir())); err != nil {
 		return nil, err
 	}
 	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {

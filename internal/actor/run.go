@@ -28,6 +28,7 @@ func (in *Instance) run() {
 	exited := make(chan int, 1)
 	go in.watchProgram(exited)
 	go in.watchParts()
+	go in.dropShelf()
 
 	routine := newCadence(in.record.Spec.Interval, time.Now(), rand.Float64())
 	var collect collector

@@ -28,6 +28,7 @@ const (
 	volumeDir  = "volume"
 	sandboxDir = "sandbox"
 	runDir     = "run"
+	shelfDir   = "shelf"
 )
 
 // The bytes of output and of events that an actor keeps.
@@ -71,6 +72,9 @@ func (in *Instance) start(ctx context.Context, head snapshot.Head) error {
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
 	}
+	if err := in.takeShelf(); err != nil {
+		return err
+	}
 	saved, err := in.openWriter(ctx, head)
 	if err != nil {
 		return err
@@ -110,7 +114,7 @@ func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecon
 
 // openWriter readies the instance to commit, and returns the generation that its head names.
 func (in *Instance) openWriter(ctx context.Context, head snapshot.Head) (*snapshot.Generation, error) {
-	writer, saved, err := in.host.repo.NewWriter(ctx, head)
+	writer, saved, err := in.host.repo.WithShelf(in.path(shelfDir)).NewWriter(ctx, head)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +140,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 			return fmt.Errorf("generation %d needs a processor with %s", from.Generation, strings.Join(missing, ", "))
 		}
 		disk.Revive = needs.Revive
-		if disk.Base, err = json.Marshal(volumeBase{config.Store, from.Manifest}); err != nil {
+		if disk.Base, err = json.Marshal(volumeBase{config.Store, from.Manifest, in.path(shelfDir)}); err != nil {
 			return err
 		}
 	}

@@ -189,10 +189,12 @@ func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, er
 	return head.Generation, err
 }
 
-func (in *fakeInstance) Handover(ctx context.Context, to snapshot.Owner, quiet func()) (snapshot.Head, error) {
-	quiet()
-	return in.save(ctx, snapshot.CommitOptions{Handover: &to}, errHandedOver)
+func (in *fakeInstance) Handover(ctx context.Context, h actor.Handover) (snapshot.Head, error) {
+	h.Quiet()
+	return in.save(ctx, snapshot.CommitOptions{Handover: &h.To}, errHandedOver)
 }
+
+func (h *fakeHost) Warm(context.Context, string) error { return nil }
 
 func (in *fakeInstance) Rebind(ctx context.Context, to snapshot.Owner) error {
 	_, err := in.host.repo.Reclaim(ctx, in.ID(), in.head.Epoch, to)

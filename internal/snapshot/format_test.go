@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -196,4 +197,26 @@ func FuzzHeadAndManifest(f *testing.F) {
 			t.Fatalf("unclassified error: %v", err)
 		}
 	})
+}
+
+func TestAShelfSparesReadsAndIsNeverTrusted(t *testing.T) {
+	store, repo, a := newActor(t)
+	dir := t.TempDir()
+	shelf := repo.NewShelf("a", dir)
+	var h Head
+	for i := range uint64(3) {
+		a.write("m", i*100, 3000>>i, 2*i+1)
+		h = a.save(t)
+		must(t, shelf.Stock(bg))
+	}
+	g, err := repo.WithShelf(dir).Open(bg, h.Latest().Manifest)
+	must(t, err)
+	store.SetFault(func(blobtest.Op, func() error) error { return blob.ErrNotFound })
+	must(t, g.Space("m").Load(bg, page.All(), func([]byte, uint64) error { return nil }))
+
+	store.SetFault(nil)
+	for key := range g.manifest.Packs {
+		must(t, os.WriteFile(shelfPath(dir, key), make([]byte, 2*packBytes), 0o600))
+	}
+	must(t, differs(repo.WithShelf(dir), h.Latest().Manifest, a.now))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -102,71 +103,85 @@ func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint
 			}
 		}
 	}
-	slices.SortFunc(stored, func(a, b extent) int {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReads)
+	for batch := range spans(stored) {
+		group.Go(func() error {
+			return s.repo.fetchSpan(ctx, batch, func(stored []byte) error { return unpack(batch, stored, put) })
+		})
+	}
+	return group.Wait()
+}
+
+// spans sorts extents by where they are stored, and yields those that one request should read.
+func spans(s extents) iter.Seq[extents] {
+	slices.SortFunc(s, func(a, b extent) int {
 		if a.frame == b.frame {
 			return cmp.Compare(a.skip, b.skip)
 		}
 		return cmp.Or(cmp.Compare(a.frame.Key, b.frame.Key), cmp.Compare(a.frame.Offset, b.frame.Offset))
 	})
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelReads)
-	for len(stored) > 0 {
-		batch := stored[:spanOf(stored)]
-		stored = stored[len(batch):]
-		group.Go(func() error { return s.repo.loadSpan(ctx, batch, put) })
-	}
-	return group.Wait()
-}
-
-// spanOf returns how many of the extents, which are in the order of their frames, one request should read.
-func spanOf(s extents) int {
-	first := s[0].frame
-	for i := 1; i < len(s); i++ {
-		f, prev := s[i].frame, s[i-1].frame
-		if f.Key != first.Key || f.Offset > prev.Offset+prev.Length+maxGap || f.Offset+f.Length > first.Offset+maxSpan {
-			return i
+	return func(yield func(extents) bool) {
+		for first, i := 0, 1; i <= len(s); i++ {
+			if i < len(s) && sameSpan(s[first].frame, s[i-1].frame, s[i].frame) {
+				continue
+			}
+			if !yield(s[first:i]) {
+				return
+			}
+			first = i
 		}
 	}
-	return len(s)
 }
 
-func (r *Repo) loadSpan(ctx context.Context, s extents, put func([]byte, uint64) error) error {
-	var frames []*frame
+func sameSpan(first, previous, f *frame) bool {
+	return f.Key == first.Key && f.end() <= first.Offset+maxSpan && f.Offset <= previous.end()+maxGap
+}
+
+func (f *frame) end() uint64 { return f.Offset + f.Length }
+
+// in returns the frame's bytes in a span that begins with first.
+func (f *frame) in(span []byte, first *frame) []byte { return span[f.Offset-first.Offset:][:f.Length] }
+
+// fetchSpan reads and verifies the frames of one span, and lends their bytes to use.
+func (r *Repo) fetchSpan(ctx context.Context, s extents, use func(stored []byte) error) error {
 	first, end := s[0].frame, uint64(0)
-	for i, e := range s {
-		if i == 0 || e.frame != s[i-1].frame {
-			frames = append(frames, e.frame)
-			end = max(end, e.frame.Offset+e.frame.Length)
-		}
+	for _, e := range s {
+		end = max(end, e.frame.end())
 	}
-	span := spanBuffers.Get().(*[maxSpan]byte)
-	defer spanBuffers.Put(span)
-	bytesOf := func(f *frame) []byte { return span[f.Offset-first.Offset:][:f.Length] }
-	err := r.fetch(ctx, first.Key, span[:end-first.Offset], first.Offset, func() error {
-		for _, f := range frames {
-			if err := f.verify(bytesOf(f)); err != nil {
-				return err
+	buffer := spanBuffers.Get().(*[maxSpan]byte)
+	defer spanBuffers.Put(buffer)
+	span := buffer[:end-first.Offset]
+	err := r.fetch(ctx, first.Key, span, first.Offset, func() (err error) {
+		for i := 0; i < len(s) && err == nil; i++ {
+			if f := s[i].frame; i == 0 || f != s[i-1].frame {
+				err = f.verify(f.in(span, first))
 			}
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("fetch pages: %w", err)
 	}
+	return use(span)
+}
 
+// unpack passes the pages of a span's extents to put.
+func unpack(s extents, span []byte, put func([]byte, uint64) error) (err error) {
 	scratch := frameBuffers.Get().(*[frameBytes + 64]byte)
 	defer frameBuffers.Put(scratch)
-	for _, f := range frames {
-		pages := bytesOf(f)
-		if size := int(f.pages) * page.Size; len(pages) != size {
-			if pages, err = decompressor.DecodeAll(pages, scratch[:0]); err != nil || len(pages) != size {
-				return fmt.Errorf("%w: %s at %d does not hold %d pages", ErrCorrupt, f.Key, f.Offset, f.pages)
+	var pages []byte
+	for i, e := range s {
+		if f := e.frame; i == 0 || f != s[i-1].frame {
+			pages = f.in(span, s[0].frame)
+			if size := int(f.pages) * page.Size; len(pages) != size {
+				if pages, err = decompressor.DecodeAll(pages, scratch[:0]); err != nil || len(pages) != size {
+					return fmt.Errorf("%w: %s at %d does not hold %d pages", ErrCorrupt, f.Key, f.Offset, f.pages)
+				}
 			}
 		}
-		for ; len(s) > 0 && s[0].frame == f; s = s[1:] {
-			if err := put(pages[s[0].skip:][:s[0].Len()], s[0].Start); err != nil {
-				return err
-			}
+		if err := put(pages[e.skip:][:e.Len()], e.Start); err != nil {
+			return err
 		}
 	}
 	return nil

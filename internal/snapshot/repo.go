@@ -26,6 +26,7 @@ type Repo struct {
 	store blob.Store
 	// compressors leaves processors free for the pauses of other actors.
 	compressors *semaphore.Weighted
+	shelf       string // a directory, or empty
 }
 
 // NewRepo returns the snapshots in s.
@@ -178,6 +179,9 @@ func (r *Repo) put(ctx context.Context, key string, data []byte) error {
 // fetch fills p from an object and hands it to check. Bytes that check refuses are
 // asked for again, which gives the store's other servers and replicas their turn.
 func (r *Repo) fetch(ctx context.Context, key string, p []byte, off uint64, check func() error) error {
+	if r.readShelf(key, p, off) && check() == nil {
+		return nil
+	}
 	return blob.Retry(ctx, len(p), func(ctx context.Context) error {
 		if err := r.store.ReadAt(ctx, key, p, int64(off)); err != nil {
 			return err

@@ -166,7 +166,7 @@ func (w *worker) Stop(call context.Context, req *connect.Request[v1.StopRequest]
 		case r.epoch != m.Epoch || !r.live():
 			return "", errStale
 		}
-		err := w.handOver(ctx, r, ownerOf(m.To))
+		err := w.handOver(ctx, r, m)
 		if err == nil || m.Mode != v1.StopRequest_MODE_FORCE {
 			return "", err
 		}
@@ -192,10 +192,11 @@ func (w *worker) giveUp(ctx context.Context, req *v1.StopRequest, r *running) er
 	return errStale
 }
 
-func (w *worker) handOver(ctx context.Context, r *running, to snapshot.Owner) error {
+func (w *worker) handOver(ctx context.Context, r *running, req *v1.StopRequest) error {
+	to := ownerOf(req.To)
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout(r.Status().Memory))
 	defer cancel()
-	if _, err := r.Handover(ctx, to, r.quiet); err != nil {
+	if _, err := r.Handover(ctx, actor.Handover{To: to, Warm: w.warmer(req), Quiet: r.quiet}); err != nil {
 		r.phase.Store(open)
 		if _, exited := errors.AsType[*actor.ExitError](err); exited {
 			return errStale

@@ -23,6 +23,7 @@ import (
 type Host interface {
 	Recover(ctx context.Context) ([]Instance, error)
 	Start(ctx context.Context, head snapshot.Head) (Instance, error)
+	Warm(ctx context.Context, id string) error
 	Extend(lease string, deadline time.Duration) error
 	CPU() engine.Features
 }
@@ -33,7 +34,7 @@ type Instance interface {
 	Spec() spec.Actor
 	Status() actor.Status
 	Checkpoint(ctx context.Context, name string) (uint64, error)
-	Handover(ctx context.Context, to snapshot.Owner, quiet func()) (snapshot.Head, error)
+	Handover(ctx context.Context, h actor.Handover) (snapshot.Head, error)
 	Rebind(ctx context.Context, to snapshot.Owner) error
 	Exec(ctx context.Context, id string, cmd engine.Command) (Session, error)
 	Sessions() []Session
@@ -111,6 +112,8 @@ func (h *realHost) close() (err error) {
 }
 
 func (h *realHost) CPU() engine.Features { return engine.LocalCPU() }
+
+func (h *realHost) Warm(ctx context.Context, id string) error { return h.actors.Warm(ctx, id) }
 
 func (h *realHost) Recover(ctx context.Context) (instances []Instance, _ error) {
 	found, err := h.actors.Recover(ctx)

@@ -64,7 +64,7 @@ func (w *worker) holdLease() error {
 		select {
 		case v := <-verdicts:
 			if v.verdict == lease.Superseded {
-				w.killAll()
+				w.forAll((*running).kill)
 				return fmt.Errorf("another worker has taken the name %s: give each worker its own", w.Name)
 			}
 			if v.err != nil && !failing[v.attempt.Way] {

@@ -116,10 +116,11 @@ func (r *running) kill() {
 	<-r.cleared
 }
 
-func (w *worker) killAll() {
+// forAll calls f on every instance at once.
+func (w *worker) forAll(f func(*running)) {
 	var wg sync.WaitGroup
 	for _, r := range w.all() {
-		wg.Go(r.kill)
+		wg.Go(func() { f(r) })
 	}
 	wg.Wait()
 }

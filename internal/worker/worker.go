@@ -117,13 +117,17 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		return err
 	}
 	defer l.Close()
-	group, ctx := errgroup.WithContext(parent)
+	ctx, stop := context.WithCancel(context.WithoutCancel(parent))
+	defer stop()
+	group, ctx := errgroup.WithContext(ctx)
 	w := &worker{
 		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		news: make(chan struct{}, 1), tenure: newTenure(""), version: 1,
 		running: map[string]*running{}, turns: map[string]*turn{}, spent: map[string]uint64{},
 	}
+	// Gateways hold new requests for the next worker, and those under way may finish.
+	defer context.AfterFunc(parent, func() { w.forAll((*running).quiet); stop() })()
 	group.Go(func() error {
 		if err := w.prepare(); err != nil {
 			return err
@@ -131,7 +135,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		group.Go(w.holdLease)
 		group.Go(w.watchUsage)
 		group.Go(w.watchStore)
-		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway), w.handler())
+		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker), w.handler())
 	})
 	if err := group.Wait(); parent.Err() == nil {
 		return err
@@ -171,6 +175,7 @@ func (w *worker) handler() http.Handler {
 	mux := http.NewServeMux()
 	path, service := stetv1connect.NewWorkerServiceHandler(w, connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil))
 	mux.Handle(path, rpc.Only(service, pki.Controller))
+	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))
 	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(w.serveProbe), pki.Gateway))
 	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(w.serveTunnel), pki.Gateway))
 	return mux

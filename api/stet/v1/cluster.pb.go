@@ -126,7 +126,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Owner struct {
@@ -483,8 +483,10 @@ type StopRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The next owner, or none.
-	To            *Owner           `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	Mode          StopRequest_Mode `protobuf:"varint,4,opt,name=mode,proto3,enum=stet.v1.StopRequest_Mode" json:"mode,omitempty"`
+	To   *Owner           `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Mode StopRequest_Mode `protobuf:"varint,4,opt,name=mode,proto3,enum=stet.v1.StopRequest_Mode" json:"mode,omitempty"`
+	// Where the next owner listens.
+	ToAddress     string `protobuf:"bytes,5,opt,name=to_address,json=toAddress,proto3" json:"to_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +549,93 @@ func (x *StopRequest) GetMode() StopRequest_Mode {
 	return StopRequest_MODE_SAVE
 }
 
+func (x *StopRequest) GetToAddress() string {
+	if x != nil {
+		return x.ToAddress
+	}
+	return ""
+}
+
+type WarmRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmRequest) Reset() {
+	*x = WarmRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmRequest) ProtoMessage() {}
+
+func (x *WarmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmRequest.ProtoReflect.Descriptor instead.
+func (*WarmRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WarmRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type WarmResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmResponse) Reset() {
+	*x = WarmResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmResponse) ProtoMessage() {}
+
+func (x *WarmResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
+func (*WarmResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
 type Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result Outcome_Result         `protobuf:"varint,1,opt,name=result,proto3,enum=stet.v1.Outcome_Result" json:"result,omitempty"`
@@ -559,7 +648,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	mi := &file_stet_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +660,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	mi := &file_stet_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +673,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetResult() Outcome_Result {
@@ -617,7 +706,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	mi := &file_stet_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +718,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	mi := &file_stet_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +731,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatusRequest) GetIds() []string {
@@ -662,7 +751,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[8]
+	mi := &file_stet_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +763,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[8]
+	mi := &file_stet_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +776,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatusResponse) GetActors() []*Actor {
@@ -707,7 +796,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[9]
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +808,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[9]
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +821,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -750,7 +839,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[10]
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +851,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[10]
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +864,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type RejoinRequest struct {
@@ -787,7 +876,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +888,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +901,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RejoinRequest) GetPeerUrl() string {
@@ -832,7 +921,7 @@ type RejoinResponse struct {
 
 func (x *RejoinResponse) Reset() {
 	*x = RejoinResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +933,7 @@ func (x *RejoinResponse) String() string {
 func (*RejoinResponse) ProtoMessage() {}
 
 func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +946,7 @@ func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinResponse.ProtoReflect.Descriptor instead.
 func (*RejoinResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RejoinResponse) GetMembers() string {
@@ -875,7 +964,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +976,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +989,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type Route struct {
@@ -919,7 +1008,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1020,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1033,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Route) GetId() string {
@@ -993,7 +1082,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1094,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1107,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -1048,7 +1137,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1149,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1162,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LocateRequest) GetName() string {
@@ -1110,7 +1199,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1211,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1224,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -1179,7 +1268,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1280,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,17 +1360,22 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
 	"\n" +
 	"head_token\x18\x03 \x01(\tR\theadToken\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xb8\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xd7\x01\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\x02to\x18\x03 \x01(\v2\x0e.stet.v1.OwnerR\x02to\x12-\n" +
-	"\x04mode\x18\x04 \x01(\x0e2\x19.stet.v1.StopRequest.ModeR\x04mode\"4\n" +
+	"\x04mode\x18\x04 \x01(\x0e2\x19.stet.v1.StopRequest.ModeR\x04mode\x12\x1d\n" +
+	"\n" +
+	"to_address\x18\x05 \x01(\tR\ttoAddress\"4\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +
 	"MODE_FORCE\x10\x01\x12\r\n" +
-	"\tMODE_KILL\x10\x02\"\xd1\x01\n" +
+	"\tMODE_KILL\x10\x02\"\x1d\n" +
+	"\vWarmRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
+	"\fWarmResponse\"\xd1\x01\n" +
 	"\aOutcome\x12/\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x17.stet.v1.Outcome.ResultR\x06result\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
@@ -1329,10 +1423,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\vWatchRoutes\x12\x1b.stet.v1.WatchRoutesRequest\x1a\x1c.stet.v1.WatchRoutesResponse0\x01\x129\n" +
 	"\x06Locate\x12\x16.stet.v1.LocateRequest\x1a\x17.stet.v1.LocateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
-	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\x90\x03\n" +
+	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xc5\x03\n" +
 	"\rWorkerService\x120\n" +
 	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x12.\n" +
-	"\x04Stop\x12\x14.stet.v1.StopRequest\x1a\x10.stet.v1.Outcome\x129\n" +
+	"\x04Stop\x12\x14.stet.v1.StopRequest\x1a\x10.stet.v1.Outcome\x123\n" +
+	"\x04Warm\x12\x14.stet.v1.WarmRequest\x1a\x15.stet.v1.WarmResponse\x129\n" +
 	"\x06Status\x12\x16.stet.v1.StatusRequest\x1a\x17.stet.v1.StatusResponse\x12E\n" +
 	"\n" +
 	"Checkpoint\x12\x1a.stet.v1.CheckpointRequest\x1a\x1b.stet.v1.CheckpointResponse\x127\n" +
@@ -1353,7 +1448,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),       // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),         // 1: stet.v1.Outcome.Result
@@ -1363,65 +1458,69 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*Report)(nil),              // 5: stet.v1.Report
 	(*StartRequest)(nil),        // 6: stet.v1.StartRequest
 	(*StopRequest)(nil),         // 7: stet.v1.StopRequest
-	(*Outcome)(nil),             // 8: stet.v1.Outcome
-	(*StatusRequest)(nil),       // 9: stet.v1.StatusRequest
-	(*StatusResponse)(nil),      // 10: stet.v1.StatusResponse
-	(*AnnounceRequest)(nil),     // 11: stet.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 12: stet.v1.AnnounceResponse
-	(*RejoinRequest)(nil),       // 13: stet.v1.RejoinRequest
-	(*RejoinResponse)(nil),      // 14: stet.v1.RejoinResponse
-	(*WatchRoutesRequest)(nil),  // 15: stet.v1.WatchRoutesRequest
-	(*Route)(nil),               // 16: stet.v1.Route
-	(*WatchRoutesResponse)(nil), // 17: stet.v1.WatchRoutesResponse
-	(*LocateRequest)(nil),       // 18: stet.v1.LocateRequest
-	(*LocateResponse)(nil),      // 19: stet.v1.LocateResponse
-	(*Report_Instance)(nil),     // 20: stet.v1.Report.Instance
-	nil,                         // 21: stet.v1.Route.TokensEntry
-	(*Actor)(nil),               // 22: stet.v1.Actor
-	(*CheckpointRequest)(nil),   // 23: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),         // 24: stet.v1.ExecRequest
-	(*LogsRequest)(nil),         // 25: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),  // 26: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),        // 27: stet.v1.ExecResponse
-	(*Record)(nil),              // 28: stet.v1.Record
+	(*WarmRequest)(nil),         // 8: stet.v1.WarmRequest
+	(*WarmResponse)(nil),        // 9: stet.v1.WarmResponse
+	(*Outcome)(nil),             // 10: stet.v1.Outcome
+	(*StatusRequest)(nil),       // 11: stet.v1.StatusRequest
+	(*StatusResponse)(nil),      // 12: stet.v1.StatusResponse
+	(*AnnounceRequest)(nil),     // 13: stet.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),    // 14: stet.v1.AnnounceResponse
+	(*RejoinRequest)(nil),       // 15: stet.v1.RejoinRequest
+	(*RejoinResponse)(nil),      // 16: stet.v1.RejoinResponse
+	(*WatchRoutesRequest)(nil),  // 17: stet.v1.WatchRoutesRequest
+	(*Route)(nil),               // 18: stet.v1.Route
+	(*WatchRoutesResponse)(nil), // 19: stet.v1.WatchRoutesResponse
+	(*LocateRequest)(nil),       // 20: stet.v1.LocateRequest
+	(*LocateResponse)(nil),      // 21: stet.v1.LocateResponse
+	(*Report_Instance)(nil),     // 22: stet.v1.Report.Instance
+	nil,                         // 23: stet.v1.Route.TokensEntry
+	(*Actor)(nil),               // 24: stet.v1.Actor
+	(*CheckpointRequest)(nil),   // 25: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),         // 26: stet.v1.ExecRequest
+	(*LogsRequest)(nil),         // 27: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),  // 28: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),        // 29: stet.v1.ExecResponse
+	(*Record)(nil),              // 30: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	20, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	22, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
 	2,  // 3: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 4: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
 	1,  // 5: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	5,  // 6: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	22, // 7: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	21, // 8: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	16, // 9: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	24, // 7: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	23, // 8: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	18, // 9: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
 	3,  // 10: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	15, // 11: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	18, // 12: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	11, // 13: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	13, // 14: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	17, // 11: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	20, // 12: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	13, // 13: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	15, // 14: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
 	6,  // 15: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
 	7,  // 16: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	9,  // 17: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	23, // 18: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	24, // 19: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	25, // 20: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	25, // 21: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 22: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	17, // 23: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	19, // 24: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	12, // 25: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	14, // 26: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	8,  // 27: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	8,  // 28: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	10, // 29: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	26, // 30: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	27, // 31: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	28, // 32: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	28, // 33: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	22, // [22:34] is the sub-list for method output_type
-	10, // [10:22] is the sub-list for method input_type
+	8,  // 17: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	11, // 18: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	25, // 19: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	26, // 20: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	27, // 21: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	27, // 22: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 23: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	19, // 24: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	21, // 25: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	14, // 26: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	16, // 27: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	10, // 28: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	10, // 29: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	9,  // 30: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	12, // 31: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	28, // 32: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	29, // 33: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	30, // 34: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	30, // 35: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	23, // [23:36] is the sub-list for method output_type
+	10, // [10:23] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1439,7 +1538,7 @@ func file_stet_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

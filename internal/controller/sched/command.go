@@ -45,12 +45,12 @@ const (
 
 // A Command is one step for one actor. Each must end in Done, unless it is abandoned.
 type Command struct {
-	Token             uint64
-	Kind              Kind
-	ID, Address       string
-	Epoch, Generation uint64
-	From, To          lease.Owner
-	HeadToken         string
+	Token                uint64
+	Kind                 Kind
+	ID, Address          string
+	Epoch, Generation    uint64
+	From, To             lease.Owner
+	HeadToken, ToAddress string
 
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
@@ -90,7 +90,7 @@ func (s *Scheduler) send(a *actor, c Command) {
 		c.Address = c.worker.node.Address
 	}
 	if c.target != nil {
-		c.To, c.memory = c.target.owner, a.need().memory
+		c.To, c.ToAddress, c.memory = c.target.owner, c.target.node.Address, a.need().memory
 	}
 	if a.head != nil {
 		c.HeadToken = a.head.Token

@@ -52,6 +52,8 @@ const (
 	WorkerServiceStartProcedure = "/stet.v1.WorkerService/Start"
 	// WorkerServiceStopProcedure is the fully-qualified name of the WorkerService's Stop RPC.
 	WorkerServiceStopProcedure = "/stet.v1.WorkerService/Stop"
+	// WorkerServiceWarmProcedure is the fully-qualified name of the WorkerService's Warm RPC.
+	WorkerServiceWarmProcedure = "/stet.v1.WorkerService/Warm"
 	// WorkerServiceStatusProcedure is the fully-qualified name of the WorkerService's Status RPC.
 	WorkerServiceStatusProcedure = "/stet.v1.WorkerService/Status"
 	// WorkerServiceCheckpointProcedure is the fully-qualified name of the WorkerService's Checkpoint
@@ -255,6 +257,8 @@ type WorkerServiceClient interface {
 	Start(context.Context, *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error)
 	// Stop ends an instance and gives its head away.
 	Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error)
+	// Warm fetches the newest generation of an actor that is about to move here. Only workers call it.
+	Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
 	// In these calls, name holds the actor's ID.
@@ -285,6 +289,12 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+WorkerServiceStopProcedure,
 			connect.WithSchema(workerServiceMethods.ByName("Stop")),
+			connect.WithClientOptions(opts...),
+		),
+		warm: connect.NewClient[v1.WarmRequest, v1.WarmResponse](
+			httpClient,
+			baseURL+WorkerServiceWarmProcedure,
+			connect.WithSchema(workerServiceMethods.ByName("Warm")),
 			connect.WithClientOptions(opts...),
 		),
 		status: connect.NewClient[v1.StatusRequest, v1.StatusResponse](
@@ -324,6 +334,7 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type workerServiceClient struct {
 	start      *connect.Client[v1.StartRequest, v1.Outcome]
 	stop       *connect.Client[v1.StopRequest, v1.Outcome]
+	warm       *connect.Client[v1.WarmRequest, v1.WarmResponse]
 	status     *connect.Client[v1.StatusRequest, v1.StatusResponse]
 	checkpoint *connect.Client[v1.CheckpointRequest, v1.CheckpointResponse]
 	exec       *connect.Client[v1.ExecRequest, v1.ExecResponse]
@@ -339,6 +350,11 @@ func (c *workerServiceClient) Start(ctx context.Context, req *connect.Request[v1
 // Stop calls stet.v1.WorkerService.Stop.
 func (c *workerServiceClient) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error) {
 	return c.stop.CallUnary(ctx, req)
+}
+
+// Warm calls stet.v1.WorkerService.Warm.
+func (c *workerServiceClient) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
+	return c.warm.CallUnary(ctx, req)
 }
 
 // Status calls stet.v1.WorkerService.Status.
@@ -372,6 +388,8 @@ type WorkerServiceHandler interface {
 	Start(context.Context, *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error)
 	// Stop ends an instance and gives its head away.
 	Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error)
+	// Warm fetches the newest generation of an actor that is about to move here. Only workers call it.
+	Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
 	// In these calls, name holds the actor's ID.
@@ -398,6 +416,12 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 		WorkerServiceStopProcedure,
 		svc.Stop,
 		connect.WithSchema(workerServiceMethods.ByName("Stop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workerServiceWarmHandler := connect.NewUnaryHandler(
+		WorkerServiceWarmProcedure,
+		svc.Warm,
+		connect.WithSchema(workerServiceMethods.ByName("Warm")),
 		connect.WithHandlerOptions(opts...),
 	)
 	workerServiceStatusHandler := connect.NewUnaryHandler(
@@ -436,6 +460,8 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 			workerServiceStartHandler.ServeHTTP(w, r)
 		case WorkerServiceStopProcedure:
 			workerServiceStopHandler.ServeHTTP(w, r)
+		case WorkerServiceWarmProcedure:
+			workerServiceWarmHandler.ServeHTTP(w, r)
 		case WorkerServiceStatusProcedure:
 			workerServiceStatusHandler.ServeHTTP(w, r)
 		case WorkerServiceCheckpointProcedure:
@@ -461,6 +487,10 @@ func (UnimplementedWorkerServiceHandler) Start(context.Context, *connect.Request
 
 func (UnimplementedWorkerServiceHandler) Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Stop is not implemented"))
+}
+
+func (UnimplementedWorkerServiceHandler) Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Warm is not implemented"))
 }
 
 func (UnimplementedWorkerServiceHandler) Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
