@@ -1,5 +1,5 @@
-// Package script runs lists of system calls that must all succeed in a process
-// that is being restored.
+// Package script runs lists of system calls in a stopped process, and names the
+// first one that fails.
 package script
 
 import (
@@ -15,31 +15,69 @@ import (
 // A Script is a list of calls, each with the words that name it in an error.
 // The zero value is empty.
 type Script struct {
-	calls  []tracee.Call
-	labels []string
+	calls []tracee.Call
+	notes []note
 }
 
-// Add appends a call, with arguments as for [tracee.NewCall], and returns a stand-in for its result.
-func (s *Script) Add(label string, nr uintptr, args ...any) tracee.ResultOf {
-	s.calls, s.labels = append(s.calls, tracee.NewCall(nr, args...)), append(s.labels, label)
+type note struct {
+	label string
+	try   func(tracee.Result) error
+	get   func(uint64)
+}
+
+// A Target is a [tracee.Process] or a [tracee.Thread].
+type Target interface {
+	Batch([]tracee.Call) ([]tracee.Result, error)
+}
+
+func (s *Script) add(n note, nr uintptr, args []any) tracee.ResultOf {
+	if s.calls == nil {
+		s.calls, s.notes = make([]tracee.Call, 0, 20), make([]note, 0, 20)
+	}
+	s.calls, s.notes = append(s.calls, tracee.NewCall(nr, args...)), append(s.notes, n)
 	return tracee.ResultOf(len(s.calls) - 1)
 }
 
-// Run makes the calls in p and empties s. It returns their results, or the first error.
-func (s *Script) Run(p *tracee.Process) ([]int, error) {
-	calls, labels := s.calls, s.labels
+// Add appends a call that must succeed, with arguments as for [tracee.NewCall], and
+// returns a stand-in for its result.
+func (s *Script) Add(label string, nr uintptr, args ...any) tracee.ResultOf {
+	return s.add(note{label: label}, nr, args)
+}
+
+// Get is like Add, and has Run pass the call's value to use.
+func (s *Script) Get(label string, use func(uint64), nr uintptr, args ...any) {
+	s.add(note{label: label, get: use}, nr, args)
+}
+
+// Try appends a call whose result, good or bad, goes to judge. Only judge's error fails the run.
+func (s *Script) Try(label string, judge func(tracee.Result) error, nr uintptr, args ...any) {
+	s.add(note{label: label, try: judge}, nr, args)
+}
+
+// Len returns the number of calls.
+func (s *Script) Len() int { return len(s.calls) }
+
+// Run makes the calls in target and empties s. It returns their results, or the first error.
+func (s *Script) Run(target Target) ([]int, error) {
+	calls, notes := s.calls, s.notes
 	*s = Script{}
 	if len(calls) == 0 {
 		return nil, nil
 	}
-	results, err := p.Batch(calls)
+	results, err := target.Batch(calls)
 	if err != nil {
 		return nil, err
 	}
 	values := make([]int, len(results))
 	for i, r := range results {
+		if notes[i].try != nil {
+			r.Err = notes[i].try(r)
+		}
 		if r.Err != nil {
-			return nil, fmt.Errorf("%s: %w", labels[i], r.Err)
+			return nil, fmt.Errorf("%s: %w", notes[i].label, r.Err)
+		}
+		if notes[i].get != nil {
+			notes[i].get(r.Value)
 		}
 		values[i] = int(r.Value)
 	}

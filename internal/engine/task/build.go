@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -41,9 +42,9 @@ func Build(state *State, init *tracee.Process, founded func(leader *tracee.Proce
 	for _, p := range state.Processes {
 		tree.saved[p.Pid] = p
 	}
-	var s script
+	var s script.Script
 	queryLimits(&s, &tree.ceilings)
-	if err := s.run(init.Threads[0]); err != nil {
+	if err := run(&s, init.Threads[0]); err != nil {
 		return nil, err
 	}
 	for _, st := range steps {
@@ -123,13 +124,13 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process) error {
 		return nil
 	}
 	// The program may have lowered its limits below what it already holds.
-	var s script
+	var s script.Script
 	for resource, l := range tree.ceilings {
 		if resource != unix.RLIMIT_STACK {
-			s.do("limits", unix.SYS_PRLIMIT64, 0, resource, tracee.Words(l.Max, l.Max), nil)
+			s.Add("limits", unix.SYS_PRLIMIT64, 0, resource, tracee.Words(l.Max, l.Max), nil)
 		}
 	}
-	if err := errors.Join(first.Process.MoveScratch(saved.Scratch), s.run(first)); err != nil {
+	if err := errors.Join(first.Process.MoveScratch(saved.Scratch), run(&s, first)); err != nil {
 		return err
 	}
 	for i, t := range saved.Threads {

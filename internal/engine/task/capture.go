@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -145,13 +146,13 @@ func readLogin(p *tracee.Process) int {
 
 // thread saves one thread, and with the first one its process, all in one stop.
 func (c *capturer) thread(t *tracee.Thread) error {
-	var s, more script
+	var s, more script.Script
 	p := t.Process
 	if t == p.Threads[0] {
 		c.queryReports(&s, p)
 	}
 	if p == c.init {
-		return s.run(t)
+		return run(&s, t)
 	}
 	saved := c.threads[t]
 	if t == p.Threads[0] {
@@ -160,42 +161,44 @@ func (c *capturer) thread(t *tracee.Thread) error {
 		}
 	}
 	name, word, death := make([]byte, 16), make([]byte, 8), make([]byte, 4)
-	s.get("name", func(uint64) { saved.Name, _, _ = bytes.Cut(name, []byte{0}) }, unix.SYS_PRCTL, unix.PR_GET_NAME, name)
-	s.get("thread id address", func(uint64) { saved.ClearTid = le.Uint64(word) }, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, word)
-	s.get("parent death signal", func(uint64) { saved.ParentDeath = int(le.Uint32(death)) }, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, death)
+	s.Get("name", func(uint64) { saved.Name, _, _ = bytes.Cut(name, []byte{0}) }, unix.SYS_PRCTL, unix.PR_GET_NAME, name)
+	s.Get("thread id address", func(uint64) { saved.ClearTid = le.Uint64(word) }, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, word)
+	s.Get("parent death signal", func(uint64) { saved.ParentDeath = int(le.Uint32(death)) }, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, death)
 	tsc := make([]byte, 4)
-	s.get("time stamp mode", func(uint64) { saved.TSC = uint64(le.Uint32(tsc)) }, unix.SYS_PRCTL, unix.PR_GET_TSC, tsc)
-	s.get("machine check mode", func(v uint64) { saved.MachineCheck = v }, unix.SYS_PRCTL, unix.PR_MCE_KILL_GET)
-	s.get("personality", func(v uint64) { saved.Personality = v }, unix.SYS_PERSONALITY, uint32(0xffffffff))
+	s.Get("time stamp mode", func(uint64) { saved.TSC = uint64(le.Uint32(tsc)) }, unix.SYS_PRCTL, unix.PR_GET_TSC, tsc)
+	s.Get("machine check mode", func(v uint64) { saved.MachineCheck = v }, unix.SYS_PRCTL, unix.PR_MCE_KILL_GET)
+	s.Get("personality", func(v uint64) { saved.Personality = v }, unix.SYS_PERSONALITY, uint32(0xffffffff))
 	saved.queryAltStack(&s)
 	saved.Credentials.query(&s, &more, t.Status)
-	saved.Regs, saved.Mask, saved.NoNewPrivs = t.Portable(), t.Mask, t.Status.NoNewPrivs
+	saved.Mask, saved.NoNewPrivs = t.Mask, t.Status.NoNewPrivs
 
-	rseq, err := t.Rseq()
-	saved.Rseq, saved.RseqSize, saved.RseqSignature = rseq.Addr, rseq.Size, rseq.Signature
-	for _, read := range []func(){
-		func() { err = saved.Scheduling.query(&s, t, &c.initCPUs) },
-		func() { err = s.run(t) },
-		func() { err = more.run(t) },
-		func() { saved.Pending, err = capturePending(t, false) },
-		func() { saved.Extended, err = captureExtended(t) },
-		func() { saved.RobustList, err = t.RobustList() },
-		func() { saved.Filters, err = captureFilters(t, c.init.Threads[0].Status.SeccompFilters) },
-		func() { err = c.directories(t, saved) },
-		func() {
-			if t == p.Threads[0] {
-				c.procs[p.Tgid].Pending, err = capturePending(t, true)
-			}
-		},
-	} {
-		if err == nil {
-			read()
-		}
+	if err := saved.Scheduling.query(&s, t, &c.initCPUs); err != nil {
+		return err
 	}
-	return err
+	if err := run(&s, t); err != nil {
+		return err
+	}
+	return errors.Join(run(&more, t), c.inspect(t, saved), c.directories(t, saved))
 }
 
-func (c *capturer) queryProcess(s *script, p *tracee.Process) (err error) {
+// inspect reads what the kernel tells a tracer about a thread.
+func (c *capturer) inspect(t *tracee.Thread, saved *Thread) error {
+	var errs [7]error
+	var rseq tracee.Rseq
+	rseq, errs[0] = t.Rseq()
+	saved.Rseq, saved.RseqSize, saved.RseqSignature = rseq.Addr, rseq.Size, rseq.Signature
+	saved.Extended, errs[1] = captureExtended(t)
+	saved.RobustList, errs[2] = t.RobustList()
+	saved.Filters, errs[3] = captureFilters(t, c.init.Threads[0].Status.SeccompFilters)
+	saved.Pending, errs[4] = capturePending(t, false)
+	saved.Regs, errs[5] = t.Portable()
+	if p := t.Process; t == p.Threads[0] {
+		c.procs[p.Tgid].Pending, errs[6] = capturePending(t, true)
+	}
+	return errors.Join(errs[:]...)
+}
+
+func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) (err error) {
 	saved := c.procs[p.Tgid]
 	if saved.Timers, err = listTimers(p); err != nil {
 		return err
@@ -214,20 +217,20 @@ func (c *capturer) queryProcess(s *script, p *tracee.Process) (err error) {
 	saved.queryTimers(s)
 	queryLimits(s, &saved.Limits)
 	subreaper, components := make([]byte, 4), make([]byte, 8)
-	s.get("subreaper", func(uint64) { saved.Subreaper = !isZero(subreaper) }, unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, subreaper)
-	s.get("dumpable", func(v uint64) { saved.Dumpable = v == 1 }, unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
-	s.get("membarrier", func(v uint64) { saved.Membarrier = v }, unix.SYS_MEMBARRIER, membarrierGetRegistrations)
-	s.get("register permissions", func(uint64) { saved.Tiles = le.Uint64(components)>>tileData&1 != 0 }, unix.SYS_ARCH_PRCTL, archGetComponents, components)
+	s.Get("subreaper", func(uint64) { saved.Subreaper = !isZero(subreaper) }, unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, subreaper)
+	s.Get("dumpable", func(v uint64) { saved.Dumpable = v == 1 }, unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
+	s.Get("membarrier", func(v uint64) { saved.Membarrier = v }, unix.SYS_MEMBARRIER, membarrierGetRegistrations)
+	s.Get("register permissions", func(uint64) { saved.Tiles = le.Uint64(components)>>tileData&1 != 0 }, unix.SYS_ARCH_PRCTL, archGetComponents, components)
 	return saved.readStat(p.Tgid, p.Pid != p.Tgid)
 }
 
 // queryReports asks a parent which of its children it could wait for as stopped or continued.
-func (c *capturer) queryReports(s *script, parent *tracee.Process) {
+func (c *capturer) queryReports(s *script.Script, parent *tracee.Process) {
 	for _, t := range parent.Threads {
 		for _, pid := range t.Children {
 			if child := c.procs[pid]; len(child.Threads) > 0 {
 				var info tracee.Siginfo
-				s.get("children", func(uint64) { child.Unreported = info.Signal() != 0 },
+				s.Get("children", func(uint64) { child.Unreported = info.Signal() != 0 },
 					unix.SYS_WAITID, unix.P_PID, child.Pid, info[:], unix.WSTOPPED|unix.WCONTINUED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil)
 			}
 		}
@@ -237,18 +240,17 @@ func (c *capturer) queryReports(s *script, parent *tracee.Process) {
 // LastPid returns the value for [State.LastPid]. It briefly opens a descriptor in init,
 // because the content of the file depends on the reader's namespace.
 func LastPid(init *tracee.Process) (pid int, err error) {
-	var s script
+	var s script.Script
 	text := make([]byte, 16)
-	s.do("last pid", unix.SYS_OPEN, lastPidFile, unix.O_RDONLY)
-	fd := s.last()
-	s.try("last pid", func(r tracee.Result) (err error) {
+	fd := s.Add("last pid", unix.SYS_OPEN, lastPidFile, unix.O_RDONLY)
+	s.Try("last pid", func(r tracee.Result) (err error) {
 		if r.Err == nil {
 			pid, err = strconv.Atoi(string(bytes.TrimSpace(text[:r.Value])))
 		}
 		return errors.Join(r.Err, err)
 	}, unix.SYS_READ, fd, text, len(text))
-	s.do("last pid", unix.SYS_CLOSE, fd)
-	err = s.run(init.Threads[0])
+	s.Add("last pid", unix.SYS_CLOSE, fd)
+	err = run(&s, init.Threads[0])
 	return pid, err
 }
 
@@ -285,13 +287,13 @@ func (c *capturer) signals(p *tracee.Process) error {
 	saved := c.procs[p.Tgid]
 	saved.Scratch = p.Scratch()
 	for _, t := range p.Threads {
-		saved.Stopped = max(saved.Stopped, int(t.JobStop()))
+		saved.Stopped = max(saved.Stopped, int(t.JobStop))
 	}
 	armed := slices.ContainsFunc(saved.Timers, func(t Timer) bool { return !isZero(t.Setting) })
 	for again := armed || len(saved.Intervals) > 0; again; {
-		var s script
+		var s script.Script
 		saved.queryTimers(&s)
-		if err := s.run(p.Threads[0]); err != nil {
+		if err := run(&s, p.Threads[0]); err != nil {
 			return err
 		}
 		again = false

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -21,27 +22,27 @@ type Credentials struct {
 }
 
 // query adds the calls that fill c. Those that do not fit go to more.
-func (c *Credentials) query(s, more *script, status tracee.Status) {
+func (c *Credentials) query(s, more *script.Script, status tracee.Status) {
 	c.Inheritable, c.Permitted, c.Effective = status.CapInheritable, status.CapPermitted, status.CapEffective
 	c.Bounding, c.Ambient = status.CapBounding, status.CapAmbient
 	ids := func(into *[4]uint32, getAll, setFS uintptr) {
 		b := make([]byte, 12)
-		s.do("ids", getAll, b[:4], b[4:8], b[8:])
+		s.Add("ids", getAll, b[:4], b[4:8], b[8:])
 		// Asking for an invalid id changes nothing, and returns the present one.
-		s.get("ids", func(fs uint64) {
+		s.Get("ids", func(fs uint64) {
 			*into = [4]uint32{le.Uint32(b), le.Uint32(b[4:]), le.Uint32(b[8:]), uint32(fs)}
 		}, setFS, -1)
 	}
 	ids(&c.UIDs, unix.SYS_GETRESUID, unix.SYS_SETFSUID)
 	ids(&c.GIDs, unix.SYS_GETRESGID, unix.SYS_SETFSGID)
-	s.get("secure bits", func(v uint64) { c.SecureBits = v }, unix.SYS_PRCTL, unix.PR_GET_SECUREBITS)
+	s.Get("secure bits", func(v uint64) { c.SecureBits = v }, unix.SYS_PRCTL, unix.PR_GET_SECUREBITS)
 
 	const usual, most = 16, 65536
 	few := make([]byte, 4*usual)
-	s.try("groups", func(r tracee.Result) error {
+	s.Try("groups", func(r tracee.Result) error {
 		if errors.Is(r.Err, unix.EINVAL) {
 			all := make([]byte, 4*most)
-			more.get("groups", func(n uint64) { c.Groups = bytes.Clone(all[:4*n]) }, unix.SYS_GETGROUPS, most, all)
+			more.Get("groups", func(n uint64) { c.Groups = bytes.Clone(all[:4*n]) }, unix.SYS_GETGROUPS, most, all)
 			return nil
 		}
 		if r.Err == nil {
@@ -52,7 +53,7 @@ func (c *Credentials) query(s, more *script, status tracee.Status) {
 }
 
 // apply adds the calls that give c to a thread which has every capability in all.
-func (c *Credentials) apply(s *script, all uint64) {
+func (c *Credentials) apply(s *script.Script, all uint64) {
 	const noSetuidFixup = 1 << 2 // Keeps the capabilities while the ids change.
 	capset := func(effective, permitted uint64) {
 		header, data := make([]byte, 8), make([]byte, 24)
@@ -61,24 +62,24 @@ func (c *Credentials) apply(s *script, all uint64) {
 			le.PutUint32(data[4*i:], uint32(set))
 			le.PutUint32(data[12+4*i:], uint32(set>>32))
 		}
-		s.do("capabilities", unix.SYS_CAPSET, header, data)
+		s.Add("capabilities", unix.SYS_CAPSET, header, data)
 	}
-	s.do("secure bits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, noSetuidFixup)
-	s.do("groups", unix.SYS_SETGROUPS, len(c.Groups)/4, c.Groups)
-	s.do("group ids", unix.SYS_SETRESGID, c.GIDs[0], c.GIDs[1], c.GIDs[2])
-	s.do("group ids", unix.SYS_SETFSGID, c.GIDs[3])
-	s.do("user ids", unix.SYS_SETRESUID, c.UIDs[0], c.UIDs[1], c.UIDs[2])
-	s.do("user ids", unix.SYS_SETFSUID, c.UIDs[3])
+	s.Add("secure bits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, noSetuidFixup)
+	s.Add("groups", unix.SYS_SETGROUPS, len(c.Groups)/4, c.Groups)
+	s.Add("group ids", unix.SYS_SETRESGID, c.GIDs[0], c.GIDs[1], c.GIDs[2])
+	s.Add("group ids", unix.SYS_SETFSGID, c.GIDs[3])
+	s.Add("user ids", unix.SYS_SETRESUID, c.UIDs[0], c.UIDs[1], c.UIDs[2])
+	s.Add("user ids", unix.SYS_SETFSUID, c.UIDs[3])
 	capset(all, all)
 	for n := range 64 {
 		if (c.Ambient&all)>>n&1 != 0 {
-			s.do("ambient capabilities", unix.SYS_PRCTL, unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_RAISE, n)
+			s.Add("ambient capabilities", unix.SYS_PRCTL, unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_RAISE, n)
 		}
 		if (all&^c.Bounding)>>n&1 != 0 {
-			s.do("bounding set", unix.SYS_PRCTL, unix.PR_CAPBSET_DROP, n)
+			s.Add("bounding set", unix.SYS_PRCTL, unix.PR_CAPBSET_DROP, n)
 		}
 	}
-	s.do("secure bits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, c.SecureBits)
+	s.Add("secure bits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, c.SecureBits)
 	capset(c.Effective, c.Permitted)
 }
 
@@ -90,10 +91,10 @@ const rootCapabilities = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.
 
 // DropPrivilege leaves a new child of init with the capabilities of the actor's root.
 func DropPrivilege(child, init *tracee.Process) error {
-	var s script
+	var s script.Script
 	c := Credentials{Permitted: rootCapabilities, Effective: rootCapabilities, Bounding: rootCapabilities}
 	c.apply(&s, init.Threads[0].Status.CapPermitted)
-	return s.run(child.Threads[0])
+	return run(&s, child.Threads[0])
 }
 
 // captureFilters returns the seccomp filters that t has beyond the sandbox's own.
@@ -121,9 +122,9 @@ func commonFilters(threads []*Thread) (n int) {
 	return len(threads[0].Filters)
 }
 
-func addFilters(s *script, filters []Filter, flags uint64) {
+func addFilters(s *script.Script, filters []Filter, flags uint64) {
 	for _, f := range filters {
 		program := tracee.Struct{Data: tracee.Words(uint64(len(f.Program)/8), 0), Pointers: map[int]any{8: f.Program}}
-		s.do("seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, f.Flags|flags, program)
+		s.Add("seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, f.Flags|flags, program)
 	}
 }

@@ -9,8 +9,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
+
+// run runs a script in t and empties it.
+func run(s *script.Script, t *tracee.Thread) error {
+	if _, err := s.Run(t); err != nil {
+		return fmt.Errorf("pid %d: %w", t.NSTid, err)
+	}
+	return nil
+}
 
 // eachLive calls f for every live process, parents first.
 func (tree *Tree) eachLive(f func(*Process, *tracee.Process) error) error {
@@ -43,7 +52,7 @@ func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
 // EnterRoots confines the threads that had changed their root. No file can be opened by
 // its saved path in them afterwards.
 func (tree *Tree) EnterRoots(files *fileref.Opener) error {
-	scripts := map[int]*script{}
+	scripts := map[int]*script.Script{}
 	err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
 		for _, t := range saved.Threads {
 			if t.Directories == nil || t.Directories.Root == 0 {
@@ -53,21 +62,20 @@ func (tree *Tree) EnterRoots(files *fileref.Opener) error {
 			if err != nil {
 				return fmt.Errorf("root directory of pid %d: %w", t.Tid, err)
 			}
-			s := new(script)
-			s.do("root directory", unix.SYS_OPEN, ".", unix.O_PATH)
-			work := s.last()
-			s.do("root directory", unix.SYS_FCHDIR, root)
-			s.do("root directory", unix.SYS_CHROOT, ".")
-			s.do("root directory", unix.SYS_FCHDIR, work)
-			s.do("root directory", unix.SYS_CLOSE, work)
-			s.do("root directory", unix.SYS_CLOSE, root)
+			s := new(script.Script)
+			work := s.Add("root directory", unix.SYS_OPEN, ".", unix.O_PATH)
+			s.Add("root directory", unix.SYS_FCHDIR, root)
+			s.Add("root directory", unix.SYS_CHROOT, ".")
+			s.Add("root directory", unix.SYS_FCHDIR, work)
+			s.Add("root directory", unix.SYS_CLOSE, work)
+			s.Add("root directory", unix.SYS_CLOSE, root)
 			scripts[t.Tid] = s
 		}
 		return nil
 	})
 	for tid, s := range scripts {
 		if err == nil {
-			err = s.run(tree.threads[tid])
+			err = run(s, tree.threads[tid])
 		}
 	}
 	return err
@@ -84,10 +92,10 @@ func (tree *Tree) Finish() error {
 	}
 	// Whatever changes credentials in a shared address space undoes this for all.
 	if err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
-		var s script
-		s.do("dumpable", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, flag(saved.Dumpable))
+		var s script.Script
+		s.Add("dumpable", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, flag(saved.Dumpable))
 		saved.armTimers(&s)
-		return s.run(p.Threads[0])
+		return run(&s, p.Threads[0])
 	}); err != nil {
 		return err
 	}
@@ -130,25 +138,25 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process) error {
 	if err := saved.createTimers(first); err != nil {
 		return err
 	}
-	var s script
+	var s script.Script
 	saved.applyActions(&s)
 	queue(&s, saved.Pid, 0, saved.Pending)
-	s.do("subreaper", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, flag(saved.Subreaper))
+	s.Add("subreaper", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, flag(saved.Subreaper))
 	for command := uint64(1); command != 0; command <<= 1 {
 		if saved.Membarrier&command != 0 {
-			s.do("membarrier", unix.SYS_MEMBARRIER, command)
+			s.Add("membarrier", unix.SYS_MEMBARRIER, command)
 		}
 	}
 	if saved.Tiles {
-		s.do("register permissions", unix.SYS_ARCH_PRCTL, archRequestComponent, tileData)
+		s.Add("register permissions", unix.SYS_ARCH_PRCTL, archRequestComponent, tileData)
 	}
 	common := commonFilters(saved.Threads)
 	addFilters(&s, saved.Threads[0].Filters[:common], unix.SECCOMP_FILTER_FLAG_TSYNC)
 	if saved.Exited != nil {
-		s.do("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Exited.Name))
+		s.Add("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Exited.Name))
 		saved.Threads[0].Credentials.apply(&s, tree.init.Threads[0].Status.CapPermitted)
 	}
-	if err := s.run(first); err != nil {
+	if err := run(&s, first); err != nil {
 		return err
 	}
 	if saved.Exited != nil {
@@ -162,36 +170,36 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process) error {
 		}
 	}
 	applyLimits(&s, saved.Pid, saved.Limits, tree.ceilings)
-	return s.run(p.Threads[0])
+	return run(&s, p.Threads[0])
 }
 
 func (tree *Tree) finishThread(p *Process, saved *Thread, commonFilters int) error {
 	const robustListSize = 24
 	t := tree.threads[saved.Tid]
-	var s script
-	s.do("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Name))
-	s.do("thread id address", unix.SYS_SET_TID_ADDRESS, saved.ClearTid)
-	s.do("robust list", unix.SYS_SET_ROBUST_LIST, saved.RobustList, robustListSize)
-	s.do("personality", unix.SYS_PERSONALITY, saved.Personality)
-	s.do("time stamp mode", unix.SYS_PRCTL, unix.PR_SET_TSC, saved.TSC)
-	s.do("machine check mode", unix.SYS_PRCTL, unix.PR_MCE_KILL, unix.PR_MCE_KILL_SET, saved.MachineCheck)
+	var s script.Script
+	s.Add("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Name))
+	s.Add("thread id address", unix.SYS_SET_TID_ADDRESS, saved.ClearTid)
+	s.Add("robust list", unix.SYS_SET_ROBUST_LIST, saved.RobustList, robustListSize)
+	s.Add("personality", unix.SYS_PERSONALITY, saved.Personality)
+	s.Add("time stamp mode", unix.SYS_PRCTL, unix.PR_SET_TSC, saved.TSC)
+	s.Add("machine check mode", unix.SYS_PRCTL, unix.PR_MCE_KILL, unix.PR_MCE_KILL_SET, saved.MachineCheck)
 	if saved.Rseq != 0 {
-		s.do("restartable sequences", unix.SYS_RSEQ, saved.Rseq, saved.RseqSize, 0, saved.RseqSignature)
+		s.Add("restartable sequences", unix.SYS_RSEQ, saved.Rseq, saved.RseqSize, 0, saved.RseqSignature)
 	}
 	if saved.AltStack != nil {
-		s.do("signal stack", unix.SYS_SIGALTSTACK, saved.AltStack, nil)
+		s.Add("signal stack", unix.SYS_SIGALTSTACK, saved.AltStack, nil)
 	}
 	queue(&s, p.Pid, saved.Tid, saved.Pending)
 	addFilters(&s, saved.Filters[commonFilters:], 0)
 	if saved.NoNewPrivs {
-		s.do("no new privileges", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
+		s.Add("no new privileges", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
 	}
 	if err := saved.Scheduling.apply(&s, t); err != nil {
 		return err
 	}
 	saved.Credentials.apply(&s, tree.init.Threads[0].Status.CapPermitted)
-	s.do("parent death signal", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, saved.ParentDeath)
-	if err := s.run(t); err != nil {
+	s.Add("parent death signal", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, saved.ParentDeath)
+	if err := run(&s, t); err != nil {
 		return err
 	}
 	t.Regs, t.Mask = saved.Regs, saved.Mask
@@ -209,14 +217,14 @@ func (tree *Tree) setLastPid() error {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	var s script
+	var s script.Script
 	text := strconv.Itoa(tree.state.LastPid)
-	s.try("last pid", func(r tracee.Result) error {
+	s.Try("last pid", func(r tracee.Result) error {
 		if errors.Is(r.Err, unix.EINVAL) {
 			return nil // This host's pids end sooner, so they start over.
 		}
 		return r.Err
 	}, unix.SYS_WRITE, fds[0], text, len(text))
-	s.do("last pid", unix.SYS_CLOSE, fds[0])
-	return s.run(tree.init.Threads[0])
+	s.Add("last pid", unix.SYS_CLOSE, fds[0])
+	return run(&s, tree.init.Threads[0])
 }

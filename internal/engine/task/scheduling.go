@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -24,9 +25,9 @@ type Scheduling struct {
 
 const ioprioWhoProcess = 1
 
-func (c *Scheduling) query(s *script, t *tracee.Thread, initCPUs *unix.CPUSet) error {
-	s.get("timer slack", func(v uint64) { c.TimerSlack = v }, unix.SYS_PRCTL, unix.PR_GET_TIMERSLACK)
-	s.get("I/O priority", func(v uint64) { c.IOPriority = v }, unix.SYS_IOPRIO_GET, ioprioWhoProcess, 0)
+func (c *Scheduling) query(s *script.Script, t *tracee.Thread, initCPUs *unix.CPUSet) error {
+	s.Get("timer slack", func(v uint64) { c.TimerSlack = v }, unix.SYS_PRCTL, unix.PR_GET_TIMERSLACK)
+	s.Get("I/O priority", func(v uint64) { c.IOPriority = v }, unix.SYS_IOPRIO_GET, ioprioWhoProcess, 0)
 	var cpus unix.CPUSet
 	attr, err := unix.SchedGetAttr(t.Tid, 0)
 	if err = errors.Join(err, unix.SchedGetaffinity(t.Tid, &cpus)); err != nil {
@@ -43,11 +44,11 @@ func (c *Scheduling) query(s *script, t *tracee.Thread, initCPUs *unix.CPUSet) e
 	return nil
 }
 
-func (c *Scheduling) apply(s *script, t *tracee.Thread) error {
-	s.do("timer slack", unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, c.TimerSlack)
+func (c *Scheduling) apply(s *script.Script, t *tracee.Thread) error {
+	s.Add("timer slack", unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, c.TimerSlack)
 	const classShift = 13 // Without a class the priority follows the nice value.
 	if c.IOPriority>>classShift != 0 {
-		s.do("I/O priority", unix.SYS_IOPRIO_SET, ioprioWhoProcess, 0, c.IOPriority)
+		s.Add("I/O priority", unix.SYS_IOPRIO_SET, ioprioWhoProcess, 0, c.IOPriority)
 	}
 	if err := unix.SchedSetAttr(t.Tid, &unix.SchedAttr{Policy: c.Policy, Flags: c.Flags, Nice: c.Nice, Priority: c.Priority}, 0); err != nil {
 		return fmt.Errorf("scheduling of pid %d: %w", t.NSTid, err)
@@ -69,22 +70,22 @@ func (c *Scheduling) apply(s *script, t *tracee.Thread) error {
 
 const limitCount = unix.RLIMIT_RTTIME + 1
 
-func queryLimits(s *script, into *[]unix.Rlimit) {
+func queryLimits(s *script.Script, into *[]unix.Rlimit) {
 	for resource := range limitCount {
 		b := make([]byte, 16)
-		s.get("limits", func(uint64) {
+		s.Get("limits", func(uint64) {
 			*into = append(*into, unix.Rlimit{Cur: le.Uint64(b), Max: le.Uint64(b[8:])})
 		}, unix.SYS_PRLIMIT64, 0, resource, nil, b)
 	}
 }
 
 // applyLimits sets limits as far as ceilings, which nothing in a sandbox can raise, allow.
-func applyLimits(s *script, pid int, limits, ceilings []unix.Rlimit) {
+func applyLimits(s *script.Script, pid int, limits, ceilings []unix.Rlimit) {
 	for resource, l := range limits[:min(len(limits), len(ceilings))] {
 		ceiling := ceilings[resource].Max
 		if l.Cur > ceiling {
 			slog.Warn("a restored process has a lower limit, because this host allows no more", "pid", pid, "resource", resource, "was", l.Cur, "now", ceiling)
 		}
-		s.do("limits", unix.SYS_PRLIMIT64, 0, resource, tracee.Words(min(l.Cur, ceiling), min(l.Max, ceiling)), nil)
+		s.Add("limits", unix.SYS_PRLIMIT64, 0, resource, tracee.Words(min(l.Cur, ceiling), min(l.Max, ceiling)), nil)
 	}
 }

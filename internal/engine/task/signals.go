@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -27,11 +28,11 @@ func catchable() iter.Seq[int] {
 
 func isZero(b []byte) bool { return len(bytes.TrimRight(b, "\x00")) == 0 }
 
-func (p *Process) queryActions(s *script) {
+func (p *Process) queryActions(s *script.Script) {
 	p.Actions = map[int][]byte{}
 	for sig := range catchable() {
 		action := make([]byte, actionSize)
-		s.get("signal actions", func(uint64) {
+		s.Get("signal actions", func(uint64) {
 			if !isZero(action) {
 				p.Actions[sig] = action
 			}
@@ -40,13 +41,13 @@ func (p *Process) queryActions(s *script) {
 }
 
 // applyActions also drops the signals that the restore itself has caused so far.
-func (p *Process) applyActions(s *script) {
+func (p *Process) applyActions(s *script.Script) {
 	const ignore = 1
 	for sig := range catchable() {
 		action := make([]byte, actionSize)
 		copy(action, p.Actions[sig])
-		s.do("signal actions", unix.SYS_RT_SIGACTION, sig, tracee.Words(ignore, 0, 0, 0), nil, sigsetSize)
-		s.do("signal actions", unix.SYS_RT_SIGACTION, sig, action, nil, sigsetSize)
+		s.Add("signal actions", unix.SYS_RT_SIGACTION, sig, tracee.Words(ignore, 0, 0, 0), nil, sigsetSize)
+		s.Add("signal actions", unix.SYS_RT_SIGACTION, sig, action, nil, sigsetSize)
 	}
 }
 
@@ -72,22 +73,22 @@ func capturePending(t *tracee.Thread, shared bool) (pending [][]byte, err error)
 
 // queue adds the calls by which a thread sends signals to itself or, if tid is 0, by
 // which the first thread sends them to its process. Nobody else may choose the siginfo.
-func queue(s *script, pid, tid int, pending [][]byte) {
+func queue(s *script.Script, pid, tid int, pending [][]byte) {
 	for _, saved := range pending {
 		var info tracee.Siginfo
 		copy(info[:], saved)
 		if tid == 0 {
-			s.do("pending signals", unix.SYS_RT_SIGQUEUEINFO, pid, info.Signal(), info[:])
+			s.Add("pending signals", unix.SYS_RT_SIGQUEUEINFO, pid, info.Signal(), info[:])
 		} else {
-			s.do("pending signals", unix.SYS_RT_TGSIGQUEUEINFO, pid, tid, info.Signal(), info[:])
+			s.Add("pending signals", unix.SYS_RT_TGSIGQUEUEINFO, pid, tid, info.Signal(), info[:])
 		}
 	}
 }
 
-func (t *Thread) queryAltStack(s *script) {
+func (t *Thread) queryAltStack(s *script.Script) {
 	const onStack, disabled = 1, 2
 	stack := make([]byte, 24)
-	s.get("signal stack", func(uint64) {
+	s.Get("signal stack", func(uint64) {
 		if stack[8] &^= onStack; stack[8]&disabled == 0 {
 			t.AltStack = stack
 		}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -72,11 +73,11 @@ func (t *Timer) nameClock(p *tracee.Process) error {
 	return nil
 }
 
-func (p *Process) queryTimers(s *script) {
+func (p *Process) queryTimers(s *script.Script) {
 	p.Intervals = map[int][]byte{}
 	for which := range 3 {
 		setting := make([]byte, 32)
-		s.get("interval timers", func(uint64) {
+		s.Get("interval timers", func(uint64) {
 			if !isZero(setting) {
 				p.Intervals[which] = setting
 			}
@@ -84,18 +85,18 @@ func (p *Process) queryTimers(s *script) {
 	}
 	for i := range p.Timers {
 		p.Timers[i].Setting = make([]byte, 32)
-		s.do("timers", unix.SYS_TIMER_GETTIME, p.Timers[i].ID, p.Timers[i].Setting)
+		s.Add("timers", unix.SYS_TIMER_GETTIME, p.Timers[i].ID, p.Timers[i].Setting)
 	}
 }
 
 // createTimers makes the timers, unarmed. The kernel hands out ids in order, so it makes
 // and deletes those in between.
 func (p *Process) createTimers(t *tracee.Thread) error {
-	var s script
+	var s script.Script
 	var next int32
 	create := func(clock int32, event []byte) {
 		id, want := make([]byte, 4), next
-		s.try("timers", func(r tracee.Result) error {
+		s.Try("timers", func(r tracee.Result) error {
 			if got := int32(le.Uint32(id)); r.Err == nil && got != want {
 				return fmt.Errorf("got id %d for %d", got, want)
 			}
@@ -106,9 +107,9 @@ func (p *Process) createTimers(t *tracee.Thread) error {
 	for _, timer := range p.Timers {
 		for next < timer.ID {
 			create(unix.CLOCK_MONOTONIC, nil)
-			s.do("timers", unix.SYS_TIMER_DELETE, next-1)
-			if len(s.calls) > 4096 {
-				if err := s.run(t); err != nil {
+			s.Add("timers", unix.SYS_TIMER_DELETE, next-1)
+			if s.Len() > 4096 {
+				if err := run(&s, t); err != nil {
 					return err
 				}
 			}
@@ -120,19 +121,19 @@ func (p *Process) createTimers(t *tracee.Thread) error {
 		le.PutUint32(event[16:], uint32(timer.Thread))
 		create(timer.Clock, event)
 	}
-	return s.run(t)
+	return run(&s, t)
 }
 
-func (p *Process) armTimers(s *script) {
+func (p *Process) armTimers(s *script.Script) {
 	for which, saved := range p.Intervals {
 		setting := bytes.Clone(saved)
 		if which == unix.ITIMER_REAL && isZero(setting[16:]) {
 			// It has fired, and would start again when its signal is taken.
 			copy(setting[16:], setting[:16])
 		}
-		s.do("interval timers", unix.SYS_SETITIMER, which, setting, nil)
+		s.Add("interval timers", unix.SYS_SETITIMER, which, setting, nil)
 	}
 	for _, t := range p.Timers {
-		s.do("timers", unix.SYS_TIMER_SETTIME, t.ID, 0, t.Setting, nil)
+		s.Add("timers", unix.SYS_TIMER_SETTIME, t.ID, 0, t.Setting, nil)
 	}
 }

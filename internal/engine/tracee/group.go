@@ -3,6 +3,7 @@ package tracee
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,9 +86,13 @@ func (g *Group) Each(f func(*Thread) error) error {
 }
 
 // Check returns an error that wraps [ErrBusy] if a process has been killed since the
-// stop, in which case what was read of the group may not be of one instant.
+// stop, or a call has let it take a stop or continuation that was on its way. Its parent
+// hears of those, so what was read of the group may not be of one instant.
 func (g *Group) Check() error {
 	return g.Each(func(t *Thread) error {
+		if t.jobMoved {
+			return fmt.Errorf("pid %d was being stopped or continued: %w", t.NSTid, ErrBusy)
+		}
 		return t.do(func() error { return ptraceBuffer(unix.PTRACE_GETSIGMASK, t.Tid, 8, make([]byte, 8)) })
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
 )
 
 // The kernel does not tell how much of a timeout is left. It does tell when a thread last
@@ -17,11 +19,15 @@ import (
 type nap struct {
 	began    time.Duration // On the caller's monotonic clock.
 	switches int           // The thread's voluntary context switches then.
+	call     uint32        // The call that restart_syscall was continuing, if it was in that.
 }
+
+// lasted reports whether the now stopped thread was still in that sleep. The stop is one more switch.
+func (n nap) lasted(s Status) bool { return s.VoluntarySwitches == n.switches+1 }
 
 // length returns how long the now stopped thread had slept in its call, or 0 if that is unknown.
 func (n nap) length(s Status) time.Duration {
-	if n.began == 0 || s.VoluntarySwitches != n.switches+1 { // The stop is one more.
+	if n.began == 0 || !n.lasted(s) {
 		return 0
 	}
 	length := Monotonic() - n.began
@@ -36,8 +42,13 @@ func observeNaps(tids []int) map[int]nap {
 		lastRan       time.Duration
 	}
 	byCPU := map[int][]sighting{}
+	naps := map[int]nap{}
 	for _, tid := range tids {
-		if !mayHaveTimeout(tid) {
+		nr, args, ok := sleepingCall(tid)
+		if ok && nr == unix.SYS_RESTART_SYSCALL {
+			naps[tid] = identifyRestart(tid, args[0])
+		}
+		if !ok || !mayHaveTimeout(nr, args) {
 			continue
 		}
 		lastRan, switches := readSched(tid)
@@ -47,10 +58,9 @@ func observeNaps(tids []int) map[int]nap {
 	}
 	var anywhere unix.CPUSet
 	if len(byCPU) == 0 || unix.SchedGetaffinity(0, &anywhere) != nil {
-		return nil
+		return naps
 	}
 	defer func() { _ = unix.SchedSetaffinity(0, &anywhere) }()
-	naps := map[int]nap{}
 	for cpu, sightings := range byCPU {
 		var only unix.CPUSet
 		if only.Set(cpu); unix.SchedSetaffinity(0, &only) != nil {
@@ -59,22 +69,44 @@ func observeNaps(tids []int) map[int]nap {
 		clock, _ := readSched(unix.Gettid())
 		now := Monotonic()
 		for _, s := range sightings {
-			naps[s.tid] = nap{now - max(clock-s.lastRan, 0), s.switches}
+			naps[s.tid] = nap{began: now - max(clock-s.lastRan, 0), switches: s.switches}
 		}
 	}
 	return naps
 }
 
-// mayHaveTimeout reports whether the thread sleeps in a call whose timeout could have
-// been running for a while, and whose remainder the kernel will not report.
-func mayHaveTimeout(tid int) bool {
-	const negligible = 2 // Milliseconds.
+// sleepingCall returns the call that the thread sleeps in, and its first arguments.
+func sleepingCall(tid int) (nr uint32, arg [4]uint64, ok bool) {
 	b, _ := ReadFile(procPath(tid, "syscall"))
-	var nr uint32
-	var arg [4]uint64
-	if _, err := fmt.Sscan(string(b), &nr, &arg[0], &arg[1], &arg[2], &arg[3]); err != nil {
-		return false
+	_, err := fmt.Sscan(string(b), &nr, &arg[0], &arg[1], &arg[2], &arg[3])
+	return nr, arg, err == nil
+}
+
+// identifyRestart finds out which call a thread in restart_syscall began with. Any wakeup
+// without a handler, such as a signal that another thread takes, drops the call's number
+// and its tag. The kernel function that the thread sleeps in still tells.
+func identifyRestart(tid int, firstArgument uint64) nap {
+	status, err := ReadStatus(tid)
+	where, _ := ReadFile(procPath(tid, "wchan"))
+	n := nap{switches: status.VoluntarySwitches}
+	switch {
+	case err != nil || status.State != 'S' || len(where) <= len("0") || bytes.Contains(where, []byte("signal")) || bytes.Contains(where, []byte("freez")):
+	case bytes.Contains(where, []byte("poll")):
+		n.call = unix.SYS_POLL
+	case bytes.Contains(where, []byte("futex")):
+		n.call = unix.SYS_FUTEX
+	case firstArgument < page.Size || bytes.Contains(where, []byte("cpu")): // A clock, not a pointer.
+		n.call = unix.SYS_CLOCK_NANOSLEEP
+	default:
+		n.call = unix.SYS_NANOSLEEP
 	}
+	return n
+}
+
+// mayHaveTimeout reports whether a call's timeout could have been running for a while,
+// and the kernel will not report its remainder.
+func mayHaveTimeout(nr uint32, arg [4]uint64) bool {
+	const negligible = 2 // Milliseconds.
 	switch nr {
 	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
 		return int32(arg[3]) > negligible

@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -175,6 +176,13 @@ func (t *Thread) keepDeadline(n nap) {
 	original := nr
 	if nr == unix.SYS_RESTART_SYSCALL {
 		original = blockCalls[mark>>tagKindBit%tag(len(blockCalls))]
+		if original == 0 && n.lasted(t.Status) {
+			original = n.call
+		}
+		if original == 0 {
+			t.unseen = t.jobStop == 0 && !n.lasted(t.Status)
+			return
+		}
 	}
 	w, known := waits[original]
 	throughBlock := regs.Rax == restartBlock || nr == unix.SYS_RESTART_SYSCALL && regs.Rax == restartNoHand
@@ -217,24 +225,39 @@ func (t *Thread) keepWaiting() {
 }
 
 // Portable returns the registers with which a copy of the thread carries on. A call that
-// would restart from state in this kernel starts again, and ends by an [Alarm]. If some
-// other stop has made the kernel forget which call that was, it fails with EINTR.
-func (t *Thread) Portable() unix.PtraceRegs {
+// would restart from state in this kernel starts again, and ends by an [Alarm]. If nothing
+// tells any more which call that was, it fails with EINTR.
+func (t *Thread) Portable() (unix.PtraceRegs, error) {
 	regs := t.Regs
 	nr, mark := splitCall(&regs)
 	if regs.Orig_rax == noSyscall || regs.Rax != restartBlock && (nr != unix.SYS_RESTART_SYSCALL || regs.Rax != restartNoHand) {
-		return regs
+		return regs, nil
 	}
 	kind := int(mark >> tagKindBit)
 	if kind == 0 || kind >= len(blockCalls) {
+		if t.unseen {
+			return regs, fmt.Errorf("pid %d is restarting a call: %w", t.NSTid, ErrBusy)
+		}
 		regs.Rax, regs.Orig_rax = interrupted, noSyscall
-		return regs
+		return regs, nil
 	}
 	if mark&tagTimed != 0 {
 		mark |= tagAlarm
 	}
 	regs.Rax, regs.Orig_rax = restartNoHand, joinCall(blockCalls[kind], mark)
-	return regs
+	return regs, nil
+}
+
+// unwind undoes the kernel's preparation for restart_syscall in a thread that has not made
+// that call yet. A copy of it would otherwise call into state that its kernel lacks.
+func (t *Thread) unwind() {
+	var next [2]byte
+	if uint32(t.Regs.Rax) != unix.SYS_RESTART_SYSCALL {
+		return
+	}
+	if _, err := t.Process.ReadAt(next[:], int64(t.Regs.Rip)); err == nil && next == [2]byte{0x0f, 0x05} {
+		t.Regs.Orig_rax, t.Regs.Rax, t.Regs.Rip = t.Regs.Rax, restartNoHand, t.Regs.Rip+2
+	}
 }
 
 // rewound returns regs as the kernel leaves them when it restarts a call with no handler to run.

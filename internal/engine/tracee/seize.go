@@ -133,7 +133,7 @@ func (t *Thread) catch() error {
 		// Let it take the signal. It stops again before the handler's first instruction.
 		return unlessGone(errors.Join(ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0), ptrace(unix.PTRACE_CONT, t.Tid, 0, uintptr(sig))))
 	}
-	t.state, t.caughtAt = stopped, t.Regs.Rip
+	t.state, t.caughtAt, t.JobStop = stopped, t.Regs.Rip, t.jobStop
 	return nil
 }
 

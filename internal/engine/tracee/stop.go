@@ -291,7 +291,7 @@ func (t *Thread) settle(n nap) error {
 	t.Mask = le.Uint64(mask[:])
 	before := t.Regs
 	var err error
-	if t.Regs.Orig_rax == noSyscall {
+	if t.unwind(); t.Regs.Orig_rax == noSyscall {
 		err = t.abortRseq()
 	} else {
 		err = t.finishTransfer()
@@ -304,9 +304,9 @@ func (t *Thread) settle(n nap) error {
 	return t.setRegs(&t.Regs)
 }
 
-// rescueTransfer settles a thread of a failed stop if the stop has cut its transfer short.
-func (s *stopper) rescueTransfer(t *Thread) {
-	if _, short := t.shortTransfer(); !short || t.lost {
+// rescue settles a thread of a failed stop if its call would otherwise end short or lose its tag.
+func (s *stopper) rescue(t *Thread) {
+	if _, short := t.shortTransfer(); !short && t.Regs.Rax != restartBlock || t.lost {
 		return
 	}
 	if t.Process == nil {
@@ -317,7 +317,7 @@ func (s *stopper) rescueTransfer(t *Thread) {
 		p := newProcess(s.Group, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid))
 		defer func() { p.close(); t.Process = nil }()
 	}
-	_ = t.settle(nap{}) // After an error the short count stands.
+	_ = t.settle(nap{}) // After an error the thread is as after SIGSTOP.
 }
 
 // giveUp lets go after a failed stop. The threads that are about to stop get time to do
@@ -332,7 +332,7 @@ func (s *stopper) giveUp() {
 					_ = t.catch()
 				}
 				if t.state == stopped {
-					s.rescueTransfer(t)
+					s.rescue(t)
 				}
 				if t.state == stopped && t.Process == nil && !t.lost {
 					_ = t.detach()

@@ -19,6 +19,8 @@ type Thread struct {
 	Mask uint64
 	// Status is the thread's status when the whole tree had stopped.
 	Status Status
+	// JobStop is the signal by which job control had stopped the thread then, or 0.
+	JobStop unix.Signal
 	// Children are the host's ids of the thread's children then.
 	Children []int
 
@@ -28,6 +30,8 @@ type Thread struct {
 	round    int         // Tells the round of the stop in which it was seized.
 	caughtAt uint64      // Its instruction pointer when it stopped.
 	jobStop  unix.Signal // The signal of the job control stop that it last reported.
+	jobMoved bool        // That has changed since the tree stopped.
+	unseen   bool        // It is in restart_syscall, and was not seen asleep there.
 	cloned   int         // The host's id of its latest clone.
 	lost     bool        // It runs injected code, and nobody waits for it.
 	keep     bool        // It stays stopped after the group's release.
@@ -92,6 +96,7 @@ func (t *Thread) poll() (event, error) {
 		if t.jobStop = unix.Signal(e.status & 0xff); t.jobStop == unix.SIGTRAP {
 			t.jobStop = 0
 		}
+		t.jobMoved = t.jobMoved || t.state == stopped && t.jobStop != t.JobStop
 	}
 	return e, err
 }
@@ -122,10 +127,6 @@ func (t *Thread) setMask(mask uint64) error {
 func (t *Thread) Path(name string) string {
 	return fmt.Sprintf("/proc/%d/task/%[1]d/%s", t.Tid, name)
 }
-
-// JobStop returns the signal by which job control has stopped the thread, or 0.
-// It is up to date after a call has run in the thread.
-func (t *Thread) JobStop() unix.Signal { return t.jobStop }
 
 // XState calls use with the extended registers in XSAVE's standard form. It may change
 // them and pass them to SetXState, but must not keep them.
