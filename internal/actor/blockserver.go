@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"encoding/json"
+	"runtime/debug"
 
 	"github.com/moby/sys/reexec"
 
@@ -19,7 +20,12 @@ type volumeBase struct {
 	Shelf    string       `json:"shelf"`
 }
 
-func init() { reexec.Register(volume.ServerName, func() { volume.Serve(openBase) }) }
+func init() {
+	reexec.Register(volume.ServerName, func() {
+		debug.SetGCPercent(gcPercent)
+		volume.Serve(openBase)
+	})
+}
 
 func openBase(ctx context.Context, encoded []byte) (page.Space, error) {
 	var base volumeBase

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 
 	"github.com/stet-run/stet/internal/blob"
@@ -30,6 +31,10 @@ const (
 	DefaultBandwidth   = 100_000_000
 	DefaultStageMemory = 2 << 30
 )
+
+// gcPercent keeps the garbage of a worker and its block servers small. Their heaps are
+// mostly large buffers without pointers, so collecting often costs little.
+const gcPercent = 30
 
 // Config describes a node.
 type Config struct {
@@ -63,7 +68,8 @@ type Host struct {
 	savedFiles map[string]*savedFile
 }
 
-// OpenHost prepares a node. Call [Host.Recover] before the first Start.
+// OpenHost prepares a node, and tunes the process's garbage collector for it.
+// Call [Host.Recover] before the first Start.
 func OpenHost(config Config) (*Host, error) {
 	if config.Bandwidth == 0 {
 		config.Bandwidth = DefaultBandwidth
@@ -71,6 +77,7 @@ func OpenHost(config Config) (*Host, error) {
 	if config.StageMemory == 0 {
 		config.StageMemory = DefaultStageMemory
 	}
+	debug.SetGCPercent(gcPercent)
 	store, err := blob.NewS3(config.Store)
 	if err != nil {
 		return nil, err

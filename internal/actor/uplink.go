@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -44,40 +45,34 @@ func (u *uplink) heavy(size uint64) bool { return float64(size) > float64(u.limi
 // throttle returns the pacing for one upload. It waits for nothing while exempt reports true.
 func (u *uplink) throttle(exempt func() bool) snapshot.Throttle {
 	var sent atomic.Int64
-	return func(ctx context.Context, n int) error {
-		for ; n > 0 && !exempt(); n -= slice {
+	return func(ctx context.Context, n int) (err error) {
+		holding := false
+		for ; n > 0 && err == nil && !exempt(); n -= slice {
 			size := min(n, slice)
-			<-u.enter(sent.Add(int64(size)))
-			err := u.limiter.WaitN(ctx, size)
-			u.leave()
-			if err != nil {
-				return err
-			}
+			s := &sender{sent: sent.Add(int64(size)), ready: make(chan struct{})}
+			u.queue(s, holding)
+			<-s.ready
+			holding, err = true, u.limiter.WaitN(ctx, size)
 		}
-		return nil
+		if holding {
+			u.queue(nil, true)
+		}
+		return err
 	}
 }
 
-func (u *uplink) enter(sent int64) <-chan struct{} {
-	s := &sender{sent: sent, ready: make(chan struct{})}
+// queue adds s, unless it is nil, and passes the link on if that is free or the caller
+// holds it. Doing both at once lets an upload that has still sent least keep the link.
+func (u *uplink) queue(s *sender, holding bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if !u.busy {
-		u.busy = true
-		close(s.ready)
-		return s.ready
+	if s != nil {
+		i := sort.Search(len(u.waiting), func(i int) bool { return u.waiting[i].sent > s.sent })
+		u.waiting = slices.Insert(u.waiting, i, s)
 	}
-	i := slices.IndexFunc(u.waiting, func(o *sender) bool { return o.sent > sent })
-	if i < 0 {
-		i = len(u.waiting)
+	if u.busy && !holding {
+		return
 	}
-	u.waiting = slices.Insert(u.waiting, i, s)
-	return s.ready
-}
-
-func (u *uplink) leave() {
-	u.mu.Lock()
-	defer u.mu.Unlock()
 	if u.busy = len(u.waiting) > 0; u.busy {
 		close(u.waiting[0].ready)
 		u.waiting = u.waiting[1:]

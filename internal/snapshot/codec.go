@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -17,12 +18,32 @@ const maxRecord = 1 << 30
 
 // The options below are constant, so their errors are impossible.
 var (
-	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(frameBytes))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxRecord))
-	encoding, _     = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
-	decoding, _     = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
+	encoders = sync.Pool{New: func() any {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(frameBytes), zstd.WithLowerEncoderMem(true))
+		return e
+	}}
+	decoders = sync.Pool{New: func() any {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxRecord))
+		return d
+	}}
+	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
+	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
 )
+
+// compress appends plain, compressed, to dst. The library's own sharing would keep an
+// encoder's buffers for each processor, however few are in use.
+func compress(plain, dst []byte) []byte {
+	e := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(e)
+	return e.EncodeAll(plain, dst)
+}
+
+func decompress(stored, dst []byte) ([]byte, error) {
+	d := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(d)
+	return d.DecodeAll(stored, dst)
+}
 
 // A Ref names a stretch of a pack and its checksum. The zero value names nothing.
 type Ref struct {
@@ -65,11 +86,11 @@ func encodeRecord(v any) ([]byte, error) {
 	if len(plain) > maxRecord/2 {
 		return nil, fmt.Errorf("a record of %d bytes is too large to save", len(plain))
 	}
-	return compressor.EncodeAll(plain, nil), nil
+	return compress(plain, nil), nil
 }
 
 func decodeRecord(stored []byte, v any) error {
-	plain, err := decompressor.DecodeAll(stored, nil)
+	plain, err := decompress(stored, nil)
 	if err == nil {
 		err = decoding.Unmarshal(plain, v)
 	}

@@ -164,7 +164,7 @@ func (p *packer) addFrame(name string, ranges page.Ranges, data io.ReaderAt, old
 		if err := p.repo.compressors.Acquire(p.ctx, 1); err != nil {
 			return err
 		}
-		stored := compressor.EncodeAll(plain[:size], packed[:0])
+		stored := compress(plain[:size], packed[:0])
 		p.repo.compressors.Release(1)
 		if uint64(len(stored)) > size-size/16 {
 			stored = plain[:size]
