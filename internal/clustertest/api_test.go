@@ -21,6 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/tunnel"
 )
 
 func (c *cluster) as(role pki.Role, name string, peer pki.Role) *http.Client {
@@ -227,15 +228,21 @@ func TestRolesAreChecked(t *testing.T) {
 		control := stetv1connect.NewControlServiceClient(c.as(role, "other", pki.Controller), base)
 		refused(t, errOf(control.Renew(c.ctx, renew)), connect.CodePermissionDenied, "may")
 	}
-	workers := stetv1connect.NewWorkerServiceClient(c.as(pki.Gateway, "g", pki.Worker), "https://"+c.address(11, 7200))
-	refused(t, errOf(workers.Stop(c.ctx, connect.NewRequest(&v1.StopRequest{}))), connect.CodePermissionDenied, "may not call")
+	for _, role := range []pki.Role{pki.Worker, pki.Gateway} {
+		workers := stetv1connect.NewWorkerServiceClient(c.as(role, "x", pki.Worker), "https://"+c.address(11, 7200))
+		refused(t, errOf(workers.Stop(c.ctx, connect.NewRequest(&v1.StopRequest{}))), connect.CodePermissionDenied, "may not call")
+	}
+	in := tunnel.Instance{Address: c.address(11, 7200), ID: c.inspect("a").Id, Epoch: 1}
+	for _, role := range []pki.Role{pki.Worker, pki.Controller} {
+		contains(t, fmt.Sprint(errOf(in.Open(c.ctx, c.issue(role, "x").ClientTLS(pki.Worker), "80"))), "403")
+	}
 
 	stranger := c.issue(pki.Admin, "admin").ClientTLS(pki.Controller)
 	stranger.Certificates, stranger.GetClientCertificate = nil, nil
 	for address, client := range map[string]*http.Client{
 		c.controllers[0]:    {Transport: &http.Transport{TLSClientConfig: stranger}},
 		c.address(1, 7101):  c.as(pki.Worker, "w1", pki.Controller),
-		c.address(11, 7200): c.as(pki.Worker, "w1", pki.Worker),
+		c.address(11, 7200): c.as(pki.Admin, "admin", pki.Worker),
 	} {
 		if res, err := client.Get("https://" + address + "/members"); err == nil {
 			res.Body.Close()
