@@ -2,21 +2,15 @@ package stage
 
 import (
 	"errors"
-	"io"
 	"os"
-	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/page"
 )
 
-const (
-	growPages    = 32 << 20 / page.Size // the file grows by this much
-	segmentPages = 32                   // and is read back in pieces of this size,
-	cachedPieces = 64                   // of which so many are kept
-)
+// growPages is how much the file grows by.
+const growPages = 32 << 20 / page.Size
 
 // A spill is the file of pages that do not fit in memory. Slots are handed out
 // in a circle, and the file grows until at most half of it is in use: writes are
@@ -29,19 +23,15 @@ type spill struct {
 	live   int
 	cursor int
 	length int // of the file, in pages
-	cache  *lru.Cache[int, func() ([]byte, error)]
+	cache  cache
 }
 
 func openSpill(dir string) (*spill, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	cache, err := lru.New[int, func() ([]byte, error)](cachedPieces)
-	if err != nil {
-		return nil, err
-	}
 	file, err := os.OpenFile(dir, os.O_RDWR|unix.O_TMPFILE|unix.O_DIRECT, 0o600)
-	return &spill{file: file, cache: cache}, err
+	return &spill{file: file}, err
 }
 
 func (d *spill) size() int64 { return int64(d.length) * page.Size }
@@ -93,27 +83,10 @@ func (d *spill) write(i int, p []byte) error {
 	return err
 }
 
-// read returns the page in slot i. The cache must have been purged since the last write.
-func (d *spill) read(i int) ([]byte, error) {
-	key := i / segmentPages
-	load, ok := d.cache.Get(key)
-	if !ok {
-		load = sync.OnceValues(func() ([]byte, error) {
-			p := Buffer(segmentPages * page.Size)
-			_, err := d.file.ReadAt(p, int64(key)*segmentPages*page.Size)
-			if err == io.EOF {
-				err = io.ErrUnexpectedEOF
-			}
-			return p, err
-		})
-		d.cache.Add(key, load)
-	}
-	p, err := load()
-	if err != nil {
-		d.cache.Remove(key)
-		return nil, err
-	}
-	return p[i%segmentPages*page.Size:][:page.Size], nil
+// read copies from byte skip of the page in slot i. The cache must have been
+// cleared since the last write.
+func (d *spill) read(p []byte, i int, skip uint64) (int, error) {
+	return d.cache.read(d.file, p[:min(uint64(len(p)), page.Size-skip)], int64(i)*page.Size+int64(skip))
 }
 
 func (d *spill) empty() {
@@ -121,5 +94,5 @@ func (d *spill) empty() {
 		_ = d.file.Truncate(0) // only gives space back
 	}
 	d.taken, d.live, d.cursor, d.length = nil, 0, 0, 0
-	d.cache.Purge()
+	d.cache.clear()
 }

@@ -265,7 +265,7 @@ func (s *Stage) Changes(live []string) []page.Change {
 			s.drop(name)
 		}
 	}
-	s.disk.cache.Purge()
+	s.disk.cache.clear()
 	return changes
 }
 
@@ -281,12 +281,14 @@ func (r reader) ReadAt(p []byte, off int64) (n int, err error) {
 		if from.slot == noSlot {
 			return n, fmt.Errorf("read stage at %#x: %w", at, io.ErrUnexpectedEOF)
 		}
-		if from.mem == nil {
-			if from.mem, err = r.stage.disk.read(from.slot.index()); err != nil {
-				return n, fmt.Errorf("read spill: %w", err)
-			}
+		if from.mem != nil {
+			n += copy(p[n:], from.mem[skip:])
+			continue
 		}
-		n += copy(p[n:], from.mem[skip:])
+		read, err := r.stage.disk.read(p[n:], from.slot.index(), skip)
+		if n += read; err != nil {
+			return n, fmt.Errorf("read spill: %w", err)
+		}
 	}
 	return n, nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -294,4 +295,43 @@ func TestBudgetGivesBackMemoryThatStaysIdle(t *testing.T) {
 			synctest.Wait()
 		}
 	})
+}
+
+// BenchmarkReadBack reads a spilled dirty set that three rounds of random writes left.
+func BenchmarkReadBack(b *testing.B) {
+	const size, piece = 1 << 30, 4 << 20
+	s, p, random := open(b, NewBudget(0)), Buffer(piece), rand.New(rand.NewPCG(1, 2))
+	for _, percent := range []int{70, 20, 5} {
+		for start := uint64(0); start < size; start += piece {
+			var pages page.Ranges
+			for off := start; off < start+piece; off += 4 * page.Size {
+				if random.IntN(100) < percent {
+					pages = pages.Append(page.Range{Start: off, End: off + 4*page.Size})
+				}
+			}
+			if err := s.WritePages("a", pages, p[:pages.Len()]); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	for b.Loop() {
+		c := s.Changes([]string{"a"})[0]
+		b.SetBytes(int64(c.Written.Len()))
+		var g errgroup.Group
+		g.SetLimit(8)
+		for start := uint64(0); start < size; start += piece {
+			g.Go(func() (err error) {
+				buf := make([]byte, page.Size)
+				for _, r := range c.Written.Intersect(page.Ranges{{Start: start, End: start + piece}}) {
+					for off := r.Start; off < r.End && err == nil; off += page.Size {
+						_, err = c.Data.ReadAt(buf, int64(off))
+					}
+				}
+				return err
+			})
+		}
+		if err := g.Wait(); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

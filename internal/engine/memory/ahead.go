@@ -26,8 +26,8 @@ const (
 	settled = 1 << 20
 	// Protecting in slices, each just before it is copied, wastes fewer faults and copies.
 	sliceSize = 64 << 20
-	// The stage keeps up to a tenth of the actor's size in memory, and more near the pause.
-	stageShare = 10
+	// The stage keeps up to a sixteenth of the actor's size in memory, and more near the pause.
+	stageShare = 16
 	// A second Ahead for the same cut need not read smaps again.
 	listingLife = 2 * time.Second
 )
@@ -52,7 +52,7 @@ func (t *Tracker) Ahead(ctx context.Context) error {
 
 	var best, stalls uint64
 	for round := range maxRounds {
-		var staged, left atomic.Uint64
+		var staged, left, unforkable atomic.Uint64
 		areas := make([][]area, len(spaces))
 		err := each(len(spaces), func(i int) error {
 			areas[i] = spaces[i].registerNew()
@@ -68,10 +68,13 @@ func (t *Tracker) Ahead(ctx context.Context) error {
 			t.stage.Reserve(min(int64(staged.Load())/4+settled, share/4))
 		}
 		_ = each(len(spaces), func(i int) error {
-			left.Add(spaces[i].unprotected(areas[i]))
+			pages := spaces[i].unprotected(areas[i])
+			left.Add(pages.Len())
+			unforkable.Add(pages.Intersect(flagged(spaces[i].listing, DontFork|WipeOnFork)).Len())
 			return nil
 		})
-		if left.Load() > best-best/4 {
+		// No twin holds V8's heap, so a burst of writes there is best sat out.
+		if left.Load() > best-best/4 && unforkable.Load() < uint64(share/2) {
 			stalls++
 		}
 		// One stall may be a hiccup of the host's, and is worth another round if that is short.
@@ -140,15 +143,15 @@ func (s *space) protectSlice(areas []area) (page.Ranges, []area) {
 	return page.Normalize(pages), nil
 }
 
-// unprotected returns about how many bytes a pause would have to copy now.
-func (s *space) unprotected(areas []area) (n uint64) {
+// unprotected returns most of the pages that a pause would have to copy now.
+func (s *space) unprotected(areas []area) (pages page.Ranges) {
 	q := query{inverted: isZero | isTracked, all: isPresent | isZero, any: isWritten | isTracked, report: isPresent}
 	for _, a := range areas {
 		if !a.files {
-			_ = scan(s.pagemap, a.Range, q, func(r region) { n += r.Len() })
+			_ = scan(s.pagemap, a.Range, q, func(r region) { pages = pages.Append(r.Range) })
 		}
 	}
-	return n
+	return pages
 }
 
 // registerNew starts tracking the private mappings that are not tracked. What it

@@ -19,14 +19,15 @@ import (
 // away. Use -benchtime 8x. The first cut is reported apart from the others.
 func BenchmarkCut(b *testing.B) {
 	program := enginetest.CompileC(b, "testdata/writer.c")
+	gib := fmt.Sprint(1 << 30)
 	for _, load := range []struct {
 		name string
 		args []string
 	}{
-		{"typical", []string{"/app/program", "private", "5"}},
-		{"hot", []string{"/app/program", "private", "300"}},
-		{"flat", []string{"/app/program", "private", "0"}},
-		{"shared", []string{"/app/program", "shared", "5"}},
+		{"typical", []string{"/app/program", "private", "5", gib}},
+		{"hot", []string{"/app/program", "private", "300", gib}},
+		{"flat", []string{"/app/program", "private", "0", gib}},
+		{"shared", []string{"/app/program", "shared", "5", fmt.Sprint(256 << 20)}},
 		{"node", []string{"node", "--max-old-space-size=4096", "-e", nodeHeap}},
 		{"java", beside(`echo "$0" >A.java && java -Xmx2g A.java`, javaHeap)},
 		{"build", beside("while go build -a -p 8 net/http; do :; done", "")},

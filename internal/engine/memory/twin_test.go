@@ -58,6 +58,24 @@ func TestLosingTheTwinCostsOnlyTime(t *testing.T) {
 	}
 }
 
+func TestTwinNeedsNoRoomUnderTheActorsLimit(t *testing.T) {
+	t.Parallel()
+	const size = 128 << 20
+	a, out := start(t, memory.Twin, enginetest.CompileC(t, "testdata/writer.c"), "private", "0", fmt.Sprint(size))
+	out.Expect("ready\n")
+	group := a.Sandbox.Cgroup()
+	_, err := group.Headroom(size + size/16 - 8<<30) // from the 8 GiB that a test's actor has
+	check(t, err)
+	for range 3 {
+		if held := a.Cut().Memory; held.FromTwins == 0 {
+			t.Errorf("the cut was held with %+v", held)
+		}
+	}
+	if kills, err := group.OOMKills(); kills != 0 || err != nil || out.Exited() {
+		t.Errorf("%d processes were killed for want of memory (%v)", kills, err)
+	}
+}
+
 func TestFailedCutsLoseNoPage(t *testing.T) {
 	program := enginetest.CompileC(t, "testdata/churn.c")
 	for name, method := range methods {

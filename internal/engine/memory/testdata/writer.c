@@ -1,4 +1,4 @@
-// writer private|shared RATE fills 1 GiB, or 256 MiB of shared memory, and then
+// writer private|shared RATE SIZE fills SIZE bytes of memory, and then
 // computes without rest while it writes RATE MiB of random pages a second (0 is
 // flat out). It answers each line with its longest stall in ms and the work done.
 static double now(void) {
@@ -9,7 +9,7 @@ static double now(void) {
 
 int main(int argc, char **argv) {
 	int shared = !strcmp(argv[1], "shared");
-	size_t pages = shared ? 1 << 16 : 1 << 18;
+	size_t pages = atol(argv[3]) / 4096;
 	double per_ms = atof(argv[2]) * 256 / 1000, debt = 0, gap = 0;
 	char *p = mmap(0, pages * 4096, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | (shared ? MAP_SHARED : MAP_PRIVATE), -1, 0), c;
 	CHECK(p != MAP_FAILED && fcntl(0, F_SETFL, O_NONBLOCK) == 0);
