@@ -22,6 +22,7 @@ import (
 type Tracker struct {
 	sb       *sandbox.Sandbox
 	patience patience
+	long     longFiles // the garbage collector closes the last ones
 	network  sockets.Tracker
 	ranks    ranks
 }
@@ -73,17 +74,15 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	if err != nil {
 		return nil, err
 	}
-	slots, err := scan(tables)
+	slots, err := c.scan(tables)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.group(slots); err != nil {
 		return nil, err
 	}
-	if err := parallel(c.descs, 16, c.describe); err != nil {
-		return nil, err
-	}
-	if err := script.Steps(c.captureSocketsAndEpolls, c.captureInotifies, c.capturePipes, c.captureTerminals); err != nil {
+	describeAll := func() error { return parallel(c.descs, 16, c.describe) }
+	if err := script.Steps(c.checkCount, describeAll, c.checkCount, c.captureSocketsAndEpolls, c.captureInotifies, c.capturePipes, c.captureTerminals); err != nil {
 		return nil, err
 	}
 	for _, t := range tables {
@@ -102,6 +101,20 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 		c.state.Descs[i] = d.Desc
 	}
 	return &c.state, nil
+}
+
+// checkCount refuses a cut that this process could not restore. That takes one of
+// its descriptors for each description, and a second for each socket.
+func (c *capture) checkCount() error {
+	const otherWork = 1024
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if need := len(c.descs) + len(c.sockets); uint64(need) > max(limit.Cur/2, limit.Cur-min(limit.Cur, otherWork)) {
+		return tracee.Unsupported("%d open files, too many for the worker's RLIMIT_NOFILE of %d", len(c.descs), limit.Cur)
+	}
+	return nil
 }
 
 func (c *capture) number(d *description) {

@@ -26,7 +26,7 @@ func TestMain(m *testing.M) {
 var scenarios = map[string]string{
 	"files": "offsets shared_table names directory special executable_memfd dead_process deleted deleted_shm deleted_system " +
 		"other_link tmpfiles removed_directory system_files locks leases owners pipes fifos in_flight",
-	"events":    "epolls epoll_numbers counters timers pidfds watches unread_events many many_alike",
+	"events":    "epolls epoll_numbers counters timers pidfds watches unread_events many many_alike many_watches",
 	"terminals": "queues closed_ends job_control",
 }
 
@@ -157,19 +157,44 @@ func TestHostFileIsCarried(t *testing.T) {
 	see("d")
 }
 
-// A watcher that keeps reading loses no event to a move, however busy its directory.
-func TestBusyWatcherMissesNothing(t *testing.T) {
+// Cuts land at any point of programs that check their own work as they go.
+func TestBusyPrograms(t *testing.T) {
 	t.Parallel()
-	a, out := start(t, enginetest.CompileC(t, "testdata/events.c"), "busy_watcher")
-	for range 5 {
-		a.Move()
+	for name, file := range map[string]string{"busy_watcher": "events", "busy_terminal": "terminals", "busy_descriptors": "files"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, out := start(t, enginetest.CompileC(t, "testdata/"+file+".c"), name)
+			for range 10 {
+				for range 10 {
+					a.Cut()
+				}
+				a.Failover()
+			}
+			out.Send("x")
+			out.Succeed()
+		})
 	}
-	out.Send("x")
-	out.Succeed()
+}
+
+func TestShellKeepsItsTerminal(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartCommand(engine.Command{Args: []string{"bash", "--norc", "-i"}, Env: enginetest.Env, Dir: "/", TTY: true, Stdin: true, Rows: 30, Cols: 100})
+	out.Send("x=41; sed s/^/got:/\nfirst\nhalf a ")
+	out.Expect("got:first")
+	a.Move()
+	out.Send("line\n")
+	out.Expect("got:half a line")
+	out.Send("\x1a")
+	out.Expect("Stopped")
+	a.Move()
+	out.Send("echo $((x+1)) $(stty size); fg\nagain\n")
+	out.Expect("42 30 100")
+	out.Expect("got:again")
 }
 
 func BenchmarkPause(b *testing.B) {
-	for _, c := range [][2]string{{"files", "offsets"}, {"terminals", "queues"}, {"events", "many"}, {"events", "many_alike"}} {
+	for _, c := range [][2]string{{"files", "offsets"}, {"terminals", "queues"}, {"events", "many"}, {"events", "many_alike"}, {"events", "many_watches"}} {
 		b.Run(c[1], func(b *testing.B) {
 			a, _ := start(b, enginetest.CompileC(b, "testdata/"+c[0]+".c"), c[1])
 			a.Cut()

@@ -20,28 +20,32 @@ type fdinfo struct {
 	rest string
 }
 
-// readProc returns the content of a file in /proc. It may use buf.
-func readProc(dir int, name string, buf []byte) ([]byte, error) {
+// readFdinfo opens and reads an fdinfo.
+func readFdinfo(dir int, name string) (fdinfo, error) {
 	fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return fdinfo{}, err
 	}
 	defer unix.Close(fd)
-	// These files are one record, which a read returns whole if it has the room.
-	for size := 0; ; buf = append(buf, make([]byte, 3*len(buf))...) {
-		n, err := unix.Read(fd, buf[size:])
-		if size += max(n, 0); err != nil || size < len(buf) {
-			return buf[:size], err
-		}
-	}
+	var buf [512]byte
+	return readOpenFdinfo(fd, buf[:])
 }
 
-func readFdinfo(dir int, name string) (info fdinfo, err error) {
-	var buf [512]byte
-	text, err := readProc(dir, name, buf[:])
-	if err != nil {
-		return info, err
+// readOpenFdinfo reads an fdinfo as it is now, into buf or something larger.
+func readOpenFdinfo(fd int, buf []byte) (info fdinfo, err error) {
+	// The file is one record, which a read returns whole if it has the room.
+	size := 0
+	for {
+		n, err := unix.Pread(fd, buf[size:], int64(size))
+		if err != nil {
+			return info, err
+		}
+		if size += n; size < len(buf) {
+			break
+		}
+		buf = append(buf, make([]byte, 3*len(buf))...)
 	}
+	text := buf[:size]
 	var values [4]int64
 	for i, key := range [...]string{"pos:\t", "flags:\t", "mnt_id:\t", "ino:\t"} {
 		var line []byte

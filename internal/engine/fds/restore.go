@@ -74,7 +74,7 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 		}
 	}
 	return script.Steps(
-		func() error { return r.openFiles(r.ofKind(KindFile), 0) },
+		r.createFiles,
 		r.createPipes, r.openTerminals, r.createOthers,
 		func() error { return r.copySockets(socks) },
 		func() error { return socks.Fill(func(ref int) int { return r.copies[ref] }) },
@@ -134,6 +134,16 @@ func (r *Restorer) create(descs []int, s *script.Script) error {
 		return err
 	}
 	return r.collect(r.init, descs, numbers)
+}
+
+// createFiles works in parts, since the whole tree may hold more than init's limit.
+func (r *Restorer) createFiles() error {
+	for part := range slices.Chunk(r.ofKind(KindFile), 500) {
+		if err := r.openFiles(part, 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // openFiles has init open the File of each of descs, with its flags and these.

@@ -27,6 +27,7 @@ type slot struct {
 	tid, fd int
 	info    fdinfo
 	open    bool
+	long    bool // its fdinfo came from longFiles
 	desc    *description
 }
 
@@ -97,7 +98,7 @@ func (t *table) list() error {
 }
 
 // scan reads the fdinfo of every descriptor in tables, and returns them all.
-func scan(tables []*table) ([]*slot, error) {
+func (c *capture) scan(tables []*table) ([]*slot, error) {
 	defer func() {
 		for _, t := range tables {
 			if t.dir >= 0 {
@@ -113,7 +114,7 @@ func scan(tables []*table) ([]*slot, error) {
 		all = append(all, t.slots...)
 	}
 	err := parallel(all, 32, func(s *slot) (err error) {
-		s.info, err = readFdinfo(s.table.dir, strconv.Itoa(s.fd))
+		s.info, err = c.long.read(s)
 		if s.open = err == nil; err != nil && !errors.Is(err, unix.ENOENT) {
 			return fmt.Errorf("%v: %w", s, err)
 		}
@@ -123,7 +124,51 @@ func scan(tables []*table) ([]*slot, error) {
 	for _, t := range tables {
 		t.slots = slices.DeleteFunc(t.slots, closed)
 	}
-	return slices.DeleteFunc(all, closed), err
+	all = slices.DeleteFunc(all, closed)
+	c.long.update(all)
+	return all, err
+}
+
+// longFiles keeps open, from cut to cut, the fdinfo files of large epoll and inotify
+// instances. The kernel formats a newly opened one again and again until its buffer
+// has grown to fit. An fdinfo file does not hold the descriptor that it describes.
+type longFiles map[[2]int]longFile
+
+type longFile struct {
+	*os.File
+	size int
+}
+
+const longFdinfo, mostLongFiles = 16 << 10, 32
+
+func (l longFiles) read(s *slot) (fdinfo, error) {
+	if f, ok := l[[2]int{s.tid, s.fd}]; ok {
+		if info, err := readOpenFdinfo(int(f.Fd()), make([]byte, f.size+longFdinfo)); err == nil {
+			s.long = true
+			return info, nil
+		}
+	}
+	return readFdinfo(s.table.dir, strconv.Itoa(s.fd))
+}
+
+// update keeps the files that served slots, and opens those that the next cut will want.
+func (l *longFiles) update(slots []*slot) {
+	next := longFiles{}
+	for _, s := range slots {
+		if len(s.info.rest) < longFdinfo || len(next) == mostLongFiles {
+			continue
+		}
+		if key := [2]int{s.tid, s.fd}; s.long {
+			next[key] = longFile{(*l)[key].File, len(s.info.rest)}
+			delete(*l, key)
+		} else if f, err := os.Open(s.table.proc.Path("fdinfo/" + strconv.Itoa(s.fd))); err == nil {
+			next[key] = longFile{f, len(s.info.rest)}
+		}
+	}
+	for _, f := range *l {
+		f.Close()
+	}
+	*l = next
 }
 
 // growOwnTable makes room in this process's descriptor table once. Each growth

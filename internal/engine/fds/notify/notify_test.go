@@ -132,3 +132,38 @@ func TestOverflowIsKept(t *testing.T) {
 		t.Error("the filled queue is not an overflow and as many events as fit")
 	}
 }
+
+// This is all that a host that cannot show its queues saves.
+func TestOverflowAlone(t *testing.T) {
+	filled, want := newInstance(), []Event{Overflow()}
+	defer unix.Close(filled)
+	must(0, Fill(filled, want))
+	if got := take(filled); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func BenchmarkQueue(b *testing.B) {
+	var events []Event
+	for i := range 100 {
+		events = append(events, Event{WD: int32(i + 1), Mask: unix.IN_CREATE, Name: []byte("file")})
+	}
+	b.Run("Fill100", func(b *testing.B) {
+		for b.Loop() {
+			instance := newInstance()
+			must(0, Fill(instance, events))
+			b.StopTimer()
+			unix.Close(instance)
+			b.StartTimer()
+		}
+	})
+	b.Run("Peek100", func(b *testing.B) {
+		instance := newInstance()
+		defer unix.Close(instance)
+		must(0, Fill(instance, events))
+		peek(instance)
+		for b.Loop() {
+			peek(instance)
+		}
+	})
+}

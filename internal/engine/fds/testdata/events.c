@@ -211,4 +211,13 @@ static void many_alike(void) {
 	for (int i = 0; i < 5000; i++) CHECK(gives(fds[i], i % 10 == 9 ? "" : "x"));
 }
 
-SCENARIOS(S(many_alike), S(epolls), S(epoll_numbers), S(counters), S(timers), S(pidfds), S(watches), S(unread_events), S(busy_watcher), S(many))
+// As a development server does, for a tree of 5,000 directories.
+static void many_watches(void) {
+	char name[16];
+	int fd = OK(inotify_init());
+	for (int i = 1; i <= 5000; i++) sprintf(name, "%d", i), OK(mkdir(name, 0755)), OK(inotify_add_watch(fd, name, IN_CREATE));
+	await_cuts();
+	CHECK(!mknod("4321/new", S_IFREG, 0) && next(fd, 4321, IN_CREATE, "new"));
+}
+
+SCENARIOS(S(many_watches), S(many_alike), S(epolls), S(epoll_numbers), S(counters), S(timers), S(pidfds), S(watches), S(unread_events), S(busy_watcher), S(many))

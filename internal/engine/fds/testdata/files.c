@@ -314,6 +314,39 @@ static void refusals(void) {
 	checkpoint();
 }
 
-SCENARIOS(S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
+// Random calls on a few descriptors, checked against a model, until there is input.
+static void busy_descriptors(void) {
+	enum { slots = 24, first = 10 };
+	struct file { int refs, pipe; long pos; char byte; } files[slots + 1] = {0}, *table[slots] = {0};
+	dprintf(1, "ready\n");
+	while (!(events(0) & POLLIN)) {
+		int i = rand() % slots, j = rand() % slots, fd = first + i, made;
+		struct file *f = table[i];
+		char name[] = {'a' + rand() % 3, 0}, c;
+		if (!f && table[j] && rand() % 2) {
+			OK(dup2(first + j, fd)), table[i] = table[j], table[i]->refs++;
+		} else if (!f) {
+			for (f = files; f->refs;) f++;
+			*f = (struct file){1, rand() % 3 == 0, 0, rand()};
+			unlink(name);
+			CHECK(!f->pipe || !mkfifo(name, 0600));
+			made = OK(rand() % 4 || f->pipe ? open(name, O_RDWR | O_CREAT | O_NONBLOCK, 0600) : open(".", O_TMPFILE | O_RDWR, 0600));
+			OK(dup2(made, fd)), close(made), table[i] = f;
+		} else if (rand() % 8 == 0) {
+			close(fd), f->refs--, table[i] = 0;
+		} else if (rand() % 8 == 0) {
+			rename(name, (char[]){'a' + rand() % 3, 0});
+		} else if (rand() % 3) {
+			CHECK(write(fd, &f->byte, 1) == 1 && ++f->pos);
+		} else if (f->pipe) {
+			CHECK(!ioctl(fd, FIONREAD, &made) && made == f->pos && (!f->pos || (f->pos--, read(fd, &c, 1) == 1 && c == f->byte)));
+		} else {
+			CHECK(lseek(fd, 0, SEEK_CUR) == f->pos && status(fd).st_size == f->pos);
+			CHECK(!f->pos || (pread(fd, &c, 1, f->pos - 1) == 1 && c == f->byte));
+		}
+	}
+}
+
+SCENARIOS(S(busy_descriptors), S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
 	S(deleted_system), S(other_link), S(tmpfiles), S(removed_directory), S(system_files), S(locks), S(leases), S(owners),
 	S(pipes), S(fifos), S(in_flight))

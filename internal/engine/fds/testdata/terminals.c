@@ -66,4 +66,29 @@ static void job_control(void) {
 	CHECK(wait(&how) == shell.pid && how == 0);
 }
 
-SCENARIOS(S(queues), S(closed_ends), S(job_control))
+// Numbered lines go round a terminal, in bursts that fill its queues, until there is input.
+static void busy_terminal(void) {
+	int m = new_master(), s = open_slave(m);
+	struct termios modes;
+	tcgetattr(s, &modes), modes.c_lflag &= ~ECHO, tcsetattr(s, TCSANOW, &modes);
+	if (!OK(fork())) {
+		close(m);
+		FILE *in = fdopen(s, "r"), *out = fdopen(dup(s), "w");
+		for (int first, count; fscanf(in, "%d %d", &first, &count) == 2; fflush(out))
+			for (int i = 0; i < count; i++) fprintf(out, "%d\n", first + i);
+		_exit(0);
+	}
+	FILE *in = fdopen(m, "r");
+	char got[32], want[32];
+	dprintf(1, "ready\n");
+	for (int n = 0; !(events(0) & POLLIN);) {
+		int count = 1 + rand() % 8000;
+		dprintf(m, "%d ", n), usleep(rand() % 2000), dprintf(m, "%d\r", count), usleep(rand() % 5000);
+		while (count--) {
+			sprintf(want, "%d\r\n", n++);
+			CHECK(fgets(got, sizeof got, in) && !strcmp(got, want));
+		}
+	}
+}
+
+SCENARIOS(S(busy_terminal), S(queues), S(closed_ends), S(job_control))

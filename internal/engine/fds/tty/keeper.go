@@ -40,10 +40,12 @@ func (p Pair) Peek() (Queues, error) {
 		return Queues{}, err
 	}
 	input := waiting(p.Slave)
-	processed := modes.Lflag&(unix.ICANON|unix.ECHO) != 0
-	const nearlyFull = disciplineRoom - 256 // a line may be unfinished, and so uncounted
+	// Input behind a full line discipline could not be put back unprocessed.
+	// In canonical mode the line being typed is not counted.
+	full := input > disciplineRoom-8 || canonical(modes) && input > disciplineRoom/2 ||
+		input > 0 && Poll(p.Master, unix.POLLOUT)&unix.POLLOUT == 0
 	switch {
-	case Poll(p.Master, unix.POLLPRI)&unix.POLLPRI != 0, processed && input > nearlyFull:
+	case full, Poll(p.Master, unix.POLLPRI)&unix.POLLPRI != 0, waiting(p.Master) == disciplineRoom && !p.canRefill():
 		return Queues{}, ErrUnsettled
 	case input == 0 && waiting(p.Master) == 0 && !p.blocked() && (p.Slave < 0 || !canonical(modes)):
 		return Queues{}, nil

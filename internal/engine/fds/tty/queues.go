@@ -10,7 +10,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"time"
+	"io"
 
 	"golang.org/x/sys/unix"
 )
@@ -179,7 +179,7 @@ func (p Pair) Fill(q Queues) error {
 	if err := p.setModes(&filling); err != nil {
 		return err
 	}
-	err = errors.Join(p.fillInput(q, canonical(modes)), deliver(p.Master, p.Slave, q.Output), p.setModes(modes))
+	err = errors.Join(p.fillInput(q, canonical(modes)), p.fillOutput(q.Output), p.setModes(modes))
 	switch q.Stop {
 	case ByKey:
 		err = errors.Join(err, p.press(keyStop, modes))
@@ -191,7 +191,8 @@ func (p Pair) Fill(q Queues) error {
 
 func (p Pair) fillInput(q Queues, canonical bool) error {
 	if !canonical {
-		return deliver(p.Slave, p.Master, q.Input)
+		n := min(len(q.Input), disciplineRoom)
+		return errors.Join(inject(p.Slave, q.Input[:n]...), retype(p.Master, q.Input[n:]))
 	}
 	var keys []byte
 	quote := func(text []byte) {
@@ -202,7 +203,11 @@ func (p Pair) fillInput(q Queues, canonical bool) error {
 			keys = append(keys, c)
 		}
 	}
-	for _, line := range q.Lines {
+	room := disciplineRoom
+	for i, line := range q.Lines {
+		if room -= len(bytes.TrimSuffix(line, []byte("\n"))) + 1; room < 0 {
+			return errors.Join(inject(p.Slave, keys...), retype(p.Master, append(bytes.Join(q.Lines[i:], nil), q.Input...)))
+		}
 		text, newline := bytes.CutSuffix(line, []byte("\n"))
 		quote(text)
 		if newline {
@@ -211,35 +216,22 @@ func (p Pair) fillInput(q Queues, canonical bool) error {
 			keys = append(keys, keyEOF)
 		}
 	}
+	if len(q.Input) > room {
+		return errors.Join(inject(p.Slave, keys...), retype(p.Master, q.Input))
+	}
 	quote(q.Input)
 	return inject(p.Slave, keys...)
 }
 
-// deliver makes data readable from the end to. What does not fit into the line
-// discipline is written to the other end, from.
-func deliver(to, from int, data []byte) error {
-	n := min(len(data), disciplineRoom)
-	if err := inject(to, data[:n]...); err != nil {
-		return err
+// retype queues input for which the line discipline has no room. It may be echoed again.
+// So much passes the test in [Pair.Peek] only in a very long line, or if it has just been written.
+func retype(master int, text []byte) error {
+	if len(text) == 0 {
+		return nil
 	}
-	// The kernel limits the buffers that it allocates and not the bytes in them.
-	// Small writes fill each buffer wholly and the last may be large, so that this
-	// packs at least as tightly as the writes that queued the data.
-	const small, large, patience = 256, 1792, time.Second
-	deadline := time.Now().Add(patience)
-	for data = data[n:]; len(data) > 0; {
-		chunk := data[:min(len(data), large)]
-		if len(data) > 2*large {
-			chunk = data[:small]
-		}
-		n, err := unix.Write(from, chunk)
-		if errors.Is(err, unix.EAGAIN) && time.Now().Before(deadline) {
-			time.Sleep(time.Millisecond)
-			continue
-		} else if err != nil {
-			return fmt.Errorf("queue the last %d bytes: %w", len(data), err)
-		}
-		data = data[n:]
+	n, err := unix.Write(master, text)
+	if err == nil && n < len(text) {
+		err = io.ErrShortWrite
 	}
-	return nil
+	return err
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"reflect"
 	"testing"
-	"time"
 
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
@@ -102,31 +101,51 @@ func TestPeekChangesNothingAndFillRepeatsIt(t *testing.T) {
 	})
 }
 
-func TestFullQueuesSurvive(t *testing.T) {
-	for _, size := range []int{1, 100, 256, 1000, 1792, 2048, 4096, 65536} {
-		p := openPair(func(m *unix.Termios) { m.Iflag, m.Oflag, m.Lflag = 0, 0, 0 })
+// Writers of any habit fill the queue to the brim, also after a peek has repacked it.
+func TestFullOutputSurvives(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		raw := func(m *unix.Termios) { m.Iflag, m.Oflag, m.Lflag = 0, 0, 0 }
+		p, restored := openPair(raw), openPair(raw)
 		defer p.close()
-		fill := func(fd int) (all []byte) {
-			for refusals := 0; refusals < 3; {
-				chunk := bytes.Repeat([]byte{byte(len(all) / size)}, size)
-				if n, err := unix.Write(fd, chunk); err == nil {
-					all = append(all, chunk[:n]...)
-				} else {
-					refusals++
-					time.Sleep(time.Millisecond)
+		defer restored.close()
+		var output []byte
+		var q Queues
+		for range 4 {
+			for _, size := range rapid.SliceOfN(rapid.SampledFrom([]int{1, 100, 256, 1000, 1792, 2048, 65536}), 1, 3).Draw(t, "sizes") {
+				for {
+					chunk := bytes.Repeat([]byte{byte(len(output) / size)}, size)
+					n, err := unix.Write(p.Slave, chunk)
+					if err != nil {
+						break
+					}
+					output = append(output, chunk[:n]...)
 				}
 			}
-			return all
-		}
-		output, input := fill(p.Slave), fill(p.Master)
-		for range 2 {
-			if q := must(p.Peek()); !bytes.Equal(q.Output, output) || !bytes.Equal(q.Input, input) || q.Stop != Flowing {
-				t.Fatalf("writes of %d: saw %d and %d bytes of %d and %d", size, len(q.Output), len(q.Input), len(output), len(input))
+			if q = must(p.Peek()); !bytes.Equal(q.Output, output) || q.Stop != Flowing {
+				t.Fatalf("saw %d bytes of %d", len(q.Output), len(output))
+			}
+			if n := rapid.IntRange(0, 4000).Draw(t, "read"); rapid.Bool().Draw(t, "reads") {
+				output = output[must(unix.Read(p.Master, make([]byte, n))):]
 			}
 		}
-		if !bytes.Equal(bytes.Join(reads(p.Master), nil), output) || !bytes.Equal(bytes.Join(reads(p.Slave), nil), input) {
-			t.Errorf("writes of %d: the queues changed", size)
+		check(restored.Fill(q))
+		if !bytes.Equal(bytes.Join(reads(p.Master), nil), output) || !bytes.Equal(bytes.Join(reads(restored.Master), nil), q.Output) {
+			t.Error("the queue changed")
 		}
+	})
+}
+
+func TestFullInputIsLeftAlone(t *testing.T) {
+	p := openPair(func(m *unix.Termios) { m.Iflag, m.Lflag = 0, 0 })
+	defer p.close()
+	input := bytes.Repeat([]byte("0123456789"), 500)
+	check(inject(p.Slave, input[:disciplineRoom]...))
+	must(unix.Write(p.Master, input[disciplineRoom:]))
+	if _, err := p.Peek(); !errors.Is(err, ErrUnsettled) {
+		t.Fatalf("got %v", err)
+	}
+	if !bytes.Equal(bytes.Join(reads(p.Slave), nil), input) {
+		t.Error("the queue changed")
 	}
 }
 
@@ -163,5 +182,21 @@ func TestUnreadStatusIsAnObstacle(t *testing.T) {
 	}
 	if got := reads(p.Master); !reflect.DeepEqual(got, [][]byte{{0, 'x'}}) {
 		t.Errorf("the master read %q", got)
+	}
+}
+
+func BenchmarkPeek(b *testing.B) {
+	for name, size := range map[string]int{"empty": 0, "line": 80, "full": 1 << 20} {
+		b.Run(name, func(b *testing.B) {
+			p := openPair(func(*unix.Termios) {})
+			defer p.close()
+			for left := size; left > 0 && !p.blocked(); left -= 80 {
+				must(unix.Write(p.Slave, bytes.Repeat([]byte("x"), 80)))
+			}
+			must(p.Peek())
+			for b.Loop() {
+				must(p.Peek())
+			}
+		})
 	}
 }

@@ -1,0 +1,48 @@
+# Deleted files: keep the inode, rebuild the name
+
+Programs hold files that have no name: temporary files, rotated logs, replaced executables. A cut must
+keep their content without a longer pause, and a restore must give back the same inode to every
+descriptor and mapping, with `/proc` showing the old name and `(deleted)`.
+
+## Decision
+
+A cut copies nothing. An inode that is open stays allocated on the volume, so its blocks are in the
+volume's cut. The state holds its number and its file handle, and the next volume links it under
+`/.stet-revived`. For each old name, init then:
+
+1. makes any missing parent directories and moves aside whatever has the name now;
+2. links the inode there and opens it with `O_PATH`;
+3. undoes both, and resets the directories' times.
+
+Every descriptor and mapping is opened through that handle. Init makes these changes and not the
+worker, so no path of the actor's can lead them outside the sandbox.
+
+| Case | At the restore | Inode number |
+|---|---|---|
+| on the volume, also with another link alive | linked by file handle | kept |
+| in a system directory, written by the actor | copied from the revived inode, less its holes | new |
+| the same, with another link alive | linked from that name, found by a search after the pause | as that name's |
+| in a system directory, the host's | [as any host file](host-files.md) | new |
+| `O_TMPFILE`, not yet linked | copied into a new `O_TMPFILE` | new |
+| removed directory | made and removed again | new |
+| `/proc` entry of a dead process | opened on a stand-in process, which is then killed | new |
+
+`O_TMPFILE` is copied because the kernel lets `linkat` name an inode with no links only if that very
+inode was made by `O_TMPFILE`. A large one makes its restore slower, but no cut.
+
+## Options
+
+- **Content into the stage.** Written first for system directories, and removed before it ever ran.
+  The overlays' upper layers are on the volume and `stat` gives their inode numbers, so revival covers
+  them too, with no copy in the pause. No writable place is left outside the volume.
+- **A hidden link made at the cut** (only reasoned about). It changes the link count that the actor
+  sees, and the kernel refuses it once that count is zero.
+- **The old path on a private mount** (only reasoned about). It would spare moving a successor aside,
+  but `linkat` from it fails with `EXDEV`.
+
+## What differs afterwards
+
+The change time of a deleted file, of a successor under its name, and of their directory.
+
+`TestKinds` has a scenario for each row. CRIU's 22 `zdtm` tests of deleted files pass. One of them first failed:
+`fchdir` into a dead process's directory gives `ESRCH`, so the stand-in has to be alive for that call too.
