@@ -77,8 +77,11 @@ func spawnCluster(b *testing.B, size int) (c *cluster, procs []*exec.Cmd) {
 	return c, procs
 }
 
-// measure shares b.N calls among clients, and reports their rate and latency.
-func measure(b *testing.B, clients, size int, newClient func() func() error) {
+func stat(node *exec.Cmd) procfs.ProcStat { return must(must(procfs.NewProc(node.Process.Pid)).Stat()) }
+
+// measure shares b.N calls among clients, and reports their rate, their latency, and the
+// processor time that each costs the busiest node.
+func measure(b *testing.B, nodes []*exec.Cmd, clients, size int, newClient func() func() error) {
 	calls := make([]func() error, clients)
 	for i := range calls {
 		calls[i] = newClient()
@@ -86,6 +89,10 @@ func measure(b *testing.B, clients, size int, newClient func() func() error) {
 	took := make([]time.Duration, b.N)
 	var next, failed atomic.Int64
 	var wg sync.WaitGroup
+	var before []float64
+	for _, node := range nodes {
+		before = append(before, stat(node).CPUTime())
+	}
 	b.SetBytes(int64(size))
 	b.ResetTimer()
 	for _, call := range calls {
@@ -101,6 +108,11 @@ func measure(b *testing.B, clients, size int, newClient func() func() error) {
 	}
 	wg.Wait()
 	b.StopTimer()
+	var busiest float64
+	for i, node := range nodes {
+		busiest = max(busiest, stat(node).CPUTime()-before[i])
+	}
+	b.ReportMetric(busiest*1e6/float64(b.N), "node-us/call")
 	slices.Sort(took)
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
 	b.ReportMetric(took[b.N/2].Seconds()*1e3, "p50-ms")
@@ -122,8 +134,10 @@ func swapper(ctx context.Context, s blob.Store) func() error {
 // STORE_CONFIG describes as a blob.Config in JSON.
 func BenchmarkLoad(b *testing.B) {
 	var cfg blob.Config
+	var nodes []*exec.Cmd
 	if text := os.Getenv("STORE_CONFIG"); text == "" {
-		c, _ := spawnCluster(b, must(strconv.Atoi(cmp.Or(os.Getenv("STORE_NODES"), "3"))))
+		var c *cluster
+		c, nodes = spawnCluster(b, must(strconv.Atoi(cmp.Or(os.Getenv("STORE_NODES"), "3"))))
 		cfg = c.clientConfig(c.all()...)
 	} else if err := json.Unmarshal([]byte(text), &cfg); err != nil {
 		b.Fatal(err)
@@ -131,12 +145,12 @@ func BenchmarkLoad(b *testing.B) {
 	ctx, s, pack := b.Context(), must(blob.NewS3(cfg)), content(1, 16<<20)
 	for _, clients := range []int{1, 128} {
 		b.Run(fmt.Sprint("swap/clients=", clients), func(b *testing.B) {
-			measure(b, clients, 0, func() func() error { return swapper(ctx, s) })
+			measure(b, nodes, clients, 0, func() func() error { return swapper(ctx, s) })
 		})
 	}
 	for _, load := range []struct{ size, clients int }{{256 << 10, 1}, {256 << 10, 32}, {16 << 20, 8}} {
 		b.Run(fmt.Sprintf("put/KiB=%d/clients=%d", load.size>>10, load.clients), func(b *testing.B) {
-			measure(b, load.clients, load.size, func() func() error {
+			measure(b, nodes, load.clients, load.size, func() func() error {
 				return func() error {
 					_, err := s.Put(ctx, fmt.Sprint("put/", rand.N(64)), pack[:load.size], blob.Condition{})
 					return err
@@ -150,7 +164,7 @@ func BenchmarkLoad(b *testing.B) {
 	}
 	for _, size := range []int{64 << 10, 1 << 20, 4 << 20} {
 		b.Run(fmt.Sprintf("read/KiB=%d/clients=32", size>>10), func(b *testing.B) {
-			measure(b, 32, size, func() func() error {
+			measure(b, nodes, 32, size, func() func() error {
 				p := make([]byte, size)
 				return func() error {
 					return s.ReadAt(ctx, fmt.Sprint("pack/", rand.N(packs)), p, rand.Int64N(int64(len(pack)-size)))
@@ -223,12 +237,11 @@ func BenchmarkRebuild(b *testing.B) {
 // BenchmarkIdle reports what one node costs when nobody uses the store.
 func BenchmarkIdle(b *testing.B) {
 	_, procs := spawnCluster(b, 3)
-	proc := must(procfs.NewProc(procs[0].Process.Pid))
-	before := must(proc.Stat()).CPUTime()
+	before := stat(procs[0]).CPUTime()
 	for b.Loop() {
 		time.Sleep(5 * time.Second)
 	}
-	after := must(proc.Stat())
+	after := stat(procs[0])
 	b.ReportMetric(100*(after.CPUTime()-before)/b.Elapsed().Seconds(), "%core")
 	b.ReportMetric(float64(after.ResidentMemory()>>20), "MiB")
 }
