@@ -40,16 +40,24 @@ func Namespace(t testing.TB) *os.File {
 func NewWorld(t testing.TB) *World {
 	t.Helper()
 	w := &World{Host: Namespace(t), Outside: Namespace(t)}
-	check(t, network.Netlink(w.Host, func(h *netlink.Handle) error {
+	check(t, w.Join())
+	w.serveNames(t)
+	return w
+}
+
+// Join links the two new namespaces of a world that is built outside a test.
+func (w *World) Join() error {
+	err := network.Netlink(w.Host, func(h *netlink.Handle) error {
 		link := netlink.NewVeth(netlink.NewLinkAttrs())
 		link.Name, link.PeerName, link.PeerNamespace = "uplink", "uplink", netlink.NsFd(w.Outside.Fd())
 		return errors.Join(h.LinkAdd(link), addAddr(h, Host, 24), h.RouteAdd(&netlink.Route{Gw: Public.AsSlice()}))
-	}))
-	check(t, network.Netlink(w.Outside, func(h *netlink.Handle) error {
+	})
+	if err != nil {
+		return err
+	}
+	return network.Netlink(w.Outside, func(h *netlink.Handle) error {
 		return errors.Join(addAddr(h, Public, 24), addAddr(h, Private, 32))
-	}))
-	w.serveNames(t)
-	return w
+	})
 }
 
 func addAddr(h *netlink.Handle, addr netip.Addr, bits int) error {

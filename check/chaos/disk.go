@@ -1,0 +1,102 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// fillable are the nodes whose disks are in memory, so that they can be made full.
+var fillable = []string{"store-3", "controller-3", "worker-4"}
+
+const roomy = "size=8g,mode=700"
+
+func (c *Cluster) disk(node string) string { return filepath.Join(c.dir, "nodes", node) }
+
+func (c *Cluster) mountDisks(context.Context) error {
+	for _, node := range fillable {
+		if err := os.MkdirAll(c.disk(node), 0o700); err != nil {
+			return err
+		}
+		if err := unix.Mount("stet-check", c.disk(node), "tmpfs", 0, roomy); err != nil {
+			return fmt.Errorf("mount the disk of %s: %w", node, err)
+		}
+	}
+	return nil
+}
+
+// fill shrinks a node's disk to what it holds.
+func (c *Cluster) fill(node string) (err error) {
+	for range 1000 { // It is refused if the node has written since the count.
+		var s unix.Statfs_t
+		if err := unix.Statfs(c.disk(node), &s); err != nil {
+			return err
+		}
+		if err = c.resize(node, fmt.Sprint("nr_blocks=", max(1, s.Blocks-s.Bfree))); !errors.Is(err, unix.EINVAL) {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Cluster) resize(node, size string) error {
+	if !slices.Contains(fillable, node) {
+		return fmt.Errorf("%s has no disk of its own", node)
+	}
+	return unix.Mount("", c.disk(node), "", unix.MS_REMOUNT, size)
+}
+
+// erase empties the disk of a dead node, which may be a mount.
+func (c *Cluster) erase(node string) error {
+	entries, err := os.ReadDir(c.disk(node))
+	for _, e := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(c.disk(node), e.Name())))
+	}
+	return err
+}
+
+// flip inverts one bit in each of up to n files below dir.
+func flip(random *rand.Rand, dir string, n int) error {
+	var files []string
+	_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error { // Files come and go meanwhile.
+		if err == nil && e.Type().IsRegular() {
+			files = append(files, path)
+		}
+		return nil
+	})
+	if len(files) == 0 {
+		return fmt.Errorf("%s has no files to damage", dir)
+	}
+	for _, i := range random.Perm(len(files))[:min(n, len(files))] {
+		if err := flipIn(random, files[i]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func flipIn(random *rand.Rand, path string) error {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	b, at := []byte{0}, random.Int64N(info.Size())
+	if _, err := f.ReadAt(b, at); err != nil {
+		return err
+	}
+	b[0] ^= 1 << random.IntN(8)
+	_, err = f.WriteAt(b, at)
+	return err
+}

@@ -1,0 +1,65 @@
+package history
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// The kinds of fault that leave a node's memory and disk alone. The judge takes
+// any other kind, such as "kill", as one that may end the node's actors.
+const (
+	Isolate = "isolate"
+	Pause   = "pause"
+	Hang    = "hang"
+	Restart = "restart"
+)
+
+// A Fault lasts from just before it was injected until it had been undone.
+type Fault struct {
+	Span
+	Kind, Node string
+	// Peers limits an isolation to some roles and nodes, and Direction to "in" or "out".
+	Peers     []string `json:",omitempty"`
+	Direction string   `json:",omitempty"`
+}
+
+// ReadFaults adds faults that someone else injected, from JSON objects such as
+//
+//	{"start": 1799105400.2, "end": 1799105412, "kind": "kill", "nodes": ["worker-1"]}
+//
+// Times are Unix seconds. Without an end, a fault lasts to the end of the run.
+func (h *History) ReadFaults(r io.Reader) error {
+	since := func(unix float64) time.Duration { return time.UnixMicro(int64(unix * 1e6)).Sub(h.Began) }
+	lines := json.NewDecoder(r)
+	lines.DisallowUnknownFields()
+	for n := 1; ; n++ {
+		var line struct {
+			Start, End   float64
+			Kind         string
+			Nodes, Peers []string
+		}
+		if err := lines.Decode(&line); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("fault %d: %w", n, err)
+		}
+		span := Span{since(line.Start), h.Ended}
+		if line.End != 0 {
+			span.End = since(line.End)
+		}
+		if line.Start == 0 || line.Kind == "" || len(line.Nodes) == 0 || span.Length() < 0 {
+			return fmt.Errorf("fault %d: give it a kind, nodes, and a start before its end", n)
+		}
+		for _, node := range line.Nodes {
+			if h.Roles[node] == "" {
+				return fmt.Errorf("fault %d: no node %.80q: use the names in 'stet node ls'", n, node)
+			}
+			if span.Overlaps(Span{0, h.Ended}) {
+				h.Faults = append(h.Faults, Fault{Span: span, Kind: line.Kind, Node: node, Peers: line.Peers})
+			}
+		}
+	}
+}

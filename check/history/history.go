@@ -1,0 +1,166 @@
+// Package history holds what the checker's clients sent and got back, and the
+// faults that were injected meanwhile. It is all that the judge knows.
+//
+// Every time is a reading of the recorder's monotonic clock, counted from Began.
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+)
+
+// A Span is the time from just before a call to just after its return.
+type Span struct{ Start, End time.Duration }
+
+// Overlaps reports whether the spans share an instant.
+func (s Span) Overlaps(o Span) bool { return s.Start <= o.End && o.Start <= s.End }
+
+// Times returns the span, also of a type that embeds it.
+func (s Span) Times() Span { return s }
+
+// Length returns how long the span lasted.
+func (s Span) Length() time.Duration { return s.End - s.Start }
+
+// A History is one run.
+type History struct {
+	Began time.Time
+	Ended time.Duration
+	// Roles gives each node's role.
+	Roles     map[string]string
+	Actors    map[string]*Actor
+	Handovers []Handover
+	Accesses  []Access
+	Faults    []Fault
+	// Stuck says what did not come back by itself once all faults had ended.
+	Stuck []string
+}
+
+// An Actor is all that was seen of one actor. Each list is in the order of its ends.
+type Actor struct {
+	// Instances are by epoch.
+	Instances map[uint64]Instance
+	Replies   []Reply
+	// Denials are the requests for which the gateway said that there is no such actor.
+	Denials []Span
+	Acks    []Ack
+	Views   []View
+	Heads   []Head
+	// Commits has each distinct entry that any head listed.
+	Commits []Commit
+	Beats   []Beat
+	// Damage is what fsck reported.
+	Damage []string
+}
+
+// An Instance is what the program noted when it found itself in a new epoch.
+type Instance struct {
+	Epoch uint64
+	Node  string
+	// Generation is the one that it was told it came from.
+	Generation uint64
+	// Parent is the epoch that its memory was last in, and Writes its count then.
+	Parent, Writes uint64
+	// Nonce is drawn at that moment.
+	Nonce uint64
+}
+
+// A Reply answers a request through the gateway. Every request is a write.
+type Reply struct {
+	Span
+	Epoch, Nonce uint64
+	// Writes counts the requests that the program remembers, with this one.
+	Writes uint64
+	// Gap is the longest that the program stood still since it last replied.
+	Gap time.Duration
+	// Bad is the first disagreement that it found among its memory, files and processes.
+	Bad string `json:",omitempty"`
+}
+
+// An Ack is an acknowledged checkpoint.
+type Ack struct {
+	Span
+	Generation uint64
+}
+
+// A View is an answer of inspect.
+type View struct {
+	Span
+	State                           string
+	Epoch, Generation, RestoredFrom uint64
+	// Live says that the figures come from a running instance.
+	Live bool
+	// Pause is its last pause by its worker's own account.
+	Pause time.Duration
+}
+
+// A Head is a read of the actor's head from the store.
+type Head struct {
+	Span
+	Epoch, Generation uint64
+	Node              string
+}
+
+// A Commit is a generation in a head, with the epoch that uploaded its manifest.
+type Commit struct {
+	Generation, Epoch uint64
+	Manifest          string
+}
+
+// A Beat is a datagram that reached the outside service.
+type Beat struct {
+	At    time.Duration
+	Epoch uint64
+	// After is the time in the last answer that the program had when it sent this.
+	After time.Duration
+}
+
+// A Handover is a call that may replace instances but must lose nothing: a move,
+// suspend or drain. It concerns one Actor, one Node, or with neither every actor.
+type Handover struct {
+	Span
+	Verb, Actor, Node string
+	Err               string `json:",omitempty"`
+}
+
+// An Outcome is how a call on the store ended.
+type Outcome string
+
+// The outcomes.
+const (
+	Done    Outcome = "done"
+	Refused Outcome = "refused"
+	Unknown Outcome = "unknown"
+)
+
+// An Access is a read of a key in the store, or a swap from Old. No value is
+// written twice, and "" stands for no object.
+type Access struct {
+	Span
+	Key, Old, Value string
+	Swap            bool
+	Outcome         Outcome
+}
+
+// Save writes the history to a file.
+func (h *History) Save(path string) error {
+	data, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*History, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	h := &History{}
+	if err := json.Unmarshal(data, h); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return h, nil
+}

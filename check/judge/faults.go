@@ -1,0 +1,107 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/check/history"
+)
+
+const (
+	// lease is how long a worker may go unheard, with a second to spare.
+	lease = 6 * time.Second
+	// blip is the longest interruption of a worker that must cause no failover.
+	blip = 2 * time.Second
+)
+
+// The roles of nodes.
+const (
+	worker     = "worker"
+	store      = "store"
+	controller = "controller"
+	gateway    = "gateway"
+)
+
+// A storm is a run of faults with no calm between them.
+type storm struct {
+	history.Span
+	faults []history.Fault
+}
+
+func stormsOf(faults []history.Fault) (storms []storm) {
+	for _, f := range slices.SortedFunc(slices.Values(faults), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) }) {
+		if len(storms) == 0 || storms[len(storms)-1].End < f.Start {
+			storms = append(storms, storm{Span: f.Span})
+		}
+		s := &storms[len(storms)-1]
+		s.End, s.faults = max(s.End, f.End), append(s.faults, f)
+	}
+	return storms
+}
+
+// hits counts the storm's faults on a role.
+func (t *trial) hits(s storm, role string) (n int) {
+	for _, f := range s.faults {
+		if t.h.Roles[f.Node] == role {
+			n++
+		}
+	}
+	return n
+}
+
+// calm reports whether no fault touches the span.
+func (t *trial) calm(span history.Span) bool {
+	return !slices.ContainsFunc(t.storms, func(s storm) bool { return s.Overlaps(span) })
+}
+
+// cuts reports whether a fault keeps its node from some node of the role.
+func (t *trial) cuts(f history.Fault, role string) bool {
+	return len(f.Peers) == 0 || slices.ContainsFunc(f.Peers, func(p string) bool { return p == role || t.h.Roles[p] == role })
+}
+
+// mayEnd reports whether faults during the span, or a lease before it, excuse a failover from the node.
+func (t *trial) mayEnd(node string, span history.Span) bool {
+	span.Start -= lease
+	for _, s := range t.storms {
+		if !s.Overlaps(span) {
+			continue
+		}
+		if t.hits(s, store) > 0 && t.hits(s, controller) > 0 {
+			return true
+		}
+		for _, f := range s.faults {
+			if f.Node != node || !f.Overlaps(span) {
+				continue
+			}
+			passing := slices.Contains([]string{history.Isolate, history.Pause, history.Hang, history.Restart}, f.Kind)
+			bearable := f.Length() <= blip || !t.cuts(f, store) || !t.cuts(f, controller)
+			if alone := len(s.faults)-t.hits(s, gateway) == 1; !passing || !bearable || !alone {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// able reports whether, at an instant, the cluster has what it takes to run an
+// actor and answer for it: most controllers and stores, every gateway, a healthy
+// worker, and no worker that holds its lease while cut off from others.
+func (t *trial) able(at time.Duration) bool {
+	faulty := map[string]bool{}
+	for _, f := range t.h.Faults {
+		if f.Start <= at && at <= f.End {
+			if faulty[f.Node] = true; t.h.Roles[f.Node] == worker && len(f.Peers) > 0 {
+				return false
+			}
+		}
+	}
+	all, down := map[string]int{}, map[string]int{}
+	for node, role := range t.h.Roles {
+		if all[role]++; faulty[node] {
+			down[role]++
+		}
+	}
+	most := func(role string) bool { return down[role] == 0 || 2*down[role] < all[role] }
+	return most(store) && most(controller) && down[gateway] == 0 && down[worker] < all[worker]
+}

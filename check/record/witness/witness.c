@@ -1,0 +1,207 @@
+// The checker's actor. Turn after turn it changes its heap, its files and a child
+// process together, and checks first that they still agree. It counts requests on
+// port 8080, notes each new epoch, and sends datagrams to an outside service.
+//
+// usage: witness NAME PAGES PAGES_PER_TURN TURN_MS [OUTSIDE_IP OUTSIDE_PORT]
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/random.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, WORDS = PAGE / 8, LINEAGE = 8, CLIENTS = 64, TICK_US = 5000, BEAT_US = 50000, IDLE_US = 30000000 };
+
+static long pages, blocks, turn, writes, epoch, instances;
+static unsigned long salt, nonce, (*heap)[WORDS];
+static long *page_turn, *block_turn, *shared;
+static int data, counter, journal, to_child[2], from_child[2];
+static char bad[200], status[256], lineage[LINEAGE][400];
+static const char *mapped_epoch;
+static atomic_long gap;
+
+static void expect(long got, long want, const char *what) {
+  if (got != want && !bad[0]) snprintf(bad, sizeof bad, "%s is %ld and not %ld, in turn %ld of epoch %ld", what, got, want, turn, epoch);
+}
+
+static long must(long result, const char *what) {
+  if (result < 0) perror(what), exit(1);
+  return result;
+}
+
+static long now_us(void) {
+  struct timespec t;
+  clock_gettime(CLOCK_MONOTONIC, &t);
+  return t.tv_sec * 1000000 + t.tv_nsec / 1000;
+}
+
+// A page is its turn, then bytes that follow from that turn and its place.
+static void fill(unsigned long *page, long place, long at) {
+  unsigned long x = salt + place * 0x9e3779b97f4a7c15 + at;
+  page[0] = at;
+  for (int i = 1; i < WORDS; i++) page[i] = i % 4 ? page[i - 1] : (x = x * 6364136223846793005 + 1442695040888963407);
+}
+
+static void compare(const unsigned long *page, long place, long at, const char *what) {
+  unsigned long want[WORDS];
+  fill(want, place, at);
+  expect(page[0], at, what);
+  expect(memcmp(page, want, PAGE) != 0, 0, "the damage in a page");
+}
+
+static void check_page(long i) { compare(heap[i], i, page_turn[i], "the turn of a heap page"); }
+
+static void check_block(long i) {
+  unsigned long block[WORDS];
+  expect(pread(data, block, PAGE, i * PAGE), PAGE, "a read");
+  compare(block, ~i, block_turn[i], "the turn of a file block");
+}
+
+static void write_block(long i) {
+  unsigned long block[WORDS];
+  fill(block, ~i, block_turn[i] = turn);
+  expect(pwrite(data, block, PAGE, i * PAGE), PAGE, "a write");
+}
+
+static void take_turn(long rate) {
+  long seen = 0;
+  char from[32], to[32];
+  expect(pread(counter, &seen, sizeof seen, 0), sizeof seen, "a read");
+  expect(seen, turn, "the turn in a file");
+  expect(*shared, turn, "the turn in shared memory");
+  sprintf(from, "turn-%ld", turn), sprintf(to, "turn-%ld", turn + 1);
+  turn++;
+  expect(pwrite(counter, &turn, sizeof turn, 0), sizeof turn, "a write");
+  expect(rename(from, to) ? errno : 0, 0, "the error of a rename");
+  expect(write(to_child[1], "", 1), 1, "a write to the child");
+  for (long n = 0; n < rate; n++) {
+    long i = random() % pages;
+    check_page(i);
+    fill(heap[i], i, page_turn[i] = turn);
+    if (n % 4 == 0) check_block(i %= blocks), write_block(i);
+  }
+  expect(read(from_child[0], &seen, sizeof seen), sizeof seen, "a read from the child");
+  expect(seen, turn, "the child's turn");
+}
+
+static void child(void) {
+  char c;
+  for (long own = 1; read(to_child[0], &c, 1) == 1; own++) {
+    *shared = own;
+    must(write(from_child[1], &own, sizeof own), "child");
+  }
+  exit(1);
+}
+
+// notice notes a new epoch, and then compares everything.
+static void notice(void) {
+  char text[sizeof status] = "";
+  int fd = must(open("/run/stet/status.json", O_RDONLY), "status");
+  must(read(fd, text, sizeof text - 1), "status");
+  close(fd);
+  if (!strcmp(text, status)) return;
+  strcpy(status, text);
+  must(getrandom(&nonce, sizeof nonce, 0), "getrandom");
+  snprintf(lineage[instances++ % LINEAGE], sizeof *lineage, "\"parent\":%ld,\"writes\":%ld,\"nonce\":%lu,%s", epoch, writes, nonce, text + 1);
+  epoch = atol(strstr(text, "\"epoch\":") + 8);
+  expect(atol(mapped_epoch) < epoch, 0, "the staleness of a mapped /run/stet/epoch");
+  struct stat s;
+  must(fstat(journal, &s), "journal");
+  expect(s.st_size, writes, "the count of requests in a file");
+  for (long i = 0; i < pages; i++) check_page(i);
+  for (long i = 0; i < blocks; i++) check_block(i);
+}
+
+static void *watch_gaps(void *unused) {
+  for (long last = now_us(), now;; last = now) {
+    usleep(TICK_US);
+    if ((now = now_us()) < last) atomic_store(&gap, -1);
+    long old = gap, late = now - last - TICK_US;
+    while (old >= 0 && late > old && !atomic_compare_exchange_weak(&gap, &old, late)) {}
+  }
+  return unused;
+}
+
+static int answer(int fd) {
+  char request[4096], body[4096];
+  if (read(fd, request, sizeof request) <= 0) return 0;
+  notice();
+  writes++;
+  expect(write(journal, "w", 1), 1, "a write");
+  long longest = atomic_exchange(&gap, 0);
+  expect(longest < 0, 0, "the count of backward steps of the clock");
+  int n = sprintf(body, "{\"epoch\":%ld,\"nonce\":%lu,\"writes\":%ld,\"gap\":%ld,\"bad\":\"%s\",\"lineage\":[", epoch, nonce, writes, longest * 1000, bad);
+  for (int i = 0; i < LINEAGE && i < instances; i++) n += sprintf(body + n, "%s{%s", i ? "," : "", lineage[i]);
+  return dprintf(fd, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s]}", n + 2, body) > 0;
+}
+
+// The kernel copies the epoch out of the mapped file as it sends, so a beat
+// cannot carry an old epoch just because a cut fell between a read and the send.
+static void beat(int fd, const char *name) {
+  static long heard;
+  char text[128] = "";
+  for (long at; recv(fd, &at, sizeof at, 0) == sizeof at;) heard = at;
+  struct iovec parts[] = {{text, snprintf(text, sizeof text, "%s %ld ", name, heard)}, {(void *)mapped_epoch, 20}};
+  sendmsg(fd, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, 0);
+}
+
+static void *map(long size, int prot, int flags, int fd) { return (void *)must((long)mmap(0, size, prot, flags, fd, 0), "mmap"); }
+
+static void prepare(void) {
+  must(getrandom(&salt, sizeof salt, 0), "getrandom");
+  mapped_epoch = map(PAGE, PROT_READ, MAP_SHARED, must(open("/run/stet/epoch", O_RDONLY), "epoch"));
+  shared = map(PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1);
+  must(pipe(to_child) | pipe(from_child), "pipe");
+  if (!must(fork(), "fork")) child();
+  heap = map(pages * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+  page_turn = calloc(pages, sizeof *page_turn), block_turn = calloc(blocks, sizeof *block_turn);
+  data = must(open("data", O_RDWR | O_CREAT, 0600), "data");
+  counter = must(open("turn-0", O_RDWR | O_CREAT, 0600), "counter");
+  journal = must(open("/tmp/journal", O_WRONLY | O_CREAT | O_APPEND, 0600), "journal");
+  must(write(counter, &turn, sizeof turn), "counter");
+  for (long i = 0; i < pages; i++) fill(heap[i], i, 0);
+  for (long i = 0; i < blocks; i++) write_block(i);
+  pthread_t thread;
+  must(-pthread_create(&thread, 0, watch_gaps, 0), "thread");
+  signal(SIGPIPE, SIG_IGN);
+}
+
+int main(int argc, char **argv) {
+  if (argc != 5 && argc != 7) return 2;
+  pages = atol(argv[2]), blocks = pages / 2;
+  long rate = atol(argv[3]), turn_us = atol(argv[4]) * 1000, next_turn = 0, next_beat = 0, used[CLIENTS];
+  prepare();
+  int outside = -1, open_fds = 1;
+  struct sockaddr_in at = {.sin_family = AF_INET, .sin_port = htons(8080)};
+  struct pollfd fds[CLIENTS] = {{.fd = must(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket"), .events = POLLIN}};
+  must(bind(fds[0].fd, (void *)&at, sizeof at) | listen(fds[0].fd, CLIENTS), "listen");
+  if (argc == 7) {
+    at.sin_addr.s_addr = inet_addr(argv[5]), at.sin_port = htons(atoi(argv[6]));
+    must(connect(outside = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), (void *)&at, sizeof at), "outside");
+  }
+  for (;;) {
+    long now = now_us();
+    if (now >= next_turn) notice(), take_turn(rate), next_turn = now + turn_us;
+    if (now >= next_beat) beat(outside, argv[1]), next_beat = now + BEAT_US;
+    long ready = poll(fds, open_fds, ((next_turn < next_beat ? next_turn : next_beat) - now) / 1000 + 1);
+    expect(ready < 0 ? errno : 0, 0, "the error of poll");
+    for (int i = open_fds - 1; i > 0; i--) {
+      if (fds[i].revents) used[i] = now;
+      if (fds[i].revents ? answer(fds[i].fd) : now - used[i] < IDLE_US) continue;
+      close(fds[i].fd);
+      fds[i] = fds[--open_fds], used[i] = used[open_fds];
+    }
+    int fd = fds[0].revents && open_fds < CLIENTS ? accept(fds[0].fd, 0, 0) : -1;
+    if (fd >= 0) used[open_fds] = now, fds[open_fds++] = (struct pollfd){.fd = fd, .events = POLLIN};
+  }
+}
