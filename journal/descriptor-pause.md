@@ -14,17 +14,18 @@ shared 32-core machine. The first column had a load average of about 50 (for wat
 | 5,000 opens of one file | 37 | 70 |
 | 5,000 inotify watches | 13 | 19 |
 
-In the first row descriptors take 0.8 ms. The others miss the target of 10 ms.
+In the first row descriptors take 0.8 ms. The others miss the target of 10 ms, and in the busier run
+the two with 5,000 descriptors also passed 100 ms at p99 (180 and 142).
 
 | Tried | Result, in ms for the step |
 |---|---|
 | `fdinfo` of 5,000 descriptors on 1, 4, 8 and 16 threads | 44, 14, 25, 15. They contend for kernel locks, so six is the limit |
 | keeping the `fdinfo` of 5,000 watches open between cuts | from 23 to 8: the kernel formats a new one again each time its buffer doubles |
+| keeping every `fdinfo` open | no clear gain: the whole pause for one file went from 61 and 72 to 52 and 68, for mixed descriptors from 103 and 71 to 100 and 123 |
 | sockets (14) and epoll (28) at the same time | the longer of the two |
 | sorting like descriptors from the last cut's order | one `kcmp` each in place of about twelve; the old way was not timed |
 
 The epoll step is slow only for eventfds and timerfds. They share one inode, so each entry needs
 `KCMP_EPOLL_TFD`, for which the kernel walks the whole instance. Other targets are known by their inode.
 
-Not tried: keeping every `fdinfo` open, which costs the worker a descriptor and a page for each of the
-actor's; and reading the whole table with BPF, which would make a second path for every cut to maintain.
+Not tried: reading the whole table with BPF, which would make a second path for every cut to maintain.
