@@ -47,3 +47,4 @@ No seed ran an actor twice. Three kinds left the index and a head apart, each be
 
 Rebuilding loses what only etcd knew: cordons, creation times, and which suspended actors a halt meant to wake. If two heads have one name, the second gets its ID appended.
 A controller with an empty disk rejoins by itself while the others have a quorum. Without one, empty the directories of all controllers.
+Never restore etcd from a backup: it could list a lease that has since been closed. An empty one is safe.

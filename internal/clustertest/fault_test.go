@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,9 +12,11 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/blob/blobtest"
 	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/lease"
+	"github.com/stet-run/stet/internal/pki"
 )
 
 func (c *cluster) where(name string) string {
@@ -109,7 +112,13 @@ func TestOutagesStopNoActor(t *testing.T) {
 	c.kill("c1", "c2", "c3")
 	work()
 	equal(t, c.get(unvisited+"/add"), "1")
-	c.start("c1", "c2", "c3")
+	c.wipe("c3")
+	c.start("c1")
+	api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[0])
+	c.eventually("it says why it waits", func() bool {
+		return strings.Contains(fmt.Sprint(errOf(api.List(c.ctx, connect.NewRequest(&v1.ListRequest{})))), "waits for a quorum")
+	})
+	c.start("c3", "c2")
 	c.awaitReady()
 
 	_, leader := c.states()

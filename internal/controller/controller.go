@@ -7,6 +7,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,8 @@ type Etcd struct {
 type server struct {
 	Config
 	etcd *clientv3.Client
+	// ready is set once etcd and raft are.
+	ready atomic.Bool
 	// raft is the embedded etcd, or nil.
 	raft  *etcdserver.EtcdServer
 	store blob.Store
@@ -95,20 +98,23 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer s.workers.CloseIdleConnections()
 	s.setLeader("", nil)
 
-	group, running := errgroup.WithContext(ctx)
-	stopEtcd, err := s.openEtcd(running, group)
-	if err != nil {
-		return unlessDone(ctx, err)
-	}
-	defer stopEtcd()
-	// Listening only now sends clients to the other controllers until this one can serve.
 	l, err := net.Listen("tcp", config.Listen)
 	if err != nil {
 		return err
 	}
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	group, running := errgroup.WithContext(running)
 	group.Go(func() error {
 		return rpc.Serve(running, l, config.Identity.ServerTLS(pki.Admin, pki.Controller, pki.Worker, pki.Gateway), s.handler())
 	})
+	stopEtcd, err := s.openEtcd(running, group)
+	if err != nil {
+		stop()
+		return unlessDone(ctx, cmp.Or(group.Wait(), err))
+	}
+	defer stopEtcd()
+	s.ready.Store(true)
 	group.Go(func() error { return s.campaign(running) })
 	group.Go(func() error { return s.announce(running) })
 	return unlessDone(ctx, group.Wait())

@@ -41,6 +41,9 @@ func (s *server) setLeader(address string, local http.Handler) {
 
 // awaitLeader returns the leader, and waits a little for one to be elected.
 func (s *server) awaitLeader(ctx context.Context) (*leader, error) {
+	if !s.ready.Load() {
+		return nil, s.errStarting()
+	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	for {

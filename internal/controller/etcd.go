@@ -74,6 +74,10 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 		stop()
 		return nil, ctx.Err()
 	}
+	if err := os.WriteFile(s.joinedPath(), nil, 0o600); err != nil {
+		stop()
+		return nil, err
+	}
 	s.etcd, s.raft = v3client.New(e.Server), e.Server
 	group.Go(func() error {
 		select {
@@ -84,6 +88,13 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 		}
 	})
 	return func() { s.etcd.Close(); stop() }, nil
+}
+
+// joinedPath names a file that exists once this controller has been part of a quorum.
+func (s *server) joinedPath() string { return filepath.Join(s.Dir, "etcd", "joined") }
+
+func (s *server) errStarting() error {
+	return rpc.Errorf(connect.CodeUnavailable, "%s waits for a quorum: start most of the controllers or, if most have lost their data, empty the directories of all", s.Name)
 }
 
 func (s *server) etcdConfig() (*embed.Config, error) {
@@ -132,7 +143,7 @@ func (s *server) askToRejoin(ctx context.Context, config *embed.Config) error {
 				}
 				return nil
 			}
-			if !connect.IsWireError(err) {
+			if !connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 				break
 			}
 			slog.Warn("waiting to rejoin the controllers", "error", err)
@@ -144,6 +155,12 @@ func (s *server) askToRejoin(ctx context.Context, config *embed.Config) error {
 
 // Rejoin replaces the caller's member of etcd with a new one.
 func (s *server) Rejoin(ctx context.Context, req *connect.Request[v1.RejoinRequest]) (*connect.Response[v1.RejoinResponse], error) {
+	if !s.ready.Load() {
+		if _, err := os.Stat(s.joinedPath()); err != nil {
+			return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s is new itself", s.Name)
+		}
+		return nil, s.errStarting()
+	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	list, err := s.etcd.MemberList(ctx)
