@@ -29,6 +29,7 @@ func (in *Instance) run() {
 	go in.watchProgram(exited)
 	go in.watchParts()
 	go in.dropShelf()
+	go in.rewarm()
 
 	routine := newCadence(in.record.Spec.Interval, time.Now(), rand.Float64())
 	var collect collector

@@ -91,6 +91,16 @@ func (in *Instance) dropShelf() {
 	}
 }
 
+// rewarm helps a restored actor over its cold page cache.
+func (in *Instance) rewarm() {
+	if in.record.RestoredFrom == 0 {
+		return
+	}
+	if err := in.volume.Rewarm(in.ctx, 2*in.record.Spec.Memory); err != nil && in.ctx.Err() == nil {
+		slog.Warn("the page cache stays cold", "actor", in.record.Spec.Name, "error", err)
+	}
+}
+
 func removeShelf(dir string) {
 	if err := os.RemoveAll(dir); err != nil {
 		slog.Warn("remove a warm copy", "error", err)

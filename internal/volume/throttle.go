@@ -52,15 +52,23 @@ func (v *Volume) squeeze(ctx context.Context, dirty int64) error {
 	return cmp.Or(v.limitDirty(tightLimit), <-flushed, v.flush(ctx))
 }
 
-// written returns how many bytes the device has taken.
-func (v *Volume) written() (int64, error) {
+// A deviceStat counts the reads that a device has served and the bytes that it has taken.
+type deviceStat struct{ reads, written int64 }
+
+func (v *Volume) deviceStat() (s deviceStat, err error) {
 	stat, err := os.ReadFile(fmt.Sprintf("/sys/block/loop%d/stat", v.state.Loop))
 	if err != nil {
-		return 0, err
+		return s, err
 	}
 	var other, sectors int64
-	_, err = fmt.Sscan(string(stat), &other, &other, &other, &other, &other, &other, &sectors)
-	return sectors * 512, err
+	_, err = fmt.Sscan(string(stat), &s.reads, &other, &other, &other, &other, &other, &sectors)
+	s.written = sectors * 512
+	return s, err
+}
+
+func (v *Volume) written() (int64, error) {
+	s, err := v.deviceStat()
+	return s.written, err
 }
 
 // limitDirty makes writers wait while the device has n dirty bytes. Zero lifts the limit.

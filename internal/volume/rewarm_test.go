@@ -1,0 +1,54 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestRewarmFetchesWholeFilesThatAreReadAndNoOthers(t *testing.T) {
+	t.Parallel()
+	const files, pages = 40, 256
+	v, im := newVolume(t, smallSize)
+	shell(t, v.Path(), fmt.Sprintf("for i in $(seq 0 %d); do head -c 1M /dev/urandom > $i; done", files))
+	im.commit(t, v)
+	v = openVolume(t, im.config(t))
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- v.Rewarm(ctx, 1<<30) }()
+
+	open := make([]*os.File, files+1)
+	for i := range open {
+		var err error
+		open[i], err = os.Open(filepath.Join(v.Path(), fmt.Sprint(i)))
+		check(t, err, unix.Fadvise(int(open[i].Fd()), 0, 0, unix.FADV_RANDOM))
+		defer open[i].Close()
+	}
+	cached := func(f *os.File) uint64 {
+		var stat unix.Cachestat_t
+		check(t, unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &stat, 0))
+		return stat.Cache
+	}
+	// The reader keeps missing the cache in a few pages of each file but the last.
+	eventually(t, "the files that are read are cached", func() bool {
+		warm := true
+		for _, f := range open[:files] {
+			for off := int64(0); off < 8<<12; off += 1 << 12 {
+				check(t, unix.Fadvise(int(f.Fd()), off, 1<<12, unix.FADV_DONTNEED))
+				_, err := f.ReadAt(make([]byte, 1), off)
+				check(t, err)
+			}
+			warm = warm && cached(f) == pages
+		}
+		return warm
+	})
+	stop()
+	check(t, <-ended)
+	if n := cached(open[files]); n != 0 {
+		t.Errorf("%d pages of a file that nobody read are cached", n)
+	}
+}
