@@ -52,7 +52,8 @@ type Cut struct {
 
 const (
 	// firstLimit is how long the first attempt keeps the tree waiting for its last thread.
-	// Each time that is not enough it grows by half, up to lastLimit.
+	// Each time that is not enough it grows by half, up to lastLimit. A later cut starts
+	// from there, or from twice what the last stop took.
 	firstLimit, lastLimit = 40 * time.Millisecond, 600 * time.Millisecond
 	// longestGrace is how long a server may get to catch up with its stopped clients.
 	longestGrace = 32 * time.Millisecond
@@ -76,7 +77,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	defer cancel()
 	defer t.shared.Close()
 	t.memory.Method = o.Method
-	c := &cutter{Tree: t, CutOptions: o, stopping: tracee.Options{Limit: firstLimit}}
+	c := &cutter{Tree: t, CutOptions: o, stopping: tracee.Options{Limit: max(t.stopLimit, firstLimit)}}
 	for began := time.Now(); ; {
 		c.paused = 0
 		cut, err := c.try(ctx)
@@ -114,6 +115,9 @@ func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
 	if limit := c.stopping.Limit; err != nil && time.Since(began) >= limit {
 		c.count(limit)
 		c.stopping.Limit = min(limit+limit/2, lastLimit)
+		c.stopLimit = c.stopping.Limit
+	} else if err == nil {
+		c.stopLimit = min(2*time.Since(p.Began), lastLimit)
 	}
 	return p, err
 }

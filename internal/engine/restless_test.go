@@ -56,15 +56,15 @@ func TestBuildGivesTheSameOutput(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
 	want := a.Run("sh", "-c", build, "plain")
-	for taken := 0; taken < *cuts/4; {
-		out := a.Start("sh", "-c", build, "cut")
-		churn(t, a, func(int) bool { taken++; return out.Exited() })
-		out.Succeed()
-		if out.Expect("done\n"); out.String() != want {
-			t.Fatalf("the build printed %q, and without cuts %q", out, want)
-		}
-		if err := out.Session().Forget(); err != nil {
-			t.Fatal(err)
-		}
+	// One command builds again and again, so that restores land all over a build.
+	out := a.Start("sh", "-c", `until [ -e stop ]; do sh -c "$0" cut || exit; done; echo end`, build)
+	churn(t, a, func(n int) bool { return n > *cuts/4 || out.Exited() })
+	a.Run("touch", "stop")
+	out.Succeed()
+	out.Expect("end\n")
+	builds := strings.Count(out.String(), "done\n")
+	if builds == 0 || out.String() != strings.Repeat(want, builds)+"end\n" {
+		t.Fatalf("the builds printed %q, and one without cuts %q", out, want)
 	}
+	t.Logf("%d builds", builds)
 }

@@ -46,11 +46,12 @@ type Tree struct {
 	ctx     context.Context // Ends at Close.
 	cancel  context.CancelCauseFunc
 
-	cutting sync.Mutex // Guards the trackers.
-	memory  *memory.Tracker
-	shared  *shmem.Tracker
-	files   *fds.Tracker
-	finder  fileref.Finder
+	cutting   sync.Mutex // Guards the rest of this group.
+	memory    *memory.Tracker
+	shared    *shmem.Tracker
+	files     *fds.Tracker
+	stopLimit time.Duration // For the next cut's first attempt.
+	finder    fileref.Finder
 
 	tracing chan struct{} // Holds a token while any thread of the actor is traced.
 	streams gate          // Shut while the whole tree is stopped.

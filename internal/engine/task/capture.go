@@ -26,7 +26,8 @@ const (
 type capturer struct {
 	state   *State
 	files   *fileref.Table
-	procs   map[int]*Process // By the host's id.
+	procs   map[int]*Process       // By the host's id.
+	parents map[int]*tracee.Thread // By the host's id of the child.
 	threads map[*tracee.Thread]*Thread
 
 	init      *tracee.Process
@@ -40,7 +41,10 @@ type capturer struct {
 // Capture saves the tasks of a stopped tree whose root is the actor's init. hostID is
 // the host's id for the actor's root.
 func Capture(g *tracee.Group, files *fileref.Table, hostID int) (*State, error) {
-	c := &capturer{hostID: hostID, state: &State{}, files: files, init: g.Procs[0], procs: map[int]*Process{}, threads: map[*tracee.Thread]*Thread{}}
+	c := &capturer{
+		state: &State{}, files: files, init: g.Procs[0], hostID: hostID,
+		procs: map[int]*Process{}, parents: map[int]*tracee.Thread{}, threads: map[*tracee.Thread]*Thread{},
+	}
 	var rootErr, oomErr error
 	c.initRoot, rootErr = files.Add(c.init.Path("root"))
 	c.initOOM, oomErr = readNumber(c.init.Path("oom_score_adj"))
@@ -51,7 +55,9 @@ func Capture(g *tracee.Group, files *fileref.Table, hostID int) (*State, error) 
 	if err := c.family(g); err != nil {
 		return nil, err
 	}
-	if err := g.Each(c.thread); err != nil {
+	sharing := make(chan error, 1)
+	go func() { sharing <- c.checkSharing(g.Procs) }()
+	if err := errors.Join(g.Each(c.thread), <-sharing); err != nil {
 		return nil, err
 	}
 	for _, p := range g.Procs[1:] {
@@ -82,9 +88,8 @@ var sharable = []struct {
 
 // family lists the processes with their relations.
 func (c *capturer) family(g *tracee.Group) error {
-	parents := map[int]*tracee.Thread{}
 	add := func(s tracee.Status) *Process {
-		parent := parents[s.Tgid]
+		parent := c.parents[s.Tgid]
 		p := &Process{Pid: s.NSTgid, Session: max(s.NSSid, initPid), Group: max(s.NSPgid, initPid), Parent: parent.Process.NSPid, ParentThread: parent.NSTid}
 		c.procs[s.Tgid] = p
 		c.state.Processes = append(c.state.Processes, p)
@@ -93,7 +98,7 @@ func (c *capturer) family(g *tracee.Group) error {
 	for _, p := range g.Procs {
 		for _, t := range p.Threads {
 			for _, child := range t.Children {
-				parents[child] = t
+				c.parents[child] = t
 			}
 		}
 		if p == c.init {
@@ -110,12 +115,16 @@ func (c *capturer) family(g *tracee.Group) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// checkSharing refuses processes that share something, unless through their parents.
+func (c *capturer) checkSharing(procs []*tracee.Process) error {
 	for _, s := range sharable {
-		for p, other := range tracee.Sharing(s.resource, g.Procs) {
-			if tracee.Compare(s.resource, p.Pid, parents[p.Tgid].Tid) != 0 {
+		for p, other := range tracee.Sharing(s.resource, procs) {
+			if tracee.Compare(s.resource, p.Pid, c.parents[p.Tgid].Tid) != 0 {
 				return tracee.Unsupported("pid %d, which shares its %s with pid %d but not with its parent", p.NSPid, s.name, other.NSPid)
 			}
-			c.procs[p.Tgid].Shares |= s.flag
 		}
 	}
 	return nil
@@ -200,6 +209,11 @@ func (c *capturer) inspect(t *tracee.Thread, saved *Thread) error {
 
 func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) (err error) {
 	saved := c.procs[p.Tgid]
+	for _, s := range sharable {
+		if tracee.Compare(s.resource, p.Pid, c.parents[p.Tgid].Tid) == 0 {
+			saved.Shares |= s.flag
+		}
+	}
 	if saved.Timers, err = listTimers(p); err != nil {
 		return err
 	}

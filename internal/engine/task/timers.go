@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -23,15 +24,17 @@ type Timer struct {
 }
 
 const (
-	notifySignal   = 0
 	notifyNone     = 1
 	notifyThreadID = 4
 )
 
+// separators splits fields such as "signal/tid.12" into words.
+var separators = strings.NewReplacer("/", " ", ".", " ")
+
 // listTimers reads all of a process's timers but their settings, in order of id.
 func listTimers(p *tracee.Process) (timers []Timer, err error) {
 	text, err := tracee.ReadFile(p.Path("timers"))
-	for r := bytes.NewReader(bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("/"), []byte(" ")), []byte("."), []byte(" "))); err == nil && r.Len() > 0; {
+	for r := strings.NewReader(separators.Replace(string(text))); err == nil && r.Len() > 0; {
 		var t Timer
 		var how, whom string
 		var target int

@@ -5,11 +5,14 @@
 // and nothing is written to the program's own memory. That code lies in the unused
 // tail of the vDSO, or in a scratch mapping that lasts until the release.
 //
+// A stop does not show in the results of system calls: see restart.go and transfer.go.
+//
 // The kernel takes ptrace requests only from the thread that attached. A [Group]
 // therefore spreads its threads over a few tracer threads, which end with it.
 // Exported methods may be called from any goroutine.
 //
-// Lock order: a tracer runs one job at a time, and a job may take space.mu.
+// Lock order: a tracer runs one job at a time, and a job may take stopper.threadsMu and
+// then space.mu.
 package tracee
 
 import (

@@ -47,9 +47,9 @@ func (t *Thread) callError(nr uintptr, err error) error {
 }
 
 // Batch runs calls in order, many of them in one stop, and goes on after one that
-// fails. Its own error is about the tracing. Calls that fit in one stop (a thousand
-// small ones do) all run even if the tracer dies. They must not fork, execute, exit,
-// change the signal mask, or unmap or take SIGURG from the thread.
+// fails. Its own error is about the tracing. Calls that fit in one stop (some thousands
+// of small ones do) all run even if the tracer dies. They must not fork, execute, exit,
+// change the signal mask or unmap the scratch memory.
 func (t *Thread) Batch(calls []Call) ([]Result, error) {
 	results := make([]Result, 0, len(calls))
 	err := t.do(func() error {

@@ -13,18 +13,18 @@ import (
 
 // Status is part of a thread's status file under /proc. Ids named NS are as the actor sees them.
 type Status struct {
-	State                        byte
-	Tgid, PPid, TracerPid        int
-	NSTgid, NSTid, NSPgid, NSSid int
-	Threads                      int
-	Umask                        uint32
-	Pending, SharedPending       uint64
+	State                          byte
+	Tgid, PPid, TracerPid          int
+	NSTgid, NSTid, NSPgid, NSSid   int
+	Threads                        int
+	Umask                          uint32
+	Caught, Pending, SharedPending uint64
 	// Blocked is the mask in force, which inside a call like ppoll is that call's.
-	Blocked                                        uint64
-	CapInheritable, CapPermitted, CapEffective     uint64
-	CapBounding, CapAmbient                        uint64
-	NoNewPrivs                                     bool
-	SeccompFilters, VoluntarySwitches, Preemptions int
+	Blocked                                    uint64
+	CapInheritable, CapPermitted, CapEffective uint64
+	CapBounding, CapAmbient                    uint64
+	NoNewPrivs                                 bool
+	SeccompFilters, VoluntarySwitches          int
 }
 
 // ReadFile reads a file under /proc with as few system calls as it can, for use in a
@@ -92,6 +92,8 @@ func ReadStatus(tid int) (s Status, err error) {
 			s.Pending = number(16)
 		case "ShdPnd":
 			s.SharedPending = number(16)
+		case "SigCgt":
+			s.Caught = number(16)
 		case "SigBlk":
 			s.Blocked = number(16)
 		case "CapInh":
@@ -110,8 +112,6 @@ func ReadStatus(tid int) (s Status, err error) {
 			s.SeccompFilters = int(number(10))
 		case "voluntary_ctxt_switches":
 			s.VoluntarySwitches = int(number(10))
-		case "nonvoluntary_ctxt_switches":
-			s.Preemptions = int(number(10))
 		}
 	}
 	return s, nil

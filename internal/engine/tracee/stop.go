@@ -145,7 +145,10 @@ func (s *stopper) checkLimit(tid int) error {
 	if err := s.ctx.Err(); err != nil || time.Since(s.Began) < s.options.Limit {
 		return err
 	}
-	status, _ := ReadStatus(tid) // Only for the message.
+	status, _ := ReadStatus(tid)
+	if status.State == 't' && time.Since(s.Began) < 2*s.options.Limit {
+		return nil // It is the tracers that are slow, and they are nearly there.
+	}
 	where, _ := ReadFile(procPath(tid, "wchan"))
 	return fmt.Errorf("pid %d (state %c, in %s) did not stop in %v: %w", status.NSTid, cmp.Or(status.State, 'X'), where, s.options.Limit, ErrBusy)
 }
@@ -315,7 +318,13 @@ func (s *stopper) rescue(t *Thread) {
 		defer s.threadsMu.Unlock()
 		t.Status, _ = ReadStatus(t.Tid)
 		p := newProcess(s.Group, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid))
-		defer func() { p.close(); t.Process = nil }()
+		defer func() {
+			if !t.lost {
+				_ = t.unmapScratch()
+			}
+			p.close()
+			t.Process = nil
+		}()
 	}
 	_ = t.settle(nap{}) // After an error the thread is as after SIGSTOP.
 }

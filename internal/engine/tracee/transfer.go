@@ -2,6 +2,7 @@ package tracee
 
 import (
 	"bytes"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -85,6 +86,26 @@ func (t *Thread) wouldHaveFinished() bool {
 	return blocks && err == nil && style == unix.SOCK_STREAM && t.Regs.R10&(unix.MSG_WAITALL|unix.MSG_DONTWAIT|unix.MSG_PEEK) == unix.MSG_WAITALL
 }
 
+// restartsAfterHandlers reports whether the thread can take a signal whose handler restarts
+// calls. That would end the transfer short, but restart a sequel that sleeps before it has
+// moved a byte. Such a program copes with short counts, and may rely on them.
+func (t *Thread) restartsAfterHandlers() (bool, error) {
+	const libcSignals, saRestart = 0b11 << 31, 0x10000000
+	var calls []Call
+	var actions [][]byte
+	for sig := 1; sig <= 64; sig++ {
+		if (t.Status.Caught&^t.Mask&^libcSignals)>>(sig-1)&1 != 0 {
+			action := make([]byte, 32)
+			calls, actions = append(calls, NewCall(unix.SYS_RT_SIGACTION, sig, nil, action, 8)), append(actions, action)
+		}
+	}
+	if len(calls) == 0 {
+		return false, nil
+	}
+	err := t.Run(calls...)
+	return slices.ContainsFunc(actions, func(action []byte) bool { return le.Uint64(action[8:])&saRestart != 0 }), err
+}
+
 // finishTransfer sends a thread whose transfer the stop has cut short on to the rest of
 // it. Where there is no room for that, or a filter of the program's own might object to
 // the changed argument, the short count stands, as it does after SIGSTOP.
@@ -94,6 +115,11 @@ func (t *Thread) finishTransfer() error {
 		return nil
 	}
 	if t.Regs.Rip-sequelPage >= page.Size {
+		if nr, _ := splitCall(&t.Regs); nr != unix.SYS_READ && nr != unix.SYS_GETRANDOM { // Those never sleep.
+			if restarts, err := t.restartsAfterHandlers(); restarts || err != nil {
+				return err
+			}
+		}
 		if *t.argument(x.carrier)>>32 != 0 {
 			return nil
 		}

@@ -10,12 +10,24 @@ static void *apart(void *arg) {
 	return 0;
 }
 
+static int idle(void *arg) { for (;;) syscall(SYS_pause); }
+
 int main(void) {
 	pid_t child = fork();
 	if (!child) for (;;) pause();
 	CHECK(ptrace(PTRACE_SEIZE, child, 0, 0) == 0);
 	refused("debugger");
 	CHECK(kill(child, SIGKILL) == 0 && waitpid(child, 0, 0) == child);
+
+	static char stack[2][16384];
+	if (!(child = fork())) { // Its two children share memory, and outlive it.
+		setpgid(0, 0);
+		for (int i = 0; i < 2; i++) clone(idle, stack[i] + sizeof stack[i], CLONE_VM | CLONE_PARENT | SIGCHLD, 0);
+		_exit(0);
+	}
+	CHECK(waitpid(child, 0, 0) == child);
+	refused("shares its memory");
+	CHECK(kill(-child, SIGKILL) == 0 && wait(0) > 0 && wait(0) > 0);
 
 	pthread_t t;
 	pthread_barrier_init(&gate, 0, 2);

@@ -39,6 +39,7 @@ int main(void) {
 	int pair[2], queued = 0;
 	struct termios raw;
 	for (int i = 0; i < SIZE; i++) data[i] = i % 251;
+	CHECK(sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, 0) == 0);
 	cfmakeraw(memset(&raw, 0, sizeof raw));
 	CHECK(pipe(lane[0]) == 0 && socketpair(AF_UNIX, SOCK_STREAM, 0, lane[1]) == 0 && openpty(&lane[2][0], &lane[2][1], 0, &raw, 0) == 0);
 	CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair) == 0 && pipe(mute) == 0);
@@ -58,7 +59,6 @@ int main(void) {
 		}
 	}
 	stop = 1;
-	CHECK(sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore}, 0) == 0);
 	while (pthread_tryjoin_np(t[LANES + 3], 0) != 0) pthread_kill(t[LANES + 3], SIGUSR1), usleep(1000);
 	for (int i = 0; i < LANES + 3; i++) pthread_join(t[i], 0);
 }

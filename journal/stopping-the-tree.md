@@ -1,0 +1,61 @@
+# Stopping a tree that never rests
+
+A cut needs every thread stopped, with no fork, exec or exit half done, and the worker's death must release them all.
+
+Figures are from Linux 7.3 in a 32-core virtual machine that was shared, with a load average between 40 and 200.
+
+## Method
+
+| Option | Verdict |
+|---|---|
+| The cgroup freezer | A dead worker leaves the actor frozen, and the fence owns that switch. Only reasoned about. |
+| ptrace, following every fork and clone | Adds stops in the middle of calls, for threads that the next listing finds anyway. Only reasoned about. |
+| ptrace, listing until nothing is new | Chosen. |
+
+Threads are listed and seized while they run; the pause begins with the interrupts. Then each round reads the status and children
+of the stopped threads. The tree is at rest when a round that began with everything stopped finds nothing new. A new zombie counts
+as new, because its orphans may have moved during the round.
+
+| Obstacle | Answer |
+|---|---|
+| A vfork parent cannot stop until its child executes | Let that child go, and find it again once the parent has stopped. |
+| An exec waits for its killed threads to be reaped, while a seize waits for the exec | Another goroutine reaps meanwhile. |
+| An exec by a later thread takes over the leader's id | Seen as a change of tracer; the attempt starts again. |
+| A leader exits before its threads, and never reports | Seen in its status. |
+| A `SIGSTOP` or `SIGCONT` takes effect during an injected call | The parent may have been read already; the attempt starts again. |
+| A thread does not stop | Let go after 40 ms, and allow half as much again each time, up to 600 ms. The next cut starts from that limit. |
+
+Listing alone failed on threads that each start the next and exit: CRIU's `thread-bomb` starved every cut, because a thread lived
+for less time than a round took. A tracer now lists such a process and seizes the newest threads at once.
+
+A program with seven loops of forks, vforks, execs from threads, orphans, stops and signals passed its own checks through 2,500
+cuts and 250 restores. Its median pause was 15 ms, and 92 ms at p99.
+
+## Cost
+
+`go test ./internal/engine -bench Pause` cuts sleeping processes and threads. Medians, in ms from the first interrupt, with
+`GOGC=400` and `nice -n -15`:
+
+| | All stopped | Surveyed | Read | Released | p99 |
+|---|---|---|---|---|---|
+| 1 thread | 0.3 | 0.8 | 4.3 | 5.3 | 13 |
+| 50 threads | 1.7 | 3.3 | 8.8 | 11 | 51 |
+| 500 threads | 6.3 | 11 | 28 | 34 | 71 |
+| 50 processes | 0.6 | 1.9 | 7.8 | 10 | 18 |
+
+With 8 tracer threads instead of 16, and before buffers were reused, 500 threads took 43 ms and 50 processes 17 ms, under
+another load. In a profile of 500 threads, interrupting and detaching each cost about 70 µs a thread.
+
+So 500 threads keep the promise of 100 ms and miss the target of 10 ms. Two ways to close that gap were only reasoned about:
+
+- **Leave alone a thread whose scheduler counters have not moved.** It is unsound. After a release every thread runs once to
+  restart its call. If that call returns at once, the thread can do work and sleep again in the same call, with the same counters.
+- **Stop and read sleeping threads first, and release them last.** It is sound, and would shorten the pause of the threads that
+  run. What other threads can change (pending signals, children, names) must then be read a second time.
+
+## Sessions and groups
+
+A session can only be inherited, so a restore plans its forks: stand-ins for dead leaders, helpers that fork a child and orphan
+it, and children forked before their parent's `setsid`. A property test runs the plan on a model of the kernel. Of 100,000 random
+histories, every one without subreapers was rebuilt, and none was rebuilt wrongly. Each cut makes the plan too, so that a family
+which it cannot rebuild is refused then and not at the restore. CRIU's `session02` is such a family.
