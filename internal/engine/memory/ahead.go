@@ -82,6 +82,9 @@ func (t *Tracker) Ahead(ctx context.Context) error {
 			break
 		}
 		best = min(best, left.Load())
+		if left.Load() < uint64(2*share) {
+			t.stage.Reserve(min(int64(left.Load()), share)) // in case the next round gains nothing
+		}
 		if left.Load() < uint64(share/2) {
 			t.stage.SetLimit(share + share/2) // the last rounds are quicker without the disk
 		}

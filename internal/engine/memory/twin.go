@@ -10,6 +10,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -18,8 +19,8 @@ import (
 
 // What the two ways of holding a cut add to its pause. See journal/holding-a-cut.md.
 const (
-	copyPerGiB  = 900 * time.Millisecond // for one goroutine
-	faultPerGiB = 800 * time.Millisecond // for fresh memory to copy into
+	copyPerGiB  = 900 * time.Millisecond  // for one goroutine
+	faultPerGiB = 1800 * time.Millisecond // for fresh memory to copy into
 	forkPerGiB  = 35 * time.Millisecond
 	forkFixed   = 5 * time.Millisecond
 	// Less than this is written even to disk sooner than a twin is made.
@@ -65,7 +66,11 @@ func (c *Pending) fork(pt *part, p *tracee.Process) *twin {
 func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 	// At worst the actor writes, and so duplicates, every page. Page tables come on top.
 	size := int64(pt.data.Len())
-	release, err := c.tracker.cgroup.Headroom(size + size/64 + 4<<20)
+	size += size/64 + 4<<20
+	if available, err := hostMemory(); err != nil || available < size {
+		return errors.Join(errors.New("the host is short of memory"), err)
+	}
+	release, err := c.tracker.cgroup.Headroom(size)
 	if err != nil {
 		return err
 	}
@@ -73,7 +78,7 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 	if tw.proc, err = c.forkOrphan(p); err != nil {
 		return err
 	}
-	// If memory runs out all the same, the kernel takes the twin and spares the actor.
+	// If memory runs out all the same, the kernel takes the twin first.
 	if err := os.WriteFile(tw.proc.Path("oom_score_adj"), []byte("1000"), 0); err != nil {
 		return err
 	}
@@ -93,6 +98,18 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 	lacking, err := notInherited(tw.proc, pt.vmas, pt.dirty)
 	tw.lacking = lacking.Union(pt.unsure)
 	return err
+}
+
+func hostMemory() (available int64, err error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	info, err := fs.Meminfo()
+	if err != nil || info.MemAvailableBytes == nil {
+		return 0, err
+	}
+	return int64(*info.MemAvailableBytes), nil
 }
 
 // parent returns p's parent, or nil if that is init.

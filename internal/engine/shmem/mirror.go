@@ -177,7 +177,7 @@ func allocated(fd int, size uint64) (data page.Ranges, err error) {
 	for off := int64(0); uint64(off) < size; {
 		start, err := unix.Seek(fd, off, unix.SEEK_DATA)
 		if err == nil {
-			off, err = unix.Seek(fd, start, unix.SEEK_HOLE)
+			off, err = nextHole(fd, start, int64(size))
 		}
 		if errors.Is(err, unix.ENXIO) {
 			break
@@ -187,4 +187,16 @@ func allocated(fd int, size uint64) (data page.Ranges, err error) {
 		data = data.Append(page.Range{Start: page.Floor(uint64(start)), End: min(page.Ceil(uint64(off)), size)})
 	}
 	return data, nil
+}
+
+// nextHole is SEEK_HOLE, which locks every page on its way. Counting pages is much
+// quicker, so it first skips the chunks that are wholly in memory.
+func nextHole(fd int, off, size int64) (int64, error) {
+	for ; off+chunkSize < size; off += chunkSize {
+		var count unix.Cachestat_t
+		if unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(off), Len: chunkSize}, &count, 0) != nil || count.Cache < chunkSize/page.Size {
+			break
+		}
+	}
+	return unix.Seek(fd, off, unix.SEEK_HOLE)
 }

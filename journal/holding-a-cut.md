@@ -1,0 +1,90 @@
+# Holding a cut of memory
+
+A cut must hold a gigabyte as it was at one instant, with a pause of 10 ms for a typical actor, 25 ms for a hot one
+and 100 ms for any. We copy ahead while the actor runs. In the pause we copy what remains, or fork a stopped twin if
+an estimate says that is quicker. The choice is made for each address space, at each cut.
+
+All figures are from a 32-core virtual machine that other builds and tests kept busy. Its load average is given,
+because it moves a pause more than anything in our code does. No run had the machine to itself.
+
+## Copy-ahead against the twin
+
+`go test ./internal/engine/memory -run '^$' -bench Cut -benchtime 7x` cuts a 1 GiB program every 5 s. The pause is the whole
+engine's, with files and threads. Extra memory is the growth of the actor's cgroup plus the stage. Each cell is one run of
+5 or 7 cuts after the first: the median, or median/worst. Where a case was run several times, the row is its least loaded run.
+
+| Program | Method | Load | Pause, ms | First cut's pause, ms | Extra MiB | Slowdown |
+|---|---|---|---|---|---|---|
+| 5 MiB/s | chosen: copy | 41 | 3.6/5.4 | 2.7 | 34 | 2% |
+| | twin | 135 | 54/83 | 62 | 31 | |
+| 300 MiB/s | chosen: copy | 41 | 3.8/15 | 6.5 | 154 | 7% |
+| | twin | 135 | 57/88 | 66 | 193 | |
+| 300 MiB/s, 2 cores | chosen | 41 | 5.9/13 | 33 | 162 | 6% |
+| flat out | chosen: twin | 41 | 37/74 | 32 | 350 | 16% |
+| | copy | 310 | 98/302 | 1,400 | 766 | |
+| flat out, 2 cores | chosen: twin | 41 | 35/46 | 25 | 666 | 40% |
+| Node, 4,700 mappings | chosen: copy | 88 | 22/30 | 31 | 136 | |
+| | twin | 135 | 47/99 | 2,619 | 105 | |
+| JVM, 2 GiB resident | chosen: copy | 81 | 36/41 | 19 | | |
+| `go build -a -p 8` | chosen | 81 | 30/58 | 50 | | |
+| 256 MiB shared, 5 MiB/s | hashing | 41 | 15/19 | 16 | 26 | 3% |
+
+At a load of 173 the JVM's worst pause was 139 ms and the build's 311 ms, so the 100 ms promise does not hold on a
+machine with five times more work than cores. Slowdown is against five seconds without cuts. Under this load it is good
+to a few points at best, and is left out where it was noise.
+
+Copy-ahead wins wherever it converges. At 300 MiB/s one cut's rounds copied 720, 97, 33, 20 and 12 MiB. A flat-out writer
+leaves most of its memory dirty after every round, and only the twin bounds that pause. V8 marks its heap
+`MADV_DONTFORK`, so a twin does nothing for Node: copy-ahead sits out a burst there instead of giving up.
+
+## Wrong guesses
+
+- **`process_vm_readv` is the way to read.** It is quicker than `/proc/pid/mem` (175 against 252 ms a GiB, and twice as quick for
+  scattered pages). But it pins pages, which breaks copy-on-write: reading 224 MiB of a fork made all of it private.
+  A checkpoint would have swollen every forked process. We read `/proc/pid/mem`.
+- **Only the scan for written pages is cheap.** It takes 0.5 ms a GiB. One that also finds holes, zero pages, guards and untracked
+  mappings takes 1.3 ms, so the pause uses that. Only asking whether a page is a file's is dear (12 ms), so we ask it of file mappings alone.
+- **Fresh memory is cheap.** This host takes free pages back. Filling 512 MiB of huge pages took 27 ms warm and 820 to 940 ms cold,
+  and one pause spent 139 ms on 45 MiB. The stage now keeps freed blocks for a while, and readies some before each pause.
+- **A protected page has not changed.** `MADV_DONTNEED` on a file mapping leaves a marker that looks like protected swap.
+  And a direct read can land after its page was protected and copied, so a process with an `O_DIRECT` descriptor is copied only at the cut.
+  Taking that rule out failed its test at once.
+- **The twin's out-of-memory score protects the actor.** With the score but no higher limit, the actor was lost too. The limit is
+  raised by the twin's whole size while it lives, and there is no twin if the host lacks that much.
+
+## Flags of mappings
+
+Only `smaps` shows `MADV_DONTFORK` and its kin. It took 14 ms a GiB, and 60 to 115 ms for Node. For a process under 96 MiB we read it
+in the pause. For a larger one we read it before and after. If the two disagree on a flag that changes behaviour, the cut
+is retried with `smaps` in the pause. A BPF iterator should be exact and quick, but needs more of the host; it was not tried.
+
+## Shared memory
+
+Each cut hashes every shared object, once ahead and once in the pause, so this part of the pause grows with their size.
+Half of it was `SEEK_HOLE` (5 to 10 ms for 256 MiB). Skipping full chunks with `cachestat` brought that to 3 to 5 ms, after the table's run.
+
+## Restoring
+
+Filling 1 GiB and leaving it write-protected, in ms (median of 5, load 358):
+
+| Threads | `UFFDIO_COPY` | `process_vm_writev` | `/proc/pid/mem` |
+|---|---|---|---|
+| 1 | 330 | 511 | 626 |
+| 8 | 71 | 130 | 140 |
+
+`UFFDIO_COPY` fills anonymous memory. It neither zeroes a page first nor needs a second pass to protect it.
+
+A cut can land between a `fork` and its `exec`, and restoring both processes apart would need twice their memory. So pages that
+relatives have at one address are loaded into init before the tree is forked, and each process rewrites only those that differ.
+
+## What is still inexact
+
+- In a large process, a mapping made or removed within a moment of the cut gets its flags from one side of it, or gets none.
+- A fork's pages are staged in full, even where it shares them with its parent.
+- A twin shows in the actor's `/proc` as `stet-twin`, a child of init. Until it ends, it keeps the program's file busy for writing.
+- If the worker dies in the few milliseconds in which it makes the twin of a process that is not init's child, that
+  process keeps a zombie child, which sends no signal and which only `__WALL` sees.
+- There is no twin below a subreaper, and none holds `MADV_DONTFORK` memory. A flat-out writer there gets a long pause.
+- Swap, protection keys, named mappings and a real second kernel's vDSO are handled but were not tested: the machine had none.
+  A doctored image stands in for the other vDSO.
+- NUMA policies are not saved, and huge pages come back as small ones.
