@@ -1,0 +1,73 @@
+# Save sockets by peeking, and restore them by replay
+
+**Problem.** A cut every few seconds must read every socket's queues without the running actor noticing, even if the worker
+dies halfway. CRIU's way suits a single dump: it blocks traffic with a firewall rule and holds each connection in repair mode.
+
+**Decision.** Connections to the outside are reset, so both ends of every saved connection are ours, and nobody can see its
+sequence numbers. A restore makes a new loopback connection on the same ports and writes the bytes again. Shutdowns, resets and
+refusals are replayed with a stand-in for the missing peer. So a cut needs only each direction's unread bytes.
+
+The machine was shared for all figures here, with a load of 50 to 430 on 32 cores.
+
+## Reading TCP without holding it
+
+While the tree is stopped, the bytes between a writer and its reader are fixed. The receive queue is a prefix of them and the
+send queue a suffix, and `TCP_INFO` gives the overlap. Two equal looks at both ends prove the counters steady.
+
+Only a send queue needs repair mode, and only when it holds bytes that the peer lacks. If a packet arrives just then, the kernel
+counts the whole queue as sent, and the actor waits for a retransmission. So the read waits until no timer is about to fire. Under
+flooding traffic, 1,851 such reads caused no false send; 98 attempts for 400 cuts found no quiet moment and were retried.
+
+That read, and any peek at an offset, runs in a child that shares the worker's memory and descriptors. It puts the option back if the
+worker is killed. The actor may resume in the microseconds that this takes; we know no way to close that gap.
+
+## What Linux does not show
+
+No system call reads a connection that is not yet accepted, or the send queue of a closed socket. Retrying was our first answer, and it
+starved. With Python's `ThreadingHTTPServer` and four client processes in one actor:
+
+| | Cuts that succeeded | Time for the eight |
+|---|---|---|
+| retry for 2 s | 5 of 8 | 10.0 s |
+| stop the server up to 32 ms after its clients | 8 of 8 | under 0.8 s |
+
+This does not help a server that shares a process with its clients, or one that never accepts. Connections from outside never
+starve a cut: they carry a mark, and are left out.
+
+Semaphore undo values are not shown either, but the kernel refuses to take one past the range of a short. A `semop` that is sure to
+roll back therefore answers "is it below n?", and bisection finds the value.
+
+## Cost
+
+`go test ./internal/engine/sockets -run '^$' -bench Pause` gives the whole pause of a small program, median in ms:
+
+| Connections | First version | Now |
+|---|---|---|
+| none (a listener and a UDP socket) | 3.5 | 3.4 |
+| 10 inside | 4.3 | 3.6 |
+| 400 inside | 36 | 33 |
+| 10 from outside | 5.4 | 4.3 |
+| 800 from outside | 171 | 21 |
+| 10 from outside, not yet accepted | 6.8 | 7.8 |
+| six flooded connections, 13 processes | 18 | 27 |
+
+The load was about 50 for the first column and up to 430 for the second, so only the large change means anything. Saving TCP sockets
+on eight goroutines has yet to show a gain on a quiet machine. Half the work for a connection inside is reading its options.
+
+The first version made each `sock_diag` lookup through a netlink library, whose goroutine handoffs cost more than the lookup, on a
+thread locked to the namespace. Lookups are now plain calls, and the inherited mark spares most of them. The dump of the host-wide
+TCP table is made only for a listener whose queue is not empty.
+
+## Only reasoned about
+
+- **Reading kernel memory through BPF.** It would show the hidden queues and change nothing. But packet pages can be found only from
+  the kernel's randomised layout, which this kernel does not export, and a walk without locks could copy another tenant's bytes into a snapshot.
+- **Holding loopback with a filter.** A dropped segment costs the actor 200 ms, and a dropped SYN a second.
+- **Accepting hidden connections and queueing them again.** It cannot be done for clients outside, and a failure loses bytes.
+- **Restoring with `TCP_REPAIR`.** It needs windows, options and timestamps, none of which a program can see.
+
+## Wrong guesses
+
+- Inode numbers do not order sockets that were made on different processors. A restored accept queue came back shuffled from the next cut
+  until its clients were made in one batch.
+- A peek does change something: it marks an empty datagram, which later peeks at an offset skip.
