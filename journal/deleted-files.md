@@ -6,7 +6,7 @@ descriptor and mapping, with `/proc` showing the old name and `(deleted)`.
 
 ## Decision
 
-A cut copies nothing. An inode that is open stays allocated on the volume, so its blocks are in the
+A cut copies nothing, but for one rare row below. An inode that is open stays allocated on the volume, so its blocks are in the
 volume's cut. The state holds its number and its file handle, and the next volume links it under
 `/.stet-revived`. For each old name, init then:
 
@@ -21,7 +21,8 @@ worker, so no path of the actor's can lead them outside the sandbox.
 |---|---|---|
 | on the volume, also with another link alive | linked by file handle | kept |
 | in a system directory, written by the actor | copied from the revived inode, less its holes | new |
-| the same, with another link alive | linked from that name, found by a search after the pause | as that name's |
+| the same, with another link alive | linked from that name, found by inode number in the upper layer | as that name's |
+| the host's, changed and then deleted | from a copy in the state, up to 16 MiB: the overlay hides its inode number | new |
 | in a system directory, the host's | [as any host file](host-files.md) | new |
 | `O_TMPFILE`, not yet linked | copied into a new `O_TMPFILE` | new |
 | removed directory | made and removed again | new |
@@ -34,7 +35,13 @@ inode was made by `O_TMPFILE`. A large one makes its restore slower, but no cut.
 
 - **Content into the stage.** Written first for system directories, and removed before it ever ran.
   The overlays' upper layers are on the volume and `stat` gives their inode numbers, so revival covers
-  them too, with no copy in the pause. No writable place is left outside the volume.
+  nearly all of them, with no copy in the pause. No writable place is left outside the volume.
+- **Searching for the other name after the pause**, by the overlay's file handle. The seeded generator showed
+  two faults: that handle is only an inode number, which an overlay's directories share with its files, and the
+  actor may have renamed the file since the cut. Inotify watches in system directories still need a search. So a
+  later cut checks its result in the pause, and the [BPF reader](consuming-reads.md) tells files from directories.
+  Refusing a number that fits both was tried first, and refused the first test that watched a new file in `/etc`.
+  It remains for hosts without BTF.
 - **A hidden link made at the cut** (only reasoned about). It changes the link count that the actor
   sees, and the kernel refuses it once that count is zero.
 - **The old path on a private mount** (only reasoned about). It would spare moving a successor aside,

@@ -22,6 +22,7 @@ import (
 type Tracker struct {
 	sb       *sandbox.Sandbox
 	patience patience
+	shapes   map[watchKey]fileref.Shape
 	long     longFiles // the garbage collector closes the last ones
 	network  sockets.Tracker
 	ranks    ranks

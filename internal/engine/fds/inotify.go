@@ -96,39 +96,90 @@ func (c *capture) captureInotifies() error {
 	if err := unix.Stat(c.procs[0].Path("root"), &root); err != nil {
 		return fmt.Errorf("stat the actor's root: %w", err)
 	}
+	shapes := map[watchKey]fileref.Shape{}
 	for _, d := range instances {
-		for line := range linesOf(d.slot.info.rest, "inotify ") {
-			w, err := c.parseWatch(line, inode{root.Dev, root.Ino})
-			if err != nil {
-				return fmt.Errorf("%v: %w", d.slot, err)
-			}
-			d.Inotify.Watches = append(d.Inotify.Watches, w)
+		if err := c.captureWatches(d, inode{root.Dev, root.Ino}, shapes); err != nil {
+			return fmt.Errorf("%v: %w", d.slot, err)
 		}
-		slices.SortFunc(d.Inotify.Watches, func(a, b Watch) int { return cmp.Compare(a.WD, b.WD) })
 	}
+	c.shapes = shapes
 	return nil
 }
 
-func (c *capture) parseWatch(line string, root inode) (Watch, error) {
-	f := fields{text: line}
-	w := Watch{WD: int(f.number("wd:", 16)), Mask: uint32(f.number("mask:", 16))}
-	dev, ino := userDevice(f.number("sdev:", 16)), f.number("ino:", 16)
-	h := fileref.Handle{Type: int32(f.number("fhandle-type:", 16))}
-	var err error
-	h.Bytes, err = hex.DecodeString(f.word("f_handle:"))
-	if f.fail(err); f.err != nil {
-		return w, f.err
+// A watchKey identifies a watch outside the volume from cut to cut.
+type watchKey struct {
+	tid, fd, wd int
+	inode
+}
+
+// captureWatches saves the watches of d, and notes in shapes those outside the volume.
+func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey]fileref.Shape) error {
+	elsewhere, unknown := map[int]watchKey{}, map[int]bool{} // by index, and by WD
+	var watches []Watch
+	for line := range linesOf(d.slot.info.rest, "inotify ") {
+		f := fields{text: line}
+		w := Watch{WD: int(f.number("wd:", 16)), Mask: uint32(f.number("mask:", 16))}
+		on := inode{userDevice(f.number("sdev:", 16)), f.number("ino:", 16)}
+		bytes, err := hex.DecodeString(f.word("f_handle:"))
+		w.Handle = &fileref.Handle{Type: int32(f.number("fhandle-type:", 16)), Bytes: bytes}
+		switch key := (watchKey{d.slot.tid, d.slot.fd, w.WD, on}); {
+		case on == root:
+			w.File, f.err = c.files.Add(c.procs[0].Path("root"))
+		case on.dev == root.dev:
+			w.File = c.files.Deleted(on.dev, on.ino)
+		default:
+			if elsewhere[len(watches)] = key; c.shapes[key] == fileref.AnyShape {
+				unknown[w.WD] = true
+			}
+		}
+		if f.fail(err); f.err != nil {
+			return f.err
+		}
+		if w.File != 0 {
+			w.Handle = nil
+		}
+		watches = append(watches, w)
 	}
-	switch w.File = c.files.Deleted(dev, ino); {
-	case w.File != 0:
-	case inode{dev, ino} == root:
-		w.File, err = c.files.Add(c.procs[0].Path("root"))
-	case dev == root.dev:
-		w.Handle = &h
-	default:
-		w.File = c.files.AddWanted(dev, h)
+	isDir, err := d.watchesDirectories(unknown)
+	if err != nil {
+		return err
 	}
-	return w, err
+	for i, key := range elsewhere {
+		shape := c.shapes[key]
+		if dir, ok := isDir[key.wd]; dir {
+			shape = fileref.Directory
+		} else if ok {
+			shape = fileref.NoDirectory
+		}
+		w := &watches[i]
+		if shapes[key] = shape; shape != fileref.NoDirectory {
+			w.File = c.files.Deleted(key.dev, key.ino) // only an overlay's directories have its device
+		}
+		if w.File == 0 {
+			w.File = c.files.AddWatched(key.dev, key.ino, *w.Handle, shape)
+		}
+		w.Handle = nil
+	}
+	slices.SortFunc(watches, func(a, b Watch) int { return cmp.Compare(a.WD, b.WD) })
+	d.Inotify.Watches = watches
+	return nil
+}
+
+// watchesDirectories answers for each of wds, or for none on a host that cannot tell.
+func (d *description) watchesDirectories(wds map[int]bool) (map[int]bool, error) {
+	if len(wds) == 0 {
+		return nil, nil
+	}
+	fd, err := d.slot.take()
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	isDir, err := notify.IsDirectory(fd, wds)
+	if errors.Is(err, notify.ErrAgain) {
+		return nil, fmt.Errorf("%w: %w", err, tracee.ErrBusy)
+	}
+	return isDir, nil
 }
 
 // restoreWatches must come last, so that the restore causes no events.

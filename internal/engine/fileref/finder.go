@@ -33,6 +33,25 @@ type fid struct {
 	dev    uint64
 	kind   int32
 	handle string
+	shape  Shape
+}
+
+// A Shape says whether an inode is a directory. An overlay numbers its directories by
+// itself, so one of them often has the same number and handle as a file.
+type Shape int
+
+// The shapes.
+const (
+	AnyShape Shape = iota // not known
+	Directory
+	NoDirectory
+)
+
+func (id fid) shaped(isDir bool) fid {
+	if id.shape = NoDirectory; isDir {
+		id.shape = Directory
+	}
+	return id
 }
 
 func fidAt(dev uint64, dir int, name string) fid {
@@ -41,67 +60,109 @@ func fidAt(dev uint64, dir int, name string) fid {
 	if err != nil {
 		return fid{}
 	}
-	return fid{dev, h.Type(), string(h.Bytes())}
+	return fid{dev, h.Type(), string(h.Bytes()), AnyShape}
 }
 
-// find sets the path of each entry that wants one.
-func (f *Finder) find(sb *sandbox.Sandbox, entries []*entry) error {
-	s := search{sb: sb, found: map[fid]string{}, missing: map[fid]bool{}}
+// A watched inode is one that a cut needed the path of.
+type watched struct {
+	fid
+	ino   uint64
+	known bool
+}
+
+// vanished is how many searches must miss an inode. One can miss a file that is being renamed.
+const vanished = 2
+
+// lookUp returns the path that the last search found, if it still leads to id.
+func (f *Finder) lookUp(sb *sandbox.Sandbox, id fid) (string, bool) {
+	if f.misses[id] >= vanished {
+		return nowhere, true
+	}
+	name, ok := f.known[id]
+	return name, ok && leadsToFID(sb, name, id)
+}
+
+func leadsToFID(sb *sandbox.Sandbox, name string, id fid) bool {
+	f, err := sb.Open(name, unix.O_PATH|unix.O_NOFOLLOW)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	there := fidAt(id.dev, int(f.Fd()), "")
+	return err == nil && (there == id || there.shaped(info.IsDir()) == id)
+}
+
+// find searches for the inodes that are not known, and forgets those that are not in all.
+func (f *Finder) find(sb *sandbox.Sandbox, all []watched) error {
+	s := search{sb: sb, found: map[fid]string{}, missing: map[fid]bool{}, files: map[fid]string{}}
 	misses := map[fid]int{}
-	for _, e := range entries {
-		if e.wanted == nil {
-			continue
-		}
-		// One search can miss a file that is being renamed.
-		if e.watched && f.misses[*e.wanted] >= 2 {
-			misses[*e.wanted], s.found[*e.wanted] = 2, nowhere
-			continue
-		}
-		s.missing[*e.wanted] = true
-		if last, ok := f.known[*e.wanted]; ok {
-			s.try(e.wanted.dev, last)
+	var unknown []watched
+	for _, w := range all {
+		if w.known {
+			s.found[w.fid], misses[w.fid] = f.known[w.fid], f.misses[w.fid]
+		} else {
+			unknown = append(unknown, w)
 		}
 	}
-	if len(s.missing) > 0 {
-		if err := s.searchMounts(); err != nil {
-			return fmt.Errorf("search for files: %w", err)
+	if len(unknown) == 0 {
+		f.known, f.misses = s.found, misses
+		return nil
+	}
+	written, err := sb.Written()
+	for _, w := range unknown {
+		s.missing[w.fid] = true
+		if name, ok := written[w.ino]; ok && leadsToFID(sb, name, w.fid) {
+			s.files[w.fid] = name
+			if w.shape == NoDirectory {
+				delete(s.missing, w.fid)
+			}
 		}
+	}
+	if err == nil {
+		err = s.searchMounts()
+	}
+	if err != nil {
+		return fmt.Errorf("search for watched files: %w", err)
+	}
+	for id, name := range s.files {
+		if dir, ok := s.found[id]; ok {
+			return tracee.Unsupported("an inotify watch that may be on either %q or %q", name, dir)
+		}
+		s.found[id] = name
+		delete(s.missing, id)
 	}
 	for id := range s.missing {
 		misses[id] = f.misses[id] + 1
 	}
 	f.known, f.misses = s.found, misses
-	if len(s.missing) > 0 {
-		return fmt.Errorf("no path leads to a watched or unlinked file: %w", tracee.ErrBusy)
-	}
-	for _, e := range entries {
-		if e.wanted != nil {
-			name := s.found[*e.wanted]
-			e.file = File{Path: Path(name), System: e.watched && !kernelMade.MatchString(name)}
-		}
-	}
-	return nil
+	return fmt.Errorf("new inotify watches had to be found: %w", tracee.ErrBusy)
 }
 
 type search struct {
 	sb      *sandbox.Sandbox
 	found   map[fid]string
 	missing map[fid]bool
+	// files are the missing ones that match a file that the actor wrote in an overlay.
+	// If its shape is not known, a directory may match too.
+	files map[fid]string
 }
 
-// note reports whether id was missing.
-func (s *search) note(id fid, path string) bool {
-	if !s.missing[id] {
-		return false
+// note returns how many of the missing ones the file at path is.
+func (s *search) note(id fid, path string, isDir bool) (n int) {
+	for _, id := range []fid{id, id.shaped(isDir)} {
+		if s.missing[id] && (isDir || s.files[id] == "") {
+			s.found[id] = path
+			delete(s.missing, id)
+			n++
+		}
 	}
-	s.found[id] = path
-	delete(s.missing, id)
-	return true
+	return n
 }
 
-func (s *search) try(dev uint64, path string) {
-	if f, err := s.sb.Open(path, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
-		s.note(fidAt(dev, int(f.Fd()), ""), path)
+func (s *search) try(dev uint64, mountPoint string) {
+	if f, err := s.sb.Open(mountPoint, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
+		s.note(fidAt(dev, int(f.Fd()), ""), mountPoint, true)
 		f.Close()
 	}
 }
@@ -140,7 +201,10 @@ func (s *search) searchMounts() error {
 // searchBelow goes breadth first, since watched directories are seldom deep, and
 // passes over the mount points in skip and whatever it cannot read.
 func (s *search) searchBelow(dev uint64, top string, skip []string) {
-	left := s.missingOn(dev)
+	left, onlyDirs := s.missingOn(dev), true
+	for id := range s.missing {
+		onlyDirs = onlyDirs && (id.dev != dev || id.shape == Directory || s.files[id] != "")
+	}
 	for queue := []string{top}; len(queue) > 0 && left > 0; queue = queue[1:] {
 		dir, err := s.sb.Open(queue[0], unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW)
 		if err != nil {
@@ -149,12 +213,10 @@ func (s *search) searchBelow(dev uint64, top string, skip []string) {
 		children, _ := dir.ReadDir(-1)
 		for _, child := range children {
 			name := path.Join(queue[0], child.Name())
-			if slices.Contains(skip, name) {
+			if onlyDirs && !child.IsDir() || slices.Contains(skip, name) {
 				continue
 			}
-			if s.note(fidAt(dev, int(dir.Fd()), child.Name()), name) {
-				left--
-			}
+			left -= s.note(fidAt(dev, int(dir.Fd()), child.Name()), name, child.IsDir())
 			if child.IsDir() {
 				queue = append(queue, name)
 			}

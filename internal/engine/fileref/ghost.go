@@ -2,6 +2,8 @@ package fileref
 
 import (
 	"fmt"
+	"io"
+	"os"
 	"path"
 	"strconv"
 
@@ -34,8 +36,12 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 	case kind == unix.S_IFDIR, g.Linkable:
 	case place == sandbox.OnVolume:
 		g.Handle, err = handleOf(fd)
+	case place == sandbox.OnOverlay && st.Nlink > 0 && ino != 0:
+		g.Linked = ino
 	case place == sandbox.OnOverlay && st.Nlink > 0:
-		g.OtherName, err = t.addOtherName(fd, name)
+		err = tracee.Unsupported("a deleted name of a changed host file that has another")
+	case place == sandbox.OnOverlay && kind == unix.S_IFREG && ino == 0:
+		g.Content, err = readContent(fd, st.Size)
 	case place == sandbox.OnOverlay && kind == unix.S_IFREG:
 	case kind == unix.S_IFLNK:
 		var buf [unix.PathMax]byte
@@ -62,15 +68,20 @@ func handleOf(fd int) (*Handle, error) {
 	return &Handle{Type: h.Type(), Bytes: h.Bytes()}, nil
 }
 
-// addOtherName has Finish search for a name of fd's inode, in the overlay that held name.
-func (t *Table) addOtherName(fd int, name string) (ID, error) {
-	// Only an overlay's directories have its device.
-	for dir := path.Dir(name); dir != "/"; dir = path.Dir(dir) {
-		if st, err := lstat(t.sb, dir); err == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR {
-			return t.addWanted(fidAt(st.Dev, fd, ""), false), nil
-		}
+// readContent copies a file that cannot be revived, because its overlay hides its inode number.
+func readContent(handle int, size int64) ([]byte, error) {
+	const largest = 16 << 20 // which a pause can afford
+	if size > largest {
+		return nil, tracee.Unsupported("a host file of over %d MiB that was changed and then deleted", largest>>20)
 	}
-	return 0, tracee.Unsupported("a deleted name outside any directory")
+	f, err := reopen(handle, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	content := make([]byte, size)
+	_, err = io.ReadFull(f, content)
+	return content, err
 }
 
 func lstat(sb *sandbox.Sandbox, name string) (st unix.Stat_t, err error) {

@@ -24,6 +24,7 @@ type Opener struct {
 	init        *tracee.Process
 	shared      *shmem.Objects
 	memfdsTaken sync.Map
+	written     func() (map[uint64]string, error)
 	// standIn is held while init has a child that stands in for a dead process.
 	standIn sync.Mutex
 	// handles[i] leads to Files[i], or is -1 if its path does.
@@ -42,7 +43,7 @@ type Request struct {
 // /proc for dead processes, and host files of which this host has another build.
 // init must be stopped and have no children yet.
 func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects) (*Opener, error) {
-	o := &Opener{state: s, sb: sb, init: init, shared: shared, handles: make([]int, len(s.Files))}
+	o := &Opener{state: s, sb: sb, init: init, written: sync.OnceValues(sb.Written), shared: shared, handles: make([]int, len(s.Files))}
 	for i := range o.handles {
 		o.handles[i] = -1
 	}

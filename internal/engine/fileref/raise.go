@@ -44,11 +44,17 @@ func (o *Opener) raiseGhosts() error {
 // raise sets the handles of the files that are g's names.
 func (o *Opener) raise(g Ghost, names []int) (err error) {
 	inode := -1 // a handle on it, once it exists
-	if g.OtherName != 0 {
-		if inode, err = o.Handle(g.OtherName); err != nil {
+	if g.Linked != 0 {
+		written, err := o.written()
+		if err != nil {
 			return err
 		}
-		defer unix.Close(inode)
+		other, err := o.sb.Open(written[g.Linked], unix.O_PATH|unix.O_NOFOLLOW)
+		if err != nil {
+			return fmt.Errorf("find its other name: %w", err)
+		}
+		defer other.Close()
+		inode = int(other.Fd())
 	}
 	for n, i := range names {
 		name := string(o.state.Files[i].Path)
@@ -72,7 +78,7 @@ func (o *Opener) raise(g Ghost, names []int) (err error) {
 
 // anew reports whether the restore makes a new inode for g. Nothing can be linked into an
 // overlay from below, and only O_TMPFILE makes a file without a name that may get one.
-func (g Ghost) anew() bool { return g.Handle == nil && g.OtherName == 0 }
+func (g Ghost) anew() bool { return g.Handle == nil && g.Linked == 0 }
 
 func (g Ghost) revivedPath() string {
 	return volume.RevivedDir + "/" + strconv.FormatUint(g.Revive, 10)
@@ -107,6 +113,10 @@ func (o *Opener) fill(g Ghost, handle int) error {
 		return err
 	}
 	defer f.Close()
+	if g.Revive == 0 {
+		_, err := f.Write(g.Content)
+		return err
+	}
 	revived, err := o.sb.Open(g.revivedPath(), os.O_RDONLY)
 	if err != nil {
 		return err

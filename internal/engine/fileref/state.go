@@ -60,10 +60,12 @@ type Ghost struct {
 	UID, GID     uint32 // as the actor sees them
 	Atime, Mtime unix.Timespec
 	Size         int64
-	// Handle finds the inode on the volume, and OtherName in a system directory.
-	// With neither, the restore makes a new inode.
-	Handle    *Handle `cbor:",omitempty"`
-	OtherName ID      `cbor:",omitempty"`
+	// Handle finds the inode on the volume. Linked is its number there if it has
+	// another name in a system directory. With neither, the restore makes a new inode.
+	Handle *Handle `cbor:",omitempty"`
+	Linked uint64  `cbor:",omitempty"`
+	// Content is that of a regular file that has neither of these, nor Revive.
+	Content []byte `cbor:",omitempty"`
 	// Revive is the inode's number on the volume if it has no name left. The volume
 	// keeps its content, so a cut copies none.
 	Revive uint64 `cbor:",omitempty"`

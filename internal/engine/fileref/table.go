@@ -38,9 +38,10 @@ type Table struct {
 
 	mu      sync.Mutex
 	entries []*entry
+	watched []watched
 	byName  map[name]*entry
 
-	ghostMu sync.Mutex // held while a ghost is saved; taken before mu
+	ghostMu sync.Mutex // held while a ghost is saved
 	ghosts  []Ghost
 	byInode map[inode]ghostRef
 }
@@ -57,9 +58,6 @@ type entry struct {
 	file File
 	// host is a handle on a host file that Finish must identify, or -1.
 	host int
-	// wanted is an inode whose path Finish must find.
-	wanted  *fid
-	watched bool
 }
 
 // A ghostRef is a ghost's number, and the first file that led to it.
@@ -123,16 +121,17 @@ func (t *Table) Deleted(dev, ino uint64) ID {
 	return t.byInode[inode{dev, ino}].file
 }
 
-// AddWanted names an inode that nothing holds open, by its device and its handle
-// as inotify shows them. Finish searches for it.
-func (t *Table) AddWanted(dev uint64, h Handle) ID {
-	return t.addWanted(fid{dev, h.Type, string(h.Bytes)}, true)
-}
-
-func (t *Table) addWanted(id fid, watched bool) ID {
+// AddWatched names an inode that nothing holds open, by its device, number and handle
+// as inotify shows them. The actor must be stopped. If its path is not known yet, Finish
+// searches for it and returns an error that wraps [tracee.ErrBusy], since only a later
+// cut can tell that the path is right.
+func (t *Table) AddWatched(dev, ino uint64, h Handle, shape Shape) ID {
+	id := fid{dev, h.Type, string(h.Bytes), shape}
+	name, ok := t.finder.lookUp(t.sb, id)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	e := &entry{id: ID(len(t.entries) + 1), host: -1, wanted: &id, watched: watched}
+	t.watched = append(t.watched, watched{id, ino, ok})
+	e := &entry{id: ID(len(t.entries) + 1), host: -1, file: File{Path: Path(name), System: !kernelMade.MatchString(name)}}
 	t.entries = append(t.entries, e)
 	return e.id
 }
@@ -212,7 +211,7 @@ func (t *Table) leadsTo(path string, st *unix.Stat_t) bool {
 // node has not seen before, so call it after the pause, and after every Add.
 func (t *Table) Finish() (*State, error) {
 	defer t.Close()
-	if err := t.finder.find(t.sb, t.entries); err != nil {
+	if err := t.finder.find(t.sb, t.watched); err != nil {
 		return nil, err
 	}
 	s := &State{Files: make([]File, len(t.entries)), Ghosts: t.ghosts}

@@ -31,8 +31,9 @@ type reader struct {
 	program *ebpf.Program
 	err     error
 
-	files, table, slots, private, list    uint64 // from the calling thread to the list's head
-	link, mask, wd, cookie, nameLen, name uint64 // in an event
+	files, table, slots, private, list               uint64 // from the calling thread to the list's head
+	link, mask, wd, cookie, nameLen, name            uint64 // in an event
+	marks, markLink, markWD, connector, object, mode uint64 // from the instance to each watched inode
 }
 
 var (
@@ -46,19 +47,16 @@ func Load() { loading.Do(func() { go func() { loaded.Store(load()) }() }) }
 // Peek returns the events that wait in instance, and leaves them there. Nothing may
 // read the instance meanwhile. It returns [ErrAgain] until [Load] is done.
 func Peek(instance int) ([]Event, error) {
-	Load()
-	r := loaded.Load()
-	if r == nil {
-		return nil, ErrAgain
-	} else if r.err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, r.err)
+	r, err := ready()
+	if err != nil {
+		return nil, err
 	}
 	want, err := Unread(instance)
 	if err != nil {
 		return nil, err
 	}
 	w := walk{reader: r}
-	head := w.head(instance)
+	head := w.group(instance) + w.list
 	var events []Event
 	size := 0
 	for at := w.pointer(head); at != head && size <= want && w.err == nil; {
@@ -67,7 +65,7 @@ func Peek(instance int) ([]Event, error) {
 		events, size = append(events, e), size+e.size()
 	}
 	// Our own descriptor table may have moved, and a watched file may have changed.
-	if now, _ := Unread(instance); w.head(instance) != head || now != want {
+	if now, _ := Unread(instance); w.group(instance)+w.list != head || now != want {
 		return nil, ErrAgain
 	}
 	if w.err == nil && size != want {
@@ -77,6 +75,44 @@ func Peek(instance int) ([]Event, error) {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, w.err)
 	}
 	return events, nil
+}
+
+func ready() (*reader, error) {
+	Load()
+	r := loaded.Load()
+	if r == nil {
+		return nil, ErrAgain
+	} else if r.err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, r.err)
+	}
+	return r, nil
+}
+
+// IsDirectory tells, for each of an instance's watches that is in wds, whether it is on a
+// directory. Nothing may change the watches meanwhile. Its errors are those of [Peek].
+func IsDirectory(instance int, wds map[int]bool) (map[int]bool, error) {
+	r, err := ready()
+	if err != nil {
+		return nil, err
+	}
+	w, found := walk{reader: r}, map[int]bool{}
+	group := w.group(instance)
+	head := group + w.marks
+	const mostWatches = 1 << 20
+	for n, at := 0, w.pointer(head); at != head && len(found) < len(wds) && n < mostWatches && w.err == nil; n, at = n+1, w.pointer(at) {
+		mark := at - w.markLink
+		number := w.read(mark+w.markWD, 4)
+		if wd := int(int32(binary.NativeEndian.Uint32(number.Data[:]))); wds[wd] {
+			mode := w.read(w.pointer(w.pointer(mark+w.connector)+w.object)+w.mode, 2)
+			found[wd] = binary.NativeEndian.Uint16(mode.Data[:])&unix.S_IFMT == unix.S_IFDIR
+		}
+	}
+	if w.err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, w.err)
+	} else if w.group(instance) != group || len(found) < len(wds) {
+		return nil, ErrAgain
+	}
+	return found, nil
 }
 
 // A request is the program's argument and its result.
@@ -109,15 +145,15 @@ func (w *walk) pointer(address uint64) uint64 {
 	return binary.NativeEndian.Uint64(r.Data[:])
 }
 
-// head returns the address of the list of the caller's descriptor.
-func (w *walk) head(instance int) uint64 {
+// group returns the address of the instance behind the caller's descriptor.
+func (w *walk) group(instance int) uint64 {
 	runtime.LockOSThread() // so that the thread outlives the reads
 	defer runtime.UnlockOSThread()
 	at := w.read(0, 0).Thread
 	for _, offset := range []uint64{w.files, w.table, w.slots, 8 * uint64(instance), w.private} {
 		at = w.pointer(at + offset)
 	}
-	return at + w.list
+	return at
 }
 
 // event returns the event whose link is at the address, and the address of the next link.
@@ -146,6 +182,9 @@ func load() *reader {
 		"inotify_event_info.fse.list.next": &r.link, "inotify_event_info.mask": &r.mask,
 		"inotify_event_info.wd": &r.wd, "inotify_event_info.sync_cookie": &r.cookie,
 		"inotify_event_info.name_len": &r.nameLen, "inotify_event_info.name": &r.name,
+		"fsnotify_group.marks_list": &r.marks, "inotify_inode_mark.fsn_mark.g_list.next": &r.markLink,
+		"inotify_inode_mark.wd": &r.markWD, "inotify_inode_mark.fsn_mark.connector": &r.connector,
+		"fsnotify_mark_connector.obj": &r.object, "inode.i_mode": &r.mode,
 	} {
 		*offset, err = offsetOf(types, field)
 		r.err = cmp.Or(r.err, err)

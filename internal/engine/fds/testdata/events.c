@@ -138,6 +138,7 @@ static void watches(void) {
 	OK(rename("sub", "moved"));
 	int here = OK(inotify_add_watch(fd, ".", IN_ALL_EVENTS)), system = OK(inotify_add_watch(fd, "/usr/share/watched", IN_CREATE));
 	int host = OK(inotify_add_watch(fd, "/etc/passwd", IN_ATTRIB));
+	int own = create("/etc/own", ""), written = OK(inotify_add_watch(fd, "/etc/own", IN_MODIFY));
 	OK(inotify_add_watch(fd, "/run/stet", IN_ALL_EVENTS));
 	int last = OK(inotify_add_watch(fd, "/", IN_ALL_EVENTS));
 	await_cuts();
@@ -146,6 +147,8 @@ static void watches(void) {
 	CHECK(!mknod("moved/new", S_IFREG, 0) && next(fd, sub, IN_CREATE, "new"));
 	CHECK(!mknod("/usr/share/watched/new", S_IFREG, 0) && next(fd, system, IN_CREATE, "new"));
 	CHECK(!chmod("/etc/passwd", 0644) && next(fd, host, IN_ATTRIB, ""));
+	put(own, "y");
+	CHECK(next(fd, written, IN_MODIFY, ""));
 	put(gone, "y");
 	CHECK(next(other, unlinked, IN_MODIFY, "") && inotify_add_watch(fd, "new", IN_OPEN) == last + 1);
 }
@@ -220,4 +223,17 @@ static void many_watches(void) {
 	CHECK(!mknod("4321/new", S_IFREG, 0) && next(fd, 4321, IN_CREATE, "new"));
 }
 
-SCENARIOS(S(many_watches), S(many_alike), S(epolls), S(epoll_numbers), S(counters), S(timers), S(pidfds), S(watches), S(unread_events), S(busy_watcher), S(many))
+// An overlay gives its directories numbers that its files have too.
+static void system_watches(void) {
+	char name[32];
+	int fd = OK(inotify_init1(IN_NONBLOCK));
+	for (int i = 1; i <= 200; i++) sprintf(name, "/etc/w%d", i), OK(i % 2 ? mkdir(name, 0755) : mknod(name, S_IFREG, 0));
+	for (int i = 1; i <= 200; i++) sprintf(name, "/etc/w%d", i), OK(inotify_add_watch(fd, name, IN_ATTRIB));
+	await_cuts();
+	for (int i = 1; i <= 200; i++) {
+		sprintf(name, "/etc/w%d", i);
+		CHECK(!chmod(name, 0700) && next(fd, i, i % 2 ? IN_ATTRIB | IN_ISDIR : IN_ATTRIB, ""));
+	}
+}
+
+SCENARIOS(S(system_watches), S(many_watches), S(many_alike), S(epolls), S(epoll_numbers), S(counters), S(timers), S(pidfds), S(watches), S(unread_events), S(busy_watcher), S(many))

@@ -174,11 +174,13 @@ static void system_files(void) {
 	int gone = OK(open("/etc/passwd", O_RDONLY)), reader = OK(open("/etc/group", O_RDONLY));
 	int writer = OK(open("/etc/group", O_RDWR | O_TRUNC));
 	char b[4];
-	OK(unlink("/etc/passwd"));
+	int changed = OK(open("/etc/shells", O_RDWR | O_TRUNC));
+	put(changed, "mine"), lseek(changed, 0, SEEK_SET);
+	CHECK(!unlink("/etc/passwd") && !unlink("/etc/shells"));
 	put(writer, "one");
 	await_cuts();
 	put(writer, " two");
-	CHECK(gives(reader, "one two") && read(gone, b, 4) == 4 && !memcmp(b, "root", 4));
+	CHECK(gives(changed, "mine") && gives(reader, "one two") && read(gone, b, 4) == 4 && !memcmp(b, "root", 4));
 	FAILS(access("/etc/passwd", F_OK), ENOENT);
 }
 
