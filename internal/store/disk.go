@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,6 +51,9 @@ func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 	if err := errors.Join(shelf.SyncDir(disk, cfg.Dir), shelf.SyncDir(disk, path.Dir(cfg.Dir))); err != nil {
 		return nil, err
 	}
+	if err := removeOptions(disk, dir); err != nil {
+		return nil, err
+	}
 	opts := &pebble.Options{
 		FS:                          disk,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -64,6 +68,18 @@ func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	return pebble.Open(dir, opts)
+}
+
+// removeOptions deletes Pebble's note of its settings, which it writes anew at each start.
+// The note has no checksum, so damage to it would look like a wrong setting and bar every start.
+func removeOptions(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, disk.Remove(path.Join(dir, name)))
+		}
+	}
+	return err
 }
 
 // beginRun durably starts a run of the disk's node, or of a new one if the disk is empty.

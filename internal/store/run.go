@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stet-run/stet/internal/store/custody"
+	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/peer"
 )
 
@@ -35,6 +36,11 @@ func production() environment {
 // errOutdated ends a life whose disk no longer holds all that it has promised.
 var errOutdated = errors.New("this disk is out of date")
 
+// untrusted reports whether a life ended because its metadata is old or damaged.
+func untrusted(err error) bool {
+	return errors.Is(err, errOutdated) || errors.Is(err, groups.ErrHole) || pebble.IsCorruptionError(err)
+}
+
 // Run serves as a store node until ctx ends, and then returns nil.
 func Run(ctx context.Context, cfg Config) error { return run(ctx, cfg, production()) }
 
@@ -48,7 +54,7 @@ func run(ctx context.Context, cfg Config, env environment) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if !errors.Is(err, errOutdated) && !pebble.IsCorruptionError(err) {
+		if !untrusted(err) {
 			return err
 		}
 		cfg.Log.Error("setting the metadata aside and rejoining as a new member", "err", err)

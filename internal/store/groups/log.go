@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -74,21 +73,6 @@ func Found(batch *pebble.Batch, first *roster.Roster, node roster.NodeID) (err e
 	return err
 }
 
-// A Stamp counts the syncs in which a node has made Raft a promise. Peers remember the
-// highest that they were told, and so can tell a disk that has gone back in time.
-type Stamp struct{ atomic.Uint64 }
-
-var stampKey = []byte("t")
-
-// LoadStamp reads a database's stamp.
-func LoadStamp(db *pebble.DB) (*Stamp, error) {
-	var n uint64
-	_, err := record.Load(db, stampKey, &n)
-	s := &Stamp{}
-	s.Store(n)
-	return s, err
-}
-
 // A write is work for the log of one replica. It is one of three kinds.
 type write struct {
 	replica  *replica
@@ -131,11 +115,9 @@ func (h *Host) commit(writes []write) error {
 		}
 	}
 	if !batch.Empty() {
-		stamp := h.cfg.Stamp.Load() + 1
-		if err := errors.Join(batch.Set(stampKey, record.Encode(stamp), nil), batch.Commit(pebble.Sync)); err != nil {
+		if err := h.cfg.Stamp.Commit(batch); err != nil {
 			return err
 		}
-		h.cfg.Stamp.Store(stamp)
 	}
 	if first.replacesState() {
 		if err := first.replica.reload(); err != nil {
