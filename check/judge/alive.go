@@ -44,7 +44,7 @@ func (s *subject) endsHaveCauses() {
 		between := history.Span{Start: old.last.Start, End: next.first.End}
 		calls, blamed := s.handovers(old.Node, between), between
 		for _, call := range calls {
-			if call.Err == "" && call.Verb != "move" && call.End > old.last.End {
+			if call.Err == "" && call.Verb != "move" && call.End > old.last.Start {
 				blamed.End = min(blamed.End, call.End) // The node may be switched off from then on.
 			}
 		}
@@ -61,6 +61,17 @@ func (s *subject) endsHaveCauses() {
 	}
 	if i := slices.IndexFunc(s.Views, func(v history.View) bool { return v.State == "exited" }); i >= 0 {
 		s.require(false, Unharmed, s.Views[i].End, "its program was ended")
+	}
+}
+
+// drainsFinish requires that no instance outlives a drain of its node.
+func (s *subject) drainsFinish() {
+	for _, call := range s.h.Handovers {
+		for _, l := range s.lives {
+			if call.Verb == "drain" && call.Err == "" && call.Node == l.Node && l.first.End < call.End && call.Start < l.last.End {
+				s.require(l.last.Start < call.End, Lossless, call.End, "epoch %d still answered from %s after its drain had returned", l.Epoch, l.Node)
+			}
+		}
 	}
 }
 

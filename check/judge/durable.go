@@ -16,9 +16,18 @@ func (s *subject) acksHold() {
 		h, _ := lastBefore(s.Heads, ack.Start)
 		prior, _ := lastBefore(s.Acks, ack.Start)
 		known := max(h.Generation, prior.Generation)
-		s.require(ack.Generation > known, OneCommitter, ack.End, "a checkpoint returned generation %d, but %d was committed before the call", ack.Generation, known)
+		s.require(ack.Generation > known || ack.Generation == known && s.rested(ack), OneCommitter, ack.End, "a checkpoint returned generation %d, but %d was committed before the call", ack.Generation, known)
 	}
 	s.require(len(s.Damage) == 0, Durable, s.h.Ended, "kept generations cannot be read: %q", s.Damage)
+}
+
+// rested reports whether the actor was suspended in the acknowledged generation, which
+// then is its present state: it was told to stop, and its next instance began from there.
+func (s *subject) rested(ack history.Ack) bool {
+	before, _ := lastBefore(s.Replies, ack.Start)
+	asleep := history.Span{Start: before.Start, End: ack.End}
+	return slices.ContainsFunc(s.handovers("", asleep), func(h history.Handover) bool { return h.Verb != "move" }) &&
+		slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch && in.Generation == ack.Generation })
 }
 
 // committers returns, for each acknowledgment, the epoch that made its generation, or 0 if that is not certain.

@@ -166,7 +166,8 @@ static void prepare(void) {
   heap = map(pages * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
   page_turn = calloc(pages, sizeof *page_turn), block_turn = calloc(blocks, sizeof *block_turn);
   data = must(open("data", O_RDWR | O_CREAT, 0600), "data");
-  counter = must(open("turn-0", O_RDWR | O_CREAT, 0600), "counter");
+  counter = must(open("counter", O_RDWR | O_CREAT, 0600), "counter");
+  close(must(creat("turn-0", 0600), "marker"));
   journal = must(open("/tmp/journal", O_WRONLY | O_CREAT | O_APPEND, 0600), "journal");
   must(write(counter, &turn, sizeof turn), "counter");
   for (long i = 0; i < pages; i++) fill(heap[i], i, 0);
