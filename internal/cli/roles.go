@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/controller"
 	"github.com/stet-run/stet/internal/gateway"
 	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/priority"
 	"github.com/stet-run/stet/internal/store"
 	"github.com/stet-run/stet/internal/worker"
 )
@@ -33,29 +36,29 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 		override func(*config.File)
 	)
 	cmd := &cobra.Command{
-		Use: string(r) + " --config BUNDLE", Short: short, Args: arguments(0, 0),
-		Long: short + ".\n\nThe bundle comes from 'stet init' or 'stet issue'. A flag overrides its key of the same name.",
+		Use: string(r) + " [--config BUNDLE]", Short: short, Args: arguments(0, 0),
+		Long: short + ".\n\nThe bundle comes from 'stet init' or 'stet issue'. A flag overrides its key of the same name.\n" +
+			"Without --config, " + tokenVariable + " holds the token from 'stet issue --token'.",
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if path == "" {
-				return fmt.Errorf("a %s needs credentials: give --config a bundle from 'stet init' or 'stet issue %[1]s'", r)
-			}
-			f, err := config.Load(path)
+			f, source, err := a.nodeBundle(r, path)
 			if err != nil {
 				return err
 			}
 			override(&f)
-			if path, err = filepath.Abs(path); err != nil {
-				return err
+			if filepath.IsAbs(source) {
+				f.Hide = append(f.Hide, source)
 			}
-			f.Hide = append(f.Hide, path)
 			c, err := settings(f)
 			if err != nil {
-				return fmt.Errorf("%s: %w", path, err)
+				return fmt.Errorf("%s: %w", source, err)
 			}
 			if options := (&slog.HandlerOptions{Level: level}); a.format == asJSON {
 				slog.SetDefault(slog.New(slog.NewJSONHandler(a.stderr, options)))
 			} else {
 				slog.SetDefault(slog.New(slog.NewTextHandler(a.stderr, options)))
+			}
+			if err := priority.Raise(); err != nil {
+				slog.Warn("busy programs on this machine can delay the node", "error", err)
 			}
 			ctx := cmd.Context()
 			if err := run(ctx, c); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
@@ -64,8 +67,34 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 			return nil
 		},
 	}
-	cmd.Flags().StringVarP(&path, "config", "c", "", "the node's `bundle`")
+	cmd.Flags().StringVarP(&path, "config", "c", "", "the node's `bundle`; - reads it, or a token, from standard input")
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	override = config.Flags(cmd.Flags(), r)
 	return cmd
+}
+
+// tokenVariable holds a node's token. No flag does, since any user can read a command line.
+const tokenVariable = "STET_TOKEN"
+
+// nodeBundle reads a node's bundle. Source is its absolute path, or else says where it came from.
+func (a *app) nodeBundle(r pki.Role, path string) (f config.File, source string, err error) {
+	token := os.Getenv(tokenVariable)
+	if err := os.Unsetenv(tokenVariable); err != nil { // No child inherits it.
+		return f, "", err
+	}
+	switch {
+	case path == "-":
+		source = "standard input"
+		f, err = config.Parse(source, a.stdin)
+	case path != "":
+		if source, err = filepath.Abs(path); err == nil {
+			f, err = config.Load(source)
+		}
+	case token != "":
+		source = tokenVariable
+		f, err = config.Parse(source, strings.NewReader(token))
+	default:
+		err = fmt.Errorf("a %s needs credentials: give --config a bundle from 'stet issue %[1]s', or set %s to its token", r, tokenVariable)
+	}
+	return f, source, err
 }

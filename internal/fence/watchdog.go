@@ -14,6 +14,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/priority"
 )
 
 const (
@@ -39,7 +41,7 @@ func init() {
 func watch() error {
 	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGPIPE)
 	runtime.LockOSThread()
-	if err := unix.Setpriority(unix.PRIO_PROCESS, 0, -20); err != nil {
+	if err := errors.Join(priority.Raise(), unix.Setpriority(unix.PRIO_PROCESS, 0, -20)); err != nil {
 		slog.Warn("watchdog runs at normal priority", "error", err)
 	}
 	table, err := ebpf.NewMapFromFD(tableFD)

@@ -57,7 +57,7 @@ func keep(c *cluster, name string) error {
 	for {
 		again := time.After(restartEvery)
 		cmd := reexec.Command(binaryName, string(n.role), "--config", config.BundlePath(c.dir, name))
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, nil
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, &unix.SysProcAttr{Setsid: true} // as under systemd
 		err := cmd.Run()
 		slog.Warn("the node's process ended, and will be started again", "status", err)
 		if cmd.ProcessState == nil || cmd.ProcessState.ExitCode() > 0 {

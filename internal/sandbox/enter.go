@@ -7,6 +7,8 @@ import (
 	"os/signal"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/priority"
 )
 
 // enter turns the builder's child into init. It returns only if it fails.
@@ -16,6 +18,7 @@ func enter(p plan) error {
 		run  func() error
 	}{
 		{"join cgroups", func() error { return joinCgroups(len(p.Paths.Legacy())) }},
+		{"reset priority", priority.Reset},
 		{"become root", becomeRoot},
 		{"change root", changeRoot},
 		{"set host name", func() error { return unix.Sethostname([]byte(p.Hostname)) }},

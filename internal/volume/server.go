@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/priority"
 )
 
 // ServerName is the reexec name under which the program must register a call of [Serve].
@@ -35,6 +36,7 @@ const (
 // Serve is the body of the block server process. It does not return.
 func Serve(open Opener) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	_ = priority.Raise() // The worker has warned of a refusal.
 	var c Config
 	must(json.NewDecoder(os.Stdin).Decode(&c))
 	file, err := openBlockFile(filepath.Join(c.Dir, blocksFile), os.O_RDWR|os.O_CREATE|os.O_EXCL)

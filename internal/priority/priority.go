@@ -1,0 +1,62 @@
+// Package priority puts Stet's own processes ahead of actors in the queue for processors.
+//
+// An actor stays stopped while its worker waits for a processor, and a late lease stops
+// a whole node, so busy actors must not be able to crowd them out.
+package priority
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// Nice values. A thread then weighs as much as 9 ordinary ones. The session's weight
+// is shared by all its threads on all processors, and equals 28.
+const threadNice, sessionNice = -10, -15
+
+// Raise raises the priority of the calling process, which needs CAP_SYS_NICE. Its
+// children inherit that, unless they start a session and call [Reset].
+func Raise() error {
+	// A thread that starts meanwhile may have the old value, and hand it on.
+	for done, again := map[int]bool{}, true; again; {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		again = false
+		for _, thread := range threads {
+			if tid, _ := strconv.Atoi(thread.Name()); !done[tid] {
+				done[tid], again = true, true
+				if err := unix.Setpriority(unix.PRIO_PROCESS, tid, threadNice); err != nil && !errors.Is(err, unix.ESRCH) {
+					return fmt.Errorf("raise priority: %w", err)
+				}
+			}
+		}
+	}
+	// With autogroups (see sched(7)), a thread's nice value counts only within its
+	// session. One that the process does not lead is somebody's terminal.
+	if session, _ := unix.Getsid(0); session != os.Getpid() {
+		return nil
+	}
+	f, err := os.OpenFile("/proc/self/autogroup", os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = fmt.Fprint(f, sessionNice)
+	return errors.Join(err, f.Close())
+}
+
+// Reset takes back from the calling thread any priority above the ordinary.
+func Reset() error {
+	// The system call gives 20 less the nice value.
+	if level, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err != nil || level <= 20 {
+		return err
+	}
+	return unix.Setpriority(unix.PRIO_PROCESS, 0, 0)
+}
