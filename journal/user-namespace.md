@@ -45,8 +45,9 @@ The price:
 
 - The kernel stacks two file systems at most, so the host's `/usr` cannot itself be an overlay.
 - Some kernels name a file mapped from nested overlays by its inner path. By the kernel's history this
-  began in 6.7, and "ovl: Fix nested backing file paths" fixed it in 6.16 and in stable releases. We had
-  no such kernel to run. A start maps one file, checks its name, and refuses if it is wrong.
+  began in 6.7. We took it to be fixed in 6.16 and refused such kernels, until no actor would start on
+  6.18.44. Now a start maps one file and notes the mount that the kernel shows it on, and the engine puts
+  the missing prefix back. The actor's own `/proc/self/maps` still says `/bin/cat` for `/usr/bin/cat` there.
 - Mounts below a system directory, such as a separate `/usr/local`, are not shown.
 
 ## Layout

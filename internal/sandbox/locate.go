@@ -29,6 +29,9 @@ type mount struct {
 	Upper string
 	// HostDevice is the device of the files that began in an overlay's lower layer.
 	HostDevice uint64
+	// InnerID is the mount on which the kernel shows mappings of those files, if it is
+	// not ID. Linux 6.18, for one, shows them on the inner overlay, without Path in their names.
+	InnerID uint64
 	// Since is when an overlay was mounted.
 	Since time.Time
 }
@@ -43,6 +46,8 @@ func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 	}
 	for _, m := range s.state.Mounts {
 		switch {
+		case m.isInner(st.Mnt_id):
+			return OnHost, 0, nil
 		case m.ID != st.Mnt_id:
 		case m.Upper == "":
 			return OnVolume, st.Ino, nil
@@ -55,6 +60,23 @@ func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 		}
 	}
 	return Elsewhere, 0, nil
+}
+
+func (m mount) isInner(id uint64) bool { return m.InnerID != 0 && m.InnerID == id }
+
+// MissingPrefix returns what the kernel has left out at the start of the name of fd,
+// which may have come from /proc/PID/map_files.
+func (s *Sandbox) MissingPrefix(fd int) (string, error) {
+	var st unix.Statx_t
+	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &st); err != nil {
+		return "", fmt.Errorf("locate file: %w", err)
+	}
+	for _, m := range s.state.Mounts {
+		if m.isInner(st.Mnt_id) {
+			return m.Path, nil
+		}
+	}
+	return "", nil
 }
 
 // findCopy looks for a copy of a file that began on the host. An overlay keeps

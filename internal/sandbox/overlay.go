@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"time"
 
@@ -96,37 +97,43 @@ func (a *assembly) mountSystemDir(root *os.Root, dir string) error {
 	if err != nil {
 		return err
 	}
-	device, err := examine(filepath.Join(newRoot, dir, probe))
-	if err != nil {
+	m := mount{Path: dir, Upper: a.Root + privateDir + upper, Since: time.Now()}
+	if err := m.examine(filepath.Join(newRoot, dir, probe)); err != nil {
 		return err
 	}
-	a.mounts = append(a.mounts, mount{Path: dir, Upper: a.Root + privateDir + upper, HostDevice: device, Since: time.Now()})
+	a.mounts = append(a.mounts, m)
 	return os.Remove(filepath.Join(masks, probe))
 }
 
-// examine returns the device of a file in an overlay's lower layer, and checks that
-// the overlay is as the engine and the actor need it.
-func examine(path string) (device uint64, err error) {
+// examine learns from a file in the overlay's lower layer how the kernel shows such
+// files, and checks that the overlay is as the actor needs it.
+func (m *mount) examine(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer f.Close()
-	var st unix.Stat_t
+	var opened, mapped unix.Statx_t
 	var fs unix.Statfs_t
-	if err := errors.Join(unix.Fstat(int(f.Fd()), &st), unix.Fstatfs(int(f.Fd()), &fs)); err != nil {
-		return 0, err
+	if err := errors.Join(unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &opened), unix.Fstatfs(int(f.Fd()), &fs)); err != nil {
+		return err
 	}
 	if fs.Flags&unix.ST_RDONLY != 0 { // the kernel's answer to a failure in the work directory
-		return 0, errors.New("the overlay cannot write to the volume")
+		return errors.New("the overlay cannot write to the volume")
 	}
-	mapping, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
+	m.HostDevice = unix.Mkdev(opened.Dev_major, opened.Dev_minor)
+
+	mapping, err := unix.Mmap(int(f.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_PRIVATE)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	maps, err := os.ReadFile("/proc/self/maps")
-	if err = errors.Join(err, unix.Munmap(mapping)); err == nil && !strings.Contains(string(maps), path) {
-		err = errors.New(`this kernel misnames files mapped from nested overlays: use one with "ovl: Fix nested backing file paths", such as Linux 6.16`)
+	start := reflect.ValueOf(mapping).Pointer()
+	link := fmt.Sprintf("/proc/self/map_files/%x-%x", start, start+uintptr(len(mapping)))
+	if err := errors.Join(unix.Statx(unix.AT_FDCWD, link, 0, unix.STATX_MNT_ID, &mapped), unix.Munmap(mapping)); err != nil {
+		return fmt.Errorf("examine a mapped file: %w", err)
 	}
-	return st.Dev, err
+	if mapped.Mnt_id != opened.Mnt_id {
+		m.InnerID = mapped.Mnt_id
+	}
+	return nil
 }

@@ -92,7 +92,11 @@ func (t *Table) AddFD(fd int) (ID, error) {
 	if err != nil {
 		return 0, err
 	}
-	return t.AddKnown(fd, &st, link)
+	prefix, err := t.sb.MissingPrefix(fd)
+	if err != nil {
+		return 0, err
+	}
+	return t.AddKnown(fd, &st, prefix+link)
 }
 
 // AddKnown is like AddFD for a caller that has the results of fstat and [Readlink].
