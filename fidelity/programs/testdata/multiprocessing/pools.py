@@ -21,7 +21,8 @@ def count(counter, name: str, slot: int, queue) -> None:
 
 def main() -> None:
     contexts = [multiprocessing.get_context(method) for method in ("fork", "forkserver", "spawn")]
-    pools = [context.Pool(2, maxtasksperchild=20) for context in contexts[1:]]
+    # No maxtasksperchild: a pool's thread that starts a process races with join for exit codes.
+    pools = [context.Pool(2) for context in contexts[1:]]
     counter, memory = contexts[2].Value("q", 0), shared_memory.SharedMemory(create=True, size=3 << 20)
     queue, lap = contexts[2].Manager().Queue(), 0
     while not os.path.exists("stop"):
