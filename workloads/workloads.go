@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 )
 
@@ -66,6 +67,15 @@ func (l Language) Archive() (io.Reader, error) {
 		return nil, err
 	}
 	return &archive, w.Close()
+}
+
+// CopyTo writes the agent's files into a directory.
+func (l Language) CopyTo(dir string) error {
+	files, err := fs.Sub(sources, l.Name)
+	if err != nil {
+		return err
+	}
+	return os.CopyFS(dir, files)
 }
 
 // A Load is an agent's size and pace.

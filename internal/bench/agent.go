@@ -26,6 +26,7 @@ type Agent struct {
 	Member
 	Name string
 	url  string
+	web  *http.Client
 }
 
 // StartAgent runs m under a name, on node if that is not empty, and returns once it has filled its state.
@@ -44,7 +45,7 @@ func StartAgent(ctx context.Context, c *client.Client, name, node string, interv
 	if err != nil {
 		return nil, fmt.Errorf("run %s: %w", name, err)
 	}
-	a := &Agent{Member: m, Name: name, url: actor.GetUrls()[workloads.Port]}
+	a := &Agent{Member: m, Name: name, url: actor.GetUrls()[workloads.Port], web: web}
 	for {
 		if _, err = a.Status(ctx); err == nil {
 			return a, nil
@@ -75,7 +76,7 @@ func (a *Agent) ask(ctx context.Context, path string) (report workloads.Report, 
 	if err != nil {
 		return report, err
 	}
-	response, err := web.Do(request)
+	response, err := a.web.Do(request)
 	if err != nil {
 		return report, fmt.Errorf("ask %s: %w", a.Name, errors.Unwrap(err)) // The outer error holds the URL's secret.
 	}

@@ -25,7 +25,9 @@ type Bench struct {
 	Windows int
 	// Deaths and Drains are how often the group's worker dies and is drained.
 	Deaths, Drains int
-	Progress       local.Reporter
+	// CRIU, if not empty, is the path of that program, under which a lone agent's pauses are measured too.
+	CRIU     string
+	Progress local.Reporter
 }
 
 // A trial is one group under measurement.
@@ -48,11 +50,16 @@ func (t *trial) run(ctx context.Context, g Group) (err error) {
 		label += ", " + string(g.Members[0].Pace)
 	}
 	var control steady
+	peerRuns := 0
+	if t.CRIU != "" && len(g.Members) == 1 {
+		peerRuns = 1
+	}
 	steps := []struct {
 		name  string
 		times int
 		do    func(context.Context) error
 	}{
+		{"CRIU", peerRuns, func(ctx context.Context) error { return t.peer(ctx, g.Members[0]) }},
 		{"control run", min(t.Windows, 1), func(ctx context.Context) (err error) { control, err = t.control(ctx, g); return err }},
 		{"start", 1, func(ctx context.Context) error { return t.start(ctx, g, "worker-2", 0) }},
 		{"steady run", min(t.Windows, 1), func(ctx context.Context) error { return t.compare(ctx, control) }},

@@ -61,6 +61,7 @@ Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.`,
 	f.IntVar(&b.Windows, "windows", 12, "checkpoint intervals to watch, with and without checkpoints")
 	f.IntVar(&b.Deaths, "deaths", 5, "host deaths")
 	f.IntVar(&b.Drains, "drains", 1, "drains, each followed by a suspension and a cold restore")
+	f.StringVar(&b.CRIU, "criu", "", "`path` of CRIU, to measure its pauses on each agent that runs alone")
 	f.StringVar(&b.scratch, "scratch", "/var/tmp", "`directory` under which the cluster keeps its data")
 	return cmd
 }
