@@ -36,6 +36,10 @@ const (
 // mostly large buffers without pointers, so collecting often costs little.
 const gcPercent = 30
 
+// ballastBytes of heap are never touched, and so take no memory. Without them a small
+// heap would be collected during most pauses.
+const ballastBytes = 64 << 20
+
 // Config describes a node.
 type Config struct {
 	// Dir holds the private state of the node's actors.
@@ -59,7 +63,8 @@ type Host struct {
 	budget    *stage.Budget
 	uplink    *uplink
 	// needs is what every generation cut here needs of a processor.
-	needs json.RawMessage
+	needs   json.RawMessage
+	ballast []byte
 
 	mu        sync.Mutex // guards the fields below
 	instances map[string]*Instance
@@ -83,7 +88,7 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
-		config: config, repo: snapshot.NewRepo(store),
+		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store),
 		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
