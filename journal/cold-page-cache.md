@@ -1,0 +1,42 @@
+# A restored actor's page cache is cold
+
+## Problem
+
+In the [baseline](baseline.md) five of the six hot agents answered 5 to 8 s after their host's death, and then took up to 78 s to get back to 90% of
+their rate. Their files were local within a few seconds, so fetching was not the cause.
+
+These agents read and rewrite 16 KiB pieces at random, 1,200 a second over 1 GiB. Before the death all of that was in the page cache. Afterwards each first
+touch goes through the loop device, FUSE and the host's disk, and random reads get no readahead. Touching 65,536 pieces at random has a time constant of
+55 s, which matches the climb. The shell agent reads whole files, and did not show it.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Keep the block file in the host's page cache | A miss still crosses the loop device and FUSE, and everything is cached twice |
+| Save which pages were cached with each cut | A walk of every file of every actor, all the time, for an event that comes once a week |
+| After a restore, walk the files and read the newest | Reads gigabytes for idle actors, in the middle of a failover, and misses what is only read. Watchers would see every directory opened |
+| **Follow the actor's own reads, and fetch each such file whole** | |
+
+`Volume.Rewarm` watches the device's read count for five minutes after a restore. Only above 256 reads a second does it listen, with fanotify, for the files that are
+being read. So idle and typical actors cost four small reads of `/sys` a second.
+
+It asks for file handles, not descriptors: for a descriptor the kernel would open whatever the actor touched, and being a FIFO's reader for a moment changes what the
+actor sees. A first version also looked for leases in `/proc/locks` before opening a file. That check could not be made free of races, and a program that takes a lease
+must expect readers anyway, so it went.
+
+## Result
+
+Hot agents at half size, on the baseline's machines. Seconds from the first answer to 90% of the earlier rate, worst of five deaths before and of two after:
+
+| | C | Go | Java | Node | Python | shell |
+|---|---|---|---|---|---|---|
+| Before | 70 | 66 | 71 | 56 | 78 | 1 |
+| After | 3.5 | 6.0 | 4.2 | 4.8 | 3.5 | 1 |
+| Seconds lost, before | 81 | 79 | 83 | 67 | 90 | 13 |
+| Seconds lost, after | 17 | 20 | 16 | 20 | 16 | 11 |
+
+It does not help a program that reads through `mmap`, which raises no event; the kernel's own read-around covers part of that. The pages are charged to the
+worker's cgroup, not the actor's, and are limited to twice the actor's memory limit.
