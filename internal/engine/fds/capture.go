@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -32,6 +33,15 @@ type Tracker struct {
 func NewTracker(sb *sandbox.Sandbox) *Tracker {
 	growOwnTable()
 	return &Tracker{sb: sb}
+}
+
+// HoldForks keeps this process from forking until release is called, which may be done
+// more than once. A child forked during a Capture would inherit its copies of the actor's
+// descriptors, and hold the actor's locks and pipes open until it executes. HoldForks waits
+// for forks that are under way, so call it before the stop, and release after Capture.
+func HoldForks() (release func()) {
+	syscall.ForkLock.RLock()
+	return sync.OnceFunc(syscall.ForkLock.RUnlock)
 }
 
 // A description is a Desc while it is being captured.

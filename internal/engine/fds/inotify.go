@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -204,8 +203,7 @@ func (r *Restorer) restoreWatches() error {
 // watchHandles needs the root directory open. Closing it is an event, so a watch on
 // the root has no handle and comes later, and no child may inherit it meanwhile.
 func (r *Restorer) watchHandles(instances []int) error {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
+	defer HoldForks()()
 	root, err := r.sb.Open("/", unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -90,6 +89,7 @@ func (r *Restorer) Close() error {
 		closeAll(fds)
 	}
 	r.copies, r.masters, r.slaves = nil, nil, nil
+	HoldForks()() // wait for any child that has inherited them to execute
 	return nil
 }
 
@@ -105,8 +105,7 @@ func (r *Restorer) ofKind(kind Kind) (descs []int) {
 // withCopy calls f with a copy of one of init's descriptors.
 func (r *Restorer) withCopy(number int, f func(fd int) error) error {
 	// A child that inherited the copy would keep it open until it executes.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
+	defer HoldForks()()
 	fd, err := r.init.TakeFD(number)
 	if err != nil {
 		return err

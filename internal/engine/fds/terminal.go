@@ -99,7 +99,7 @@ func (c *capture) captureTerminals() error {
 			d.Terminal.Terminal = i
 		}
 		saved, err := c.captureTerminal(t)
-		if errors.Is(err, tty.ErrUnsettled) {
+		if errors.Is(err, tty.ErrUnsettled) || errors.Is(err, tty.ErrStarting) {
 			err = fmt.Errorf("%w: %w", err, tracee.ErrBusy)
 		}
 		if err != nil {

@@ -21,11 +21,16 @@ func init() { reexec.Register(keeperName, serve) }
 // back as it was. It passes when the terminal's users read.
 var ErrUnsettled = errors.New("terminal has unread input or status")
 
+// ErrStarting is returned until the keeper is ready.
+var ErrStarting = errors.New("the terminal keeper is starting")
+
 // keeper is this process's connection to its keeper, which starts when first
 // needed and ends when the connection does.
 var keeper struct {
 	sync.Mutex
-	conn *os.File
+	conn     *os.File
+	starting bool
+	err      error // of the last start, until it is reported
 }
 
 type reply struct {
@@ -57,9 +62,7 @@ func (p Pair) Peek() (Queues, error) {
 		keeper.conn = nil
 	}
 	if keeper.conn == nil {
-		if keeper.conn, err = startKeeper(); err != nil {
-			return Queues{}, fmt.Errorf("start the terminal keeper: %w", err)
-		}
+		return Queues{}, awaitKeeper()
 	}
 	ends := []int{p.Master}
 	if p.Slave >= 0 {
@@ -69,6 +72,25 @@ func (p Pair) Peek() (Queues, error) {
 		return Queues{}, fmt.Errorf("ask the terminal keeper: %w", err)
 	}
 	return receive(keeper.conn)
+}
+
+// awaitKeeper has a keeper started. That takes too long for a pause, and its caller
+// may be holding off forks. The keeper's lock must be held.
+func awaitKeeper() error {
+	if err := keeper.err; err != nil {
+		keeper.err = nil
+		return fmt.Errorf("start the terminal keeper: %w", err)
+	}
+	if !keeper.starting {
+		keeper.starting = true
+		go func() {
+			conn, err := startKeeper()
+			keeper.Lock()
+			defer keeper.Unlock()
+			keeper.conn, keeper.err, keeper.starting = conn, err, false
+		}()
+	}
+	return ErrStarting
 }
 
 func receive(conn *os.File) (Queues, error) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,11 @@ import (
 func TestMain(m *testing.M) {
 	if !reexec.Init() {
 		check(flag.Set("rapid.seed", "1"))
+		p := openPair(func(*unix.Termios) {})
+		for _, err := p.Peek(); errors.Is(err, ErrStarting); _, err = p.Peek() {
+			time.Sleep(time.Millisecond)
+		}
+		p.close()
 		os.Exit(m.Run())
 	}
 }
