@@ -56,7 +56,7 @@ type node struct {
 	dir  string
 	run  func(context.Context) error
 	stop func()
-	// A worker's traffic stalls while it is isolated.
+	// While it is isolated, a worker's traffic stalls and a controller lacks the store.
 	host     *fakeHost
 	isolated atomic.Bool
 }
@@ -81,7 +81,9 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 			Name: name, Dir: t.TempDir(), Listen: address, Advertise: address, Controllers: c.controllers, Peers: peers,
 			Identity: c.issue(pki.Controller, name), Etcd: controller.Etcd{Endpoints: etcd},
 		}
-		c.add(name, &node{dir: config.Dir, run: func(ctx context.Context) error { return controller.RunOn(ctx, config, c.store) }})
+		n := &node{dir: config.Dir}
+		n.run = func(ctx context.Context) error { return controller.RunOn(ctx, config, cutStore{c.store, &n.isolated}) }
+		c.add(name, n)
 	}
 	for i := 1; i <= workers; i++ {
 		c.addWorker(i)

@@ -3,13 +3,11 @@ package clustertest
 import (
 	"errors"
 	"fmt"
-	"net/url"
 	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
-	"go.etcd.io/etcd/server/v3/embed"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -134,12 +132,7 @@ func TestOutagesStopNoActor(t *testing.T) {
 
 func TestControllersShareAnOutsideEtcd(t *testing.T) {
 	t.Parallel()
-	config, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
-	config.Dir, config.LogLevel, config.ListenClientUrls, config.ListenPeerUrls = t.TempDir(), "fatal", anyPort, anyPort
-	config.EnableGRPCGateway = false
-	etcd := must(embed.StartEtcd(config))(t)
-	t.Cleanup(etcd.Close)
-	c := newCluster(t, 2, 2, "http://"+etcd.Clients[0].Addr().String())
+	c := newCluster(t, 2, 2, outsideEtcd(t))
 	c.run("a", "w1")
 	_, leader := c.states()
 	c.kill(leader)

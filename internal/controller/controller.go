@@ -68,7 +68,8 @@ type server struct {
 	repo  *snapshot.Repo
 	// peers and workers are the clients of those roles.
 	peers, workers *http.Client
-	workerClients  sync.Map // From an address to its WorkerServiceClient.
+	workerClients  sync.Map    // From an address to its WorkerServiceClient.
+	undialled      chan string // The addresses of workers that a dial has just failed for.
 	leader         atomic.Pointer[leader]
 }
 
@@ -91,9 +92,9 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	}
 	s := &server{
 		Config: config, store: store, repo: snapshot.NewRepo(store),
-		peers:   &http.Client{Transport: rpc.NewTransport(config.Identity, pki.Controller)},
-		workers: &http.Client{Transport: rpc.NewTransport(config.Identity, pki.Worker)},
+		peers: &http.Client{Transport: rpc.NewTransport(config.Identity, pki.Controller)},
 	}
+	s.workers = &http.Client{Transport: s.workerTransport()}
 	defer s.peers.CloseIdleConnections()
 	defer s.workers.CloseIdleConnections()
 	s.setLeader("", nil)

@@ -42,6 +42,7 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Controller)
+	allow(reachPath, http.HandlerFunc(s.serveReach), pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		role, node := pki.Peer(r.TLS)

@@ -62,6 +62,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		t.members[m.Name] = &presence{member: m}
 	}
 	go t.keepTime()
+	go t.watchReach()
 	if x.complete {
 		close(t.indexed)
 	} else {

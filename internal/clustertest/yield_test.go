@@ -1,0 +1,33 @@
+package clustertest
+
+import (
+	"net/url"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/embed"
+)
+
+// outsideEtcd returns the endpoint of an etcd that lasts until the test ends.
+func outsideEtcd(t *testing.T) string {
+	config, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config.Dir, config.LogLevel, config.ListenClientUrls, config.ListenPeerUrls = t.TempDir(), "fatal", anyPort, anyPort
+	config.EnableGRPCGateway = false
+	etcd := must(embed.StartEtcd(config))(t)
+	t.Cleanup(etcd.Close)
+	return "http://" + etcd.Clients[0].Addr().String()
+}
+
+func TestLeaderWithoutTheStoreYields(t *testing.T) {
+	t.Parallel()
+	for name, etcd := range map[string][]string{"embedded": nil, "outside": {outsideEtcd(t)}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 2, etcd...)
+			c.run("a", "w1")
+			_, leader := c.states()
+			c.nodes[leader].isolated.Store(true)
+			c.nodes["w1"].isolated.Store(true)
+			c.eventually("it runs elsewhere", func() bool { return c.where("a") == "running on w2 in epoch 2" })
+		})
+	}
+}
