@@ -16,7 +16,8 @@ var stories = []story{
 	{"death", onWorkers, 2, func(s *scene) { pastLease(s, s.pick("kill", "wipe")) }},
 	{"death-in-commit", onWorkers, 2, deathInCommit},
 	{"death-after-ack", onWorkers, 2, deathAfterAck},
-	{"death-in-restore", onWorkers, 3, deathInRestore},
+	{"death-in-restore", onWorkers, 2, func(s *scene) { inRestore(s, "kill") }},
+	{"stall-in-restore", onWorkers, 2, func(s *scene) { inRestore(s, s.pick("pause", "hang", "isolate")) }},
 	{"death-in-drain", onWorkers, 3, deathInDrain},
 	{"death-after-drain", onWorkers, 3, deathAfterDrain},
 	{"reboot", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("kill", node) }},
@@ -33,6 +34,9 @@ var stories = []story{
 	{"blip", onWorkers, 4, func(s *scene) { interrupt(s, 0.2, 1.4) }},
 	{"restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("restart", node) }},
 	{"fault-in-move", onWorkers, 4, faultInMove},
+	{"stall-in-move", onWorkers, 2, stallInMove},
+	{"block-servers-die", onWorkers, 1, func(s *scene) { _, node := s.victim(); s.crash(node, "stet-volume"); s.replaced() }},
+	{"watchdog-dies", onWorkers, 1, watchdogDies},
 	{"suspend", onWorkers, 1, func(s *scene) { actor, _ := s.victim(); s.do(func() error { return s.r.Nap(s.ctx, actor) }) }},
 	{"worker-full", onWorkers, 1, fullDisk},
 
@@ -57,6 +61,7 @@ var stories = []story{
 	{"gateway-fault", onGateway, 6, oneNode},
 
 	{"death-in-takeover", onAll, 4, deathInTakeover},
+	{"leader-cut-off", onAll, 3, leaderCutOff},
 	{"double-outage", onAll, 2, doubleOutage},
 	{"power-cut", onAll, 3, powerCut},
 	{"down-and-up", onAll, 2, downAndUp},
@@ -115,8 +120,8 @@ func deathAfterAck(s *scene) {
 	s.replaced(node)
 }
 
-// deathInRestore kills the next owner as soon as the head names it.
-func deathInRestore(s *scene) {
+// inRestore kills a worker, and fails the next owner as soon as the head names it.
+func inRestore(s *scene, kind string) {
 	actor, node := s.victim()
 	s.fail("kill", node)
 	heir := node
@@ -124,7 +129,7 @@ func deathInRestore(s *scene) {
 		heir = s.r.Owner(s.ctx, actor)
 	}
 	if heir != node && heir != "" {
-		s.fail("kill", heir)
+		s.fail(kind, heir)
 	}
 	s.replaced(node, heir)
 }
@@ -169,6 +174,36 @@ func faultInMove(s *scene) {
 	s.mend()
 }
 
+func stallInMove(s *scene) {
+	actor, node := s.victim()
+	defer beside(func() { s.r.Move(s.ctx, actor) })()
+	s.wait(0, 0.2)
+	node = s.pick(node, s.nodes(onWorkers)[0])
+	s.fail(s.pick("pause", "hang", "isolate"), node)
+	s.wait(6, 6)
+	s.replaced(node)
+	s.mend()
+}
+
+// watchdogDies leaves only the kernel to silence a hung worker's actors.
+func watchdogDies(s *scene) {
+	_, node := s.victim()
+	s.fail("hang", node)
+	s.crash(node, "stet-watchdog")
+	s.replaced(node)
+	s.wait(1.5, 2)
+}
+
+// leaderCutOff kills a worker while the leading controller still leads, but cannot do all of its job.
+func leaderCutOff(s *scene) {
+	_, node := s.victim()
+	if leader := s.r.Leader(s.ctx); leader != "" {
+		s.cut(leader, "both", s.pick("store", "worker", "gateway"))
+	}
+	s.fail("kill", node)
+	s.replaced(node)
+}
+
 func oneNode(s *scene) {
 	s.fail(s.pick("kill", "pause", "isolate", "deaf", "mute", "restart"), s.nodes(s.lane)[0])
 	s.wait(0.3, 4)
@@ -176,10 +211,10 @@ func oneNode(s *scene) {
 
 func wipe(s *scene) { s.fail("wipe", s.nodes(s.lane)[0]) }
 
-// split parts two nodes of a role, which both still reach the third.
+// split parts a node from one or both others of its role. Its clients still reach it.
 func split(s *scene) {
 	nodes := s.nodes(s.lane)
-	s.cut(nodes[0], s.pick("both", "in"), nodes[1])
+	s.cut(nodes[0], s.pick("both", "in"), nodes[1:2+s.IntN(2)]...)
 	s.wait(2, 5)
 }
 

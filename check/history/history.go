@@ -33,6 +33,8 @@ type History struct {
 	Handovers []Handover
 	Accesses  []Access
 	Faults    []Fault
+	// Mended are the times at which the whole cluster was seen to work.
+	Mended []time.Duration
 	// Stuck says what did not come back by itself once all faults had ended.
 	Stuck []string
 }

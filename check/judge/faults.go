@@ -23,15 +23,19 @@ const (
 	gateway    = "gateway"
 )
 
-// A storm is a run of faults with no calm between them.
+// A storm is a run of faults with no calm between them. A node that has only just
+// been started does not work yet, so a calm is a lease long, or shows the cluster mended.
 type storm struct {
 	history.Span
 	faults []history.Fault
 }
 
-func stormsOf(faults []history.Fault) (storms []storm) {
-	for _, f := range slices.SortedFunc(slices.Values(faults), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) }) {
-		if len(storms) == 0 || storms[len(storms)-1].End < f.Start {
+func stormsOf(h *history.History) (storms []storm) {
+	calm := func(from, to time.Duration) bool {
+		return to-from > lease || slices.ContainsFunc(h.Mended, func(at time.Duration) bool { return from < at && at < to })
+	}
+	for _, f := range slices.SortedFunc(slices.Values(h.Faults), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) }) {
+		if len(storms) == 0 || calm(storms[len(storms)-1].End, f.Start) {
 			storms = append(storms, storm{Span: f.Span})
 		}
 		s := &storms[len(storms)-1]

@@ -169,6 +169,17 @@ func TestVerdicts(t *testing.T) {
 		{"the same, from the store alone", Unharmed, func(s *script) { s.fail(history.Isolate, "w1", lease, store); s.restore("w2") }},
 		{"it works through an outage", kept, func(s *script) { outage(s, "s", func() { s.work(10 * time.Second) }) }},
 		{"it is silent in an outage", Unharmed, func(s *script) { s.fail("kill", "c", 10*time.Second); s.work(ms) }},
+		{"the same before the other role is back", kept, func(s *script) {
+			s.fail("wipe", "s", ms)
+			s.work(time.Second)
+			s.fail("kill", "c", 10*time.Second)
+		}},
+		{"the same once it is", Unharmed, func(s *script) {
+			s.fail("wipe", "s", ms)
+			s.work(time.Second)
+			s.Mended = append(s.Mended, s.Ended)
+			s.fail("kill", "c", 10*time.Second)
+		}},
 		{"it stands still in an outage", Unharmed, func(s *script) { outage(s, "s", func() { s.work(ms); last(s.a.Replies).Gap = 3 * time.Second }) }},
 
 		{"a write without a reply lands late", kept, func(s *script) { s.swap("", "a", history.Unknown); s.read(""); s.read("a") }},

@@ -60,7 +60,11 @@ func (s *subject) headsRise() {
 // epoch, and that no epoch commits once a later one has the head.
 func (s *subject) oneCommitter() {
 	commits := slices.SortedStableFunc(slices.Values(s.Commits), func(a, b history.Commit) int { return cmp.Compare(a.Generation, b.Generation) })
-	heads := slices.SortedStableFunc(slices.Values(s.Heads), func(a, b history.Head) int { return cmp.Compare(a.Generation, b.Generation) })
+	heads := slices.Clone(s.Heads)
+	for _, in := range s.instances() { // Each has seen the head too.
+		heads = append(heads, history.Head{Span: s.born(in.Epoch).Span, Epoch: in.Epoch, Generation: in.Generation})
+	}
+	slices.SortStableFunc(heads, func(a, b history.Head) int { return cmp.Compare(a.Generation, b.Generation) })
 	var last history.Commit
 	var epoch uint64
 	var at time.Duration

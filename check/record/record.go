@@ -230,7 +230,11 @@ func (r *Recorder) Settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.Replaced(ctx)
+	if err := r.Replaced(ctx); err != nil {
+		return err
+	}
+	r.note(0, func(s history.Span) { r.h.Mended = append(r.h.Mended, s.End) })
+	return nil
 }
 
 func settle(ctx context.Context, r *Recorder) error { return r.Settle(ctx) }
@@ -252,6 +256,19 @@ func (r *Recorder) unready(ctx context.Context) (list []string, err error) {
 		}
 	}
 	return list, err
+}
+
+// Leader returns the controller that leads, or "" if that is not known.
+func (r *Recorder) Leader(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	nodes, _ := r.api.Nodes(ctx)
+	for _, n := range nodes {
+		if n.Detail == "leader" {
+			return n.Name
+		}
+	}
+	return ""
 }
 
 // verify has the cluster read every kept generation.
