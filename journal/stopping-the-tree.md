@@ -21,9 +21,11 @@ as new, because its orphans may have moved during the round.
 | A vfork parent cannot stop until its child executes | Let that child go, and find it again once the parent has stopped. |
 | An exec waits for its killed threads to be reaped, while a seize waits for the exec | Another goroutine reaps meanwhile. |
 | An exec by a later thread takes over the leader's id | Seen as a change of tracer; the attempt starts again. |
+| A listed id is reused by a stranger before the seize | Compare pid namespaces before and after it. With 32,768 pids and three thread bombs on the host, stops failed on threads that other tracers held. |
 | A leader exits before its threads, and never reports | Seen in its status. |
 | A `SIGSTOP` or `SIGCONT` takes effect during an injected call | The parent may have been read already; the attempt starts again. |
-| A thread does not stop | Let go after 40 ms, and allow half as much again each time, up to 600 ms. The next cut starts from that limit. |
+| A thread waits for a processor | Wait up to 2 s. Giving up at 40 ms starved cuts on an overloaded host, and each failed attempt was a pause too. |
+| A thread is blocked in the kernel | Let go after 40 ms, and allow half as much again each time, up to 600 ms. The next cut starts from that limit. |
 
 Listing alone failed on threads that each start the next and exit: CRIU's `thread-bomb` starved every cut, because a thread lived
 for less time than a round took. A tracer now lists such a process and seizes the newest threads at once.

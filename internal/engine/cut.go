@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/shmem"
@@ -51,8 +52,8 @@ type Cut struct {
 }
 
 const (
-	// firstLimit is how long the first attempt keeps the tree waiting for its last thread.
-	// Each time that is not enough it grows by half, up to lastLimit. A later cut starts
+	// firstLimit is how long the first attempt keeps the tree waiting for a blocked thread.
+	// Each time that is not enough it grows by half or more, up to lastLimit. A later cut starts
 	// from there, or from twice what the last stop took.
 	firstLimit, lastLimit = 40 * time.Millisecond, 600 * time.Millisecond
 	// longestGrace is how long a server may get to catch up with its stopped clients.
@@ -102,6 +103,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 type cutter struct {
 	*Tree
 	CutOptions
+	allowForks    func()
 	stopping      tracee.Options
 	calledStopped bool
 	paused        time.Duration // In this attempt.
@@ -114,7 +116,7 @@ func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
 	p, err := c.stop(ctx, 0, c.stopping)
 	if limit := c.stopping.Limit; err != nil && time.Since(began) >= limit {
 		c.count(limit)
-		c.stopping.Limit = min(limit+limit/2, lastLimit)
+		c.stopping.Limit = min(max(limit+limit/2, time.Since(began)), lastLimit)
 		c.stopLimit = c.stopping.Limit
 	} else if err == nil {
 		c.stopLimit = min(2*time.Since(p.Began), lastLimit)
@@ -144,6 +146,8 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	k.table = fileref.NewTable(c.config.Sandbox, c.config.HostFiles, &c.finder, k.objects)
 	defer k.table.Close()
 
+	c.allowForks = fds.HoldForks()
+	defer c.allowForks()
 	p, err := c.stopAll(ctx)
 	if err != nil {
 		return nil, err
@@ -237,7 +241,8 @@ func (c *cutter) capture(p *pause, k *capture) error {
 		return err
 	})
 	parts.Go(func() (err error) {
-		if k.Descriptors, err = c.files.Capture(p.Procs, k.table); err != nil {
+		k.Descriptors, err = c.files.Capture(p.Procs, k.table)
+		if c.allowForks(); err != nil {
 			return err
 		}
 		// Descriptors are the usual passing obstacle, so the attempt is now likely to succeed.

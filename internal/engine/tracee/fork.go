@@ -153,11 +153,13 @@ func (t *Thread) take(sig unix.Signal) error {
 // must have no handler. It still takes calls, and stays stopped after the release.
 func (p *Process) StopJob(sig unix.Signal) error {
 	first := p.Threads[0]
-	if err := first.do(func() error { return first.take(sig) }); err != nil {
+	if err := first.do(func() error {
+		if err := first.take(sig); err != nil || first.jobStop != 0 {
+			return err
+		}
+		return first.take(unix.SIGSTOP) // An orphaned group ignores the other stop signals.
+	}); err != nil {
 		return err
-	}
-	if first.jobStop == 0 && sig != unix.SIGSTOP {
-		return p.StopJob(unix.SIGSTOP) // An orphaned group ignores the other stop signals.
 	}
 	for _, t := range p.Threads[1:] {
 		if _, err := t.Call(unix.SYS_GETPID); err != nil { // It joins the stop on its way.

@@ -3,7 +3,6 @@ package tracee
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -30,7 +29,7 @@ func (s *stopper) seize(tids, pids []int) error {
 	}, func() {
 		// Seizing waits for an exec, which waits for its killed siblings to be reaped.
 		s.threadsMu.Lock()
-		tids := slices.Collect(maps.Keys(s.threads))
+		tids := ids(slices.Concat(s.inState(running), s.inState(stopped)))
 		s.threadsMu.Unlock()
 		for _, tid := range tids {
 			_, _ = s.peek(tid) // The thread's next poll finds it gone.
@@ -49,8 +48,17 @@ func (s *stopper) seizeOne(tr *tracer, tid int) (bool, error) {
 	t = &Thread{Tid: tid, tracer: tr, state: ended, round: s.next}
 	s.threads[tid] = t
 	s.threadsMu.Unlock()
+	// On a busy host, an id that was listed a moment ago may be a stranger's by now.
+	// Seizing pins it, and does not disturb the thread.
+	if pidNamespace(tid) != s.namespace {
+		return true, nil
+	}
 	if err := ptrace(unix.PTRACE_SEIZE, tid, 0, baseOptions); err != nil {
-		return true, explainRefusal(tid, err)
+		return true, s.explainRefusal(tid, err)
+	}
+	if now := pidNamespace(tid); now != s.namespace && now != "" {
+		tr.threads = append(tr.threads, &Thread{Tid: tid, tracer: tr, state: undead}) // The tracer's end frees it.
+		return true, fmt.Errorf("a thread's id was reused: %w", ErrBusy)
 	}
 	if !s.Began.IsZero() {
 		_ = ptrace(unix.PTRACE_INTERRUPT, tid, 0, 0) // The poll notices one that is gone.
@@ -65,7 +73,7 @@ func (s *stopper) seizeOne(tr *tracer, tid int) (bool, error) {
 // chase seizes a process's threads, the newest first, until no more appear. A thread
 // that starts another and exits lives for less time than a survey takes.
 func (s *stopper) chase(tr *tracer, pid int) error {
-	for again := true; again && time.Since(s.Began) < s.options.Limit; {
+	for began, again := time.Now(), true; again && time.Since(began) < s.options.Limit; {
 		again = false
 		for _, tid := range slices.Backward(listThreads(pid)) {
 			fresh, err := s.seizeOne(tr, tid)
@@ -78,18 +86,25 @@ func (s *stopper) chase(tr *tracer, pid int) error {
 	return nil
 }
 
+// pidNamespace names the thread's pid namespace, or nothing if the thread is gone.
+func pidNamespace(tid int) string {
+	name, _ := os.Readlink(procPath(tid, "ns/pid"))
+	return name
+}
+
 // explainRefusal says why a thread could not be seized, or nothing if it has exited.
-func explainRefusal(tid int, refusal error) error {
+func (s *stopper) explainRefusal(tid int, refusal error) error {
 	status, err := ReadStatus(tid)
 	switch {
-	case err != nil || errors.Is(refusal, errGone) || status.State == 'Z' || status.State == 'X':
+	case err != nil || errors.Is(refusal, errGone) || status.State == 'Z' || status.State == 'X' || pidNamespace(tid) != s.namespace:
 		return nil
 	case status.TracerPid == 0:
 		// An exec by another thread may just have taken over the id.
 		return fmt.Errorf("trace pid %d: %w: %w", status.NSTid, refusal, ErrBusy)
 	}
-	if tracer, err := ReadStatus(status.TracerPid); err != nil || tracer.Tgid == os.Getpid() {
-		return fmt.Errorf("pid %d is still traced: %w", status.NSTid, ErrBusy)
+	// A tracer outside the tree is an earlier one of ours on its way out, or an operator's.
+	if pidNamespace(status.TracerPid) != s.namespace {
+		return fmt.Errorf("pid %d is traced from the host, by pid %d there: %w", status.NSTid, status.TracerPid, ErrBusy)
 	}
 	return Unsupported("pid %d, which a debugger is tracing", status.NSTid)
 }

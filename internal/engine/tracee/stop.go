@@ -15,7 +15,7 @@ import (
 
 // Options tune a stop.
 type Options struct {
-	// Limit is how long the threads that have stopped wait for the others.
+	// Limit is how long the threads that have stopped wait for one that is blocked in the kernel.
 	Limit time.Duration
 	// ClockOffset is the tree's monotonic clock less the caller's.
 	ClockOffset time.Duration
@@ -32,6 +32,8 @@ const (
 	roundTime = 300 * time.Microsecond
 	// threadsPerTracer is about how many threads make another tracer worth its start.
 	threadsPerTracer = 3
+	// runnableLimit is how long the stopped threads wait for ones that are not blocked.
+	runnableLimit = 2 * time.Second
 	// stragglerLimit bounds the wait for runnable threads after a stop has failed.
 	stragglerLimit = time.Second
 )
@@ -53,6 +55,7 @@ func StopThread(ctx context.Context, tid int, o Options) (*Group, error) {
 // A stopper is the state of one attempt to stop a tree.
 type stopper struct {
 	*Group
+	namespace string     // The tree's pid namespace.
 	threadsMu sync.Mutex // Guards threads and their states while tracers seize.
 	threads   map[int]*Thread
 	next      int            // The tracer for the next thread.
@@ -60,7 +63,10 @@ type stopper struct {
 }
 
 func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Group, error) {
-	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, threads: map[int]*Thread{}}
+	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[int]*Thread{}}
+	if s.namespace == "" {
+		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
+	}
 	s.startTracers(min(1+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0)))
 	var naps map[int]nap
 	_ = s.tracers[0].do(func() error { // A new tracer takes every job.
@@ -118,7 +124,7 @@ func (s *stopper) converge(tids []int, whole bool) error {
 			if len(late) == 0 {
 				break
 			}
-			if err := s.checkLimit(late[0].Tid); err != nil {
+			if err := s.checkLimit(ids(late)); err != nil {
 				return err
 			}
 			if err := s.unblock(late); err != nil {
@@ -135,22 +141,34 @@ func (s *stopper) converge(tids []int, whole bool) error {
 		if tids, pids, err = s.missing(); err != nil || len(tids) == 0 {
 			return err
 		}
-		if err := s.checkLimit(tids[0]); err != nil {
+		if err := s.checkLimit(tids); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *stopper) checkLimit(tid int) error {
-	if err := s.ctx.Err(); err != nil || time.Since(s.Began) < s.options.Limit {
+// checkLimit returns an error if the stop should no longer wait for the given threads.
+// Those that only lack a processor get longer, because another attempt would find none either.
+func (s *stopper) checkLimit(tids []int) error {
+	waited := time.Since(s.Began)
+	if err := s.ctx.Err(); err != nil || waited < s.options.Limit {
 		return err
 	}
-	status, _ := ReadStatus(tid)
-	if status.State == 't' && time.Since(s.Began) < 2*s.options.Limit {
-		return nil // It is the tracers that are slow, and they are nearly there.
+	for _, tid := range tids {
+		if status, _ := ReadStatus(tid); status.State == 'D' || waited > runnableLimit {
+			where, _ := ReadFile(procPath(tid, "wchan"))
+			return fmt.Errorf("pid %d (state %c, in %s) did not stop in %v: %w",
+				status.NSTid, cmp.Or(status.State, 'X'), where, waited.Round(time.Millisecond), ErrBusy)
+		}
 	}
-	where, _ := ReadFile(procPath(tid, "wchan"))
-	return fmt.Errorf("pid %d (state %c, in %s) did not stop in %v: %w", status.NSTid, cmp.Or(status.State, 'X'), where, s.options.Limit, ErrBusy)
+	return nil
+}
+
+func ids(threads []*Thread) (tids []int) {
+	for _, t := range threads {
+		tids = append(tids, t.Tid)
+	}
+	return tids
 }
 
 func (s *stopper) inState(state threadState) (found []*Thread) {
@@ -197,9 +215,7 @@ func (tr *tracer) survey() (err error) {
 // missing returns the threads that the last survey shows not to be at rest yet, and the
 // processes that have threads which it does not know.
 func (s *stopper) missing() (tids, pids []int, err error) {
-	for _, t := range s.inState(running) {
-		tids = append(tids, t.Tid)
-	}
+	tids = ids(s.inState(running))
 	members := s.members()
 	dead := map[int]Status{}
 	reached := 0

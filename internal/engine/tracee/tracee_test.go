@@ -194,3 +194,15 @@ func TestThreadThatCannotStop(t *testing.T) {
 	must(t, exercise(v.pid))
 	v.check("after the vfork")
 }
+
+// A listing is stale when it is used, and an id in it may have gone to any other process.
+func TestStrangerInTheListingIsLeftAlone(t *testing.T) {
+	stranger, a := startVictim(t, "testdata/vfork.c"), enginetest.New(t)
+	stranger.check("after its vfork")
+	_, others := tracee.Walk(stranger.pid)
+	g, err := tracee.StopListed(t.Context(), a.Sandbox.Pid(), append(others, a.Sandbox.Pid()), patient)
+	must(t, err)
+	stranger.check("while the actor is stopped")
+	_, err = g.Release()
+	must(t, err)
+}
