@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os/exec"
 	"path/filepath"
 	"strings"
 
@@ -30,8 +31,8 @@ func localCommand(o *options) *cobra.Command {
 			}
 			if binary == "" {
 				binary, err = plant.Build(cmd.Context(), o.dir, plant.Bug{})
-			} else {
-				binary, err = filepath.Abs(binary)
+			} else if binary, err = filepath.Abs(binary); err == nil {
+				_, err = exec.LookPath(binary)
 			}
 			if err != nil {
 				return err

@@ -29,7 +29,9 @@ const (
 )
 
 // sweep runs when its input closes, and so also if the checker is killed. It keeps the logs.
-const sweep = `read _; "$1" down --no-save && cd "$STET_DIR" && for disk in nodes/*; do ! mountpoint -q "$disk" || umount -l "$disk"; done && rm -rf nodes`
+const sweep = `read _; "$1" down --no-save; down=$?; cd "$STET_DIR" || exit
+for disk in nodes/*; do ! mountpoint -q "$disk" || umount -l "$disk" || exit; done
+[ $down = 0 ] && rm -rf nodes`
 
 // A Cluster is a local cluster with an outside service.
 type Cluster struct {

@@ -15,32 +15,56 @@ import (
 	"github.com/stet-run/stet/internal/local"
 )
 
+// blockServer is the program that runs for as long as an instance exists.
+const blockServer = "stet-volume"
+
 // crash kills a node's processes that run one of Stet's inner programs.
 func (s *scene) crash(node, program string) {
-	s.inflict(history.Fault{Kind: "crash", Node: node}, func() error { return s.c.kill(node, program) }, func() error { return nil })
+	s.inflict(history.Fault{Kind: "crash", Node: node}, func() error {
+		pids, err := s.c.find(node, program)
+		for _, pid := range pids {
+			if failed := unix.Kill(pid, unix.SIGKILL); !errors.Is(failed, unix.ESRCH) {
+				err = errors.Join(err, failed)
+			}
+		}
+		return err
+	}, func() error { return nil })
 }
 
-// kill looks only in the node's own cgroup and below, where processes come and go meanwhile.
-func (c *Cluster) kill(node, program string) error {
+// leftovers complains unless the workers hold one instance for each actor.
+func (c *Cluster) leftovers(actors int) []string {
+	instances := 0
+	for i := range workers {
+		pids, err := c.find(fmt.Sprint("worker-", i+1), blockServer)
+		if err != nil {
+			return []string{err.Error()}
+		}
+		instances += len(pids)
+	}
+	if instances != actors {
+		return []string{fmt.Sprintf("the workers hold %d instances of %d actors", instances, actors)}
+	}
+	return nil
+}
+
+// find lists the processes of a program in a node's cgroup and below. Those that end meanwhile are left out.
+func (c *Cluster) find(node, program string) (pids []int, err error) {
 	info, err := local.Describe(c.dir, node)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return filepath.WalkDir(info.Cgroup, func(path string, _ fs.DirEntry, _ error) error {
+	err = filepath.WalkDir(info.Cgroup, func(path string, _ fs.DirEntry, _ error) error {
 		if filepath.Base(path) != "cgroup.procs" {
 			return nil
 		}
 		members, _ := os.ReadFile(path)
 		for member := range strings.FieldsSeq(string(members)) {
 			pid, _ := strconv.Atoi(member)
-			command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-			if !strings.HasPrefix(string(command), program+"\x00") {
-				continue
-			}
-			if err := unix.Kill(pid, unix.SIGKILL); err != nil && !errors.Is(err, unix.ESRCH) {
-				return err
+			if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); strings.HasPrefix(string(command), program+"\x00") {
+				pids = append(pids, pid)
 			}
 		}
 		return nil
 	})
+	return pids, err
 }

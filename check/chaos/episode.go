@@ -112,6 +112,9 @@ func (c *Cluster) Source(p Plan) record.Source {
 			if err := r.Settle(ctx); err != nil {
 				return err
 			}
+			if err := r.Await(ctx, func() []string { return c.leftovers(r.Actors()) }); err != nil {
+				return err
+			}
 		}
 		return nil
 	}

@@ -35,7 +35,7 @@ var stories = []story{
 	{"restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("restart", node) }},
 	{"fault-in-move", onWorkers, 4, faultInMove},
 	{"stall-in-move", onWorkers, 2, stallInMove},
-	{"block-servers-die", onWorkers, 1, func(s *scene) { _, node := s.victim(); s.crash(node, "stet-volume"); s.replaced() }},
+	{"block-servers-die", onWorkers, 1, func(s *scene) { _, node := s.victim(); s.crash(node, blockServer); s.replaced() }},
 	{"watchdog-dies", onWorkers, 1, watchdogDies},
 	{"suspend", onWorkers, 1, func(s *scene) { actor, _ := s.victim(); s.do(func() error { return s.r.Nap(s.ctx, actor) }) }},
 	{"worker-full", onWorkers, 1, fullDisk},

@@ -124,7 +124,9 @@ func TestVerdicts(t *testing.T) {
 			s.restore("w1")
 		}},
 		{"a head goes back", OneCommitter, func(s *script) { s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1}) }},
-		{"a generation is used twice", OneCommitter, func(s *script) { s.a.Commits = append(s.a.Commits, history.Commit{Generation: 1, Epoch: 1, Manifest: "x"}) }},
+		{"a generation is used twice", OneCommitter, func(s *script) {
+			s.a.Commits = append(s.a.Commits, history.Commit{Generation: 1, Epoch: 1, Manifest: "x"})
+		}},
 		{"a fenced owner commits", OneCommitter, func(s *script) {
 			s.failover()
 			s.checkpoint()

@@ -22,9 +22,10 @@ var Bugs = []Bug{
 		{"internal/actor/cut.go", "c.files, err = in.cutVolume(ctx)", ""},
 		{"internal/actor/cut.go", "return c, nil", "time.Sleep(20 * time.Millisecond); c.files, err = in.cutVolume(ctx); return c, err"},
 	}},
-	{"no-epoch-test", judge.OneCommitter, times(2, "pause", "partition"), []Edit{{
-		"internal/snapshot/writer.go", "h.Epoch != w.epoch || h.Generation+1 != mine.Generation", "false",
-	}}},
+	{"no-epoch-test", judge.OneCommitter, times(1, "pause", "partition"), []Edit{
+		{"internal/snapshot/writer.go", "h.Epoch != w.epoch || h.Generation+1 != mine.Generation", "false"},
+		{"internal/snapshot/writer.go", "!h.heldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch)", "false"},
+	}},
 	{"long-pause", judge.ShortPauses, times(2, "suspend"), []Edit{{
 		"internal/actor/cut.go", "Stopped: func() (err error) {", "Stopped: func() (err error) { time.Sleep(150 * time.Millisecond)",
 	}}},

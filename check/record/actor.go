@@ -96,6 +96,9 @@ func (a *actor) node() string {
 
 func (r *Recorder) actor(n int) *actor { return r.actors[n%len(r.actors)] }
 
+// Actors counts the actors.
+func (r *Recorder) Actors() int { return len(r.actors) }
+
 // Node returns where the nth actor, counting in a circle, last answered from.
 func (r *Recorder) Node(n int) string {
 	r.mu.Lock()

@@ -55,7 +55,7 @@ func (r *Recorder) Uncordon(ctx context.Context, node string) error {
 
 // insist repeats a call until it succeeds.
 func (r *Recorder) insist(ctx context.Context, what string, call func(context.Context) error) error {
-	return r.await(ctx, func() []string {
+	return r.Await(ctx, func() []string {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		if err := call(ctx); err != nil {

@@ -164,8 +164,8 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// await polls until missing names nothing. After Patience that goes into the history.
-func (r *Recorder) await(ctx context.Context, missing func() []string) error {
+// Await polls until missing names nothing. After Patience that goes into the history.
+func (r *Recorder) Await(ctx context.Context, missing func() []string) error {
 	for giveUp := r.Now() + Patience; ; {
 		list := missing()
 		switch {
@@ -195,7 +195,7 @@ func (r *Recorder) lagging(what string, ok func(*actor) bool) (list []string) {
 // Replaced waits until every actor has answered a new request, from none of the nodes.
 func (r *Recorder) Replaced(ctx context.Context, nodes ...string) error {
 	since := r.Now()
-	return r.await(ctx, func() []string {
+	return r.Await(ctx, func() []string {
 		return r.lagging("does not answer", func(a *actor) bool {
 			return len(a.Replies) > 0 && a.Replies[len(a.Replies)-1].Start > since && !slices.Contains(nodes, a.node())
 		})
@@ -205,7 +205,7 @@ func (r *Recorder) Replaced(ctx context.Context, nodes ...string) error {
 // Settle waits until every node is ready, and every actor answers and has been saved again.
 func (r *Recorder) Settle(ctx context.Context) error {
 	since := r.Now()
-	err := r.await(ctx, func() []string {
+	err := r.Await(ctx, func() []string {
 		list, err := r.unready(ctx)
 		if err != nil {
 			return []string{"the controllers do not answer: " + err.Error()}
@@ -215,7 +215,7 @@ func (r *Recorder) Settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = r.await(ctx, func() []string {
+	err = r.Await(ctx, func() []string {
 		var saves sync.WaitGroup
 		saved := func(a *actor) bool { return len(a.Acks) > 0 && a.Acks[len(a.Acks)-1].Start > since }
 		r.lagging("", func(a *actor) bool {
