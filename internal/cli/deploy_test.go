@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -22,16 +23,25 @@ func TestDeployment(t *testing.T) {
 	t.Parallel()
 	c := localtest.New(t)
 	c.Run("init", "--controllers=127.0.1.1", "--stores=127.0.1.1,127.0.1.2,127.0.1.3", "--gateways=127.0.1.1")
-	c.Run("issue", "worker", "late", "127.0.1.4")
+	token := c.Run("issue", "worker", "late", "127.0.1.4", "--token")
 	if _, err := c.Try("up"); err == nil {
 		t.Fatal("a local cluster took over the directory of a real one")
 	}
 
+	nodes := map[string]*exec.Cmd{}
 	start := func(role, name string, flags ...string) {
 		if role != "gateway" {
 			flags = append(flags, "--dir", filepath.Join(c.Dir, "nodes", name))
 		}
-		cmd := c.Command(t.Context(), append([]string{role, "--config", config.BundlePath(c.Dir, name)}, flags...)...)
+		cmd := c.Command(t.Context(), append([]string{role}, flags...)...)
+		switch nodes[name] = cmd; name {
+		case "late":
+			cmd.Env = append(cmd.Env, "STET_TOKEN="+token)
+		case "store-4":
+			cmd.Args, cmd.Stdin = append(cmd.Args, "--config=-"), strings.NewReader(c.Run("issue", "store", name, "127.0.1.4", "--token"))
+		default:
+			cmd.Args = append(cmd.Args, "--config", config.BundlePath(c.Dir, name))
+		}
 		cmd.Stderr, cmd.Cancel = t.Output(), func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 		cmd.WaitDelay = localtest.Patience
 		must(t, network.Enter(c.World.Host, cmd.Start))
@@ -44,25 +54,34 @@ func TestDeployment(t *testing.T) {
 	start("controller", "controller-1")
 	start("gateway", "gateway-1")
 	start("worker", "late")
-	for i := 1; i <= 3; i++ {
+	startStore := func(i int) {
 		start("store", fmt.Sprint("store-", i), fmt.Sprintf("--listen=127.0.1.%d:7303", i), fmt.Sprintf("--peer-listen=127.0.1.%d:7304", i))
+	}
+	for i := 1; i <= 3; i++ {
+		startStore(i)
 	}
 
 	admin := filepath.Join(t.TempDir(), "ci.yaml")
 	c.Run("issue", "admin", "ci", "--file", admin)
-	c.Eventually(func() error {
+	// shows runs a command as that admin, and wants its output to hold a text n times.
+	shows := func(n int, text string, args ...string) error {
 		var out []byte
-		cmd := exec.Command(localtest.Binary(t), "node", "ls")
+		cmd := exec.Command(localtest.Binary(t), args...)
 		cmd.Env = append(os.Environ(), "STET_CONFIG="+admin)
 		err := network.Enter(c.World.Host, func() (err error) { out, err = cmd.CombinedOutput(); return err })
-		if err != nil || strings.Count(string(out), " ready ") != 6 {
-			return errors.Join(err, errors.New(string(out)))
+		if strings.Count(string(out), text) != n {
+			return errors.Join(err, fmt.Errorf("%v: want %q %d times in:\n%s", args, text, n, out))
 		}
 		return nil
-	})
+	}
+	awaitReady := func(n int) {
+		t.Helper()
+		c.Eventually(func() error { return cmp.Or(shows(n, " ready ", "node", "ls"), shows(n+1, "\n", "node", "ls")) })
+	}
+	awaitReady(6)
 
 	// Apart from the gateway and S3, which check each request, no port talks to a stranger.
-	for _, addr := range []string{"127.0.1.1:7301", "127.0.1.1:7302", "127.0.1.1:7304", "127.0.1.4:7305"} {
+	for _, addr := range []string{"127.0.1.1:7301", "127.0.1.1:7302", "127.0.1.1:7304", "127.0.1.4:7305", "127.0.1.1:7306"} {
 		raw, err := network.DialFrom(t.Context(), c.World.Host, "tcp", netip.MustParseAddrPort(addr))
 		must(t, err)
 		conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true})
@@ -72,4 +91,18 @@ func TestDeployment(t *testing.T) {
 		}
 		conn.Close()
 	}
+
+	// A new store node replaces a dead founder, whose data it gets.
+	must(t, shows(1, "is running", "run", "--name", "a", "--", "sleep", "infinity"))
+	must(t, shows(1, "late", "exec", "a", "--", "sh", "-c", "! grep -qs STET_TOKEN /proc/*/environ && echo late"))
+	must(t, shows(1, "generation", "checkpoint", "a"))
+	must(t, shows(1, "add another first", "node", "rm", "store-1"))
+	must(t, nodes["store-1"].Process.Signal(syscall.SIGTERM))
+	startStore(4)
+	c.Eventually(func() error { return shows(1, "removed store-1", "node", "rm", "store-1") })
+	awaitReady(6)
+	must(t, shows(1, "store-4 has 0 damaged", "node", "scrub", "store-4"))
+	must(t, nodes["store-2"].Process.Signal(syscall.SIGTERM))
+	c.Eventually(func() error { return shows(1, `"problems": []`, "fsck", "a", "-o", "json") })
+	must(t, shows(1, "a\n", "rm", "a"))
 }

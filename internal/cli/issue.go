@@ -21,13 +21,17 @@ type bundle struct {
 }
 
 func (a *app) issue() *cobra.Command {
-	var path string
+	var (
+		path  string
+		token bool
+	)
 	cmd := &cobra.Command{
 		Use:   "issue ROLE NAME [HOST...]",
 		Short: "Make the bundle with which a node joins, or a user connects",
 		Long: `Make a bundle: one private file with credentials and settings. ROLE is worker,
-store, gateway, controller or admin. Other nodes reach a node at its first HOST.`,
-		Example: "  stet issue worker worker-9 10.0.0.9\n  stet issue admin ci --file ci.yaml",
+store, gateway, controller, admin, or monitor, who can read only metrics. Other
+nodes reach a node at its first HOST.`,
+		Example: "  stet issue worker worker-9 10.0.0.9 --token\n  stet issue admin ci --file ci.yaml",
 		Args:    arguments(2, many),
 		RunE: func(_ *cobra.Command, args []string) error {
 			dir, role, name, hosts := clusterDir(), pki.Role(args[0]), args[1], args[2:]
@@ -35,7 +39,7 @@ store, gateway, controller or admin. Other nodes reach a node at its first HOST.
 			if err != nil {
 				return err
 			}
-			if e, isLocal := local.Find(dir); isLocal && role != pki.Admin {
+			if e, isLocal := local.Find(dir); isLocal && role.IsNode() {
 				return fmt.Errorf("%s is a cluster on this machine, which no other can reach: use 'stet up --workers N'", dir)
 			} else if isLocal {
 				cluster.Shared.Controllers = e.Controllers
@@ -43,6 +47,9 @@ store, gateway, controller or admin. Other nodes reach a node at its first HOST.
 			f, err := cluster.Issue(role, name, hosts...)
 			if err != nil {
 				return err
+			}
+			if token {
+				return a.say(map[string]string{"token": f.Token()}, "%s", f.Token())
 			}
 			if path == "-" {
 				_, err := a.stdout.Write(f.Encode())
@@ -55,12 +62,14 @@ store, gateway, controller or admin. Other nodes reach a node at its first HOST.
 			if err := config.WritePrivate(b.Path, f.Encode()); err != nil {
 				return err
 			}
-			if role == pki.Admin {
+			if !role.IsNode() {
 				return a.say(b, "Wrote %s. Use it by setting STET_CONFIG to its path.", b.Path)
 			}
 			return a.say(b, "Wrote %s. Copy it to %s and run 'stet %s --config FILE' there.", b.Path, b.Host, role)
 		},
 	}
 	cmd.Flags().StringVar(&path, "file", "", "where to write it; - prints it (default: bundles/NAME.yaml in STET_DIR)")
+	cmd.Flags().BoolVar(&token, "token", false, "print it as one word, for a node's "+tokenVariable)
+	cmd.MarkFlagsMutuallyExclusive("file", "token")
 	return cmd
 }

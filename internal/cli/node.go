@@ -14,13 +14,27 @@ import (
 
 func (a *app) node() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "node", Short: "Show, drain and uncordon nodes", Args: arguments(0, 0),
+		Use: "node", Short: "Show, drain, remove and monitor nodes", Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(&cobra.Command{
 		Use: "ls", Aliases: []string{"list"}, Short: "List the nodes of every role", Args: arguments(0, 0),
 		RunE: calling(a.listNodes),
-	}, &cobra.Command{
+	}, a.drain(), &cobra.Command{
+		Use: "uncordon NODE...", Short: "End a drain, and let workers take actors again", Args: arguments(1, many),
+		RunE: calling(func(ctx context.Context, c *client.Client, nodes []string) error {
+			if err := c.Uncordon(ctx, nodes); err != nil {
+				return err
+			}
+			return a.say(map[string]any{"uncordoned": nodes}, "uncordoned %s", strings.Join(nodes, ", "))
+		}),
+	}, a.removeNode(), a.scrub(), a.metrics(), a.profile())
+	return cmd
+}
+
+func (a *app) drain() *cobra.Command {
+	var next []string
+	cmd := &cobra.Command{
 		Use: "drain NODE...", Short: "Move workers' actors away, and return once they may be switched off", Args: arguments(1, many),
 		RunE: calling(func(ctx context.Context, c *client.Client, nodes []string) error {
 			reason := ""
@@ -29,7 +43,7 @@ func (a *app) node() *cobra.Command {
 					reason = r.Reason
 					a.Warn("the drain waits: %s", reason)
 				}
-			})
+			}, next...)
 			if ctx.Err() != nil {
 				a.Warn("the drain goes on; end it with 'stet node uncordon %s'", strings.Join(nodes, " "))
 			}
@@ -38,16 +52,37 @@ func (a *app) node() *cobra.Command {
 			}
 			return a.say(map[string]any{"drained": nodes}, "drained %s", strings.Join(nodes, ", "))
 		}),
-	}, &cobra.Command{
-		Use: "uncordon NODE...", Short: "End a drain, and let workers take actors again", Args: arguments(1, many),
-		RunE: calling(func(ctx context.Context, c *client.Client, nodes []string) error {
-			if err := c.Uncordon(ctx, nodes); err != nil {
+	}
+	cmd.Flags().StringSliceVar(&next, "next", nil, "`workers` to be drained later, which get actors only if no other fits")
+	return cmd
+}
+
+func (a *app) removeNode() *cobra.Command {
+	return &cobra.Command{
+		Use: "rm NODE", Aliases: []string{"remove"}, Args: arguments(1, 1),
+		Short: "Forget a node that is down, or take a node out of the store",
+		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
+			a.Step("removing %s", args[0])
+			if err := c.RemoveNode(ctx, args[0]); err != nil {
 				return err
 			}
-			return a.say(map[string]any{"uncordoned": nodes}, "uncordoned %s", strings.Join(nodes, ", "))
+			return a.say(map[string]any{"removed": args[0]}, "removed %s", args[0])
 		}),
-	})
-	return cmd
+	}
+}
+
+func (a *app) scrub() *cobra.Command {
+	return &cobra.Command{
+		Use: "scrub NODE", Short: "Have a store node verify all its data now, and repair it", Args: arguments(1, 1),
+		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
+			a.Step("verifying the data of %s", args[0])
+			damaged, err := c.Scrub(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return a.say(map[string]any{"node": args[0], "damaged": damaged}, "%s has %d damaged blobs to repair", args[0], damaged)
+		}),
+	}
 }
 
 func (a *app) listNodes(ctx context.Context, c *client.Client, _ []string) error {

@@ -24,7 +24,7 @@ const patience = 30 * time.Second
 type Config struct {
 	// Controllers are host:port addresses.
 	Controllers []string
-	// Identity has the role admin.
+	// Identity has the role admin or, for Metrics alone, monitor.
 	Identity *pki.Identity
 }
 
@@ -56,6 +56,12 @@ func (e plainError) Unwrap() error { return e.error }
 // A localError is the caller's own, which no retry cures.
 type localError struct{ error }
 
+// A notText is protobuf's refusal to send a string.
+type notText interface {
+	error
+	InvalidUTF8() bool
+}
+
 // retry repeats try while it fails in passing. An attempt that lasted for
 // some time was being served, and renews the patience.
 func (c *Client) retry(ctx context.Context, try func() error) error {
@@ -68,6 +74,9 @@ func (c *Client) retry(ctx context.Context, try func() error) error {
 		}
 		if local, ok := errors.AsType[localError](err); ok {
 			return local.error
+		}
+		if _, ok := errors.AsType[notText](err); ok {
+			return errors.New("a name or path is not UTF-8: check the arguments")
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -137,9 +146,14 @@ func (c *Client) Checkpoint(ctx context.Context, name, label string) (uint64, er
 
 // Remove ends an actor and frees its storage.
 func (c *Client) Remove(ctx context.Context, name string) error {
+	return remove(ctx, c, c.api.Remove, &v1.RemoveRequest{Name: name})
+}
+
+// remove is call for a removal, which an earlier try may have made.
+func remove[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) error {
 	repeated := false
 	return c.retry(ctx, func() error {
-		_, err := c.api.Remove(ctx, connect.NewRequest(&v1.RemoveRequest{Name: name}))
+		_, err := method(ctx, connect.NewRequest(req))
 		if repeated && connect.CodeOf(err) == connect.CodeNotFound {
 			return nil
 		}
@@ -191,9 +205,10 @@ func (c *Client) Nodes(ctx context.Context) ([]*v1.Node, error) {
 
 // Drain empties workers, and returns nil only when they may be switched off.
 // It calls progress, if not nil, at each change. The drain outlives ctx; Uncordon ends it.
-func (c *Client) Drain(ctx context.Context, nodes []string, progress func(*v1.DrainResponse)) error {
+// The workers in next are to be drained later, and from now on get actors only if no other fits.
+func (c *Client) Drain(ctx context.Context, nodes []string, progress func(*v1.DrainResponse), next ...string) error {
 	return c.retry(ctx, func() error {
-		stream, err := c.api.Drain(ctx, connect.NewRequest(&v1.DrainRequest{Nodes: nodes}))
+		stream, err := c.api.Drain(ctx, connect.NewRequest(&v1.DrainRequest{Nodes: nodes, Next: next}))
 		if err != nil {
 			return err
 		}
@@ -211,6 +226,17 @@ func (c *Client) Drain(ctx context.Context, nodes []string, progress func(*v1.Dr
 func (c *Client) Uncordon(ctx context.Context, nodes []string) error {
 	_, err := call(ctx, c, c.api.Uncordon, &v1.UncordonRequest{Nodes: nodes})
 	return err
+}
+
+// RemoveNode forgets a node that is down, or hands a store node's replicas to others.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	return remove(ctx, c, c.api.RemoveNode, &v1.RemoveNodeRequest{Name: name})
+}
+
+// Scrub has a store node verify its data, and returns how many blobs it must repair.
+func (c *Client) Scrub(ctx context.Context, node string) (damaged uint64, err error) {
+	res, err := call(ctx, c, c.api.ScrubNode, &v1.ScrubNodeRequest{Name: node})
+	return res.GetDamaged(), err
 }
 
 // Halt saves and stops every actor until Wake. It returns the reason for each

@@ -47,7 +47,7 @@ type Exec struct {
 // Exec runs a command to its end, following the actor as it moves, and returns
 // its exit code. If ctx ends first, the command goes on and can be attached again.
 func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
-	if err := checkText(e.Args, e.Env); err != nil {
+	if err := checkText(e.Args, e.Env, []string{e.Actor, e.Session, e.Dir}); err != nil {
 		return 0, err
 	}
 	ctx, cancel := context.WithCancel(ctx)

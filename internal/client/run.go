@@ -17,7 +17,7 @@ const archiveChunk = 1 << 20
 // is called again for each retry.
 func (c *Client) Run(ctx context.Context, spec *v1.Spec, node string, archive func(io.Writer) error) (actor *v1.Actor, err error) {
 	req := &v1.RunRequest{Spec: spec, Node: node, RequestId: rand.Text()}
-	if err := checkText(spec.GetArgs(), spec.GetEnv()); err != nil {
+	if err := checkText(spec.GetArgs(), spec.GetEnv(), []string{spec.GetName(), spec.GetImage(), node}); err != nil {
 		return nil, err
 	}
 	if archive == nil {

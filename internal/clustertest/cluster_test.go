@@ -59,6 +59,8 @@ type node struct {
 	// While it is isolated, a worker's traffic stalls and a controller lacks the store.
 	host     *fakeHost
 	isolated atomic.Bool
+	// shuttingDown makes a worker take its stop for that of its host.
+	shuttingDown atomic.Bool
 }
 
 // newCluster starts controllers c1..., workers w1... and the gateway g. With
@@ -88,7 +90,10 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 	for i := 1; i <= workers; i++ {
 		c.addWorker(i)
 	}
-	config := gateway.Config{Name: "g", Listen: c.address(1, 7300), URL: "http://" + c.address(1, 7300), Controllers: c.controllers, Identity: c.issue(pki.Gateway, "g")}
+	config := gateway.Config{
+		Name: "g", Listen: c.address(1, 7300), URL: "http://" + c.address(1, 7300), Controllers: c.controllers, Identity: c.issue(pki.Gateway, "g"),
+		PeerListen: c.address(1, 7306), PeerAdvertise: c.address(1, 7306),
+	}
 	c.add("g", &node{run: func(ctx context.Context) error { return gateway.Run(ctx, config) }})
 	c.Client = must(client.New(client.Config{Controllers: c.controllers, Identity: c.issue(pki.Admin, "admin")}))(t)
 	t.Cleanup(c.Close)
@@ -102,7 +107,7 @@ func (c *cluster) addWorker(i int) {
 	name, n := fmt.Sprint("w", i), &node{}
 	store := cutStore{c.store, &n.isolated}
 	n.host = &fakeHost{dir: c.t.TempDir(), repo: snapshot.NewRepo(store), instances: map[string]*fakeInstance{}}
-	config := worker.Config{Name: name, Listen: c.address(10+i, 7200), Identity: c.issue(pki.Worker, name)}
+	config := worker.Config{Name: name, Listen: c.address(10+i, 7200), Identity: c.issue(pki.Worker, name), ShuttingDown: n.shuttingDown.Load}
 	config.Advertise = c.relay(config.Listen, &n.isolated)
 	for _, address := range c.controllers {
 		config.Controllers = append(config.Controllers, c.relay(address, &n.isolated))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -115,23 +116,25 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 	if err != nil {
 		return File{}, err
 	}
-	if role != pki.Admin && len(hosts) == 0 {
+	if role.IsNode() && len(hosts) == 0 {
 		return File{}, fmt.Errorf("a %s needs a host: give the address by which other nodes reach it", role)
 	}
 	s := c.Shared
 	f := File{Identity: string(id.PEM())}
-	if role != pki.Admin && role != pki.Gateway {
+	if role.IsNode() && role != pki.Gateway {
 		f.S3Bucket, f.S3AccessKey, f.S3SecretKey = s.S3Bucket, s.S3AccessKey, s.S3SecretKey
 	}
 	if role == pki.Controller || role == pki.Worker {
 		f.S3Endpoints, f.S3Region, f.S3CA = s.S3Endpoints, s.S3Region, s.S3CA
 	}
 	switch role {
-	case pki.Admin:
+	case pki.Admin, pki.Monitor:
 		f.Controllers = s.Controllers
 	case pki.Controller:
 		f.Advertise, f.Controllers = hostPort(hosts[0], ControllerPort), s.Controllers
-		f.ControllerPeers, f.StorePeers = s.ControllerPeers, s.StorePeers
+		f.ControllerPeers, f.StorePeers = map[string]string{}, s.StorePeers
+		maps.Copy(f.ControllerPeers, s.ControllerPeers)
+		f.ControllerPeers[name] = hostPort(hosts[0], ControllerPeerPort)
 		f.EtcdEndpoints, f.EtcdCert, f.EtcdKey, f.EtcdCA = s.EtcdEndpoints, s.EtcdCert, s.EtcdKey, s.EtcdCA
 	case pki.Store:
 		f.PeerAdvertise, f.StorePeers = hostPort(hosts[0], StorePeerPort), s.StorePeers
@@ -141,6 +144,7 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 		f.Memory, f.Bandwidth, f.StageMemory = s.Memory, s.Bandwidth, s.StageMemory
 	case pki.Gateway:
 		f.Controllers, f.URL, f.TLSCert, f.TLSKey = s.Controllers, s.URL, s.TLSCert, s.TLSKey
+		f.PeerAdvertise = hostPort(hosts[0], GatewayPeerPort)
 		if f.URL == "" {
 			f.URL = "http://" + hostPort(hosts[0], GatewayPort)
 		}

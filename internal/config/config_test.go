@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -56,12 +57,25 @@ func TestABundleIsEnoughForItsRoleAndNoOther(t *testing.T) {
 		_, errs[pki.Store] = f.Store()
 		_, errs[pki.Gateway] = f.Gateway()
 		for as, err := range errs {
-			if (err == nil) != (as == role) {
+			if (err == nil) != (as == role || as == pki.Admin && role == pki.Monitor) { // Servers tell those two apart.
 				t.Errorf("the bundle of a %s, used as a %s: %v", role, as, err)
 			}
 		}
-		if (role == pki.Admin || role == pki.Gateway) && f.S3SecretKey != "" {
+		if (!role.IsNode() || role == pki.Gateway) && f.S3SecretKey != "" {
 			t.Errorf("a %s holds the store's key", role)
+		}
+	}
+}
+
+func TestATokenIsItsBundleOrIsRefused(t *testing.T) {
+	want := bundle(t, pki.Worker)
+	token := want.Token()
+	if got, err := load(t, token+"\r\n"); err != nil || !bytes.Equal(got.Encode(), want.Encode()) || len(strings.Fields(token)) != 1 {
+		t.Fatalf("the token does not read back: %v", err)
+	}
+	for end := len("stet-token-"); end < len(token); end += 7 {
+		if _, err := load(t, token[:end]); err == nil || !strings.Contains(err.Error(), "cut short") {
+			t.Fatalf("its first %d bytes: %v", end, err)
 		}
 	}
 }

@@ -24,6 +24,7 @@ const (
 	StorePort          = 7303
 	StorePeerPort      = 7304
 	WorkerPort         = 7305
+	GatewayPeerPort    = 7306
 )
 
 // DefaultDir is the cluster's directory when STET_DIR names none.
@@ -35,8 +36,8 @@ type File struct {
 	Dir           string `yaml:"dir,omitempty" for:"controller store worker" help:"directory for the node's data (default /var/lib/stet/nodes/NAME)"`
 	Listen        string `yaml:"listen,omitempty" for:"controller gateway store worker" help:"host:port to bind (default: the role's port on every address)"`
 	Advertise     string `yaml:"advertise,omitempty" for:"controller worker" help:"host:port by which other nodes reach this one"`
-	PeerListen    string `yaml:"peer-listen,omitempty" for:"controller store" help:"host:port to bind for nodes of the same role"`
-	PeerAdvertise string `yaml:"peer-advertise,omitempty" for:"store" help:"host:port by which other stores reach this one"`
+	PeerListen    string `yaml:"peer-listen,omitempty" for:"controller gateway store" help:"host:port to bind for other nodes"`
+	PeerAdvertise string `yaml:"peer-advertise,omitempty" for:"gateway store" help:"host:port by which other nodes reach peer-listen"`
 
 	Controllers     []string          `yaml:"controllers,omitempty" for:"controller gateway worker" help:"host:port of each controller"`
 	ControllerPeers map[string]string `yaml:"controller-peers,omitempty" for:"controller" help:"NAME=host:port of each controller's embedded etcd"`
@@ -71,22 +72,35 @@ type File struct {
 	Identity string `yaml:"identity,omitempty"`
 }
 
-// Load reads a file. Unknown and repeated keys are errors.
+// Load is Parse for the file at path.
 func Load(path string) (File, error) {
-	data, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return File{}, fmt.Errorf("read configuration: %w", err)
+	}
+	defer file.Close()
+	return Parse(path, file)
+}
+
+// Parse reads YAML or a token from the named source. Unknown and repeated keys are errors.
+func Parse(source string, r io.Reader) (File, error) {
+	data, err := readAll(r)
+	if err == nil {
+		data, err = unpack(data)
+	}
+	if err != nil {
+		return File{}, fmt.Errorf("read %s: %w", source, err)
 	}
 	var f File
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&f); errors.Is(err, io.EOF) {
-		return File{}, fmt.Errorf("%s is empty: make a bundle with 'stet issue'", path)
+		return File{}, fmt.Errorf("%s is empty: make a bundle with 'stet issue'", source)
 	} else if err != nil {
-		return File{}, fmt.Errorf("%s: %w", path, err)
+		return File{}, fmt.Errorf("%s: %w", source, err)
 	}
 	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
-		return File{}, fmt.Errorf("%s holds more than one YAML document: keep one", path)
+		return File{}, fmt.Errorf("%s holds more than one YAML document: keep one", source)
 	}
 	return f, nil
 }

@@ -24,7 +24,7 @@ import (
 
 // Client returns the settings of a user of the API.
 func (f File) Client() (client.Config, error) {
-	id, err := f.identity(pki.Admin)
+	id, err := f.identity(pki.Admin, pki.Monitor)
 	return client.Config{Controllers: f.Controllers, Identity: id}, cmp.Or(err, addresses("controllers", f.Controllers...))
 }
 
@@ -54,7 +54,7 @@ func (f File) Worker() (worker.Config, error) {
 	}
 	c := worker.Config{
 		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.S3(), Controllers: f.Controllers,
-		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise,
+		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise, ShuttingDown: worker.SystemStopping,
 		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory),
 	}
 	c.Network, err = f.Network()
@@ -87,7 +87,8 @@ func (f File) Gateway() (gateway.Config, error) {
 	return gateway.Config{
 		Name: id.Node, Identity: id, Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", GatewayPort)), URL: f.URL, Cert: f.TLSCert, Key: f.TLSKey,
-	}, errors.Join(err, urls("url", f.URL), addresses("controllers", f.Controllers...))
+		PeerListen: cmp.Or(f.PeerListen, hostPort("", GatewayPeerPort)), PeerAdvertise: f.PeerAdvertise,
+	}, errors.Join(err, addresses("peer-advertise", f.PeerAdvertise), urls("url", f.URL), addresses("controllers", f.Controllers...))
 }
 
 // S3 returns how to reach the bucket.
@@ -133,8 +134,8 @@ func ranges(key string, list []string) (out []netip.Prefix, err error) {
 	return out, nil
 }
 
-func (f File) identity(role pki.Role) (*pki.Identity, error) {
-	remedy := fmt.Sprintf("use a bundle from 'stet issue %s'", role)
+func (f File) identity(roles ...pki.Role) (*pki.Identity, error) {
+	remedy := fmt.Sprintf("use a bundle from 'stet issue %s'", roles[0])
 	if f.Identity == "" {
 		return nil, errors.New("the configuration holds no credentials: " + remedy)
 	}
@@ -142,7 +143,7 @@ func (f File) identity(role pki.Role) (*pki.Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", err, remedy)
 	}
-	if id.Role != role {
+	if !slices.Contains(roles, id.Role) {
 		return nil, fmt.Errorf("the credentials are those of %s %s: %s", id.Role, id.Node, remedy)
 	}
 	return id, nil

@@ -71,6 +71,8 @@ type server struct {
 	workerClients  sync.Map    // From an address to its WorkerServiceClient.
 	undialled      chan string // The addresses of workers that a dial has just failed for.
 	leader         atomic.Pointer[leader]
+	// term is set while this controller leads.
+	term atomic.Pointer[term]
 }
 
 // Run serves until ctx ends.
@@ -107,7 +109,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error {
-		return rpc.Serve(running, l, config.Identity.ServerTLS(pki.Admin, pki.Controller, pki.Worker, pki.Gateway), s.handler())
+		return rpc.Serve(running, l, config.Identity.ServerTLS(pki.Admin, pki.Controller, pki.Worker, pki.Gateway, pki.Monitor), s.handler())
 	})
 	stopEtcd, err := s.openEtcd(running, group)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/monitor"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
 )
@@ -33,7 +34,9 @@ func (s *server) handler() http.Handler {
 	leader := http.HandlerFunc(s.toLeader)
 	mux := http.NewServeMux()
 	// A controller may pass on anyone's call.
-	allow := func(path string, h http.Handler, role pki.Role) { mux.Handle(path, rpc.Only(h, role, pki.Controller)) }
+	allow := func(path string, h http.Handler, roles ...pki.Role) {
+		mux.Handle(path, rpc.Only(h, append(roles, pki.Controller)...))
+	}
 	allow("/"+api.StetServiceName+"/", leader, pki.Admin)
 	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, s.Exec, handlerOptions), pki.Admin)
 	allow(api.StetServiceLogsProcedure, connect.NewServerStreamHandler(api.StetServiceLogsProcedure, s.Logs, handlerOptions), pki.Admin)
@@ -44,6 +47,10 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceLocateProcedure, leader, pki.Controller)
 	allow(reachPath, http.HandlerFunc(s.serveReach), pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
+	allow(targetsPath, leader, pki.Monitor, pki.Admin)
+	allow(nodePath+monitor.MetricsPath, leader, pki.Monitor, pki.Admin)
+	allow(nodePath+monitor.ProfilesPath+"{profile}", leader, pki.Admin)
+	monitor.Register(mux, monitor.Reading(s.readMetrics))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		role, node := pki.Peer(r.TLS)
 		if role != pki.Controller {
@@ -95,6 +102,9 @@ func (t *term) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewStetServiceHandler(t, options))
 	mux.Handle(api.NewControlServiceHandler(t, options))
+	mux.HandleFunc(targetsPath, t.serveTargets)
+	mux.HandleFunc(nodePath+monitor.MetricsPath, t.serveNode)
+	mux.HandleFunc(nodePath+monitor.ProfilesPath+"{profile}", t.serveNode)
 	return mux
 }
 

@@ -39,6 +39,8 @@ type member struct {
 	Name    string   `json:"name"`
 	Role    pki.Role `json:"role"`
 	Address string   `json:"address"`
+	// Peer is where a gateway serves its metrics.
+	Peer string `json:"peer,omitempty"`
 }
 
 type index struct {

@@ -32,7 +32,7 @@ func (t *term) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest])
 	m := req.Msg
 	r := sched.Renewal{
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
-		Capacity: sched.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway},
+		Capacity: sched.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving},
 		Report:   reportOf(m.Report), Features: string(m.Features),
 	}
 	if c := callerOf(ctx); c != (caller{pki.Worker, r.Owner.Node}) || r.Owner.Lease == "" || r.Address == "" {
@@ -42,6 +42,12 @@ func (t *term) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest])
 		var state lease.State
 		res := &v1.RenewResponse{}
 		t.do(func(now time.Duration) { state, res.ReportVersion = t.sched.Renew(now, r) })
+		if state == lease.Listed && m.Leaving {
+			t.look(func(now time.Duration) {
+				v, _ := t.sched.Node(now, r.Owner.Node)
+				res.Drained = v.Leaving && v.Empty && t.sched.Warm()
+			})
+		}
 		if state != lease.Unlisted {
 			res.Closed = state != lease.Listed
 			return connect.NewResponse(res), t.sync(ctx)
@@ -54,7 +60,7 @@ func (t *term) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest])
 
 // Announce implements the API.
 func (t *term) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
-	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address}
+	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress}
 	t.do(func(time.Duration) {
 		if old := t.members[m.Name]; old == nil || old.member != m {
 			t.next.entries = append(t.next.entries, entry{memberKeys + m.Name, m})
@@ -78,10 +84,54 @@ func (t *term) gatewayURL() string {
 
 // ListNodes implements the API.
 func (t *term) ListNodes(ctx context.Context, _ *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error) {
+	nodes, err := t.nodes(ctx)
+	res := &v1.ListNodesResponse{}
+	for _, n := range nodes {
+		res.Nodes = append(res.Nodes, n.Node)
+	}
+	return connect.NewResponse(res), err
+}
+
+// A node is what users see of one, and the host:port at which it admits only certificates.
+type node struct {
+	*v1.Node
+	private string
+}
+
+func (t *term) nodes(ctx context.Context) ([]node, error) {
+	nodes, err := t.indexedNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes = append(nodes, t.storeNodes(ctx)...)
+	slices.SortFunc(nodes, func(a, b node) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	// A store node may be known by two addresses.
+	return slices.CompactFunc(nodes, func(a, b node) bool { return a.Role == b.Role && a.Name == b.Name }), nil
+}
+
+// node finds one by name. It waits for the store's nodes only if no other has the name.
+func (t *term) node(ctx context.Context, name string) (node, error) {
+	named := func(n node) bool { return n.Name == name }
+	nodes, err := t.indexedNodes(ctx)
+	if err != nil {
+		return node{}, err
+	}
+	if !slices.ContainsFunc(nodes, named) {
+		nodes = t.storeNodes(ctx)
+	}
+	if i := slices.IndexFunc(nodes, named); i >= 0 {
+		return nodes[i], nil
+	}
+	return node{}, rpc.Errorf(connect.CodeNotFound, "no node is named %.80q: stet node ls shows those there are", name)
+}
+
+// indexedNodes describes all nodes but the store's.
+func (t *term) indexedNodes(ctx context.Context) (nodes []node, _ error) {
 	if err := cmp.Or(await(ctx, t.warm), t.sync(ctx)); err != nil {
 		return nil, err
 	}
-	nodes := t.storeNodes(ctx)
 	t.look(func(now time.Duration) {
 		for _, m := range t.members {
 			n := &v1.Node{Name: m.Name, Role: string(m.Role), State: "down", Address: m.Address}
@@ -91,58 +141,64 @@ func (t *term) ListNodes(ctx context.Context, _ *connect.Request[v1.ListNodesReq
 			if m.Name == t.Name {
 				n.Detail = "leader"
 			}
-			nodes = append(nodes, n)
+			nodes = append(nodes, node{n, cmp.Or(m.Peer, m.Address)})
 		}
 		for _, name := range t.sched.Nodes() {
 			v, _ := t.sched.Node(now, name)
-			nodes = append(nodes, &v1.Node{
+			nodes = append(nodes, node{&v1.Node{
 				Name: name, Role: string(pki.Worker), State: v.State, Address: v.Address, Detail: v.Reason,
 				Actors: uint32(v.Actors), MemoryBytes: v.Memory, MemoryFreeBytes: v.MemoryFree,
-			})
+			}, v.Address})
 		}
 	})
-	slices.SortFunc(nodes, func(a, b *v1.Node) int {
-		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
-	})
-	return connect.NewResponse(&v1.ListNodesResponse{Nodes: nodes}), nil
+	return nodes, nil
 }
 
 // storeNodes asks each store node in the configuration, and each that those know of.
-func (t *term) storeNodes(ctx context.Context) (nodes []*v1.Node) {
+func (t *term) storeNodes(ctx context.Context) (nodes []node) {
 	admin := store.NewAdmin(t.Identity.ClientTLS(pki.Store))
 	defer admin.Close()
 	var (
-		mu    sync.Mutex
-		wg    sync.WaitGroup
-		asked = map[string]bool{}
-		ask   func(peers map[string]string)
+		mu      sync.Mutex
+		wg      sync.WaitGroup
+		asked   = map[string]bool{}
+		members = map[string]string{}
+		ask     func(peers map[string]string)
 	)
 	ask = func(peers map[string]string) {
 		mu.Lock()
 		defer mu.Unlock()
 		for name, address := range peers {
-			if asked[name] {
+			if asked[name+" "+address] {
 				continue
 			}
 			n := &v1.Node{Name: name, Role: string(pki.Store), State: "down", Address: address}
-			asked[name], nodes = true, append(nodes, n)
+			asked[name+" "+address], nodes = true, append(nodes, node{n, address})
 			wg.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 				defer cancel()
-				if status, err := admin.Status(ctx, address); err == nil {
+				if status, err := admin.Status(ctx, address); err == nil && status.Name == name {
 					n.State, n.Detail = string(status.State), status.Reason
 					ask(status.Members)
+					if status.State == store.Ready {
+						mu.Lock()
+						defer mu.Unlock()
+						maps.Copy(members, status.Members)
+					}
 				}
 			})
 		}
 	}
 	ask(t.StorePeers)
 	wg.Wait()
-	return nodes
+	// The configuration may name a founder that has since been removed, or has moved.
+	return slices.DeleteFunc(nodes, func(n node) bool {
+		return n.State == "down" && len(members) > 0 && members[n.Name] != n.Address
+	})
 }
 
-// cordon changes all the named workers, or none.
-func (t *term) cordon(ctx context.Context, names []string, on bool) (err error) {
+// cordon changes all the named workers and puts next in line, or does nothing.
+func (t *term) cordon(ctx context.Context, names, next []string, on bool) (err error) {
 	if len(names) == 0 {
 		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
 	}
@@ -150,7 +206,7 @@ func (t *term) cordon(ctx context.Context, names []string, on bool) (err error) 
 		return err
 	}
 	t.do(func(now time.Duration) {
-		for _, name := range names {
+		for _, name := range slices.Concat(names, next) {
 			if _, ok := t.sched.Node(now, name); !ok {
 				err = rpc.Errorf(connect.CodeNotFound, "no worker is named %.80q: stet node ls shows those there are", name)
 				return
@@ -159,19 +215,22 @@ func (t *term) cordon(ctx context.Context, names []string, on bool) (err error) 
 		for _, name := range names {
 			t.sched.Cordon(name, on)
 		}
+		for _, name := range next {
+			t.sched.Line(name)
+		}
 	})
 	return cmp.Or(t.sync(ctx), err)
 }
 
 // Uncordon implements the API.
 func (t *term) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
-	return connect.NewResponse(&v1.UncordonResponse{}), t.cordon(ctx, req.Msg.Nodes, false)
+	return connect.NewResponse(&v1.UncordonResponse{}), t.cordon(ctx, req.Msg.Nodes, nil, false)
 }
 
 // Drain implements the API.
 func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest], stream *connect.ServerStream[v1.DrainResponse]) error {
 	names := slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes)))
-	err := t.cordon(ctx, names, true)
+	err := t.cordon(ctx, names, req.Msg.Next, true)
 	for last := (*v1.DrainResponse)(nil); err == nil; {
 		progress, empty := &v1.DrainResponse{}, true
 		t.look(func(now time.Duration) {

@@ -69,6 +69,8 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		go t.rebuild()
 	}
 	slog.Info("leading", "actors", len(x.Actors), "workers", len(x.Nodes))
+	s.term.Store(t)
+	defer s.term.Store(nil)
 	s.setLeader(s.Advertise, t.handler())
 	return t.write()
 }

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -30,6 +31,8 @@ type Config struct {
 	Name string
 	// Listen is the host:port to bind.
 	Listen string
+	// PeerListen is the host:port to bind for metrics, and PeerAdvertise the one that others use.
+	PeerListen, PeerAdvertise string
 	// URL is the base of the URLs that users are given, such as http://127.0.0.1:7300.
 	URL string
 	// Cert and Key, if set, are the paths of PEM files with which to serve HTTPS.
@@ -46,8 +49,9 @@ type gateway struct {
 	tunnelTLS   *tls.Config
 	log         *log.Logger
 	// loaded says that every route has been received once.
-	loaded atomic.Bool
-	held   atomic.Int64
+	loaded         atomic.Bool
+	held, requests atomic.Int64
+	failures       *prometheus.CounterVec
 
 	mu     sync.RWMutex
 	routes map[string]*route // By the actor's ID.
@@ -77,7 +81,7 @@ func Run(ctx context.Context, config Config) error {
 	g := &gateway{
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
-		routes: map[string]*route{}, log: rpc.DebugLog(),
+		routes: map[string]*route{}, log: rpc.DebugLog(), failures: newFailures(),
 	}
 	defer g.probes.CloseIdleConnections()
 	g.tunnelTLS.NextProtos = []string{"http/1.1"}
@@ -85,9 +89,17 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	defer l.Close()
+	private, err := net.Listen("tcp", config.PeerListen)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { g.watch(ctx); return nil })
-	group.Go(func() error { g.announce(ctx, config.URL); return nil })
+	group.Go(func() error { g.announce(ctx, config); return nil })
 	group.Go(func() error { return rpc.Serve(ctx, l, public, g) })
+	group.Go(func() error {
+		return rpc.Serve(ctx, private, config.Identity.ServerTLS(pki.Controller, pki.Monitor), g.monitoring())
+	})
 	return group.Wait()
 }

@@ -59,10 +59,11 @@ func (r *route) admits(t target) bool {
 
 // ServeHTTP implements http.Handler.
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	g.requests.Add(1)
 	t, path := parse(r)
 	switch {
 	case t.token == "":
-		fail(w, r, errNoRoute)
+		g.fail(w, r, errNoRoute)
 	case r.Method == http.MethodConnect:
 		g.serveTCP(w, r, t, "HTTP/1.1 200 OK\r\n\r\n")
 	case strings.EqualFold(r.Header.Get("Upgrade"), tunnel.Protocol):
@@ -71,7 +72,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 is so already.
 		proxy := httputil.ReverseProxy{
 			Transport: sender{g, t}, BufferPool: tunnel.Buffers, FlushInterval: 5 * time.Millisecond,
-			ErrorHandler: fail, ErrorLog: g.log,
+			ErrorHandler: g.fail, ErrorLog: g.log,
 			Rewrite: func(p *httputil.ProxyRequest) {
 				plain, _ := url.PathUnescape(path) // EscapedPath made it.
 				p.Out.URL = &url.URL{Scheme: "http", Host: "actor:" + t.port, Path: plain, RawPath: path, RawQuery: r.URL.RawQuery, ForceQuery: r.URL.ForceQuery}
@@ -83,18 +84,19 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func fail(w http.ResponseWriter, _ *http.Request, err error) {
+func (g *gateway) fail(w http.ResponseWriter, _ *http.Request, err error) {
 	r, refused := errors.AsType[refusal](err)
 	if !refused {
 		r = refusal{http.StatusBadGateway, "the actor gave no reply, and may have received the request: send it again only if that is safe"}
 	}
+	g.failures.WithLabelValues(strconv.Itoa(r.status)).Inc()
 	w.Header().Set("Stet-Delivered", map[bool]string{true: "no", false: "maybe"}[refused])
 	http.Error(w, "stet: "+r.text, r.status)
 }
 
 func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t target, reply string) {
 	if r.ProtoMajor != 1 {
-		fail(w, r, refusal{http.StatusHTTPVersionNotSupported, "raw TCP needs HTTP/1.1"})
+		g.fail(w, r, refusal{http.StatusHTTPVersionNotSupported, "raw TCP needs HTTP/1.1"})
 		return
 	}
 	// A client that sends its bytes and shuts down its side without waiting has not left.
@@ -107,7 +109,7 @@ func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t target, rep
 		return err == nil, err
 	})
 	if err != nil {
-		fail(w, r, err)
+		g.fail(w, r, err)
 		return
 	}
 	client, err := tunnel.Accept(w, reply)

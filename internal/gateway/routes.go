@@ -91,12 +91,12 @@ func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
 }
 
 // announce keeps telling the leader that this gateway is ready.
-func (g *gateway) announce(ctx context.Context, url string) {
+func (g *gateway) announce(ctx context.Context, config Config) {
 	for ctx.Err() == nil {
 		pause := 50 * time.Millisecond
 		if g.loaded.Load() {
 			call, cancel := context.WithTimeout(ctx, 2*time.Second)
-			_, err := g.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: url}))
+			_, err := g.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: config.URL, PeerAddress: config.PeerAdvertise}))
 			cancel()
 			if pause = time.Second; err != nil {
 				pause = 200 * time.Millisecond

@@ -24,9 +24,11 @@ import (
 // A Role is what the holder of a certificate may act as.
 type Role string
 
-// The roles of a cluster. Admin is a user of the API; the others are nodes.
+// The roles of a cluster. Admin is a user of the API, and Monitor one who
+// reads only metrics; the others are nodes.
 const (
 	Admin      Role = "admin"
+	Monitor    Role = "monitor"
 	Controller Role = "controller"
 	Worker     Role = "worker"
 	Store      Role = "store"
@@ -34,7 +36,10 @@ const (
 )
 
 // Roles lists every role.
-var Roles = []Role{Admin, Controller, Worker, Store, Gateway}
+var Roles = []Role{Admin, Monitor, Controller, Worker, Store, Gateway}
+
+// IsNode reports whether holders of the role are nodes, and not users.
+func (r Role) IsNode() bool { return r != Admin && r != Monitor }
 
 // ServerName returns the DNS name that the certificates of this role, and no
 // others, are valid for.
@@ -42,7 +47,9 @@ func (r Role) ServerName() string { return string(r) + "." + roleDomain }
 
 const (
 	roleDomain = "stet"
-	lifetime   = 10 * 365 * 24 * time.Hour
+	// anyNode is a name in every node's certificate, for a tool that talks to all roles.
+	anyNode  = "node." + roleDomain
+	lifetime = 10 * 365 * 24 * time.Hour
 	// backdate lets a machine whose clock is behind accept a new certificate.
 	backdate = 24 * time.Hour
 )
@@ -52,6 +59,14 @@ var (
 	hostPattern = regexp.MustCompile(`^[a-zA-Z0-9_-]+(\.[a-zA-Z0-9_-]+)*$`)
 	rolePattern = regexp.MustCompile(`(?i)\.` + roleDomain + `$`)
 )
+
+// CheckNode checks the name of a node or user.
+func CheckNode(name string) error {
+	if !nodePattern.MatchString(name) {
+		return fmt.Errorf("invalid node name %.80q: use 1 to 63 letters, digits, '_', '.' or '-', starting with a letter or digit", name)
+	}
+	return nil
+}
 
 // An Authority signs a cluster's certificates. Goroutines may share it.
 type Authority struct {
@@ -99,14 +114,17 @@ func (a *Authority) Issue(role Role, node string, hosts ...string) (*Identity, e
 	if !slices.Contains(Roles, role) {
 		return nil, fmt.Errorf("unknown role %.80q: use one of %v", role, Roles)
 	}
-	if !nodePattern.MatchString(node) {
-		return nil, fmt.Errorf("invalid node name %.80q: use 1 to 63 letters, digits, '_', '.' or '-', starting with a letter or digit", node)
+	if err := CheckNode(node); err != nil {
+		return nil, err
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: node, OrganizationalUnit: []string{string(role)}},
 		DNSNames:    []string{role.ServerName()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if role.IsNode() {
+		template.DNSNames = append(template.DNSNames, anyNode)
 	}
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {

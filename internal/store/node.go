@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/store/custody"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/peer"
@@ -84,12 +85,13 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 
 	calls := newMux()
 	calls.Handle(helloPath, storesOnly(peer.Handle(n.serveHello)))
-	calls.Handle(statusPath, peer.Handle(n.serveStatus))
-	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin), calls); err != nil {
+	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
+	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey}
+	objects := n.monitored(calls, s3.NewServer(n, key, cfg.Bucket, cfg.Log))
+	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), calls); err != nil {
 		return err
 	}
-	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey}
-	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), s3.NewServer(n, key, cfg.Bucket, cfg.Log)); err != nil {
+	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), objects); err != nil {
 		return err
 	}
 	if err := n.findStore(); err != nil {
@@ -153,8 +155,8 @@ func (n *node) start(calls *http.ServeMux) {
 	n.keeper.Register(peers)
 	peers.Handle(peer.RaftPath, n.mesh.Receive(n.host.Step))
 	peers.Handle(askPath, peer.Handle(n.serveAsk))
-	calls.Handle(removePath, peer.Handle(n.serveRemove))
-	calls.Handle(scrubPath, peer.Handle(n.serveScrub))
+	calls.Handle(removePath, operators(peer.Handle(n.serveRemove)))
+	calls.Handle(scrubPath, operators(peer.Handle(n.serveScrub)))
 	n.serving.Store(true)
 	n.cfg.Log.Info("store node started", "name", n.cfg.Name, "s3", n.cfg.Listen, "groups", n.groups())
 }
@@ -207,6 +209,10 @@ func newMux() *http.ServeMux {
 		peer.Refuse(w, "the node is starting, or does not know this call", http.StatusServiceUnavailable)
 	})
 	return mux
+}
+
+func operators(next http.Handler) http.Handler {
+	return rpc.Only(next, pki.Admin, pki.Controller, pki.Store)
 }
 
 func storesOnly(next http.Handler) http.Handler {

@@ -117,6 +117,11 @@ func TestOnlyStoresMakePeerCalls(t *testing.T) {
 	if call(pki.Worker, statusPath) == nil {
 		t.Error("a worker may use the peer port")
 	}
+	for _, path := range []string{statusPath, removePath, scrubPath, helloPath, askPath, "/debug/pprof/heap"} {
+		if err := call(pki.Monitor, path); err == nil || !strings.Contains(err.Error(), "may not call") && !strings.Contains(err.Error(), "only a store") {
+			t.Errorf("a monitor's call of %s: %v", path, err)
+		}
+	}
 	for _, path := range []string{helloPath, askPath, peer.RaftPath} {
 		if err := call(pki.Controller, path); err == nil || !strings.Contains(err.Error(), "only a store") {
 			t.Errorf("a controller's call of %s: %v", path, err)

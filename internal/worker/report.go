@@ -21,12 +21,13 @@ import (
 
 type memory struct{ total, free int64 }
 
-// A usage is an instance's load as last reported, and its CPU time as last sampled.
+// A usage is an instance's load as last reported, and its CPU time and checkpoints as last sampled.
 type usage struct {
-	memory  int64
-	cpu     float64
-	cpuTime time.Duration
-	sampled time.Time
+	memory      int64
+	cpu         float64
+	cpuTime     time.Duration
+	checkpoints uint64
+	sampled     time.Time
 }
 
 func (w *worker) reportLocked() *v1.Report {
@@ -61,7 +62,10 @@ func (w *worker) watchUsage() error {
 			w.mu.Lock()
 			u := &r.usage
 			cpu := max(0, float64(s.CPUTime-u.cpuTime)/float64(now.Sub(u.sampled)))
-			u.cpuTime, u.sampled = s.CPUTime, now
+			if s.Checkpoints != u.checkpoints {
+				w.pauses.Observe(s.LastPause.Seconds())
+			}
+			u.cpuTime, u.checkpoints, u.sampled = s.CPUTime, s.Checkpoints, now
 			if math.Abs(float64(s.Memory-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
 				u.memory, u.cpu = s.Memory, cpu
 				w.version++

@@ -25,7 +25,8 @@ var errGone = rpc.Errorf(connect.CodeUnavailable, "the actor does not run on thi
 // A running is an instance with what the worker keeps about it.
 type running struct {
 	Instance
-	epoch uint64
+	epoch   uint64
+	adopted time.Time
 	// ctx ends once the instance runs no more, which may be before it is taken apart.
 	ctx context.Context
 	end context.CancelFunc
@@ -48,7 +49,7 @@ type running struct {
 func (w *worker) adopt(in Instance, t *tenure) {
 	s := in.Status()
 	r := &running{
-		Instance: in, epoch: s.Epoch, cleared: make(chan struct{}), sessions: map[string]*session{},
+		Instance: in, epoch: s.Epoch, adopted: time.Now(), cleared: make(chan struct{}), sessions: map[string]*session{},
 		usage: usage{memory: s.Memory, cpuTime: s.CPUTime, sampled: time.Now()},
 	}
 	r.ctx, r.end = context.WithCancel(w.ctx)

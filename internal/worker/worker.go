@@ -19,11 +19,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/monitor"
 	"github.com/stet-run/stet/internal/network"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
@@ -51,6 +53,8 @@ type Config struct {
 	// Bandwidth is the bytes a second for routine checkpoints, and StageMemory
 	// the bytes that hold changed pages before they spill to disk. 0 means the default.
 	Bandwidth, StageMemory int64
+	// ShuttingDown, if not nil, tells a worker that is asked to stop whether its whole host is going down.
+	ShuttingDown func() bool
 }
 
 type worker struct {
@@ -65,6 +69,9 @@ type worker struct {
 	news      chan struct{}
 	memory    atomic.Pointer[memory]
 	storeAway atomic.Bool
+	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
+	leaving, drained atomic.Bool
+	pauses           prometheus.Histogram
 
 	mu      sync.Mutex // Guards the rest.
 	tenure  *tenure
@@ -76,7 +83,8 @@ type worker struct {
 	version, known uint64
 }
 
-// Run serves until ctx ends. The actors outlive it, for the next worker in Dir to find.
+// Run serves until ctx ends. The actors outlive it, for the next worker in Dir to find,
+// unless the host is shutting down: then it first hands them all over.
 func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
@@ -123,11 +131,17 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	w := &worker{
 		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
-		news: make(chan struct{}, 1), tenure: newTenure(""), version: 1,
+		news: make(chan struct{}, 1), tenure: newTenure(""), version: 1, pauses: newPauses(),
 		running: map[string]*running{}, turns: map[string]*turn{}, spent: map[string]uint64{},
 	}
 	// Gateways hold new requests for the next worker, and those under way may finish.
-	defer context.AfterFunc(parent, func() { w.forAll((*running).quiet); stop() })()
+	defer context.AfterFunc(parent, func() {
+		if w.ShuttingDown != nil && w.ShuttingDown() {
+			w.leave()
+		}
+		w.forAll((*running).quiet)
+		stop()
+	})()
 	group.Go(func() error {
 		if err := w.prepare(); err != nil {
 			return err
@@ -135,7 +149,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		group.Go(w.holdLease)
 		group.Go(w.watchUsage)
 		group.Go(w.watchStore)
-		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker), w.handler())
+		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker, pki.Monitor), w.handler())
 	})
 	if err := group.Wait(); parent.Err() == nil {
 		return err
@@ -178,6 +192,7 @@ func (w *worker) handler() http.Handler {
 	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))
 	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(w.serveProbe), pki.Gateway))
 	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(w.serveTunnel), pki.Gateway))
+	monitor.Register(mux, w.pauses, monitor.Reading(w.readMetrics))
 	return mux
 }
 

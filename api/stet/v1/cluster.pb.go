@@ -195,7 +195,9 @@ type RenewRequest struct {
 	// Left out if the leader already has the newest.
 	Report *Report `protobuf:"bytes,8,opt,name=report,proto3" json:"report,omitempty"`
 	// The worker's last read of the store failed.
-	StoreAway     bool `protobuf:"varint,9,opt,name=store_away,json=storeAway,proto3" json:"store_away,omitempty"`
+	StoreAway bool `protobuf:"varint,9,opt,name=store_away,json=storeAway,proto3" json:"store_away,omitempty"`
+	// The worker's host is shutting down: drain it for as long as it says so.
+	Leaving       bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,12 +295,21 @@ func (x *RenewRequest) GetStoreAway() bool {
 	return false
 }
 
+func (x *RenewRequest) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lease will never be extended again.
 	Closed bool `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The version of the last report that the leader has.
 	ReportVersion uint64 `protobuf:"varint,2,opt,name=report_version,json=reportVersion,proto3" json:"report_version,omitempty"`
+	// The worker said that it is leaving, and nothing depends on it any more.
+	Drained       bool `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +356,13 @@ func (x *RenewResponse) GetReportVersion() uint64 {
 		return x.ReportVersion
 	}
 	return 0
+}
+
+func (x *RenewResponse) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
 }
 
 // A Report lists every actor that a worker runs under one lease.
@@ -789,7 +807,9 @@ func (x *StatusResponse) GetActors() []*Actor {
 type AnnounceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For a gateway, the base of the URLs that users are given.
-	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// For a gateway, the host:port of its metrics.
+	PeerAddress   string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +847,13 @@ func (*AnnounceRequest) Descriptor() ([]byte, []int) {
 func (x *AnnounceRequest) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *AnnounceRequest) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
 	}
 	return ""
 }
@@ -1331,7 +1358,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xb2\x02\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xcc\x02\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -1342,10 +1369,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\bfeatures\x18\a \x01(\fR\bfeatures\x12'\n" +
 	"\x06report\x18\b \x01(\v2\x0f.stet.v1.ReportR\x06report\x12\x1d\n" +
 	"\n" +
-	"store_away\x18\t \x01(\bR\tstoreAway\"N\n" +
+	"store_away\x18\t \x01(\bR\tstoreAway\x12\x18\n" +
+	"\aleaving\x18\n" +
+	" \x01(\bR\aleaving\"h\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
-	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\"\xd7\x01\n" +
+	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
+	"\adrained\x18\x03 \x01(\bR\adrained\"\xd7\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
@@ -1388,9 +1418,10 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"8\n" +
 	"\x0eStatusResponse\x12&\n" +
-	"\x06actors\x18\x01 \x03(\v2\x0e.stet.v1.ActorR\x06actors\"+\n" +
+	"\x06actors\x18\x01 \x03(\v2\x0e.stet.v1.ActorR\x06actors\"N\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x12\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x12\n" +
 	"\x10AnnounceResponse\"*\n" +
 	"\rRejoinRequest\x12\x19\n" +
 	"\bpeer_url\x18\x01 \x01(\tR\apeerUrl\"*\n" +

@@ -2483,8 +2483,10 @@ func (x *ListNodesResponse) GetNodes() []*Node {
 }
 
 type DrainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Workers to be drained later. Until then, or until Uncordon, they get an actor only if no other worker fits.
+	Next          []string `protobuf:"bytes,2,rep,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2522,6 +2524,13 @@ func (*DrainRequest) Descriptor() ([]byte, []int) {
 func (x *DrainRequest) GetNodes() []string {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *DrainRequest) GetNext() []string {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -2660,6 +2669,175 @@ func (*UncordonResponse) Descriptor() ([]byte, []int) {
 	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
 }
 
+type RemoveNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodeRequest) Reset() {
+	*x = RemoveNodeRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodeRequest) ProtoMessage() {}
+
+func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
+func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *RemoveNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RemoveNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveNodeResponse) Reset() {
+	*x = RemoveNodeResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveNodeResponse) ProtoMessage() {}
+
+func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
+func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
+}
+
+type ScrubNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubNodeRequest) Reset() {
+	*x = ScrubNodeRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubNodeRequest) ProtoMessage() {}
+
+func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
+func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ScrubNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ScrubNodeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The blobs found damaged. The node is not ready until it has repaired them.
+	Damaged       uint64 `protobuf:"varint,1,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubNodeResponse) Reset() {
+	*x = ScrubNodeResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubNodeResponse) ProtoMessage() {}
+
+func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
+func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ScrubNodeResponse) GetDamaged() uint64 {
+	if x != nil {
+		return x.Damaged
+	}
+	return 0
+}
+
 type HaltRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2668,7 +2846,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2858,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2871,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
 }
 
 type HaltResponse struct {
@@ -2706,7 +2884,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2896,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2909,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -2749,7 +2927,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2939,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2952,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
 }
 
 type WakeResponse struct {
@@ -2787,7 +2965,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2977,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2990,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -3003,15 +3181,23 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x11memory_free_bytes\x18\b \x01(\x03R\x0fmemoryFreeBytes\"\x12\n" +
 	"\x10ListNodesRequest\"8\n" +
 	"\x11ListNodesResponse\x12#\n" +
-	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\"$\n" +
+	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\"8\n" +
 	"\fDrainRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"E\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x12\n" +
+	"\x04next\x18\x02 \x03(\tR\x04next\"E\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\rR\tremaining\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"'\n" +
 	"\x0fUncordonRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x12\n" +
-	"\x10UncordonResponse\"\r\n" +
+	"\x10UncordonResponse\"'\n" +
+	"\x11RemoveNodeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12RemoveNodeResponse\"&\n" +
+	"\x10ScrubNodeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
+	"\x11ScrubNodeResponse\x12\x18\n" +
+	"\adamaged\x18\x01 \x01(\x04R\adamaged\"\r\n" +
 	"\vHaltRequest\"\x88\x01\n" +
 	"\fHaltResponse\x12<\n" +
 	"\aunsaved\x18\x01 \x03(\v2\".stet.v1.HaltResponse.UnsavedEntryR\aunsaved\x1a:\n" +
@@ -3023,7 +3209,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\apending\x18\x01 \x03(\v2\".stet.v1.WakeResponse.PendingEntryR\apending\x1a:\n" +
 	"\fPendingEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xd6\t\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xe1\n" +
+	"\n" +
 	"\vStetService\x120\n" +
 	"\x03Run\x12\x13.stet.v1.RunRequest\x1a\x14.stet.v1.RunResponse\x12@\n" +
 	"\n" +
@@ -3045,7 +3232,10 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05Check\x12\x15.stet.v1.CheckRequest\x1a\x16.stet.v1.CheckResponse\x12B\n" +
 	"\tListNodes\x12\x19.stet.v1.ListNodesRequest\x1a\x1a.stet.v1.ListNodesResponse\x128\n" +
 	"\x05Drain\x12\x15.stet.v1.DrainRequest\x1a\x16.stet.v1.DrainResponse0\x01\x12?\n" +
-	"\bUncordon\x12\x18.stet.v1.UncordonRequest\x1a\x19.stet.v1.UncordonResponse\x123\n" +
+	"\bUncordon\x12\x18.stet.v1.UncordonRequest\x1a\x19.stet.v1.UncordonResponse\x12E\n" +
+	"\n" +
+	"RemoveNode\x12\x1a.stet.v1.RemoveNodeRequest\x1a\x1b.stet.v1.RemoveNodeResponse\x12B\n" +
+	"\tScrubNode\x12\x19.stet.v1.ScrubNodeRequest\x1a\x1a.stet.v1.ScrubNodeResponse\x123\n" +
 	"\x04Halt\x12\x14.stet.v1.HaltRequest\x1a\x15.stet.v1.HaltResponse\x123\n" +
 	"\x04Wake\x12\x14.stet.v1.WakeRequest\x1a\x15.stet.v1.WakeResponseB-Z+github.com/stet-run/stet/api/stet/v1;stetv1b\x06proto3"
 
@@ -3061,7 +3251,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Actor)(nil),                 // 1: stet.v1.Actor
@@ -3106,25 +3296,29 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*DrainResponse)(nil),         // 40: stet.v1.DrainResponse
 	(*UncordonRequest)(nil),       // 41: stet.v1.UncordonRequest
 	(*UncordonResponse)(nil),      // 42: stet.v1.UncordonResponse
-	(*HaltRequest)(nil),           // 43: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 44: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 45: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 46: stet.v1.WakeResponse
-	nil,                           // 47: stet.v1.Actor.UrlsEntry
-	nil,                           // 48: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 49: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 50: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 51: google.protobuf.Timestamp
+	(*RemoveNodeRequest)(nil),     // 43: stet.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 44: stet.v1.RemoveNodeResponse
+	(*ScrubNodeRequest)(nil),      // 45: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 46: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 47: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 48: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 49: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 50: stet.v1.WakeResponse
+	nil,                           // 51: stet.v1.Actor.UrlsEntry
+	nil,                           // 52: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 53: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 54: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 55: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	50, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	50, // 1: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	47, // 2: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	54, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	54, // 1: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	51, // 2: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
 	0,  // 3: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	51, // 4: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	55, // 4: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
 	2,  // 5: stet.v1.Actor.usage:type_name -> stet.v1.Usage
-	50, // 6: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	50, // 7: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	54, // 6: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	54, // 7: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
 	0,  // 8: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
 	3,  // 9: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
 	1,  // 10: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
@@ -3134,18 +3328,18 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	13, // 14: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
 	12, // 15: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
 	17, // 16: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	51, // 17: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	55, // 17: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
 	17, // 18: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
 	1,  // 19: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
 	1,  // 20: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
 	1,  // 21: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
 	1,  // 22: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
 	1,  // 23: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	51, // 24: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	55, // 24: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
 	32, // 25: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
 	36, // 26: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	48, // 27: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	49, // 28: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	52, // 27: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	53, // 28: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
 	3,  // 29: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
 	4,  // 30: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
 	6,  // 31: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
@@ -3165,31 +3359,35 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	37, // 45: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
 	39, // 46: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
 	41, // 47: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	43, // 48: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	45, // 49: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	5,  // 50: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	5,  // 51: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	7,  // 52: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	9,  // 53: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	11, // 54: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	15, // 55: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	18, // 56: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	18, // 57: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	20, // 58: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	22, // 59: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	24, // 60: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	26, // 61: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	28, // 62: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	30, // 63: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	33, // 64: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	35, // 65: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	38, // 66: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	40, // 67: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	42, // 68: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	44, // 69: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	46, // 70: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	50, // [50:71] is the sub-list for method output_type
-	29, // [29:50] is the sub-list for method input_type
+	43, // 48: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	45, // 49: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	47, // 50: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	49, // 51: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	5,  // 52: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	5,  // 53: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	7,  // 54: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	9,  // 55: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	11, // 56: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	15, // 57: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	18, // 58: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	18, // 59: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	20, // 60: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	22, // 61: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	24, // 62: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	26, // 63: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	28, // 64: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	30, // 65: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	33, // 66: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	35, // 67: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	38, // 68: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	40, // 69: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	42, // 70: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	44, // 71: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	46, // 72: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	48, // 73: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	50, // 74: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	52, // [52:75] is the sub-list for method output_type
+	29, // [29:52] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -3223,7 +3421,7 @@ func file_stet_v1_stet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

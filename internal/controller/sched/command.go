@@ -120,7 +120,7 @@ func (s *Scheduler) count(a *actor, by int) {
 	c.target.node.incomingMemory += int64(by) * c.memory
 	if c.Kind == Stop {
 		c.worker.node.outgoing += by
-		if by < 0 && c.worker.node.Cordoned {
+		if by < 0 && c.worker.node.draining() {
 			s.touchAll(c.worker.running)
 		}
 	}

@@ -19,6 +19,8 @@ type NodeRecord struct {
 	Name     string `json:"name"`
 	Address  string `json:"address"`
 	Cordoned bool   `json:"cordoned,omitempty"`
+	// Next says that it is next in line for a drain.
+	Next bool `json:"next,omitempty"`
 }
 
 type node struct {
@@ -59,6 +61,8 @@ type Capacity struct {
 	CPUs               int
 	// StoreAway says that it cannot reach the store.
 	StoreAway bool
+	// Leaving says that its host is shutting down. Unlike a cordon, that ends with the worker's process.
+	Leaving bool
 }
 
 // A Renewal is a worker's request to extend its lease.
@@ -87,6 +91,9 @@ type Instance struct {
 	CPU    float64
 }
 
+// draining reports whether the node's actors should move away.
+func (n *node) draining() bool { return n.Cordoned || n.Leaving }
+
 func (s *Scheduler) node(name string) *node {
 	n := s.nodes[name]
 	if n == nil {
@@ -100,12 +107,22 @@ func (s *Scheduler) node(name string) *node {
 // expireNodes forgets the workers that have long been down.
 func (s *Scheduler) expireNodes() {
 	for n, ok := s.expiry.Pop(s.now); ok; n, ok = s.expiry.Pop(s.now) {
-		if len(n.tenures) == 0 {
-			delete(s.nodes, n.Name)
-			s.nodeList = slices.DeleteFunc(s.nodeList, func(o *node) bool { return o == n })
-			s.write(Write{Node: &n.NodeRecord, Delete: true})
+		if s.nodes[n.Name] == n {
+			s.Forget(n.Name)
 		}
 	}
+}
+
+// Forget drops a worker and its cordon, unless one of its leases has yet to end.
+// It reports whether the worker is gone. One that renews a lease later is listed again.
+func (s *Scheduler) Forget(name string) bool {
+	n := s.nodes[name]
+	if n != nil && len(n.tenures) == 0 {
+		delete(s.nodes, name)
+		s.nodeList = slices.DeleteFunc(s.nodeList, func(o *node) bool { return o == n })
+		s.write(Write{Node: &n.NodeRecord, Delete: true})
+	}
+	return s.nodes[name] == nil
 }
 
 func (s *Scheduler) tenure(o lease.Owner) *tenure {
@@ -134,7 +151,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		return state, 0
 	}
 	t := s.tenure(r.Owner)
-	n, answered := t.node, s.answers(t)
+	n, answered, leaving := t.node, s.answers(t), t.node.Leaving
 	if n.current != t {
 		n.shunUntil = 0
 	}
@@ -147,7 +164,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		n.features = r.Features
 		s.report(t, r.Report)
 	}
-	if !answered && s.answers(t) {
+	if !answered && s.answers(t) || leaving != n.Leaving {
 		clear(s.noRoom)
 		for a := range t.held {
 			a.retryAt = 0

@@ -45,7 +45,7 @@ func (a *actor) need() need {
 // misfit says why a worker cannot take an actor, or returns "".
 func (s *Scheduler) misfit(n *node, need need) string {
 	switch {
-	case n == need.not && !n.Cordoned:
+	case n == need.not && !n.draining():
 		return "already runs it"
 	case len(n.tenures) == 0:
 		return "is down"
@@ -53,6 +53,8 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "does not answer"
 	case n.Cordoned:
 		return "is cordoned"
+	case n.Leaving:
+		return "is shutting down"
 	// An actor that runs has much to lose on a doubtful worker. One that does not may as well try.
 	case need.not != nil && n.StoreAway:
 		return "cannot reach the store"
@@ -76,6 +78,9 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 	if s.now < n.shunUntil || n.StoreAway {
 		cost += 1000
 	}
+	if n.Next {
+		cost += 500
+	}
 	// The longer ago it failed there, the sooner it may try again.
 	return cost + 1000*float64(slices.Index(need.avoid, n)+1)
 }
@@ -94,7 +99,10 @@ func (s *Scheduler) place(need need) (*node, error) {
 		j := i + s.rand.IntN(len(s.nodeList)-i)
 		s.nodeList[i], s.nodeList[j] = s.nodeList[j], s.nodeList[i]
 		if n := s.nodeList[i]; s.misfit(n, need) == "" {
-			if found++; best == nil || s.cost(n, need) < s.cost(best, need) {
+			if !n.Next {
+				found++
+			}
+			if best == nil || s.cost(n, need) < s.cost(best, need) {
 				best = n
 			}
 		}

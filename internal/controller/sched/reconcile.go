@@ -74,7 +74,7 @@ func (s *Scheduler) steer(a *actor) {
 	}
 	moving := a.request.is(move)
 	switch {
-	case !s.wantsRest(a) && !moving && !n.Cordoned:
+	case !s.wantsRest(a) && !moving && !n.draining():
 		a.reason, a.failures = "", 0
 	case !s.answers(t):
 		a.reason = n.Name + " does not answer" // A renewal or the lease's end brings the next step.

@@ -122,17 +122,25 @@ func (s *Scheduler) begin(id string, r *Request, p Phase) *Request {
 	return r
 }
 
-// Cordon starts or ends the drain of a worker, which must be known.
+// Cordon starts or ends the drain of a worker, which must be known. It is then no longer next in line.
 func (s *Scheduler) Cordon(name string, on bool) {
 	n := s.nodes[name]
-	if n.Cordoned == on {
+	if n.Cordoned == on && !n.Next {
 		return
 	}
-	n.Cordoned = on
+	n.Cordoned, n.Next = on, false
 	s.write(Write{Node: new(n.NodeRecord)})
 	clear(s.noRoom)
 	for _, t := range n.tenures {
 		s.touchAll(t.running)
+	}
+}
+
+// Line puts a worker, which must be known, next in line for a drain: it gets an actor only if no other fits.
+func (s *Scheduler) Line(name string) {
+	if n := s.nodes[name]; !n.Cordoned && !n.Next {
+		n.Next = true
+		s.write(Write{Node: new(n.NodeRecord)})
 	}
 }
 

@@ -122,7 +122,7 @@ type NodeView struct {
 	// Remaining counts the actors that a drain waits for, and Reason says what holds it up.
 	Remaining int
 	Reason    string
-	// Empty says that it is cordoned and may be switched off.
+	// Empty says that it is drained and may be switched off.
 	Empty bool
 }
 
@@ -152,7 +152,7 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		// What a silent or earlier lease runs is not known until it has ended.
 		known = known && s.answers(t)
 	}
-	if n.Cordoned {
+	if n.draining() {
 		remaining := actorSet{}
 		for _, set := range sets {
 			for a := range set {
@@ -166,6 +166,9 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		}
 		v.Remaining, v.Empty = len(remaining), known && len(remaining) == 0
 	}
+	if n.Next {
+		v.Reason = cmp.Or(v.Reason, "next in line")
+	}
 	if s.answers(n.current) && n.StoreAway {
 		v.Reason = "it cannot reach the store"
 	}
@@ -176,7 +179,7 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		v.State = "unreachable"
 	case v.Empty:
 		v.State = "drained"
-	case n.Cordoned:
+	case n.draining():
 		v.State = "draining"
 	default:
 		v.State = "ready"

@@ -73,6 +73,10 @@ const (
 	StetServiceDrainProcedure = "/stet.v1.StetService/Drain"
 	// StetServiceUncordonProcedure is the fully-qualified name of the StetService's Uncordon RPC.
 	StetServiceUncordonProcedure = "/stet.v1.StetService/Uncordon"
+	// StetServiceRemoveNodeProcedure is the fully-qualified name of the StetService's RemoveNode RPC.
+	StetServiceRemoveNodeProcedure = "/stet.v1.StetService/RemoveNode"
+	// StetServiceScrubNodeProcedure is the fully-qualified name of the StetService's ScrubNode RPC.
+	StetServiceScrubNodeProcedure = "/stet.v1.StetService/ScrubNode"
 	// StetServiceHaltProcedure is the fully-qualified name of the StetService's Halt RPC.
 	StetServiceHaltProcedure = "/stet.v1.StetService/Halt"
 	// StetServiceWakeProcedure is the fully-qualified name of the StetService's Wake RPC.
@@ -120,6 +124,11 @@ type StetServiceClient interface {
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.ServerStreamForClient[v1.DrainResponse], error)
 	// Uncordon ends a drain, and lets workers take actors again.
 	Uncordon(context.Context, *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error)
+	// RemoveNode forgets a node that is down. A store node may also be up; the call
+	// returns once others hold its replicas, and that work goes on if the caller leaves.
+	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
+	// ScrubNode has a store node verify all its data now.
+	ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error)
 	// Halt saves and stops every actor, and starts none until Wake.
 	Halt(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error)
 	// Wake ends a halt, and returns once each actor that should run does, or has a reason not to.
@@ -251,6 +260,18 @@ func NewStetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(stetServiceMethods.ByName("Uncordon")),
 			connect.WithClientOptions(opts...),
 		),
+		removeNode: connect.NewClient[v1.RemoveNodeRequest, v1.RemoveNodeResponse](
+			httpClient,
+			baseURL+StetServiceRemoveNodeProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("RemoveNode")),
+			connect.WithClientOptions(opts...),
+		),
+		scrubNode: connect.NewClient[v1.ScrubNodeRequest, v1.ScrubNodeResponse](
+			httpClient,
+			baseURL+StetServiceScrubNodeProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("ScrubNode")),
+			connect.WithClientOptions(opts...),
+		),
 		halt: connect.NewClient[v1.HaltRequest, v1.HaltResponse](
 			httpClient,
 			baseURL+StetServiceHaltProcedure,
@@ -287,6 +308,8 @@ type stetServiceClient struct {
 	listNodes  *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 	drain      *connect.Client[v1.DrainRequest, v1.DrainResponse]
 	uncordon   *connect.Client[v1.UncordonRequest, v1.UncordonResponse]
+	removeNode *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
+	scrubNode  *connect.Client[v1.ScrubNodeRequest, v1.ScrubNodeResponse]
 	halt       *connect.Client[v1.HaltRequest, v1.HaltResponse]
 	wake       *connect.Client[v1.WakeRequest, v1.WakeResponse]
 }
@@ -386,6 +409,16 @@ func (c *stetServiceClient) Uncordon(ctx context.Context, req *connect.Request[v
 	return c.uncordon.CallUnary(ctx, req)
 }
 
+// RemoveNode calls stet.v1.StetService.RemoveNode.
+func (c *stetServiceClient) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
+	return c.removeNode.CallUnary(ctx, req)
+}
+
+// ScrubNode calls stet.v1.StetService.ScrubNode.
+func (c *stetServiceClient) ScrubNode(ctx context.Context, req *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {
+	return c.scrubNode.CallUnary(ctx, req)
+}
+
 // Halt calls stet.v1.StetService.Halt.
 func (c *stetServiceClient) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
 	return c.halt.CallUnary(ctx, req)
@@ -437,6 +470,11 @@ type StetServiceHandler interface {
 	Drain(context.Context, *connect.Request[v1.DrainRequest], *connect.ServerStream[v1.DrainResponse]) error
 	// Uncordon ends a drain, and lets workers take actors again.
 	Uncordon(context.Context, *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error)
+	// RemoveNode forgets a node that is down. A store node may also be up; the call
+	// returns once others hold its replicas, and that work goes on if the caller leaves.
+	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
+	// ScrubNode has a store node verify all its data now.
+	ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error)
 	// Halt saves and stops every actor, and starts none until Wake.
 	Halt(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error)
 	// Wake ends a halt, and returns once each actor that should run does, or has a reason not to.
@@ -564,6 +602,18 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(stetServiceMethods.ByName("Uncordon")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stetServiceRemoveNodeHandler := connect.NewUnaryHandler(
+		StetServiceRemoveNodeProcedure,
+		svc.RemoveNode,
+		connect.WithSchema(stetServiceMethods.ByName("RemoveNode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	stetServiceScrubNodeHandler := connect.NewUnaryHandler(
+		StetServiceScrubNodeProcedure,
+		svc.ScrubNode,
+		connect.WithSchema(stetServiceMethods.ByName("ScrubNode")),
+		connect.WithHandlerOptions(opts...),
+	)
 	stetServiceHaltHandler := connect.NewUnaryHandler(
 		StetServiceHaltProcedure,
 		svc.Halt,
@@ -616,6 +666,10 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 			stetServiceDrainHandler.ServeHTTP(w, r)
 		case StetServiceUncordonProcedure:
 			stetServiceUncordonHandler.ServeHTTP(w, r)
+		case StetServiceRemoveNodeProcedure:
+			stetServiceRemoveNodeHandler.ServeHTTP(w, r)
+		case StetServiceScrubNodeProcedure:
+			stetServiceScrubNodeHandler.ServeHTTP(w, r)
 		case StetServiceHaltProcedure:
 			stetServiceHaltHandler.ServeHTTP(w, r)
 		case StetServiceWakeProcedure:
@@ -703,6 +757,14 @@ func (UnimplementedStetServiceHandler) Drain(context.Context, *connect.Request[v
 
 func (UnimplementedStetServiceHandler) Uncordon(context.Context, *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Uncordon is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.RemoveNode is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.ScrubNode is not implemented"))
 }
 
 func (UnimplementedStetServiceHandler) Halt(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {

@@ -1,0 +1,50 @@
+groups:
+  - name: stet
+    rules:
+      - alert: StetActorBlocked
+        expr: stet_actor_checkpoint_blocked == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.actor }} cannot be saved; 'stet inspect {{ $labels.actor }}' says why."
+      - alert: StetActorUnsaved
+        expr: stet_actor_checkpoint_age_seconds > 120 + (stet_actor_checkpoint_interval_seconds > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.actor }} would lose {{ $value | humanizeDuration }} if {{ $labels.node }} died."
+      - alert: StetPausesLong
+        expr: histogram_quantile(0.99, rate(stet_worker_pause_seconds_bucket[10m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Pauses on {{ $labels.node }} pass 100 ms at p99."
+      - alert: StetActorsNotRunning
+        expr: sum(stet_actors{state=~"pending|unreachable"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} actors wait to run; 'stet ls' says why."
+      - alert: StetNoLeader
+        expr: absent(stet_controller_leads == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads, so nothing fails over."
+      - alert: StetNodeDown
+        expr: up{job="stet"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} does not answer; start it, or run 'stet node rm {{ $labels.node }}'."
+      - alert: StetStoreNotReady
+        expr: stet_store_ready == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} lacks replicas; 'stet node ls' says which."
+      - alert: StetStoreDiskFilling
+        expr: stet_store_disk_free_bytes < 0.15 * stet_store_disk_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is over 85% full."

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/stet-run/stet/internal/monitor"
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/rpc"
+)
+
+// Metrics returns a node's metrics in Prometheus's text format.
+func (c *Client) Metrics(ctx context.Context, node string) ([]byte, error) {
+	return c.fromNode(ctx, node, monitor.MetricsPath)
+}
+
+// Profile returns one of a node's Go profiles, with options as for net/http/pprof.
+func (c *Client) Profile(ctx context.Context, node, kind string, options url.Values) ([]byte, error) {
+	return c.fromNode(ctx, node, monitor.ProfilesPath+url.PathEscape(kind)+"?"+options.Encode())
+}
+
+func (c *Client) fromNode(ctx context.Context, node, path string) (body []byte, err error) {
+	if err := pki.CheckNode(node); err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.ControllersURL+"/nodes/"+node+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	err = c.retry(ctx, func() error {
+		res, err := c.controllers.Do(req)
+		if err != nil {
+			return err
+		}
+		defer res.Body.Close()
+		if body, err = io.ReadAll(res.Body); err != nil || res.StatusCode == http.StatusOK {
+			return err
+		}
+		refusal := struct {
+			Code    connect.Code
+			Message string
+		}{connect.CodeUnknown, strings.TrimSpace(string(body))}
+		_ = json.Unmarshal(body, &refusal) // The profiler's own refusals are plain text.
+		return connect.NewWireError(refusal.Code, errors.New(refusal.Message))
+	})
+	return body, err
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/controller/sched"
+)
+
+// Each party to a move dies at every millisecond of the handover, and every 20 ms of the restore.
+func TestAMoveEndsInOnePlaceWhoeverDies(t *testing.T) {
+	deaths := map[string]func(s *Sim){
+		"source":          func(s *Sim) { s.Workers[0].Kill() },
+		"target":          func(s *Sim) { s.Workers[1].Kill() },
+		"leader":          func(s *Sim) { s.KillLeader(); s.Run(2 * time.Second); s.Elect(0) },
+		"source's worker": func(s *Sim) { s.Workers[0].Restart() },
+		"target's worker": func(s *Sim) { s.Workers[1].Restart() },
+		"all three":       func(s *Sim) { s.Workers[0].Kill(); s.Workers[1].Kill(); s.KillLeader(); s.Elect(0) },
+	}
+	for name, die := range deaths {
+		t.Run(name, func(t *testing.T) {
+			stages := map[string]bool{}
+			for ms := uint64(0); ms < 400; ms += 1 + 19*min(ms/40, 1) {
+				s := cluster(ms, 3, 0)
+				s.Create("a", "w1")
+				s.Run(2 * time.Second)
+				s.Do(func(sc *sched.Scheduler) { sc.Move("a", "w2") })
+				s.Run(time.Duration(ms) * time.Millisecond)
+				stages[fmt.Sprint(s.Running("a"))] = true
+				die(s)
+				s.Run(30 * time.Second)
+				checkSettled(t, s, ms)
+				if on := s.Running("a"); len(on) != 1 {
+					t.Fatalf("after a death at %d ms it runs on %v", ms, on)
+				}
+			}
+			if !stages["[w1]"] || !stages["[]"] || !stages["[w2]"] {
+				t.Fatalf("the deaths missed a stage of the move: %v", stages)
+			}
+		})
+	}
+}
+
+func TestACancelledDrainKeepsWhatHasNotLeft(t *testing.T) {
+	s := cluster(1, 1, 40)
+	s.AddWorker()
+	s.Run(time.Second)
+	s.Do(func(sc *sched.Scheduler) { sc.Cordon("w1", true) })
+	s.Do(func(sc *sched.Scheduler) { sc.Cordon("w1", false) })
+	s.Run(10 * time.Second)
+	checkSettled(t, s, 1)
+	if stayed := len(s.Workers[0].Actors()); stayed != 32 || s.Failovers > 0 {
+		t.Fatalf("%d of 40 stayed and %d failed over, want all but the 8 under way, and none", stayed, s.Failovers)
+	}
+}
+
+func TestTheNextInLineOutlastsALeaderAndAMajority(t *testing.T) {
+	s := cluster(1, 1, 40)
+	for range 60 {
+		s.AddWorker()
+	}
+	s.Run(time.Second)
+	s.Do(func(sc *sched.Scheduler) {
+		for _, w := range s.Workers[2:] {
+			sc.Line(w.Name)
+		}
+	})
+	s.Run(time.Second)
+	s.Elect(0)
+	s.Run(3 * time.Second)
+	s.Do(func(sc *sched.Scheduler) { sc.Cordon("w1", true) })
+	s.Run(10 * time.Second)
+	checkSettled(t, s, 1)
+	if i := slices.IndexFunc(s.Workers[2:], func(w *Worker) bool { return len(w.Actors()) > 0 }); i >= 0 || len(s.Workers[1].Actors()) != 40 {
+		t.Fatalf("w2, the only worker that is not in line, has %d of 40", len(s.Workers[1].Actors()))
+	}
+}
