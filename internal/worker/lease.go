@@ -119,6 +119,7 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 	req := &v1.RenewRequest{
 		Owner: &v1.Owner{Node: w.Name, Lease: a.Lease}, StoreSeq: a.Seq, Address: w.Advertise,
 		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
+		Leaving: w.leaving.Load(),
 	}
 	w.mu.Lock()
 	if w.known != w.version && w.tenure.lease == a.Lease {
@@ -138,6 +139,7 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 	case res.Msg.Closed:
 		return lease.Closed, nil
 	}
+	w.drained.Store(res.Msg.Drained)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.tenure.lease == a.Lease {
