@@ -11,6 +11,7 @@ import (
 // The kinds of fault that leave a node's memory and disk alone. The judge takes
 // any other kind, such as "kill", as one that may end the node's actors.
 const (
+	Clock   = "clock"
 	Isolate = "isolate"
 	Pause   = "pause"
 	Hang    = "hang"

@@ -71,15 +71,15 @@ func (t *trial) mayEnd(node string, span history.Span) bool {
 		if !s.Overlaps(span) {
 			continue
 		}
-		if t.hits(s, store) > 0 && t.hits(s, controller) > 0 {
+		if t.hits(s, store) > 0 && t.hits(s, controller) > 0 && !t.quorate(s.faults) {
 			return true
 		}
 		for _, f := range s.faults {
 			if f.Node != node || !f.Overlaps(span) {
 				continue
 			}
-			passing := slices.Contains([]string{history.Isolate, history.Pause, history.Hang, history.Restart}, f.Kind)
-			bearable := f.Length() <= blip || !t.cuts(f, store) || !t.cuts(f, controller)
+			passing := slices.Contains([]string{history.Clock, history.Isolate, history.Pause, history.Hang, history.Restart}, f.Kind)
+			bearable := f.Kind == history.Clock || f.Length() <= blip || !t.cuts(f, store) || !t.cuts(f, controller)
 			if alone := len(s.faults)-t.hits(s, gateway) == 1; !passing || !bearable || !alone {
 				return true
 			}
@@ -88,24 +88,39 @@ func (t *trial) mayEnd(node string, span history.Span) bool {
 	return false
 }
 
+// spared counts the nodes of a role that none of the faults hit, and all of them.
+func (t *trial) spared(role string, faults []history.Fault) (spared, all int) {
+	for node := range t.h.Roles {
+		if t.h.Roles[node] == role {
+			if all++; !slices.ContainsFunc(faults, func(f history.Fault) bool { return f.Node == node }) {
+				spared++
+			}
+		}
+	}
+	return spared, all
+}
+
+// quorate reports whether the faults spare most stores and most controllers.
+func (t *trial) quorate(faults []history.Fault) bool {
+	return !slices.ContainsFunc([]string{store, controller}, func(role string) bool {
+		spared, all := t.spared(role, faults)
+		return all > 0 && 2*spared <= all
+	})
+}
+
 // able reports whether, at an instant, the cluster has what it takes to run an
 // actor and answer for it: most controllers and stores, every gateway, a healthy
 // worker, and no worker that holds its lease while cut off from others.
 func (t *trial) able(at time.Duration) bool {
-	faulty := map[string]bool{}
+	var faults []history.Fault
 	for _, f := range t.h.Faults {
 		if f.Start <= at && at <= f.End {
-			if faulty[f.Node] = true; t.h.Roles[f.Node] == worker && len(f.Peers) > 0 {
+			if faults = append(faults, f); t.h.Roles[f.Node] == worker && (!t.cuts(f, store) || !t.cuts(f, controller)) {
 				return false
 			}
 		}
 	}
-	all, down := map[string]int{}, map[string]int{}
-	for node, role := range t.h.Roles {
-		if all[role]++; faulty[node] {
-			down[role]++
-		}
-	}
-	most := func(role string) bool { return down[role] == 0 || 2*down[role] < all[role] }
-	return most(store) && most(controller) && down[gateway] == 0 && down[worker] < all[worker]
+	workers, _ := t.spared(worker, faults)
+	gateways, all := t.spared(gateway, faults)
+	return t.quorate(faults) && workers > 0 && gateways == all
 }
