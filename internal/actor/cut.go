@@ -15,6 +15,7 @@ import (
 
 const (
 	// patience is how long one checkpoint goes on trying past passing obstacles.
+	// It tries for longer while that raises the limit on a flush.
 	patience = 10 * time.Second
 	// A pause is given up when its flush takes longer than usualFlush. On a node where
 	// that keeps happening the limit grows towards longestFlush, so that actors are still saved.
@@ -31,9 +32,13 @@ type cut struct {
 // takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
 func (in *Instance) takeCut(ctx context.Context, handover *Handover) (*cut, error) {
 	began := time.Now()
-	for wait := 20 * time.Millisecond; ; wait *= 2 {
+	if handover != nil {
+		in.flushLimit = longestFlush // The actor has to stop anyway.
+	}
+	for wait := 20 * time.Millisecond; ; wait = min(2*wait, time.Second) {
+		limit := in.flushLimit
 		c, err := in.tryCut(ctx, handover)
-		if !errors.Is(err, tracee.ErrBusy) || time.Since(began)+wait > patience || ctx.Err() != nil {
+		if !errors.Is(err, tracee.ErrBusy) || time.Since(began)+wait > patience && in.flushLimit <= limit || ctx.Err() != nil {
 			return c, err
 		}
 		sleep(ctx, wait)
