@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/engine"
@@ -62,6 +63,9 @@ type Host struct {
 	hostFiles *fileref.Cache
 	budget    *stage.Budget
 	uplink    *uplink
+	// starting counts the starts under way, and loading holds a value for each volume that is being loaded.
+	starting atomic.Int32
+	loading  chan struct{}
 	// needs is what every generation cut here needs of a processor.
 	needs   json.RawMessage
 	ballast []byte
@@ -89,7 +93,7 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	h := &Host{
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store),
-		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth),
+		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth), loading: make(chan struct{}, parallelLoads),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
 	if h.needs, err = json.Marshal(engine.LocalCPU()); err != nil {

@@ -28,7 +28,7 @@ func (in *Instance) run() {
 	exited := make(chan int, 1)
 	go in.watchProgram(exited)
 	go in.watchParts()
-	go in.dropShelf()
+	go in.loadFiles()
 	go in.rewarm()
 
 	routine := newCadence(in.record.Spec.Interval, time.Now(), rand.Float64())

@@ -34,9 +34,6 @@ const (
 // The bytes of output and of events that an actor keeps.
 const logLimit, eventLimit = 16 << 20, 1 << 20
 
-// memoryFirst is how long a restore's memory has the network before files are fetched unasked.
-const memoryFirst = time.Second
-
 // A StartError means that an actor's own files or command cannot work, on any node.
 type StartError struct{ Err error }
 
@@ -52,6 +49,8 @@ func (h *Host) Start(ctx context.Context, head snapshot.Head) (*Instance, error)
 	}
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
+	h.starting.Add(1)
+	defer h.starting.Add(-1)
 	if err := in.start(ctx, head); err != nil {
 		in.end(err)
 		return nil, err
@@ -130,7 +129,7 @@ func (in *Instance) openWriter(ctx context.Context, head snapshot.Head) (*snapsh
 // build makes an empty sandbox, on a volume that holds the files of saved.
 func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapshot.Generation) (err error) {
 	config, actor := in.host.config, in.record.Spec
-	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: memoryFirst}
+	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad}
 	var needs engine.Needs
 	if from.Generation > 0 {
 		if needs, err = engine.Describe(saved.State); err != nil {

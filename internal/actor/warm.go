@@ -81,16 +81,6 @@ func (in *Instance) takeShelf() error {
 	return err
 }
 
-// dropShelf removes the warm copy once the volume has all its blocks.
-func (in *Instance) dropShelf() {
-	for in.ctx.Err() == nil && in.volume.Fetching() {
-		sleep(in.ctx, time.Second)
-	}
-	if in.ctx.Err() == nil {
-		removeShelf(in.path(shelfDir))
-	}
-}
-
 // rewarm helps a restored actor over its cold page cache.
 func (in *Instance) rewarm() {
 	if in.record.RestoredFrom == 0 {

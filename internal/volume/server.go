@@ -56,7 +56,8 @@ func Serve(open Opener) {
 	}
 	f.disk = newDisk(uint64(c.Size), file, present)
 	f.done.Store(len(present) == 0)
-	time.AfterFunc(c.LoadAfter, f.loadAll)
+	load := sync.OnceFunc(func() { go f.loadAll() })
+	time.AfterFunc(c.LoadAfter, load)
 	go evictLoop(file)
 
 	// The mount is in this process's own namespace, and goes when the process does.
@@ -65,7 +66,7 @@ func Serve(open Opener) {
 	must(withSocketPath(c.Dir, func(path string) error {
 		l, err := net.Listen("unix", path)
 		if err == nil {
-			go (&control{disk: f.disk, fetcher: f}).serve(l)
+			go (&control{disk: f.disk, fetcher: f, load: load}).serve(l)
 		}
 		return err
 	}))
@@ -116,6 +117,7 @@ func withSocketPath(dir string, f func(path string) error) error {
 type control struct {
 	disk    *disk
 	fetcher *fetcher
+	load    func()
 
 	mu      sync.Mutex
 	current net.Conn // guarded by mu
@@ -147,6 +149,7 @@ const (
 	requestLayout
 	requestCommit
 	requestAbandon
+	requestLoad
 )
 
 // A Reply is the block server's answer to a [Request].
@@ -170,6 +173,8 @@ func (s session) Do(r Request, reply *Reply) (err error) {
 	reply.Fetching = !s.fetcher.done.Load()
 	switch r {
 	case requestStatus:
+	case requestLoad:
+		s.load()
 	case requestMark:
 		must(s.disk.mark())
 	case requestLayout:

@@ -48,8 +48,8 @@ type Config struct {
 	// Revive lists inodes that were deleted but in use at the base's cut. Files
 	// appear in [RevivedDir], and directories are freed.
 	Revive []uint64
-	// LoadAfter delays the fetching of blocks that nothing has asked for yet, to
-	// leave the network to a restore's memory.
+	// LoadAfter delays the fetching of blocks that nothing has asked for yet, unless
+	// [Volume.Load] comes first.
 	LoadAfter time.Duration
 }
 
@@ -292,6 +292,18 @@ func (v *Volume) fail(err error) error {
 
 // Fetching reports whether the volume may still need its base. It never blocks.
 func (v *Volume) Fetching() bool { return !v.local.Load() }
+
+// Load fetches all the blocks that are still in the base, and returns once they are
+// local. The fetching goes on after ctx has ended.
+func (v *Volume) Load(ctx context.Context) error {
+	for v.Fetching() {
+		if _, err := v.request(ctx, requestLoad); err != nil {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return nil
+}
 
 // watchFetching keeps Fetching up to date, as every request does.
 func (v *Volume) watchFetching() {

@@ -329,6 +329,23 @@ func lazyVolume(t *testing.T) (v *Volume, im *image, want []byte, read chan []by
 	return v, im, want, read
 }
 
+func TestLoadEndsTheNeedForTheBase(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	want := writeRandom(t, v, "a", 20<<20)
+	im.commit(t, v)
+	c := im.config(t)
+	c.LoadAfter = time.Hour
+	v = openVolume(t, c)
+	if err := v.Load(t.Context()); err != nil || v.Fetching() {
+		t.Fatalf("after Load: %v, fetching %v", err, v.Fetching())
+	}
+	im.setDown(t, true)
+	if got, err := os.ReadFile(filepath.Join(v.Path(), "a")); err != nil || !bytes.Equal(got, want) {
+		t.Fatalf("the file is wrong without the base: %v", err)
+	}
+}
+
 func TestReadsWaitThroughAnOutage(t *testing.T) {
 	t.Parallel()
 	v, im, want, read := lazyVolume(t)
