@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	packBytes       = 8 << 20
+	// A pack is full at packBytes, which leaves room for a last frame in a store's buffer of 8 MiB.
+	packBytes       = 8<<20 - frameBytes
 	parallelUploads = 4
 	parallelFrames  = 8
 )
