@@ -9,12 +9,14 @@ const (
 	rax register = 0
 	rcx register = 1
 	rdx register = 2
+	rbx register = 3
 	rsi register = 6
 	rdi register = 7
 	r8  register = 8
 	r9  register = 9
 	r10 register = 10
 	r11 register = 11
+	r15 register = 15
 )
 
 var argumentRegisters = [...]register{rdi, rsi, rdx, r10, r8, r9}

@@ -325,7 +325,7 @@ func (t *Thread) settle(n nap) error {
 
 // rescue settles a thread of a failed stop if its call would otherwise end short or lose its tag.
 func (s *stopper) rescue(t *Thread) {
-	if _, short := t.shortTransfer(); !short && t.Regs.Rax != restartBlock || t.lost {
+	if !t.leavingTransfer() && t.Regs.Rax != restartBlock || t.lost {
 		return
 	}
 	if t.Process == nil {

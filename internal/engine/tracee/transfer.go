@@ -1,183 +1,199 @@
 package tracee
 
 import (
-	"bytes"
-	"slices"
+	"math"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/stet-run/stet/internal/page"
 )
 
 // A stop cuts short a transfer that has moved some of its bytes: a blocking write to a
-// pipe, or a read from /dev/zero. The kernel cannot restart that, and a program without
-// signal handlers has no reason to expect it: dd would write a shorter file.
-//
-// So the thread is sent to a sequel: a few instructions that transfer the rest, add up
-// the result and go back. Sequels never change, and lie in a page that stays in the
-// process and is saved like any other. The count so far rides in the upper half of an
-// argument that the kernel takes as 32 bits.
+// pipe, or a read from /dev/zero. The kernel cannot restart that, and the program has no
+// reason to expect it: dd would write a shorter file. This file works out what is left
+// of such a call, and sequel.go has the thread make it.
 
 const (
-	sequelPage = scratchHint - 16*page.Size
-	sequelSize = 64
-	sequelMark = "stet: the rest of interrupted transfers"
 	// largestTransfer is the most that the kernel moves in one call.
 	largestTransfer = 0x7ffff000
+	mostVectors     = 1024
+	vectorSize      = 16
 )
 
-// A transfer names the registers that hold a call's buffer, its length and a 32-bit argument.
-type transfer struct{ buffer, length, carrier register }
+// A form is how a call names its bytes.
+type form int
 
-var (
-	descriptorTransfer = transfer{rsi, rdx, rdi}
-	transfers          = map[uint32]transfer{
-		unix.SYS_READ: descriptorTransfer, unix.SYS_WRITE: descriptorTransfer,
-		unix.SYS_RECVFROM: descriptorTransfer, unix.SYS_SENDTO: descriptorTransfer,
-		unix.SYS_GETRANDOM: {rdi, rsi, rdx},
-	}
+const (
+	plain     form = iota // A descriptor, a buffer and a length.
+	placed                // The same, and an offset.
+	vectored              // A descriptor, vectors and their number.
+	inMessage             // A descriptor and a msghdr.
+	fromFile              // As sendfile does.
+	bare                  // A buffer and a length.
 )
 
-func (t *Thread) argument(r register) *uint64 {
-	switch r {
-	case rdi:
-		return &t.Regs.Rdi
-	case rsi:
-		return &t.Regs.Rsi
+// A transfer describes a call that moves bytes.
+type transfer struct {
+	form  form
+	sends bool
+	flags int // The index of the argument that holds MSG_ flags, or 0.
+}
+
+var transfers = map[uint32]transfer{
+	unix.SYS_READ: {plain, false, 0}, unix.SYS_WRITE: {plain, true, 0},
+	unix.SYS_RECVFROM: {plain, false, 3}, unix.SYS_SENDTO: {plain, true, 3},
+	unix.SYS_READV: {vectored, false, 0}, unix.SYS_WRITEV: {vectored, true, 0},
+	unix.SYS_RECVMSG: {inMessage, false, 2}, unix.SYS_SENDMSG: {inMessage, true, 2},
+	unix.SYS_PREAD64: {placed, false, 0}, unix.SYS_SENDFILE: {fromFile, true, 0}, unix.SYS_GETRANDOM: {bare, false, 0},
+}
+
+// A rest is the call that completes a transfer.
+type rest struct {
+	transfer
+	nr   uint32
+	args [4]uint64
+	// vectors replace those that args lead to, in the forms that have any.
+	vectors []byte
+	// The call waits for the poll events in ready, but no longer than a timeout that is
+	// not zero. Those in ends mean that the original would have returned.
+	ready, ends int16
+	timeout     unix.Timespec
+}
+
+// leavingTransfer reports whether the thread is on its way out of a transfer of some bytes.
+func (t *Thread) leavingTransfer() bool {
+	nr, _ := splitCall(&t.Regs)
+	_, ok := transfers[nr]
+	return ok && t.jobStop == 0 && int64(t.Regs.Rax) > 0
+}
+
+// finishTransfer sends a thread whose transfer the stop has cut short on to the rest of
+// it. Where a filter of the program's own might object to that, the short count stands,
+// as it does after SIGSTOP.
+func (t *Thread) finishTransfer() error {
+	if !t.leavingTransfer() || t.Status.SeccompFilters > t.Process.group.options.Filters {
+		return nil
 	}
-	return &t.Regs.Rdx
+	nr, _ := splitCall(&t.Regs)
+	r := &rest{transfer: transfers[nr], nr: nr, args: [4]uint64{t.Regs.Rdi, t.Regs.Rsi, t.Regs.Rdx, t.Regs.R10}}
+	if !r.skip(t.Process, t.Regs.Rax) || !r.wouldHaveFinished(t.Process) {
+		return nil
+	}
+	return t.enterSequel(r)
 }
 
-// shortTransfer reports whether the thread is on its way out of a transfer of fewer bytes than it asked for.
-func (t *Thread) shortTransfer() (transfer, bool) {
-	nr, _ := splitCall(&t.Regs)
-	x, ok := transfers[nr]
-	length := *t.argument(x.length)
-	return x, ok && t.jobStop == 0 && t.Regs.Rax > 0 && t.Regs.Rax < length && length <= largestTransfer
+// skip takes the bytes that have moved off the call, and reports whether any are left.
+func (r *rest) skip(p *Process, moved uint64) bool {
+	shorten := func(length *uint64) bool {
+		whole := *length
+		*length -= moved
+		return moved < whole && whole <= largestTransfer
+	}
+	switch r.form {
+	case bare:
+		r.args[0] += moved
+		return shorten(&r.args[1])
+	case fromFile:
+		r.args[3] = min(r.args[3], largestTransfer)
+		return shorten(&r.args[3])
+	case vectored:
+		return r.skipVectors(p, r.args[1], uint64(uint32(r.args[2])), moved)
+	case inMessage:
+		var header [unix.SizeofMsghdr]byte
+		_, err := p.ReadAt(header[:], int64(r.args[1]))
+		// Control messages go with the first bytes. A receiver's room for more is no longer known.
+		return err == nil && (r.sends || le.Uint64(header[32:]) == 0) && r.skipVectors(p, le.Uint64(header[16:]), le.Uint64(header[24:]), moved)
+	case placed:
+		r.args[3] += moved
+	}
+	r.args[1] += moved
+	return shorten(&r.args[2])
 }
 
-// wouldHaveFinished reports whether only a signal or an error ends the thread's transfer early.
-func (t *Thread) wouldHaveFinished() bool {
-	nr, _ := splitCall(&t.Regs)
-	if nr == unix.SYS_GETRANDOM {
+func (r *rest) skipVectors(p *Process, addr, count, moved uint64) bool {
+	vectors := make([]byte, min(count, mostVectors)*vectorSize)
+	if _, err := p.ReadAt(vectors, int64(addr)); err != nil {
+		return false
+	}
+	r.vectors = vectorsAfter(vectors, moved)
+	return len(r.vectors) > 0
+}
+
+// vectorsAfter returns the vectors for what one call would move after that many bytes.
+func vectorsAfter(vectors []byte, moved uint64) (after []byte) {
+	for at := uint64(0); len(vectors) > 0; vectors = vectors[vectorSize:] {
+		base, length := le.Uint64(vectors), min(le.Uint64(vectors[8:]), largestTransfer-at)
+		if done := max(moved, at) - at; done < length {
+			after = append(after, Words(base+done, length-done)...)
+		}
+		at += length
+	}
+	return after
+}
+
+// wouldHaveFinished reports whether only a signal, a timeout or an error ends the
+// transfer early, and notes what it waits for.
+func (r *rest) wouldHaveFinished(p *Process) bool {
+	if r.form == bare {
 		return true
 	}
-	fd, err := t.Process.TakeFD(int(int32(t.Regs.Rdi)))
+	fd, err := p.TakeFD(int(int32(r.args[0])))
 	if err != nil {
 		return false
 	}
 	defer unix.Close(fd)
 	var st unix.Stat_t
-	flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
-	if err != nil || unix.Fstat(fd, &st) != nil {
+	mode, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+	if err != nil || unix.Fstat(fd, &st) != nil || r.form == fromFile && !r.fileHasMore(p) {
 		return false
 	}
-	kind, blocks := st.Mode&unix.S_IFMT, flags&unix.O_NONBLOCK == 0
-	switch nr {
-	case unix.SYS_READ:
-		const memoryDevices = 1 // The zero, full and random devices.
-		return kind == unix.S_IFCHR && unix.Major(st.Rdev) == memoryDevices
-	case unix.SYS_WRITE:
-		return blocks && (kind == unix.S_IFIFO || kind == unix.S_IFSOCK || kind == unix.S_IFCHR)
-	case unix.SYS_SENDTO:
-		return blocks && t.Regs.R10&(unix.MSG_DONTWAIT|unix.MSG_FASTOPEN) == 0
+	const memoryDevices = 1 // The zero, full and random devices, which never sleep.
+	switch kind := st.Mode & unix.S_IFMT; {
+	case kind == unix.S_IFCHR && unix.Major(st.Rdev) == memoryDevices, kind == unix.S_IFREG && r.form == fromFile:
+		return true
+	case mode&unix.O_NONBLOCK != 0:
+		return false
+	case kind == unix.S_IFSOCK:
+		return r.waitsOnSocket(fd)
+	default:
+		r.ready = unix.POLLOUT
+		return r.sends && (kind == unix.S_IFCHR || kind == unix.S_IFIFO && r.form != fromFile)
 	}
-	style, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
-	return blocks && err == nil && style == unix.SOCK_STREAM && t.Regs.R10&(unix.MSG_WAITALL|unix.MSG_DONTWAIT|unix.MSG_PEEK) == unix.MSG_WAITALL
 }
 
-// restartsAfterHandlers reports whether the thread can take a signal whose handler restarts
-// calls. That would end the transfer short, but restart a sequel that sleeps before it has
-// moved a byte. Such a program copes with short counts, and may rely on them.
-func (t *Thread) restartsAfterHandlers() (bool, error) {
-	const libcSignals, saRestart = 0b11 << 31, 0x10000000
-	var calls []Call
-	var actions [][]byte
-	for sig := 1; sig <= 64; sig++ {
-		if (t.Status.Caught&^t.Mask&^libcSignals)>>(sig-1)&1 != 0 {
-			action := make([]byte, 32)
-			calls, actions = append(calls, NewCall(unix.SYS_RT_SIGACTION, sig, nil, action, 8)), append(actions, action)
-		}
+// fileHasMore reports whether sendfile has stopped before the end of its file.
+func (r *rest) fileHasMore(p *Process) bool {
+	fd, err := p.TakeFD(int(int32(r.args[1])))
+	if err != nil {
+		return false
 	}
-	if len(calls) == 0 {
-		return false, nil
+	defer unix.Close(fd)
+	at, err := unix.Seek(fd, 0, unix.SEEK_CUR)
+	if r.args[2] != 0 {
+		var offset [8]byte
+		_, err = p.ReadAt(offset[:], int64(r.args[2]))
+		at = int64(min(le.Uint64(offset[:]), math.MaxInt64))
 	}
-	err := t.Run(calls...)
-	return slices.ContainsFunc(actions, func(action []byte) bool { return le.Uint64(action[8:])&saRestart != 0 }), err
+	var st unix.Stat_t
+	return err == nil && unix.Fstat(fd, &st) == nil && at < st.Size
 }
 
-// finishTransfer sends a thread whose transfer the stop has cut short on to the rest of
-// it. Where there is no room for that, or a filter of the program's own might object to
-// the changed argument, the short count stands, as it does after SIGSTOP.
-func (t *Thread) finishTransfer() error {
-	x, short := t.shortTransfer()
-	if !short || t.Status.SeccompFilters > t.Process.group.options.Filters || !t.wouldHaveFinished() {
-		return nil
+func (r *rest) waitsOnSocket(fd int) bool {
+	var flags uint64
+	if r.flags != 0 {
+		flags = r.args[r.flags]
 	}
-	if t.Regs.Rip-sequelPage >= page.Size {
-		if nr, _ := splitCall(&t.Regs); nr != unix.SYS_READ && nr != unix.SYS_GETRANDOM { // Those never sleep.
-			if restarts, err := t.restartsAfterHandlers(); restarts || err != nil {
-				return err
-			}
-		}
-		if *t.argument(x.carrier)>>32 != 0 {
-			return nil
-		}
-		sequel, err := t.placeSequel(x.sequel(t.Regs.Rip))
-		if err != nil || sequel == 0 {
-			return err
-		}
-		t.Regs.Rip = sequel + 2 // Past its SYSCALL, like any call that is about to restart.
+	// An error that follows some bytes is left for the next call, and so is SIGPIPE.
+	option, waits := unix.SO_SNDTIMEO, flags&(unix.MSG_DONTWAIT|unix.MSG_FASTOPEN|unix.MSG_ZEROCOPY) == 0
+	r.ready, r.ends = unix.POLLOUT, unix.POLLERR|unix.POLLHUP
+	if !r.sends {
+		option, waits = unix.SO_RCVTIMEO, flags&(unix.MSG_WAITALL|unix.MSG_DONTWAIT|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) == unix.MSG_WAITALL
+		r.ready, r.ends = unix.POLLIN, unix.POLLERR
 	}
-	moved := t.Regs.Rax
-	*t.argument(x.buffer) += moved
-	*t.argument(x.length) -= moved
-	*t.argument(x.carrier) += moved << 32
-	t.Regs.Rax = restartNoHand // If a handler runs, the transfer ends short after all.
-	return nil
-}
-
-// sequel returns the code for a transfer that was to return to the address back.
-func (x transfer) sequel(back uint64) []byte {
-	operands := func(from, to register) byte { return 0xc0 | byte(from)<<3 | byte(to) }
-	var p program
-	p.emit(0x0f, 0x05)                            // SYSCALL
-	p.emit(0x48, 0x85, 0xc0, 0x79, 2, 0x31, 0xc0) // An error counts as no more bytes.
-	p.emit(0x48, 0x89, operands(x.carrier, rcx))  // MOV RCX, carrier
-	p.emit(0x48, 0xc1, 0xe9, 32)                  // SHR RCX, 32
-	p.emit(0x89, operands(x.carrier, x.carrier))  // Clear the carrier's upper half.
-	p.emit(0x48, 0x29, operands(rcx, x.buffer))   // SUB buffer, RCX
-	p.emit(0x48, 0x01, operands(rcx, x.length))   // ADD length, RCX
-	p.emit(0x48, 0x01, operands(rcx, rax))        // ADD RAX, RCX
-	p.jump(back)
-	return p.text
-}
-
-// placeSequel returns the address of code in the process's page of sequels, which it maps
-// at the first need, or 0 if there is no room.
-func (t *Thread) placeSequel(code []byte) (uint64, error) {
-	p := t.Process
-	p.space.mu.Lock()
-	defer p.space.mu.Unlock()
-	content := make([]byte, page.Size)
-	if _, err := p.ReadAt(content, sequelPage); err != nil {
-		r, err := t.stepLocked(NewCall(unix.SYS_MMAP, sequelPage, page.Size, unix.PROT_READ|unix.PROT_EXEC,
-			unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED_NOREPLACE, -1, 0))
-		if err != nil || r.Err != nil {
-			return 0, err
-		}
-		if _, err := p.WriteAt(content[:copy(content, sequelMark)], sequelPage); err != nil {
-			return 0, err
-		}
+	if style, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); !waits || err != nil || style != unix.SOCK_STREAM {
+		return false
 	}
-	for at := sequelSize; at < page.Size && bytes.HasPrefix(content, []byte(sequelMark)); at += sequelSize {
-		if bytes.HasPrefix(content[at:], code) {
-			return sequelPage + uint64(at), nil
-		}
-		if content[at] == 0 {
-			_, err := p.WriteAt(code, sequelPage+int64(at))
-			return sequelPage + uint64(at), err
-		}
+	timeout, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, option)
+	if err == nil {
+		r.timeout = unix.Timespec{Sec: timeout.Sec, Nsec: timeout.Usec * 1000}
 	}
-	return 0, nil
+	return err == nil
 }

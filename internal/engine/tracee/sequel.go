@@ -1,0 +1,163 @@
+package tracee
+
+import (
+	"bytes"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+// The sequel is a few instructions that make the rest of a transfer, add up the result and
+// go back to the program. Each use has a record, which holds the call and the program's
+// registers. Code and records stay in the process and are saved like any other memory, so
+// neither a tracer nor a restore need know of them.
+//
+// The sequel waits in ppoll, not in the transfer. A handler with SA_RESTART would restart
+// a transfer that has moved nothing yet, where the original call returns its count.
+
+const (
+	sequelPage = scratchHint - 16*page.Size
+	// Records lie below that page. One whose thread never comes back, as after a jump out
+	// of a handler, stays in use.
+	recordSize, mostRecords = 5 * page.Size, 4096
+	recordMark              = "stetrest"
+)
+
+// The offsets in a record.
+const (
+	recordInUse   = 8
+	recordSaved   = 16 // The values of savedRegisters.
+	recordCall    = recordSaved + 8*len(savedRegisters)
+	recordPoll    = recordCall + 8*len(callRegisters)
+	recordEnds    = recordPoll + 8
+	recordTimeout = recordEnds + 8
+	recordHeader  = recordTimeout + 16
+	recordVectors = recordHeader + unix.SizeofMsghdr
+)
+
+// In the sequel R15 points at the record, and RBX counts the bytes that have moved.
+// A system call loses RCX and R11 anyway, so they serve for the way back.
+var (
+	savedRegisters = [...]register{rcx, rdi, rsi, rdx, r10, rbx, r15}
+	callRegisters  = [...]register{rax, rdi, rsi, rdx, r10}
+)
+
+// The sequel's code, and the addresses that follow its two system calls.
+var sequelCode, afterWait, afterRest = func() ([]byte, uint64, uint64) {
+	const load, test = 0x8b, 0x85
+	p := program{base: sequelPage}
+	field := func(opcode byte, r, base register, offset int) {
+		p.emit(0x48|byte(r>>3)<<2|byte(base>>3), opcode, 0x40|byte(r&7)<<3|byte(base&7), byte(offset))
+	}
+	var exits []int
+	exitIf := func(condition byte) {
+		p.emit(condition, 0)
+		exits = append(exits, len(p.text))
+	}
+	call := func() (after uint64) {
+		p.emit(0x0f, 0x05) // SYSCALL
+		after = p.here()
+		p.emit(0x48, 0x85, 0xc0) // TEST RAX, RAX
+		exitIf(0x7e)             // JLE: an error counts as no more bytes.
+		return after
+	}
+	waited := call()
+	field(load, rcx, r15, recordPoll)
+	field(test, rcx, r15, recordEnds)
+	exitIf(0x75) // JNZ
+	for i, r := range callRegisters {
+		field(load, r, r15, recordCall+8*i)
+	}
+	moved := call()
+	p.emit(0x48, 0x01, 0xc3) // ADD RBX, RAX
+	for _, from := range exits {
+		p.text[from-1] = byte(len(p.text) - from)
+	}
+	p.emit(0x48, 0x89, 0xd8) // MOV RAX, RBX
+	p.emit(0x4d, 0x89, 0xfb) // MOV R11, R15
+	for i, r := range savedRegisters {
+		field(load, r, r11, recordSaved+8*i)
+	}
+	p.emit(0x41, 0xc6, 0x43, recordInUse, 0) // MOV BYTE [R11+recordInUse], 0
+	p.emit(0xff, 0xe1)                       // JMP RCX
+	return p.text, waited, moved
+}()
+
+// enterSequel sets the thread's registers to make r. If the process has no room for that,
+// it leaves them alone. Until they are set, nothing that it writes changes the result.
+func (t *Thread) enterSequel(r *rest) error {
+	regs := t.Regs
+	if regs.Rip != afterRest {
+		record, err := t.newRecord()
+		if err != nil || record == 0 {
+			return err
+		}
+		regs.R15, regs.Rbx = record, 0
+	}
+	record, args := regs.R15, r.args
+	count := uint64(len(r.vectors) / vectorSize)
+	switch r.form {
+	case vectored:
+		args[1], args[2] = record+uint64(recordVectors), count
+	case inMessage:
+		args[1] = record + uint64(recordHeader)
+	}
+	content := slices.Concat(
+		Words(uint64(r.nr)), Words(args[:]...),
+		Words(uint64(uint32(args[0]))|uint64(r.ready)<<32, uint64(r.ends)<<48, uint64(r.timeout.Sec), uint64(r.timeout.Nsec)),
+		Words(0, 0, record+uint64(recordVectors), count, 0, 0, 0), r.vectors)
+	if _, err := t.Process.WriteAt(content, int64(record)+int64(recordCall)); err != nil {
+		return err
+	}
+	// It looks like an interrupted call. So if a handler runs, the transfer ends short after all.
+	regs.Rbx, regs.Rax = regs.Rbx+regs.Rax, restartNoHand
+	regs.Rip, regs.Orig_rax = afterRest, uint64(r.nr)
+	if r.ready != 0 {
+		regs.Rip, regs.Orig_rax, args = afterWait, unix.SYS_PPOLL, [4]uint64{record + uint64(recordPoll), 1}
+		if r.timeout != (unix.Timespec{}) {
+			args[2] = record + uint64(recordTimeout)
+		}
+	}
+	regs.Rdi, regs.Rsi, regs.Rdx, regs.R10 = args[0], args[1], args[2], args[3]
+	t.Regs = regs
+	return nil
+}
+
+// newRecord returns the address of a record that holds the thread's registers, or 0 if
+// the process has no room for it or for the code.
+func (t *Thread) newRecord() (uint64, error) {
+	p := t.Process
+	p.space.mu.Lock()
+	defer p.space.mu.Unlock()
+	code := make([]byte, len(sequelCode))
+	if ok, err := t.readOrMap(code, sequelPage, page.Size, unix.PROT_EXEC, sequelCode); !ok {
+		return 0, err
+	}
+	for n := range uint64(mostRecords) {
+		addr, head := sequelPage-(n+1)*recordSize, make([]byte, recordSaved)
+		if ok, err := t.readOrMap(head, addr, recordSize, unix.PROT_WRITE, []byte(recordMark)); !ok {
+			return 0, err
+		}
+		if r := &t.Regs; head[recordInUse] == 0 {
+			_, err := p.WriteAt(Words(1, r.Rip, r.Rdi, r.Rsi, r.Rdx, r.R10, r.Rbx, r.R15), int64(addr)+recordInUse)
+			return addr, err
+		}
+	}
+	return 0, nil
+}
+
+// readOrMap fills head from addr, and reports whether the memory there is ours, which
+// begins with mark. If there is none, it maps it.
+func (t *Thread) readOrMap(head []byte, addr, size uint64, protection int, mark []byte) (bool, error) {
+	if _, err := t.Process.ReadAt(head, int64(addr)); err == nil {
+		return bytes.HasPrefix(head, mark), nil
+	}
+	r, err := t.stepLocked(NewCall(unix.SYS_MMAP, addr, size, unix.PROT_READ|protection,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED_NOREPLACE, -1, 0))
+	if err == nil && r.Err == nil {
+		_, err = t.Process.WriteAt(mark, int64(addr))
+	}
+	return err == nil && r.Err == nil, err
+}
