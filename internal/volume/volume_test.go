@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -341,7 +342,7 @@ func TestLoadEndsTheNeedForTheBase(t *testing.T) {
 		t.Fatalf("after Load: %v, fetching %v", err, v.Fetching())
 	}
 	im.setDown(t, true)
-	if got, err := os.ReadFile(filepath.Join(v.Path(), "a")); err != nil || !bytes.Equal(got, want) {
+	if got, err := os.ReadFile(filepath.Join(v.Path(), "a")); err != nil || !slices.Equal(got, want) {
 		t.Fatalf("the file is wrong without the base: %v", err)
 	}
 }
