@@ -21,6 +21,13 @@ TEXT ·runInChild(SB), NOSPLIT, $0-24
 	RET
 
 next:
+	MOVQ 64(R12), AX
+	TESTQ AX, AX
+	JEQ make
+	CMPQ (AX), $0
+	JNE made
+
+make:
 	MOVQ 0(R12), AX
 	MOVQ 8(R12), DI
 	MOVQ 16(R12), SI
@@ -30,7 +37,9 @@ next:
 	SYSCALL
 	MOVQ 48(R12), DI
 	MOVQ AX, (DI)
-	ADDQ $64, R12
+
+made:
+	ADDQ $72, R12
 	DECQ R13
 	JNE next
 	XORQ DI, DI

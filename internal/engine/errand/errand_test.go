@@ -24,7 +24,7 @@ func suicide() {
 	e.Add(unix.SYS_KILL, -os.Getpid(), int(unix.SIGKILL))
 	e.Add(unix.SYS_READ, 0, make([]byte, 1), 1) // waits until the test has seen the death
 	e.Add(unix.SYS_WRITE, 1, []byte("after"), 5)
-	_ = e.Run() // it does not return
+	_ = e.run() // it does not return
 }
 
 func TestErrandOutlivesItsCaller(t *testing.T) {
@@ -61,13 +61,22 @@ func TestResultsFeedLaterCalls(t *testing.T) {
 	failed := e.Add(unix.SYS_READ, p[0], buf, len(buf))
 	wrote := e.Add(unix.SYS_WRITE, p[1], []byte("abc"), 3)
 	e.Add(unix.SYS_WRITE, p[1], []byte("defgh"), wrote)
-	e.Add(unix.SYS_IOCTL, p[0], unix.TIOCINQ, &queued)
+	asked := e.Add(unix.SYS_IOCTL, p[0], unix.TIOCINQ, &queued)
 	read := e.Add(unix.SYS_READ, p[0], buf, queued.Value())
-	if err := e.Run(); err != nil {
+	skipped, made := e.Add(unix.SYS_GETPID), e.Add(unix.SYS_GETPPID)
+	skipped.IfZero(wrote)
+	made.IfZero(asked)
+	if err := e.run(); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := failed.Result(); !errors.Is(err, unix.EAGAIN) {
 		t.Errorf("reading an empty pipe gave %v", err)
+	}
+	if _, err := skipped.Result(); err == nil {
+		t.Error("a call was made although its condition failed")
+	}
+	if pid, err := made.Result(); pid != os.Getpid() {
+		t.Errorf("a call whose condition held gave %d, %v", pid, err)
 	}
 	if n, err := read.Result(); err != nil || string(buf[:n]) != "abcdef" || queued.Get() != 6 {
 		t.Errorf("read %q, %v, of %d queued", buf[:n], err, queued.Get())

@@ -26,7 +26,11 @@ type Call struct {
 	nr     uintptr
 	args   []any
 	result *int
+	after  *Call
 }
+
+// IfZero has c made only if an earlier call returned zero. Otherwise it fails with EINTR.
+func (c *Call) IfZero(earlier *Call) { c.after = earlier }
 
 // Output stands for a pointer to a number that a call writes. As an argument of
 // one later call, Value stands for that number.
@@ -43,6 +47,7 @@ type step struct {
 	args   [5]uintptr
 	result *int
 	own    int
+	skip   *int // if it points at anything but zero
 }
 
 //go:noescape
@@ -90,6 +95,11 @@ func (e *Errand) link() []step {
 			}
 		}
 	}
+	for i, c := range e.calls {
+		if c.after != nil {
+			steps[1+i].skip = c.after.result
+		}
+	}
 	return steps
 }
 
@@ -98,9 +108,15 @@ func (e *Errand) pin(p unsafe.Pointer) uintptr {
 	return uintptr(p)
 }
 
-// Run makes the calls. Its error says only that they could not be started.
+// A Shield keeps the actor from running while f does, and for a while longer if the
+// caller dies. [tracee.Process.Shield] is one.
+type Shield func(f func() error) error
+
+// Run makes the calls behind the shield. Its error is not about any one of them.
 // It may be called once.
-func (e *Errand) Run() error {
+func (e *Errand) Run(shield Shield) error { return shield(e.run) }
+
+func (e *Errand) run() error {
 	steps := e.link()
 	defer e.pinner.Unpin()
 	runtime.LockOSThread()

@@ -12,10 +12,7 @@ import (
 )
 
 // A Tracker takes one actor's cuts, one at a time. The zero value is ready for use.
-type Tracker struct {
-	// blind holds the sockets in whose queues a cut may miss an empty datagram.
-	blind map[uint64]bool
-}
+type Tracker struct{}
 
 // A capture is one call of Capture.
 type capture struct {
@@ -24,6 +21,7 @@ type capture struct {
 	diag   diagSocket
 	nsPids map[int]int // by host pid
 	passed func(fd int) (int, error)
+	shield errand.Shield
 
 	state    State
 	todo     []Socket
@@ -50,12 +48,8 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 	if len(socks) == 0 {
 		return &State{}, nil
 	}
-	if t.blind == nil {
-		t.blind = map[uint64]bool{}
-	}
-	t.forgetDrained(socks)
 	c := &capture{
-		Tracker: t, sb: sb, passed: passed, lastID: 1 << 62,
+		Tracker: t, sb: sb, passed: passed, lastID: 1 << 62, shield: procs[0].Shield,
 		nsPids: map[int]int{}, holders: map[uint64]int{}, inFlight: map[uint64]int{},
 		fresh: map[kind][][]byte{}, dumps: map[kind][]inetEntry{},
 	}
@@ -135,6 +129,9 @@ func (c *capture) identify(s Socket) (Common, error) {
 		Protocol: r.int(unix.SOL_SOCKET, unix.SO_PROTOCOL),
 		UID:      c.innerID(st.Uid),
 		GID:      c.innerID(st.Gid),
+	}
+	if com.blind = st.Mtim == blindMark; com.blind && r.err == nil {
+		r.err = com.forgetIfDrained(s.FD)
 	}
 	if _, ok := c.inFlight[s.Inode]; ok && r.err == nil {
 		flags, err := unix.FcntlInt(uintptr(s.FD), unix.F_GETFL, 0)

@@ -1,10 +1,8 @@
 package sockets
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -12,12 +10,8 @@ import (
 )
 
 const (
-	peekFlags = unix.MSG_PEEK | unix.MSG_DONTWAIT | unix.MSG_CMSG_CLOEXEC
-
-	pieceSize      = 16 << 10
-	piecesAtOnce   = 32
-	controlSize    = 2048 // holds the 253 descriptors that one message may carry
-	scratchPerCall = pieceSize + controlSize + unix.SizeofSockaddrAny
+	peekFlags   = unix.MSG_PEEK | unix.MSG_DONTWAIT | unix.MSG_CMSG_CLOEXEC
+	controlSize = 2048 // holds the 253 descriptors that one message may carry
 )
 
 // A piece is what one peek returned.
@@ -72,17 +66,19 @@ func (e *socketErrand) peek(h *header) *errand.Call {
 	return e.Add(unix.SYS_RECVMSG, e.fd, &h.msg, peekFlags)
 }
 
-// peekAt makes one peek for each header, the first at offset from, and leaves
-// SO_PEEK_OFF at back. It returns what there was.
-func peekAt(fd, from, back int, headers []*header) ([]piece, error) {
+// peekAt makes one peek for each header, the first at offset from, and puts
+// SO_PEEK_OFF back. It returns what there was.
+func (c *capture) peekAt(fd int, com *Common, from int, headers ...*header) ([]piece, error) {
 	e := socketErrand{fd: fd}
 	set := e.set(unix.SOL_SOCKET, unix.SO_PEEK_OFF, from)
 	peeks := make([]*errand.Call, len(headers))
 	for i, h := range headers {
-		peeks[i] = e.peek(h)
+		if peeks[i] = e.peek(h); from >= 0 && com.Type != unix.SOCK_STREAM {
+			e.markBlind().IfZero(peeks[i])
+		}
 	}
-	e.set(unix.SOL_SOCKET, unix.SO_PEEK_OFF, back)
-	if err := e.Run(); err != nil {
+	e.set(unix.SOL_SOCKET, unix.SO_PEEK_OFF, com.peekOffset())
+	if err := e.Run(c.shield); err != nil {
 		return nil, err
 	}
 	_, failure := set.Result()
@@ -106,10 +102,10 @@ func peekAt(fd, from, back int, headers []*header) ([]piece, error) {
 }
 
 // peekFirst makes one peek at the head of the queue, into buf. It reports false if that is empty.
-func peekFirst(fd int, com *Common, buf []byte) (piece, bool, error) {
+func (c *capture) peekFirst(fd int, com *Common, buf []byte) (piece, bool, error) {
 	h := newHeader(make([]byte, unix.SizeofSockaddrAny), buf, make([]byte, controlSize))
-	if back := com.peekOffset(); back >= 0 {
-		pieces, err := peekAt(fd, -1, back, []*header{h})
+	if com.peekOffset() >= 0 {
+		pieces, err := c.peekAt(fd, com, -1, h)
 		if len(pieces) == 0 {
 			return piece{}, false, err
 		}
@@ -124,78 +120,6 @@ func peekFirst(fd int, com *Common, buf []byte) (piece, bool, error) {
 	}
 	p, err := h.piece(n)
 	return p, true, err
-}
-
-// peekQueue reads a queue up to the first piece that brings the count to limit
-// bytes. The pieces of a datagram are joined. The caller owns the descriptors.
-func (c *capture) peekQueue(fd int, com *Common, limit int) ([]piece, error) {
-	if c.scratch == nil {
-		c.scratch = make([]byte, piecesAtOnce*scratchPerCall)
-	}
-	var out []piece
-	for off := 0; ; {
-		headers := make([]*header, piecesAtOnce)
-		for i := range headers {
-			b := c.scratch[i*scratchPerCall:][:scratchPerCall]
-			headers[i] = newHeader(b[pieceSize+controlSize:], b[:pieceSize], b[pieceSize:][:controlSize])
-		}
-		pieces, err := peekAt(fd, off, com.peekOffset(), headers)
-		if err != nil {
-			closePieces(out)
-			return nil, err
-		}
-		for i, p := range pieces {
-			if last := len(out) - 1; last >= 0 && out[last].more {
-				closeAll(p.fds) // each piece brings the datagram's descriptors again
-				out[last].data, out[last].more = append(out[last].data, p.data...), p.more
-			} else {
-				p.data, p.from = bytes.Clone(p.data), bytes.Clone(p.from)
-				out = append(out, p)
-			}
-			if off += len(p.data); off >= limit && !p.more {
-				closePieces(pieces[i+1:])
-				return out, nil
-			}
-		}
-		if len(pieces) < piecesAtOnce {
-			return out, nil
-		}
-	}
-}
-
-// peekDatagrams reads a whole queue of datagrams, which poll says is not empty.
-//
-// A peek at an offset skips an empty datagram that has been peeked at before. A
-// plain peek does not, so the first in a queue can always be seen. Any other can
-// be seen once, and then the queue cannot be saved until it has been seen empty.
-func (c *capture) peekDatagrams(fd int, com *Common, limit int) ([]piece, error) {
-	head, ok, err := peekFirst(fd, com, make([]byte, 1))
-	var rest []piece
-	if ok && err == nil && c.blind[com.ID] {
-		err = c.backlog(com.ID, "empty datagram behind others in a socket's queue")
-	} else if ok && err == nil {
-		rest, err = c.peekQueue(fd, com, limit)
-	}
-	if slices.ContainsFunc(rest, func(p piece) bool { return len(p.data) == 0 }) {
-		c.blind[com.ID] = true
-	}
-	if !ok || err != nil || len(head.data) > 0 {
-		closeAll(head.fds)
-		return rest, err
-	}
-	return append([]piece{head}, rest...), nil
-}
-
-// forgetDrained clears the mark of each socket that has been closed or drained.
-func (t *Tracker) forgetDrained(socks []Socket) {
-	for inode := range t.blind {
-		i := slices.IndexFunc(socks, func(s Socket) bool { return s.Inode == inode })
-		if i < 0 {
-			delete(t.blind, inode)
-		} else if ready, err := events(socks[i].FD); err == nil && ready&unix.POLLIN == 0 {
-			delete(t.blind, inode)
-		}
-	}
 }
 
 // piece decodes the result of a recvmsg that returned n.

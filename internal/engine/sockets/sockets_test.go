@@ -71,6 +71,8 @@ func TestScenes(t *testing.T) {
 func TestHiddenBytes(t *testing.T) {
 	for _, c := range []struct{ program, scene, want string }{
 		{"unix", "unaccepted_bytes", "yet to accept"},
+		{"unix", "own_peeks", "SO_PEEK_OFF"},
+		{"unix", "last_rights", "descriptors in an empty packet"},
 		{"inet", "unaccepted_bytes", "127.0.0.1:7000 has yet to accept"},
 		{"inet", "closed_client", "127.0.0.1:7000 has yet to accept"},
 		{"inet", "closed_sender", "yet to send"},
@@ -89,20 +91,29 @@ func TestHiddenBytes(t *testing.T) {
 	}
 }
 
-// Linux shows an empty datagram behind others only once. A later cut must not drop it.
+// Linux shows an empty datagram behind others only once. No later cut may drop it, even a new worker's.
 func TestEmptyDatagramIsNotLost(t *testing.T) {
-	t.Parallel()
-	a, out := start(t, "unix", "empty_datagram")
-	out.Expect("ready")
-	a.Cut()
-	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); err == nil || !strings.Contains(err.Error(), "empty datagram") {
-		t.Fatalf("got %v, want a cut that fails by name", err)
+	for _, scene := range []string{"empty_datagram", "empty_in_flight"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			a, out := start(t, "unix", scene)
+			out.Expect("ready")
+			a.Cut()
+			a.Detach()
+			a.Attach()
+			if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); err == nil || !strings.Contains(err.Error(), "empty datagram") {
+				t.Fatalf("got %v, want a cut that fails by name", err)
+			}
+			a.Failover()
+			a.Cut()
+			out.Send("\n")
+			out.ExpectCount("ready", 2)
+			a.Cut()
+			out.Send("\n")
+			out.ExpectCount("ready", 3)
+			checkBoth(a, out, nil)
+		})
 	}
-	a.Failover()
-	a.Cut()
-	out.Send("\n")
-	out.ExpectCount("ready", 2)
-	checkBoth(a, out, nil)
 }
 
 func TestInsideLoadDoesNotStarveCuts(t *testing.T) {

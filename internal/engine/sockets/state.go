@@ -6,7 +6,7 @@
 //
 // A cut takes nothing out of a queue and clears no error. The few reads that
 // need an option changed for a moment run in a process of their own, which
-// changes it back even if the worker dies meanwhile.
+// changes it back even if the worker dies meanwhile, before the actor runs again.
 //
 // Linux shows nobody the bytes in a connection that has not been accepted, nor
 // those that a closed socket has yet to send. While there are any, a cut
@@ -52,6 +52,8 @@ type Common struct {
 	// Filter is a classic BPF program.
 	Filter              []byte `cbor:",omitempty"`
 	ShutRead, ShutWrite bool   `cbor:",omitempty"`
+
+	blind bool // during a capture: it bears blindMark
 }
 
 // An Option is a value for setsockopt.

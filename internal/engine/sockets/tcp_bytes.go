@@ -57,13 +57,20 @@ func (w tally) undelivered(r tally) int {
 // errMoving says that packets or timers got in the way of a look.
 var errMoving = errors.New("connection is moving")
 
+// errUnshielded says that a send queue must be read.
+var errUnshielded = errors.New("no shield is up")
+
 func (c *capture) savePair(a, b *tcpSocket) error {
 	if err := errors.Join(c.saveInside(a), c.saveInside(b)); err != nil {
 		return err
 	}
 	const tries, rest = 8, 250 * time.Microsecond
 	for range tries {
-		if err := c.savePairBytes(a, b); !errors.Is(err, errMoving) {
+		err := c.savePairBytes(a, b, false)
+		if errors.Is(err, errUnshielded) { // raising it takes too long to fit in a quiet moment
+			err = c.shield(func() error { return c.savePairBytes(a, b, true) })
+		}
+		if !errors.Is(err, errMoving) {
 			return err
 		}
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(rest))), nil) // a short sleep only costs a try
@@ -71,7 +78,7 @@ func (c *capture) savePair(a, b *tcpSocket) error {
 	return busy("connection to %v does not come to rest", a.Remote)
 }
 
-func (c *capture) savePairBytes(a, b *tcpSocket) error {
+func (c *capture) savePairBytes(a, b *tcpSocket, shielded bool) error {
 	var looks [4]tally
 	for i := range looks {
 		var err error
@@ -86,13 +93,16 @@ func (c *capture) savePairBytes(a, b *tcpSocket) error {
 	a.Client, b.Client = ta.syn(tb) == 1, tb.syn(ta) == 1
 	toA, toB := tb.undelivered(ta), ta.undelivered(tb)
 	if toA+toB > 0 {
+		if !shielded {
+			return errUnshielded
+		}
 		if err := errors.Join(c.quiet(a, ta, tb), c.quiet(b, tb, ta)); err != nil {
 			return err
 		}
 	}
 	// Send queues come first, while it is certain to be quiet.
-	tailA, errA := b.peekUnsent(toA, tb.out)
-	tailB, errB := a.peekUnsent(toB, ta.out)
+	tailA, errA := c.peekUnsent(b, toA, tb.out)
+	tailB, errB := c.peekUnsent(a, toB, ta.out)
 	if err := errors.Join(errA, errB); err != nil {
 		return err
 	}
@@ -125,7 +135,7 @@ func (c *capture) quiet(t *tcpSocket, own, peer tally) error {
 }
 
 // peekUnsent returns the last n bytes of a send queue that holds about size.
-func (t *tcpSocket) peekUnsent(n, size int) ([]byte, error) {
+func (c *capture) peekUnsent(t *tcpSocket, n, size int) ([]byte, error) {
 	if n == 0 {
 		return nil, nil
 	}
@@ -142,7 +152,7 @@ func (t *tcpSocket) peekUnsent(n, size int) ([]byte, error) {
 	e.set(unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, noQueue)
 	e.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP)
 	e.set(unix.SOL_SOCKET, unix.SO_REUSEADDR, reuse) // leaving repair mode clears it
-	if err := e.Run(); err != nil {
+	if err := e.Run(c.shield); err != nil {
 		return nil, err
 	}
 	_, errOpen := opened.Result()
@@ -162,7 +172,7 @@ func (c *capture) saveInbound(t *tcpSocket, n int, tail []byte) error {
 	if err := c.charge(n + len(tail)); err != nil || n == 0 {
 		return err
 	}
-	p, _, err := peekFirst(t.fd, &t.Common, make([]byte, n, n+len(tail)))
+	p, _, err := c.peekFirst(t.fd, &t.Common, make([]byte, n, n+len(tail)))
 	if err != nil {
 		return err
 	}

@@ -124,6 +124,9 @@ func (c *capture) saveUnixQueue(fd int, u *unixSocket) error {
 	case u.entry.in > 0: // beyond that, the end of the connection reads as empty packets
 		pieces, err = c.peekDatagrams(fd, &u.Common, u.entry.in)
 	}
+	if err == nil && u.Type == unix.SOCK_SEQPACKET && u.ShutRead {
+		err = checkNoneHidden(fd, pieces)
+	}
 	for _, p := range pieces {
 		m := Message{Data: p.data}
 		err = cmp.Or(err, c.charge(len(p.data)))
@@ -150,7 +153,7 @@ func (c *capture) peekStream(fd int, u *unixSocket) ([]piece, error) {
 	if total == 0 {
 		return nil, nil
 	}
-	p, _, err := peekFirst(fd, &u.Common, make([]byte, total))
+	p, _, err := c.peekFirst(fd, &u.Common, make([]byte, total))
 	if err == nil && len(p.data) == total && p.fds == nil {
 		return []piece{p}, nil
 	}
@@ -166,13 +169,13 @@ func (c *capture) peekRuns(fd int, u *unixSocket, total int) ([]piece, error) {
 	var runs []piece
 	buf, control := make([]byte, total), make([]byte, controlSize)
 	for off := 0; off < total; {
-		pieces, err := peekAt(fd, off, u.peekOffset(), []*header{newHeader(nil, buf[off:], control)})
+		pieces, err := c.peekAt(fd, &u.Common, off, newHeader(nil, buf[off:], control))
 		if err == nil && (len(pieces) == 0 || len(pieces[0].data) == 0) {
 			err = busy("Unix socket's queue is shorter than its count")
 		}
 		plain := 0
 		if err == nil && pieces[0].fds != nil {
-			plain, err = lastWrite(fd, u, off, len(pieces[0].data))
+			plain, err = c.lastWrite(fd, u, off, len(pieces[0].data))
 		}
 		if err != nil {
 			closePieces(append(runs, pieces...))
@@ -194,10 +197,10 @@ func (c *capture) peekRuns(fd int, u *unixSocket, total int) ([]piece, error) {
 // A peek ends with the write that carried descriptors, but does not say where
 // that began. It matters, for a reader gets them with its first byte. A peek
 // whose last byte has nowhere to go returns the writes that it copied whole.
-func lastWrite(fd int, u *unixSocket, off, n int) (int, error) {
+func (c *capture) lastWrite(fd int, u *unixSocket, off, n int) (int, error) {
 	h := newHeader(nil, make([]byte, n-1), nil)
 	h.addBadByte()
-	pieces, err := peekAt(fd, off, u.peekOffset(), []*header{h})
+	pieces, err := c.peekAt(fd, &u.Common, off, h)
 	if errors.Is(err, unix.EFAULT) {
 		return 0, nil
 	}

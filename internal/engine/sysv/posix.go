@@ -97,11 +97,11 @@ func (ns *namespace) savePOSIXQueue(q *POSIXQueue, fd int) error {
 	if attrs.count == 0 {
 		return nil
 	}
-	return q.saveMessages(fd, int(attrs.count))
+	return q.saveMessages(fd, int(attrs.count), ns.procs[1].Shield)
 }
 
 // saveMessages takes all messages out and puts them back, for there is no way to peek.
-func (q *POSIXQueue) saveMessages(fd, n int) error {
+func (q *POSIXQueue) saveMessages(fd, n int, shield errand.Shield) error {
 	var e errand.Errand
 	buffers, priorities := make([][]byte, n), make([]errand.Output, n)
 	receives, sends := make([]*errand.Call, n), make([]*errand.Call, n)
@@ -112,7 +112,7 @@ func (q *POSIXQueue) saveMessages(fd, n int) error {
 	for i := range n { // after a failed receive, the length is too great to send
 		sends[i] = e.Add(unix.SYS_MQ_TIMEDSEND, fd, buffers[i], receives[i], priorities[i].Value(), 0)
 	}
-	if err := e.Run(); err != nil {
+	if err := e.Run(shield); err != nil {
 		return err
 	}
 	for i := range n {

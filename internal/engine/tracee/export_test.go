@@ -1,11 +1,17 @@
 package tracee
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // StopListed is Stop with a listing of threads that the caller has made.
 func StopListed(ctx context.Context, root int, tids []int, o Options) (*Group, error) {
-	return stop(ctx, root, tids, o, true)
+	return stop(ctx, root, tids, map[int]int{}, o)
 }
 
 // SetAfterRequest has f called after each ptrace request. Nothing may be traced yet.
 func SetAfterRequest(f func()) { afterRequest = f }
+
+// SetShieldTime sets how long shielded threads sleep after their tracer's death.
+func SetShieldTime(d time.Duration) { shieldTime = d }

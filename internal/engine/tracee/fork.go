@@ -51,18 +51,8 @@ func (t *Thread) clone(flags uint64, call Call, keep bool) (child *Thread, err e
 		if err = errors.Join(err, r.Err); err != nil {
 			return err
 		}
-		child = &Thread{Tid: t.cloned, NSTid: int(r.Value), Process: parent, Mask: allSignals, tracer: t.tracer, state: stopped, keep: keep}
-		child.Regs = unix.PtraceRegs{Cs: t.Regs.Cs, Ss: t.Regs.Ss, Rsp: t.Regs.Rsp, Eflags: 0x202}
-		t.tracer.threads = append(t.tracer.threads, child)
-		if flags&unix.CLONE_THREAD != 0 {
-			parent.Threads = append(parent.Threads, child)
-		} else {
-			parent.adopt(child, flags)
-		}
-		if _, err := child.await(); err != nil {
-			return err
-		}
-		return ptrace(unix.PTRACE_SETOPTIONS, child.Tid, 0, madeOptions)
+		child, err = t.receive(r, flags, keep)
+		return err
 	})
 	if err != nil {
 		if child != nil && keep {
@@ -71,6 +61,24 @@ func (t *Thread) clone(flags uint64, call Call, keep bool) (child *Thread, err e
 		return nil, fmt.Errorf("clone pid %d: %w", t.NSTid, err)
 	}
 	return child, nil
+}
+
+// receive takes charge of the thread that t has just cloned, and returns it even after an
+// error. It runs on t's tracer.
+func (t *Thread) receive(cloned Result, flags uint64, keep bool) (*Thread, error) {
+	parent := t.Process
+	child := &Thread{Tid: t.cloned, NSTid: int(cloned.Value), Process: parent, Mask: allSignals, tracer: t.tracer, state: stopped, keep: keep}
+	child.Regs = unix.PtraceRegs{Cs: t.Regs.Cs, Ss: t.Regs.Ss, Rsp: t.Regs.Rsp, Eflags: 0x202}
+	t.tracer.threads = append(t.tracer.threads, child)
+	if flags&unix.CLONE_THREAD != 0 {
+		parent.Threads = append(parent.Threads, child)
+	} else {
+		parent.adopt(child, flags)
+	}
+	if _, err := child.await(); err != nil {
+		return child, err
+	}
+	return child, ptrace(unix.PTRACE_SETOPTIONS, child.Tid, 0, madeOptions)
 }
 
 // adopt makes a process of a new thread that p has cloned.

@@ -28,6 +28,8 @@ type Group struct {
 	settled atomic.Bool // Stop has returned the group.
 	astray  atomic.Bool // Some thread runs injected code, and nobody waits for it.
 
+	shield shield
+
 	mu      sync.Mutex
 	adopted []*Process
 	alarms  []Alarm
@@ -45,9 +47,14 @@ func (g *Group) peek(tid int) (event, error) {
 
 // onTracers runs f on every tracer at once, and returns their first error. While it
 // waits, it calls idle, if there is one, every few milliseconds.
-func (g *Group) onTracers(f func(*tracer) error, idle func()) (first error) {
-	results := make(chan error, len(g.tracers))
-	for _, tr := range g.tracers {
+func (g *Group) onTracers(f func(*tracer) error, idle func()) error {
+	return onEach(g.tracers, f, idle)
+}
+
+// onEach is like onTracers for some of them.
+func onEach(tracers []*tracer, f func(*tracer) error, idle func()) (first error) {
+	results := make(chan error, len(tracers))
+	for _, tr := range tracers {
 		tr.start(func() error { return f(tr) }, results)
 	}
 	var tick <-chan time.Time
@@ -56,7 +63,7 @@ func (g *Group) onTracers(f func(*tracer) error, idle func()) (first error) {
 		defer ticker.Stop()
 		tick = ticker.C
 	}
-	for left := len(g.tracers); left > 0; {
+	for left := len(tracers); left > 0; {
 		select {
 		case err := <-results:
 			if left--; first == nil {
@@ -114,7 +121,7 @@ func (g *Group) Tidy() error {
 // Release lets every thread go on, and returns the alarms that their waits need. The
 // processes from [Process.Fork] stay until they are killed.
 func (g *Group) Release() ([]Alarm, error) {
-	err := g.Tidy()
+	err := errors.Join(g.Tidy(), g.detachAll())
 	var ending sync.Map
 	err = errors.Join(err, g.onTracers(func(tr *tracer) (err error) {
 		var clings, keeps bool

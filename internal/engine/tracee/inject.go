@@ -222,15 +222,8 @@ func (t *Thread) stepLocked(c Call) (r Result, err error) {
 	}
 	p.epilogue(t.Regs, t.Mask)
 
-	err = t.divert(&p, entry, func() error {
-		for range 2 {
-			if _, err := t.advance(unix.PTRACE_SYSCALL, 0, event.isSyscall); err != nil {
-				return err
-			}
-		}
-		var regs unix.PtraceRegs
-		err := t.getRegs(&regs)
-		r = resultOf(regs.Rax)
+	err = t.divert(&p, entry, func() (err error) {
+		r, err = t.finishCall()
 		return err
 	})
 	if err == nil && len(a.outputs) > 0 && c.Nr != unix.SYS_EXECVE {
@@ -240,9 +233,33 @@ func (t *Thread) stepLocked(c Call) (r Result, err error) {
 	return r, err
 }
 
+// finishCall runs the thread to the end of its next system call.
+func (t *Thread) finishCall() (Result, error) {
+	for range 2 {
+		if _, err := t.advance(unix.PTRACE_SYSCALL, 0, event.isSyscall); err != nil {
+			return Result{}, err
+		}
+	}
+	var regs unix.PtraceRegs
+	err := t.getRegs(&regs)
+	return resultOf(regs.Rax), err
+}
+
 // divert points the thread at entry, lets run drive it, and puts it back. The order of
 // the steps is such that the thread can recover by itself from any of them.
 func (t *Thread) divert(p *program, entry uint64, run func() error) error {
+	err := t.pointAt(p, entry)
+	if err == nil {
+		err = run()
+	}
+	if err != nil || t.Process.made {
+		return err
+	}
+	return t.putBack()
+}
+
+// pointAt writes the program, and has the thread go on from entry with no signal let in.
+func (t *Thread) pointAt(p *program, entry uint64) error {
 	if t.Process.group.astray.Load() {
 		return fmt.Errorf("an earlier call has not returned: %w", ErrBusy)
 	}
@@ -254,14 +271,7 @@ func (t *Thread) divert(p *program, entry uint64, run func() error) error {
 	if err := t.setRegs(&regs); err != nil {
 		return err
 	}
-	err := t.setMask(allSignals)
-	if err == nil {
-		err = run()
-	}
-	if err != nil || t.Process.made {
-		return err
-	}
-	return t.putBack()
+	return t.setMask(allSignals)
 }
 
 // putBack gives the thread the signal mask and registers that it is to go on with.

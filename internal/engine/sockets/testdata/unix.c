@@ -195,11 +195,48 @@ static void empty_datagram(void) {
 	hold();
 	CHECK(got(s[1], "a") && got(s[1], "") && got(s[1], "b"));
 	hold();
+	put(s[0], "c"), put(s[0], "d");
+	hold();
+	CHECK(got(s[1], "c") && got(s[1], "d"));
+}
+
+// The same, in a socket that is nowhere but in flight.
+static void empty_in_flight(void) {
+	int s[2], via[2];
+	pair(SOCK_SEQPACKET, s), pair(SOCK_STREAM, via);
+	put(s[0], "a"), put(s[0], ""), put(s[0], "b"), put_fd(via[0], "x", s[1]);
+	close(s[1]);
+	hold();
+	s[1] = got_fd(via[1], "x");
+	CHECK(got(s[1], "a") && got(s[1], "") && got(s[1], "b"));
+	hold();
+	hold();
+}
+
+static void own_peeks(void) {
+	int s[2];
+	char c;
+	pair(SOCK_DGRAM, s);
+	put(s[0], "a"), put(s[0], ""), set(s[1], SOL_SOCKET, SO_PEEK_OFF, 1);
+	CHECK(recv(s[1], &c, 1, MSG_PEEK) == 0);
+	hold();
+	CHECK(got(s[1], "a") && got(s[1], ""));
+	hold();
+}
+
+static void last_rights(void) {
+	int s[2];
+	pair(SOCK_SEQPACKET, s);
+	put(s[0], "a"), put_fd(s[0], "", 0), close(s[0]);
+	hold();
+	CHECK(got(s[1], "a") && got_fd(s[1], "") > 0);
+	hold();
 }
 
 int main(int argc, char **argv) {
 	CHECK(!chdir("/tmp"));
 	SCENE(full_stream) SCENE(boundaries) SCENE(peek_offset) SCENE(names) SCENE(accept_queue)
 	SCENE(senders) SCENE(credentials) SCENE(in_flight) SCENE(closed_peers) SCENE(unaccepted_bytes) SCENE(empty_datagram)
+	SCENE(empty_in_flight) SCENE(own_peeks) SCENE(last_rights)
 	return 2;
 }

@@ -1,0 +1,127 @@
+package tracee
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+// shieldTime is how long shielded threads stay still after their tracer's death.
+var shieldTime = time.Second
+
+// shieldCodeSize is the room for one thread's code. The last page of the scratch stays unused.
+const shieldCodeSize = 256
+
+// A shield is a group's count of the calls of Shield that are in progress.
+type shield struct {
+	mu    sync.Mutex
+	users int
+	lower func() error
+	err   error // of raising it
+}
+
+// Shield runs f, during which the death of the tracer would leave every thread of the
+// group asleep for another second. That lets a process which outlives the caller put back
+// what f has it change for a moment.
+//
+// Calls in the group's processes wait until f returns, so f must make none. Shields may
+// overlap and nest.
+func (p *Process) Shield(f func() error) (err error) {
+	s := &p.group.shield
+	s.mu.Lock()
+	if s.users == 0 {
+		s.lower, s.err = p.group.raiseShield()
+	}
+	s.users, err = s.users+1, s.err
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.users--; s.users == 0 {
+			err = errors.Join(err, s.lower())
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	return f()
+}
+
+// raiseShield occupies every tracer, and points its threads at code that sleeps.
+// Call lower after an error too.
+func (g *Group) raiseShield() (lower func() error, err error) {
+	var occupied sync.WaitGroup
+	occupied.Add(len(g.tracers))
+	raised, lowered, done := make(chan error, len(g.tracers)), make(chan error, len(g.tracers)), make(chan struct{})
+	var mu sync.Mutex
+	used := map[*space]uint64{}
+	place := func(t *Thread) (uint64, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		s := t.Process.space
+		if used[s] += shieldCodeSize; used[s] > scratchSize-page.Size {
+			return 0, Unsupported("unread messages beside over %d threads of one process", used[s]/shieldCodeSize-1)
+		}
+		return s.scratch + used[s] - shieldCodeSize, nil
+	}
+	select {
+	case <-g.tracers[0].done:
+		return func() error { return nil }, errReleased
+	default:
+	}
+	for _, tr := range g.tracers {
+		tr.start(func() (err error) {
+			var threads, diverted []*Thread
+			for _, t := range tr.threads {
+				if t.Process != nil && !t.Process.made && t.state == stopped && err == nil {
+					threads, err = append(threads, t), t.mapScratch()
+				}
+			}
+			occupied.Done()
+			occupied.Wait() // Now no batch uses any part of the scratch memory.
+			for _, t := range threads {
+				var addr uint64
+				if err == nil {
+					addr, err = place(t)
+				}
+				if err == nil {
+					diverted, err = append(diverted, t), t.pointAtSleep(addr)
+				}
+			}
+			raised <- err
+			<-done
+			err = nil
+			for _, t := range diverted {
+				if !t.lost {
+					err = errors.Join(err, t.putBack())
+				}
+			}
+			return err
+		}, lowered)
+	}
+	gather := func(results chan error) (err error) {
+		for range g.tracers {
+			err = errors.Join(err, <-results)
+		}
+		if err != nil {
+			return fmt.Errorf("shield the threads: %w", err)
+		}
+		return nil
+	}
+	return func() error { close(done); return gather(lowered) }, gather(raised)
+}
+
+// pointAtSleep writes code at addr that sleeps and goes back to the program. Unlike
+// nanosleep, ppoll leaves alone what the kernel keeps to restart an interrupted call.
+func (t *Thread) pointAtSleep(addr uint64) error {
+	p := program{base: addr, text: Words(uint64(shieldTime/time.Second), uint64(shieldTime%time.Second))}
+	entry := p.here()
+	p.syscall(unix.SYS_PPOLL, 0, 0, addr, 0, 8)
+	p.epilogue(t.Regs, t.Mask)
+	return t.pointAt(&p, entry)
+}
