@@ -5,7 +5,7 @@
 // and nothing is written to the program's own memory. That code lies in the unused
 // tail of the vDSO, or in a scratch mapping that lasts until the release.
 //
-// A stop does not show in the results of system calls: see restart.go and transfer.go.
+// A stop does not show in the results of system calls: see restart.go, transfer.go and order.go.
 //
 // The kernel takes ptrace requests only from the thread that attached. A [Group]
 // therefore spreads its threads over a few tracer threads, which end with it.
@@ -23,12 +23,17 @@ import (
 // ErrBusy marks a passing obstacle: the same request may succeed a moment later.
 var ErrBusy = errors.New("the actor is busy")
 
+// ErrSlow marks a stop that ran past its limit. It wraps [ErrBusy].
+var ErrSlow = fmt.Errorf("%w", ErrBusy)
+
 // errGone is the error for a thread that was killed while it was held.
 var errGone = fmt.Errorf("thread was killed: %w", ErrBusy)
 
 // An UnsupportedError names state that cannot be saved.
 type UnsupportedError struct {
 	What string
+	// Brief says that such state often lasts for only a moment.
+	Brief bool
 }
 
 func (e *UnsupportedError) Error() string { return "cannot save " + e.What }

@@ -34,17 +34,20 @@ func (n nap) length(s Status) time.Duration {
 	return max(length-length/1000, 0) // The two clocks may be tuned differently.
 }
 
-// observeNaps finds those of the running threads that sleep with a timeout. It moves the
-// calling thread, which must be locked, over their processors.
-func observeNaps(tids []int) map[int]nap {
+// observeNaps finds those of the running threads that sleep with a timeout, or in an
+// exec. It moves the calling thread, which must be locked, over their processors.
+func observeNaps(tids []int) (naps map[int]nap, executing []int) {
 	type sighting struct {
 		tid, switches int
 		lastRan       time.Duration
 	}
 	byCPU := map[int][]sighting{}
-	naps := map[int]nap{}
+	naps = map[int]nap{}
 	for _, tid := range tids {
 		nr, args, ok := sleepingCall(tid)
+		if isExec(nr) {
+			executing = append(executing, tid)
+		}
 		if ok && nr == unix.SYS_RESTART_SYSCALL {
 			naps[tid] = identifyRestart(tid, args[0])
 		}
@@ -58,7 +61,7 @@ func observeNaps(tids []int) map[int]nap {
 	}
 	var anywhere unix.CPUSet
 	if len(byCPU) == 0 || unix.SchedGetaffinity(0, &anywhere) != nil {
-		return naps
+		return naps, executing
 	}
 	defer func() { _ = unix.SchedSetaffinity(0, &anywhere) }()
 	for cpu, sightings := range byCPU {
@@ -72,8 +75,10 @@ func observeNaps(tids []int) map[int]nap {
 			naps[s.tid] = nap{began: now - max(clock-s.lastRan, 0), switches: s.switches}
 		}
 	}
-	return naps
+	return naps, executing
 }
+
+func isExec(nr uint32) bool { return nr == unix.SYS_EXECVE || nr == unix.SYS_EXECVEAT }
 
 // sleepingCall returns the call that the thread sleeps in, and its first arguments.
 func sleepingCall(tid int) (nr uint32, arg [4]uint64, ok bool) {

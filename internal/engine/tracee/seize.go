@@ -3,6 +3,7 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -10,22 +11,36 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// seize attaches to those of tids that are alive and not yet held, and then chases the
-// threads of the processes in pids. Before the pause has begun, they all run on.
-func (s *stopper) seize(tids, pids []int) error {
-	first := s.next
-	s.next += len(tids) + len(pids)
-	return s.onTracers(func(tr *tracer) (err error) {
-		for i, id := range slices.Concat(tids, pids) {
-			switch {
-			case (first+i)%len(s.tracers) != tr.index || err != nil:
-			case i < len(tids):
-				_, err = s.seizeOne(tr, id)
-			default:
-				err = s.chase(tr, id)
+// seize interrupts those of tids that are alive and not yet held, and then chases the
+// threads of the processes in pids. With descend, it takes new children along.
+func (s *stopper) seize(tids, pids []int, descend bool) error {
+	s.round++
+	waves := byWave(tids, func(tid int) int { return waveAt(s.depths[tid]) })
+	for _, wave := range slices.Backward(waves) {
+		if err := s.spread(wave, func(tr *tracer, tid int) error {
+			_, err := s.seizeOne(tr, tid, descend)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return s.spread(pids, s.chase)
+}
+
+// spread shares out ids among the tracers, which call f for each.
+func (s *stopper) spread(list []int, f func(*tracer, int) error) error {
+	shares := map[*tracer][]int{}
+	for _, id := range list {
+		tr := s.tracers[s.next%len(s.tracers)]
+		shares[tr], s.next = append(shares[tr], id), s.next+1
+	}
+	return onEach(slices.Collect(maps.Keys(shares)), func(tr *tracer) error {
+		for _, id := range shares[tr] {
+			if err := f(tr, id); err != nil {
+				return err
 			}
 		}
-		return err
+		return nil
 	}, func() {
 		// Seizing waits for an exec, which waits for its killed siblings to be reaped.
 		s.threadsMu.Lock()
@@ -37,21 +52,31 @@ func (s *stopper) seize(tids, pids []int) error {
 	})
 }
 
-// seizeOne has tr attach to a thread, and reports whether that thread was new.
-func (s *stopper) seizeOne(tr *tracer, tid int) (bool, error) {
+// seizeOne has tr attach to a thread and interrupt it, and reports whether that thread was new.
+func (s *stopper) seizeOne(tr *tracer, tid int, descend bool) (bool, error) {
 	s.threadsMu.Lock()
 	t := s.threads[tid]
-	if t != nil && (t.state != ended || t.round == s.next) {
+	if t != nil && (t.state != ended || t.round == s.round) {
 		s.threadsMu.Unlock()
 		return false, nil
 	}
-	t = &Thread{Tid: tid, tracer: tr, state: ended, round: s.next}
+	t = &Thread{Tid: tid, tracer: tr, state: ended, round: s.round}
 	s.threads[tid] = t
 	s.threadsMu.Unlock()
 	// On a busy host, an id that was listed a moment ago may be a stranger's by now.
 	// Seizing pins it, and does not disturb the thread.
 	if pidNamespace(tid) != s.namespace {
 		return true, nil
+	}
+	if descend {
+		children, _ := Children(tid) // A thread that has gone has none.
+		for _, child := range children {
+			if _, listed := s.depths[child]; !listed {
+				if _, err := s.seizeOne(tr, child, true); err != nil {
+					return true, err
+				}
+			}
+		}
 	}
 	if err := ptrace(unix.PTRACE_SEIZE, tid, 0, baseOptions); err != nil {
 		return true, s.explainRefusal(tid, err)
@@ -60,9 +85,7 @@ func (s *stopper) seizeOne(tr *tracer, tid int) (bool, error) {
 		tr.threads = append(tr.threads, &Thread{Tid: tid, tracer: tr, state: undead}) // The tracer's end frees it.
 		return true, fmt.Errorf("a thread's id was reused: %w", ErrBusy)
 	}
-	if !s.Began.IsZero() {
-		_ = ptrace(unix.PTRACE_INTERRUPT, tid, 0, 0) // The poll notices one that is gone.
-	}
+	_ = ptrace(unix.PTRACE_INTERRUPT, tid, 0, 0) // The poll notices one that is gone.
 	s.threadsMu.Lock()
 	t.state = running
 	s.threadsMu.Unlock()
@@ -73,10 +96,10 @@ func (s *stopper) seizeOne(tr *tracer, tid int) (bool, error) {
 // chase seizes a process's threads, the newest first, until no more appear. A thread
 // that starts another and exits lives for less time than a survey takes.
 func (s *stopper) chase(tr *tracer, pid int) error {
-	for began, again := time.Now(), true; again && time.Since(began) < s.options.Limit; {
+	for again := true; again && time.Since(s.Began) < s.options.Limit; {
 		again = false
 		for _, tid := range slices.Backward(listThreads(pid)) {
-			fresh, err := s.seizeOne(tr, tid)
+			fresh, err := s.seizeOne(tr, tid, false)
 			if err != nil {
 				return err
 			}
@@ -106,15 +129,18 @@ func (s *stopper) explainRefusal(tid int, refusal error) error {
 	if pidNamespace(status.TracerPid) != s.namespace {
 		return fmt.Errorf("pid %d is traced from the host, by pid %d there: %w", status.NSTid, status.TracerPid, ErrBusy)
 	}
-	return Unsupported("pid %d, which a debugger is tracing", status.NSTid)
+	return &UnsupportedError{What: fmt.Sprintf("pid %d, which a debugger is tracing", status.NSTid), Brief: true}
 }
 
-// gather interrupts the tracer's running threads and waits a round for them to stop.
+// gather waits a round for the tracer's interrupted threads to stop.
 func (tr *tracer) gather() error {
 	var waiting []*Thread
 	for _, t := range tr.threads {
 		if t.state == running {
-			_ = ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0) // The poll notices one that is gone.
+			if t.waited { // An exec or a signal's delivery may have used up the interrupt.
+				_ = ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0) // The poll notices one that is gone.
+			}
+			t.waited = true
 			waiting = append(waiting, t)
 		}
 	}
@@ -141,7 +167,7 @@ func (t *Thread) catch() error {
 	if t.getRegs(&t.Regs) != nil {
 		return nil // It was killed just now, and the next poll reaps it.
 	}
-	if t.jobStop == 0 && undoInterruption(&t.Regs) && t.setRegs(&t.Regs) != nil {
+	if (t.jobStop == 0 && undoInterruption(&t.Regs) || undoRefusal(&t.Regs)) && t.setRegs(&t.Regs) != nil {
 		return nil
 	}
 	if sig := e.signal(); sig != 0 {

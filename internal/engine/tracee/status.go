@@ -169,21 +169,25 @@ func listThreads(pid int) []int {
 // Walk lists the processes and threads of a running tree, root first. It may miss some
 // and name some that have gone.
 func Walk(root int) (pids, tids []int) {
-	seen := map[int]bool{root: true}
-	pids = []int{root}
+	pids, tids, _ = walk(root)
+	return pids, tids
+}
+
+// walk also returns how many ancestors each thread's process has.
+func walk(root int) (pids, tids []int, depths map[int]int) {
+	pids, depths = []int{root}, map[int]int{root: 0}
 	for i := 0; i < len(pids); i++ {
 		for _, tid := range listThreads(pids[i]) {
-			tids = append(tids, tid)
+			tids, depths[tid] = append(tids, tid), depths[pids[i]]
 			children, _ := Children(tid) // A thread that has gone has none.
 			for _, child := range children {
-				if !seen[child] {
-					seen[child] = true
-					pids = append(pids, child)
+				if _, seen := depths[child]; !seen {
+					pids, depths[child] = append(pids, child), depths[tid]+1
 				}
 			}
 		}
 	}
-	return pids, tids
+	return pids, tids, depths
 }
 
 // A Resource is something that threads may share.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,7 +16,7 @@ import (
 
 // Options tune a stop.
 type Options struct {
-	// Limit is how long the threads that have stopped wait for one that is blocked in the kernel.
+	// Limit is how long the threads that have stopped wait for the others.
 	Limit time.Duration
 	// ClockOffset is the tree's monotonic clock less the caller's.
 	ClockOffset time.Duration
@@ -32,24 +33,22 @@ const (
 	roundTime = 300 * time.Microsecond
 	// threadsPerTracer is about how many threads make another tracer worth its start.
 	threadsPerTracer = 3
-	// runnableLimit is how long the stopped threads wait for ones that are not blocked.
-	runnableLimit = 2 * time.Second
 	// stragglerLimit bounds the wait for runnable threads after a stop has failed.
 	stragglerLimit = time.Second
 )
 
 // Stop stops root and all its descendants, with none of them in the middle of a fork, an
 // exec or an exit. If it cannot within the limit, it lets go and returns an error that
-// wraps [ErrBusy]. The context also bounds later calls in the group.
+// wraps [ErrSlow]. The context also bounds later calls in the group.
 func Stop(ctx context.Context, root int, o Options) (*Group, error) {
-	_, tids := Walk(root)
-	return stop(ctx, root, tids, o, true)
+	_, tids, depths := walk(root)
+	return stop(ctx, root, tids, depths, o)
 }
 
 // StopThread stops one thread and leaves its siblings and children running. The group
 // has one process with that one thread.
 func StopThread(ctx context.Context, tid int, o Options) (*Group, error) {
-	return stop(ctx, tid, []int{tid}, o, false)
+	return stop(ctx, tid, []int{tid}, nil, o)
 }
 
 // A stopper is the state of one attempt to stop a tree.
@@ -58,24 +57,24 @@ type stopper struct {
 	namespace string     // The tree's pid namespace.
 	threadsMu sync.Mutex // Guards threads and their states while tracers seize.
 	threads   map[int]*Thread
+	depths    map[int]int    // The listed threads' depths in the tree, or nil to stop no others.
+	round     int            // Counts the calls of seize.
 	next      int            // The tracer for the next thread.
 	dead      map[int]Status // The exited leaders that the last survey found.
 }
 
-func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Group, error) {
-	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[int]*Thread{}}
+func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Options) (*Group, error) {
+	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[int]*Thread{}, depths: depths}
 	if s.namespace == "" {
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
 	s.startTracers(min(1+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0)))
-	var naps map[int]nap
-	_ = s.tracers[0].do(func() error { // A new tracer takes every job.
-		naps = observeNaps(tids)
-		return nil
-	})
-	err := s.stopEarly(tids)
+	naps, err := s.observe(tids)
 	if err == nil {
-		err = s.converge(tids, whole)
+		err = s.stopEarly(tids)
+	}
+	if err == nil {
+		err = s.converge(tids, depths != nil)
 	}
 	if err == nil {
 		s.assemble()
@@ -87,6 +86,32 @@ func stop(ctx context.Context, root int, tids []int, o Options, whole bool) (*Gr
 	}
 	s.settled.Store(true)
 	return s.Group, nil
+}
+
+// observe looks at the threads while they run. It waits for those that sleep in an exec,
+// because seizing one would wait too, without a limit and with others stopped.
+func (s *stopper) observe(tids []int) (map[int]nap, error) {
+	found := make([]map[int]nap, len(s.tracers))
+	b := newBackoff()
+	err := s.onTracers(func(tr *tracer) error {
+		share := tids[tr.index*len(tids)/len(s.tracers) : (tr.index+1)*len(tids)/len(s.tracers)]
+		var executing []int
+		found[tr.index], executing = observeNaps(share)
+		for ; len(executing) > 0; b.wait() {
+			if err := s.checkLimit(b.start, executing[0]); err != nil {
+				return err
+			}
+			executing = slices.DeleteFunc(executing, func(tid int) bool {
+				nr, _, _ := sleepingCall(tid)
+				return !isExec(nr)
+			})
+		}
+		return nil
+	}, nil)
+	for _, naps := range found[1:] {
+		maps.Copy(found[0], naps)
+	}
+	return found[0], err
 }
 
 // stopEarly stops all but the late processes, and gives those their grace.
@@ -110,11 +135,11 @@ func (s *stopper) stopEarly(tids []int) error {
 // converge seizes threads until a survey of the stopped ones finds no others.
 func (s *stopper) converge(tids []int, whole bool) error {
 	for pids := []int(nil); ; {
-		if err := s.seize(tids, pids); err != nil {
-			return err
-		}
 		if s.Began.IsZero() {
 			s.Began = time.Now()
+		}
+		if err := s.seize(tids, pids, whole); err != nil {
+			return err
 		}
 		for {
 			if err := s.onTracers((*tracer).gather, nil); err != nil {
@@ -124,7 +149,7 @@ func (s *stopper) converge(tids []int, whole bool) error {
 			if len(late) == 0 {
 				break
 			}
-			if err := s.checkLimit(ids(late)); err != nil {
+			if err := s.checkLimit(s.Began, late[0].Tid); err != nil {
 				return err
 			}
 			if err := s.unblock(late); err != nil {
@@ -141,27 +166,22 @@ func (s *stopper) converge(tids []int, whole bool) error {
 		if tids, pids, err = s.missing(); err != nil || len(tids) == 0 {
 			return err
 		}
-		if err := s.checkLimit(tids); err != nil {
+		if err := s.checkLimit(s.Began, tids[0]); err != nil {
 			return err
 		}
 	}
 }
 
-// checkLimit returns an error if the stop should no longer wait for the given threads.
-// Those that only lack a processor get longer, because another attempt would find none either.
-func (s *stopper) checkLimit(tids []int) error {
-	waited := time.Since(s.Began)
+// checkLimit returns an error if the stop should no longer wait for the thread.
+func (s *stopper) checkLimit(since time.Time, tid int) error {
+	waited := time.Since(since)
 	if err := s.ctx.Err(); err != nil || waited < s.options.Limit {
 		return err
 	}
-	for _, tid := range tids {
-		if status, _ := ReadStatus(tid); status.State == 'D' || waited > runnableLimit {
-			where, _ := ReadFile(procPath(tid, "wchan"))
-			return fmt.Errorf("pid %d (state %c, in %s) did not stop in %v: %w",
-				status.NSTid, cmp.Or(status.State, 'X'), where, waited.Round(time.Millisecond), ErrBusy)
-		}
-	}
-	return nil
+	status, _ := ReadStatus(tid)
+	where, _ := ReadFile(procPath(tid, "wchan"))
+	return fmt.Errorf("pid %d (state %c, in %s) did not stop in %v: %w",
+		status.NSTid, cmp.Or(status.State, 'X'), where, waited.Round(time.Millisecond), ErrSlow)
 }
 
 func ids(threads []*Thread) (tids []int) {
@@ -275,7 +295,7 @@ func (s *stopper) members() map[int][]*Thread {
 
 // assemble fills the group from the last survey.
 func (s *stopper) assemble() {
-	members := s.members()
+	members, depths := s.members(), map[int]int{}
 	for queue := []int{s.threads[s.root].Status.Tgid}; len(queue) > 0; queue = queue[1:] {
 		pid := queue[0]
 		threads := members[pid]
@@ -286,7 +306,10 @@ func (s *stopper) assemble() {
 			continue
 		}
 		for _, t := range threads {
-			t.NSTid = t.Status.NSTid
+			t.NSTid, t.depth = t.Status.NSTid, depths[pid]
+			for _, child := range t.Children {
+				depths[child] = t.depth + 1
+			}
 			queue = append(queue, t.Children...)
 		}
 		s.Procs = append(s.Procs, newProcess(s.Group, pid, threads, newSpace(threads[0].Tid)))

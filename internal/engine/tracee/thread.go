@@ -28,8 +28,10 @@ type Thread struct {
 	tracer   *tracer
 	state    threadState
 	round    int         // Tells the round of the stop in which it was seized.
+	depth    int         // How many ancestors its process has in the tree.
 	caughtAt uint64      // Its instruction pointer when it stopped.
 	jobStop  unix.Signal // The signal of the job control stop that it last reported.
+	waited   bool        // The stop has waited a round for it.
 	jobMoved bool        // That has changed since the tree stopped.
 	unseen   bool        // It is in restart_syscall, and was not seen asleep there.
 	cloned   int         // The host's id of its latest clone.

@@ -1,0 +1,76 @@
+package tracee
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A thread has only one tracer, so a program's own attach fails if its target is held while
+// the caller still runs. The usual caller is a new child of its target, as in a sanitizer's
+// leak check. So children stop before their parents and go on after them, in waves, and a
+// call that is caught as it returns the refusal is made again.
+
+// waveAt returns the wave for a depth in the tree. Nothing attaches to an actor's init, so
+// the root needs no wave of its own.
+func waveAt(depth int) int { return max(depth, 1) }
+
+// byWave groups items by their wave, the lowest first.
+func byWave[T any](items []T, wave func(T) int) (waves [][]T) {
+	groups := map[int][]T{}
+	for _, item := range items {
+		groups[wave(item)] = append(groups[wave(item)], item)
+	}
+	for _, n := range slices.Sorted(maps.Keys(groups)) {
+		waves = append(waves, groups[n])
+	}
+	return waves
+}
+
+// attaching reports whether regs are those of a call that makes a thread a tracee.
+func attaching(regs *unix.PtraceRegs) bool {
+	nr, _ := splitCall(regs)
+	return nr == unix.SYS_PTRACE && (regs.Rdi == unix.PTRACE_TRACEME || regs.Rdi == unix.PTRACE_ATTACH || regs.Rdi == unix.PTRACE_SEIZE)
+}
+
+// undoRefusal makes an attach that has just been refused restart. A refusal that had
+// another cause simply comes again. It reports whether it changed regs.
+func undoRefusal(regs *unix.PtraceRegs) bool {
+	if !attaching(regs) || int64(regs.Rax) != -int64(unix.EPERM) {
+		return false
+	}
+	regs.Rax = restartAlways
+	return true
+}
+
+// detachAll lets go of the programs' threads, wave by wave.
+func (g *Group) detachAll() (err error) {
+	var all []*Thread
+	for _, p := range g.Procs {
+		all = append(all, p.Threads...)
+	}
+	for _, wave := range byWave(all, func(t *Thread) int {
+		if attaching(&t.Regs) {
+			return math.MaxInt
+		}
+		return waveAt(t.depth)
+	}) {
+		shares := map[*tracer][]*Thread{}
+		for _, t := range wave {
+			shares[t.tracer] = append(shares[t.tracer], t)
+		}
+		err = cmp.Or(err, onEach(slices.Collect(maps.Keys(shares)), func(tr *tracer) (err error) {
+			for _, t := range shares[tr] {
+				if t.state == stopped && !t.lost {
+					err = errors.Join(err, unlessGone(t.detach()))
+				}
+			}
+			return err
+		}, nil))
+	}
+	return err
+}
