@@ -36,7 +36,8 @@ func Probe(ctx context.Context, s Store) error {
 	if err := refused(Condition{ETag: `"00000000000000000000000000000000"`}); err != nil {
 		return err
 	}
-	stale, err := put("first", Condition{})
+	// Conditional, so that an attempt that timed out cannot land later and make the stale tag valid again.
+	stale, err := put("first", Condition{Absent: true})
 	if err == nil {
 		_, err = put("second", Condition{ETag: stale})
 	}

@@ -131,7 +131,11 @@ func calling(body func(ctx context.Context, c *client.Client, args []string) err
 			return err
 		}
 		defer c.Close()
-		return body(cmd.Context(), c, args)
+		ctx := cmd.Context()
+		if err = body(ctx, c, args); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+			return errors.New("interrupted; a step that had begun may still finish: see 'stet ls'")
+		}
+		return err
 	}
 }
 

@@ -72,7 +72,8 @@ func TestTheLeaderPassesOnMetricsAndListsTheirSources(t *testing.T) {
 	}
 	refused(t, errOf(c.Metrics(c.ctx, "w2")), connect.CodeNotFound, "no node is named")
 	req := must(http.NewRequestWithContext(c.ctx, http.MethodGet, "https://"+c.controllers[0]+"/nodes", nil))(t)
-	res := must(c.as(pki.Monitor, "m", pki.Controller).Do(req))(t)
+	res, err := c.as(pki.Monitor, "m", pki.Controller).Do(req)
+	check(t, err)
 	defer res.Body.Close()
 	contains(t, string(must(io.ReadAll(res.Body))(t)), `{"targets":["`+c.address(1, 7306)+`"],"labels":{"node":"g","role":"gateway"}}`)
 }

@@ -159,13 +159,20 @@ func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pa
 	switch err = t.checkRunnable(); {
 	case err != nil:
 	case p.whole:
-		p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
+		// A group that cannot be read is ending, which the stop reports.
+		pids, _ := t.config.Sandbox.Cgroup().Procs()
+		if err = checkCrowd(len(pids)); err == nil {
+			p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
+		}
 	default:
 		p.Group, err = tracee.StopThread(ctx, tid, options)
 	}
 	if err != nil {
 		p.unlock()
 		return nil, err
+	}
+	if err := checkCrowd(len(p.Procs)); err != nil { // It may have grown during the stop.
+		return nil, errors.Join(err, p.end(false))
 	}
 	return p, nil
 }

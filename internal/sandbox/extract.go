@@ -62,7 +62,9 @@ func extract(ctx context.Context, r *tar.Reader, top *os.File) error {
 		case tar.TypeDir:
 			dirs = append(dirs, h)
 		default:
-			if err := extractEntry(h, r, top); err != nil {
+			if err := extractEntry(h, r, top); errors.Is(err, unix.ENOSPC) {
+				return fmt.Errorf("extract %q: %w: give the actor a larger disk", h.Name, err)
+			} else if err != nil {
 				return fmt.Errorf("extract %q: %w", h.Name, err)
 			}
 		}

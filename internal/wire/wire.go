@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/page"
 	"github.com/stet-run/stet/internal/tape"
 )
 
@@ -18,12 +19,23 @@ var streamNames = map[tape.Stream]string{tape.Stdout: "stdout", tape.Stderr: "st
 // A failover takes a tape back to its last cut, and new records then reuse
 // offsets that the reader has passed. Their times tell them apart.
 func Records(space string, after *v1.Cursor, send func(*v1.Record) error) func(tape.Record) error {
+	next := after.GetOffset()
 	return func(r tape.Record) error {
 		nanos := r.Time.UnixNano()
 		if after != nil && r.Offset < after.Offset && nanos <= after.UnixNanos {
 			return nil
 		}
-		after = nil
+		// Records follow one another, apart from the unused end of a page.
+		skipped := int64(page.Floor(uint64(r.Offset))) - int64(page.Ceil(uint64(next)))
+		if after, next = nil, r.Next; skipped > 0 && space == tape.LogSpace {
+			mark := &v1.Record{
+				Time: timestamppb.New(r.Time), Stream: streamNames[tape.System], Cursor: &v1.Cursor{Offset: r.Offset, UnixNanos: nanos},
+				Data: fmt.Appendf(nil, "skipped about %d bytes of output that are no longer kept\n", skipped),
+			}
+			if err := send(mark); err != nil {
+				return err
+			}
+		}
 		record := &v1.Record{
 			Time: timestamppb.New(r.Time), Stream: streamNames[r.Stream], Data: r.Data,
 			Cursor: &v1.Cursor{Offset: r.Next, UnixNanos: nanos},

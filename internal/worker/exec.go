@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -107,6 +108,9 @@ func (r *running) session(start *v1.ExecStart) (*session, error) {
 	cmd := engine.Command{Args: start.Args, Env: start.Env, Dir: start.Dir, Stdin: start.Stdin, TTY: start.Terminal != nil}
 	cmd.Rows, cmd.Cols = size(start.Terminal)
 	in, err := r.Exec(r.ctx, start.Session, cmd)
+	if errors.Is(err, unix.EAGAIN) {
+		err = fmt.Errorf("%w: the actor may have reached its limit of %d processes and threads", err, spec.MaxTasks)
+	}
 	if err != nil {
 		return nil, r.explain(connect.CodeInvalidArgument, err)
 	}
