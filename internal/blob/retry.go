@@ -24,16 +24,29 @@ func definite(err error) bool {
 // answer, ctx ends, or a few attempts have failed. A conditional write that it
 // repeats can return [ErrPrecondition] because an earlier attempt landed.
 func Retry(ctx context.Context, size int, call func(context.Context) error) error {
-	limit := attemptTime + time.Duration(size)*time.Second/slowestRate
-	wait := 10 * time.Millisecond
-	for attempt := 1; ; attempt++ {
-		attemptCtx, cancel := context.WithTimeout(ctx, limit)
-		err := call(attemptCtx)
-		if attemptCtx.Err() != nil && attempt < 4 {
-			limit *= 2
+	return retry(ctx, func(scale time.Duration) (bool, error) {
+		return attempt(ctx, scale*(attemptTime+transferTime(size)), call)
+	})
+}
+
+func transferTime(size int) time.Duration { return time.Duration(size) * time.Second / slowestRate }
+
+func attempt(ctx context.Context, limit time.Duration, call func(context.Context) error) (timedOut bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	err := call(ctx)
+	return ctx.Err() != nil, err
+}
+
+// retry repeats try, whose time limit is to be multiplied by scale.
+func retry(ctx context.Context, try func(scale time.Duration) (timedOut bool, _ error)) error {
+	scale, wait := time.Duration(1), 10*time.Millisecond
+	for n := 1; ; n++ {
+		timedOut, err := try(scale)
+		if timedOut && n < 4 {
+			scale *= 2
 		}
-		cancel()
-		if definite(err) || attempt == attempts {
+		if definite(err) || n == attempts || errors.Is(err, ErrOverloaded) {
 			return err
 		}
 		select {

@@ -159,6 +159,12 @@ func (b *bucket) Delete(ctx context.Context, key string) error {
 	})
 }
 
+// slowDown reports whether the store asked for fewer requests.
+func slowDown(err error) bool {
+	api, ok := errors.AsType[smithy.APIError](err)
+	return ok && api.ErrorCode() == "SlowDown"
+}
+
 // classify maps S3's definite answers to this package's errors.
 func classify(err error) error {
 	if api, ok := errors.AsType[smithy.APIError](err); ok {

@@ -26,12 +26,14 @@ type Repo struct {
 	store blob.Store
 	// compressors leaves processors free for the pauses of other actors.
 	compressors *semaphore.Weighted
-	shelf       string // a directory, or empty
+	// Heads and leases pass no gate, so that they never wait behind data.
+	uploads, downloads *blob.Gate
+	shelf              string // a directory, or empty
 }
 
 // NewRepo returns the snapshots in s.
 func NewRepo(s blob.Store) *Repo {
-	return &Repo{store: s, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+	return &Repo{store: s, uploads: &blob.Gate{}, downloads: &blob.Gate{}, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
 }
 
 // NewID returns an identifier that has never been used.
@@ -170,7 +172,7 @@ func insist(ctx context.Context, stalled func(error), step func() error) error {
 
 // put uploads an immutable object.
 func (r *Repo) put(ctx context.Context, key string, data []byte) error {
-	return blob.Retry(ctx, len(data), func(ctx context.Context) error {
+	return r.uploads.Retry(ctx, len(data), func(ctx context.Context) error {
 		_, err := r.store.Put(ctx, key, data, blob.Condition{})
 		return err
 	})
@@ -182,7 +184,7 @@ func (r *Repo) fetch(ctx context.Context, key string, p []byte, off uint64, chec
 	if r.readShelf(key, p, off) && check() == nil {
 		return nil
 	}
-	return blob.Retry(ctx, len(p), func(ctx context.Context) error {
+	return r.downloads.Retry(ctx, len(p), func(ctx context.Context) error {
 		if err := r.store.ReadAt(ctx, key, p, int64(off)); err != nil {
 			return err
 		}

@@ -1,0 +1,109 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A lane admits between these numbers of calls at once.
+	narrowest, widest = 2, 64
+	// largeCall is the size from which a call takes the second lane, where it holds up no small one.
+	largeCall = 1 << 20
+	// stuck is how long calls wait in a lane in which none succeeds.
+	stuck = 45 * time.Second
+)
+
+// ErrOverloaded means that a call was refused without being sent.
+var ErrOverloaded = errors.New("the store is overloaded or down: try again in a minute")
+
+// A Gate keeps the transfers in one direction from swamping a slow store or link, where
+// all would time out and begin again. It lets fewer run at once when they are slow or
+// refused, gives each of those more time, and widens again when they are quick.
+// The zero Gate is ready for use, and goroutines may share it.
+type Gate struct{ lanes [2]lane }
+
+// Retry is like the function [Retry], with each attempt waiting for its turn.
+func (g *Gate) Retry(ctx context.Context, size int, call func(context.Context) error) error {
+	l, asked := &g.lanes[min(size/largeCall, 1)], time.Now()
+	return retry(ctx, func(scale time.Duration) (bool, error) {
+		began, stretch, err := l.enter(ctx, asked)
+		if err != nil {
+			return false, err
+		}
+		transfer := transferTime(size)
+		timedOut, err := attempt(ctx, max(scale, min(stretch, 4))*attemptTime+max(scale, min(stretch, 16))*transfer, call)
+		keep := 1.0
+		if timedOut && ctx.Err() == nil {
+			keep = 1.0 / 8
+		} else if time.Since(began) > (attemptTime+transfer)/2 || slowDown(err) {
+			keep = 1.0 / 2
+		}
+		l.leave(began, keep, definite(err))
+		return timedOut, err
+	})
+}
+
+type lane struct {
+	mu sync.Mutex
+	// closed is by how many calls it is narrower than widest.
+	closed              float64
+	running             int
+	waiting             []chan struct{}
+	narrowed, succeeded time.Time
+}
+
+func (l *lane) width() float64 { return widest - l.closed }
+
+// enter waits for a turn. Stretch is how many times narrower than widest the lane then is.
+func (l *lane) enter(ctx context.Context, asked time.Time) (began time.Time, stretch time.Duration, err error) {
+	turn := make(chan struct{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting = append(l.waiting, turn)
+	l.admitLocked()
+	for slices.Contains(l.waiting, turn) {
+		wait := stuck - min(time.Since(asked), time.Since(l.succeeded))
+		if err = context.Cause(ctx); err == nil && wait <= 0 {
+			err = ErrOverloaded
+		}
+		if err != nil {
+			l.waiting = slices.DeleteFunc(l.waiting, func(c chan struct{}) bool { return c == turn })
+			return began, 0, err
+		}
+		l.mu.Unlock()
+		select {
+		case <-turn:
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+		l.mu.Lock()
+	}
+	return time.Now(), time.Duration(widest / l.width()), nil
+}
+
+// leave ends a turn, and narrows the lane to the share keep of the calls that run.
+func (l *lane) leave(began time.Time, keep float64, succeeded bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case keep < 1 && began.After(l.narrowed): // An earlier call says nothing of the present width.
+		l.closed, l.narrowed = widest-max(min(l.width(), float64(l.running))*keep, narrowest), time.Now()
+	case keep == 1 && succeeded:
+		l.closed = max(l.closed-1/l.width(), 0)
+	}
+	if l.running--; succeeded {
+		l.succeeded = time.Now()
+	}
+	l.admitLocked()
+}
+
+func (l *lane) admitLocked() {
+	for ; len(l.waiting) > 0 && l.running < int(l.width()); l.running++ {
+		close(l.waiting[0])
+		l.waiting = l.waiting[1:]
+	}
+}
