@@ -39,6 +39,9 @@ type fakeHost struct {
 	broken, unsavable atomic.Bool
 	// delivered counts the requests that reached an actor and got no reply.
 	delivered atomic.Int32
+	// slow, while it is locked, holds up all that reads a generation, and reading counts those.
+	slow    sync.RWMutex
+	reading atomic.Int32
 
 	mu        sync.Mutex
 	instances map[string]*fakeInstance
@@ -91,6 +94,7 @@ func (h *fakeHost) Start(ctx context.Context, head snapshot.Head) (worker.Instan
 	if h.broken.Load() {
 		return nil, errors.New("the disk is on fire")
 	}
+	h.read()
 	writer, saved, err := h.repo.NewWriter(ctx, head)
 	if err != nil {
 		return nil, err
@@ -201,7 +205,15 @@ func (in *fakeInstance) Rebind(ctx context.Context, to snapshot.Owner) error {
 	if errors.Is(err, snapshot.ErrFenced) {
 		in.end(err)
 	}
+	in.host.read()
 	return err
+}
+
+func (h *fakeHost) read() {
+	h.reading.Add(1)
+	h.slow.RLock()
+	defer h.slow.RUnlock()
+	h.reading.Add(-1)
 }
 
 // A portServer serves an actor's ports on loopback until ctx ends.

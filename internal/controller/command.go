@@ -59,7 +59,7 @@ func (t *term) commandWorker(ctx context.Context, c sched.Command) sched.Result 
 	var res *connect.Response[v1.Outcome]
 	var err error
 	if c.Kind == sched.Start {
-		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken}))
+		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To}))
 	} else {
 		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
 		res, err = t.worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: stopModes[c.Kind]}))

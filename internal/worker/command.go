@@ -87,6 +87,16 @@ func (w *worker) start(ctx context.Context, req *v1.StartRequest) error {
 		}
 		r.kill() // The head has moved on from it.
 	}
+	// A crowd that shares a slow store would all run out of time together. A move has
+	// its state here already, and its actor is stopped, so it does not queue.
+	if !req.Handed {
+		select {
+		case w.coldStarts <- struct{}{}:
+			defer func() { <-w.coldStarts }()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 	t := w.currentTenure()
 	if t.lease != req.Lease || !t.live() {
 		return errStale

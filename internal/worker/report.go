@@ -33,7 +33,7 @@ type usage struct {
 func (w *worker) reportLocked() *v1.Report {
 	report := &v1.Report{Lease: w.tenure.lease, Version: w.version}
 	for id, r := range w.running {
-		if r.tenure.Load() == w.tenure && r.ctx.Err() == nil {
+		if (r.tenure.Load() == w.tenure || r.claimed.Load() == w.tenure) && r.ctx.Err() == nil {
 			report.Instances = append(report.Instances, &v1.Report_Instance{Id: id, Epoch: r.epoch, MemoryBytes: r.usage.memory, Cpu: float32(r.usage.cpu)})
 		}
 	}

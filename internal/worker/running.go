@@ -36,7 +36,9 @@ type running struct {
 	cleared chan struct{}
 	// tenure is the lease that its head names, or nil until that is one of this process.
 	tenure atomic.Pointer[tenure]
-	usage  usage // Guarded by worker.mu.
+	// claimed is the lease that a recovered instance's head names while it gets ready to commit again.
+	claimed atomic.Pointer[tenure]
+	usage   usage // Guarded by worker.mu.
 	traffic
 
 	// starting orders the calls that may start a session.
@@ -72,7 +74,7 @@ func (w *worker) bind(r *running) {
 		ctx, cancel := context.WithCancel(r.ctx)
 		stop := context.AfterFunc(t.ctx, cancel)
 		for t.lease != "" && r.tenure.Load() != t && ctx.Err() == nil {
-			if err := r.Rebind(ctx, w.owner(t)); err != nil {
+			if err := w.rebind(ctx, r, t); err != nil {
 				slog.Warn("cannot move an actor to the new lease", "actor", r.ID(), "error", err)
 				_ = rpc.Sleep(ctx, 500*time.Millisecond)
 				continue
@@ -84,6 +86,19 @@ func (w *worker) bind(r *running) {
 		stop()
 		cancel()
 	}
+}
+
+// rebind reports a recovered instance as soon as its head names t. Its first Rebind reads a
+// generation, and from a slow store that takes longer than the leader waits for a report.
+func (w *worker) rebind(ctx context.Context, r *running, t *tenure) error {
+	if r.tenure.Load() == nil && r.claimed.Load() != t {
+		// Rebind meets any error again, and acts on it.
+		if _, err := w.repo.Reclaim(ctx, r.ID(), r.epoch, w.owner(t)); err == nil {
+			r.claimed.Store(t)
+			w.changed()
+		}
+	}
+	return r.Rebind(ctx, w.owner(t))
 }
 
 // clear takes an instance out of the table once it is done.

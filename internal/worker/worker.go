@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,9 +67,11 @@ type worker struct {
 	controllers *rpc.Controllers
 	control     stetv1connect.ControlServiceClient
 	// news tells the lease's goroutine that the report has changed.
-	news      chan struct{}
-	memory    atomic.Pointer[memory]
-	storeAway atomic.Bool
+	news chan struct{}
+	// coldStarts holds a value for each start under way that was not handed to this worker.
+	coldStarts chan struct{}
+	memory     atomic.Pointer[memory]
+	storeAway  atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
 	pauses           prometheus.Histogram
@@ -131,7 +134,8 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	w := &worker{
 		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
-		news: make(chan struct{}, 1), tenure: newTenure(""), version: 1, pauses: newPauses(),
+		news: make(chan struct{}, 1), coldStarts: make(chan struct{}, max(8, runtime.GOMAXPROCS(0)/2)),
+		tenure: newTenure(""), version: 1, pauses: newPauses(),
 		running: map[string]*running{}, turns: map[string]*turn{}, spent: map[string]uint64{},
 	}
 	// Gateways hold new requests for the next worker, and those under way may finish.

@@ -432,8 +432,10 @@ type StartRequest struct {
 	// The worker's own lease.
 	Lease string `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The head must still have this token. It names that lease, one that has ended, or none.
-	HeadToken     string `protobuf:"bytes,3,opt,name=head_token,json=headToken,proto3" json:"head_token,omitempty"`
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	HeadToken string `protobuf:"bytes,3,opt,name=head_token,json=headToken,proto3" json:"head_token,omitempty"`
+	Epoch     uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The head names the worker's lease already, as after a move.
+	Handed        bool `protobuf:"varint,5,opt,name=handed,proto3" json:"handed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +496,13 @@ func (x *StartRequest) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *StartRequest) GetHanded() bool {
+	if x != nil {
+		return x.Handed
+	}
+	return false
 }
 
 type StopRequest struct {
@@ -1384,13 +1393,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12\x10\n" +
-	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\"i\n" +
+	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\"\x81\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
 	"\n" +
 	"head_token\x18\x03 \x01(\tR\theadToken\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xd7\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06handed\x18\x05 \x01(\bR\x06handed\"\xd7\x01\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
