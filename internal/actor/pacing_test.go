@@ -3,6 +3,7 @@ package actor
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,27 @@ func TestHotUploadsShareTheBudgetAndNeverDelayAQuietOne(t *testing.T) {
 		if took := time.Since(began).Round(time.Second); took != 29*time.Second {
 			t.Errorf("300 MiB at 10 MiB/s, with a second's burst, took %v", took)
 		}
+	})
+}
+
+func TestAnUploadThatOthersStarveHearsThatItIsExempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u, began := newUplink(1<<20), time.Now()
+		var hurried atomic.Bool
+		var others sync.WaitGroup
+		for range 20 {
+			others.Go(func() {
+				time.Sleep(10 * time.Second)
+				if err := u.throttle(never)(t.Context(), 5<<20); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.AfterFunc(12*time.Second, func() { hurried.Store(true) })
+		if err := u.throttle(hurried.Load)(t.Context(), 100<<20); err != nil || time.Since(began) > 12100*time.Millisecond {
+			t.Errorf("it ended %v after it began: %v", time.Since(began), err)
+		}
+		others.Wait()
 	})
 }
 

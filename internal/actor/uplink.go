@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -14,6 +15,9 @@ import (
 
 // slice is the most that one upload sends before others may go ahead of it.
 const slice = 256 << 10
+
+// lookUp is how often an upload that waits checks whether it still has to.
+const lookUp = 50 * time.Millisecond
 
 // An uplink shares a node's checkpoint bandwidth. The upload that has sent least goes
 // first, so a hot actor never delays a quiet one. Heavy checkpoints take turns, each
@@ -51,13 +55,36 @@ func (u *uplink) throttle(exempt func() bool) snapshot.Throttle {
 			size := min(n, slice)
 			s := &sender{sent: sent.Add(int64(size)), ready: make(chan struct{})}
 			u.queue(s, holding)
-			<-s.ready
-			holding, err = true, u.limiter.WaitN(ctx, size)
+			if holding = u.await(s, func() bool { return exempt() || ctx.Err() != nil }); holding {
+				err = u.limiter.WaitN(ctx, size)
+			} else {
+				err = ctx.Err()
+			}
 		}
 		if holding {
 			u.queue(nil, true)
 		}
 		return err
+	}
+}
+
+// await returns true once s holds the link, or false if it has left the queue because leave said so.
+func (u *uplink) await(s *sender, leave func() bool) bool {
+	for {
+		select {
+		case <-s.ready:
+			return true
+		case <-time.After(lookUp):
+		}
+		if leave() {
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			i := slices.Index(u.waiting, s)
+			if i >= 0 {
+				u.waiting = slices.Delete(u.waiting, i, i+1)
+			}
+			return i < 0
+		}
 	}
 }
 
