@@ -55,7 +55,7 @@ func (in *Instance) run() {
 		case turn <- struct{}{}:
 			release = func() { <-in.host.uplink.turn }
 		case <-due:
-			if in.host.uplink.heavy(routine.size) {
+			if in.host.uplink.heavy(routine.size) && in.stillHeavy() {
 				turn = in.host.uplink.turn
 				continue
 			}
@@ -72,6 +72,13 @@ func (in *Instance) run() {
 		collect.after(in, result.size)
 	}
 	in.end(nil)
+}
+
+// stillHeavy tells a hot actor from one that had a burst. The second must not wait for
+// a turn: it would gather enough changes meanwhile to have to wait again.
+func (in *Instance) stillHeavy() bool {
+	files, err := in.volume.Dirty(in.ctx)
+	return err != nil || in.host.uplink.heavy((files+in.tree.Dirty())/2) // Most data shrinks to half.
 }
 
 // waitingSaves takes all requests that the next cut can answer.

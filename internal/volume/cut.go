@@ -40,6 +40,15 @@ func (v *Volume) CutContext(ctx context.Context) (*Cut, error) {
 	return &Cut{volume: v}, nil
 }
 
+// Dirty flushes, and estimates the bytes that have changed since the last cut.
+func (v *Volume) Dirty(ctx context.Context) (uint64, error) {
+	if err := v.flush(ctx); err != nil {
+		return 0, err
+	}
+	written, err := v.written()
+	return uint64(max(0, written-v.atCut.Load())), err
+}
+
 // flush writes everything that was dirty to the block server.
 func (v *Volume) flush(ctx context.Context) error {
 	return v.await(ctx, v.syncing, func() error {
@@ -61,6 +70,9 @@ func (c *Cut) Change() (page.Change, error) {
 	}
 	if err := ext4Errors(v.state.Loop); err != nil {
 		return page.Change{}, v.fail(err)
+	}
+	if written, err := v.written(); err == nil {
+		v.atCut.Store(written)
 	}
 	l := reply.Layout
 	return page.Change{Space: Space, Written: l.Written, Discarded: l.Discarded, Data: cutData{c, l}}, nil

@@ -63,6 +63,7 @@ type Volume struct {
 	server  *rpc.Client
 	local   atomic.Bool // the server needs its base no more
 	cutOpen atomic.Bool
+	atCut   atomic.Int64 // the bytes that the device had taken at the last cut
 	// Turns for calls on the file system and on the server, which may have been abandoned.
 	syncing, asking chan struct{}
 

@@ -1,0 +1,12 @@
+package memory
+
+// Dirty returns about how many bytes of tracked memory have been written since the last cut.
+func (t *Tracker) Dirty() (n uint64) {
+	t.dropExited()
+	for _, s := range t.spaces {
+		if s.uffd >= 0 {
+			n += s.unprotected(s.registerNew()).Len()
+		}
+	}
+	return n
+}
