@@ -68,6 +68,20 @@ func (s *Script) Run(target Target) ([]int, error) {
 	if err != nil {
 		return nil, err
 	}
+	return judge(notes, results)
+}
+
+// Query returns the script as a query that calls then if it succeeds.
+func (s *Script) Query(then func() error) tracee.Query {
+	return tracee.Query{Calls: s.calls, Then: func(results []tracee.Result) error {
+		if _, err := judge(s.notes, results); err != nil {
+			return err
+		}
+		return then()
+	}}
+}
+
+func judge(notes []note, results []tracee.Result) ([]int, error) {
 	values := make([]int, len(results))
 	for i, r := range results {
 		if notes[i].try != nil {

@@ -57,7 +57,7 @@ func Capture(g *tracee.Group, files *fileref.Table, hostID int) (*State, error) 
 	}
 	sharing := make(chan error, 1)
 	go func() { sharing <- c.checkSharing(g.Procs) }()
-	if err := errors.Join(g.Each(c.thread), <-sharing); err != nil {
+	if err := errors.Join(g.QueryEach(c.thread), <-sharing); err != nil {
 		return nil, err
 	}
 	for _, p := range g.Procs[1:] {
@@ -153,20 +153,20 @@ func readLogin(p *tracee.Process) int {
 	return uid
 }
 
-// thread saves one thread, and with the first one its process, all in one stop.
-func (c *capturer) thread(t *tracee.Thread) error {
+// thread returns the query that saves one thread, and with the first one its process.
+func (c *capturer) thread(t *tracee.Thread) (tracee.Query, error) {
 	var s, more script.Script
 	p := t.Process
 	if t == p.Threads[0] {
 		c.queryReports(&s, p)
 	}
 	if p == c.init {
-		return run(&s, t)
+		return s.Query(func() error { return nil }), nil
 	}
 	saved := c.threads[t]
 	if t == p.Threads[0] {
 		if err := c.queryProcess(&s, p); err != nil {
-			return err
+			return tracee.Query{}, err
 		}
 	}
 	name, word, death := make([]byte, 16), make([]byte, 8), make([]byte, 4)
@@ -181,13 +181,8 @@ func (c *capturer) thread(t *tracee.Thread) error {
 	saved.Credentials.query(&s, &more, t.Status)
 	saved.Mask, saved.NoNewPrivs = t.Mask, t.Status.NoNewPrivs
 
-	if err := saved.Scheduling.query(&s, t, &c.initCPUs); err != nil {
-		return err
-	}
-	if err := run(&s, t); err != nil {
-		return err
-	}
-	return errors.Join(run(&more, t), c.inspect(t, saved), c.directories(t, saved))
+	err := saved.Scheduling.query(&s, t, &c.initCPUs)
+	return s.Query(func() error { return errors.Join(run(&more, t), c.inspect(t, saved), c.directories(t, saved)) }), err
 }
 
 // inspect reads what the kernel tells a tracer about a thread.

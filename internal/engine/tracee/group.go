@@ -80,16 +80,18 @@ func onEach(tracers []*tracer, f func(*tracer) error, idle func()) (first error)
 // error. Calls on the thread that f is given are at their cheapest there. f must not
 // use any other thread.
 func (g *Group) Each(f func(*Thread) error) error {
-	return g.onTracers(func(tr *tracer) error {
-		for _, t := range tr.threads {
-			if t.Process != nil && !t.keep && (t.state != ended || !t.Process.made) {
-				if err := f(t); err != nil {
-					return err
-				}
+	return g.onTracers(func(tr *tracer) error { return tr.each(f) }, nil)
+}
+
+func (tr *tracer) each(f func(*Thread) error) error {
+	for _, t := range tr.threads {
+		if t.Process != nil && !t.keep && (t.state != ended || !t.Process.made) {
+			if err := f(t); err != nil {
+				return err
 			}
 		}
-		return nil
-	}, nil)
+	}
+	return nil
 }
 
 // Check returns an error that wraps [ErrBusy] if a process has been killed since the

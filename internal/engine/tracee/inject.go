@@ -22,6 +22,8 @@ const (
 
 	// callPatience is how long a call may take after the group's context has ended.
 	callPatience = 200 * time.Millisecond
+	// astrayPatience is how long it may take once another has been given up.
+	astrayPatience = 5 * time.Millisecond
 	// callLimit is how long a call may keep a program stopped.
 	callLimit = 10 * time.Second
 )
@@ -100,17 +102,55 @@ func (t *Thread) Run(calls ...Call) error {
 func fitting(calls []Call, room int) int {
 	room -= frameSize
 	for i, c := range calls {
-		if room -= callCodeSize + 8 + bufferSize(c.Args...); room < 0 {
+		if room -= callSize(c); room < 0 {
 			return i
 		}
 	}
 	return len(calls)
 }
 
-// runBatch lays out results, buffers and code at base, runs the code, and appends to done.
+func callSize(c Call) int { return callCodeSize + 8 + bufferSize(c.Args...) }
+
+// runBatch runs calls from memory at base, and appends their results to done.
 func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, error) {
+	b := t.layOut(base, t.tracer.buffer[:0], calls, done)
+	t.tracer.buffer = b.code.text
+	if err := t.divert(&b.code, b.entry, func() error {
+		if err := ptrace(unix.PTRACE_CONT, t.Tid, 0, 0); err != nil {
+			return err
+		}
+		return t.awaitDoorbell()
+	}); err != nil {
+		return nil, err
+	}
+	if _, err := t.Process.ReadAt(b.data, int64(base)); err != nil {
+		return nil, err
+	}
+	return b.results(done), nil
+}
+
+// A batch is calls laid out for one thread: their results, their buffers, and then the code.
+type batch struct {
+	arena
+	code  program // It includes the arena.
+	entry uint64
+	calls int
+}
+
+// results fills the callers' buffers from the arena, and appends the results to done.
+func (b *batch) results(done []Result) []Result {
+	b.copyBack()
+	for i := range b.calls {
+		done = append(done, resultOf(le.Uint64(b.data[8*i:])))
+	}
+	return done
+}
+
+// layOut builds a batch for the address base in the empty buffer buf. done has the results
+// of the calls that came before these.
+func (t *Thread) layOut(base uint64, buf []byte, calls []Call, done []Result) batch {
 	first := len(done)
-	a := arena{base: base, data: append(t.tracer.buffer[:0], make([]byte, 8*len(calls))...)}
+	a := arena{base: base, data: append(buf, make([]byte, 8*len(calls))...)}
 	slot := func(i int) uint64 { return base + 8*uint64(i) }
 	values := make([][6]uint64, len(calls))
 	for i, c := range calls {
@@ -146,23 +186,13 @@ func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, e
 	p.syscall(unix.SYS_RT_TGSIGQUEUEINFO, uint64(t.Process.NSPid), uint64(t.NSTid), uint64(doorbell), bellAddr)
 	p.syscall(unix.SYS_RT_SIGPROCMASK, sigSetMask, maskAddr, 0, 8)
 	p.epilogue(t.Regs, t.Mask)
-	t.tracer.buffer = p.text
-
-	if err := t.divert(&p, entry, t.awaitDoorbell); err != nil {
-		return nil, err
-	}
-	if _, err := t.Process.ReadAt(a.data, int64(base)); err != nil {
-		return nil, err
-	}
-	a.copyBack()
-	for i := range calls {
-		done = append(done, resultOf(le.Uint64(a.data[8*i:])))
-	}
-	return done, nil
+	a.data = p.text[:len(a.data)]
+	return batch{a, p, entry, len(calls)}
 }
 
+// awaitDoorbell waits for the end of the batch that the thread is running.
 func (t *Thread) awaitDoorbell() error {
-	if _, err := t.advance(unix.PTRACE_CONT, 0, func(e event) bool { return e.signal() == doorbell }); err != nil {
+	if _, err := t.follow(unix.PTRACE_CONT, func(e event) bool { return e.signal() == doorbell }); err != nil {
 		return err
 	}
 	var info Siginfo
@@ -260,12 +290,21 @@ func (t *Thread) divert(p *program, entry uint64, run func() error) error {
 
 // pointAt writes the program, and has the thread go on from entry with no signal let in.
 func (t *Thread) pointAt(p *program, entry uint64) error {
-	if t.Process.group.astray.Load() {
-		return fmt.Errorf("an earlier call has not returned: %w", ErrBusy)
-	}
-	if _, err := t.Process.WriteAt(p.text, int64(p.base)); err != nil {
+	if err := t.Process.install(p); err != nil {
 		return err
 	}
+	return t.jumpTo(entry)
+}
+
+func (p *Process) install(code *program) error {
+	if p.group.astray.Load() {
+		return fmt.Errorf("an earlier call has not returned: %w", ErrBusy)
+	}
+	_, err := p.WriteAt(code.text, int64(code.base))
+	return err
+}
+
+func (t *Thread) jumpTo(entry uint64) error {
 	regs := t.Regs
 	regs.Rip, regs.Orig_rax = entry, noSyscall
 	if err := t.setRegs(&regs); err != nil {
@@ -282,18 +321,24 @@ func (t *Thread) putBack() error {
 	return t.setRegs(&t.Regs)
 }
 
-// advance resumes the thread with sig until a stop that is wanted. It passes on the
-// signals that cannot be blocked, and notes clones and changes of job control.
+// advance resumes the thread with sig, and follows it.
 func (t *Thread) advance(request int, sig unix.Signal, wanted func(event) bool) (event, error) {
+	if err := ptrace(request, t.Tid, 0, uintptr(sig)); err != nil {
+		return event{}, err
+	}
+	return t.follow(request, wanted)
+}
+
+// follow keeps a running thread going until a stop that is wanted. It passes on the
+// signals that cannot be blocked, and notes clones and changes of job control.
+func (t *Thread) follow(request int, wanted func(event) bool) (event, error) {
 	for {
-		if err := ptrace(request, t.Tid, 0, uintptr(sig)); err != nil {
-			return event{}, err
-		}
 		e, err := t.await()
 		if err != nil || wanted(e) {
 			return e, err
 		}
-		switch sig = e.signal(); {
+		sig := e.signal()
+		switch {
 		case e.isClone():
 			child, err := unix.PtraceGetEventMsg(t.Tid)
 			if err != nil {
@@ -306,6 +351,9 @@ func (t *Thread) advance(request int, sig unix.Signal, wanted func(event) bool) 
 				return e, err
 			}
 			return e, fmt.Errorf("injected code raised %s", unix.SignalName(sig))
+		}
+		if err := ptrace(request, t.Tid, 0, uintptr(sig)); err != nil {
+			return e, err
 		}
 	}
 }
@@ -325,6 +373,8 @@ func (t *Thread) await() (event, error) {
 			return e, nil
 		case b.elapsed() > callPatience && g.ctx.Err() != nil:
 			err = g.ctx.Err()
+		case b.elapsed() > astrayPatience && g.astray.Load() && !t.Process.made:
+			err = fmt.Errorf("no answer from several threads: %w", ErrBusy)
 		case b.elapsed() > callLimit && !t.Process.made:
 			err = fmt.Errorf("no answer in %v: %w", callLimit, ErrBusy)
 		default:

@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -71,3 +72,14 @@ func robustList(tid int) (head uint64, err error) {
 	_, _, errno := unix.RawSyscall(unix.SYS_GET_ROBUST_LIST, uintptr(tid), uintptr(unsafe.Pointer(&head)), uintptr(unsafe.Pointer(&size)))
 	return head, ptraceError(errno)
 }
+
+// muteStops keeps the kernel from sending this process a SIGCHLD for each stop of a
+// tracee. Nothing waits for those, and each would interrupt one of its threads.
+var muteStops = sync.OnceFunc(func() {
+	const noChildStop = 1
+	var action struct{ handler, flags, restorer, mask uint64 }
+	if _, _, errno := unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGCHLD), 0, uintptr(unsafe.Pointer(&action)), 8, 0, 0); errno == 0 {
+		action.flags |= noChildStop
+		_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGCHLD), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0) // It only saves time.
+	}
+})

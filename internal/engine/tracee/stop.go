@@ -33,6 +33,8 @@ const (
 	roundTime = 300 * time.Microsecond
 	// threadsPerTracer is about how many threads make another tracer worth its start.
 	threadsPerTracer = 3
+	// fewThreads is the most for which a stop looks for new children just before each seize.
+	fewThreads = 128
 	// stragglerLimit bounds the wait for runnable threads after a stop has failed.
 	stragglerLimit = time.Second
 )
@@ -138,7 +140,7 @@ func (s *stopper) converge(tids []int, whole bool) error {
 		if s.Began.IsZero() {
 			s.Began = time.Now()
 		}
-		if err := s.seize(tids, pids, whole); err != nil {
+		if err := s.seize(tids, pids, whole && len(tids) <= fewThreads); err != nil {
 			return err
 		}
 		for {

@@ -36,6 +36,7 @@ type tracer struct {
 }
 
 func (g *Group) startTracers(n int) {
+	muteStops()
 	for i := range n {
 		tr := &tracer{group: g, index: i, jobs: make(chan func()), ready: make(chan struct{}), done: make(chan struct{})}
 		g.tracers = append(g.tracers, tr)
