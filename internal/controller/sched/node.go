@@ -39,6 +39,8 @@ type node struct {
 	left actorSet
 	// shunUntil is set when it fails a command.
 	shunUntil time.Duration
+	// restUntil is when its drain may look for a target again.
+	restUntil time.Duration
 	revokeAt  time.Duration
 	revokes   int
 }
@@ -170,6 +172,8 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 			a.retryAt = 0
 		}
 		s.touchAll(t.running, t.held)
+	} else if n.draining() {
+		s.touchAll(t.running)
 	}
 	return state, t.version
 }

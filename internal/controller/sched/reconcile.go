@@ -11,6 +11,11 @@ const (
 	patience = 10 * time.Second
 	// drainWidth is how many actors leave one node at once.
 	drainWidth = 8
+	// A drain sends a worker one actor at a time for each coresPerArrival. Restores that share
+	// processors lengthen each other's blackouts, and the pauses of the actors that are there.
+	coresPerArrival = 4
+	// drainRest is how long a drain waits after its best target was busy.
+	drainRest = 100 * time.Millisecond
 	// leastLife spaces the restarts of an actor that breaks as soon as it runs.
 	leastLife = 500 * time.Millisecond
 )
@@ -91,13 +96,17 @@ func (s *Scheduler) steer(a *actor) {
 		}
 		a.request.sent, a.request.epoch = true, a.epoch
 		s.handOver(a, to)
-	case n.outgoing < drainWidth:
-		to, err := s.place(a.need())
-		if err != nil {
+	case n.outgoing < drainWidth && s.now >= n.restUntil:
+		switch to, err := s.place(a.need()); {
+		case err != nil:
 			s.stall(a, err.Error())
-			return
+		case to.incoming >= max(1, to.CPUs/coresPerArrival):
+			// Its other actors are looked at again at the node's next handover or renewal.
+			n.restUntil = s.now + drainRest
+			s.timers.Set(a, n.restUntil)
+		default:
+			s.handOver(a, to)
 		}
-		s.handOver(a, to)
 	}
 }
 

@@ -77,3 +77,29 @@ func TestTheNextInLineOutlastsALeaderAndAMajority(t *testing.T) {
 		t.Fatalf("w2, the only worker that is not in line, has %d of 40", len(s.Workers[1].Actors()))
 	}
 }
+
+func TestADrainDoesNotSwampItsTarget(t *testing.T) {
+	s := cluster(1, 10, 400)
+	target := s.AddWorker()
+	target.Memory = 1000 * ActorMemory
+	s.Run(time.Second)
+	s.Do(func(sc *sched.Scheduler) {
+		for _, w := range s.Workers[:10] {
+			sc.Cordon(w.Name, true)
+		}
+	})
+	most := 0
+	for range 3000 {
+		s.Run(10 * time.Millisecond)
+		stopped := 400
+		for _, w := range s.Workers {
+			stopped -= len(w.Actors())
+		}
+		most = max(most, stopped)
+	}
+	checkSettled(t, s, 1)
+	// Its 64 cores allow 16 moves, and as many can begin while those are between their two steps.
+	if most > 32 || len(target.Actors()) != 400 {
+		t.Fatalf("%d actors were stopped at once, and %d of 400 arrived", most, len(target.Actors()))
+	}
+}
