@@ -1,0 +1,147 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/archive"
+	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/workloads"
+)
+
+const (
+	// fleetPrefix starts the name of each agent of a fleet, and its pace follows.
+	fleetPrefix = "fleet-"
+	// fleetWidth is how many calls run at once, except in a storm.
+	fleetWidth = 128
+)
+
+// A Fleet measures a cluster on many machines. It touches no actor that Fill did not make.
+type Fleet struct{ Client *client.Client }
+
+// Fill starts count agents in the mix of [Node] on each worker. Dir holds the compiled C agent, as "agent".
+func (f Fleet) Fill(ctx context.Context, workers []string, count int, size Size, dir string) error {
+	mix, err := Node(workloads.Languages[:1], count, size)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, worker := range workers {
+		group.Go(func() error {
+			var starts errgroup.Group
+			starts.SetLimit(2)
+			for i, m := range mix.Members {
+				m.Load.SleepMs = 100 // A turn of each of 75 agents every 2 ms would take a large machine.
+				spec := &v1.Spec{
+					Name: fmt.Sprint(fleetPrefix, m.Pace, "-", worker, "-", i), Args: []string{"./agent"}, Env: m.Load.Env(),
+					Ports: []uint32{workloads.Port}, Interval: durationpb.New(0),
+				}
+				starts.Go(func() error {
+					_, err := f.Client.Run(ctx, spec, worker, func(w io.Writer) error { return archive.Pack(w, dir, ".", func(string) {}) })
+					return err
+				})
+			}
+			return starts.Wait()
+		})
+	}
+	return group.Wait()
+}
+
+// A fleetAgent is an agent as it was when a measurement began.
+type fleetAgent struct {
+	Agent
+	node  string
+	epoch uint64
+}
+
+// agents returns the agents on the named workers, and the others.
+func (f Fleet) agents(ctx context.Context, workers []string) (on, others []*fleetAgent, _ error) {
+	for actor, err := range f.Client.List(ctx) {
+		if err != nil {
+			return nil, nil, err
+		}
+		rest, ours := strings.CutPrefix(actor.Name, fleetPrefix)
+		if !ours {
+			continue
+		}
+		pace, _, _ := strings.Cut(rest, "-")
+		a := &fleetAgent{Agent{Member{Pace: Pace(pace)}, actor.Name, actor.Urls[workloads.Port], web}, actor.Node, actor.Epoch}
+		if slices.Contains(workers, actor.Node) {
+			on = append(on, a)
+		} else {
+			others = append(others, a)
+		}
+	}
+	if len(on) == 0 {
+		return nil, nil, errors.New("those workers run no agent: fill them first")
+	}
+	return on, others, nil
+}
+
+// each calls do for every item, width at a time, and logs and counts the failures.
+func each[T any](items []T, width int, do func(T) error) error {
+	var group errgroup.Group
+	var mu sync.Mutex
+	var failed []error
+	group.SetLimit(width)
+	for _, item := range items {
+		group.Go(func() error {
+			if err := do(item); err != nil {
+				slog.Error("failed", "error", err)
+				mu.Lock()
+				defer mu.Unlock()
+				failed = append(failed, err)
+			}
+			return nil
+		})
+	}
+	if _ = group.Wait(); len(failed) > 0 {
+		return fmt.Errorf("%d of %d failed, the first with: %w", len(failed), len(items), failed[0])
+	}
+	return nil
+}
+
+// watch samples the checkpoints of agents each second until ctx ends.
+func (f Fleet) watch(ctx context.Context, agents []*fleetAgent, t *tally, label string) {
+	paces, seen := map[string]Pace{}, map[string]uint64{}
+	for _, a := range agents {
+		paces[a.Name] = a.Pace
+	}
+	for sleep(ctx, time.Second) == nil {
+		for actor, err := range f.Client.List(ctx) {
+			if err != nil && ctx.Err() == nil {
+				slog.Warn("a sample is missing", "error", err)
+			}
+			pace, watched := paces[actor.GetName()]
+			if !watched || actor.CheckpointAge == nil {
+				continue
+			}
+			t.add(pace, label+": checkpoint age (s)", actor.CheckpointAge.AsDuration().Seconds())
+			if last, ok := seen[actor.Name]; ok && actor.Usage != nil && actor.Generation != last {
+				t.add(pace, label+": pause (ms)", actor.Usage.LastPause.AsDuration().Seconds()*1e3)
+			}
+			seen[actor.Name] = actor.Generation
+		}
+	}
+}
+
+// during runs work while it watches agents.
+func (f Fleet) during(ctx context.Context, agents []*fleetAgent, t *tally, label string, work func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel()
+	wg.Go(func() { f.watch(ctx, agents, t, label) })
+	return work()
+}
