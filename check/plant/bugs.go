@@ -14,6 +14,11 @@ var Bugs = []Bug{
 		"internal/actor/checkpoint.go", "case result := <-reply:",
 		"case <-time.After(time.Millisecond): return in.Status().Generation + 1, nil\ncase result := <-reply:",
 	}}},
+	{"ack-before-sync", judge.Durable, times(4, "store-restart"), []Edit{
+		{"internal/store/groups/stamp.go", "pebble.Sync", "pebble.NoSync"},
+		{"internal/store/groups/stamp.go", "s.Store(last + 1)", "s.Store(1)"}, // Otherwise its peers refuse its disk.
+		{"internal/store/groups/stamp.go", "last := s.Load()", "var last uint64"},
+	}},
 	{"restore-older", judge.Durable, times(2, "death-after-ack"), []Edit{{
 		"internal/snapshot/lifecycle.go", "epoch = h.Epoch",
 		"epoch = h.Epoch; if n := len(h.Kept); n > 1 { h.Kept = h.Kept[:n-1]; h.Generation = h.Latest().Generation }",

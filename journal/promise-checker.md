@@ -1,0 +1,37 @@
+# An independent checker for the promises
+
+Each package had its own fault tests, written by whoever wrote the package. Nothing held the whole system, under mixed faults, against
+what a client was told. The checker was written from the design and the docs by a model that had not written the system.
+All local figures come from a shared 32-core VM.
+
+## Decisions
+
+| Choice | Why | Only reasoned about |
+|---|---|---|
+| Recorder, judge and fault source are apart, joined by one history | A saved run can be judged again when a rule changes, which happened four times. The same two parts serve other machines. | Assertions inside each story, as in `e2e/` |
+| Every request is a counted write, and the actor notes its count at each new epoch | Says exactly which answered writes each instance inherited, with no clock | Comparing generation numbers alone, which would pass a cut with old content |
+| Every end of an instance needs a cause, and every lost write a fault | One rule covers drains, blips, outages and false failovers | A rule for each story |
+| Datagrams take their epoch from a mapped file inside `sendmsg` | A cut between reading the epoch and sending would make a new instance look old | TCP, whose retransmissions hide a sender that gets no answers |
+| Bugs are planted with `go build -overlay` | The product has no switch that breaks it | Build tags |
+
+## Bugs found
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| One flipped bit in the last record of Pebble's manifest made it drop a whole table, silently, and replay the later log. The node's stamp was current, so its peers vouched for it. | A store node panicked at every start (`missing log entry`), after 31 faults. Had the hole missed the Raft log, it could have served a catalog that lacked objects. | The stamp is a chain of keys, so a hole leaves a trace and the node rejoins as new. `TestFlippedBitLeavesNoHoleInMetadata` fails without it. |
+| A flipped bit in Pebble's `OPTIONS` file barred every start. | The test above. | The file is removed before opening. |
+| A leading controller that was cut off from the workers, but not from its peers, failed nothing over. The store had the same gap. | Two actors were still down after 3 minutes. The story came from reading the code. | The leader yields to a controller that keeps reaching what it does not. Actors were back in 22.4 s at most, in 6 rounds. |
+| The docs said that `checkpoint` always takes a new cut. For a suspended actor it returns the last generation. | Repeated generations during `down`. | The docs. The behaviour is safe. |
+
+## Wrong guesses in the checker
+
+- It took that repeated generation for a violation. It now accepts one only between a suspension and the instance that begins from that very generation.
+- It saw "an outage of the store alone" that began a second after all controllers had been wiped, before they had read the store. Faults now form
+  one storm until a lease has passed or the cluster has been seen mended. The limit is in `docs/promises.md`.
+- It caught the first planted `no-epoch-test` under promise 1 only, because no read of the head fell between the takeover and the stale commit.
+  An instance's own origin now counts as such a read. In a second run the stale commit lost its race and never happened, so the bug now also skips the test in `Reclaim`.
+- It excused any failover while one store and one controller were down together. It now needs most of one role to be down.
+- The actor renamed a file that it held open, so the planted torn cut failed the restore by name before the actor could notice it.
+
+## Counts
+
