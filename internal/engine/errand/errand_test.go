@@ -82,3 +82,29 @@ func TestResultsFeedLaterCalls(t *testing.T) {
 		t.Errorf("read %q, %v, of %d queued", buf[:n], err, queued.Get())
 	}
 }
+
+var relay = NewJob("relay", func(suffix string, fds []int) (int, error) {
+	b := make([]byte, 16)
+	n, err := unix.Read(fds[0], b)
+	if err != nil {
+		return 0, err
+	}
+	return unix.Write(fds[1], append(b[:n], suffix...))
+})
+
+// The keeper has its own copies of the descriptors, and needs nothing more from its caller.
+func TestKeeperFinishesWithoutItsCaller(t *testing.T) {
+	in, proceed, errIn := os.Pipe()
+	result, out, errOut := os.Pipe()
+	conn, err := startKeeper()
+	if err := errors.Join(err, errIn, errOut); err != nil {
+		t.Fatal(err)
+	}
+	defer result.Close()
+	err = errors.Join(relay.ask(conn, " after", []int{int(in.Fd()), int(out.Fd())}), conn.Close(), in.Close(), out.Close())
+	_, errWrite := proceed.WriteString("before")
+	got, errRead := io.ReadAll(result)
+	if err := errors.Join(err, errWrite, errRead, proceed.Close()); err != nil || string(got) != "before after" {
+		t.Fatalf("got %q, %v", got, err)
+	}
+}

@@ -1,7 +1,7 @@
 // Package errand makes system calls on an actor's kernel objects from the worker.
 //
 // Some state can be read only by changing an object and changing it back. An
-// Errand does that in a child process, which finishes even if the worker is killed.
+// Errand or a Job does that in another process, which finishes even if the worker is killed.
 package errand
 
 import (

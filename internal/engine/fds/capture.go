@@ -108,8 +108,15 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 		c.state.Tables = append(c.state.Tables, saved)
 	}
 	c.state.Descs = make([]Desc, len(c.descs))
+	var root unix.Stat_t
+	if err := unix.Stat(procs[0].Path("root"), &root); err != nil {
+		return nil, fmt.Errorf("stat the root: %w", err)
+	}
+	c.state.volume, c.state.locked = root.Dev, map[inode]bool{}
 	for i, d := range c.descs {
-		c.state.Descs[i] = d.Desc
+		if c.state.Descs[i] = d.Desc; len(d.Locks) > 0 {
+			c.state.locked[d.inode] = true
+		}
 	}
 	return &c.state, nil
 }

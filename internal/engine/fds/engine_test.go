@@ -78,6 +78,23 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 	enginetest.RunC(t, "testdata/files.c", "refusals")
 }
 
+func TestLockHeldByAMappingIsNotDropped(t *testing.T) {
+	for _, class := range []string{"FLOCK", "OFDLCK"} {
+		t.Run(class, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			out := a.StartC("testdata/mapped_lock.c", class)
+			out.Expect("locked")
+			if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); err == nil || !strings.Contains(err.Error(), class) {
+				t.Fatalf("the cut gave %v", err)
+			}
+			out.Send("\n")
+			out.Expect("free")
+			a.Cut()
+		})
+	}
+}
+
 func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

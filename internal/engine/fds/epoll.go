@@ -39,6 +39,10 @@ func captureEpolls(all []*description) error {
 	return parallel(epolls, 2, func(d *description) error {
 		seen := map[int]int{}
 		d.Epoll = nil
+		inPlace, err := probeEntries(d.slot)
+		if err != nil {
+			return fmt.Errorf("%v: %w", d.slot, err)
+		}
 		for line := range linesOf(d.slot.info.rest, "tfd:") {
 			f := fields{text: "tfd:" + line}
 			in := Interest{FD: int(f.number("tfd:", 10)), Events: uint32(f.number("events:", 16)), Data: f.number("data:", 16)}
@@ -46,7 +50,9 @@ func captureEpolls(all []*description) error {
 			if len(candidates) == 0 {
 				candidates = all // stat and fdinfo can disagree about an inode, as on an overlay
 			}
-			if f.err == nil {
+			if target := inPlace[in.FD]; target != nil {
+				in.Target = target.index
+			} else if f.err == nil {
 				in.Target, f.err = findTarget(d.slot, in.FD, seen[in.FD], candidates)
 			}
 			if f.err != nil {
@@ -59,14 +65,66 @@ func captureEpolls(all []*description) error {
 	})
 }
 
+// probeEntries finds, by their numbers, the eventfds and timerfds that epoll watches
+// under the number that they still have. They share one inode, and each comparison by
+// kcmp walks the whole instance. Adding a file that is there already fails at once.
+func probeEntries(epoll *slot) (map[int]*description, error) {
+	// Below the first, kcmp is quicker. The second fits one stop, which no death cuts short.
+	const fewest, mostAtOnce = 64, 2000
+	entries := map[int]int{}
+	for line := range linesOf(epoll.info.rest, "tfd:") {
+		f := fields{text: "tfd:" + line}
+		entries[int(f.number("tfd:", 10))]++ // The caller reports a bad line.
+	}
+	var suspects []*slot
+	for fd, count := range entries {
+		if s := epoll.table.slotAt(fd); count == 1 && s != nil && (s.desc.Kind == KindEventfd || s.desc.Kind == KindTimerfd) {
+			suspects = append(suspects, s)
+		}
+	}
+	if len(suspects) < fewest {
+		return nil, nil
+	}
+	inPlace, nothing := map[int]*description{}, epollEvent(0, 0)
+	for some := range slices.Chunk(suspects, mostAtOnce) {
+		var calls []tracee.Call
+		for _, s := range some {
+			// The second call undoes the first if that returned 0, and is otherwise invalid.
+			undo := tracee.ResultPlus{Of: tracee.ResultOf(len(calls)), Added: unix.EPOLL_CTL_DEL}
+			calls = append(calls,
+				tracee.NewCall(unix.SYS_EPOLL_CTL, epoll.fd, unix.EPOLL_CTL_ADD, s.fd, nothing),
+				tracee.NewCall(unix.SYS_EPOLL_CTL, epoll.fd, undo, s.fd, nil))
+		}
+		results, err := epoll.table.proc.Batch(calls)
+		if err != nil {
+			return nil, err
+		}
+		for i, s := range some {
+			if errors.Is(results[2*i].Err, unix.EEXIST) {
+				inPlace[s.fd] = s.desc
+			}
+		}
+	}
+	return inPlace, nil
+}
+
+// slotAt returns the table's descriptor with that number, if there are both.
+func (t *table) slotAt(fd int) *slot {
+	if t == nil {
+		return nil
+	}
+	if i, ok := slices.BinarySearchFunc(t.slots, fd, func(s *slot, fd int) int { return cmp.Compare(s.fd, fd) }); ok && t.slots[i].desc != nil {
+		return t.slots[i]
+	}
+	return nil
+}
+
 // findTarget returns the index of the nth description that epoll watches under the
 // number fd. candidates are those of the right inode.
 func findTarget(epoll *slot, fd, nth int, candidates []*description) (int, error) {
 	var likely []*description
-	if t := epoll.table; t != nil {
-		if i, ok := slices.BinarySearchFunc(t.slots, fd, func(s *slot, fd int) int { return cmp.Compare(s.fd, fd) }); ok && t.slots[i].desc != nil {
-			likely = append(likely, t.slots[i].desc)
-		}
+	if s := epoll.table.slotAt(fd); s != nil {
+		likely = append(likely, s.desc)
 	}
 	// The kernel walks the whole instance for each comparison, so avoid them.
 	if len(candidates) == 1 && slices.Equal(likely, candidates) {

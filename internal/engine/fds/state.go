@@ -23,6 +23,10 @@ type State struct {
 	Pipes     []Pipe         `cbor:",omitempty"`
 	Terminals []Terminal     `cbor:",omitempty"`
 	Sockets   *sockets.State `cbor:",omitempty"`
+
+	// For CheckMappedLocks: the volume's device, and the files of descriptions that hold a lock.
+	volume uint64
+	locked map[inode]bool
 }
 
 // A Table is one descriptor table.

@@ -99,7 +99,7 @@ func (c *capture) captureTerminals() error {
 			d.Terminal.Terminal = i
 		}
 		saved, err := c.captureTerminal(t)
-		if errors.Is(err, tty.ErrUnsettled) || errors.Is(err, tty.ErrStarting) {
+		if errors.Is(err, tty.ErrUnsettled) {
 			err = fmt.Errorf("%w: %w", err, tracee.ErrBusy)
 		}
 		if err != nil {
@@ -148,7 +148,7 @@ func (c *capture) captureTerminal(live *liveTerminal) (t Terminal, err error) {
 		return t, err
 	}
 
-	// Opening the slave for the first time, or trying a locked one, would show.
+	// Opening the slave for the first time, or trying a locked one, would show. Peek has a way.
 	pair := tty.Pair{Master: fd, Slave: -1}
 	if t.Used && !t.Locked {
 		pair.Slave, err = tty.OpenSlave(fd)
@@ -165,7 +165,7 @@ func (c *capture) captureTerminal(live *liveTerminal) (t Terminal, err error) {
 	if err != nil {
 		return t, err
 	}
-	if t.Queues, err = pair.Peek(); err != nil {
+	if t.Queues, err = pair.Peek(c.procs[0].Shield); err != nil {
 		return t, err
 	}
 	return t, c.captureControl(&t, fd)

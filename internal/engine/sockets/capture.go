@@ -1,8 +1,10 @@
 package sockets
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -12,7 +14,9 @@ import (
 )
 
 // A Tracker takes one actor's cuts, one at a time. The zero value is ready for use.
-type Tracker struct{}
+type Tracker struct {
+	failingSince time.Time // zero after a success
+}
 
 // A capture is one call of Capture.
 type capture struct {
@@ -46,6 +50,7 @@ type capture struct {
 // function takes over fd, and returns a reference for Restored.Fill.
 func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, passed func(fd int) (ref int, err error)) (*State, error) {
 	if len(socks) == 0 {
+		t.failingSince = time.Time{}
 		return &State{}, nil
 	}
 	c := &capture{
@@ -65,8 +70,10 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 		}
 	}()
 	if err := errand.InNamespace(sb, "net", c.run); err != nil {
+		t.failingSince = cmp.Or(t.failingSince, time.Now())
 		return nil, fmt.Errorf("save sockets: %w", err)
 	}
+	t.failingSince = time.Time{}
 	state := c.state
 	return &state, nil
 }

@@ -54,7 +54,7 @@ func TestScenes(t *testing.T) {
 	for program, scenes := range map[string]string{
 		"unix": "full_stream boundaries peek_offset names accept_queue senders credentials in_flight closed_peers",
 		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port " +
-			"options datagrams multicast netlink",
+			"options datagrams multicast netlink unaccepted_bytes closed_sender",
 	} {
 		for scene := range strings.FieldsSeq(scenes) {
 			t.Run(program+"/"+scene, func(t *testing.T) {
@@ -73,9 +73,7 @@ func TestHiddenBytes(t *testing.T) {
 		{"unix", "unaccepted_bytes", "yet to accept"},
 		{"unix", "own_peeks", "SO_PEEK_OFF"},
 		{"unix", "last_rights", "descriptors in an empty packet"},
-		{"inet", "unaccepted_bytes", "127.0.0.1:7000 has yet to accept"},
-		{"inet", "closed_client", "127.0.0.1:7000 has yet to accept"},
-		{"inet", "closed_sender", "yet to send"},
+		{"inet", "unaccepted_urgent", "urgent byte"},
 	} {
 		t.Run(c.program+"/"+c.scene, func(t *testing.T) {
 			t.Parallel()
@@ -117,14 +115,18 @@ func TestEmptyDatagramIsNotLost(t *testing.T) {
 }
 
 func TestInsideLoadDoesNotStarveCuts(t *testing.T) {
-	t.Parallel()
-	a, out := start(t, "inet", "own_clients")
-	out.Expect("ready")
-	for range 5 {
-		a.Cut()
-		a.Move()
+	for _, scene := range []string{"own_clients", "one_process"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			a, out := start(t, "inet", scene)
+			out.Expect("ready")
+			for range 5 {
+				a.Cut()
+				a.Move()
+			}
+			checkBoth(a, out, nil)
+		})
 	}
-	checkBoth(a, out, nil)
 }
 
 func netNS(t testing.TB, a *enginetest.Actor) *os.File {

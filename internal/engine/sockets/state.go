@@ -4,13 +4,13 @@
 // connection to anything else comes back reset. A restore replays ordinary
 // calls (bind, connect, write, shutdown), so sequence numbers are not kept.
 //
-// A cut takes nothing out of a queue and clears no error. The few reads that
+// A cut leaves every queue as it was and clears no error. The few reads that
 // need an option changed for a moment run in a process of their own, which
 // changes it back even if the worker dies meanwhile, before the actor runs again.
 //
 // Linux shows nobody the bytes in a connection that has not been accepted, nor
-// those that a closed socket has yet to send. While there are any, a cut
-// fails with a *BacklogError.
+// those that a closed socket has yet to send. While there are any, a cut fails
+// with a *BacklogError. If TCP's stay hidden, it brings them out: see tcp_hidden.go.
 package sockets
 
 import "net/netip"
@@ -136,6 +136,8 @@ type TCP struct {
 	Closed bool `cbor:",omitempty"`
 	// Inbound is every byte that was written to this end and has not been read.
 	Inbound []byte `cbor:",omitempty"`
+	// Outbound is every byte that a waiting client has written.
+	Outbound []byte `cbor:",omitempty"`
 	// Delivered is how many of those could be read without waiting.
 	Delivered int `cbor:",omitempty"`
 	// Failed is a pending error.

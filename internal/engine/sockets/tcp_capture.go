@@ -18,6 +18,8 @@ type tcpSocket struct {
 	*TCP
 	fd   int
 	info *unix.TCPInfo
+	// Of a waiting client: its connection is in the accept queue, and it has written bytes.
+	queued, wrote bool
 }
 
 func (t *TCP) tuple() tuple { return tuple{t.Local, t.Remote} }
@@ -57,7 +59,7 @@ func (c *capture) addTCP(fd int, com Common) error {
 	if err != nil {
 		return err
 	}
-	c.tcp = append(c.tcp, &tcpSocket{&TCP{Common: com, Local: t.local, Remote: t.remote}, fd, info})
+	c.tcp = append(c.tcp, &tcpSocket{TCP: &TCP{Common: com, Local: t.local, Remote: t.remote}, fd: fd, info: info})
 	_, err = c.freshOptions(com.kind()) // while this thread is in the namespace
 	return err
 }
@@ -95,7 +97,13 @@ func (c *capture) linkTCP() error {
 	if err := inParallel(todo); err != nil {
 		return err
 	}
-	return c.saveClosedClients(connected)
+	err := c.saveClosedClients(connected)
+	for _, l := range c.listeners {
+		if err == nil {
+			err = c.saveAcceptQueue(l)
+		}
+	}
+	return err
 }
 
 // planTCP returns the function that saves t and its peer, which may be nil.
@@ -204,10 +212,8 @@ func (c *capture) saveSingle(t *tcpSocket) error {
 	case state == closed:
 		return c.saveUnconnected(t)
 	case !outside && (was == synSent || unaccepted) && c.listenerFor(t.Remote) != nil:
-		t.Phase = Waiting
-		if t.info.Bytes_sent > 0 || int(t.info.Notsent_bytes) > count(wroteFIN(state)) {
-			return c.backlog(c.listenerFor(t.Remote).ID, "unread bytes in a connection that %v has yet to accept", t.Remote)
-		}
+		t.Phase, t.queued = Waiting, peer.state == established || peer.state == closeWait
+		t.wrote = t.written() > count(wroteFIN(state) && t.info.Notsent_bytes > 0)
 		return c.saveInside(t)
 	case state == synSent:
 		t.Phase, t.Failed = Refused, true
@@ -216,6 +222,11 @@ func (c *capture) saveSingle(t *tcpSocket) error {
 		t.Phase, t.Failed = Ended, true
 		return nil
 	case !gotFIN(state) && peer.out > 1:
+		if c.starved() {
+			if err := c.makeRoom(t, peer.out); err != nil {
+				return err
+			}
+		}
 		return c.backlog(t.ID, "closed socket at %v has yet to send %d bytes", t.Remote, peer.out-1)
 	}
 	t.Phase = Widowed
@@ -266,7 +277,7 @@ func (c *capture) saveClosedClients(held map[tuple]*tcpSocket) error {
 				continue
 			}
 			held[client] = l // several listeners may share the port
-			if err := c.saveClosedClient(l, e); err != nil {
+			if err := c.saveClosedClient(e); err != nil {
 				return err
 			}
 		}
@@ -274,7 +285,7 @@ func (c *capture) saveClosedClients(held map[tuple]*tcpSocket) error {
 	return nil
 }
 
-func (c *capture) saveClosedClient(l *tcpSocket, queued inetEntry) error {
+func (c *capture) saveClosedClient(queued inetEntry) error {
 	client, err := c.findTCP(queued.reverse())
 	if err != nil || client.foreign() {
 		return err
@@ -283,12 +294,14 @@ func (c *capture) saveClosedClient(l *tcpSocket, queued inetEntry) error {
 	if queued, err = c.findTCP(queued.tuple); err != nil || queued.state == 0 || client.state == synSent {
 		return err
 	}
-	if queued.state != closeWait || queued.in > 1 {
-		return c.backlog(l.ID, "unread bytes in a connection that %v has yet to accept", queued.local)
+	t := &tcpSocket{
+		TCP: &TCP{
+			Common: Common{ID: c.newID(), Family: familyOf(queued.local.Addr()), Type: unix.SOCK_STREAM, Protocol: unix.IPPROTO_TCP},
+			Phase:  Waiting, Closed: true, Local: queued.remote, Remote: queued.local,
+		},
+		fd: -1, info: &unix.TCPInfo{Bytes_sent: uint64(max(queued.in+client.out, 1))},
+		queued: true, wrote: queued.state != closeWait || queued.in > 1,
 	}
-	c.state.TCP = append(c.state.TCP, &TCP{
-		Common: Common{ID: c.newID(), Family: familyOf(queued.local.Addr()), Type: unix.SOCK_STREAM, Protocol: unix.IPPROTO_TCP},
-		Phase:  Waiting, Closed: true, Local: queued.remote, Remote: queued.local,
-	})
+	c.tcp, c.state.TCP = append(c.tcp, t), append(c.state.TCP, t.TCP)
 	return nil
 }

@@ -300,10 +300,13 @@ func (r *Restored) awaitError(t *TCP) error {
 // wait puts a client back in its listener's queue.
 func (r *Restored) wait(t *TCP) error {
 	fd := r.fds[t.ID]
-	if err := startConnect(fd, t.Family, t.Remote); err != nil || !t.ShutWrite && !t.ShutRead && !t.Closed {
+	if err := startConnect(fd, t.Family, t.Remote); err != nil || !t.ShutWrite && !t.ShutRead && !t.Closed && len(t.Outbound) == 0 {
 		return err
 	}
 	err := await(fd, unix.POLLOUT)
+	if err == nil && len(t.Outbound) > 0 {
+		err = errors.Join(setInt(fd, unix.SO_SNDBUFFORCE, roomy), send(fd, nil, t.Outbound, nil))
+	}
 	if t.Closed {
 		unix.Close(fd)
 		delete(r.fds, t.ID)

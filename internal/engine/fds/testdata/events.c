@@ -192,8 +192,13 @@ static void many(void) {
 		control(ep, EPOLL_CTL_ADD, pipes[i][0], EPOLLIN, 1000);
 		if (i % 10 == 0) put(pipes[i][1], name);
 	}
+	// One entry's number now belongs to another eventfd, which is not in the instance.
+	int reused = counts[7];
+	counts[7] = OK(dup(reused));
+	CHECK(dup2(OK(eventfd(0, 0)), reused) == reused);
 	await_cuts();
 	CHECK(ready(ep) == 999 + 50 * 1000);
+	control(ep, EPOLL_CTL_ADD, reused, EPOLLIN, 1);
 	for (int i = 0; i < 1000; i++) {
 		eventfd_t n;
 		sprintf(name, "%d", i);

@@ -1,8 +1,8 @@
 // Package tty reads and refills the bytes that wait in a pseudo-terminal.
 //
-// The kernel has no way to look at them without taking them. [Peek] therefore has a
-// separate process, the keeper, take them and put them back, which it finishes even
-// if its caller is killed. Everything here needs CAP_SYS_ADMIN, and a terminal whose
+// The kernel has no way to look at them without taking them. [Peek] therefore has an
+// [errand.Job] take them and put them back.
+// Everything here needs CAP_SYS_ADMIN, and a terminal whose
 // users are stopped.
 package tty
 
@@ -36,7 +36,7 @@ const (
 	ByCall       // tcflow(TCOOFF)
 )
 
-// A Pair is the two ends of a terminal. Slave is non-blocking, or -1 if it has never been opened.
+// A Pair is the two ends of a terminal. Slave is non-blocking, or -1 if none is open.
 type Pair struct{ Master, Slave int }
 
 const (
@@ -61,15 +61,12 @@ func Poll(fd int, events int16) int16 {
 
 // waiting returns how many bytes a read of fd could give.
 func waiting(fd int) int {
-	if fd < 0 {
-		return 0
-	}
 	Poll(fd, unix.POLLIN) // makes the kernel deliver what was just written
 	n, _ := unix.IoctlGetInt(fd, unix.TIOCINQ)
 	return n
 }
 
-func (p Pair) blocked() bool { return p.Slave >= 0 && Poll(p.Slave, unix.POLLOUT)&unix.POLLOUT == 0 }
+func (p Pair) blocked() bool { return Poll(p.Slave, unix.POLLOUT)&unix.POLLOUT == 0 }
 
 func (p Pair) setModes(t *unix.Termios) error { return unix.IoctlSetTermios(p.Master, unix.TCSETS2, t) }
 
@@ -79,9 +76,7 @@ func (p Pair) takeAndReturn() (q Queues, err error) {
 	if err != nil {
 		return q, err
 	}
-	if p.Slave >= 0 {
-		err = p.takeInput(&q, modes)
-	}
+	err = p.takeInput(&q, modes)
 	if q.Lines == nil && q.Input == nil && waiting(p.Master) == 0 && !p.blocked() {
 		return q, err
 	}
@@ -91,7 +86,7 @@ func (p Pair) takeAndReturn() (q Queues, err error) {
 		err = errors.Join(err, unix.IoctlSetPointerInt(p.Master, unix.TIOCPKT, 0))
 	}
 	err = errors.Join(err, p.takeOutput(&q), p.restart(&q, modes))
-	err = errors.Join(err, p.Fill(q))
+	err = errors.Join(err, p.fill(q))
 	if packet != 0 {
 		err = errors.Join(err, unix.IoctlSetPointerInt(p.Master, unix.TIOCPKT, 1))
 	}
@@ -171,6 +166,10 @@ func plain(modes *unix.Termios) unix.Termios {
 
 // Fill puts q into an empty terminal that has its final modes and is not in packet mode.
 func (p Pair) Fill(q Queues) error {
+	return p.withSlave(func(p Pair) error { return p.fill(q) })
+}
+
+func (p Pair) fill(q Queues) error {
 	modes, err := unix.IoctlGetTermios(p.Master, unix.TCGETS2)
 	if err != nil {
 		return err
@@ -224,7 +223,7 @@ func (p Pair) fillInput(q Queues, canonical bool) error {
 }
 
 // retype queues input for which the line discipline has no room. It may be echoed again.
-// So much passes the test in [Pair.Peek] only in a very long line, or if it has just been written.
+// So much passes the test in [Pair.inspect] only in a very long line, or if it has just been written.
 func retype(master int, text []byte) error {
 	if len(text) == 0 {
 		return nil

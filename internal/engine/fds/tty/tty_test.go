@@ -12,19 +12,23 @@ import (
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/engine/errand"
 )
 
 func TestMain(m *testing.M) {
 	if !reexec.Init() {
 		check(flag.Set("rapid.seed", "1"))
 		p := openPair(func(*unix.Termios) {})
-		for _, err := p.Peek(); errors.Is(err, ErrStarting); _, err = p.Peek() {
+		for _, err := p.Peek(unshielded); errors.Is(err, errand.ErrStarting); _, err = p.Peek(unshielded) {
 			time.Sleep(time.Millisecond)
 		}
 		p.close()
 		os.Exit(m.Run())
 	}
 }
+
+func unshielded(f func() error) error { return f() }
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -96,8 +100,8 @@ func TestPeekChangesNothingAndFillRepeatsIt(t *testing.T) {
 				check(unix.IoctlSetInt(p.Slave, unix.TCXONC, unix.TCOOFF))
 			}
 		}
-		must(peeked.Peek())
-		check(filled.Fill(must(peeked.Peek())))
+		must(peeked.Peek(unshielded))
+		check(filled.Fill(must(peeked.Peek(unshielded))))
 		want := control.observe()
 		for name, p := range map[string]Pair{"peeked": peeked, "filled": filled} {
 			if got := p.observe(); !reflect.DeepEqual(got, want) {
@@ -127,7 +131,7 @@ func TestFullOutputSurvives(t *testing.T) {
 					output = append(output, chunk[:n]...)
 				}
 			}
-			if q = must(p.Peek()); !bytes.Equal(q.Output, output) || q.Stop != Flowing {
+			if q = must(p.Peek(unshielded)); !bytes.Equal(q.Output, output) || q.Stop != Flowing {
 				t.Fatalf("saw %d bytes of %d", len(q.Output), len(output))
 			}
 			if n := rapid.IntRange(0, 4000).Draw(t, "read"); rapid.Bool().Draw(t, "reads") {
@@ -147,7 +151,7 @@ func TestFullInputIsLeftAlone(t *testing.T) {
 	input := bytes.Repeat([]byte("0123456789"), 500)
 	check(inject(p.Slave, input[:disciplineRoom]...))
 	must(unix.Write(p.Master, input[disciplineRoom:]))
-	if _, err := p.Peek(); !errors.Is(err, ErrUnsettled) {
+	if _, err := p.Peek(unshielded); !errors.Is(err, ErrUnsettled) {
 		t.Fatalf("got %v", err)
 	}
 	if !bytes.Equal(bytes.Join(reads(p.Slave), nil), input) {
@@ -155,21 +159,25 @@ func TestFullInputIsLeftAlone(t *testing.T) {
 	}
 }
 
-// The keeper has its own copies of the ends, and needs nothing more from its caller.
-func TestKeeperFinishesWithoutItsCaller(t *testing.T) {
-	p := openPair(func(m *unix.Termios) { m.Lflag &^= unix.ECHO })
-	defer p.close()
-	check(inject(p.Slave, []byte("one\ntw")...))
-	must(unix.Write(p.Slave, []byte("out")))
-	conn := must(startKeeper())
-	defer conn.Close()
-	check(unix.Shutdown(int(conn.Fd()), unix.SHUT_RD))
-	check(unix.Sendmsg(int(conn.Fd()), []byte{0}, unix.UnixRights(p.Master, p.Slave), nil, 0))
-	must(unix.Poll([]unix.PollFd{{Fd: int32(conn.Fd())}}, -1)) // until the keeper has ended
-	check(inject(p.Slave, []byte("o\n")...))
-	got := [][][]byte{reads(p.Slave), reads(p.Master)}
-	if want := [][][]byte{{[]byte("one\n"), []byte("two\n")}, {[]byte("out")}}; !reflect.DeepEqual(got, want) {
-		t.Errorf("got %q", got)
+func TestInputForASlaveThatWasNeverOpened(t *testing.T) {
+	open := func() Pair {
+		return Pair{must(unix.Open("/dev/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)), -1}
+	}
+	peeked, filled := open(), open()
+	must(unix.Write(peeked.Master, []byte("one\ntw")))
+	must(peeked.Peek(unshielded))
+	check(filled.Fill(must(peeked.Peek(unshielded))))
+	for _, p := range []Pair{peeked, filled} {
+		if Poll(p.Master, 0) != 0 || must(unix.IoctlGetUint32(p.Master, unix.TIOCGPTLCK)) != 1 {
+			t.Error("the master shows that its slave was opened")
+		}
+		must(unix.Write(p.Master, []byte("o\n")))
+		check(unix.IoctlSetPointerInt(p.Master, unix.TIOCSPTLCK, 0))
+		p.Slave = must(OpenSlave(p.Master))
+		if got := bytes.Join(append(reads(p.Slave), reads(p.Master)...), nil); string(got) != "one\ntwo\none\r\ntwo\r\n" {
+			t.Errorf("the input and its echo are %q", got)
+		}
+		p.close()
 	}
 }
 
@@ -178,12 +186,12 @@ func TestUnreadStatusIsAnObstacle(t *testing.T) {
 	defer p.close()
 	check(unix.IoctlSetPointerInt(p.Master, unix.TIOCPKT, 1))
 	check(unix.IoctlSetInt(p.Slave, unix.TCFLSH, unix.TCOFLUSH))
-	if _, err := p.Peek(); !errors.Is(err, ErrUnsettled) {
+	if _, err := p.Peek(unshielded); !errors.Is(err, ErrUnsettled) {
 		t.Fatalf("got %v", err)
 	}
 	reads(p.Master)
 	must(unix.Write(p.Slave, []byte("x")))
-	if q := must(p.Peek()); string(q.Output) != "x" {
+	if q := must(p.Peek(unshielded)); string(q.Output) != "x" {
 		t.Errorf("saw %q", q.Output)
 	}
 	if got := reads(p.Master); !reflect.DeepEqual(got, [][]byte{{0, 'x'}}) {
@@ -199,9 +207,9 @@ func BenchmarkPeek(b *testing.B) {
 			for left := size; left > 0 && !p.blocked(); left -= 80 {
 				must(unix.Write(p.Slave, bytes.Repeat([]byte("x"), 80)))
 			}
-			must(p.Peek())
+			must(p.Peek(unshielded))
 			for b.Loop() {
-				must(p.Peek())
+				must(p.Peek(unshielded))
 			}
 		})
 	}

@@ -235,37 +235,81 @@ static void own_clients(void) {
 	CHECK(waitpid(-1, 0, WNOHANG) == 0);
 }
 
+// A server that is slow to accept, with clients of every kind.
 static void unaccepted_bytes(void) {
-	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
-	put(dial(SOCK_STREAM, own(l)), "early");
+	address at = inet("127.0.0.1", 7000);
+	int l = listener(SOCK_STREAM, inet("::", 7000)), c[7], s[7], ep = epoll_create1(0);
+	address from[7];
+	for (int i = 0; i < 7; i++) {
+		c[i] = i == 1 ? bound(SOCK_STREAM, inet("127.0.0.2", 7001)) : socket(AF_INET, SOCK_STREAM, 0);
+		CHECK(!connect(c[i], &at.sa, at.len));
+		from[i] = own(c[i]);
+	}
+	put(c[0], "early");
+	CHECK(!fcntl(c[0], F_SETFL, O_NONBLOCK) && !epoll_ctl(ep, EPOLL_CTL_ADD, c[0], &(struct epoll_event){EPOLLIN | EPOLLET}));
+	put(c[1], "half");
+	CHECK(!shutdown(c[1], SHUT_WR));
+	put(c[2], "gone"), close(c[2]);
+	set(c[3], SOL_TCP, TCP_CORK, 1), put(c[3], "corked");
+	set(c[4], SOL_SOCKET, SO_SNDBUF, 200000);
+	uint64_t large = flood(c[4], 65536), orphaned = flood(c[5], 65536);
+	close(c[5]);
 	hold();
-	int s = take(l);
-	hold();
-	CHECK(got(s, "early"));
+	CHECK(!epoll_wait(ep, &(struct epoll_event){}, 1, 0) && fcntl(c[0], F_GETFL) & O_NONBLOCK && !(fcntl(c[1], F_GETFL) & O_NONBLOCK));
+	CHECK(get(c[4], SOL_SOCKET, SO_SNDBUF) == 400000 && get(c[3], SOL_TCP, TCP_CORK) && !get(c[0], SOL_SOCKET, SO_REUSEADDR));
+	for (int i = 0; i < 7; i++) {
+		CHECK(peer(s[i] = take(l)).v6.sin6_port == from[i].v4.sin_port);
+		CHECK(i == 2 || i == 5 || (same(own(c[i]), from[i]) && !get(c[i], SOL_SOCKET, SO_ERROR)));
+	}
+	set(c[3], SOL_TCP, TCP_CORK, 0), put(s[0], "reply"), put(s[1], "reply");
+	CHECK(got(s[0], "early") && empty(s[0]) && epoll_wait(ep, &(struct epoll_event){}, 1, -1) == 1 && got(c[0], "reply"));
+	CHECK(got(s[1], "half") && got(s[1], "") && got(c[1], "reply") && got(s[2], "gone") && got(s[2], "") && got(s[3], "corked"));
+	CHECK(!shutdown(c[4], SHUT_WR) && drain(s[4]) == large && drain(s[5]) == orphaned && talk(c[6], s[6]));
+	CHECK(poll(&(struct pollfd){l, POLLIN}, 1, 0) == 0);
 }
 
-static void closed_client(void) {
+static void unaccepted_urgent(void) {
 	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000)), c = dial(SOCK_STREAM, own(l));
-	put(c, "early");
-	close(c);
+	char urgent;
+	CHECK(send(c, "abc", 3, MSG_OOB) == 3);
 	hold();
 	int s = take(l);
+	CHECK(recv(s, &urgent, 1, MSG_OOB) == 1 && urgent == 'c' && got(s, "ab") && empty(s));
 	hold();
-	CHECK(got(s, "early") && got(s, ""));
 }
 
 static void closed_sender(void) {
 	connection n = fresh();
-	uint64_t total = flood(n.c, 65536), at = 0;
+	uint64_t total = flood(n.c, 65536);
 	close(n.c);
 	hold();
-	while (state(n.s) != TCP_CLOSE_WAIT) {
-		ssize_t k = got_stream(n.s, at, 1000, MSG_DONTWAIT);
-		at += k > 0 ? k : 0;
+	CHECK(drain(n.s) == total);
+}
+
+static atomic_long answered;
+
+static void *ask_for_ever(void *unused) {
+	for (int fd;; close(fd), answered++) {
+		fd = dial(SOCK_STREAM, inet("127.0.0.1", 7000)), put(fd, "ping");
+		CHECK(got(fd, "pong"));
 	}
+}
+
+static void *answer_slowly(void *l) {
+	for (int fd;; close(fd)) {
+		fd = take(*(int *)l), usleep(3000);
+		CHECK(got(fd, "ping"));
+		put(fd, "pong");
+	}
+}
+
+// A server shares a process with clients that keep its queue full.
+static void one_process(void) {
+	static int l;
+	l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
+	for (int i = 0; i < 6; i++) pthread_create(&(pthread_t){0}, 0, i ? ask_for_ever : answer_slowly, &l);
 	hold();
-	for (ssize_t k; (k = got_stream(n.s, at, 65536, 0)) > 0;) at += k;
-	CHECK(at == total);
+	for (long before = answered; answered < before + 20;) usleep(1000);
 }
 
 // Many connections at rest, for the benchmark: its own, or else from the test.
@@ -282,6 +326,7 @@ int main(int argc, char **argv) {
 	if (argc == 4) crowd(atoi(argv[2]), !strcmp(argv[3], "inside"));
 	SCENE(families) SCENE(full_buffers) SCENE(large_backlog) SCENE(corked) SCENE(closing) SCENE(unconnected)
 	SCENE(accept_queue) SCENE(shared_port) SCENE(options) SCENE(datagrams) SCENE(multicast) SCENE(netlink)
-	SCENE(outside) SCENE(server) SCENE(own_clients) SCENE(unaccepted_bytes) SCENE(closed_client) SCENE(closed_sender)
+	SCENE(outside) SCENE(server) SCENE(own_clients) SCENE(unaccepted_bytes) SCENE(closed_sender)
+	SCENE(unaccepted_urgent) SCENE(one_process)
 	return 2;
 }

@@ -1,0 +1,215 @@
+package sockets
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/errand"
+)
+
+// Linux shows nobody the bytes in a connection that is not yet accepted, nor those that a
+// closed socket has yet to send. Mostly they come into view in a moment. This file is for
+// when they do not.
+
+// hiddenPatience is how long hidden bytes may hold up a cut before it goes after them.
+const hiddenPatience = 200 * time.Millisecond
+
+// starved reports whether cuts have been failing for that long.
+func (t *Tracker) starved() bool {
+	return !t.failingSince.IsZero() && time.Since(t.failingSince) > hiddenPatience
+}
+
+// makeRoom lets a connection receive the n bytes that its closed peer holds. No more can
+// follow them, so the larger buffer changes nothing else.
+func (c *capture) makeRoom(t *tcpSocket, n int) error {
+	if err := c.saveOptions(t.fd, &t.Common); err != nil {
+		return err
+	}
+	unread, err := unix.IoctlGetInt(t.fd, unix.SIOCINQ)
+	if err != nil {
+		return err
+	}
+	room := max(t.ReceiveBuffer/2, min(4*(unread+n), maxQueued))
+	err = errors.Join(setInt(t.fd, unix.SO_RCVBUFFORCE, room), unix.SetsockoptInt(t.fd, unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, room))
+	if err == nil {
+		_, _, err = c.peekFirst(t.fd, &t.Common, make([]byte, 1)) // any read announces the new window
+	}
+	return err
+}
+
+// saveAcceptQueue saves the bytes that the waiting clients of a listener have written.
+func (c *capture) saveAcceptQueue(l *tcpSocket) error {
+	var queue []*tcpSocket
+	hidden, stale, complete := 0, c.starved(), l.Filter == nil
+	for _, t := range c.tcp {
+		if t.Phase != Waiting || !l.takes(t.Remote) {
+			continue
+		}
+		if t.queued {
+			// A filter or a slow pace could keep a client from getting back in.
+			_, paced := t.option(unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
+			queue, complete = append(queue, t), complete && t.Filter == nil && !paced
+		}
+		if t.wrote {
+			hidden += t.written()
+			stale = stale || !t.Closed && time.Duration(t.age())*time.Millisecond > hiddenPatience
+			complete = complete && t.queued && !slices.ContainsFunc(c.listeners, func(o *tcpSocket) bool { return o != l && o.takes(t.Remote) })
+		}
+	}
+	if hidden == 0 {
+		return nil
+	}
+	now, err := tcpInfo(l.fd)
+	if err != nil {
+		return err
+	}
+	// Only a client in the actor can be put back in the queue.
+	if !stale || !complete || int(now.Unacked) != len(queue) || len(queue) >= errand.MaxFDs {
+		return c.backlog(l.ID, "unread bytes in a connection that %v has yet to accept", l.Local)
+	}
+	if err := c.charge(hidden); err != nil {
+		return err
+	}
+	return c.requeue(l, queue)
+}
+
+// written returns about how many bytes a waiting client has written.
+func (t *tcpSocket) written() int {
+	return int(t.info.Bytes_sent-t.info.Bytes_retrans) + int(t.info.Notsent_bytes)
+}
+
+// requeue has the keeper turn a listener's queue over, and saves what it found.
+func (c *capture) requeue(l *tcpSocket, queue []*tcpSocket) error {
+	sockets, fds := []*TCP{l.TCP}, []int{l.fd}
+	for _, t := range queue {
+		fd := t.fd
+		if t.Closed {
+			var err error
+			if fd, err = newSocket(t.kind()); err != nil {
+				return err
+			}
+			defer unix.Close(fd)
+		}
+		sockets, fds = append(sockets, t.TCP), append(fds, fd)
+	}
+	turns, err := requeueJob.Run(c.shield, sockets, fds...)
+	if err != nil {
+		return fmt.Errorf("read the connections that %v has yet to accept: %w", l.Local, err)
+	}
+	var ordered []*TCP
+	for _, turn := range turns {
+		if turn.Urgent > 0 {
+			return busy("urgent byte in a connection that %v has yet to accept", l.Local)
+		}
+		sockets[turn.Client].Outbound = turn.Data
+		ordered = append(ordered, sockets[turn.Client])
+	}
+	c.state.TCP = append(ordered, slices.DeleteFunc(c.state.TCP, func(t *TCP) bool { return slices.Contains(ordered, t) })...)
+	return nil
+}
+
+// A turn is one connection of an accept queue.
+type turn struct {
+	Client int // an index into the job's sockets
+	Data   []byte
+	Urgent int // how many of the bytes end with an urgent one
+}
+
+// requeueJob takes a listener and every client in its queue, with a new socket for each
+// that is closed. It accepts and reads each connection, and has the same client socket
+// connect from the same port and write the same bytes again. So the queue ends as it began.
+var requeueJob = errand.NewJob("accept queue", func(sockets []*TCP, fds []int) (turns []turn, err error) {
+	// A client that has just arrived must not take the place of one that is on its way back.
+	if err := unix.Listen(fds[0], math.MaxInt32); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, unix.Listen(fds[0], sockets[0].Backlog)) }()
+	for range sockets[1:] {
+		next, err := takeTurn(sockets, fds)
+		if err != nil {
+			return nil, err
+		}
+		turns = append(turns, next)
+	}
+	return turns, nil
+})
+
+func takeTurn(sockets []*TCP, fds []int) (next turn, err error) {
+	server, err := acceptHere(fds[0])
+	if err != nil {
+		return next, err
+	}
+	defer unix.Close(server)
+	at, err := inetAddresses(server, sockets[0].Family)
+	next.Client = slices.IndexFunc(sockets, func(t *TCP) bool { return t.tuple() == at.reverse() })
+	if err != nil || next.Client < 1 {
+		return next, errors.Join(errors.New("a stranger was in the queue"), err)
+	}
+	t, client := sockets[next.Client], fds[next.Client]
+	// The end of the stream pushes out all that the client holds back, and shows where its bytes end.
+	if !t.Closed && !t.ShutWrite {
+		err = unix.Shutdown(client, unix.SHUT_WR)
+	}
+	// Whatever fails from here on, what was taken goes back.
+	err = errors.Join(err, next.read(server), disconnect(server))
+	return next, errors.Join(err, t.reconnect(client), t.rewrite(client, next))
+}
+
+func (t *turn) read(fd int) error {
+	if err := errors.Join(setInt(fd, unix.SO_OOBINLINE, 1), setInt(fd, unix.SO_RCVLOWAT, 1), noDelay(fd, 1)); err != nil {
+		return err
+	}
+	for buf := make([]byte, 64<<10); ; {
+		if err := await(fd, unix.POLLIN); err != nil {
+			return err
+		}
+		if mark, _ := unix.IoctlGetInt(fd, unix.SIOCATMARK); mark != 0 {
+			t.Urgent = len(t.Data) + 1
+		}
+		n, _, err := unix.Recvfrom(fd, buf, unix.MSG_DONTWAIT)
+		if err != nil || n == 0 {
+			return err
+		}
+		t.Data = append(t.Data, buf[:n]...)
+	}
+}
+
+// reconnect gives a client a new connection between the same addresses.
+func (t *TCP) reconnect(fd int) error {
+	flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+	reuse, _ := t.option(unix.SOL_SOCKET, unix.SO_REUSEADDR)
+	repair := func(mode int) error { return unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR, mode) }
+	// Repair mode binds even to a port that others share. A socket that chose its port still has it.
+	err = errors.Join(err, disconnect(fd), repair(unix.TCP_REPAIR_ON))
+	if e := bindInet(fd, t.Family, t.Local); !errors.Is(e, unix.EINVAL) {
+		err = errors.Join(err, e)
+	}
+	return errors.Join(err, repair(unix.TCP_REPAIR_OFF_NO_WP), setInt(fd, unix.SO_REUSEADDR, reuse),
+		startConnect(fd, t.Family, t.Remote), unix.SetNonblock(fd, flags&unix.O_NONBLOCK != 0))
+}
+
+// rewrite writes a client's bytes again, and ends its stream if it had.
+func (t *TCP) rewrite(fd int, bytes turn) error {
+	lowWater, _ := t.option(unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT)
+	err := errors.Join(setInt(fd, unix.SO_SNDBUFFORCE, roomy),
+		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, roomy), await(fd, unix.POLLOUT))
+	if bytes.Urgent > 0 {
+		err = errors.Join(err, unix.Send(fd, bytes.Data[:bytes.Urgent], unix.MSG_OOB|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL))
+	}
+	err = errors.Join(err, send(fd, nil, bytes.Data[bytes.Urgent:], nil), unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, lowWater))
+	if t.ShutWrite || t.Closed {
+		err = errors.Join(err, unix.Shutdown(fd, unix.SHUT_WR))
+	}
+	if t.ShutRead {
+		err = errors.Join(err, unix.Shutdown(fd, unix.SHUT_RD))
+	}
+	if t.Closed {
+		return err
+	}
+	return errors.Join(err, setBuffers(fd, t.SendBuffer, t.ReceiveBuffer, t.BufferLock))
+}
