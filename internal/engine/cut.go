@@ -52,10 +52,13 @@ type Cut struct {
 }
 
 const (
-	// firstLimit is how long the first attempt keeps the tree waiting for a blocked thread.
-	// Each time that is not enough it grows by half or more, up to lastLimit. A later cut starts
-	// from there, or from twice what the last stop took.
-	firstLimit, lastLimit = 40 * time.Millisecond, 600 * time.Millisecond
+	// A stop lets go after firstLimit, whatever the late threads lack: under overload a cut is
+	// delayed, and the actor is not. So that it is not delayed for ever, the limit doubles
+	// with each attempt that fails after the first shortAttempts, up to lastLimit.
+	firstLimit, lastLimit = 50 * time.Millisecond, 2 * time.Second
+	shortAttempts         = 8
+	// briefly is how long Cut waits for a debugger to leave.
+	briefly = 300 * time.Millisecond
 	// longestGrace is how long a server may get to catch up with its stopped clients.
 	longestGrace = 32 * time.Millisecond
 	// patience is how long Cut goes on trying.
@@ -78,11 +81,14 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	defer cancel()
 	defer t.shared.Close()
 	t.memory.Method = o.Method
-	c := &cutter{Tree: t, CutOptions: o, stopping: tracee.Options{Limit: max(t.stopLimit, firstLimit)}}
+	c := &cutter{Tree: t, CutOptions: o}
 	for began := time.Now(); ; {
 		c.paused = 0
 		cut, err := c.try(ctx)
-		if !errors.Is(err, tracee.ErrBusy) || c.calledStopped || time.Since(began) > patience {
+		if err == nil {
+			t.slowStops = 0
+		}
+		if c.calledStopped || time.Since(began) >= patienceFor(err) {
 			return cut, err
 		}
 		if backlog, ok := errors.AsType[*sockets.BacklogError](err); ok {
@@ -99,6 +105,22 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	}
 }
 
+// patienceFor returns how long Cut goes on trying while its attempts end so.
+func patienceFor(err error) time.Duration {
+	if refusal, ok := errors.AsType[*tracee.UnsupportedError](err); ok && refusal.Brief {
+		return briefly
+	}
+	if errors.Is(err, tracee.ErrBusy) {
+		return patience
+	}
+	return 0
+}
+
+// stopLimit returns the limit for a stop that follows so many slow ones.
+func stopLimit(slow int) time.Duration {
+	return min(firstLimit<<min(max(slow+1-shortAttempts, 0), 16), lastLimit)
+}
+
 // A cutter is the state of one call of Cut.
 type cutter struct {
 	*Tree
@@ -110,16 +132,15 @@ type cutter struct {
 	longest       time.Duration
 }
 
-// stopAll stops the tree, and allows more time after a failure.
+// stopAll stops the tree.
 func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
-	began := time.Now()
+	if c.stopping.Limit = stopLimit(c.slowStops); c.Hold {
+		c.stopping.Limit = lastLimit // It has to stop anyway.
+	}
 	p, err := c.stop(ctx, 0, c.stopping)
-	if limit := c.stopping.Limit; err != nil && time.Since(began) >= limit {
-		c.count(limit)
-		c.stopping.Limit = min(max(limit+limit/2, time.Since(began)), lastLimit)
-		c.stopLimit = c.stopping.Limit
-	} else if err == nil {
-		c.stopLimit = min(2*time.Since(p.Began), lastLimit)
+	if errors.Is(err, tracee.ErrSlow) {
+		c.count(c.stopping.Limit)
+		c.slowStops++
 	}
 	return p, err
 }
@@ -187,14 +208,16 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 func (c *cutter) prepare(ctx context.Context) error {
 	if c.Before != nil {
 		// It may be slow, so copy what there is first, and then what it left behind.
-		if err := errors.Join(c.copyAhead(ctx), c.Before(ctx)); err != nil {
+		if err := errors.Join(c.copyAhead(ctx, nil), c.Before(ctx)); err != nil {
 			return err
 		}
 	}
-	return c.copyAhead(ctx)
+	b := brake{cutter: c}
+	err := c.copyAhead(ctx, func(level int) { b.apply(ctx, level) })
+	return errors.Join(err, b.release())
 }
 
-func (c *cutter) copyAhead(ctx context.Context) error {
+func (c *cutter) copyAhead(ctx context.Context, brake memory.Brake) error {
 	pids, _ := tracee.Walk(c.config.Sandbox.Pid())
 	pids = pids[1:]
 	if privateBytes(c.memory.Unarmed(pids)) > armAbove {
@@ -210,7 +233,7 @@ func (c *cutter) copyAhead(ctx context.Context) error {
 	if err := c.shared.Ahead(ctx, pids); err != nil {
 		return err
 	}
-	return c.memory.Ahead(ctx)
+	return c.memory.Ahead(ctx, brake)
 }
 
 func privateBytes(pids []int) (sum uint64) {
@@ -270,7 +293,10 @@ func (c *cutter) capture(p *pause, k *capture) error {
 // finish completes a capture while the actor runs again.
 func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 	cut := &Cut{}
-	if k.Memory, cut.Spaces, err = k.pages.Finish(ctx); err != nil {
+	mapped, locks := k.pages.MappedFiles(), make(chan error, 1)
+	go func() { locks <- k.Descriptors.CheckMappedLocks(mapped) }()
+	k.Memory, cut.Spaces, err = k.pages.Finish(ctx)
+	if err = errors.Join(err, <-locks); err != nil {
 		return nil, err
 	}
 	cut.Memory = k.pages.Stats()

@@ -50,7 +50,7 @@ type Tree struct {
 	memory    *memory.Tracker
 	shared    *shmem.Tracker
 	files     *fds.Tracker
-	stopLimit time.Duration // For the next cut's first attempt.
+	slowStops int // Since the last cut.
 	finder    fileref.Finder
 
 	tracing chan struct{} // Holds a token while any thread of the actor is traced.

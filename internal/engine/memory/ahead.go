@@ -22,6 +22,8 @@ import (
 
 const (
 	maxRounds = 12
+	// So many more are allowed while the pause would be long.
+	extraRounds = 8
 	// This much is little enough to leave for the pause.
 	settled = 1 << 20
 	// Protecting in slices, each just before it is copied, wastes fewer faults and copies.
@@ -34,7 +36,9 @@ const (
 
 // Ahead stages the pages that the running actor has written, round after round
 // until few are left or their number stops falling. The stop should follow at once.
-func (t *Tracker) Ahead(ctx context.Context) error {
+// As a last resort it uses brake, unless that is nil.
+func (t *Tracker) Ahead(ctx context.Context, brake Brake) error {
+	_, _ = hostInspector() // the first call is too slow for a pause
 	t.dropExited()
 	spaces := slices.DeleteFunc(slices.Collect(maps.Values(t.spaces)), func(s *space) bool { return s.uffd < 0 })
 	var size atomic.Uint64
@@ -51,7 +55,8 @@ func (t *Tracker) Ahead(ctx context.Context) error {
 	t.stage.SetLimit(share)
 
 	var best, stalls uint64
-	for round := range maxRounds {
+	var level int
+	for round := range maxRounds + extraRounds {
 		var staged, left, unforkable atomic.Uint64
 		areas := make([][]area, len(spaces))
 		err := each(len(spaces), func(i int) error {
@@ -70,21 +75,30 @@ func (t *Tracker) Ahead(ctx context.Context) error {
 		_ = each(len(spaces), func(i int) error {
 			pages := spaces[i].unprotected(areas[i])
 			left.Add(pages.Len())
-			unforkable.Add(pages.Intersect(flagged(spaces[i].listing, DontFork|WipeOnFork)).Len())
+			unforkable.Add(spaces[i].beyondTwin(pages).Len())
 			return nil
 		})
-		// No twin holds V8's heap, so a burst of writes there is best sat out.
-		if left.Load() > best-best/4 && unforkable.Load() < uint64(share/2) {
+		stalled := left.Load() > best-best/4
+		if stalled {
 			stalls++
 		}
-		// One stall may be a hiccup of the host's, and is worth another round if that is short.
-		if left.Load() < settled || stalls > 1 || stalls > 0 && left.Load() > uint64(2*share) || t.Method == Twin {
-			break
-		}
-		best = min(best, left.Load())
-		if left.Load() < uint64(2*share) {
+		if left.Load() >= settled && left.Load() < uint64(2*share) {
 			t.stage.Reserve(min(int64(left.Load()), share)) // in case the next round gains nothing
 		}
+		// One stall may be a hiccup of the host's, and is worth another round if that is short.
+		done := left.Load() < settled || stalls > 1 || stalls > 0 && left.Load() > uint64(2*share) || round+1 >= maxRounds
+		if t.Method == Twin {
+			break
+		} else if brake == nil || t.copyTime(unforkable.Load()) <= shortCopy {
+			if done {
+				break
+			}
+		} else if stalled && stalls > 1 && t.Method == Auto { // the first may be a burst that passes
+			level = min(level+1, hardestBrake)
+			brake(level)
+			best = left.Load()
+		}
+		best = min(best, left.Load())
 		if left.Load() < uint64(share/2) {
 			t.stage.SetLimit(share + share/2) // the last rounds are quicker without the disk
 		}

@@ -27,6 +27,9 @@ func BenchmarkCut(b *testing.B) {
 		{"typical", []string{"/app/program", "private", "5", gib}},
 		{"hot", []string{"/app/program", "private", "300", gib}},
 		{"flat", []string{"/app/program", "private", "0", gib}},
+		{"unforked", []string{"/app/program", "unforked", "0", gib}},
+		{"adopter", []string{"/app/program", "adopter", "0", gib}},
+		{"churn", []string{"node", "--max-old-space-size=4096", "-e", nodeHeap, "1"}},
 		{"shared", []string{"/app/program", "shared", "5", fmt.Sprint(256 << 20)}},
 		{"node", []string{"node", "--max-old-space-size=4096", "-e", nodeHeap}},
 		{"java", beside(`echo "$0" >A.java && java -Xmx2g A.java`, javaHeap)},
@@ -56,16 +59,19 @@ const javaHeap = `class A { public static void main(String[] args) throws Except
   for (int i = 1; ; i++) { heap[(int) (Math.random() * heap.length)] = new byte[4096]; if (i % 25 == 0) Thread.sleep(1); }
 }}`
 
-// nodeHeap keeps about 1 GiB of small objects, replaces some, and reports as writer.c does.
+// nodeHeap keeps about 1 GiB of small objects, replaces some (with an argument, flat out), and reports as writer.c does.
 const nodeHeap = `
 const heap = Array.from({length: 4000}, () => fill());
 function fill() { return Array.from({length: 2500}, (_, i) => ({i, a: [i, i]})); }
 let last = performance.now(), gap = 0, turns = 0;
-setInterval(() => {
+const flatOut = process.argv.length > 1;
+function turn() {
   const now = performance.now();
   gap = Math.max(gap, now - last), last = now;
-  if (++turns % 50 == 0) heap[Math.random() * heap.length | 0] = fill();
-}, 1);
+  if (++turns % 50 == 0 || flatOut) heap[Math.random() * heap.length | 0] = fill();
+  if (flatOut) setImmediate(turn);
+}
+flatOut ? turn() : setInterval(turn, 1);
 process.stdin.on("data", () => { console.log(gap, turns); gap = turns = 0; });
 console.log("ready");`
 

@@ -31,7 +31,7 @@ type part struct {
 	*space
 	state AddressSpace
 	vmas  []vma
-	// flagsKnown says that vmas came from smaps.
+	// flagsKnown says that vmas have their flags.
 	flagsKnown bool
 
 	data   page.Ranges // the private pages that hold data at the cut
@@ -65,6 +65,9 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 		}
 		return nil
 	})
+	if errors.Is(err, errTooMuch) {
+		t.givenUp++
+	}
 	if err != nil {
 		c.Abort()
 		return nil, err
@@ -94,8 +97,6 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 	for _, member := range group {
 		pt.state.Pids = append(pt.state.Pids, member.NSPid)
 	}
-	pt.flagsKnown = pt.exact || len(pt.listing) == 0 || small(pt.listing)
-	pt.exact = false
 
 	// Mapping the scratch memory would have to wait for a survey, so it comes first.
 	mapScratch := sync.OnceValue(func() error {
@@ -113,13 +114,8 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 				func() error { return c.describe(pt, p) },
 			)
 		},
-		func() (err error) {
-			file := "/maps"
-			if pt.flagsKnown {
-				file = "/smaps"
-			}
-			pt.vmas, err = readMaps(pt.dir + file)
-			if err := errors.Join(err, mapScratch()); err != nil {
+		func() error {
+			if err := errors.Join(pt.readMappings(p.Pid), mapScratch()); err != nil {
 				return err
 			}
 			pt.vmas = without(pt.vmas, p.Reserved())
@@ -136,10 +132,12 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 	pt.findDirty(&all, &inFiles)
 	now := pt.dirty
 	if c.wantsTwin(pt) {
-		// Without a twin, whatever the reason, the pause is longer and just as right.
 		if pt.twin = c.fork(pt, p); pt.twin != nil {
 			now = now.Intersect(pt.twin.lacking)
 		}
+	}
+	if err := c.tracker.checkCopy(now.Len()); err != nil {
+		return err
 	}
 	if err := c.copy(context.Background(), pt, pt.mem, now); err != nil {
 		return err
@@ -157,6 +155,20 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 		pt.data = pt.data.Subtract(discarded)
 	}
 	return nil
+}
+
+// readMappings lists the mappings at the cut, with their flags if those can be had quickly.
+func (pt *part) readMappings(tid int) (err error) {
+	inspector, _ := hostInspector()
+	file := "/maps"
+	if inspector == nil && (pt.exact || len(pt.listing) == 0 || small(pt.listing)) {
+		file = "/smaps"
+	}
+	pt.flagsKnown, pt.exact = inspector != nil || file == "/smaps", false
+	if pt.vmas, err = readMaps(pt.dir + file); err != nil || inspector == nil {
+		return err
+	}
+	return inspector.addFlags(tid, pt.vmas)
 }
 
 func together(steps ...func() error) error {
@@ -243,6 +255,14 @@ func (c *Pending) copy(ctx context.Context, pt *part, mem int, pages page.Ranges
 	return nil
 }
 
+// MappedFiles returns the device and inode number of each file that is mapped at the cut.
+func (c *Pending) MappedFiles() (files [][2]uint64) {
+	for b := range c.files.Range {
+		files = append(files, [2]uint64{b.(backing).dev, b.(backing).inode})
+	}
+	return files
+}
+
 // Stats says how the cut is held.
 func (c *Pending) Stats() (s Stats) {
 	for _, pt := range c.parts {
@@ -273,6 +293,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		return nil, nil, err
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
+	t.givenUp = 0
 	var names []string
 	for _, pt := range c.parts {
 		// The kernel may empty droppable memory at any time, and a copy of a

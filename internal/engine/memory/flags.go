@@ -2,7 +2,7 @@ package memory
 
 import "github.com/stet-run/stet/internal/page"
 
-// Only smaps shows a mapping's flags, and it visits every page to do so. Up to
+// Without an inspector only smaps shows a mapping's flags, and it visits every page to do so. Up to
 // these sizes that takes about 3 ms, and is done in the pause.
 const (
 	smallResident = 96 << 20

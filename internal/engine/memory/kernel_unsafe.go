@@ -97,3 +97,23 @@ func scanOnce(pagemap int, r page.Range, q query, out []region) (n int, end uint
 	runtime.KeepAlive(out)
 	return n, arg.walkEnd, err
 }
+
+// iterate starts a BPF iterator on one thread, and returns the file of its output.
+func iterate(program, tid int) (int, error) {
+	info := [4]uint32{uint32(tid)}
+	attr := struct {
+		program, target, attach, flags uint32
+		info                           *[4]uint32
+		size                           uint64
+	}{uint32(program), 0, unix.BPF_TRACE_ITER, 0, &info, uint64(unsafe.Sizeof(info))}
+	link, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_LINK_CREATE, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
+	if errno != 0 {
+		return -1, errno
+	}
+	defer unix.Close(int(link))
+	fd, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_ITER_CREATE, uintptr(unsafe.Pointer(&link)), unsafe.Sizeof(link))
+	if errno != 0 {
+		return -1, errno
+	}
+	return int(fd), nil
+}

@@ -140,11 +140,15 @@ func (v *vma) parseDetail(line string) {
 		v.Key = uint8(number())
 	case "VmFlags":
 		for name := range strings.FieldsSeq(value) {
-			v.Flags |= flagNames[name]
-			if why := obstacles[name]; why != "" && v.Kind != Special {
-				v.obstacle = why
-			}
+			v.addFlag(name)
 		}
+	}
+}
+
+func (v *vma) addFlag(name string) {
+	v.Flags |= flagNames[name]
+	if why := obstacles[name]; why != "" && v.Kind != Special {
+		v.obstacle = why
 	}
 }
 

@@ -239,3 +239,17 @@ func TestRandomOperationsMatchTheirModel(t *testing.T) {
 		})
 	}
 }
+
+func TestShortLivedMappingsKeepTheirFlags(t *testing.T) {
+	t.Parallel()
+	if err := memory.ExactFlags(); err != nil {
+		t.Skip("this host's flags are inferred:", err)
+	}
+	a, out := start(t, memory.Auto, enginetest.CompileC(t, "testdata/flicker.c"))
+	for n := range 12 {
+		out.Send("\n")
+		out.ExpectCount("ok\n", n+1)
+		a.Cut()
+		a.Failover()
+	}
+}

@@ -10,7 +10,8 @@
 //
 // A cut is held in one of two ways. Copy-ahead stages written pages while the
 // actor runs, and the remainder in the pause. If the remainder is too large for
-// that, the pause forks a stopped twin instead, which is read afterwards.
+// that, the pause forks a stopped twin instead, which is read afterwards. Where no
+// twin can help, the actor is slowed until copy-ahead has caught up.
 //
 // Shared mappings are only listed here. Their content is the volume's, or
 // package shmem's.
@@ -48,10 +49,11 @@ type Tracker struct {
 	// Method may be changed between cuts.
 	Method Method
 
-	stage  *stage.Stage
-	cgroup *cgroup.Group
-	spaces map[int]*space // by the host pid of one of its processes
-	estate estate         // from Preload to Restore
+	stage   *stage.Stage
+	cgroup  *cgroup.Group
+	spaces  map[int]*space // by the host pid of one of its processes
+	givenUp int            // pauses, since the last cut
+	estate  estate         // from Preload to Restore
 }
 
 // NewTracker returns a tracker that knows no address space yet.
@@ -111,9 +113,10 @@ type space struct {
 	saved page.Ranges // at least the pages that are present in the last commit or the stage
 	owed  page.Ranges // protected, but not staged since
 
-	listing []vma // smaps as read ahead of this cut, if it was
-	listed  time.Time
-	exact   bool // the next pause must read smaps
+	listing  []vma // smaps as read ahead of this cut, if it was
+	listed   time.Time
+	twinless time.Time // when a twin last could not be made
+	exact    bool      // the next pause must read smaps
 }
 
 func openSpace(p *tracee.Process) (*space, error) {

@@ -21,6 +21,7 @@ import (
 const (
 	copyPerGiB  = 900 * time.Millisecond  // for one goroutine
 	faultPerGiB = 1800 * time.Millisecond // for fresh memory to copy into
+	spillPerGiB = 2 * time.Second         // beyond the stage's memory
 	forkPerGiB  = 35 * time.Millisecond
 	forkFixed   = 5 * time.Millisecond
 	// Less than this is written even to disk sooner than a twin is made.
@@ -45,11 +46,13 @@ func (c *Pending) wantsTwin(pt *part) bool {
 	if pt.dirty.Len() < forkWorth {
 		return false
 	}
-	gain := int64(pt.dirty.Subtract(flagged(pt.listing, DontFork|WipeOnFork)).Len())
-	room, ready := c.tracker.stage.Room()
-	perGiB := func(cost time.Duration, n int64) time.Duration { return cost * time.Duration(max(n, 0)>>20) >> 10 }
-	copying := perGiB(copyPerGiB, gain)/time.Duration(copiers()) + perGiB(faultPerGiB, gain-ready)
-	return copying > forkFixed+perGiB(forkPerGiB, int64(pt.data.Len())) || gain > max(room, forkWorth)
+	known := pt.listing
+	if pt.flagsKnown {
+		known = pt.vmas
+	}
+	gain := pt.dirty.Subtract(flagged(known, DontFork|WipeOnFork)).Len()
+	room, _ := c.tracker.stage.Room()
+	return c.tracker.copyTime(gain) > forkFixed+perGiB(forkPerGiB, int64(pt.data.Len())) || int64(gain) > max(room, forkWorth)
 }
 
 // fork makes a twin of p, or returns nil.
@@ -58,6 +61,7 @@ func (c *Pending) fork(pt *part, p *tracee.Process) *twin {
 	if err := c.makeTwin(tw, pt, p); err != nil {
 		slog.Debug("no twin for this cut", "pid", p.NSPid, "error", err)
 		tw.end()
+		pt.twinless = time.Now()
 		return nil
 	}
 	return tw
@@ -124,9 +128,8 @@ func (c *Pending) parent(p *tracee.Process) *tracee.Process {
 
 // goBetween returns a child of init that shares p's memory, which makes it cheap.
 func (c *Pending) goBetween(p *tracee.Process) (*tracee.Process, error) {
-	const cheap = unix.CLONE_VM | unix.CLONE_FILES
 	if c.parent(p) == nil {
-		return p.Fork(cheap | unix.CLONE_PARENT)
+		return p.Fork(unix.CLONE_VM | unix.CLONE_FILES | unix.CLONE_PARENT)
 	}
 	for q, flag := p, make([]byte, 4); q != nil; q = c.parent(q) {
 		if _, err := q.Call(unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, flag); err != nil {
@@ -135,18 +138,7 @@ func (c *Pending) goBetween(p *tracee.Process) (*tracee.Process, error) {
 			return nil, fmt.Errorf("pid %d adopts orphans", q.NSPid)
 		}
 	}
-	// This child sends no signal, and is reaped at once, which hands its own child to init.
-	first, err := p.Fork(cheap)
-	if err != nil {
-		return nil, err
-	}
-	second, err := first.Fork(cheap)
-	err = errors.Join(err, first.Kill())
-	_, waitErr := p.Call(unix.SYS_WAIT4, first.NSPid, nil, unix.WALL|unix.WNOHANG, nil)
-	if err = errors.Join(err, waitErr); err != nil && second != nil {
-		return nil, errors.Join(err, second.Kill())
-	}
-	return second, err
+	return p.ForkOrphan()
 }
 
 // forkOrphan returns a fork of p that is init's child, with no descriptors and in

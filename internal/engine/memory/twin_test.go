@@ -92,3 +92,23 @@ func TestFailedCutsLoseNoPage(t *testing.T) {
 		})
 	}
 }
+
+// A flat-out writer that no twin can hold must not leave its memory for the pause to copy.
+func TestWritersBeyondATwinLeaveLittleForThePause(t *testing.T) {
+	const size = 384 << 20
+	program := enginetest.CompileC(t, "testdata/writer.c")
+	for _, kind := range []string{"unforked", "adopter"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			a, out := start(t, memory.Auto, program, kind, "0", fmt.Sprint(size))
+			out.Expect("ready\n")
+			for range 2 {
+				if held := a.Hold().Memory; held.InPause > size*2/3 {
+					t.Errorf("the pause copied %d MiB", held.InPause>>20)
+				}
+				compareWithStore(t, a)
+				check(t, a.Tree.Resume())
+			}
+		})
+	}
+}

@@ -136,6 +136,16 @@ STORY(discard) {
 	CHECK(pwrite(fd, "gg", 2, PAGE - 1) == 2 && file[PAGE - 1] == 'g' && file[PAGE] == 'g');
 }
 
+// On a host with swap, these pages go there.
+STORY(paged_out) {
+	char *p = filled(8 * MIB, 1);
+	ask("cut");
+	memset(p, 2, 4 * MIB);
+	CHECK(madvise(p + 2 * MIB, 4 * MIB, MADV_PAGEOUT) == 0);
+	ask("move");
+	CHECK(all(p, 4 * MIB, 2) && all(p + 4 * MIB, 4 * MIB, 1));
+}
+
 STORY(past_the_end) {
 	int fd = open("/tmp/file", O_RDWR | O_CREAT, 0600);
 	CHECK(ftruncate(fd, 3 * PAGE) == 0);

@@ -1,4 +1,4 @@
-// writer private|shared RATE SIZE fills SIZE bytes of memory, and then
+// writer private|shared|unforked|adopter RATE SIZE fills SIZE bytes of memory, and then
 // computes without rest while it writes RATE MiB of random pages a second (0 is
 // flat out). It answers each line with its longest stall in ms and the work done.
 static double now(void) {
@@ -13,6 +13,8 @@ int main(int argc, char **argv) {
 	double per_ms = atof(argv[2]) * 256 / 1000, debt = 0, gap = 0;
 	char *p = mmap(0, pages * 4096, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | (shared ? MAP_SHARED : MAP_PRIVATE), -1, 0), c;
 	CHECK(p != MAP_FAILED && fcntl(0, F_SETFL, O_NONBLOCK) == 0);
+	if (!strcmp(argv[1], "unforked")) CHECK(madvise(p, pages * 4096, MADV_DONTFORK) == 0);
+	if (!strcmp(argv[1], "adopter")) CHECK(prctl(PR_SET_CHILD_SUBREAPER, 1) == 0 && (fork() == 0 || wait(0) < 0));
 	memset(p, 1, pages * 4096);
 	dprintf(1, "ready\n");
 	volatile uint64_t x = 1;

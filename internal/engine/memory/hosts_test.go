@@ -1,0 +1,108 @@
+package memory_test
+
+import (
+	"bytes"
+	"debug/elf"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/page"
+)
+
+// rewrite changes one field of the last cut's state, as if another host had saved it.
+func rewrite[T any](t *testing.T, a *enginetest.Actor, field string, change func(*T)) {
+	var fields map[string]cbor.RawMessage
+	var value T
+	check(t, cbor.Unmarshal(a.Last.State, &fields))
+	check(t, cbor.Unmarshal(fields[field], &value))
+	change(&value)
+	var err error
+	fields[field], err = cbor.Marshal(value)
+	check(t, err)
+	a.Last.State, err = cbor.Marshal(fields)
+	check(t, err)
+}
+
+func TestProgramFromAKernelWithAnotherVDSO(t *testing.T) {
+	t.Parallel()
+	image := enginetest.CompileC(t, "testdata/foreign_vdso.c", "-shared", "-nostdlib", "-s", "-falign-functions=16", "-Wl,-z,noseparate-code,-z,norelro")
+	file, err := elf.NewFile(bytes.NewReader(image))
+	check(t, err)
+	symbols, err := file.DynamicSymbols()
+	check(t, err)
+	var offsets []string
+	for _, name := range strings.Fields("clock_gettime time gettimeofday getcpu getrandom") {
+		offsets = append(offsets, fmt.Sprint(symbols[slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == "__vdso_"+name })].Value))
+	}
+	a, out := start(t, memory.Auto, enginetest.CompileC(t, "testdata/traveller.c"), offsets...)
+	out.Expect("ok\n")
+	a.Hold()
+	// That kernel has a smaller image, and one page of data before it.
+	rewrite(t, a, "Memory", func(s *memory.State) {
+		s.VDSO = image
+		as := &s.Spaces[0]
+		as.Mappings = slices.DeleteFunc(as.Mappings, func(m memory.Mapping) bool { return strings.HasPrefix(m.Name, "[vvar") })
+		i := slices.IndexFunc(as.Mappings, func(m memory.Mapping) bool { return m.Name == "[vdso]" })
+		code := &as.Mappings[i]
+		code.End = code.Start + page.Ceil(uint64(len(image)))
+		as.Mappings = slices.Insert(as.Mappings, i, memory.Mapping{Start: code.Start - page.Size, End: code.Start, Kind: memory.Special, Prot: 1, Name: "[vvar]"})
+	})
+	for n := range 3 {
+		a.Failover()
+		out.Send("\n")
+		out.ExpectCount("ok\n", n+2)
+		a.Cut()
+	}
+}
+
+func TestClocksFromAHostWithMoreUptime(t *testing.T) {
+	t.Parallel()
+	const uptime = 1000 * 24 * time.Hour
+	const script = `exec python3 -c 'import sys,time; sys.stdin.read(int(sys.argv[1])); print(int(min(time.monotonic(), time.clock_gettime(time.CLOCK_BOOTTIME))))' $0`
+	a := enginetest.New(t)
+	old := a.Start("sh", "-c", script, "1")
+	a.Hold()
+	for _, clock := range []string{"Monotonic", "Boottime"} {
+		rewrite(t, a, clock, func(d *time.Duration) { *d = uptime })
+	}
+	a.Failover()
+	old.Send("\n")
+	last := int(uptime.Seconds())
+	for _, start := range []func() *enginetest.Output{
+		func() *enginetest.Output { return old },
+		func() *enginetest.Output { return a.Start("sh", "-c", script, "0") },
+	} {
+		out := start()
+		out.Expect("\n")
+		now, err := strconv.Atoi(strings.TrimSpace(out.String()))
+		if check(t, err); now < last || now > last+600 {
+			t.Errorf("the clocks read %d s after %d s", now, last)
+		}
+		last = now
+	}
+}
+
+func TestCopiesOfOneCutDrawDifferentRandomNumbers(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, memory.Auto, enginetest.CompileC(t, "testdata/dice.c"))
+	out.Expect("ready\n")
+	a.Cut()
+	seen := map[string]bool{}
+	for range 10 {
+		a.Failover()
+		out.Send("\n")
+		out.ExpectCount("\n", 2)
+		seen[out.String()] = true
+	}
+	if len(seen) != 10 {
+		t.Errorf("ten copies drew %v", seen)
+	}
+}
