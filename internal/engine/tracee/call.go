@@ -16,7 +16,7 @@ var le = binary.LittleEndian
 //   - a string, passed as a pointer to a copy that ends with NUL;
 //   - a []byte, passed as a pointer to a copy, which is copied back afterwards (nil is NULL);
 //   - a [Struct];
-//   - a [ResultOf].
+//   - a [ResultOf] or a [ResultPlus].
 //
 // The buffers of one call may take up to about 1 MiB.
 type Call struct {
@@ -36,6 +36,12 @@ type Struct struct {
 
 // ResultOf stands for the raw result of the earlier call with that index in the batch.
 type ResultOf int
+
+// ResultPlus stands for the sum of an earlier call's raw result and a constant.
+type ResultPlus struct {
+	Of    ResultOf
+	Added int8
+}
 
 // A Result is the outcome of one call.
 type Result struct {
@@ -86,7 +92,7 @@ func padded(n int) int { return n&^7 + 8 }
 // value returns what to pass for arg, after making room for any buffer.
 func (a *arena) value(arg any) uint64 {
 	switch v := arg.(type) {
-	case nil:
+	case nil, ResultPlus:
 		return 0
 	case string:
 		return a.base + uint64(a.put([]byte(v)))

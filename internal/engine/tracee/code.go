@@ -23,7 +23,7 @@ var argumentRegisters = [...]register{rdi, rsi, rdx, r10, r8, r9}
 
 // Upper bounds on the size of generated code.
 const (
-	callCodeSize     = 7*10 + 2 + 7
+	callCodeSize     = 6*11 + 10 + 2 + 7
 	epilogueCodeSize = 200
 )
 
@@ -57,6 +57,13 @@ func (p *program) relative(opcode byte, r register, addr uint64) {
 
 func (p *program) load(r register, addr uint64)  { p.relative(0x8b, r, addr) }
 func (p *program) store(r register, addr uint64) { p.relative(0x89, r, addr) }
+
+// add emits LEA r, [r+n], unless n is 0.
+func (p *program) add(r register, n int8) {
+	if n != 0 {
+		p.emit(0x48|byte(r>>3)<<2|byte(r>>3), 0x8d, 0x40|byte(r&7)<<3|byte(r&7), byte(n))
+	}
+}
 
 // syscall emits a system call. It sets the first argument registers from args.
 func (p *program) syscall(nr uintptr, args ...uint64) {

@@ -168,17 +168,22 @@ func (t *Thread) layOut(base uint64, buf []byte, calls []Call, done []Result) ba
 	entry := p.here()
 	for i, c := range calls {
 		for j, r := range argumentRegisters {
-			value := values[i][j]
+			var arg any
 			if j < len(c.Args) {
-				if earlier, ok := c.Args[j].(ResultOf); ok {
-					if int(earlier) >= first {
-						p.load(r, slot(int(earlier)-first))
-						continue
-					}
-					value = done[earlier].Value
-				}
+				arg = c.Args[j]
 			}
-			p.set(r, value)
+			if earlier, ok := arg.(ResultOf); ok {
+				arg = ResultPlus{Of: earlier}
+			}
+			switch sum, ok := arg.(ResultPlus); {
+			case !ok:
+				p.set(r, values[i][j])
+			case int(sum.Of) < first:
+				p.set(r, done[sum.Of].Value+uint64(sum.Added))
+			default:
+				p.load(r, slot(int(sum.Of)-first))
+				p.add(r, sum.Added)
+			}
 		}
 		p.syscall(c.Nr)
 		p.store(rax, slot(i))
