@@ -14,9 +14,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/engine"
@@ -63,6 +66,7 @@ type Host struct {
 	hostFiles *fileref.Cache
 	budget    *stage.Budget
 	uplink    *uplink
+	cutters   *semaphore.Weighted
 	// starting counts the starts under way, and loading holds a value for each volume that is being loaded.
 	starting atomic.Int32
 	loading  chan struct{}
@@ -92,6 +96,7 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
+		cutters: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store),
 		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth), loading: make(chan struct{}, parallelLoads),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},

@@ -35,6 +35,16 @@ func (in *Instance) run() {
 	var collect collector
 	var turn chan<- struct{} // set while a routine checkpoint waits for its turn
 	for in.ctx.Err() == nil {
+		// On a slow store a routine checkpoint is always due, and would win half the draws below.
+		select {
+		case code := <-exited:
+			in.cancel(in.recordExit(code))
+			continue
+		case task := <-in.tasks:
+			task()
+			continue
+		default:
+		}
 		var due <-chan time.Time
 		if in.record.Spec.Interval != spec.Never && turn == nil {
 			due = time.After(time.Until(routine.next))
