@@ -46,9 +46,18 @@ confirmed it.
 | Stay attached, and add up the result | A dead tracer leaves a wrong count. Only reasoned about. |
 | Send the thread to code that transfers the rest and adds up | Chosen. |
 
-That code lies in one page that stays in the process, so a restore needs to know nothing of it. Calls that take a vector of buffers
-still end short.
+That code lies in one page that stays in the process, so a restore needs to know nothing of it.
 
 **Another wrong guess.** I thought a signal would end that code's call as it ends the original. But a call that has moved nothing
-yet is restarted under `SA_RESTART`, so CRIU's `fifo_dyn`, which relies on a signal to get out of a long write, hung every time. A
-process with such a handler now gets the short count, which its own signals already give it.
+yet is restarted under `SA_RESTART`, so CRIU's `fifo_dyn`, which relies on a signal to get out of a long write, hung every time.
+Leaving the short count to processes with such a handler fixed that, but let their plain writes end short, and calls with a
+vector of buffers had no remedy at all. The code now waits in `ppoll`, which no handler restarts, and then makes the call. That
+needs more state than the registers hold:
+
+| Where the state lies | Verdict |
+|---|---|
+| Below the stack pointer | 1,024 vectors take 16 KiB. One call for each vector would wait for room that the original did not need. Only reasoned about. |
+| In the program's own vectors, changed for the time | They may be shared or read-only. Only reasoned about. |
+| A record beside the code, which the thread marks free as it leaves | Chosen. |
+
+A second stop rewrites the record, but the count is in a register, so a tracer that dies in between leaves a right, short count.

@@ -12,7 +12,7 @@ Figures are from Linux 7.3 in a 32-core virtual machine that was shared, with a 
 | ptrace, following every fork and clone | Adds stops in the middle of calls, for threads that the next listing finds anyway. Only reasoned about. |
 | ptrace, listing until nothing is new | Chosen. |
 
-Threads are listed and seized while they run; the pause begins with the interrupts. Then each round reads the status and children
+Threads are listed while they run; the pause begins when the first is seized and interrupted. Then each round reads the status and children
 of the stopped threads. The tree is at rest when a round that began with everything stopped finds nothing new. A new zombie counts
 as new, because its orphans may have moved during the round.
 
@@ -24,14 +24,34 @@ as new, because its orphans may have moved during the round.
 | A listed id is reused by a stranger before the seize | Compare pid namespaces before and after it. With 32,768 pids and three thread bombs on the host, stops failed on threads that other tracers held. |
 | A leader exits before its threads, and never reports | Seen in its status. |
 | A `SIGSTOP` or `SIGCONT` takes effect during an injected call | The parent may have been read already; the attempt starts again. |
-| A thread waits for a processor | Wait up to 2 s. Giving up at 40 ms starved cuts on an overloaded host, and each failed attempt was a pause too. |
-| A thread is blocked in the kernel | Let go after 40 ms, and allow half as much again each time, up to 600 ms. The next cut starts from that limit. |
+| A thread waits for a processor, or is blocked in the kernel | Let go after 50 ms. After seven such failures in a row the limit doubles each time, up to 1.6 s, until a cut succeeds. |
+| Seizing waits for an exec, without a limit | Wait for threads that sleep in an exec before stopping any. |
+| The program's own attach meets a held thread | See below. |
+
+A fixed limit of 40 ms starved cuts on an overloaded host. Waiting 2 s for runnable threads cured that, but broke the promise of
+100 ms whenever one thread was late. Now a passing overload only delays the cut. One that lasts still costs a long pause, after
+some seconds of short attempts. The limit covers the stop alone: a thread that lacks a processor for its injected calls lengthens the pause.
 
 Listing alone failed on threads that each start the next and exit: CRIU's `thread-bomb` starved every cut, because a thread lived
 for less time than a round took. A tracer now lists such a process and seizes the newest threads at once.
 
 A program with seven loops of forks, vforks, execs from threads, orphans, stops and signals passed its own checks through 2,500
 cuts and 250 restores. Its median pause was 15 ms, and 92 ms at p99.
+
+## The program's own ptrace
+
+A thread has one tracer. An attach fails with `EPERM` if its target is held while the caller still runs, and that killed a
+program built with AddressSanitizer, whose leak check attaches from a new child at exit.
+
+| Option | Verdict |
+|---|---|
+| Freeze the cgroup around seizing and detaching | Complete, but a dead worker leaves the actor frozen. Only reasoned about. |
+| A seccomp notifier in init, which holds attaches during a pause | Nearly complete, but the program could add no notifier of its own. Only reasoned about. |
+| Stop children before parents, release them after, and restart a call that is caught returning `EPERM` | Chosen. |
+
+`BenchmarkAttachRefusals` runs such a check every 2 ms. It counted 30 refusals in 500 cuts before, and none in 500 after. What
+remains is a parent that attaches to its child, or a child that is born as its parent is seized. The price is that seizing now
+falls inside the pause. A cut also waits 300 ms for a debugger to leave before it refuses.
 
 ## Cost
 

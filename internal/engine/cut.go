@@ -55,7 +55,7 @@ const (
 	// A stop lets go after firstLimit, whatever the late threads lack: under overload a cut is
 	// delayed, and the actor is not. So that it is not delayed for ever, the limit doubles
 	// with each attempt that fails after the first shortAttempts, up to lastLimit.
-	firstLimit, lastLimit = 50 * time.Millisecond, 2 * time.Second
+	firstLimit, lastLimit = 50 * time.Millisecond, 1600 * time.Millisecond
 	shortAttempts         = 8
 	// briefly is how long Cut waits for a debugger to leave.
 	briefly = 300 * time.Millisecond

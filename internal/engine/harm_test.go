@@ -126,6 +126,24 @@ func TestFreezeDuringACut(t *testing.T) {
 	finishRestless(t, out)
 }
 
+func TestCutsRefuseNoAttachByAChild(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/attach.c")
+	out.Expect("running\n")
+	for done := 0; done < *cuts && !out.Exited(); {
+		time.Sleep(time.Duration(done%3) * time.Millisecond)
+		_, err := a.TryCut(engine.CutOptions{Hold: true}, false)
+		if refusal, ok := errors.AsType[*tracee.UnsupportedError](err); ok && refusal.Brief {
+			continue
+		}
+		must(t, errors.Join(err, a.Tree.Resume()))
+		done++
+	}
+	out.Send("\n")
+	out.Succeed()
+}
+
 func TestRestoreRefusesWhatItCannotRead(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)

@@ -53,7 +53,7 @@ func captureEpolls(all []*description) error {
 			if target := inPlace[in.FD]; target != nil {
 				in.Target = target.index
 			} else if f.err == nil {
-				in.Target, f.err = findTarget(d.slot, in.FD, seen[in.FD], candidates)
+				in.Target, f.err = findTarget(d.slot, in.FD, seen[in.FD], candidates, inPlace)
 			}
 			if f.err != nil {
 				return fmt.Errorf("%v: %w", d.slot, f.err)
@@ -65,9 +65,12 @@ func captureEpolls(all []*description) error {
 	})
 }
 
-// probeEntries finds, by their numbers, the eventfds and timerfds that epoll watches
-// under the number that they still have. They share one inode, and each comparison by
-// kcmp walks the whole instance. Adding a file that is there already fails at once.
+// sharingInodes are the usual kinds of target that their inode does not tell apart.
+var sharingInodes = []Kind{KindEventfd, KindTimerfd, KindPipe}
+
+// probeEntries finds, by their numbers, such targets that epoll watches under the number
+// that they still have. Each comparison by kcmp walks the whole instance, but adding a file
+// that is there already fails at once.
 func probeEntries(epoll *slot) (map[int]*description, error) {
 	// Below the first, kcmp is quicker. The second fits one stop, which no death cuts short.
 	const fewest, mostAtOnce = 64, 2000
@@ -78,7 +81,7 @@ func probeEntries(epoll *slot) (map[int]*description, error) {
 	}
 	var suspects []*slot
 	for fd, count := range entries {
-		if s := epoll.table.slotAt(fd); count == 1 && s != nil && (s.desc.Kind == KindEventfd || s.desc.Kind == KindTimerfd) {
+		if s := epoll.table.slotAt(fd); count == 1 && s != nil && slices.Contains(sharingInodes, s.desc.Kind) {
 			suspects = append(suspects, s)
 		}
 	}
@@ -121,7 +124,7 @@ func (t *table) slotAt(fd int) *slot {
 
 // findTarget returns the index of the nth description that epoll watches under the
 // number fd. candidates are those of the right inode.
-func findTarget(epoll *slot, fd, nth int, candidates []*description) (int, error) {
+func findTarget(epoll *slot, fd, nth int, candidates []*description, inPlace map[int]*description) (int, error) {
 	var likely []*description
 	if s := epoll.table.slotAt(fd); s != nil {
 		likely = append(likely, s.desc)
@@ -130,8 +133,11 @@ func findTarget(epoll *slot, fd, nth int, candidates []*description) (int, error
 	if len(candidates) == 1 && slices.Equal(likely, candidates) {
 		return candidates[0].index, nil
 	}
-	for _, list := range [][]*description{likely, candidates} {
+	for i, list := range [][]*description{likely, candidates, candidates} {
 		for _, d := range list {
+			if watched := inPlace[d.slot.fd] == d; i > 0 && watched != (i == 2) {
+				continue // One that has an entry already is the last to try.
+			}
 			if order, err := kcmpTarget(d.slot, epoll, fd, nth); err != nil || order == 0 {
 				return d.index, err
 			}

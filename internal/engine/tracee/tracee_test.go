@@ -186,7 +186,7 @@ func TestThreadThatCannotStop(t *testing.T) {
 	v := startVictim(t, "testdata/vfork.c")
 	for range 3 {
 		_, err := tracee.Stop(t.Context(), v.pid, tracee.Options{Limit: 20 * time.Millisecond})
-		if !errors.Is(err, tracee.ErrBusy) || !strings.Contains(err.Error(), "did not stop") {
+		if !errors.Is(err, tracee.ErrSlow) || !errors.Is(err, tracee.ErrBusy) || !strings.Contains(err.Error(), "did not stop") {
 			t.Fatalf("stopping a vfork that never ends gave %v", err)
 		}
 	}
