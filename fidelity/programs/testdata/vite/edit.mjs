@@ -11,10 +11,10 @@ await once(socket, "message");
 await sleep(5000);
 for (let lap = 1; !fs.existsSync("stop"); lap++) {
   const heard = once(socket, "message");
-  fs.writeFileSync("main.new", `export const edit: number = ${lap}; import.meta.hot.accept()`);
+  fs.writeFileSync("main.new", `export const edit: string = "${lap}"; import.meta.hot.accept()`);
   fs.renameSync("main.new", "main.ts");
   assert.match(String(await heard), /main\.ts/);
-  assert.match(await (await fetch("http://127.0.0.1:5173/main.ts")).text(), new RegExp(`edit = ${lap};`));
+  assert.match(await (await fetch("http://127.0.0.1:5173/main.ts")).text(), new RegExp(`edit = "${lap}";`));
   console.log(`lap ${lap}`);
   await sleep(300);
 }

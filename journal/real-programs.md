@@ -1,0 +1,39 @@
+# Judge fidelity by programs that check themselves
+
+**Problem.** Tests of one kind of state find the faults that their author thought of. We needed programs that we did not write,
+and random combinations that nobody would.
+
+**Decision.** A program works in laps and checks each lap by its own means, so a wrong restore ends it in the same round.
+All share one worker, so a round costs one death. The harness knows nothing about any of them; a new one is a directory.
+The generator keeps its model in private memory and its subject in the kernel, so a cut that is not of one instant shows as a difference.
+
+## What each found
+
+| Test | Fault | Outcome |
+|---|---|---|
+| Generator | A deleted name with another hard link, in a system directory, could not be restored in 7 of 8 seeds. An overlay's directories and files can have the same handle. | fixed |
+| Generator | A `flock` that only a mapping holds is lost. | documented; the generator's mappings hold none |
+| Chromium, multiprocessing | On an overloaded host the stop's time limit was never enough, and checkpoints failed. | fixed |
+| make | A tracer thread of our own that was ending was taken for a debugger. | fixed |
+| All | The worker had no priority over actors. | [fixed](priority.md) |
+| AddressSanitizer | Its leak check attaches to its parent, and got `EPERM` from a cut. A loop of such attaches failed 52 times in 300 cuts. | narrowed to 14 by stopping children first and repeating a refused attach; documented |
+
+The last one needs all threads to stop, and to resume, as one. The cgroup freezer around the attach and the detach would do
+that, but the fence owns it and a worker's death would leave the actor frozen. A seccomp notifier in init could hold such calls
+back. I only reasoned about both.
+
+## False alarms
+
+Two failures looked like corruption and were reproduced without Stet. In CPython, a pool's thread that starts a process races with
+`join` for a child's exit code. In the generator, a fork could catch another thread's `pthread_exit` half done, and the child aborted
+or exited with 127 in the loader.
+
+The first run of 9,276 cuts of a build proved little: each build ended within six cuts and a restore came at the tenth, so there was
+one restore in all. The test now counts cuts across builds.
+
+## Not explained
+
+While the overlay fault was being fixed, one run of the generator found a shared mapping in a system directory that differed from its
+model, and some ended with `SIGSEGV`. The `pthread_exit` race would fit the latter, but 285 runs of it without Stet gave only the other
+two endings. Neither came back in 70 seeds at the commit of that fix, or later in 120 seeds confined to a system directory
+(9,474 cuts, 2,400 restores) and 100 more with six times the mappings (1,500 restores).
