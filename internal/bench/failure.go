@@ -15,6 +15,8 @@ import (
 const (
 	// promised is how soon an actor must answer again after its host has died.
 	promised = time.Minute
+	// dying is more than a kill needs to silence a worker, and less than its lease has left.
+	dying = 2 * time.Second
 	// recoveryLimit is how long an agent is watched for its return to speed. One that takes longer counts as taking this long.
 	recoveryLimit = 2 * time.Minute
 )
@@ -38,13 +40,14 @@ func (t *trial) death(ctx context.Context) error {
 		return err
 	}
 	died := time.Now()
-	if err := local.Inject(ctx, t.Dir, local.Fault{Action: local.Kill, Node: subject}); err != nil {
-		return err
-	}
+	// The kill goes on to free what the worker held on this machine, which can outlast the failover.
+	killed := make(chan error, 1)
+	go func() { killed <- local.Inject(ctx, t.Dir, local.Fault{Action: local.Kill, Node: subject}) }()
+	_ = sleep(ctx, dying) // Its error is the next call's too.
 	err = t.each(ctx, -1, func(ctx context.Context, i int, a *Agent) error {
 		return t.recovery(ctx, a, died, rates[i], acknowledged[i])
 	})
-	if err == nil {
+	if err = errors.Join(err, <-killed); err == nil {
 		err = t.check(ctx)
 	}
 	return errors.Join(err, t.renew(ctx))
