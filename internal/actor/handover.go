@@ -14,6 +14,8 @@ const (
 	// carries what changed during the one before. It stops the actor after one that is
 	// quick, or hardly quicker than the last.
 	maxRounds, quickRound = 6, 200 * time.Millisecond
+	// No round begins after roundsFor.
+	roundsFor = 20 * time.Second
 	// heldUpload bounds how long an actor stays stopped for a handover that the store does not take.
 	heldUpload = time.Minute
 )
@@ -61,7 +63,7 @@ func (in *Instance) warm(ctx context.Context, h *Handover) {
 
 func (in *Instance) handOver(ctx context.Context, h *Handover) saved {
 	// The rounds also prove that the store works before the actor stops.
-	for round, last := 0, time.Hour; round < maxRounds; round++ {
+	for round, last, first := 0, time.Hour, time.Now(); round < maxRounds && time.Since(first) < roundsFor; round++ {
 		began := time.Now()
 		if result := in.save(ctx, request{}); result.err != nil {
 			return result

@@ -204,7 +204,11 @@ func (w *worker) giveUp(ctx context.Context, req *v1.StopRequest, r *running) er
 
 func (w *worker) handOver(ctx context.Context, r *running, req *v1.StopRequest) error {
 	to := ownerOf(req.To)
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout(r.Status().Memory))
+	limit := transferTimeout(r.Status().Memory)
+	if to != (snapshot.Owner{}) {
+		limit *= 3 // A move also fetches the actor, and saves it in rounds.
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	if _, err := r.Handover(ctx, actor.Handover{To: to, Warm: w.warmer(req), Quiet: r.quiet}); err != nil {
 		r.phase.Store(open)
