@@ -12,6 +12,9 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
+// While bandwidth is scarce, only one generation in compactEvery spends any on compaction.
+const compactEvery = 8
+
 // A request says what a checkpoint is for.
 type request struct {
 	name     string
@@ -144,7 +147,7 @@ func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut)
 	group.Go(func() (err error) {
 		upload, err = writer.Upload(ctx, snapshot.Cut{
 			State: c.State, Needs: in.host.needs, At: c.At, Changes: changes,
-			Throttle: in.host.uplink.throttle(hurried), Urgent: hurried(),
+			Throttle: in.host.uplink.throttle(hurried), Urgent: hurried() || in.host.uplink.scarce() && writer.Head().Generation%compactEvery != 0,
 		})
 		return err
 	})

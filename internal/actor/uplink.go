@@ -46,6 +46,9 @@ func newUplink(bytesPerSecond int64) *uplink {
 // heavy reports whether an upload of that size would take the whole link for over a second.
 func (u *uplink) heavy(size uint64) bool { return float64(size) > float64(u.limiter.Limit()) }
 
+// scarce reports whether a heavy checkpoint would use whatever others leave.
+func (u *uplink) scarce() bool { return len(u.turn) > 0 }
+
 // throttle returns the pacing for one upload. It waits for nothing while exempt reports true.
 func (u *uplink) throttle(exempt func() bool) snapshot.Throttle {
 	var sent atomic.Int64
