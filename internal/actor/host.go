@@ -67,7 +67,7 @@ type Host struct {
 	budget    *stage.Budget
 	uplink    *uplink
 	cutters   *semaphore.Weighted
-	// starting counts the starts under way, and loading holds a value for each volume that is being loaded.
+	// starting counts the starts under way, and loading holds a value during a volume's turn to load.
 	starting atomic.Int32
 	loading  chan struct{}
 	// needs is what every generation cut here needs of a processor.
@@ -98,7 +98,7 @@ func OpenHost(config Config) (*Host, error) {
 	h := &Host{
 		cutters: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store),
-		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth), loading: make(chan struct{}, parallelLoads),
+		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth), loading: make(chan struct{}, 1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
 	if h.needs, err = json.Marshal(engine.LocalCPU()); err != nil {

@@ -6,8 +6,9 @@ const (
 	// A restored actor's files are fetched unasked only after it has run for settleTime, and
 	// after the node's other starts, for which it waits up to longestYield.
 	settleTime, longestYield = 2 * time.Second, 15 * time.Second
-	// parallelLoads volumes at a time leave the network and processors to running actors.
-	parallelLoads = 2
+	// Volumes load one at a time. To leave the processors and the disk to running
+	// actors, the node then rests for restFactor times as long, up to longestRest.
+	restFactor, longestRest = 3, 2 * time.Second
 	// latestLoad is when a volume loads itself, if its turn has not come.
 	latestLoad = 10 * time.Minute
 )
@@ -25,8 +26,9 @@ func (in *Instance) loadFiles() {
 		case <-in.ctx.Done():
 			return
 		}
+		began := time.Now()
 		err := in.volume.Load(in.ctx)
-		<-h.loading
+		time.AfterFunc(min(restFactor*time.Since(began), longestRest), func() { <-h.loading })
 		if err != nil {
 			return // The instance is ending.
 		}
