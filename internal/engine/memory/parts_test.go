@@ -119,4 +119,8 @@ func TestRedirectNamesAMissingFunction(t *testing.T) {
 	if _, _, err := redirect(own, from, lacking, to); err == nil || !strings.Contains(err.Error(), "getcpu") {
 		t.Errorf("a vDSO without getcpu gives %v", err)
 	}
+	older := bytes.ReplaceAll(own, []byte("futex_robust_list"), []byte("futex_absent_list"))
+	if _, _, err := redirect(own, from, older, to); err != nil {
+		t.Errorf("a vDSO that cannot unlock robust futexes gives %v", err)
+	}
 }

@@ -134,6 +134,8 @@ func redirect(image []byte, from uint64, target []byte, to uint64) (patched []by
 			code = append(binary.LittleEndian.AppendUint32([]byte{0xb8}, unix.SYS_GETRANDOM), 0x0f, 0x05, 0xc3) // the system call
 		} else if strings.HasSuffix(name, "sgx_enter_enclave") {
 			continue // an actor has no enclave
+		} else if strings.HasPrefix(name, "__vdso_futex_robust_list") {
+			continue // the old code works: it is an exchange on its arguments, and reads no data of the kernel's
 		} else {
 			return nil, nil, fmt.Errorf("it lacks %s", name)
 		}
