@@ -186,6 +186,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		}
 	case Start:
 		a.lastError = ""
+		c.target.node.doubtUntil = 0
 		c.target.node.MemoryFree -= c.memory // Until its next renewal says more.
 		if a.at == nil {
 			s.backOff(a, time.Second)
@@ -233,6 +234,8 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		a.badCommand, limit = r.Outcome == BadCommand, 15*time.Second
 		if a.badCommand {
 			a.lastError = r.Error
+		} else {
+			n.doubtUntil = s.now + doubt
 		}
 	case c.Kind == Sweep:
 		limit = time.Minute

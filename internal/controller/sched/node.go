@@ -39,6 +39,8 @@ type node struct {
 	left actorSet
 	// shunUntil is set when it fails a command.
 	shunUntil time.Duration
+	// doubtUntil is set when a start fails there. A worker that can restore nothing stays empty, and would draw every move.
+	doubtUntil time.Duration
 	// restUntil is when its drain may look for a target again.
 	restUntil time.Duration
 	revokeAt  time.Duration

@@ -13,6 +13,8 @@ const (
 	candidates = 16
 	// leastMemory is what an actor is taken to need until it reports more.
 	leastMemory = 64 << 20
+	// doubt is how long after a failed start a worker is the last choice for a move.
+	doubt = 5 * time.Minute
 )
 
 // noRoom remembers for a moment that nothing of some size fits, so that a crowd
@@ -75,7 +77,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 func (s *Scheduler) cost(n *node, need need) float64 {
 	cost := float64(n.memory+n.incomingMemory)/float64(max(n.Memory, 1)) + n.cpu/float64(max(n.CPUs, 1)) +
 		0.01*float64(len(n.current.running)+3*n.incoming)
-	if s.now < n.shunUntil || n.StoreAway {
+	if s.now < n.shunUntil || n.StoreAway || need.not != nil && s.now < n.doubtUntil {
 		cost += 1000
 	}
 	if n.Next {

@@ -103,3 +103,20 @@ func TestADrainDoesNotSwampItsTarget(t *testing.T) {
 		t.Fatalf("%d actors were stopped at once, and %d of 400 arrived", most, len(target.Actors()))
 	}
 }
+
+func TestADrainAvoidsAWorkerThatFailedARestore(t *testing.T) {
+	s := cluster(1, 2, 40)
+	faulty := s.AddWorker()
+	s.Run(time.Second)
+	s.RestoreFailures = 1
+	s.Do(func(sc *sched.Scheduler) { sc.Move(s.Workers[1].Actors()[0], faulty.Name) })
+	s.Run(restoreTime + 100*time.Millisecond)
+	s.RestoreFailures = 0
+	s.Run(2 * time.Second)
+	s.Do(func(sc *sched.Scheduler) { sc.Cordon("w1", true) })
+	s.Run(10 * time.Second)
+	checkSettled(t, s, 1)
+	if got := len(s.Workers[1].Actors()); got != 40 {
+		t.Fatalf("%d of 40 are on the sound worker", got)
+	}
+}
