@@ -196,7 +196,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		}
 		return nil, err
 	}
-	cut, err := k.finish(ctx)
+	cut, err := k.finish(ctx, c.files)
 	if err != nil {
 		return nil, err
 	}
@@ -291,10 +291,10 @@ func (c *cutter) capture(p *pause, k *capture) error {
 }
 
 // finish completes a capture while the actor runs again.
-func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
+func (k *capture) finish(ctx context.Context, files *fds.Tracker) (_ *Cut, err error) {
 	cut := &Cut{}
 	mapped, locks := k.pages.MappedFiles(), make(chan error, 1)
-	go func() { locks <- k.Descriptors.CheckMappedLocks(mapped) }()
+	go func() { locks <- files.AddMappedLocks(k.Descriptors, mapped) }()
 	k.Memory, cut.Spaces, err = k.pages.Finish(ctx)
 	if err = errors.Join(err, <-locks); err != nil {
 		return nil, err

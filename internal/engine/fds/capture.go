@@ -27,6 +27,8 @@ type Tracker struct {
 	long     longFiles // the garbage collector closes the last ones
 	network  sockets.Tracker
 	ranks    ranks
+	// mappedLocks are those that the last cut saw.
+	mappedLocks map[string]bool
 }
 
 // NewTracker returns a tracker for the actor in sb.
@@ -114,9 +116,8 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	}
 	c.state.volume, c.state.locked = root.Dev, map[inode]bool{}
 	for i, d := range c.descs {
-		if c.state.Descs[i] = d.Desc; len(d.Locks) > 0 {
-			c.state.locked[d.inode] = true
-		}
+		c.state.Descs[i] = d.Desc
+		c.state.locked[d.inode] = c.state.locked[d.inode] || len(d.Locks) > 0
 	}
 	return &c.state, nil
 }

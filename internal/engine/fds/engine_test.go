@@ -79,20 +79,34 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 }
 
 func TestLockHeldByAMappingIsNotDropped(t *testing.T) {
-	for _, class := range []string{"FLOCK", "OFDLCK"} {
-		t.Run(class, func(t *testing.T) {
-			t.Parallel()
-			a := enginetest.New(t)
-			out := a.StartC("testdata/mapped_lock.c", class)
-			out.Expect("locked")
-			if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); err == nil || !strings.Contains(err.Error(), class) {
-				t.Fatalf("the cut gave %v", err)
+	t.Run("flock is saved", func(t *testing.T) {
+		t.Parallel()
+		a := enginetest.New(t)
+		out := a.StartC("testdata/mapped_lock.c", "FLOCK")
+		out.Expect("locked")
+		try := func() string { return a.Run("sh", "-c", "flock -n /tmp/f echo free || echo held") }
+		for range 2 {
+			if a.Move(); try() != "held\n" {
+				t.Fatal("the lock was dropped")
 			}
-			out.Send("\n")
-			out.Expect("free")
-			a.Cut()
-		})
-	}
+		}
+		out.Send("\n")
+		if out.Expect("free"); try() != "free\n" {
+			t.Fatal("the lock outlives its mapping")
+		}
+	})
+	t.Run("an OFD lock is refused", func(t *testing.T) {
+		t.Parallel()
+		a := enginetest.New(t)
+		out := a.StartC("testdata/mapped_lock.c", "OFDLCK")
+		out.Expect("locked")
+		if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); err == nil || !strings.Contains(err.Error(), "OFDLCK") {
+			t.Fatalf("the cut gave %v", err)
+		}
+		out.Send("\n")
+		out.Expect("free")
+		a.Cut()
+	})
 }
 
 func check(t testing.TB, err error) {

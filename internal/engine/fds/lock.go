@@ -3,7 +3,6 @@ package fds
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
-	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -61,29 +59,6 @@ func parseLocks(info string, posix bool) (locks []Lock, err error) {
 		locks = append(locks, l)
 	}
 	return locks, nil
-}
-
-// CheckMappedLocks fails if one of the mapped files, given by device and inode number, has a
-// lock that the cut lacks. A mapping keeps the locks of a description whose descriptors are
-// all closed, and only /proc/locks shows those. That is slow to read, so call this just after
-// the pause. A lock that was taken since then only costs another cut.
-func (s *State) CheckMappedLocks(mapped [][2]uint64) error {
-	suspects := map[string]bool{}
-	for _, f := range mapped {
-		if dev, ino := f[0], f[1]; (dev == s.volume || shmem.OnDevice(dev)) && !s.locked[inode{dev, ino}] {
-			suspects[fmt.Sprintf("%02x:%02x:%d", unix.Major(dev), unix.Minor(dev), ino)] = true
-		}
-	}
-	if len(suspects) == 0 {
-		return nil
-	}
-	all, err := os.ReadFile("/proc/locks")
-	for line := range strings.Lines(string(all)) {
-		if f := strings.Fields(line); len(f) == 8 && f[1] != classPOSIX && suspects[f[5]] {
-			return fmt.Errorf("a %s lock on file %s is held by a mapping alone: %w", f[1], f[5], tracee.ErrBusy)
-		}
-	}
-	return err
 }
 
 // take adds the calls that take l through fd, which has these flags.

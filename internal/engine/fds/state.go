@@ -23,8 +23,10 @@ type State struct {
 	Pipes     []Pipe         `cbor:",omitempty"`
 	Terminals []Terminal     `cbor:",omitempty"`
 	Sockets   *sockets.State `cbor:",omitempty"`
+	// MappedLocks has, by file, the type of each flock that only a mapping holds.
+	MappedLocks map[fileref.ID][]int16 `cbor:",omitempty"`
 
-	// For CheckMappedLocks: the volume's device, and the files of descriptions that hold a lock.
+	// For AddMappedLocks: the volume's device, and for each open file whether a description of it holds a lock.
 	volume uint64
 	locked map[inode]bool
 }

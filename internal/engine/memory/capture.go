@@ -255,10 +255,11 @@ func (c *Pending) copy(ctx context.Context, pt *part, mem int, pages page.Ranges
 	return nil
 }
 
-// MappedFiles returns the device and inode number of each file that is mapped at the cut.
-func (c *Pending) MappedFiles() (files [][2]uint64) {
-	for b := range c.files.Range {
-		files = append(files, [2]uint64{b.(backing).dev, b.(backing).inode})
+// MappedFiles returns each file that is mapped at the cut, by its device and inode number.
+func (c *Pending) MappedFiles() map[[2]uint64]fileref.ID {
+	files := map[[2]uint64]fileref.ID{}
+	for b, id := range c.files.Range {
+		files[[2]uint64{b.(backing).dev, b.(backing).inode}] = id.(fileref.ID)
 	}
 	return files
 }

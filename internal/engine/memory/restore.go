@@ -36,8 +36,10 @@ var advice = []struct {
 // Restore replaces the memory of new, stopped processes, given by the pids that
 // the actor sees. They need all capabilities, and their scratch memory must lie
 // outside the saved mappings. System V segments must exist. The processes are
-// tracked afterwards, so the next cut stages only what changes.
-func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*tracee.Process, opener *fileref.Opener, src page.Source) error {
+// tracked afterwards, so the next cut stages only what changes. mapped may add calls
+// for each descriptor through which a process has mapped a file.
+func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*tracee.Process, opener *fileref.Opener, src page.Source,
+	mapped func(*script.Script, fileref.ID, int)) error {
 	estate := t.estate
 	t.estate.shares, t.estate.mapped = nil, nil
 	if err := estate.leave(); err != nil {
@@ -49,7 +51,7 @@ func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*trac
 		if len(as.Pids) == 0 || procs[as.Pids[0]] == nil {
 			return fmt.Errorf("address space %s has no process", as.Space)
 		}
-		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], opener: opener, inherited: estate.shares[as]}
+		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], opener: opener, mapped: mapped, inherited: estate.shares[as]}
 		if spaces[i], err = r.restore(ctx, state.VDSO, src.Space(as.Space)); err != nil {
 			return fmt.Errorf("memory of pid %d: %w", as.Pids[0], err)
 		}
@@ -68,6 +70,7 @@ type restorer struct {
 	*AddressSpace
 	proc      *tracee.Process
 	opener    *fileref.Opener
+	mapped    func(*script.Script, fileref.ID, int)
 	inherited share
 	// spare is a large range of addresses that nothing uses.
 	spare page.Range
@@ -229,7 +232,8 @@ func (r *restorer) mapAll() error {
 			}
 			s.mapOne(&m, fd, m.Kind == Segment || m.meets(r.inherited.mappings))
 		}
-		for _, fd := range fds {
+		for i, fd := range fds {
+			r.mapped(&s.Script, requests[i].ID, fd)
 			s.Add("close", unix.SYS_CLOSE, fd)
 		}
 		// A kernel may lack huge pages, page merging or names for mappings.
