@@ -114,6 +114,12 @@ func launch(init *tracee.Process, record *slot, c Command) (err error) {
 	if c.TTY {
 		calls = append(calls, tracee.NewCall(unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0))
 	}
+	// A signal that whoever started the worker ignored would stay ignored across exec.
+	for sig := 1; sig <= 64; sig++ {
+		if sig != int(unix.SIGKILL) && sig != int(unix.SIGSTOP) {
+			calls = append(calls, tracee.NewCall(unix.SYS_RT_SIGACTION, sig, tracee.Words(0, 0, 0, 0), nil, 8))
+		}
+	}
 	calls = append(calls, tracee.NewCall(unix.SYS_CLOSE_RANGE, 3, ^uint32(0), 0))
 	if err := errors.Join(child.Run(calls...), task.DropPrivilege(child, init)); err != nil {
 		return err

@@ -84,7 +84,20 @@ func (p *Process) MoveScratch(addr uint64) error {
 	if old == addr {
 		return nil
 	}
-	if _, err := p.Syscall(unix.SYS_MREMAP, old, scratchSize, scratchSize, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, addr); err != nil {
+	if max(old, addr)-min(old, addr) < scratchSize { // mremap refuses ranges that overlap.
+		aside, err := p.Syscall(unix.SYS_MMAP, scratchHint+1<<30, scratchSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, ^uint64(0), 0)
+		if err == nil {
+			err = p.remapScratch(aside)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return p.remapScratch(addr)
+}
+
+func (p *Process) remapScratch(addr uint64) error {
+	if _, err := p.Syscall(unix.SYS_MREMAP, p.Scratch(), scratchSize, scratchSize, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, addr); err != nil {
 		return fmt.Errorf("move scratch memory: %w", err)
 	}
 	p.space.scratch = addr
