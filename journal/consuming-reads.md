@@ -47,8 +47,7 @@ and a property test tops the queue up between cuts.
 
 **What is left.**
 
-- If the worker dies while the keeper works, the actor can run for the rest of that time against a terminal
-  that is half refilled.
+- If the worker dies while the keeper works, the actor [sleeps for a second](shielding-errands.md), which must be enough.
 - Full input (4 KiB, or 2 KiB of finished lines) and an unread packet-mode status make cuts wait, by name,
   until they are read.
 - Input to a terminal whose slave has never been opened is not saved. Opening the slave would make the master

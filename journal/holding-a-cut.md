@@ -34,8 +34,25 @@ machine with five times more work than cores. Slowdown is against five seconds w
 to a few points at best, and is left out where it was noise.
 
 Copy-ahead wins wherever it converges. At 300 MiB/s one cut's rounds copied 720, 97, 33, 20 and 12 MiB. A flat-out writer
-leaves most of its memory dirty after every round, and only the twin bounds that pause. V8 marks its heap
-`MADV_DONTFORK`, so a twin does nothing for Node: copy-ahead sits out a burst there instead of giving up.
+leaves most of its memory dirty after every round, and only the twin bounds that pause.
+
+## Where no twin helps
+
+V8 marks its heap `MADV_DONTFORK`, and a subreaper would adopt a twin and hear of its end. There, copy-ahead first sits out a burst.
+If that fails it slows the actor, by stopping it for 8 to 32 ms at a time with ever shorter runs between. Such stops end with the
+worker, which a limit on the cgroup would not. A pause that would still copy for over 50 ms is given up, and each retry allows more.
+
+| Flat out on 1 GiB, 6 or 8 cuts | Load | Pause, ms | Longest gap that it saw, ms | Cut, s | Slowdown |
+|---|---|---|---|---|---|
+| C, `MADV_DONTFORK` | 110 to 480 | 30/49 | 27/49 | 6.1 | 53% |
+| C, below a subreaper | 110 to 480 | 43/63 | 43/52 | 5.2 | 67% |
+| Node, allocating | about 80 | 25/82 | 78/139, with its own collections | 3.9 | 31% |
+
+Node needed the brake in one cut of nine. Our first rule braked only after two rounds without gain, and those can take 10 s each when
+they spill: at a load of 196, one cut took 35 s and the worst pause 152 ms. One long round that does not halve the remainder is now enough.
+
+We only reasoned about lifting `MADV_DONTFORK` or the subreaper's flag for the fork. Both change the actor, and Node's 10,000 mappings
+make its fork slow.
 
 ## Wrong guesses
 
@@ -56,12 +73,17 @@ leaves most of its memory dirty after every round, and only the twin bounds that
 
 Only `smaps` shows `MADV_DONTFORK` and its kin. It took 14 ms a GiB, and 60 to 115 ms for Node. For a process under 96 MiB we read it
 in the pause. For a larger one we read it before and after. If the two disagree on a flag that changes behaviour, the cut
-is retried with `smaps` in the pause. A BPF iterator should be exact and quick, but needs more of the host; it was not tried.
+is retried with `smaps` in the pause.
+
+That is now only for kernels without BTF. It can give a short-lived mapping the flags of another at its address, and so a wrong
+`fork` after a restore. (A twin is never wrong: we look at what it inherited.) Elsewhere a BPF iterator reads the flags in the pause.
+Its bits are checked against `smaps` once. Our first version read the iterator to its end, and it has none: it starts again.
 
 ## Shared memory
 
 Each cut hashes every shared object, once ahead and once in the pause, so this part of the pause grows with their size.
 Half of it was `SEEK_HOLE` (5 to 10 ms for 256 MiB). Skipping full chunks with `cachestat` brought that to 3 to 5 ms, after the table's run.
+The whole pause is now 11/17 ms at a load of 30. Nothing bounds it for objects of several gigabytes.
 
 ## Restoring
 
@@ -79,12 +101,10 @@ relatives have at one address are loaded into init before the tree is forked, an
 
 ## What is still inexact
 
-- In a large process, a mapping made or removed within a moment of the cut gets its flags from one side of it, or gets none.
+- Without BTF, a large process's mapping that is made or removed within a moment of the cut gets its flags from one side of it, or gets none.
 - A fork's pages are staged in full, even where it shares them with its parent.
 - A twin shows in the actor's `/proc` as `stet-twin`, a child of init. Until it ends, it keeps the program's file busy for writing.
-- If the worker dies in the few milliseconds in which it makes the twin of a process that is not init's child, that
-  process keeps a zombie child, which sends no signal and which only `__WALL` sees.
-- There is no twin below a subreaper, and none holds `MADV_DONTFORK` memory. A flat-out writer there gets a long pause.
 - Swap, protection keys, named mappings and a real second kernel's vDSO are handled but were not tested: the machine had none.
-  A doctored image stands in for the other vDSO.
+  A compiled image with other offsets, size and data pages stands in for the other vDSO.
+- On a kernel with another vDSO, a thread that was inside `time` or a coarse clock reads zero once.
 - NUMA policies are not saved, and huge pages come back as small ones.

@@ -19,7 +19,7 @@ counts the whole queue as sent, and the actor waits for a retransmission. So the
 flooding traffic, 1,851 such reads caused no false send; 98 attempts for 400 cuts found no quiet moment and were retried.
 
 That read, and any peek at an offset, runs in a child that shares the worker's memory and descriptors. It puts the option back if the
-worker is killed. The actor may resume in the microseconds that this takes; we know no way to close that gap.
+worker is killed. The actor [sleeps meanwhile](shielding-errands.md).
 
 ## What Linux does not show
 
@@ -31,7 +31,13 @@ starved. With Python's `ThreadingHTTPServer` and four client processes in one ac
 | retry for 2 s | 5 of 8 | 10.0 s |
 | stop the server up to 32 ms after its clients | 8 of 8 | under 0.8 s |
 
-This does not help a server that shares a process with its clients, or one that never accepts. Connections from outside never
+This does not help a server that shares a process with its clients, or one that is slow to accept. So after 200 ms a process that outlives
+the worker turns a TCP queue over. It accepts and reads each connection, and has the same client socket connect from the same port and
+write the bytes again. We had rejected this, because a failure loses bytes. It is now done only if every connection in the queue is the
+actor's own and no filter is in the way. A Unix socket cannot connect twice, so there the cut still waits. For a closed sender, we raise
+the reader's buffer and the kernel delivers the rest.
+
+Connections from outside never
 starve a cut: they carry a mark, and are left out.
 
 Semaphore undo values are not shown either, but the kernel refuses to take one past the range of a short. A `semop` that is sure to
@@ -63,11 +69,12 @@ TCP table is made only for a listener whose queue is not empty.
 - **Reading kernel memory through BPF.** It would show the hidden queues and change nothing. But packet pages can be found only from
   the kernel's randomised layout, which this kernel does not export, and a walk without locks could copy another tenant's bytes into a snapshot.
 - **Holding loopback with a filter.** A dropped segment costs the actor 200 ms, and a dropped SYN a second.
-- **Accepting hidden connections and queueing them again.** It cannot be done for clients outside, and a failure loses bytes.
+- **Copying loopback traffic as it passes.** It costs every packet, and nobody reads the copies while the worker is down.
 - **Restoring with `TCP_REPAIR`.** It needs windows, options and timestamps, none of which a program can see.
 
 ## Wrong guesses
 
 - Inode numbers do not order sockets that were made on different processors. A restored accept queue came back shuffled from the next cut
   until its clients were made in one batch.
-- A peek does change something: it marks an empty datagram, which later peeks at an offset skip.
+- A peek does change something: it marks an empty datagram, which later peeks at an offset skip. The worker's memory was
+  the wrong place to note that. The peek's own process now notes it in the socket's modification time.

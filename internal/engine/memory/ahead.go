@@ -24,6 +24,8 @@ const (
 	maxRounds = 12
 	// So many more are allowed while the pause would be long.
 	extraRounds = 8
+	// A round that takes this long and does not halve what is left is not worth repeating as it is.
+	longRound = 500 * time.Millisecond
 	// This much is little enough to leave for the pause.
 	settled = 1 << 20
 	// Protecting in slices, each just before it is copied, wastes fewer faults and copies.
@@ -57,6 +59,7 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake) error {
 	var best, stalls uint64
 	var level int
 	for round := range maxRounds + extraRounds {
+		began := time.Now()
 		var staged, left, unforkable atomic.Uint64
 		areas := make([][]area, len(spaces))
 		err := each(len(spaces), func(i int) error {
@@ -87,16 +90,15 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake) error {
 		}
 		// One stall may be a hiccup of the host's, and is worth another round if that is short.
 		done := left.Load() < settled || stalls > 1 || stalls > 0 && left.Load() > uint64(2*share) || round+1 >= maxRounds
-		if t.Method == Twin {
+		long := t.copyTime(unforkable.Load()) > shortCopy
+		futile := long && time.Since(began) > longRound && left.Load() > staged.Load()/2
+		if t.Method == Twin || done && !long || brake == nil && (done || futile) {
 			break
-		} else if brake == nil || t.copyTime(unforkable.Load()) <= shortCopy {
-			if done {
-				break
-			}
-		} else if stalled && stalls > 1 && t.Method == Auto { // the first may be a burst that passes
-			level = min(level+1, hardestBrake)
+		}
+		// One short stall may be a burst that passes.
+		if brake != nil && t.Method == Auto && (futile || long && stalled && stalls > 1) {
+			level, best = min(level+1, hardestBrake), left.Load()
 			brake(level)
-			best = left.Load()
 		}
 		best = min(best, left.Load())
 		if left.Load() < uint64(share/2) {

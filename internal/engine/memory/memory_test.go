@@ -53,18 +53,29 @@ func TestStories(t *testing.T) {
 		for name, method := range methods {
 			t.Run(string(story[1])+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				a, out := start(t, method, program, string(story[1]))
-				for n := 1; ; n++ {
-					out.ExpectCount("\n", n)
-					request := strings.Trim(strings.Split(out.String(), "\n")[n-1], "<>")
-					if request == "done" {
-						return
-					}
-					answer(t, a, request)
-					out.Send("\n")
-				}
+				play(t, method, program, string(story[1]))
 			})
 		}
+	}
+}
+
+func TestFlagsAreInferredOnAHostThatHidesThem(t *testing.T) {
+	memory.WithoutInspector(t)
+	program := enginetest.CompileC(t, "testdata/stories.c")
+	play(t, memory.Twin, program, "large")
+	play(t, memory.Auto, program, "locks")
+}
+
+func play(t *testing.T, method memory.Method, program []byte, story string) {
+	a, out := start(t, method, program, story)
+	for n := 1; ; n++ {
+		out.ExpectCount("\n", n)
+		request := strings.Trim(strings.Split(out.String(), "\n")[n-1], "<>")
+		if request == "done" {
+			return
+		}
+		answer(t, a, request)
+		out.Send("\n")
 	}
 }
 
