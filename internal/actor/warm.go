@@ -86,6 +86,10 @@ func (in *Instance) rewarm() {
 	if in.record.RestoredFrom == 0 {
 		return
 	}
+	// Until the volume is local, fetching whole files would compete with the faster load of all blocks.
+	for in.ctx.Err() == nil && in.volume.Fetching() {
+		sleep(in.ctx, 100*time.Millisecond)
+	}
 	if err := in.volume.Rewarm(in.ctx, 2*in.record.Spec.Memory); err != nil && in.ctx.Err() == nil {
 		slog.Warn("the page cache stays cold", "actor", in.record.Spec.Name, "error", err)
 	}

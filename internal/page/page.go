@@ -46,6 +46,12 @@ type Space interface {
 	Load(ctx context.Context, want Ranges, put func(p []byte, off uint64) error) error
 }
 
+// Bundled is implemented by a Space that stores pages in bundles, which it can only fetch whole.
+type Bundled interface {
+	// Together returns want, and the other pages that fetching it brings at no further cost.
+	Together(want Ranges) Ranges
+}
+
 // A Source holds the spaces of one generation.
 type Source interface {
 	// Space returns the named space. One that the generation lacks is empty.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -219,4 +220,19 @@ func TestAShelfSparesReadsAndIsNeverTrusted(t *testing.T) {
 		must(t, os.WriteFile(shelfPath(dir, key), make([]byte, 2*packBytes), 0o600))
 	}
 	must(t, differs(repo.WithShelf(dir), h.Latest().Manifest, a.now))
+}
+
+func TestTogetherNamesTheLivePagesOfTheSameFrames(t *testing.T) {
+	_, _, a := newActor(t)
+	a.write("m", 0, 2*framePages, 1)
+	a.save(t)
+	a.write("m", 3, 1, 3)
+	a.write("m", 100, 2, 3)
+	a.save(t)
+	rewritten := span(3, 1).Union(span(100, 2))
+	for first, want := range map[uint64]page.Ranges{3: rewritten, 4: span(0, framePages).Subtract(rewritten), 500: span(500, 1)} {
+		if got := a.base.Space("m").(page.Bundled).Together(span(first, 1)); !slices.Equal(got, want) {
+			t.Errorf("with page %d come %v, want %v", first, got, want)
+		}
+	}
 }

@@ -73,7 +73,9 @@ func (r *Repo) Open(ctx context.Context, ref Ref) (*Generation, error) {
 }
 
 // Space implements [page.Source].
-func (g *Generation) Space(name string) page.Space { return space{g.repo, g.index[name]} }
+func (g *Generation) Space(name string) page.Space {
+	return newFramedSpace(space{g.repo, g.index[name]})
+}
 
 type space struct {
 	repo    *Repo

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	fetchUnit    = 512 << 10 // what one missing block brings with it
+	smallRead    = 64 << 10
+	fetchUnit    = 512 << 10 // what a larger read brings with it
 	aheadUnits   = 16        // how far ahead of a sequential reader to fetch
 	maxAhead     = 64        // no fetch ahead starts while this many units are in flight
 	loadBatch    = 1 << 30   // the span of one background load
@@ -33,6 +34,11 @@ type fetcher struct {
 
 // need returns once no block of r is missing.
 func (f *fetcher) need(r page.Range) {
+	// After many small writes, neighbouring blocks lie in as many bundles. A small read takes only its own.
+	if r.Len() < smallRead {
+		f.fetch(r)
+		return
+	}
 	first := r.Start - r.Start%fetchUnit
 	sequential := first > 0 && len(f.disk.missing(page.Range{Start: first - page.Size, End: first})) == 0
 	var waits []chan struct{}
@@ -58,24 +64,27 @@ func (f *fetcher) startLocked(unit uint64) chan struct{} {
 	done = make(chan struct{})
 	f.inFlight[unit] = done
 	go func() {
-		retry("fetch blocks", fetchTimeout, func(ctx context.Context) error {
-			missing := f.disk.missing(page.Range{Start: unit, End: unit + fetchUnit})
-			if len(missing) == 0 {
-				return nil
-			}
-			off := missing[0].Start
-			p := make([]byte, missing[len(missing)-1].End-off)
-			if err := f.base.Read(ctx, p, off); err != nil {
-				return err
-			}
-			return f.put(p, off)
-		})
+		f.fetch(page.Range{Start: unit, End: unit + fetchUnit})
 		f.mu.Lock()
 		delete(f.inFlight, unit)
 		f.mu.Unlock()
 		close(done)
 	}()
 	return done
+}
+
+// fetch brings the missing blocks of r, and those that come with them.
+func (f *fetcher) fetch(r page.Range) {
+	retry("fetch blocks", fetchTimeout, func(ctx context.Context) error {
+		want := f.disk.missing(r)
+		if len(want) == 0 {
+			return nil
+		}
+		if base, ok := f.base.(page.Bundled); ok {
+			want = base.Together(want)
+		}
+		return f.base.Load(ctx, want, f.put)
+	})
 }
 
 // loadAll fetches everything that is missing.
