@@ -104,8 +104,10 @@ func (s *stopper) observe(tids []int) (map[int]nap, error) {
 				return err
 			}
 			executing = slices.DeleteFunc(executing, func(tid int) bool {
+				// One that a signal has stopped on its way out still shows the call.
 				nr, _, _ := sleepingCall(tid)
-				return !isExec(nr)
+				status, _ := ReadStatus(tid)
+				return !isExec(nr) || status.State != 'D' && status.State != 'S'
 			})
 		}
 		return nil
