@@ -26,6 +26,7 @@ the two with 5,000 descriptors also passed 100 ms at p99 (180 and 142).
 | sorting like descriptors from the last cut's order | one `kcmp` each in place of about twelve; the old way was not timed |
 
 The epoll step is slow only for eventfds and timerfds. They share one inode, so each entry needs
-`KCMP_EPOLL_TFD`, for which the kernel walks the whole instance. Other targets are known by their inode.
+`KCMP_EPOLL_TFD`, for which the kernel walks the whole instance. Other targets are known by their inode, apart from the two
+ends of a pipe. Large instances now [avoid that call](large-trees.md).
 
 Not tried: reading the whole table with BPF, which would make a second path for every cut to maintain.

@@ -68,7 +68,8 @@ falls inside the pause. A cut also waits 300 ms for a debugger to leave before i
 With 8 tracer threads instead of 16, and before buffers were reused, 500 threads took 43 ms and 50 processes 17 ms, under
 another load. In a profile of 500 threads, interrupting and detaching each cost about 70 µs a thread.
 
-So 500 threads keep the promise of 100 ms and miss the target of 10 ms. Two ways to close that gap were only reasoned about:
+So 500 threads keep the promise of 100 ms and miss the target of 10 ms. These figures predate the waves above;
+[later ones](large-trees.md) are from a quieter machine. Two ways to close the gap were only reasoned about:
 
 - **Leave alone a thread whose scheduler counters have not moved.** It is unsound. After a release every thread runs once to
   restart its call. If that call returns at once, the thread can do work and sleep again in the same call, with the same counters.

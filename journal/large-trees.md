@@ -1,0 +1,51 @@
+# Pauses of large trees
+
+The target is 10 ms at p99 and the promise 100 ms. Every shape below keeps the promise, and only the smallest meets the target.
+
+Figures are in ms, from an 8-core virtual machine with Linux 7.3 that ran nothing else, on a shared host. Each is the median of
+three runs of 100 cuts, old and new in turn, so a p99 is a run's worst cut. Runs of one binary differed by up to two times; only
+the change for mixed descriptors is beyond that noise. The capture of memory also changed between the two.
+
+| Program | Before, p50 / p99 | After | Benchmark in `internal/engine` |
+|---|---|---|---|
+| 1 thread | 4.5 / 7.4 | 4.8 / 7.9 | `Pause` |
+| 50 threads | 9.7 / 12 | 11 / 14 | `Pause` |
+| 500 threads | 35 / 45 | 31 / 40 | `Pause` |
+| 50 processes | 19 / 25 | 19 / 26 | `Pause` |
+| Seven loops of forks and execs | 12 / 18 | 15 / 23 | `Restless/forks` |
+| `make -j4` without end | 13 / 44 | 15 / 34 | `Restless/build` |
+| 5,000 mixed descriptors, 1,500 in epoll | 109 / 121 | 55 / 68 | `Pause/many` in `fds` |
+| 5,000 opens of one file | 43 / 54 | 47 / 56 | `Pause/many_alike` in `fds` |
+
+Run them with `go test ./internal/engine ./internal/engine/fds -run '^$' -bench 'Pause|Restless' -benchtime 100x`.
+
+## Where the time goes
+
+Medians from the first seize, in one run of 60 cuts with timers added:
+
+| | Interrupted | Surveyed | Read | Scratch removed | Released |
+|---|---|---|---|---|---|
+| 1 thread | 0.3 | 0.7 | 4.4 | 5.2 | 5.5 |
+| 500 threads | 7.6 | 13 | 31 | 32 | 38 |
+| 50 processes | 1.0 | 2.0 | 17 | 19 | 20 |
+
+A thread is woken three times: to stop, to answer its queries, and to go on. Four tracers were nearly as quick as eight, which
+suggests that the kernel's locks and wakeups set the pace.
+
+## Tried
+
+| Change | Result |
+|---|---|
+| Seize inside the pause, in waves, for [the program's own ptrace](stopping-the-tree.md) | Kept, because it is right. It probably accounts for the slower fork loops. |
+| Start the queries of many threads before waiting for any; take no `SIGCHLD` for stops | Kept. Together they about pay for the seizing at 500 threads. On a crowded host three pairs of runs gave 54, 44 and 73 before and 48, 67 and 39 after, which proves nothing. |
+| Find epoll's targets by adding them again, which fails at once, in place of `kcmp`, which walks the instance | Kept. A call that follows undoes an addition that succeeds, even if the tracer dies. The program has one entry whose number was reused, which the old search was slow to find. |
+| 4 tracers; no spinning; yielding for 300 µs | 500 threads took 43, 36 and 38, against 39 and 38. Dropped. |
+| `GOGC=800` | 34. The benchmark's heap is small, so it collects often. |
+
+## Only reasoned about
+
+- **Skip the queries of a thread whose call still has its tag.** The tag proves that the call never returned, but not that no
+  handler ran, and handlers are how libraries change every thread's credentials.
+- **Stop sleeping threads early.** The actor is paused for whoever needs one of them, and the time in which its own attach can
+  fail grows to the whole capture.
+- **Read descriptors without `fdinfo`,** the largest step that is left for 5,000 of them. Locks and close-on-exec would need other sources.
