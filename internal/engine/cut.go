@@ -84,9 +84,12 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	c := &cutter{Tree: t, CutOptions: o}
 	for began := time.Now(); ; {
 		c.paused = 0
+		tried := time.Now()
 		cut, err := c.try(ctx)
 		if err == nil {
 			t.slowStops = 0
+		} else if errors.Is(err, tracee.ErrSlow) {
+			t.slowStops = weigh(t.slowStops, time.Since(tried))
 		}
 		if c.calledStopped || time.Since(began) >= patienceFor(err) {
 			return cut, err
@@ -119,6 +122,13 @@ func patienceFor(err error) time.Duration {
 // stopLimit returns the limit for a stop that follows so many slow ones.
 func stopLimit(slow int) time.Duration {
 	return min(firstLimit<<min(max(slow+1-shortAttempts, 0), 16), lastLimit)
+}
+
+// weigh counts a failed attempt that took long as several short ones. Otherwise a checkpoint
+// would run out of patience before its limit had begun to grow.
+func weigh(slow int, took time.Duration) int {
+	const usualAttempt = 500 * time.Millisecond
+	return max(slow, min(slow+int(took/usualAttempt), shortAttempts))
 }
 
 // A cutter is the state of one call of Cut.

@@ -22,3 +22,16 @@ func TestSlowStopsDelayACutWithoutStarvingIt(t *testing.T) {
 		t.Errorf("the limit has grown to %v", got)
 	}
 }
+
+func TestStopLimitGrowsSoonHoweverLongAttemptsTake(t *testing.T) {
+	for took := 10 * time.Millisecond; took < 4*time.Second; took += 10 * time.Millisecond {
+		var spent time.Duration
+		slow := 0
+		for ; stopLimit(slow) == firstLimit; spent += took {
+			slow = weigh(slow+1, took)
+		}
+		if spent > 4*time.Second+took || stopLimit(slow) != 2*firstLimit {
+			t.Errorf("with attempts of %v the limit grows after %v, to %v", took, spent, stopLimit(slow))
+		}
+	}
+}
