@@ -182,6 +182,24 @@ func TestOrphansAreCollected(t *testing.T) {
 	c.expect(1, objects)
 }
 
+func TestACopyThatLandsAfterItsDeletionIsCollected(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for i := range c.nodes {
+		c.start(i)
+	}
+	c.waitReady()
+	c.put(0, "key", content(1, 50_000))
+	c.waitBlobs(1, 2)
+	late := c.blobs(2)[0]
+	if err := must(blob.NewS3(c.clientConfig(1))).Delete(t.Context(), "key"); err != nil {
+		t.Fatal(err)
+	}
+	c.waitBlobs(0, c.all()...)
+	must(c.nodes[2].disk.Create(late, vfs.WriteCategoryUnspecified)).Close()
+	c.waitBlobs(0, 2)
+}
+
 // A scarceFS has no free space while full is set.
 type scarceFS struct {
 	vfs.FS

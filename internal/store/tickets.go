@@ -14,6 +14,8 @@ type tickets struct {
 	last catalog.Ticket
 	// Both are by group, and each list is in order.
 	commands, blobs [][]uint64
+	// untold marks the groups that have had no command since a blob left play.
+	untold []bool
 }
 
 func newTickets(me self, groups int) *tickets {
@@ -21,6 +23,7 @@ func newTickets(me self, groups int) *tickets {
 		last:     catalog.Ticket{Node: me.ID, Run: me.Run},
 		commands: make([][]uint64, groups),
 		blobs:    make([][]uint64, groups),
+		untold:   make([]bool, groups),
 	}
 }
 
@@ -38,6 +41,7 @@ func (t *tickets) begin(group int, c *catalog.Command) {
 	defer t.mu.Unlock()
 	t.last.N++
 	t.commands[group] = append(t.commands[group], t.last.N)
+	t.untold[group] = false
 	c.Ticket, c.Oldest, c.Settled = t.last, t.commands[group][0], t.last.N
 	if blobs := t.blobs[group]; len(blobs) > 0 {
 		c.Settled = blobs[0] - 1
@@ -51,7 +55,15 @@ func (t *tickets) end(group int, c *catalog.Command) {
 	t.commands[group] = without(t.commands[group], c.Ticket.N)
 	for _, e := range c.Object.Extents {
 		t.blobs[group] = without(t.blobs[group], e.Blob.N)
+		t.untold[group] = true
 	}
+}
+
+// news reports whether a command would tell the group that more blobs are out of play.
+func (t *tickets) news(group int) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.untold[group]
 }
 
 func without(sorted []uint64, n uint64) []uint64 {

@@ -38,8 +38,21 @@ func (n *node) upkeep() {
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.
 	every(5*time.Second, func() { _, _, _ = n.readRoster(n.ctx) })
 	every(n.env.awayAfter/4, n.markAway)
+	every(n.env.pace.Audit, n.settleBlobs)
 	every(time.Hour, n.expireUploads)
 	wg.Wait()
+}
+
+// settleBlobs sends an empty command to each group that has gone quiet after an upload. Without
+// it, a slow copy that lands after its object was deleted would wait as a doubtful orphan.
+func (n *node) settleBlobs() {
+	for g := range n.roster.Load().Placement {
+		if n.tickets.news(g) {
+			ctx, cancel := context.WithTimeout(n.ctx, n.env.pace.Audit)
+			_ = n.Commit(ctx, g, catalog.Command{Op: catalog.Fence}) // An old orphan is fenced in any case.
+			cancel()
+		}
+	}
 }
 
 func (n *node) steer() {
