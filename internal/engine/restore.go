@@ -86,7 +86,9 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		run  func() error
 	}{
 		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
-		{"memory", func() error { return t.memory.Restore(ctx, s.Memory, tree.Procs, opener, src, s.Descriptors.MappedLocker()) }},
+		{"memory", func() error {
+			return t.memory.Restore(ctx, s.Memory, tree.Procs, opener, src, s.Descriptors.MappedLocker())
+		}},
 		{"directories", func() error { return tree.EnterDirectories(opener) }},
 		{"descriptors", func() error { return descriptors.Restore(tree.Procs) }},
 		{"directories", func() error { return tree.EnterRoots(opener) }},
