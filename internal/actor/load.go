@@ -9,29 +9,43 @@ const (
 	// Volumes load one at a time. To leave the processors and the disk to running
 	// actors, the node then rests for restFactor times as long, up to longestRest.
 	restFactor, longestRest = 3, 2 * time.Second
+	// An actor that waits for needyReads reads in a watchPeriod needs no turn.
+	needyReads, watchPeriod = 32, 500 * time.Millisecond
 	// latestLoad is when a volume loads itself, if its turn has not come.
 	latestLoad = 10 * time.Minute
 )
 
 // loadFiles fetches the blocks that the actor has not asked for, and then removes its warm copy.
 func (in *Instance) loadFiles() {
-	h := in.host
 	if in.volume.Fetching() {
 		sleep(in.ctx, settleTime)
-		for began := time.Now(); h.starting.Load() > 0 && in.ctx.Err() == nil && time.Since(began) < longestYield; {
-			sleep(in.ctx, settleTime/2)
-		}
-		select {
-		case h.loading <- struct{}{}:
-		case <-in.ctx.Done():
-			return
-		}
-		began := time.Now()
+		turn, began := in.awaitLoading(), time.Now()
 		err := in.volume.Load(in.ctx)
-		time.AfterFunc(min(restFactor*time.Since(began), longestRest), func() { <-h.loading })
+		if turn {
+			time.AfterFunc(min(restFactor*time.Since(began), longestRest), func() { <-in.host.loading })
+		}
 		if err != nil {
 			return // The instance is ending.
 		}
 	}
 	removeShelf(in.path(shelfDir))
+}
+
+// awaitLoading returns when the volume should be loaded, and reports whether it has taken the node's turn.
+func (in *Instance) awaitLoading() bool {
+	for began := time.Now(); in.ctx.Err() == nil; {
+		turn, reads := in.host.loading, in.volume.Reads()
+		if in.host.starting.Load() > 0 && time.Since(began) < longestYield {
+			turn = nil
+		}
+		select {
+		case turn <- struct{}{}:
+			return true
+		case <-time.After(watchPeriod):
+		}
+		if in.volume.Reads()-reads >= needyReads {
+			break
+		}
+	}
+	return false
 }
