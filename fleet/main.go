@@ -12,6 +12,10 @@
 //
 //	fleet --workers 250 emulate DIR HOST
 //	fleet --admin admin.yaml crowd 150000
+//
+// To load only the store, run this on several machines at once, and add up their rates.
+//
+//	fleet --clients 32 load DIR
 package main
 
 import (
@@ -38,6 +42,8 @@ var (
 	files   = pflag.Int("files", 4, "fill: `MiB` of files for each agent")
 	workers = pflag.Int("workers", 100, "emulate: how many")
 	port    = pflag.Int("port", 8000, "emulate: the first worker's port")
+	clients = pflag.Int("clients", 32, "load: how many commit at once")
+	period  = pflag.Duration("period", 15*time.Second, "load: for how long")
 	label   = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
 	calm    = pflag.Duration("calm", 30*time.Second, "drain: how long to watch first")
 	doomed  = pflag.StringSlice("doomed", nil, "drain: the `workers` that you will kill")
@@ -59,11 +65,14 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST | load DIR")
 
 func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 	if len(args) == 3 && args[0] == "emulate" {
 		return nil, emulate(ctx, args[1], args[2], *port, *workers)
+	}
+	if len(args) == 2 && args[0] == "load" {
+		return nil, load(ctx, args[1], *clients, *period)
 	}
 	if len(args) < 2 || *admin == "" {
 		return nil, errUsage

@@ -1,0 +1,90 @@
+# Draining a fleet, and storms on a slow store
+
+Figures are measured unless they say otherwise, each in one run, with `fleet/` as the driver. The machines were small VMs on shared
+hosts, whose traffic went through tunnels that used their cores; processors differed by up to a factor of two. Each worker ran 75 C agents
+(60% idle, 36% typical, 4% hot, all resting 100 ms between turns), saved every 5 s.
+
+| Cluster | Workers | Store | Each agent |
+|---|---|---|---|
+| Small | 6 of 2 cores, 3 of 8 | 3 nodes of 8 cores | 32 MiB of memory, 4 of files |
+| Large | 140 of 2 cores | 24 nodes of 4 cores | 24 MiB of memory, 2 of files |
+
+Each had one controller, which shared 8 cores with the gateway and the driver.
+
+## Telling a shutdown from a restart
+
+Both send SIGTERM. These options were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| SIGTERM drains, and another signal restarts | Every `kill` and every supervisor's restart would move 75 actors. |
+| A second unit that runs `stet node drain` at shutdown | It puts an admin's key on each worker, and leaves a cordon after a reboot. |
+| Ask `systemctl is-system-running` at SIGTERM | Chosen. The worker says in its renewals that it is leaving, so the drain ends with the process. |
+
+The tests replace that one question. No real shutdown under systemd was tried.
+
+## A slow store
+
+The small cluster uploaded about 46 MB/s when calm. Its link to the store was capped at 130 Mbit/s, about a third, and some 450
+checkpoints were requested at once.
+
+| Workers | Outcome |
+|---|---|
+| Retry with a timeout, and no limit | Collapse. One worker had 383 sockets to the store, and those sampled had resent most of their bytes. After 3 minutes 30 requests had failed, the storm was not over, and none of the 8 hot actors looked at had committed once. |
+| `blob.Gate` | None of 471 failed, half were committed within 18 s, and every hot actor kept committing. All 471 restored. |
+
+The store never answered with `SlowDown` in what I read: the link was full, not the server. So the gate takes slowness as its signal too.
+A limit on bytes a second would need to know the right rate; a limit on calls finds it. Halving alone was too slow in the unit test,
+where 20 of 30 large calls were refused, so a timeout cuts to an eighth.
+
+The same cap showed three more faults.
+
+| Fault | Fix |
+|---|---|
+| Workers that restarted lost nearly all their actors. They reported one only after reading its generation, and the leader waits 10 s. | Report it as soon as its head names the new lease. |
+| 566 restores then shared the link and ran out of time together: 2 finished in 90 s. | A worker runs 8 cold starts at a time. 84 finished in 91 s. |
+| A named checkpoint lost its turn to an overdue routine one half the time, so the storm's tail outlasted the cap's 127 s. | Requests go first. |
+
+## Pacing a drain
+
+The first drain of the small cluster sent 16 actors at a time to each worker of 8 cores. It took 23 s, but the median blackout was 5 s,
+and the median pause of the actors already there rose from 7 to 190 ms. I had expected the store to be the limit; it was the targets'
+processors. A drain now sends one actor for each four cores, and waits when its best target is busy rather than fill a worse one.
+
+## Sixty workers at once
+
+The large cluster drained 60 workers onto 60 empty ones, while 1,500 agents worked on 20 more. A draining worker's machine was destroyed
+about 20 s in. The second run went back the other way, with two fixes from the first.
+
+| | First | Second |
+|---|---|---|
+| Store | A node destroyed 2 s after the worker | That node still missing |
+| Agents moved | 4,500 | 4,725 |
+| Time | 152 s | 111 s |
+| Seen to lose a turn, but for the destroyed worker's | 0 | 0 |
+| With wrong state afterwards | 0 | 0 |
+| Blackout of a typical agent, p50 and p99 | 0.83 and 10.9 s | 0.75 and 2.8 s |
+| Of a hot one | 0.84 and 6.3 s | 0.74 and 2.9 s |
+| The destroyed worker's agents, longest time from cut to running | 15.9 s | 12.3 s |
+| Other typical agents' pause at p99, calm and in the drain | 93 and 124 ms | 60 and 64 ms |
+| Their checkpoint age at p99 | 5.0 and 5.1 s | 5.1 and 5.1 s |
+| Their slowdown at p99 | 4.1% | 0.8% |
+| Requests that got a 502, of one to each agent every 4 s | 2 | 1 |
+
+A blackout is from the last cut to the end of the restore, by two machines' clocks. A lost turn shows only if the agent was asked between
+its cut and its end, so that count can miss one. Agents that rest between turns feel little of a slowdown.
+
+The target of 1 s at p99 is missed. A target of two cores was restoring one actor and warming the next beside up to 80 running ones;
+I did not profile it. I did not find the cause of the 502s either. A move gives a request 250 ms to finish, which may be too little here.
+
+Three of the first run's targets had Linux 6.18 and the rest 7.3, whose vDSO has two more functions. No actor could be restored on those three,
+so they stayed empty and looked best: 483 starts failed there and were repeated, cold, elsewhere. Now those functions keep their old code, and
+a worker that fails a start is the last choice for a move. Both fixes have unit tests only: in the second run the three were sources.
+Placement still knows nothing of vDSOs, so a drain onto workers that all lack some other function would leave its actors stopped.
+
+Between the runs all workers were restarted with a newer build, and so was the controller, within two minutes. No actor changed its epoch.
+
+## 4,662 checkpoints at once
+
+The large cluster uploaded about 320 MB/s when calm, and was capped at 850 Mbit/s. All 4,662 requests were committed, half of them within about 20 s and
+the last after 103 s. None was refused. Meanwhile the other agents' checkpoint age was 32 s at p50 and 69 s at p99; an idle agent waits in the same queue as a typical one.
