@@ -1,6 +1,7 @@
 package sockets
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -248,7 +249,24 @@ func (r *Restored) fillUnix(passed func(int) int) error {
 			return fmt.Errorf("complete Unix socket %q: %w", u.Name, err)
 		}
 	}
-	return nil
+	return r.awaitResets()
+}
+
+// awaitResets waits for the errors that closing the peers brings. A child that the worker
+// has just started may hold a peer open for a moment longer.
+func (r *Restored) awaitResets() error {
+	errLate := errors.New("a closed peer's reset does not arrive")
+	return until(errLate, func() error {
+		for _, u := range r.state.Unix {
+			if !u.Reset {
+				continue
+			}
+			if ready, err := events(r.fds[u.ID]); err != nil || ready&unix.POLLERR == 0 {
+				return cmp.Or(err, errLate)
+			}
+		}
+		return nil
+	})
 }
 
 // refill queues u's messages, and connects it once only its peer's are left.
