@@ -35,3 +35,21 @@ All local figures come from a shared 32-core VM.
 
 ## Counts
 
+On one machine a fault is one node hit; an episode has one to eleven. On separate machines it is one machine hit.
+
+| Build | Where | Faults | Failovers | Handovers | Violations | Pause p99 |
+|---|---|---|---|---|---|---|
+| 18e65e0, and 7747c1b for one run | 5 local clusters, load average 200 to 620 | 1,012 | | | Pauses, and the two wrong guesses above. No false failover. A sixth run found the store's hole. | 191 to 325 ms |
+| 7e60c49, with the older `cli/roles.go` that it needed to build | 6 local clusters, seeds 21 to 26, load falling to 41 | 1,030 in 335 episodes | 430 | 578 | None | 24 to 29 ms |
+| ac59692 | 3 local clusters with chosen stories: moves, disks, outages | 330 | 45 | 258 | None | 24 to 27 ms |
+| ac59692 | 1 local cluster with 40 actors | 170 | 652 | 141 | Pauses | 137 ms |
+| acecdad | 3 local clusters, seeds 41 to 43 | 454 | 209 | 218 | None | 23 to 27 ms |
+| febc3b5 | 7 VMs of 2 cores, 27 minutes | 228, of which 77 power losses and 22 clock jumps | 154 | 312 | None | 24 ms |
+
+- The long pauses with 40 actors came when all were asked for a checkpoint at once: a median of 104 ms, against 6 ms for the others.
+  On acecdad, which limits concurrent cuts, 80 actors on one worker had a p99 of 99 ms.
+- On the VMs, faults came a few seconds apart. The judge then sees long storms, in which it excuses more, so the local runs are the real test of promise 8.
+  A worker's death there was a kill of its cgroup; only stores and controllers lost power.
+- A worker with 80 actors was cut off three times. All 80 answered from elsewhere after at most 7.7 s; 6.9 s with the worker hung; and 7.5 s while it still
+  reached the outside service, which heard no old instance late.
+- All 14 planted bugs were caught, each under its own promise.
