@@ -36,6 +36,7 @@ func TestRandomCallsMatchTheirModel(t *testing.T) {
 				a.Start("/app/calls", fmt.Sprint(seed), homes[seed%uint64(len(homes))]),
 				a.Start("/app/churn", fmt.Sprint(seed)),
 			}
+			programs[0].Expect("ready\n")
 			random, cuts := rand.New(rand.NewPCG(seed, 0)), 0
 			rest := func() { time.Sleep(time.Duration(random.IntN(20_000)) * time.Microsecond) }
 			for round := 1; round <= *restores; round++ {

@@ -129,6 +129,8 @@ int main(int argc, char **argv) {
 	umask(0);
 	must(mkdir(argv[2], 0700) == 0 && chdir(argv[2]) == 0 && mkdir("0", 0700) == 0 && mkdir("1", 0700) == 0);
 	must(sigprocmask(SIG_BLOCK, &queued, 0) == 0 && prctl(PR_SET_CHILD_SUBREAPER, 1) == 0);
+	hold_by_mapping();
+	dprintf(1, "ready\n");
 	if (fork() == 0) work(0);
 	for (int status; wait(&status) > 0;)
 		if (status) return dprintf(1, "FAIL: a process ended with status %#x\n", status), 1;

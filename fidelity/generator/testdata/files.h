@@ -105,7 +105,7 @@ static void use_file(void) {
 		return must(fchmod(fd, inode->mode = 0600 | draw(0100)) == 0);
 	case 6:
 		unmap(i);
-		// A mapping gets a description of its own: locks that only a mapping holds are not saved.
+		// A mapping gets a description of its own: a restore does not tie a descriptor's lock to it.
 		sprintf(buffer, "/proc/thread-self/fd/%d", fd);
 		must((m.maps[i].at = mmap(0, LARGEST, PROT_READ | PROT_WRITE, MAP_SHARED, fd = open(buffer, O_RDWR), 0)) != MAP_FAILED && close(fd) == 0);
 		m.maps[i].description = describe((struct description){.kind = REGULAR, .object = d->object}), inode->refs++;
@@ -134,7 +134,17 @@ static void check_inode(int fd, struct inode *n) {
 	must(pread(fd, buffer, LARGEST, 0) == n->size && memcmp(buffer, n->data, n->size) == 0);
 }
 
+// The first process locks this file through a mapping alone, for good, as a JVM does.
+#define HELD "/tmp/held"
+
+static void hold_by_mapping(void) {
+	int fd = open(HELD, O_RDWR | O_CREAT, 0600);
+	must(flock(fd, LOCK_EX) == 0 && mmap(0, 4096, PROT_READ, MAP_SHARED, fd, 0) != MAP_FAILED && close(fd) == 0);
+}
+
 static void check_files(void) {
+	int held = open(HELD, O_RDONLY);
+	must(flock(held, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK && close(held) == 0);
 	for (int name = 0; name < NAMES; name++) {
 		int fd = open(path(name), O_RDONLY);
 		must((fd >= 0) == !!m.names[name]);

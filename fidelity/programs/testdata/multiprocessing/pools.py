@@ -21,7 +21,6 @@ def count(counter, name: str, slot: int, queue) -> None:
 
 def main() -> None:
     contexts = [multiprocessing.get_context(method) for method in ("fork", "forkserver", "spawn")]
-    # No maxtasksperchild: a pool's thread that starts a process races with join for exit codes.
     pools = [context.Pool(2) for context in contexts[1:]]
     counter, memory = contexts[2].Value("q", 0), shared_memory.SharedMemory(create=True, size=3 << 20)
     queue, lap = contexts[2].Manager().Queue(), 0
@@ -37,7 +36,10 @@ def main() -> None:
             child.join()
             assert child.exitcode == 0
         assert sorted(queue.get() for _ in children) == [0, 1, 2] and queue.empty()
-        assert counter.value == lap * 600 and all(memory.buf[i << 20] == lap % 256 for i in range(3))
+        assert counter.value == lap * 600 and all(memory.buf[i << 20] == lap % 256 for i in range(3))  # type: ignore
+        # Only now: a pool's thread that replaces a process would race with join for exit codes.
+        with contexts[1].Pool(2, maxtasksperchild=1) as pool:
+            assert pool.map(digest, blocks, chunksize=10) == list(map(digest, blocks))
         print("lap", lap, flush=True)
         time.sleep(0.3)
     memory.unlink()
