@@ -63,13 +63,16 @@ func TestDeployment(t *testing.T) {
 
 	admin := filepath.Join(t.TempDir(), "ci.yaml")
 	c.Run("issue", "admin", "ci", "--file", admin)
-	// shows runs a command as that admin, and wants its output to hold a text n times.
-	shows := func(n int, text string, args ...string) error {
+	asAdmin := func(args ...string) (string, error) {
 		var out []byte
 		cmd := exec.Command(localtest.Binary(t), args...)
 		cmd.Env = append(os.Environ(), "STET_CONFIG="+admin)
 		err := network.Enter(c.World.Host, func() (err error) { out, err = cmd.CombinedOutput(); return err })
-		if strings.Count(string(out), text) != n {
+		return string(out), err
+	}
+	// shows wants a command to succeed, and its output to hold a text n times.
+	shows := func(n int, text string, args ...string) error {
+		if out, err := asAdmin(args...); err != nil || strings.Count(out, text) != n {
 			return errors.Join(err, fmt.Errorf("%v: want %q %d times in:\n%s", args, text, n, out))
 		}
 		return nil
@@ -96,7 +99,9 @@ func TestDeployment(t *testing.T) {
 	must(t, shows(1, "is running", "run", "--name", "a", "--", "sleep", "infinity"))
 	must(t, shows(1, "late", "exec", "a", "--", "sh", "-c", "! grep -qs STET_TOKEN /proc/*/environ && echo late"))
 	must(t, shows(1, "generation", "checkpoint", "a"))
-	must(t, shows(1, "add another first", "node", "rm", "store-1"))
+	if out, err := asAdmin("node", "rm", "store-1"); err == nil || !strings.Contains(out, "add another first") {
+		t.Fatalf("removing one of three stores gave %v: %s", err, out)
+	}
 	must(t, nodes["store-1"].Process.Signal(syscall.SIGTERM))
 	startStore(4)
 	c.Eventually(func() error { return shows(1, "removed store-1", "node", "rm", "store-1") })
