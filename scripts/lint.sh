@@ -1,20 +1,33 @@
 #!/bin/bash
 # Runs the linter and type checker of each language in the repository.
 set -euo pipefail
+shopt -s globstar failglob
 cd "$(dirname "$0")/.."
 
 go vet ./...
+for program in internal/**/testdata/**/*.go; do go vet "$program"; done
 go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners ./...
-shellcheck .ci/run scripts/*.sh workloads/shell/*.sh
-gcc -Wall -Wextra -Werror -fsyntax-only workloads/c/*.c
-for script in workloads/shell/*.pl; do perl -c "$script"; done
-pyflakes3 workloads/python
-/usr/bin/mypy --strict --cache-dir /dev/null workloads/python
+
+shellcheck --external-sources --source-path fidelity/programs/testdata .ci/run {scripts,workloads,fidelity}/**/*.sh
+for script in workloads/**/*.pl; do perl -c "$script"; done
+
+gcc -Wall -Wextra -Werror -fsyntax-only workloads/**/*.c
+gcc -Wall -Werror -fsyntax-only {check,internal/sandbox}/**/*.c
+# These are compiled as enginetest.CompileC does it.
+gcc -Wall -Werror -Wno-return-type -fsyntax-only -include internal/engine/enginetest/testdata/prelude.h {fidelity,internal/engine}/**/*.c
+
+pyflakes3 {workloads,fidelity,internal}/**/*.py
+/usr/bin/mypy --strict --cache-dir /dev/null workloads/**/*.py
+/usr/bin/mypy --check-untyped-defs --no-site-packages --cache-dir /dev/null {fidelity,internal}/**/*.py
 
 tools=$(mktemp -d)
 trap 'rm -rf "$tools"' EXIT
-javac -Xlint:all -Werror -d "$tools" workloads/java/*.java
+javac -Xlint:all -Werror -d "$tools" {workloads,fidelity,internal}/**/*.java
 npm install --silent --prefix "$tools" typescript@5.9 @types/node@20 oxlint@1.14
-"$tools/node_modules/.bin/oxlint" --deny-warnings workloads/node
-"$tools/node_modules/.bin/tsc" --strict --allowJs --checkJs --noEmit --target es2022 --module node16 \
-  --typeRoots "$tools/node_modules/@types" workloads/node/*.js
+"$tools/node_modules/.bin/oxlint" --deny-warnings {workloads,internal}/**/*.js fidelity/**/*.mjs
+typecheck() {
+  "$tools/node_modules/.bin/tsc" --allowJs --checkJs --noEmit --target es2022 --module node16 \
+    --typeRoots "$tools/node_modules/@types" "$@"
+}
+typecheck --strict workloads/**/*.js
+typecheck fidelity/**/*.mjs internal/**/*.js

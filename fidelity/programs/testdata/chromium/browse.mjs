@@ -3,6 +3,7 @@ import { execSync } from "node:child_process";
 import fs from "node:fs";
 import http from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
+// @ts-expect-error: only the test installs this package.
 import { chromium } from "playwright-core";
 
 const html = `<button onclick="count()">count</button><p id="shown">0</p><script>

@@ -2,6 +2,7 @@ import assert from "node:assert";
 import { once } from "node:events";
 import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
+// @ts-expect-error: only the test installs this package.
 import WebSocket from "ws";
 
 const socket = new WebSocket("ws://127.0.0.1:5173", "vite-hmr");

@@ -14,7 +14,7 @@ if (!isMainThread) {
     parentPort.postMessage(n);
   });
 } else if (process.send) {
-  process.once("message", (text) => process.send(text.toUpperCase(), () => process.exit(7)));
+  process.once("message", (text) => process.send(String(text).toUpperCase(), () => process.exit(7)));
 } else {
   http.createServer((req, res) => res.end(req.url.slice("/echo/".length))).listen(8080, "127.0.0.1");
   const counter = new BigInt64Array(new SharedArrayBuffer(8));
@@ -29,7 +29,7 @@ if (!isMainThread) {
     workers.push(hire());
     assert.equal((await answer)[0], "X".repeat(500000));
     assert.equal((await closed)[0], 7);
-    assert.equal(String(execFileSync("echo", [lap])), `${lap}\n`);
+    assert.equal(String(execFileSync("echo", [String(lap)])), `${lap}\n`);
     console.log(`lap ${lap}`);
     await sleep(300);
   }

@@ -2,7 +2,8 @@
 import concurrent.futures, os, subprocess, sys, time
 
 pool = concurrent.futures.ThreadPoolExecutor(2)
-stop, seen = pool.submit(sys.stdin.read), []
+stop = pool.submit(sys.stdin.read)
+seen: list[str] = []
 with open("log", "ab", buffering=0) as log:
     while not stop.done():
         n = pool.submit(lambda: len(seen) + 1).result()
