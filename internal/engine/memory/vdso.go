@@ -61,8 +61,8 @@ func (r *restorer) moveVDSO(kernels []Mapping, to uint64) error {
 }
 
 // standIn maps the program's old vDSO as ordinary memory, with each entry point
-// jumping to this kernel's. Its data reads as zeros, which sends a call that
-// the cut interrupted to the system call.
+// jumping to this kernel's. Its data reads as zeros, which sends most calls that
+// a signal handler had interrupted to the system call.
 func (r *restorer) standIn(saved []Mapping, image []byte, kernels []Mapping, own []byte) error {
 	isCode := func(m Mapping) bool { return m.Name == vdsoName }
 	oldCode, newCode := slices.IndexFunc(saved, isCode), slices.IndexFunc(kernels, isCode)
@@ -79,8 +79,10 @@ func (r *restorer) standIn(saved []Mapping, image []byte, kernels []Mapping, own
 		return fmt.Errorf("this kernel's differs from the saved one: %w", err)
 	}
 	for _, t := range r.proc.Threads {
-		if slices.ContainsFunc(entries, func(entry uint64) bool { return entry < t.Regs.Rip && t.Regs.Rip < entry+jumpSize }) {
-			return fmt.Errorf("this kernel's differs from the saved one, which thread %d is just entering", t.NSTid)
+		// A stop lets threads leave the vDSO first, so this is rare. One at a system call there needs no data.
+		at := t.Regs.Rip - from
+		if at < uint64(len(image)) && !slices.Contains(entries, t.Regs.Rip) && !bytes.Contains(image[max(at, 2)-2:min(at+2, uint64(len(image)))], []byte{0x0f, 0x05}) {
+			return fmt.Errorf("this kernel's differs from the saved one, in which thread %d was running", t.NSTid)
 		}
 	}
 	if err := r.moveVDSO(kernels, base); err != nil {

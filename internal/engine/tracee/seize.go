@@ -162,6 +162,9 @@ func (tr *tracer) gather() error {
 func (t *Thread) catch() error {
 	e, err := t.poll()
 	if err != nil || !e.isStop() {
+		if err == nil && !t.nudged.IsZero() && time.Since(t.nudged) > nudgeTime {
+			t.nudged, err = time.Time{}, ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0)
+		}
 		return unlessGone(err)
 	}
 	if t.getRegs(&t.Regs) != nil {
@@ -173,6 +176,9 @@ func (t *Thread) catch() error {
 	if sig := e.signal(); sig != 0 {
 		// Let it take the signal. It stops again before the handler's first instruction.
 		return unlessGone(errors.Join(ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0), ptrace(unix.PTRACE_CONT, t.Tid, 0, uintptr(sig))))
+	}
+	if t.nudge() {
+		return nil
 	}
 	t.state, t.caughtAt, t.JobStop = stopped, t.Regs.Rip, t.jobStop
 	return nil

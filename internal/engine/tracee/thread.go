@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,6 +33,8 @@ type Thread struct {
 	caughtAt uint64      // Its instruction pointer when it stopped.
 	jobStop  unix.Signal // The signal of the job control stop that it last reported.
 	waited   bool        // The stop has waited a round for it.
+	nudges   int         // How often it was let out of the vDSO.
+	nudged   time.Time   // When that last was, until it is interrupted again.
 	jobMoved bool        // That has changed since the tree stopped.
 	unseen   bool        // It is in restart_syscall, and was not seen asleep there.
 	cloned   int         // The host's id of its latest clone.

@@ -1,0 +1,50 @@
+package engine_test
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/task"
+)
+
+func TestACutLetsThreadsLeaveTheVDSO(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.StartC("testdata/clocks.c").Expect("running\n")
+	children, err := os.ReadFile(fmt.Sprintf("/proc/%[1]d/task/%[1]d/children", a.Sandbox.Pid()))
+	must(t, err)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(children)))
+	must(t, err)
+	proc, err := procfs.NewProc(pid)
+	must(t, err)
+	maps, err := proc.ProcMaps()
+	must(t, err)
+	inside := 0
+	for range 40 {
+		a.Hold()
+		at := savedRip(t, a.Last.State)
+		for _, m := range maps {
+			if m.Pathname == "[vdso]" && uint64(m.StartAddr) <= at && at < uint64(m.EndAddr) {
+				inside++
+			}
+		}
+		must(t, a.Tree.Resume())
+	}
+	// Nine in ten would be without the nudges. Their number is bounded, so a few may be.
+	if inside > 10 {
+		t.Errorf("%d of 40 cuts are inside the vDSO", inside)
+	}
+}
+
+func savedRip(t *testing.T, state []byte) uint64 {
+	var s struct{ Tasks task.State }
+	must(t, cbor.Unmarshal(state, &s))
+	return s.Tasks.Processes[len(s.Tasks.Processes)-1].Threads[0].Regs.Rip
+}
