@@ -88,3 +88,27 @@ Between the runs all workers were restarted with a newer build, and so was the c
 
 The large cluster uploaded about 320 MB/s when calm, and was capped at 850 Mbit/s. All 4,662 requests were committed, half of them within about 20 s and
 the last after 103 s. None was refused. Meanwhile the other agents' checkpoint age was 32 s at p50 and 69 s at p99; an idle agent waits in the same queue as a typical one.
+With the cap lifted, each of the 4,662 was rolled back to its acknowledged generation, ran, and found its memory and files right.
+
+One worker with 78 agents was sent SIGTERM, with a stand-in for `systemctl` that said `stopping`. It handed over all 78 and exited in 16 s.
+
+## The store's growth
+
+Twenty machines of two cores stored packs of 64 KiB, each followed by a swap of 4 KiB, for 15 s. None failed.
+
+| Store nodes of 4 cores | Clients | Commits a second | Of linear |
+|---|---|---|---|
+| 3 | 200 | 1,350 | |
+| 12 | 560 | 3,940 | 73% |
+| 23 | 1,000 | 6,990 | 67% |
+
+That misses the target of 80%. Clients grew less than nodes did, and I did not check which side was the limit.
+
+## 2,000 emulated workers
+
+`fleet emulate` runs the real worker around actors that have no process. 2,000 such workers, started at once on 20 machines, all had a lease
+from one controller of 8 cores within 3 s, and then locked it up. A minute later it held 19,500 connections, was at its limit of 20,000
+descriptors and used 2.6 to 5 cores; 155 workers were listed as unreachable.
+
+The likely cause, from reading the code: a worker whose renewal is late dials again, and keeps the old connection for a minute, so that
+slowness feeds itself. That is not fixed. No actor was created, so nothing is known of 150,000 outside the simulator.
