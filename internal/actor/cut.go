@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// patience is how long one checkpoint goes on trying past passing obstacles.
-	// It tries for longer while that raises the limit on a flush.
-	patience = 10 * time.Second
 	// A pause is given up when its flush takes longer than usualFlush. On a node where
 	// that keeps happening the limit grows towards longestFlush, so that actors are still saved.
 	usualFlush, longestFlush = 80 * time.Millisecond, 2 * time.Second
@@ -37,10 +34,11 @@ func (in *Instance) takeCut(ctx context.Context, handover *Handover) (*cut, erro
 	if handover != nil {
 		in.flushLimit = longestFlush // The actor has to stop anyway.
 	}
-	for wait := 20 * time.Millisecond; ; wait = min(2*wait, time.Second) {
+	for cuts, wait := 1, 20*time.Millisecond; ; cuts, wait = cuts+1, min(2*wait, time.Second) {
 		limit := in.flushLimit
 		c, err := in.tryCut(ctx, handover)
-		if !errors.Is(err, tracee.ErrBusy) || time.Since(began)+wait > patience && in.flushLimit <= limit || ctx.Err() != nil {
+		// A cut that raised the limit on a flush has made the next more likely to work.
+		if !engine.WorthAnotherCut(err, began, cuts) && in.flushLimit <= limit || ctx.Err() != nil {
 			return c, err
 		}
 		sleep(ctx, wait)

@@ -25,7 +25,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/stub"
-	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/sandbox"
 	"github.com/stet-run/stet/internal/stage"
 	"github.com/stet-run/stet/internal/volume"
@@ -196,7 +195,7 @@ func (a *Actor) TryCut(o engine.CutOptions, commit bool) (*engine.Cut, error) {
 		}
 		return err
 	}
-	for began := time.Now(); ; {
+	for began, cuts := time.Now(), 1; ; cuts++ {
 		files = nil
 		cut, err := a.Tree.Cut(ctx, o)
 		if err == nil && commit {
@@ -205,7 +204,7 @@ func (a *Actor) TryCut(o engine.CutOptions, commit bool) (*engine.Cut, error) {
 		if files != nil {
 			err = errors.Join(err, files.Close(err == nil && commit))
 		}
-		if !errors.Is(err, tracee.ErrBusy) || time.Since(began) > 10*time.Second {
+		if !engine.WorthAnotherCut(err, began, cuts) {
 			return cut, err
 		}
 	}

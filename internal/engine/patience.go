@@ -1,0 +1,18 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// One checkpoint goes on past passing obstacles for checkpointTime, and for checkpointTries cuts at least.
+const checkpointTime, checkpointTries = 10 * time.Second, 2
+
+// WorthAnotherCut reports whether a checkpoint that began then should go on, after so many
+// cuts of which the last failed with err. Even a slow first cut is followed by a second,
+// because it may have spent its time finding what that one needs, such as watched files.
+func WorthAnotherCut(err error, began time.Time, cuts int) bool {
+	return errors.Is(err, tracee.ErrBusy) && (cuts < checkpointTries || time.Since(began) < checkpointTime)
+}
