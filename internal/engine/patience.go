@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -13,6 +14,7 @@ const checkpointTime, checkpointTries = 10 * time.Second, 2
 // WorthAnotherCut reports whether a checkpoint that began then should go on, after so many
 // cuts of which the last failed with err. Even a slow first cut is followed by a second,
 // because it may have spent its time finding what that one needs, such as watched files.
+// A pause that was given up for its length has likewise made the next more likely to work.
 func WorthAnotherCut(err error, began time.Time, cuts int) bool {
-	return errors.Is(err, tracee.ErrBusy) && (cuts < checkpointTries || time.Since(began) < checkpointTime)
+	return errors.Is(err, memory.ErrTooMuch) || errors.Is(err, tracee.ErrBusy) && (cuts < checkpointTries || time.Since(began) < checkpointTime)
 }

@@ -65,7 +65,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 		}
 		return nil
 	})
-	if errors.Is(err, errTooMuch) {
+	if errors.Is(err, ErrTooMuch) {
 		t.givenUp++
 	}
 	if err != nil {

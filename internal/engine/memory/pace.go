@@ -52,7 +52,8 @@ func (t *Tracker) checkCopy(bytes uint64) error {
 	if t.Method != Auto || t.copyTime(bytes) <= longCopy*time.Duration(1+t.givenUp) {
 		return nil
 	}
-	return fmt.Errorf("%d MiB were written too recently to be copied ahead: %w", bytes>>20, errTooMuch)
+	return fmt.Errorf("%d MiB were written too recently to be copied ahead: %w", bytes>>20, ErrTooMuch)
 }
 
-var errTooMuch = fmt.Errorf("the pause would be long: %w", tracee.ErrBusy)
+// ErrTooMuch is why a pause was given up. Each one lets the next copy more, so cuts that follow one another end in success.
+var ErrTooMuch = fmt.Errorf("the pause would be long: %w", tracee.ErrBusy)
