@@ -8,7 +8,7 @@ All local figures come from a shared 32-core VM.
 
 | Choice | Why | Only reasoned about |
 |---|---|---|
-| Recorder, judge and fault source are apart, joined by one history | A saved run can be judged again when a rule changes, which happened four times. The same two parts serve other machines. | Assertions inside each story, as in `e2e/` |
+| Recorder, judge and fault source are apart, joined by one history | A saved run can be judged again when a rule changes. The same two parts serve other machines. | Assertions inside each story, as in `e2e/` |
 | Every request is a counted write, and the actor notes its count at each new epoch | Says exactly which answered writes each instance inherited, with no clock | Comparing generation numbers alone, which would pass a cut with old content |
 | Every end of an instance needs a cause, and every lost write a fault | One rule covers drains, blips, outages and false failovers | A rule for each story |
 | Datagrams take their epoch from a mapped file inside `sendmsg` | A cut between reading the epoch and sending would make a new instance look old | TCP, whose retransmissions hide a sender that gets no answers |
@@ -32,6 +32,10 @@ All local figures come from a shared 32-core VM.
   An instance's own origin now counts as such a read. In a second run the stale commit lost its race and never happened, so the bug now also skips the test in `Reclaim`.
 - It excused any failover while one store and one controller were down together. It now needs most of one role to be down.
 - The actor renamed a file that it held open, so the planted torn cut failed the restore by name before the actor could notice it.
+- It compared an acknowledgment only with the next read of the head, so in one run of `ack-before-sync` a later loss counted against other promises but not 1.
+  Every later read now counts. The clean histories below were judged again and stayed clean.
+- It missed `stale-reads` in one run of three. Probably each store client was waiting on a swap while its server was cut off. Each server now also has a client
+  that only reads, and the bug gets more partitions; three seeds of three then caught it. Only one row below had those readers.
 
 ## Counts
 
@@ -45,11 +49,15 @@ On one machine a fault is one node hit; an episode has one to eleven. On separat
 | ac59692 | 1 local cluster with 40 actors | 170 | 652 | 141 | Pauses | 137 ms |
 | acecdad | 3 local clusters, seeds 41 to 43 | 454 | 209 | 218 | None | 23 to 27 ms |
 | febc3b5 | 7 VMs of 2 cores, 27 minutes | 228, of which 77 power losses and 22 clock jumps | 154 | 312 | None | 24 ms |
+| f8641a0 | 6 local clusters, seeds 51 to 56, load about 95 | 1,027 | 460 | 561 | None | 23 to 35 ms |
+| f8641a0 | 3 local clusters, store faults, with the added readers | 105 | | | None | |
+| f8641a0 | The same VMs, 11 minutes | 79, of which 24 power losses | 64 | 127 | None | 24 ms |
 
 - The long pauses with 40 actors came when all were asked for a checkpoint at once: a median of 104 ms, against 6 ms for the others.
-  On acecdad, which limits concurrent cuts, 80 actors on one worker had a p99 of 99 ms.
+  On acecdad, which limits concurrent cuts, 80 actors on one worker had a p99 of 99 ms. On f8641a0 three short runs of them gave 76, 110 and 244 ms,
+  so promise 4 is not shown for a full worker on a loaded host. Workers' own figures, which are not judged, had a p99 of 36 to 126 ms with 8 actors.
 - On the VMs, faults came a few seconds apart. The judge then sees long storms, in which it excuses more, so the local runs are the real test of promise 8.
   A worker's death there was a kill of its cgroup; only stores and controllers lost power.
 - A worker with 80 actors was cut off three times. All 80 answered from elsewhere after at most 7.7 s; 6.9 s with the worker hung; and 7.5 s while it still
-  reached the outside service, which heard no old instance late.
-- All 14 planted bugs were caught, each under its own promise.
+  reached the outside service, which heard no old instance late. On f8641a0: 7.6, 7.0 and 7.2 s.
+- All 14 planted bugs are caught on f8641a0, each under its own promise; two of them only after the last two changes above.

@@ -7,12 +7,17 @@ import (
 	"github.com/stet-run/stet/check/history"
 )
 
-// acksHold requires an acknowledged generation to be new, and in the store.
+// acksHold requires an acknowledged generation to be new, and to stay in the store.
 func (s *subject) acksHold() {
+	highest := make([]uint64, len(s.Acks)+1) // among the first so many
+	for i, ack := range s.Acks {
+		highest[i+1] = max(highest[i], ack.Generation)
+	}
+	for _, h := range s.Heads {
+		acked := highest[len(endedBefore(s.Acks, h.Start))]
+		s.require(h.Generation >= acked, Durable, h.End, "generation %d was acknowledged, and the head then had %d", acked, h.Generation)
+	}
 	for _, ack := range s.Acks {
-		if h, ok := firstAfter(s.Heads, ack.End); ok {
-			s.require(h.Generation >= ack.Generation, Durable, h.End, "generation %d was acknowledged, and the head then had %d", ack.Generation, h.Generation)
-		}
 		h, _ := lastBefore(s.Heads, ack.Start)
 		prior, _ := lastBefore(s.Acks, ack.Start)
 		known := max(h.Generation, prior.Generation)

@@ -109,6 +109,7 @@ func TestVerdicts(t *testing.T) {
 	}{
 		{"a failover", kept, (*script).failover},
 		{"the head lacks an acknowledged generation", Durable, func(s *script) { s.a.Heads[0].Generation = 0 }},
+		{"it loses one later", Durable, func(s *script) { s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1}) }},
 		{"an older generation is restored", Durable, func(s *script) { s.generation--; s.failover() }},
 		{"the same, seen without the store", Durable, func(s *script) { s.a.Heads, s.a.Commits = nil, nil; s.generation--; s.failover() }},
 		{"a saved write is forgotten", Durable, func(s *script) { s.saved.Writes--; s.failover() }},

@@ -58,7 +58,7 @@ var Bugs = []Bug{
 		{"internal/lease/lease.go", "wait = TTL + TTL/100", "wait = 1200 * time.Millisecond"},
 		{"internal/lease/lease.go", "silence = 2 * time.Second", "silence = wait"},
 	}},
-	{"stale-reads", judge.Linearizable, times(3, "store-split", "store-fault"), []Edit{{
+	{"stale-reads", judge.Linearizable, times(8, "store-split"), []Edit{{
 		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
 	}}},
 }

@@ -98,6 +98,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	}
 	for _, g := range registers {
 		running.Go(func() { r.repeat(clients, 150*time.Millisecond, g.step) })
+		running.Go(func() { r.repeat(clients, 50*time.Millisecond, g.peek) })
 	}
 	running.Go(func() { r.repeat(clients, 500*time.Millisecond, r.inspect) })
 	if target.Outside != nil {

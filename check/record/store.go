@@ -52,28 +52,44 @@ func (r *Recorder) openStore(config blob.Config) (registers []register, err erro
 
 func (g register) key(n int) string { return fmt.Sprintf("check/%s/%d", g.r.prefix, n) }
 
+// read notes the value of a key, and reports whether it got one.
+func (g register) read(ctx context.Context, key string) (value, etag string, ok bool) {
+	start := g.r.Now()
+	data, etag, err := g.store.Get(ctx, key)
+	if err != nil && !errors.Is(err, blob.ErrNotFound) {
+		return "", "", false
+	}
+	name := data[:min(len(data), nameLength)]
+	if len(data) != len(name) && !bytes.Equal(data, bytes.Repeat(name, largeValue)) {
+		name = []byte("damaged")
+	}
+	g.note(start, history.Access{Key: key, Value: string(name), Outcome: history.Done})
+	return string(name), etag, true
+}
+
+// peek only reads, and so goes on asking a server that is cut off while a swap waits there.
+func (g register) peek(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout/4)
+	defer cancel()
+	g.read(ctx, g.key(mathrand.N(keys)))
+}
+
 // step reads a key, and soon afterwards swaps it from what it read.
 func (g register) step(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	key := g.key(mathrand.N(keys))
-	start := g.r.Now()
-	data, etag, err := g.store.Get(ctx, key)
-	if err != nil && !errors.Is(err, blob.ErrNotFound) {
+	old, etag, ok := g.read(ctx, key)
+	if !ok {
 		return
 	}
-	old := data[:min(len(data), nameLength)]
-	if len(data) != len(old) && !bytes.Equal(data, bytes.Repeat(old, largeValue)) {
-		old = []byte("damaged")
-	}
-	g.note(start, history.Access{Key: key, Value: string(old), Outcome: history.Done})
-
 	Sleep(ctx, mathrand.N(100*time.Millisecond))
-	swap := history.Access{Key: key, Swap: true, Old: string(old), Value: rand.Text()[:nameLength], Outcome: history.Unknown}
-	if data = []byte(swap.Value); mathrand.N(4) == 0 {
+	swap := history.Access{Key: key, Swap: true, Old: old, Value: rand.Text()[:nameLength], Outcome: history.Unknown}
+	data := []byte(swap.Value)
+	if mathrand.N(4) == 0 {
 		data = bytes.Repeat(data, largeValue)
 	}
-	start = g.r.Now()
+	start := g.r.Now()
 	if _, err := g.store.Put(ctx, key, data, blob.Condition{Absent: etag == "", ETag: etag}); err == nil {
 		swap.Outcome = history.Done
 	} else if errors.Is(err, blob.ErrPrecondition) {
