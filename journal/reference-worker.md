@@ -1,0 +1,69 @@
+# The reference worker
+
+75 actors of 200 MiB of memory and 200 MiB of files on one worker, with 19.5 MB/s for checkpoints. Neither target for seconds lost is met yet.
+
+## Figures
+
+    stet bench --actors 75 --memory 200MiB --files 200MiB --windows 0 --deaths 1 --drains 0
+
+| Worst of the group, in seconds | Baseline, run 1 | Baseline, run 2 | `71e3cb2` |
+|---|---|---|---|
+| Typical (27): seconds lost, median / worst | 14.1 / 70.9 | 13.4 / 60.8 | 15.6 / 17.6 |
+| Typical: age of the cut | 59.3 | 49.5 | 6.2 |
+| Typical: death to first answer | 11.6 | 11.4 | 10.0 |
+| Typical: then to 90% of its rate | 1.0 | 2.0 | 4.4 |
+| Idle (45): seconds lost, median / worst | 12.9 / 14.9 | 12.4 / 16.1 | 10.1 / 12.6 |
+| Hot (3): seconds lost, median / worst | 121.8 / 142.8 | 139.6 / 143.1 | 93.2 / 94.7 |
+| Hot: age of the cut | 103.8 | 101.9 | 82.2 |
+| Hot: death to first answer | 11.7 | 11.4 | 8.8 |
+| Hot: then to 90% of its rate | 27.5 | 32.5 | 4.2 |
+
+Each column is one death, and every agent passed its check afterwards. The last two ran in turn on one machine, and the first on another.
+The baseline is `6182858` with the fix for Linux 6.18, the fix to the benchmark's timing of a kill, and up to three tries for each move
+of the set-up. It needed a second try in both runs. The typical median and climb are worse than the baseline's.
+
+    stet bench --actors 75 --memory 200MiB --files 200MiB --windows 3 --deaths 1 --drains 1
+
+| `71e3cb2`, median / worst | Idle | Typical | Hot |
+|---|---|---|---|
+| Pause (ms) | 3.6 / 19.2 | 10.5 / 21.3 | 2.7 / 9.1 |
+| The same in the control run (ms) | 3.7 / 6.9 | 6.0 / 8.1 | 0.8 / 9.4 |
+| Checkpoint age (s) | 2.7 / 6.1 | 3.2 / 6.5 | 84 / 101 |
+| Slowdown (%) | 0.1 / 1.4 | 1.7 / 2.7 | -0.4 / 0.6 |
+| Acknowledgment (ms) | 60 / 213 | 204 / 2,215 | 113,005 for one; two never returned |
+
+Extra memory at peak was 17% of the actors'. The hot pauses cover 15 s, which may have held no hot cut. This run was stopped after 820 s
+while it waited for those two acknowledgments, so it has no death, and drains of 75 actors are unmeasured.
+
+The whole cluster shared one 32-core virtual machine (AMD EPYC, 125 GiB, Linux 6.18) and its one disk. The host had other tenants: its processors
+were withheld for 0.1 to 2 cores on average. The actors of the dead worker went to two others on that machine.
+
+## What went wrong, in the order found
+
+These come from single runs with extra logging, on machines of the same kind.
+
+| Seen | Cause | Change |
+|---|---|---|
+| No actor started | Linux 6.18 misnames mapped files of nested overlays | [user-namespace.md](user-namespace.md) |
+| A move failed: files did not reach the disk in 120 ms | Two slow attempts used up the patience | A cut tries on while its limit grows, and a move allows 2 s at once |
+| A move failed with `SlowDown` | The disk sustained 0.4 to 0.9 GB/s, and a pack of just over 8 MiB took 16 in the store | Packs stay within 8 MiB; `blob.Gate` narrows the uploads |
+| Moves timed out | A queued upload never noticed that it was hurried; a hot actor's rounds outlasted the limit | It looks every 50 ms; no round begins after 20 s; the limit is tripled |
+| Typical Java agents' checkpoints were 56 s old | After one large checkpoint they queued behind hot actors, gathered changes, and so queued again | An actor queues only if its dirty bytes are many now. Worst age 8 s |
+| Every first answer came after 13 s or more | The benchmark waited until the dead worker had been cleared away | It now asks meanwhile |
+| Typical agents took 9 to 12 s to reach 90% | Four volumes at a time loaded at 1 GB/s, and all agents recovered just as that ended | One at a time on each worker, with rests. Worst climb 4.4 s |
+| Hot checkpoints were 78 to 154 s old | Typical and idle actors took about 17 of the 19.5 MB/s. A typical checkpoint was 1.5 to 4.6 MB, and up to 7.4 at worst | One generation in eight compacts while a hot one runs. Worst age 82 and 101 s |
+
+Our first guess, that loading all volumes a second after their restore delayed memory, was acted on before any death was measured. It seems right for the
+first answer (10.0 s against 11.4), but the baseline's typical agents were at full rate sooner after theirs.
+
+## What is left
+
+- **Typical.** The first restore begins 4.7 s after the death, and the rest is processor time for 20 GB of memory on one machine. In a profile,
+  decompression had 16% of all cores, the store 15% and fetching 10%. More machines, or loading on demand, should shorten it; neither was tried.
+- **Hot.** One checkpoint was 100 MB for C and 236 MB for Go, and three actors take turns on what the others leave. By arithmetic, 60 s needs most of the link.
+- **Hot acknowledgments.** A requested checkpoint takes no turn, and the upload that has sent least goes first. So a run of newer hot uploads can starve
+  a larger one for ever. A test of the uplink alone shows this, and it is the likely cause of the two that never returned. Ranking all uploads
+  equally after two seconds' worth passes that test, and has not run on a worker.
+- **Pauses.** In a run with a worst of 60 ms, the medians were 2.8 ms to stop, 6.9 to read and 1.9 to release. Another had a worst of 97 ms.
+  Nothing here was aimed at them.
+- **Memory.** The worker held 1.3 GB and the 75 block servers 0.9. Buffers for packs were 248 MB of the worker's 625 MB of heap.
