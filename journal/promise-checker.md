@@ -21,6 +21,7 @@ All local figures come from a shared 32-core VM.
 | One flipped bit in the last record of Pebble's manifest made it drop a whole table, silently, and replay the later log. The node's stamp was current, so its peers vouched for it. | A store node panicked at every start (`missing log entry`), after 31 faults. Had the hole missed the Raft log, it could have served a catalog that lacked objects. | The stamp is a chain of keys, so a hole leaves a trace and the node rejoins as new. `TestFlippedBitLeavesNoHoleInMetadata` fails without it. |
 | A flipped bit in Pebble's `OPTIONS` file barred every start. | The test above. | The file is removed before opening. |
 | A leading controller that was cut off from the workers, but not from its peers, failed nothing over. The store had the same gap. | Two actors were still down after 3 minutes. The story came from reading the code. | The leader yields to a controller that keeps reaching what it does not. Actors were back in 22.4 s at most, in 6 rounds. |
+| One `move` moved its actor twice, the second time 0.5 s after the call had returned. Nothing was lost. | Once, with seed 72, as a controller that had been parted from its peers came back. Probably it delivered an attempt that the client had given up and repeated elsewhere; that is not proven. | Open. A move has no request ID, and other calls without one could arrive late likewise. |
 | The docs said that `checkpoint` always takes a new cut. For a suspended actor it returns the last generation. | Repeated generations during `down`. | The docs. The behaviour is safe. |
 
 ## Wrong guesses in the checker
@@ -52,6 +53,7 @@ On one machine a fault is one node hit; an episode has one to eleven. On separat
 | f8641a0 | 6 local clusters, seeds 51 to 56, load about 95 | 1,027 | 460 | 561 | None | 23 to 35 ms |
 | f8641a0 | 3 local clusters, store faults, with the added readers | 105 | | | None | |
 | f8641a0 | The same VMs, 11 minutes | 79, of which 24 power losses | 64 | 127 | None | 24 ms |
+| 7807261 | 5 local clusters, seeds 71 to 75 | 205 | 76 | 130 | One of promise 8: the repeated move above | 11 to 25 ms |
 
 - The long pauses with 40 actors came when all were asked for a checkpoint at once: a median of 104 ms, against 6 ms for the others.
   On acecdad, which limits concurrent cuts, 80 actors on one worker had a p99 of 99 ms. On f8641a0 three short runs of them gave 76, 110 and 244 ms,
