@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,26 @@ func TestAnUploadThatOthersStarveHearsThatItIsExempt(t *testing.T) {
 		if err := u.throttle(hurried.Load)(t.Context(), 100<<20); err != nil || time.Since(began) > 12100*time.Millisecond {
 			t.Errorf("it ended %v after it began: %v", time.Since(began), err)
 		}
+		others.Wait()
+	})
+}
+
+func TestALargeUploadEndsAmongEndlessSmallerHotOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := newUplink(10 << 20)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		var others sync.WaitGroup
+		for range 2 {
+			others.Go(func() {
+				for ctx.Err() == nil {
+					_ = u.throttle(never)(ctx, 100<<20) // It fails only at the end.
+				}
+			})
+		}
+		if err := u.throttle(never)(ctx, 200<<20); err != nil {
+			t.Errorf("20 s of bytes, on a link shared by three: %v", err)
+		}
+		cancel()
 		others.Wait()
 	})
 }

@@ -16,6 +16,9 @@ import (
 // slice is the most that one upload sends before others may go ahead of it.
 const slice = 256 << 10
 
+// Uploads that have sent headStart seconds' worth are equals, so that newer ones starve none of them.
+const headStart = 2
+
 // lookUp is how often an upload that waits checks whether it still has to.
 const lookUp = 50 * time.Millisecond
 
@@ -56,7 +59,7 @@ func (u *uplink) throttle(exempt func() bool) snapshot.Throttle {
 		holding := false
 		for ; n > 0 && err == nil && !exempt(); n -= slice {
 			size := min(n, slice)
-			s := &sender{sent: sent.Add(int64(size)), ready: make(chan struct{})}
+			s := &sender{sent: min(sent.Add(int64(size)), headStart*int64(u.limiter.Limit())), ready: make(chan struct{})}
 			u.queue(s, holding)
 			if holding = u.await(s, func() bool { return exempt() || ctx.Err() != nil }); holding {
 				err = u.limiter.WaitN(ctx, size)
