@@ -10,7 +10,7 @@ What they take must not raise anyone else's.
 | Option | Result |
 |---|---|
 | One token bucket, first come first served | Reasoned only. A typical actor's 7 MB would wait behind up to twelve 8 MiB packs, a second each time |
-| The upload that has sent least goes next, in slices of 256 KiB | Kept. It needs no guess of sizes, and no classes |
+| The upload that has sent least goes next, in slices of 256 KiB | Kept. It needs no guess of sizes, and no classes. Uploads past two seconds of the link count as equals: without that, newer hot ones starved a larger one for over ten minutes |
 
 The first version let an upload leave the queue between its slices, so it alternated with the hot ones: 1 MiB on a 10 MiB/s link took 200 ms in place of 100.
 `TestHotUploadsShareTheBudgetAndNeverDelayAQuietOne` found that. An upload now queues again and gives up the link in one step.

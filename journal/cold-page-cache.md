@@ -40,3 +40,15 @@ Hot agents at half size, on the baseline's machines. Seconds from the first answ
 
 It does not help a program that reads through `mmap`, which raises no event; the kernel's own read-around covers part of that. The pages are charged to the
 worker's cgroup, not the actor's, and are limited to twice the actor's memory limit.
+
+## Scattered blocks
+
+That result was for agents a minute old. A full-size hot agent that had run for 20 minutes, on machines joined by tunnels of about 100 MB/s, then spent 60 s near zero
+after a death. By then each 16 KiB piece of its files lay in another frame, so a miss, which fetched the 512 KiB around it, read up to 32 frames and kept a sixteenth of each. Rewarming
+multiplied those misses while the background load was still running.
+
+Now a read under 64 KiB fetches only its own frames, every live page of a fetched frame is kept, and rewarming waits until the volume is local. A second death, of a
+younger agent, took 54 s from its first answer to nearly 90% of its rate, against 65. That is about what its 5 GB take through that link, so **we have not shown a gain**.
+
+It may have a cost. Run in turn with the baseline on the same machines, typical C, Java and Node agents took 6 to 7 s to get back to 90%, against 4 to 5. This change and
+the loading of volumes in turns came in together, and we did not separate them. In the same runs the hot C, Java, Node and Python agents went from 74 to 115 s down to 5 to 7.
