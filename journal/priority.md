@@ -27,3 +27,16 @@ table does not measure them.
 
 A processor cgroup for each actor would also keep an actor with many sessions from crowding its neighbours. I only reasoned about
 it: this machine has that controller in a version 1 hierarchy, so the unified form could not have been tested.
+
+## What it may cost
+
+On 8-core machines that also held the stores, hot agents' pauses were longer than the baseline's: in runs taken in turn, the worst of six was 14 to 116 ms against 10 to 42.
+The raised priority is a suspect, since compression and the stores then run ahead of the agent. With the hot Python agent at half size, one machine for each run, median / worst of ten in ms:
+
+| Build | Runs |
+|---|---|
+| As it is | 8 / 19, 16 / 41, 19 / 41, 31 / 50 |
+| No raised priority | 7 / 11, 8 / 17, 8 / 29, 13 / 58 |
+| Twice the memory for the stage | 11 / 44, 13 / 40, 19 / 34 |
+
+The medians point that way and the worst values do not decide it, so nothing was changed. Raising only the threads that hold a pause or renew the lease is untried.
