@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/page"
 	"github.com/stet-run/stet/internal/tape"
+	"github.com/stet-run/stet/internal/timers"
 	"github.com/stet-run/stet/internal/volume"
 )
 
@@ -41,7 +42,7 @@ func (in *Instance) takeCut(ctx context.Context, handover *Handover) (*cut, erro
 		if !engine.WorthAnotherCut(err, began, cuts) && in.flushLimit <= limit || ctx.Err() != nil {
 			return c, err
 		}
-		sleep(ctx, wait)
+		_ = timers.Sleep(ctx, wait)
 	}
 }
 

@@ -1,6 +1,10 @@
 package actor
 
-import "time"
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/timers"
+)
 
 const (
 	// A restored actor's files are fetched unasked only after it has run for settleTime, and
@@ -18,7 +22,7 @@ const (
 // loadFiles fetches the blocks that the actor has not asked for, and then removes its warm copy.
 func (in *Instance) loadFiles() {
 	if in.volume.Fetching() {
-		sleep(in.ctx, settleTime)
+		_ = timers.Sleep(in.ctx, settleTime)
 		turn, began := in.awaitLoading(), time.Now()
 		err := in.volume.Load(in.ctx)
 		if turn {

@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/spec"
 	"github.com/stet-run/stet/internal/tape"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 const (
@@ -160,7 +161,7 @@ func (in *Instance) recordExit(code int) error {
 		reason = ", after running out of memory"
 	}
 	in.event("exit", "exited with code %d%s", code, reason)
-	for ; in.ctx.Err() == nil; sleep(in.ctx, retryAfter) {
+	for ; in.ctx.Err() == nil; _ = timers.Sleep(in.ctx, retryAfter) {
 		writer := in.writer.Load()
 		if writer == nil {
 			continue
@@ -177,13 +178,6 @@ func (in *Instance) recordExit(code int) error {
 		return &ExitError{code}
 	}
 	return context.Cause(in.ctx)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }
 
 // A collector sweeps an actor's objects now and then, beside its commits.

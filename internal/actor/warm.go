@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // warmFor is how long a warm copy waits for its actor.
@@ -88,7 +89,7 @@ func (in *Instance) rewarm() {
 	}
 	// Until the volume is local, fetching whole files would compete with the faster load of all blocks.
 	for in.ctx.Err() == nil && in.volume.Fetching() {
-		sleep(in.ctx, 100*time.Millisecond)
+		_ = timers.Sleep(in.ctx, 100*time.Millisecond)
 	}
 	if err := in.volume.Rewarm(in.ctx, 2*in.record.Spec.Memory); err != nil && in.ctx.Err() == nil {
 		slog.Warn("the page cache stays cold", "actor", in.record.Spec.Name, "error", err)

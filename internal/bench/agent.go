@@ -13,6 +13,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/internal/timers"
 	"github.com/stet-run/stet/workloads"
 )
 
@@ -56,7 +57,7 @@ func StartAgent(ctx context.Context, c *client.Client, name, node string, interv
 		if actor.ExitCode != nil {
 			return nil, fmt.Errorf("%s exited with code %d: is %s installed under /usr?", name, actor.GetExitCode(), m.Language.Name)
 		}
-		if err := sleep(ctx, 200*time.Millisecond); err != nil {
+		if err := timers.Sleep(ctx, 200*time.Millisecond); err != nil {
 			return nil, err
 		}
 	}
@@ -113,7 +114,7 @@ func (a *Agent) FirstAnswer(ctx context.Context) error {
 				cancel(err)
 			}
 		}()
-		_ = sleep(ctx, 400*time.Millisecond)
+		_ = timers.Sleep(ctx, 400*time.Millisecond)
 	}
 	if err := context.Cause(ctx); !errors.Is(err, answered) {
 		return fmt.Errorf("wait for %s: %w", a.Name, err)
@@ -126,20 +127,11 @@ func (a *Agent) rate(ctx context.Context, period time.Duration) (rate, gap float
 	first, err := a.Status(ctx)
 	began := time.Now()
 	if err == nil {
-		err = sleep(ctx, period)
+		err = timers.Sleep(ctx, period)
 	}
 	if err != nil {
 		return 0, 0, err
 	}
 	last, err := a.Status(ctx)
 	return float64(last.Turn-first.Turn) / time.Since(began).Seconds(), max(first.GapMs, last.GapMs), err
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"github.com/stet-run/stet/internal/network"
+	"github.com/stet-run/stet/internal/timers"
 	"github.com/stet-run/stet/workloads"
 )
 
@@ -98,5 +99,5 @@ func (t *trial) dump(ctx context.Context, ns *os.File, pid int) error {
 		log, _ := os.ReadFile(filepath.Join(images, "log"))
 		return fmt.Errorf("criu: %w: %.1000s", err, log)
 	}
-	return sleep(ctx, 100*time.Millisecond) // The agent notes a gap at its next turn.
+	return timers.Sleep(ctx, 100*time.Millisecond) // The agent notes a gap at its next turn.
 }

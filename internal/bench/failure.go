@@ -10,6 +10,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/local"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 const (
@@ -43,7 +44,7 @@ func (t *trial) death(ctx context.Context) error {
 	// The kill goes on to free what the worker held on this machine, which can outlast the failover.
 	killed := make(chan error, 1)
 	go func() { killed <- local.Inject(ctx, t.Dir, local.Fault{Action: local.Kill, Node: subject}) }()
-	_ = sleep(ctx, dying) // Its error is the next call's too.
+	_ = timers.Sleep(ctx, dying) // Its error is the next call's too.
 	err = t.each(ctx, -1, func(ctx context.Context, i int, a *Agent) error {
 		return t.recovery(ctx, a, died, rates[i], acknowledged[i])
 	})

@@ -17,6 +17,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/archive"
 	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/internal/timers"
 	"github.com/stet-run/stet/workloads"
 )
 
@@ -118,7 +119,7 @@ func (f Fleet) watch(ctx context.Context, agents []*fleetAgent, t *tally, label 
 	for _, a := range agents {
 		paces[a.Name] = a.Pace
 	}
-	for sleep(ctx, time.Second) == nil {
+	for timers.Sleep(ctx, time.Second) == nil {
 		for actor, err := range f.Client.List(ctx) {
 			if err != nil && ctx.Err() == nil {
 				slog.Warn("a sample is missing", "error", err)

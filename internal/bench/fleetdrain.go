@@ -12,6 +12,7 @@ import (
 	"time"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // askEvery is how often each agent is asked for its turn.
@@ -32,7 +33,7 @@ func (f Fleet) Drain(ctx context.Context, workers, doomed []string, calm time.Du
 	all := slices.Concat(leaving, others)
 	turns := followTurns(ctx, all)
 	defer turns.stop()
-	if err := f.during(ctx, others, &t, "others, calm", func() error { return sleep(ctx, calm) }); err != nil {
+	if err := f.during(ctx, others, &t, "others, calm", func() error { return timers.Sleep(ctx, calm) }); err != nil {
 		return nil, err
 	}
 	began := time.Now()
@@ -45,7 +46,7 @@ func (f Fleet) Drain(ctx context.Context, workers, doomed []string, calm time.Du
 		return nil, err
 	}
 	t.add(anyPace, "drain (s)", ended.Sub(began).Seconds())
-	if err := sleep(ctx, askEvery); err != nil {
+	if err := timers.Sleep(ctx, askEvery); err != nil {
 		return nil, err
 	}
 	turns.stop()
@@ -125,7 +126,7 @@ func followTurns(ctx context.Context, agents []*fleetAgent) *turnLog {
 	log := &turnLog{stop: func() { cancel(); wg.Wait() }, of: map[*fleetAgent]sightings{}}
 	for _, a := range agents {
 		wg.Go(func() {
-			for wait := rand.N(askEvery); sleep(ctx, wait) == nil; wait = askEvery {
+			for wait := rand.N(askEvery); timers.Sleep(ctx, wait) == nil; wait = askEvery {
 				report, err := a.Status(ctx)
 				mu.Lock()
 				if err == nil {

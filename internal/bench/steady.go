@@ -15,6 +15,7 @@ import (
 
 	"github.com/stet-run/stet/internal/local"
 	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // A steady is what a group does when nothing fails.
@@ -86,7 +87,7 @@ func (t *trial) compare(ctx context.Context, control steady) error {
 	err = beside(ctx, func(ctx context.Context) error {
 		now, err := t.workerMemory()
 		peak = max(peak, now)
-		return errors.Join(err, sleep(ctx, 50*time.Millisecond))
+		return errors.Join(err, timers.Sleep(ctx, 50*time.Millisecond))
 	}, t.acknowledgments)
 	t.add(anyPace, "extra memory at peak (%)", 100*float64(peak-control.memory)/float64(size))
 	return err
@@ -111,7 +112,7 @@ func beside(ctx context.Context, sample, work func(context.Context) error) error
 }
 
 func (t *trial) sampleAges(ctx context.Context) error {
-	if err := sleep(ctx, rand.N(2*time.Second)); err != nil {
+	if err := timers.Sleep(ctx, rand.N(2*time.Second)); err != nil {
 		return err
 	}
 	for actor, err := range t.Client.List(ctx) {
@@ -132,7 +133,7 @@ func (t *trial) acknowledgments(ctx context.Context) error {
 	end := time.Now().Add(time.Duration(t.Windows) * interval / 2)
 	return t.each(ctx, -1, func(ctx context.Context, _ int, a *Agent) error {
 		for time.Now().Before(end) {
-			if err := sleep(ctx, rand.N(3*interval/2)); err != nil {
+			if err := timers.Sleep(ctx, rand.N(3*interval/2)); err != nil {
 				return err
 			}
 			began := time.Now()

@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // patience is how long calls may keep failing in passing. It outlasts an election.
@@ -91,7 +92,7 @@ func (c *Client) retry(ctx context.Context, try func() error) error {
 			return plainError{err}
 		}
 		c.controllers.Rotate()
-		if err := rpc.Sleep(ctx, time.Duration(min(attempt, 5))*50*time.Millisecond); err != nil {
+		if err := timers.Sleep(ctx, time.Duration(min(attempt, 5))*50*time.Millisecond); err != nil {
 			return err
 		}
 	}

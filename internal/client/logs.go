@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 type tapeMethod func(context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)
@@ -54,7 +54,7 @@ func (c *Client) Events(ctx context.Context, name string, follow bool, emit func
 					}))
 				})
 			}
-			if err := rpc.Sleep(ctx, time.Second); err != nil {
+			if err := timers.Sleep(ctx, time.Second); err != nil {
 				return err
 			}
 		}

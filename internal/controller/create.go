@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 const maxRequestID = 128
@@ -178,7 +179,7 @@ func (t *term) reserve(ctx context.Context, r sched.Record) (id string, fresh bo
 		case !taken && time.Now().After(deadline):
 			return "", false, cmp.Or(t.sync(ctx), rpc.Errorf(connect.CodeFailedPrecondition, "start %s: %w", r.Spec.Name, err))
 		case !taken: // A worker may be a moment from joining.
-			err = rpc.Sleep(ctx, 100*time.Millisecond)
+			err = timers.Sleep(ctx, 100*time.Millisecond)
 		case other.Phase == sched.Removing || same && other.Phase == sched.Creating:
 			_, err = t.watch(ctx, other.ID, func(v sched.View) (bool, error) { return v.Phase != other.Phase, nil })
 		case same:

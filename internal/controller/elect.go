@@ -14,6 +14,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // leaderTTL is the seconds for which a dead leader keeps its place. Safety does not depend on it.
@@ -72,7 +73,7 @@ func (s *server) campaign(ctx context.Context) error {
 			continue
 		}
 		slog.Warn("looking for a leader", "cause", err)
-		_ = rpc.Sleep(ctx, time.Duration(min(failures, 10))*20*time.Millisecond)
+		_ = timers.Sleep(ctx, time.Duration(min(failures, 10))*20*time.Millisecond)
 		failures++
 	}
 }

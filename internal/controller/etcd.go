@@ -27,6 +27,7 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // openEtcd sets s.etcd. If the embedded server fails later, so does the group.
@@ -147,7 +148,7 @@ func (s *server) askToRejoin(ctx context.Context, config *embed.Config) error {
 				break
 			}
 			slog.Warn("waiting to rejoin the controllers", "error", err)
-			_ = rpc.Sleep(ctx, time.Second)
+			_ = timers.Sleep(ctx, time.Second)
 		}
 	}
 	return ctx.Err()

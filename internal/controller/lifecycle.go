@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // again is the pause before asking once more after a worker said that an actor has left.
@@ -74,7 +75,7 @@ func (r *retrier) after(ctx context.Context, err error) error {
 	if time.Since(r.since) > patience {
 		return rpc.Errorf(connect.CodeDeadlineExceeded, "the actor's worker does not answer: %s", rpc.Message(err))
 	}
-	return rpc.Sleep(ctx, min(again+time.Since(r.since)/20, time.Second))
+	return timers.Sleep(ctx, min(again+time.Since(r.since)/20, time.Second))
 }
 
 // Remove implements the API.

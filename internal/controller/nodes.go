@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/store"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // present is how long after its last announcement a member counts as ready.
@@ -249,7 +250,7 @@ func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest],
 		if err == nil && empty {
 			return t.sync(ctx)
 		}
-		err = cmp.Or(err, rpc.Sleep(ctx, again))
+		err = cmp.Or(err, timers.Sleep(ctx, again))
 	}
 	return err
 }

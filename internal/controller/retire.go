@@ -12,12 +12,13 @@ import (
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/store"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // RemoveNode implements the API.
 func (t *term) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
 	// Until then a new leader takes every controller and gateway for down.
-	if err := rpc.Sleep(ctx, present-time.Since(t.start)); err != nil {
+	if err := timers.Sleep(ctx, present-time.Since(t.start)); err != nil {
 		return nil, err
 	}
 	n, err := t.node(ctx, req.Msg.Name)
@@ -77,7 +78,7 @@ func (t *term) removeStore(ctx context.Context, name string) error {
 				return connect.NewError(connect.CodeFailedPrecondition, err)
 			}
 		}
-		if err := rpc.Sleep(ctx, 250*time.Millisecond); err != nil {
+		if err := timers.Sleep(ctx, 250*time.Millisecond); err != nil {
 			return err
 		}
 	}

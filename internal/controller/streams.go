@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/controller/sched"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/tape"
+	"github.com/stet-run/stet/internal/timers"
 	"github.com/stet-run/stet/internal/wire"
 )
 
@@ -72,10 +73,10 @@ func (s *server) tape(ctx context.Context, req *v1.LogsRequest, stream *connect.
 			} else if !req.Follow {
 				return nil
 			} else {
-				err = rpc.Sleep(ctx, again)
+				err = timers.Sleep(ctx, again)
 			}
 		case at.Rest == read.GetRest() && at.Epoch == read.GetEpoch():
-			err = rpc.Sleep(ctx, 200*time.Millisecond)
+			err = timers.Sleep(ctx, 200*time.Millisecond)
 		default:
 			read, err = at, s.replay(ctx, at.Id, space, wire.Records(space, after, send))
 			if !req.Follow || at.Rest == string(sched.StateExited) {

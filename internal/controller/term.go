@@ -9,7 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/controller/sched"
 	"github.com/stet-run/stet/internal/lease"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // A term is one controller's time as the leader. It does the scheduler's I/O.
@@ -232,11 +232,11 @@ func (t *term) rebuild() {
 			}
 			t.do(func(time.Duration) { t.sched.Discover(id) })
 		}
-		if !listed && rpc.Sleep(t.ctx, 200*time.Millisecond) != nil {
+		if !listed && timers.Sleep(t.ctx, 200*time.Millisecond) != nil {
 			return
 		}
 	}
-	for done := false; !done && rpc.Sleep(t.ctx, 20*time.Millisecond) == nil; {
+	for done := false; !done && timers.Sleep(t.ctx, 20*time.Millisecond) == nil; {
 		t.do(func(time.Duration) {
 			all, hopeful := t.sched.Unindexed()
 			// One head that cannot be read does not hold up all other actors.

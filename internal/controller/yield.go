@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // A leader that keeps its place in etcd may still be cut off from the store or from a
@@ -119,7 +120,7 @@ func (t *term) betterPlaced(target string) (member, bool) {
 	})
 	for _, other := range others {
 		for round := 1; t.otherReaches(t.ctx, other, target); round++ {
-			if rpc.Sleep(t.ctx, reachTimeout/2) != nil || t.reaches(t.ctx, target) {
+			if timers.Sleep(t.ctx, reachTimeout/2) != nil || t.reaches(t.ctx, target) {
 				return member{}, false
 			}
 			if round == reachRounds {

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/timers"
 	"github.com/stet-run/stet/internal/tunnel"
 )
 
@@ -37,7 +37,7 @@ func (g *gateway) watch(ctx context.Context) {
 			slog.Warn("routing on what is known until a controller answers", "error", err)
 		}
 		g.controllers.Rotate()
-		_ = rpc.Sleep(ctx, 100*time.Millisecond)
+		_ = timers.Sleep(ctx, 100*time.Millisecond)
 	}
 }
 
@@ -102,6 +102,6 @@ func (g *gateway) announce(ctx context.Context, config Config) {
 				pause = 200 * time.Millisecond
 			}
 		}
-		_ = rpc.Sleep(ctx, pause)
+		_ = timers.Sleep(ctx, pause)
 	}
 }

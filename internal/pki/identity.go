@@ -20,15 +20,6 @@ type Identity struct {
 	authority *x509.Certificate
 }
 
-// Load reads an identity from a file that holds what Identity.PEM wrote.
-func Load(path string) (*Identity, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("load identity: %w", err)
-	}
-	return Parse(data)
-}
-
 // Parse reads what Identity.PEM wrote. It ignores text around the PEM blocks.
 func Parse(data []byte) (*Identity, error) {
 	pair, err := tls.X509KeyPair(data, data)

@@ -90,13 +90,3 @@ func Message(err error) string {
 func Passing(err error) bool {
 	return err != nil && (!connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeUnavailable)
 }
-
-// Sleep waits for d, or returns the reason that ctx ended.
-func Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

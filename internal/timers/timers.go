@@ -1,4 +1,5 @@
-// Package timers keeps the deadlines of a state machine that has no clock of its own.
+// Package timers keeps the deadlines of a state machine that has no clock of its own,
+// and has a sleep that a context ends for the code around it.
 package timers
 
 import (

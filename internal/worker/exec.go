@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 const (
@@ -52,7 +53,7 @@ func (r *running) keep(in Session) *session {
 	defer r.mu.Unlock()
 	r.sessions[s.ID()] = s
 	go func() {
-		for _, err := s.Wait(ctx); err == nil && rpc.Sleep(ctx, keepEnded) == nil; {
+		for _, err := s.Wait(ctx); err == nil && timers.Sleep(ctx, keepEnded) == nil; {
 			if s.attached.Load() == 0 {
 				r.free(s)
 			}

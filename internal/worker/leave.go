@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 const (
@@ -34,7 +34,7 @@ func (w *worker) leave() {
 	slog.Info("the host is shutting down: draining", "actors", fewest)
 	w.leaving.Store(true)
 	w.hurry()
-	for idle := time.Duration(0); idle < leavePatience && !w.drained.Load() && rpc.Sleep(w.ctx, leaveStep) == nil; {
+	for idle := time.Duration(0); idle < leavePatience && !w.drained.Load() && timers.Sleep(w.ctx, leaveStep) == nil; {
 		w.mu.Lock()
 		if len(w.running) < fewest {
 			fewest, idle = len(w.running), 0

@@ -16,7 +16,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/lease"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 type memory struct{ total, free int64 }
@@ -56,7 +56,7 @@ func (w *worker) all() []*running {
 
 // watchUsage samples the load, and makes a new report only when it has changed much.
 func (w *worker) watchUsage() error {
-	for rpc.Sleep(w.ctx, time.Second) == nil {
+	for timers.Sleep(w.ctx, time.Second) == nil {
 		for _, r := range w.all() {
 			s, now := r.Status(), time.Now()
 			w.mu.Lock()
@@ -81,7 +81,7 @@ func (w *worker) watchUsage() error {
 
 // watchStore keeps the leader from sending actors to a worker that could not restore them.
 func (w *worker) watchStore() error {
-	for pause := lease.TTL; rpc.Sleep(w.ctx, pause) == nil; {
+	for pause := lease.TTL; timers.Sleep(w.ctx, pause) == nil; {
 		ctx, cancel := context.WithTimeout(w.ctx, storeTimeout)
 		_, _, err := lease.Update(ctx, w.store, w.Name, lease.Check{}.Apply)
 		cancel()

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/tape"
+	"github.com/stet-run/stet/internal/timers"
 	"github.com/stet-run/stet/internal/wire"
 )
 
@@ -76,7 +77,7 @@ func (w *worker) bind(r *running) {
 		for t.lease != "" && r.tenure.Load() != t && ctx.Err() == nil {
 			if err := w.rebind(ctx, r, t); err != nil {
 				slog.Warn("cannot move an actor to the new lease", "actor", r.ID(), "error", err)
-				_ = rpc.Sleep(ctx, 500*time.Millisecond)
+				_ = timers.Sleep(ctx, 500*time.Millisecond)
 				continue
 			}
 			r.tenure.Store(t)

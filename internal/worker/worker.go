@@ -31,6 +31,7 @@ import (
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/timers"
 	"github.com/stet-run/stet/internal/tunnel"
 )
 
@@ -183,7 +184,7 @@ func (w *worker) prepare() error {
 		if try%50 == 10 {
 			slog.Warn("waiting for the store", "error", err)
 		}
-		if err := rpc.Sleep(w.ctx, 100*time.Millisecond); err != nil {
+		if err := timers.Sleep(w.ctx, 100*time.Millisecond); err != nil {
 			return err
 		}
 	}

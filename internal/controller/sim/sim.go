@@ -70,9 +70,6 @@ func New(seed uint64) *Sim {
 	return s
 }
 
-// Now returns the simulated time.
-func (s *Sim) Now() time.Duration { return s.now }
-
 // Run lets time pass.
 func (s *Sim) Run(d time.Duration) {
 	end := s.now + d

@@ -107,10 +107,4 @@ func OnDevice(dev uint64) bool {
 	return err == nil && dev == want
 }
 
-// Owns reports whether the file behind fd, which may be O_PATH, is this package's to save.
-func Owns(fd int) bool {
-	var st unix.Stat_t
-	return unix.Fstat(fd, &st) == nil && OnDevice(st.Dev)
-}
-
 func selfLink(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
