@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/actor"
 	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/pki"

@@ -30,8 +30,8 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/bench"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/config"
 )
 

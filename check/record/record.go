@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/check/history"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 

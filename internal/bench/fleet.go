@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/archive"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/timers"
 	"github.com/stet-run/stet/workloads"
 )

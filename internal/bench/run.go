@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/local"
 	"github.com/stet-run/stet/internal/spec"
 )

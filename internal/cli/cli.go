@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/config"
 )
 

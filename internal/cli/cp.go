@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/archive"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/spec"
 )
 

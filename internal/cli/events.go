@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/client"
 )
 
 func (a *app) events() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/term"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/spec"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/client"
 )
 
 func (a *app) fsck() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/client"
 )
 
 func (a *app) move() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/archive"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/spec"
 )

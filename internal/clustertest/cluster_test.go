@@ -21,9 +21,9 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/blob/blobtest"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/controller"
 	"github.com/stet-run/stet/internal/gateway"
 	"github.com/stet-run/stet/internal/pki"

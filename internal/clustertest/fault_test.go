@@ -11,8 +11,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/blob/blobtest"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/pki"
 )

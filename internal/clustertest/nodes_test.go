@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/controller"
 	"github.com/stet-run/stet/internal/pki"
 )

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/controller"
 	"github.com/stet-run/stet/internal/gateway"
 	"github.com/stet-run/stet/internal/network"

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/cgroup"
-	"github.com/stet-run/stet/internal/client"
 	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/pki"
 )

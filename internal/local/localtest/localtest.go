@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stet-run/stet/internal/client"
+	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/local"
 	"github.com/stet-run/stet/internal/network/networktest"
