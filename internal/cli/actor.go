@@ -35,6 +35,9 @@ type actorView struct {
 	Memory   int64     `json:"memory_bytes"`
 	Disk     int64     `json:"disk_bytes"`
 	Usage    *usage    `json:"usage,omitempty"`
+
+	IdleAfter      int64 `json:"idle_after_ms"`
+	DurableReplies bool  `json:"durable_replies"`
 }
 
 type usage struct {
@@ -54,6 +57,7 @@ func newActor(m *v1.Actor) actorView {
 		LastError: m.GetLastError(), URLs: map[uint32]string{},
 		ID: m.GetId(), Reason: m.GetReason(), Created: m.GetCreated().AsTime(), Command: append([]string{}, spec.GetArgs()...),
 		Interval: max(0, spec.GetInterval().AsDuration().Milliseconds()), Memory: spec.GetMemoryBytes(), Disk: spec.GetDiskBytes(),
+		IdleAfter: spec.GetIdleAfter().AsDuration().Milliseconds(), DurableReplies: spec.GetDurableReplies(),
 	}
 	maps.Copy(a.URLs, m.GetUrls())
 	if m != nil {

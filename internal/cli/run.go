@@ -45,7 +45,10 @@ func (a *app) run() *cobra.Command {
 			return s.Validate()
 		},
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
-			m := &v1.Spec{Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: s.Memory, DiskBytes: s.Disk, Image: s.Image}
+			m := &v1.Spec{
+				Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: s.Memory, DiskBytes: s.Disk, Image: s.Image,
+				IdleAfter: durationpb.New(s.IdleAfter), DurableReplies: s.DurableReplies,
+			}
 			for _, port := range s.Ports {
 				m.Ports = append(m.Ports, uint32(port))
 			}
@@ -67,6 +70,8 @@ func (a *app) run() *cobra.Command {
 	f.StringArrayVarP(&s.Env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from this environment")
 	f.IntSliceVarP(&s.Ports, "port", "p", nil, "publish a `port` at a lasting URL")
 	f.DurationVar(&s.Interval, "interval", spec.DefaultInterval, "time between checkpoints; 0 saves only on request")
+	f.DurationVar(&s.IdleAfter, "idle-after", 0, "suspend it once it has been idle for so long, and wake it on the next request")
+	f.BoolVar(&s.DurableReplies, "durable-replies", false, "hold each reply through the gateway until the state behind it is saved")
 	f.Var(&memory, "memory", "limit of memory")
 	f.Var(&disk, "disk", "size of its disk")
 	f.StringVar(&s.Image, "image", "", "an OCI image in place of the host's system directories")

@@ -62,7 +62,11 @@ func (t *term) commandWorker(ctx context.Context, c sched.Command) sched.Result 
 		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To}))
 	} else {
 		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
-		res, err = t.worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: stopModes[c.Kind]}))
+		mode := stopModes[c.Kind]
+		if c.IfIdle {
+			mode = v1.StopRequest_MODE_IDLE
+		}
+		res, err = t.worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode}))
 	}
 	if err != nil {
 		return sched.Result{Outcome: sched.Unanswered, Error: rpc.Message(err)}

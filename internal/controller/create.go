@@ -66,6 +66,7 @@ func (t *term) run(ctx context.Context, req *v1.RunRequest, seed *archive) (*con
 	actor := spec.Actor{
 		Name: s.GetName(), Args: s.GetArgs(), Env: s.GetEnv(), Interval: max(s.GetInterval().AsDuration(), spec.Never),
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
+		IdleAfter: s.GetIdleAfter().AsDuration(), DurableReplies: s.GetDurableReplies(),
 	}.WithDefaults()
 	for _, port := range slices.Compact(slices.Sorted(slices.Values(s.GetPorts()))) {
 		actor.Ports = append(actor.Ports, int(port))

@@ -107,6 +107,7 @@ func actorOf(v sched.View, gateway string) *v1.Actor {
 		Spec: &v1.Spec{
 			Name: v.Spec.Name, Args: v.Spec.Args, Interval: durationpb.New(v.Spec.Interval),
 			MemoryBytes: v.Spec.Memory, DiskBytes: v.Spec.Disk, Image: v.Spec.Image,
+			IdleAfter: durationpb.New(v.Spec.IdleAfter), DurableReplies: v.Spec.DurableReplies,
 		},
 	}
 	if !v.Created.IsZero() {

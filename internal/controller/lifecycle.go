@@ -40,7 +40,11 @@ func (t *term) Checkpoint(ctx context.Context, req *connect.Request[v1.Checkpoin
 func (t *term) checkpoint(ctx context.Context, id, label string) (uint64, error) {
 	var retries retrier
 	for {
-		v, err := t.watch(ctx, id, settled)
+		step := settled
+		if label != "" { // Only a running actor can commit a name.
+			step = t.wakeLocked
+		}
+		v, err := t.watch(ctx, id, step)
 		if err != nil {
 			return 0, err
 		}

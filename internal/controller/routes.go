@@ -61,7 +61,7 @@ func (t *term) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoute
 }
 
 func routeOf(v sched.View) *v1.Route {
-	r := &v1.Route{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Tokens: map[uint32]string{}}
+	r := &v1.Route{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: asleep(v)}
 	if v.Phase == sched.Suspended || v.Phase == sched.Exited {
 		r.Rest = string(v.Phase)
 	}
@@ -84,10 +84,11 @@ func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest
 		return nil, err
 	}
 	v, err = t.watch(ctx, v.ID, func(v sched.View) (bool, error) {
-		if req.Msg.Pending && v.State == sched.StatePending {
-			return true, nil
+		if req.Msg.Pending {
+			done, err := settled(v)
+			return done || v.State == sched.StatePending, err
 		}
-		return settled(v)
+		return t.wakeLocked(v)
 	})
 	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch}
 	if v.State != sched.StateRunning {

@@ -17,6 +17,7 @@ const (
 	DefaultDisk     = 16 << 30
 
 	MinInterval = 10 * time.Millisecond
+	MinIdle     = time.Second
 	MinMemory   = 16 << 20
 	MaxMemory   = 1 << 40
 	MinDisk     = 64 << 20
@@ -42,6 +43,10 @@ type Actor struct {
 	Memory   int64         `json:"memory"`
 	Disk     int64         `json:"disk"`
 	Image    string        `json:"image,omitempty"`
+	// IdleAfter, if not 0, is how long the actor may be idle before it is suspended until the next request.
+	IdleAfter time.Duration `json:"idle_after,omitempty"`
+	// DurableReplies holds what it sends through the gateway until the state behind that is committed.
+	DurableReplies bool `json:"durable_replies,omitempty"`
 	// Seeded says that an archive in the store fills /app at the first start.
 	Seeded bool `json:"seeded,omitempty"`
 	// URLSecret is the secret part of the actor's gateway URLs.
@@ -83,6 +88,8 @@ func (a Actor) Validate() error {
 	switch {
 	case a.Interval != Never && a.Interval < MinInterval:
 		return fmt.Errorf("interval %v is too short: use at least %v", a.Interval, MinInterval)
+	case a.IdleAfter != 0 && a.IdleAfter < MinIdle:
+		return fmt.Errorf("idle time %v is too short: use at least %v", a.IdleAfter, MinIdle)
 	case a.Memory < MinMemory || a.Memory > MaxMemory:
 		return fmt.Errorf("memory of %d bytes is out of range: use 16MiB to 1TiB", a.Memory)
 	case a.Disk < MinDisk || a.Disk > MaxDisk:

@@ -32,6 +32,8 @@ const (
 	StopRequest_MODE_FORCE StopRequest_Mode = 1
 	// End it without saving.
 	StopRequest_MODE_KILL StopRequest_Mode = 2
+	// As MODE_SAVE, but only if the actor is still idle.
+	StopRequest_MODE_IDLE StopRequest_Mode = 3
 )
 
 // Enum value maps for StopRequest_Mode.
@@ -40,11 +42,13 @@ var (
 		0: "MODE_SAVE",
 		1: "MODE_FORCE",
 		2: "MODE_KILL",
+		3: "MODE_IDLE",
 	}
 	StopRequest_Mode_value = map[string]int32{
 		"MODE_SAVE":  0,
 		"MODE_FORCE": 1,
 		"MODE_KILL":  2,
+		"MODE_IDLE":  3,
 	}
 )
 
@@ -1037,7 +1041,9 @@ type Route struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Epoch   uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Set if it will not run by itself: suspended or exited.
-	Rest          string `protobuf:"bytes,5,opt,name=rest,proto3" json:"rest,omitempty"`
+	Rest string `protobuf:"bytes,5,opt,name=rest,proto3" json:"rest,omitempty"`
+	// It is suspended, and Locate wakes it.
+	Asleep        bool `protobuf:"varint,14,opt,name=asleep,proto3" json:"asleep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1113,13 @@ func (x *Route) GetRest() string {
 	return ""
 }
 
+func (x *Route) GetAsleep() bool {
+	if x != nil {
+		return x.Asleep
+	}
+	return false
+}
+
 type WatchRoutesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
@@ -1165,7 +1178,7 @@ type LocateRequest struct {
 	// One of the two.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id   string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Count an actor that is pending as at rest.
+	// Count an actor that is pending as at rest, and let one that is asleep sleep on.
 	Pending       bool `protobuf:"varint,3,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1222,6 +1235,86 @@ func (x *LocateRequest) GetPending() bool {
 	return false
 }
 
+type DozeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DozeRequest) Reset() {
+	*x = DozeRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DozeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DozeRequest) ProtoMessage() {}
+
+func (x *DozeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
+func (*DozeRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DozeRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type DozeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DozeResponse) Reset() {
+	*x = DozeResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DozeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DozeResponse) ProtoMessage() {}
+
+func (x *DozeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
+func (*DozeResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
 type LocateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1235,7 +1328,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1340,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1353,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -1304,7 +1397,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1409,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,19 +1493,20 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"head_token\x18\x03 \x01(\tR\theadToken\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06handed\x18\x05 \x01(\bR\x06handed\"\xd7\x01\n" +
+	"\x06handed\x18\x05 \x01(\bR\x06handed\"\xe6\x01\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\x02to\x18\x03 \x01(\v2\x0e.stet.v1.OwnerR\x02to\x12-\n" +
 	"\x04mode\x18\x04 \x01(\x0e2\x19.stet.v1.StopRequest.ModeR\x04mode\x12\x1d\n" +
 	"\n" +
-	"to_address\x18\x05 \x01(\tR\ttoAddress\"4\n" +
+	"to_address\x18\x05 \x01(\tR\ttoAddress\"C\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +
 	"MODE_FORCE\x10\x01\x12\r\n" +
-	"\tMODE_KILL\x10\x02\"\x1d\n" +
+	"\tMODE_KILL\x10\x02\x12\r\n" +
+	"\tMODE_IDLE\x10\x03\"\x1d\n" +
 	"\vWarmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
 	"\fWarmResponse\"\xd1\x01\n" +
@@ -1437,13 +1531,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\bpeer_url\x18\x01 \x01(\tR\apeerUrl\"*\n" +
 	"\x0eRejoinResponse\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\tR\amembers\"\x14\n" +
-	"\x12WatchRoutesRequest\"\xca\x01\n" +
+	"\x12WatchRoutesRequest\"\xe2\x01\n" +
 	"\x05Route\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x1a.stet.v1.Route.TokensEntryR\x06tokens\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04rest\x18\x05 \x01(\tR\x04rest\x1a9\n" +
+	"\x04rest\x18\x05 \x01(\tR\x04rest\x12\x16\n" +
+	"\x06asleep\x18\x0e \x01(\bR\x06asleep\x1a9\n" +
 	"\vTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
@@ -1453,16 +1548,20 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\rLocateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
-	"\apending\x18\x03 \x01(\bR\apending\"d\n" +
+	"\apending\x18\x03 \x01(\bR\apending\"\x1d\n" +
+	"\vDozeRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
+	"\fDozeResponse\"d\n" +
 	"\x0eLocateResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04rest\x18\x04 \x01(\tR\x04rest2\xcb\x02\n" +
+	"\x04rest\x18\x04 \x01(\tR\x04rest2\x80\x03\n" +
 	"\x0eControlService\x126\n" +
 	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12J\n" +
 	"\vWatchRoutes\x12\x1b.stet.v1.WatchRoutesRequest\x1a\x1c.stet.v1.WatchRoutesResponse0\x01\x129\n" +
-	"\x06Locate\x12\x16.stet.v1.LocateRequest\x1a\x17.stet.v1.LocateResponse\x12?\n" +
+	"\x06Locate\x12\x16.stet.v1.LocateRequest\x1a\x17.stet.v1.LocateResponse\x123\n" +
+	"\x04Doze\x12\x14.stet.v1.DozeRequest\x1a\x15.stet.v1.DozeResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
 	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xc5\x03\n" +
 	"\rWorkerService\x120\n" +
@@ -1489,7 +1588,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),       // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),         // 1: stet.v1.Outcome.Result
@@ -1512,56 +1611,60 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*Route)(nil),               // 18: stet.v1.Route
 	(*WatchRoutesResponse)(nil), // 19: stet.v1.WatchRoutesResponse
 	(*LocateRequest)(nil),       // 20: stet.v1.LocateRequest
-	(*LocateResponse)(nil),      // 21: stet.v1.LocateResponse
-	(*Report_Instance)(nil),     // 22: stet.v1.Report.Instance
-	nil,                         // 23: stet.v1.Route.TokensEntry
-	(*Actor)(nil),               // 24: stet.v1.Actor
-	(*CheckpointRequest)(nil),   // 25: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),         // 26: stet.v1.ExecRequest
-	(*LogsRequest)(nil),         // 27: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),  // 28: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),        // 29: stet.v1.ExecResponse
-	(*Record)(nil),              // 30: stet.v1.Record
+	(*DozeRequest)(nil),         // 21: stet.v1.DozeRequest
+	(*DozeResponse)(nil),        // 22: stet.v1.DozeResponse
+	(*LocateResponse)(nil),      // 23: stet.v1.LocateResponse
+	(*Report_Instance)(nil),     // 24: stet.v1.Report.Instance
+	nil,                         // 25: stet.v1.Route.TokensEntry
+	(*Actor)(nil),               // 26: stet.v1.Actor
+	(*CheckpointRequest)(nil),   // 27: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),         // 28: stet.v1.ExecRequest
+	(*LogsRequest)(nil),         // 29: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),  // 30: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),        // 31: stet.v1.ExecResponse
+	(*Record)(nil),              // 32: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	22, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	24, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
 	2,  // 3: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 4: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
 	1,  // 5: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	5,  // 6: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	24, // 7: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	23, // 8: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	26, // 7: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	25, // 8: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
 	18, // 9: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
 	3,  // 10: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
 	17, // 11: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
 	20, // 12: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	13, // 13: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	15, // 14: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	6,  // 15: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	7,  // 16: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	8,  // 17: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	11, // 18: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	25, // 19: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	26, // 20: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	27, // 21: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	27, // 22: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 23: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	19, // 24: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	21, // 25: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	14, // 26: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	16, // 27: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	10, // 28: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	10, // 29: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	9,  // 30: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	12, // 31: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	28, // 32: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	29, // 33: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	30, // 34: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	30, // 35: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	23, // [23:36] is the sub-list for method output_type
-	10, // [10:23] is the sub-list for method input_type
+	21, // 13: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	13, // 14: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	15, // 15: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	6,  // 16: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	7,  // 17: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	8,  // 18: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	11, // 19: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	27, // 20: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	28, // 21: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	29, // 22: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	29, // 23: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 24: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	19, // 25: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	23, // 26: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	22, // 27: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	14, // 28: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	16, // 29: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	10, // 30: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	10, // 31: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	9,  // 32: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	12, // 33: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	30, // 34: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	31, // 35: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	32, // 36: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	32, // 37: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	24, // [24:38] is the sub-list for method output_type
+	10, // [10:24] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1579,7 +1682,7 @@ func file_stet_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -34,12 +34,16 @@ type Spec struct {
 	Env   []string `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty"`
 	Ports []uint32 `protobuf:"varint,4,rep,packed,name=ports,proto3" json:"ports,omitempty"`
 	// The time between routine checkpoints. If negative, there are none.
-	Interval      *durationpb.Duration `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
-	MemoryBytes   int64                `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	DiskBytes     int64                `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	Image         string               `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Interval    *durationpb.Duration `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
+	MemoryBytes int64                `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	DiskBytes   int64                `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	Image       string               `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
+	// If set, the actor is suspended once it has been idle for so long, and any request wakes it.
+	IdleAfter *durationpb.Duration `protobuf:"bytes,14,opt,name=idle_after,json=idleAfter,proto3" json:"idle_after,omitempty"`
+	// What the actor sends through the gateway is held until the state behind it is committed.
+	DurableReplies bool `protobuf:"varint,15,opt,name=durable_replies,json=durableReplies,proto3" json:"durable_replies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -126,6 +130,20 @@ func (x *Spec) GetImage() string {
 		return x.Image
 	}
 	return ""
+}
+
+func (x *Spec) GetIdleAfter() *durationpb.Duration {
+	if x != nil {
+		return x.IdleAfter
+	}
+	return nil
+}
+
+func (x *Spec) GetDurableReplies() bool {
+	if x != nil {
+		return x.DurableReplies
+	}
+	return false
 }
 
 type Actor struct {
@@ -3004,7 +3022,7 @@ var File_stet_v1_stet_proto protoreflect.FileDescriptor
 
 const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
-	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe5\x01\n" +
+	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x02\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -3014,7 +3032,10 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x06 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\a \x01(\x03R\tdiskBytes\x12\x14\n" +
-	"\x05image\x18\b \x01(\tR\x05image\"\xbf\x04\n" +
+	"\x05image\x18\b \x01(\tR\x05image\x128\n" +
+	"\n" +
+	"idle_after\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\tidleAfter\x12'\n" +
+	"\x0fdurable_replies\x18\x0f \x01(\bR\x0edurableReplies\"\xbf\x04\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3312,85 +3333,86 @@ var file_stet_v1_stet_proto_goTypes = []any{
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
 	54, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	54, // 1: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	51, // 2: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	0,  // 3: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	55, // 4: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
-	2,  // 5: stet.v1.Actor.usage:type_name -> stet.v1.Usage
-	54, // 6: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	54, // 7: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	0,  // 8: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
-	3,  // 9: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
-	1,  // 10: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	1,  // 11: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
-	1,  // 12: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
-	12, // 13: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	13, // 14: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
-	12, // 15: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	17, // 16: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	55, // 17: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
-	17, // 18: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
-	1,  // 19: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
-	1,  // 20: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
-	1,  // 21: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	1,  // 22: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	1,  // 23: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	55, // 24: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	32, // 25: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	36, // 26: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	52, // 27: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	53, // 28: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	3,  // 29: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	4,  // 30: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	6,  // 31: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	8,  // 32: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	10, // 33: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	14, // 34: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	16, // 35: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	16, // 36: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	19, // 37: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	21, // 38: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	23, // 39: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	25, // 40: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	27, // 41: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	29, // 42: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	31, // 43: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	34, // 44: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	37, // 45: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	39, // 46: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	41, // 47: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	43, // 48: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	45, // 49: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	47, // 50: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	49, // 51: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	5,  // 52: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	5,  // 53: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	7,  // 54: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	9,  // 55: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	11, // 56: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	15, // 57: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	18, // 58: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	18, // 59: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	20, // 60: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	22, // 61: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	24, // 62: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	26, // 63: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	28, // 64: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	30, // 65: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	33, // 66: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	35, // 67: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	38, // 68: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	40, // 69: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	42, // 70: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	44, // 71: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	46, // 72: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	48, // 73: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	50, // 74: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	52, // [52:75] is the sub-list for method output_type
-	29, // [29:52] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	54, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	54, // 2: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	51, // 3: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	0,  // 4: stet.v1.Actor.spec:type_name -> stet.v1.Spec
+	55, // 5: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	2,  // 6: stet.v1.Actor.usage:type_name -> stet.v1.Usage
+	54, // 7: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	54, // 8: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	0,  // 9: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
+	3,  // 10: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
+	1,  // 11: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
+	1,  // 12: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
+	1,  // 13: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
+	12, // 14: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
+	13, // 15: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
+	12, // 16: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
+	17, // 17: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
+	55, // 18: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	17, // 19: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
+	1,  // 20: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
+	1,  // 21: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
+	1,  // 22: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
+	1,  // 23: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	1,  // 24: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	55, // 25: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	32, // 26: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	36, // 27: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	52, // 28: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	53, // 29: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	3,  // 30: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	4,  // 31: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	6,  // 32: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	8,  // 33: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	10, // 34: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	14, // 35: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	16, // 36: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	16, // 37: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	19, // 38: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	21, // 39: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	23, // 40: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	25, // 41: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	27, // 42: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	29, // 43: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	31, // 44: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	34, // 45: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	37, // 46: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	39, // 47: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	41, // 48: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	43, // 49: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	45, // 50: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	47, // 51: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	49, // 52: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	5,  // 53: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	5,  // 54: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	7,  // 55: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	9,  // 56: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	11, // 57: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	15, // 58: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	18, // 59: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	18, // 60: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	20, // 61: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	22, // 62: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	24, // 63: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	26, // 64: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	28, // 65: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	30, // 66: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	33, // 67: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	35, // 68: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	38, // 69: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	40, // 70: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	42, // 71: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	44, // 72: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	46, // 73: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	48, // 74: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	50, // 75: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	53, // [53:76] is the sub-list for method output_type
+	30, // [30:53] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }

@@ -51,6 +51,8 @@ type Command struct {
 	Epoch, Generation    uint64
 	From, To             lease.Owner
 	HeadToken, ToAddress string
+	// IfIdle makes a Stop fail if the actor is busy, which is no error of the actor's.
+	IfIdle bool
 
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
@@ -243,6 +245,9 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 	case c.Kind == Stop && c.target == nil && a.Phase == Suspending:
 		s.setPhase(a, Running)
 		a.request.finish(r.Error)
+		if c.IfIdle {
+			a.reason, a.lastError = "", ""
+		}
 	case c.Kind == Stop && a.request.is(move):
 		a.request.finish(r.Error)
 	case c.Kind == Rollback:

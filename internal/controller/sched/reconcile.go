@@ -86,7 +86,7 @@ func (s *Scheduler) steer(a *actor) {
 	case s.halted || a.Rollback != 0:
 		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, worker: t})
 	case s.wantsRest(a):
-		s.send(a, Command{Kind: Stop, Epoch: a.epoch, worker: t})
+		s.send(a, Command{Kind: Stop, Epoch: a.epoch, IfIdle: a.request.is(suspend) && a.request.ifIdle, worker: t})
 	case moving:
 		to, err := s.placeOn(a.request.node, a.need())
 		if err != nil {

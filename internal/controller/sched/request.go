@@ -18,6 +18,8 @@ type Request struct {
 	kind   requestKind
 	node   string
 	before Phase
+	// ifIdle makes a suspension depend on the worker's finding the actor idle.
+	ifIdle bool
 	// sent says that the instance of epoch was told to move.
 	sent  bool
 	epoch uint64
@@ -101,6 +103,11 @@ func (s *Scheduler) Move(id, node string) *Request {
 // Suspend saves an actor and stops it. If it cannot be saved, it keeps running.
 func (s *Scheduler) Suspend(id string) *Request {
 	return s.begin(id, &Request{kind: suspend}, Suspending)
+}
+
+// Doze is Suspend, unless the actor's worker finds that it is idle no longer.
+func (s *Scheduler) Doze(id string) *Request {
+	return s.begin(id, &Request{kind: suspend, ifIdle: true}, Suspending)
 }
 
 // Resume lets a suspended actor run.

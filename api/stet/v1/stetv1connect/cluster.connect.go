@@ -44,6 +44,8 @@ const (
 	ControlServiceWatchRoutesProcedure = "/stet.v1.ControlService/WatchRoutes"
 	// ControlServiceLocateProcedure is the fully-qualified name of the ControlService's Locate RPC.
 	ControlServiceLocateProcedure = "/stet.v1.ControlService/Locate"
+	// ControlServiceDozeProcedure is the fully-qualified name of the ControlService's Doze RPC.
+	ControlServiceDozeProcedure = "/stet.v1.ControlService/Doze"
 	// ControlServiceAnnounceProcedure is the fully-qualified name of the ControlService's Announce RPC.
 	ControlServiceAnnounceProcedure = "/stet.v1.ControlService/Announce"
 	// ControlServiceRejoinProcedure is the fully-qualified name of the ControlService's Rejoin RPC.
@@ -73,8 +75,10 @@ type ControlServiceClient interface {
 	Renew(context.Context, *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error)
 	// WatchRoutes sends a gateway every route, then each change.
 	WatchRoutes(context.Context, *connect.Request[v1.WatchRoutesRequest]) (*connect.ServerStreamForClient[v1.WatchRoutesResponse], error)
-	// Locate waits until an actor runs or is at rest, and tells another controller where.
+	// Locate waits until an actor runs or is at rest, and tells another controller or a gateway where.
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
+	// Doze asks that an idle actor be suspended, and returns once it is or has proved busy.
+	Doze(context.Context, *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error)
 	// Announce says that a controller or gateway is ready.
 	Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error)
 	// Rejoin takes a controller with an empty disk into the embedded etcd. Any controller answers it.
@@ -110,6 +114,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(controlServiceMethods.ByName("Locate")),
 			connect.WithClientOptions(opts...),
 		),
+		doze: connect.NewClient[v1.DozeRequest, v1.DozeResponse](
+			httpClient,
+			baseURL+ControlServiceDozeProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("Doze")),
+			connect.WithClientOptions(opts...),
+		),
 		announce: connect.NewClient[v1.AnnounceRequest, v1.AnnounceResponse](
 			httpClient,
 			baseURL+ControlServiceAnnounceProcedure,
@@ -130,6 +140,7 @@ type controlServiceClient struct {
 	renew       *connect.Client[v1.RenewRequest, v1.RenewResponse]
 	watchRoutes *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
 	locate      *connect.Client[v1.LocateRequest, v1.LocateResponse]
+	doze        *connect.Client[v1.DozeRequest, v1.DozeResponse]
 	announce    *connect.Client[v1.AnnounceRequest, v1.AnnounceResponse]
 	rejoin      *connect.Client[v1.RejoinRequest, v1.RejoinResponse]
 }
@@ -149,6 +160,11 @@ func (c *controlServiceClient) Locate(ctx context.Context, req *connect.Request[
 	return c.locate.CallUnary(ctx, req)
 }
 
+// Doze calls stet.v1.ControlService.Doze.
+func (c *controlServiceClient) Doze(ctx context.Context, req *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error) {
+	return c.doze.CallUnary(ctx, req)
+}
+
 // Announce calls stet.v1.ControlService.Announce.
 func (c *controlServiceClient) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
 	return c.announce.CallUnary(ctx, req)
@@ -165,8 +181,10 @@ type ControlServiceHandler interface {
 	Renew(context.Context, *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error)
 	// WatchRoutes sends a gateway every route, then each change.
 	WatchRoutes(context.Context, *connect.Request[v1.WatchRoutesRequest], *connect.ServerStream[v1.WatchRoutesResponse]) error
-	// Locate waits until an actor runs or is at rest, and tells another controller where.
+	// Locate waits until an actor runs or is at rest, and tells another controller or a gateway where.
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
+	// Doze asks that an idle actor be suspended, and returns once it is or has proved busy.
+	Doze(context.Context, *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error)
 	// Announce says that a controller or gateway is ready.
 	Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error)
 	// Rejoin takes a controller with an empty disk into the embedded etcd. Any controller answers it.
@@ -198,6 +216,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		connect.WithSchema(controlServiceMethods.ByName("Locate")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlServiceDozeHandler := connect.NewUnaryHandler(
+		ControlServiceDozeProcedure,
+		svc.Doze,
+		connect.WithSchema(controlServiceMethods.ByName("Doze")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlServiceAnnounceHandler := connect.NewUnaryHandler(
 		ControlServiceAnnounceProcedure,
 		svc.Announce,
@@ -218,6 +242,8 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceWatchRoutesHandler.ServeHTTP(w, r)
 		case ControlServiceLocateProcedure:
 			controlServiceLocateHandler.ServeHTTP(w, r)
+		case ControlServiceDozeProcedure:
+			controlServiceDozeHandler.ServeHTTP(w, r)
 		case ControlServiceAnnounceProcedure:
 			controlServiceAnnounceHandler.ServeHTTP(w, r)
 		case ControlServiceRejoinProcedure:
@@ -241,6 +267,10 @@ func (UnimplementedControlServiceHandler) WatchRoutes(context.Context, *connect.
 
 func (UnimplementedControlServiceHandler) Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.Locate is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) Doze(context.Context, *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.Doze is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
