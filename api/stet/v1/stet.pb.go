@@ -37,7 +37,12 @@ type Spec struct {
 	Interval    *durationpb.Duration `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
 	MemoryBytes int64                `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	DiskBytes   int64                `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	Image       string               `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
+	// The id of a stored image (see ImageService), or a registry reference that needs no
+	// credentials. With an image, args follow its Entrypoint and default to its Cmd.
+	// Empty gives the host's system directories.
+	Image string `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
+	// If set, it replaces the image's Entrypoint and Cmd. Empty leaves args as the whole command.
+	Entrypoint *string `protobuf:"bytes,20,opt,name=entrypoint,proto3,oneof" json:"entrypoint,omitempty"`
 	// If set, the actor is suspended once it has been idle for so long, and any request wakes it.
 	IdleAfter *durationpb.Duration `protobuf:"bytes,14,opt,name=idle_after,json=idleAfter,proto3" json:"idle_after,omitempty"`
 	// What the actor sends through the gateway is held until the state behind it is committed.
@@ -128,6 +133,13 @@ func (x *Spec) GetDiskBytes() int64 {
 func (x *Spec) GetImage() string {
 	if x != nil {
 		return x.Image
+	}
+	return ""
+}
+
+func (x *Spec) GetEntrypoint() string {
+	if x != nil && x.Entrypoint != nil {
+		return *x.Entrypoint
 	}
 	return ""
 }
@@ -917,12 +929,16 @@ type ExecStart struct {
 	Args []string `protobuf:"bytes,3,rep,name=args,proto3" json:"args,omitempty"`
 	// Added to the actor's environment.
 	Env []string `protobuf:"bytes,4,rep,name=env,proto3" json:"env,omitempty"`
-	// /app by default.
+	// The actor's working directory by default.
 	Dir string `protobuf:"bytes,5,opt,name=dir,proto3" json:"dir,omitempty"`
 	// If set, the command gets a terminal.
 	Terminal *TerminalSize `protobuf:"bytes,6,opt,name=terminal,proto3" json:"terminal,omitempty"`
 	// If false, the command reads /dev/null.
-	Stdin         bool `protobuf:"varint,7,opt,name=stdin,proto3" json:"stdin,omitempty"`
+	Stdin bool `protobuf:"varint,7,opt,name=stdin,proto3" json:"stdin,omitempty"`
+	// As in StartCommandRequest.
+	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
+	// The last cursor received. Empty starts at the output that nobody has been sent.
+	Cursor        string `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1020,20 @@ func (x *ExecStart) GetStdin() bool {
 		return x.Stdin
 	}
 	return false
+}
+
+func (x *ExecStart) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *ExecStart) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
 }
 
 type ExecRequest struct {
@@ -1165,7 +1195,12 @@ type ExecResponse struct {
 	//	*ExecResponse_StdinWritten
 	//	*ExecResponse_ExitCode
 	//	*ExecResponse_Moved
-	Kind          isExecResponse_Kind `protobuf_oneof:"kind"`
+	//	*ExecResponse_Gap
+	Kind isExecResponse_Kind `protobuf_oneof:"kind"`
+	// The place after this message. Set in the first message, and on output and gaps.
+	Cursor string `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Set in the first message: the bytes of input that the command has taken in all.
+	StdinOffset   *uint64 `protobuf:"varint,9,opt,name=stdin_offset,json=stdinOffset,proto3,oneof" json:"stdin_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1296,29 @@ func (x *ExecResponse) GetMoved() bool {
 	return false
 }
 
+func (x *ExecResponse) GetGap() string {
+	if x != nil {
+		if x, ok := x.Kind.(*ExecResponse_Gap); ok {
+			return x.Gap
+		}
+	}
+	return ""
+}
+
+func (x *ExecResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ExecResponse) GetStdinOffset() uint64 {
+	if x != nil && x.StdinOffset != nil {
+		return *x.StdinOffset
+	}
+	return 0
+}
+
 type isExecResponse_Kind interface {
 	isExecResponse_Kind()
 }
@@ -1294,6 +1352,11 @@ type ExecResponse_Moved struct {
 	Moved bool `protobuf:"varint,6,opt,name=moved,proto3,oneof"`
 }
 
+type ExecResponse_Gap struct {
+	// As in CommandEvent.
+	Gap string `protobuf:"bytes,7,opt,name=gap,proto3,oneof"`
+}
+
 func (*ExecResponse_Attached) isExecResponse_Kind() {}
 
 func (*ExecResponse_Stdout) isExecResponse_Kind() {}
@@ -1305,6 +1368,8 @@ func (*ExecResponse_StdinWritten) isExecResponse_Kind() {}
 func (*ExecResponse_ExitCode) isExecResponse_Kind() {}
 
 func (*ExecResponse_Moved) isExecResponse_Kind() {}
+
+func (*ExecResponse_Gap) isExecResponse_Kind() {}
 
 type LogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3022,7 +3087,7 @@ var File_stet_v1_stet_proto protoreflect.FileDescriptor
 
 const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
-	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x02\n" +
+	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\x02\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -3032,10 +3097,14 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x06 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\a \x01(\x03R\tdiskBytes\x12\x14\n" +
-	"\x05image\x18\b \x01(\tR\x05image\x128\n" +
+	"\x05image\x18\b \x01(\tR\x05image\x12#\n" +
+	"\n" +
+	"entrypoint\x18\x14 \x01(\tH\x00R\n" +
+	"entrypoint\x88\x01\x01\x128\n" +
 	"\n" +
 	"idle_after\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\tidleAfter\x12'\n" +
-	"\x0fdurable_replies\x18\x0f \x01(\bR\x0edurableReplies\"\xbf\x04\n" +
+	"\x0fdurable_replies\x18\x0f \x01(\bR\x0edurableRepliesB\r\n" +
+	"\v_entrypoint\"\xbf\x04\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3101,7 +3170,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"generation\"6\n" +
 	"\fTerminalSize\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x12\n" +
-	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xba\x01\n" +
+	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xe6\x01\n" +
 	"\tExecStart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
@@ -3109,7 +3178,9 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x03env\x18\x04 \x03(\tR\x03env\x12\x10\n" +
 	"\x03dir\x18\x05 \x01(\tR\x03dir\x121\n" +
 	"\bterminal\x18\x06 \x01(\v2\x15.stet.v1.TerminalSizeR\bterminal\x12\x14\n" +
-	"\x05stdin\x18\a \x01(\bR\x05stdin\"\xdd\x01\n" +
+	"\x05stdin\x18\a \x01(\bR\x05stdin\x12\x12\n" +
+	"\x04user\x18\b \x01(\tR\x04user\x12\x16\n" +
+	"\x06cursor\x18\t \x01(\tR\x06cursor\"\xdd\x01\n" +
 	"\vExecRequest\x12*\n" +
 	"\x05start\x18\x01 \x01(\v2\x12.stet.v1.ExecStartH\x00R\x05start\x12\x16\n" +
 	"\x05stdin\x18\x02 \x01(\fH\x00R\x05stdin\x12!\n" +
@@ -3118,15 +3189,19 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06resize\x18\x04 \x01(\v2\x15.stet.v1.TerminalSizeH\x00R\x06resize\x12\x18\n" +
 	"\x06signal\x18\x05 \x01(\x05H\x00R\x06signal\x12\x14\n" +
 	"\x04done\x18\x06 \x01(\bH\x00R\x04doneB\x06\n" +
-	"\x04kind\"\xc6\x01\n" +
+	"\x04kind\"\xab\x02\n" +
 	"\fExecResponse\x12\x1c\n" +
 	"\battached\x18\x01 \x01(\tH\x00R\battached\x12\x18\n" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12%\n" +
 	"\rstdin_written\x18\x04 \x01(\rH\x00R\fstdinWritten\x12\x1d\n" +
 	"\texit_code\x18\x05 \x01(\x05H\x00R\bexitCode\x12\x16\n" +
-	"\x05moved\x18\x06 \x01(\bH\x00R\x05movedB\x06\n" +
-	"\x04kind\"`\n" +
+	"\x05moved\x18\x06 \x01(\bH\x00R\x05moved\x12\x12\n" +
+	"\x03gap\x18\a \x01(\tH\x00R\x03gap\x12\x16\n" +
+	"\x06cursor\x18\b \x01(\tR\x06cursor\x12&\n" +
+	"\fstdin_offset\x18\t \x01(\x04H\x01R\vstdinOffset\x88\x01\x01B\x06\n" +
+	"\x04kindB\x0f\n" +
+	"\r_stdin_offset\"`\n" +
 	"\vLogsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12%\n" +
@@ -3420,6 +3495,7 @@ func file_stet_v1_stet_proto_init() {
 	if File_stet_v1_stet_proto != nil {
 		return
 	}
+	file_stet_v1_stet_proto_msgTypes[0].OneofWrappers = []any{}
 	file_stet_v1_stet_proto_msgTypes[1].OneofWrappers = []any{}
 	file_stet_v1_stet_proto_msgTypes[14].OneofWrappers = []any{
 		(*ExecRequest_Start)(nil),
@@ -3436,6 +3512,7 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecResponse_StdinWritten)(nil),
 		(*ExecResponse_ExitCode)(nil),
 		(*ExecResponse_Moved)(nil),
+		(*ExecResponse_Gap)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
