@@ -94,7 +94,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	}
 	s := &server{
 		Config: config, store: store, repo: snapshot.NewRepo(store),
-		peers: &http.Client{Transport: rpc.NewTransport(config.Identity, pki.Controller)},
+		peers: &http.Client{Transport: rpc.NewPool(config.Identity, pki.Controller)},
 	}
 	s.workers = &http.Client{Transport: s.workerTransport()}
 	defer s.peers.CloseIdleConnections()

@@ -53,7 +53,7 @@ func (t *term) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest])
 			res.Closed = state != lease.Listed
 			return connect.NewResponse(res), t.sync(ctx)
 		}
-		if err := t.check(lease.Check{Owner: r.Owner}); err != nil {
+		if err := t.checks.look(ctx, r.Owner); err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
 	}

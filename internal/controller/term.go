@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/controller/sched"
-	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/timers"
 )
 
@@ -23,6 +22,7 @@ type term struct {
 	// queued tells the writer that next is not empty.
 	queued chan struct{}
 	timer  *time.Timer
+	checks *checker
 
 	mu    sync.Mutex // Guards the rest.
 	sched *sched.Scheduler
@@ -58,6 +58,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{},
 	}
+	t.checks = newChecker(ctx, s.store, t.observe)
 	for _, m := range x.members {
 		t.members[m.Name] = &presence{member: m}
 	}
@@ -94,7 +95,7 @@ func (t *term) do(f func(now time.Duration)) {
 		slog.Info("lease", "node", c.Owner.Node, "lease", c.Owner.Lease, "state", c.State)
 	}
 	for _, c := range ready.Checks {
-		go func() { _ = t.check(c) }() // The scheduler asks again.
+		t.checks.add(c)
 	}
 	for _, w := range ready.Writes {
 		t.next.entries = append(t.next.entries, entryOf(w))
@@ -209,16 +210,6 @@ func await(ctx context.Context, c <-chan struct{}) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-func (t *term) check(c lease.Check) error {
-	ctx, cancel := context.WithTimeout(t.ctx, lease.TTL)
-	defer cancel()
-	record, _, err := lease.Update(ctx, t.store, c.Owner.Node, c.Apply)
-	if err == nil {
-		t.do(func(now time.Duration) { t.sched.Observe(now, c.Owner, record) })
-	}
-	return err
 }
 
 // rebuild makes a record for each head in the store.

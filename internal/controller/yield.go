@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/url"
 	"time"
@@ -34,21 +33,16 @@ const (
 )
 
 // workerTransport notes the workers that cannot be dialled.
-func (s *server) workerTransport() *http.Transport {
-	transport := rpc.NewTransport(s.Identity, pki.Worker)
-	dial := transport.DialContext
+func (s *server) workerTransport() *rpc.Pool {
+	pool := rpc.NewPool(s.Identity, pki.Worker)
 	s.undialled = make(chan string, 64)
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			select {
-			case s.undialled <- address:
-			default: // It fails again if it matters.
-			}
+	pool.Undialled = func(address string) {
+		select {
+		case s.undialled <- address:
+		default: // It fails again if it matters.
 		}
-		return conn, err
 	}
-	return transport
+	return pool
 }
 
 func (s *server) reaches(ctx context.Context, target string) bool {

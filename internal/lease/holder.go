@@ -77,7 +77,10 @@ type Holder struct {
 	lease    string
 	deadline time.Duration
 	seq      uint64
-	asking   bool
+	// unanswered counts each way's attempts since its last grant.
+	unanswered [3]int
+	// hurried says that there is news which no attempt has carried.
+	hurried bool
 	// next is when each way is due.
 	next [3]time.Duration
 }
@@ -93,11 +96,19 @@ func (h *Holder) Lease() (string, time.Duration) { return h.lease, h.deadline }
 // Next returns when Tick is next due.
 func (h *Holder) Next() time.Duration { return min(h.next[Open], h.next[Controller], h.next[Store]) }
 
-// Hurry makes a renewal with the controllers due at once.
+// Hurry makes a renewal with the controllers due as soon as the last one is granted,
+// so that news waits for a slow controller and does not pile up there.
 func (h *Holder) Hurry() {
-	if h.lease != "" {
+	if h.hurried = true; h.lease != "" && h.unanswered[Controller] == 0 {
 		h.next[Controller] = 0
 	}
+}
+
+// ask notes an attempt, and sets when it gets company. Servers that are slow
+// for all workers at once thus get little more to do than when all is well.
+func (h *Holder) ask(way Way, now time.Duration) {
+	h.next[way] = now + retry<<min(h.unanswered[way]/2, 1)
+	h.unanswered[way]++
 }
 
 // Tick returns the attempts that are due. Each must be sent after now and end in Done.
@@ -115,13 +126,13 @@ func (h *Holder) Tick(now time.Duration) []Attempt {
 	}
 	if now >= h.next[Store] {
 		h.seq++
-		h.next[Store] = now + retry
+		h.ask(Store, now)
 		due = append(due, Attempt{Way: Store, Lease: h.lease, Seq: h.seq, Sent: now})
 	}
 	if now >= h.next[Controller] {
-		again := h.asking && h.next[Controller] != 0
-		h.next[Controller], h.asking = now+retry, true
-		due = append(due, Attempt{Way: Controller, Lease: h.lease, Seq: h.seq, Sent: now, Again: again})
+		due = append(due, Attempt{Way: Controller, Lease: h.lease, Seq: h.seq, Sent: now, Again: h.unanswered[Controller] > 0})
+		h.ask(Controller, now)
+		h.hurried = false
 	}
 	return due
 }
@@ -130,7 +141,7 @@ func (h *Holder) Tick(now time.Duration) []Attempt {
 func (h *Holder) Done(a Attempt, v Verdict) {
 	switch {
 	case a.Way == Open && v == Granted:
-		h.lease, h.deadline, h.seq, h.held, h.asking = a.Lease, a.Sent+TTL, 0, true, false
+		h.lease, h.deadline, h.seq, h.held, h.unanswered = a.Lease, a.Sent+TTL, 0, true, [3]int{}
 		h.next = [3]time.Duration{timers.Never, 0, a.Sent + fallback}
 	case a.Way == Open && v == Failed:
 		h.next[Open] = a.Sent + retry
@@ -140,11 +151,12 @@ func (h *Holder) Done(a Attempt, v Verdict) {
 		h.next = [3]time.Duration{0, timers.Never, timers.Never}
 	case v == Granted:
 		h.deadline = max(h.deadline, a.Sent+TTL)
-		if hurried := h.next[a.Way] == 0; !hurried {
-			h.next[a.Way] = max(h.next[a.Way], a.Sent+interval)
-		}
+		h.next[a.Way], h.unanswered[a.Way] = max(h.next[a.Way], a.Sent+interval), 0
 		if a.Way == Controller {
-			h.next[Store], h.asking = max(h.next[Store], a.Sent+fallback), false
+			h.next[Store], h.unanswered[Store] = max(h.next[Store], a.Sent+fallback), 0
+			if h.hurried {
+				h.next[Controller] = 0
+			}
 		}
 	}
 }

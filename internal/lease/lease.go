@@ -20,7 +20,7 @@ const TTL = 5 * time.Second
 const (
 	// interval is the time between renewals while all is well.
 	interval = time.Second
-	// retry is the time until an unanswered attempt gets company.
+	// retry is the time until an unanswered attempt gets company. It doubles from the third on.
 	retry = 400 * time.Millisecond
 	// fallback is the age of the last grant at which the store is asked too.
 	fallback = 1500 * time.Millisecond

@@ -106,3 +106,31 @@ func TestNewIndexGrantsNoSealedLease(t *testing.T) {
 		t.Fatalf("%v, then %v", before, after)
 	}
 }
+
+func TestUnansweredWorkersAskLittleMoreThanAnsweredOnes(t *testing.T) {
+	const seconds = 60
+	h := NewHolder("x")
+	open(t, blobtest.NewMemory(), h, 0)
+	var asked [3]int
+	for now := time.Duration(0); now < seconds*time.Second; now += 10 * time.Millisecond {
+		h.Hurry()
+		for _, a := range h.Tick(now) {
+			asked[a.Way]++
+		}
+	}
+	if asked[Controller] < seconds || asked[Controller] > seconds*4/3 || asked[Store] < seconds || asked[Store] > seconds*4/3 {
+		t.Fatalf("%v attempts in %d s", asked, seconds)
+	}
+}
+
+func TestNewsFollowsTheRenewalUnderWay(t *testing.T) {
+	h := NewHolder("x")
+	open(t, blobtest.NewMemory(), h, 0)
+	first := h.Tick(time.Millisecond)[0]
+	h.Hurry()
+	early := h.Tick(2 * time.Millisecond)
+	h.Done(first, Granted)
+	if late := h.Tick(3 * time.Millisecond); len(early) != 0 || len(late) != 1 || late[0].Again {
+		t.Fatalf("%+v before the grant, and %+v after", early, late)
+	}
+}

@@ -2,11 +2,12 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/pki"
@@ -34,14 +35,13 @@ func NewTransport(id *pki.Identity, peer pki.Role) *http.Transport {
 // ControllersURL is the base URL of calls made through [Controllers].
 const ControllersURL = "https://controllers"
 
-// Controllers sends requests to whichever controller answers. Goroutines may share it.
+// Controllers sends requests to whichever controller answers, over one connection to each
+// that it has tried. Goroutines may share it.
 type Controllers struct {
-	id        *pki.Identity
+	pool      *Pool
 	addresses []string
-
-	mu        sync.Mutex
-	first     int // The controller to dial first.
-	transport *http.Transport
+	// first is the controller to try first. It starts at random, which spreads a fleet over them all.
+	first atomic.Int64
 }
 
 // NewControllers returns a client of the controllers at the host:port addresses.
@@ -52,66 +52,59 @@ func NewControllers(id *pki.Identity, addresses []string) (*Controllers, error) 
 	if len(addresses) == 0 {
 		return nil, errors.New("no controllers: give the address of at least one")
 	}
-	c := &Controllers{id: id, addresses: addresses}
-	c.transport = c.newTransport()
+	c := &Controllers{pool: NewPool(id, pki.Controller), addresses: addresses}
+	c.first.Store(int64(rand.IntN(len(addresses))))
 	return c, nil
-}
-
-func (c *Controllers) newTransport() *http.Transport {
-	t := NewTransport(c.id, pki.Controller)
-	t.DialTLSContext = c.dial
-	return t
 }
 
 // Do sends one request, once.
 func (c *Controllers) Do(r *http.Request) (*http.Response, error) {
-	c.mu.Lock()
-	t := c.transport
-	c.mu.Unlock()
-	return t.RoundTrip(r)
+	conn, err := c.connect(r.Context())
+	return send(conn, err, r)
 }
 
-// Rotate makes later requests prefer the next controller. Those under way go on.
+// Rotate makes later requests prefer another controller: the one that owes the
+// fewest replies, and so not one that hangs. Those under way go on.
 func (c *Controllers) Rotate() {
-	c.mu.Lock()
-	old := c.transport
-	c.first, c.transport = c.first+1, c.newTransport()
-	c.mu.Unlock()
-	old.CloseIdleConnections()
+	first, fewest := int(c.first.Load()), math.MaxInt
+	for i := 1; i < len(c.addresses); i++ {
+		index := (first + i) % len(c.addresses)
+		if busy := c.pool.busy(c.addresses[index]); busy < fewest {
+			fewest = busy
+			c.first.Store(int64(index))
+		}
+	}
 }
 
 // Close drops the connections that are not in use.
-func (c *Controllers) Close() { c.Rotate() }
+func (c *Controllers) Close() { c.pool.CloseIdleConnections() }
 
-// dial races the controllers, so that a hung one costs only dialStagger.
-func (c *Controllers) dial(ctx context.Context, _, _ string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	dialer := tls.Dialer{Config: c.id.ClientTLS(pki.Controller)}
-	dialer.Config.NextProtos = []string{"h2"}
-	c.mu.Lock()
-	first := c.first
-	c.mu.Unlock()
-
+// connect races the controllers, so that one that takes no connection costs only dialStagger.
+func (c *Controllers) connect(ctx context.Context) (*http.ClientConn, error) {
+	first := int(c.first.Load())
+	if conn, _ := c.pool.reserve(c.addresses[first]); conn != nil {
+		return conn, nil
+	}
 	type result struct {
 		index int
-		conn  net.Conn
+		conn  *http.ClientConn
 		err   error
 	}
-	results, over := make(chan result), make(chan struct{})
-	defer close(over)
+	results := make(chan result)
+	race, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var errs []error
 	for started := 0; len(errs) < len(c.addresses); {
 		if started < len(c.addresses) {
 			index := (first + started) % len(c.addresses)
 			started++
 			go func() {
-				conn, err := dialer.DialContext(ctx, "tcp", c.addresses[index])
+				conn, err := c.pool.connect(race, c.addresses[index])
 				select {
 				case results <- result{index, conn, err}:
-				case <-over:
+				case <-race.Done():
 					if err == nil {
-						conn.Close()
+						conn.Release()
 					}
 				}
 			}()
@@ -119,13 +112,13 @@ func (c *Controllers) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 		select {
 		case r := <-results:
 			if r.err == nil {
-				c.mu.Lock()
-				c.first = r.index
-				c.mu.Unlock()
+				c.first.Store(int64(r.index))
 				return r.conn, nil
 			}
 			errs = append(errs, r.err)
 		case <-time.After(dialStagger):
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 	return nil, &UnreachableError{errs}
