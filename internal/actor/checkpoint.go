@@ -69,6 +69,9 @@ func (in *Instance) save(ctx context.Context, req request) saved {
 	if in.ctx.Err() != nil && result.err != nil {
 		return saved{err: context.Cause(in.ctx)}
 	}
+	if errors.Is(ctx.Err(), context.Canceled) && result.err != nil {
+		return saved{err: context.Cause(ctx)} // Called off, which is no failure.
+	}
 	if result.err != nil {
 		var repeated bool
 		in.updateStatus(func(s *Status) {
@@ -122,6 +125,10 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 		return saved{err: err}
 	}
 	in.stage.Committed()
+	if hold {
+		c.moment = last
+	}
+	in.horizon.commit(c.moment)
 
 	in.updateStatus(func(s *Status) {
 		s.Generation, s.CutAt, s.LastError = upload.Generation, c.At, ""

@@ -27,6 +27,7 @@ type cut struct {
 	*engine.Cut
 	files        *volume.Cut
 	logs, events tape.Mark
+	moment       Moment
 }
 
 // takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
@@ -72,7 +73,7 @@ func (in *Instance) tryCut(ctx context.Context, handover *Handover) (_ *cut, err
 			return err
 		},
 		Stopped: func() (err error) {
-			c.logs, c.events = in.logs.Mark(), in.events.Mark()
+			c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.horizon.stop()
 			c.files, err = in.cutVolume(ctx)
 			return err
 		},

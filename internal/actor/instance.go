@@ -62,8 +62,9 @@ type Instance struct {
 	// writer is nil in a recovered instance until its first Rebind.
 	writer atomic.Pointer[snapshot.Writer]
 	// saves and tasks carry work to the instance's goroutine.
-	saves chan chan<- saved
-	tasks chan func()
+	saves   chan chan<- saved
+	tasks   chan func()
+	horizon horizon
 	// hurried counts the handovers that wait, and lifts the bandwidth limit for them.
 	hurried atomic.Int32
 	// flushLimit bounds the flush in a pause. Only the instance's goroutine uses it.

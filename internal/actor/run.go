@@ -175,6 +175,7 @@ func (in *Instance) recordExit(code int) error {
 		if _, err := writer.Commit(in.ctx, upload, snapshot.CommitOptions{ExitCode: &code}); err != nil {
 			return err
 		}
+		in.horizon.commit(last)
 		return &ExitError{code}
 	}
 	return context.Cause(in.ctx)

@@ -177,6 +177,9 @@ func (in *Instance) join() error {
 	if in.events, err = tape.Open(in.path("events"), eventLimit); err != nil {
 		return err
 	}
+	if err := in.listen(); err != nil {
+		return fmt.Errorf("listen for the actor's requests: %w", err)
+	}
 	if in.stage, err = stage.Open(in.dir, in.host.budget); err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,11 +21,8 @@ const again = 25 * time.Millisecond
 
 // Checkpoint implements the API.
 func (t *term) Checkpoint(ctx context.Context, req *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error) {
-	if err := spec.ValidateName(req.Msg.Label); err != nil && req.Msg.Label != "" {
+	if err := spec.ValidateLabel(req.Msg.Label); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	if label := req.Msg.Label; label != "" && strings.Trim(label, "0123456789") == "" {
-		return nil, rpc.Errorf(connect.CodeInvalidArgument, "the label %s would read as a generation's number: put a letter in it", label)
 	}
 	v, err := t.lookup(ctx, req.Msg.Name)
 	if err != nil {

@@ -87,7 +87,7 @@ func (p *place) fresh() bool {
 }
 
 // open returns a new tunnel, which lasts no longer than the place.
-func (p *place) open(ctx context.Context, port string) (net.Conn, error) {
+func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
 	defer cancel()
 	defer context.AfterFunc(p.ctx, cancel)()
@@ -95,28 +95,23 @@ func (p *place) open(ctx context.Context, port string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &placeConn{conn.(halfCloser), context.AfterFunc(p.ctx, func() { tunnel.Abort(conn) })}, nil
-}
-
-type halfCloser interface {
-	net.Conn
-	CloseWrite() error
+	return &placeConn{conn, context.AfterFunc(p.ctx, func() { tunnel.Abort(conn) })}, nil
 }
 
 type placeConn struct {
-	halfCloser
+	tunnel.Conn
 	forget func() bool
 }
 
 func (c *placeConn) Close() error {
 	c.forget()
-	return c.halfCloser.Close()
+	return c.Conn.Close()
 }
 
 // NetConn is for tunnel.Abort, which does not call Close.
 func (c *placeConn) NetConn() net.Conn {
 	c.forget()
-	return c.halfCloser
+	return c.Conn
 }
 
 type sentKey struct{}

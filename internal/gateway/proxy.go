@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -101,7 +100,7 @@ func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t target, rep
 	}
 	// A client that sends its bytes and shuts down its side without waiting has not left.
 	ctx := context.WithoutCancel(r.Context())
-	var actor net.Conn
+	var actor tunnel.Conn
 	var at *place
 	err := g.hold(ctx, t, func(p *place) (final bool, err error) {
 		actor, err = p.open(ctx, t.port)
@@ -117,7 +116,7 @@ func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t target, rep
 		tunnel.Abort(actor)
 		return
 	}
-	tunnel.Join(at.ctx, client, actor, nil)
+	tunnel.Join(at.ctx, client, actor)
 }
 
 // A sender is the transport of one request.
@@ -152,6 +151,9 @@ func (g *gateway) hold(ctx context.Context, t target, try func(*place) (final bo
 		case !admitted && (r != nil || g.loaded.Load() && waited > newsHold):
 			return errNoRoute
 		case !admitted:
+		case r.asleep:
+			replaced = r.replaced
+			r.wake()
 		case r.rest != "" && waited > newsHold:
 			return refusal{http.StatusServiceUnavailable, "the actor is not running: its state is " + r.rest}
 		default:

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +20,27 @@ type route struct {
 	// place is where it last ran, or nil.
 	place    *place
 	replaced chan struct{}
+	// asleep says that a request should wake it. However many call wake, one call is under way.
+	asleep bool
+	wake   func()
+}
+
+// waker returns a function that has the leader wake an actor. The news comes as a route.
+func (g *gateway) waker(ctx context.Context, id string) func() {
+	var asking atomic.Bool
+	return func() {
+		if asking.Swap(true) {
+			return
+		}
+		go func() {
+			defer asking.Store(false)
+			ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+			defer cancel()
+			if _, err := g.control.Locate(ctx, connect.NewRequest(&v1.LocateRequest{Id: id})); err != nil {
+				slog.Debug("wake an actor", "id", id, "error", err) // The requests that still wait ask again.
+			}
+		}()
+	}
 }
 
 func (g *gateway) route(id string) *route {
@@ -69,7 +91,10 @@ func (g *gateway) watchOnce(ctx context.Context) error {
 }
 
 func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
-	next := &route{tokens: r.Tokens, rest: r.Rest, replaced: make(chan struct{})}
+	next := &route{tokens: r.Tokens, rest: r.Rest, replaced: make(chan struct{}), asleep: r.Asleep}
+	if r.Asleep {
+		next.wake = g.waker(ctx, r.Id)
+	}
 	at := tunnel.Instance{Address: r.Address, ID: r.Id, Epoch: r.Epoch}
 	if old := g.routes[r.Id]; old != nil {
 		close(old.replaced)

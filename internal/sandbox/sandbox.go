@@ -149,6 +149,9 @@ func (s *Sandbox) Namespace(name string) (*os.File, error) {
 	return s.openInProc("ns/"+name, unix.O_RDONLY)
 }
 
+// ProcPath returns a path to init's directory in /proc, which no later process with its pid has.
+func (s *Sandbox) ProcPath() string { return fmt.Sprintf("/proc/self/fd/%d", s.proc.Fd()) }
+
 func (s *Sandbox) openInProc(name string, flags int) (*os.File, error) {
 	fd, err := unix.Openat(int(s.proc.Fd()), name, flags|unix.O_CLOEXEC, 0)
 	if err != nil {

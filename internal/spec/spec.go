@@ -77,6 +77,17 @@ func ValidateName(name string) error {
 	return nil
 }
 
+// ValidateLabel checks the name of a generation, which may be empty.
+func ValidateLabel(label string) error {
+	switch {
+	case label == "":
+		return nil
+	case strings.Trim(label, "0123456789") == "":
+		return fmt.Errorf("the label %.80s would read as a generation's number: put a letter in it", label)
+	}
+	return ValidateName(label)
+}
+
 // Validate returns an error that names the first field outside its limits.
 func (a Actor) Validate() error {
 	if err := ValidateName(a.Name); err != nil {

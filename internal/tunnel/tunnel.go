@@ -38,6 +38,12 @@ const Fresh = 10 * time.Millisecond
 // ErrRefused means that the actor runs, and nothing listens on the port.
 var ErrRefused = errors.New("nothing listens on the port")
 
+// A Conn is a connection whose directions end apart, as those of TCP and TLS do.
+type Conn interface {
+	net.Conn
+	CloseWrite() error
+}
+
 // An Instance is one epoch of an actor, on the worker at Address.
 type Instance struct {
 	Address, ID string
@@ -50,7 +56,7 @@ func (in Instance) ProbeURL() string {
 }
 
 // Open returns a connection to a port of the instance. Ctx bounds only the opening.
-func (in Instance) Open(ctx context.Context, config *tls.Config, port string) (_ net.Conn, err error) {
+func (in Instance) Open(ctx context.Context, config *tls.Config, port string) (_ Conn, err error) {
 	req, err := http.NewRequest(http.MethodGet, in.ProbeURL()+"/"+port, nil)
 	if err != nil {
 		return nil, err
@@ -86,7 +92,7 @@ func (in Instance) Open(ctx context.Context, config *tls.Config, port string) (_
 }
 
 // Accept takes over the connection of a request, and sends reply on it.
-func Accept(w http.ResponseWriter, reply string) (net.Conn, error) {
+func Accept(w http.ResponseWriter, reply string) (Conn, error) {
 	conn, rw, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return nil, err
@@ -100,13 +106,13 @@ func Accept(w http.ResponseWriter, reply string) (net.Conn, error) {
 
 // A bufferedConn begins with bytes that were read ahead.
 type bufferedConn struct {
-	net.Conn
+	Conn
 	ahead []byte
 }
 
-func withBuffered(conn net.Conn, r *bufio.Reader) net.Conn {
+func withBuffered(conn net.Conn, r *bufio.Reader) Conn {
 	ahead, _ := r.Peek(r.Buffered())
-	return &bufferedConn{conn, ahead}
+	return &bufferedConn{conn.(Conn), ahead}
 }
 
 func (c *bufferedConn) Read(p []byte) (int, error) {
@@ -119,14 +125,6 @@ func (c *bufferedConn) Read(p []byte) (int, error) {
 }
 
 func (c *bufferedConn) NetConn() net.Conn { return c.Conn }
-func (c *bufferedConn) CloseWrite() error { return closeWrite(c.Conn) }
-
-func closeWrite(conn net.Conn) error {
-	if c, ok := conn.(interface{ CloseWrite() error }); ok {
-		return c.CloseWrite()
-	}
-	return errors.ErrUnsupported
-}
 
 // Abort closes a connection with a reset, so that its peer cannot take a stream that was cut off for a whole one.
 func Abort(conn net.Conn) {
@@ -156,33 +154,17 @@ func (buffers) Get() []byte  { return pool.Get().(*[bufferSize]byte)[:] }
 func (buffers) Put(b []byte) { pool.Put((*[bufferSize]byte)(b)) }
 
 // Join copies both ways between a client and an actor until both have ended, one
-// fails or ctx ends, and closes them. If allow is not nil it is asked before each
-// write and each orderly end, which has n == 0; a refusal aborts both.
-func Join(ctx context.Context, client, actor net.Conn, allow func(toActor bool, n int) bool) {
+// fails or ctx ends, and closes them.
+func Join(ctx context.Context, client, actor Conn) {
 	abort := func() { Abort(client); Abort(actor) }
 	defer context.AfterFunc(ctx, abort)()
-	pump := func(to, from net.Conn) {
+	pump := func(to, from Conn) {
 		buf := Buffers.Get()
 		defer Buffers.Put(buf)
-		allowed := func(n int) bool { return allow == nil || allow(to == actor, n) }
-		for {
-			n, err := from.Read(buf)
-			if n > 0 {
-				if !allowed(n) {
-					break
-				}
-				if _, err := to.Write(buf[:n]); err != nil {
-					break
-				}
-			}
-			if errors.Is(err, io.EOF) && allowed(0) && closeWrite(to) == nil {
-				return
-			}
-			if err != nil {
-				break
-			}
+		// Without their other methods, so that buf is used.
+		if _, err := io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, buf); err != nil || to.CloseWrite() != nil {
+			abort()
 		}
-		abort()
 	}
 	var wg sync.WaitGroup
 	wg.Go(func() { pump(actor, client) })

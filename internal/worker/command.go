@@ -210,7 +210,13 @@ func (w *worker) handOver(ctx context.Context, r *running, req *v1.StopRequest) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if _, err := r.Handover(ctx, actor.Handover{To: to, Warm: w.warmer(req), Quiet: r.quiet}); err != nil {
+	ctx, callOff := context.WithCancelCause(ctx)
+	defer callOff(nil)
+	quiet := r.quiet
+	if req.Mode == v1.StopRequest_MODE_IDLE {
+		quiet = func() { r.quietIfIdle(callOff) }
+	}
+	if _, err := r.Handover(ctx, actor.Handover{To: to, Warm: w.warmer(req), Quiet: quiet}); err != nil {
 		r.phase.Store(open)
 		if _, exited := errors.AsType[*actor.ExitError](err); exited {
 			return errStale

@@ -135,6 +135,7 @@ func (w *worker) Exec(ctx context.Context, stream *execStream) error {
 	if !r.live() {
 		return errGone
 	}
+	defer r.use()()
 	s, err := r.session(start)
 	if err != nil {
 		return err

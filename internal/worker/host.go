@@ -34,6 +34,9 @@ type Instance interface {
 	Spec() spec.Actor
 	Status() actor.Status
 	Checkpoint(ctx context.Context, name string) (uint64, error)
+	Now() actor.Moment
+	Save(ctx context.Context, m actor.Moment) error
+	Activity() (actor.Activity, error)
 	Handover(ctx context.Context, h actor.Handover) (snapshot.Head, error)
 	Rebind(ctx context.Context, to snapshot.Owner) error
 	Exec(ctx context.Context, id string, cmd engine.Command) (Session, error)

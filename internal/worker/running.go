@@ -41,6 +41,9 @@ type running struct {
 	claimed atomic.Pointer[tenure]
 	usage   usage // Guarded by worker.mu.
 	traffic
+	idleness idleness
+	// pieces holds a value for each piece of a reply that waits for a checkpoint.
+	pieces chan struct{}
 
 	// starting orders the calls that may start a session.
 	starting sync.Mutex
@@ -53,7 +56,7 @@ func (w *worker) adopt(in Instance, t *tenure) {
 	s := in.Status()
 	r := &running{
 		Instance: in, epoch: s.Epoch, adopted: time.Now(), cleared: make(chan struct{}), sessions: map[string]*session{},
-		usage: usage{memory: s.Memory, cpuTime: s.CPUTime, sampled: time.Now()},
+		usage: usage{memory: s.Memory, cpuTime: s.CPUTime, sampled: time.Now()}, pieces: make(chan struct{}, sharedPieces),
 	}
 	r.ctx, r.end = context.WithCancel(w.ctx)
 	r.tenure.Store(t)
@@ -66,6 +69,7 @@ func (w *worker) adopt(in Instance, t *tenure) {
 	w.changed()
 	go w.bind(r)
 	go w.clear(r)
+	go w.doze(r)
 }
 
 // bind moves an instance to each new lease of the worker. One that was taken over meanwhile ends.

@@ -2,6 +2,8 @@ package worker
 
 import (
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -29,6 +31,17 @@ type traffic struct {
 	phase atomic.Int32
 	// unanswered counts the tunnels whose last bytes went to the actor, and writes all writes.
 	unanswered, writes atomic.Int64
+	// users counts the tunnels and calls that are open.
+	users atomic.Int64
+}
+
+// use keeps the actor from counting as idle until done is called.
+func (t *traffic) use() (done func()) {
+	t.users.Add(1)
+	return func() {
+		t.writes.Add(1)
+		t.users.Add(-1)
+	}
 }
 
 // quiet makes gateways hold new requests, and gives the others a moment to finish.
@@ -86,18 +99,58 @@ func (w *worker) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 		tunnel.Abort(actor)
 		return
 	}
-	var unanswered atomic.Int64
-	defer func() { r.unanswered.Add(-unanswered.Load()) }()
-	tunnel.Join(r.ctx, gateway, actor, func(toActor bool, n int) bool {
-		if n == 0 {
-			return r.live() && r.Err() == nil && r.phase.Load() != cutting
-		}
-		var now int64
-		if toActor {
-			now = 1
-		}
-		r.unanswered.Add(now - unanswered.Swap(now))
-		r.writes.Add(1)
-		return r.live()
-	})
+	defer r.use()()
+	conn := &actorConn{Conn: actor.(tunnel.Conn), running: r}
+	defer conn.owe(0)
+	if r.Spec().DurableReplies {
+		joinDurably(gateway, conn)
+	} else {
+		tunnel.Join(r.ctx, gateway, conn)
+	}
 }
+
+// An actorConn is a tunnel's connection to an actor. It passes nothing once the instance may not be heard.
+type actorConn struct {
+	tunnel.Conn
+	running *running
+	// owed is 1 while its last bytes went to the actor.
+	owed atomic.Int64
+}
+
+func (c *actorConn) owe(n int64) {
+	c.running.unanswered.Add(n - c.owed.Swap(n))
+	c.running.writes.Add(1)
+}
+
+// mayEnd reports whether an end of the stream is the peer's own doing.
+func (c *actorConn) mayEnd() bool {
+	return c.running.live() && c.running.Err() == nil && c.running.phase.Load() != cutting
+}
+
+func (c *actorConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.owe(0)
+	}
+	if !c.running.live() || errors.Is(err, io.EOF) && !c.mayEnd() {
+		return 0, errGone
+	}
+	return n, err
+}
+
+func (c *actorConn) Write(p []byte) (int, error) {
+	if c.owe(1); !c.running.live() {
+		return 0, errGone
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *actorConn) CloseWrite() error {
+	if !c.mayEnd() {
+		return errGone
+	}
+	return c.Conn.CloseWrite()
+}
+
+// NetConn is for tunnel.Abort.
+func (c *actorConn) NetConn() net.Conn { return c.Conn }
