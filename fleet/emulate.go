@@ -115,6 +115,10 @@ func (in *hollow) Logs() *tape.Tape                            { return in.host.
 func (in *hollow) Events() *tape.Tape                          { return in.host.blank }
 func (in *hollow) Dial(context.Context, int) (net.Conn, error) { return nil, errHollow }
 
+func (in *hollow) Now() actor.Moment                        { return 0 }
+func (in *hollow) Save(context.Context, actor.Moment) error { return errHollow }
+func (in *hollow) Activity() (actor.Activity, error)        { return actor.Activity{}, nil }
+
 func (in *hollow) Exec(context.Context, string, engine.Command) (worker.Session, error) {
 	return nil, errHollow
 }

@@ -246,6 +246,14 @@ func newServer(ctx context.Context, h http.Handler) *portServer {
 	return s
 }
 
+func (in *fakeInstance) Now() actor.Moment                 { return 0 }
+func (in *fakeInstance) Activity() (actor.Activity, error) { return actor.Activity{}, nil }
+
+func (in *fakeInstance) Save(ctx context.Context, _ actor.Moment) error {
+	_, err := in.Checkpoint(ctx, "")
+	return err
+}
+
 func (in *fakeInstance) Dial(_ context.Context, port int) (net.Conn, error) {
 	if address := in.server.addresses[port]; address != "" {
 		return net.Dial("tcp", address)

@@ -1,0 +1,45 @@
+package worker
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestAnActorIsIdleOnlyAWholeIdleTimeAfterItsLastDeed(t *testing.T) {
+	const after = 10 * time.Second
+	rapid.Check(t, func(t *rapid.T) {
+		var i idleness
+		var s sign
+		now := time.Unix(1e9, 0)
+		deed, looks := now, 0
+		for range 100 {
+			now = now.Add(after / idleLooks)
+			if s.used || s.Connected {
+				deed, looks = now, 0 // It may have lasted until now.
+			}
+			s.used, s.Connected = false, false
+			s.CPUTime += time.Millisecond
+			kind := rapid.IntRange(0, 30).Draw(t, "deed")
+			switch kind {
+			case 0:
+				s.writes++
+			case 1:
+				s.Packets++
+			case 2:
+				s.CPUTime += time.Minute
+			case 3:
+				s.used = true
+			case 4:
+				s.Connected = true
+			}
+			if looks++; kind <= 4 {
+				deed, looks = now, 0
+			}
+			if idle := i.observe(now, s, after); idle && now.Sub(deed) < after || !idle && looks > idleLooks {
+				t.Fatalf("idle is %v, %v after the last deed", idle, now.Sub(deed))
+			}
+		}
+	})
+}
