@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +20,8 @@ import (
 	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/fence"
+	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/spec"
@@ -27,15 +31,12 @@ import (
 
 // emulate runs real workers with hollow actors, one on each of count ports. Dir is the cluster's STET_DIR.
 func emulate(ctx context.Context, dir, host string, port, count int) error {
+	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})))
 	cluster, err := config.OpenCluster(dir)
 	if err != nil {
 		return err
 	}
-	store, err := blob.NewS3(cluster.Shared.S3())
-	if err != nil {
-		return err
-	}
-	blank, err := tape.Open(filepath.Join(dir, fmt.Sprint("blank-", port)), 1<<20)
+	blank, err := tape.Open(filepath.Join(dir, fmt.Sprint("blank-", host, "-", port)), 1<<20)
 	if err != nil {
 		return err
 	}
@@ -43,7 +44,7 @@ func emulate(ctx context.Context, dir, host string, port, count int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range count {
 		address := net.JoinHostPort(host, strconv.Itoa(port+i))
-		bundle, err := cluster.Issue(pki.Worker, fmt.Sprint("hollow-", host, "-", port+i), host)
+		bundle, err := cluster.Issue(pki.Worker, hollowName(host, port+i), host)
 		if err != nil {
 			return err
 		}
@@ -52,10 +53,18 @@ func emulate(ctx context.Context, dir, host string, port, count int) error {
 		if err != nil {
 			return err
 		}
-		group.Go(func() error { return worker.RunOn(ctx, settings, hollowHost{snapshot.NewRepo(store), blank}, store) })
+		store, err := blob.NewS3(settings.Store)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error {
+			return worker.RunOn(ctx, settings, hollowHost{snapshot.NewRepo(store), blank, new(time.Duration)}, store)
+		})
 	}
 	return group.Wait()
 }
+
+func hollowName(host string, port int) string { return fmt.Sprint("hollow-", host, "-", port) }
 
 // crowd creates actors for emulated workers.
 func crowd(ctx context.Context, c *client.Client, count int) error {
@@ -66,7 +75,7 @@ func crowd(ctx context.Context, c *client.Client, count int) error {
 			slog.Info("creating", "done", i)
 		}
 		group.Go(func() error {
-			_, err := c.Run(ctx, &v1.Spec{Name: fmt.Sprint("hollow-", i), Args: []string{"hollow"}}, "", nil)
+			_, err := c.Run(ctx, &v1.Spec{Name: fmt.Sprint("hollow-", i), Args: []string{"hollow"}, Ports: []uint32{80}}, "", nil)
 			return err
 		})
 	}
@@ -77,13 +86,26 @@ func crowd(ctx context.Context, c *client.Client, count int) error {
 type hollowHost struct {
 	repo *snapshot.Repo
 	// blank is the logs and events of them all.
-	blank *tape.Tape
+	blank    *tape.Tape
+	deadline *time.Duration
 }
 
 func (hollowHost) Recover(context.Context) ([]worker.Instance, error) { return nil, nil }
 func (hollowHost) Warm(context.Context, string) error                 { return nil }
-func (hollowHost) Extend(string, time.Duration) error                 { return nil }
-func (hollowHost) CPU() engine.Features                               { return engine.LocalCPU() }
+func (hollowHost) CPU() engine.Features                               { return localCPU() }
+
+var localCPU = sync.OnceValue(engine.LocalCPU)
+
+// Extend logs each time that actors came nearer to being frozen than a timely renewal allows.
+func (h hollowHost) Extend(_ string, deadline time.Duration) error {
+	if left := *h.deadline - fence.Now(); *h.deadline != 0 && left < lease.TTL*7/10 {
+		slog.Warn(lateRenewal, "left", left)
+	}
+	*h.deadline = deadline
+	return nil
+}
+
+const lateRenewal = "a renewal was late"
 
 func (h hollowHost) Start(ctx context.Context, head snapshot.Head) (worker.Instance, error) {
 	writer, _, err := h.repo.NewWriter(ctx, head)

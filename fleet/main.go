@@ -13,6 +13,11 @@
 //	fleet --workers 250 emulate DIR HOST
 //	fleet --admin admin.yaml crowd 150000
 //
+// Scale does both on this machine's loopback, with real controllers, stores and gateways in the new
+// directory DIR, and measures joining, listing, deaths, a drain, a change of leader and a stall.
+//
+//	fleet --workers 2000 --actors 75 scale bin/stet DIR
+//
 // To load only the store, run this on several machines at once, and add up their rates.
 //
 //	fleet --clients 32 load DIR
@@ -37,10 +42,11 @@ import (
 
 var (
 	admin   = pflag.String("admin", "", "the admin's `bundle`")
-	actors  = pflag.Int("actors", 75, "fill: agents on each worker")
+	actors  = pflag.Int("actors", 75, "fill, scale: actors on each worker")
 	memory  = pflag.Int("memory", 16, "fill: `MiB` of memory that each agent rewrites, besides 16 that it only reads")
 	files   = pflag.Int("files", 4, "fill: `MiB` of files for each agent")
-	workers = pflag.Int("workers", 100, "emulate: how many")
+	workers = pflag.Int("workers", 100, "emulate, scale: how many")
+	cores   = pflag.Int("cores", 4, "scale: the processors that each controller may use")
 	port    = pflag.Int("port", 8000, "emulate: the first worker's port")
 	clients = pflag.Int("clients", 32, "load: how many commit at once")
 	period  = pflag.Duration("period", 15*time.Second, "load: for how long")
@@ -65,19 +71,10 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST | load DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load DIR")
 
-func run(ctx context.Context, args []string) ([]bench.Figure, error) {
-	if len(args) == 3 && args[0] == "emulate" {
-		return nil, emulate(ctx, args[1], args[2], *port, *workers)
-	}
-	if len(args) == 2 && args[0] == "load" {
-		return nil, load(ctx, args[1], *clients, *period)
-	}
-	if len(args) < 2 || *admin == "" {
-		return nil, errUsage
-	}
-	bundle, err := config.Load(*admin)
+func connect(path string) (*client.Client, error) {
+	bundle, err := config.Load(path)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +82,23 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.New(settings)
+	return client.New(settings)
+}
+
+func run(ctx context.Context, args []string) ([]bench.Figure, error) {
+	if len(args) == 3 && args[0] == "emulate" {
+		return nil, emulate(ctx, args[1], args[2], *port, *workers)
+	}
+	if len(args) == 3 && args[0] == "scale" {
+		return nil, scale(ctx, args[1], args[2])
+	}
+	if len(args) == 2 && args[0] == "load" {
+		return nil, load(ctx, args[1], *clients, *period)
+	}
+	if len(args) < 2 || *admin == "" {
+		return nil, errUsage
+	}
+	c, err := connect(*admin)
 	if err != nil {
 		return nil, err
 	}

@@ -39,20 +39,10 @@ func (s *server) readMetrics(report monitor.Report) {
 
 func (t *term) readMetrics(report monitor.Report) {
 	actors, workers := map[sched.State]float64{sched.StateRunning: 0, sched.StatePending: 0}, map[string]float64{"ready": 0, "down": 0}
-	// A page at a time, so that renewals of leases do not wait.
-	for after, more := "", true; more; {
-		t.look(func(now time.Duration) {
-			page := t.sched.Page(after, maxPage)
-			for _, id := range page {
-				if v, ok := t.sched.View(now, id); ok {
-					actors[v.State]++
-					after = v.Spec.Name
-				}
-			}
-			more = len(page) == maxPage
-		})
-	}
 	t.look(func(now time.Duration) {
+		for state, count := range t.sched.Census(now) {
+			actors[state] = float64(count)
+		}
 		for _, name := range t.sched.Nodes() {
 			v, _ := t.sched.Node(now, name)
 			workers[v.State]++

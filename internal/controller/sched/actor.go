@@ -64,6 +64,7 @@ type actor struct {
 	// epoch is the highest seen.
 	epoch  uint64
 	memory int64
+	hot    bool
 	// head is set if it was read since the actor last ran or was sent a command.
 	head *Head
 	// holder is the live lease that the head has named since heldAt, with no instance to show for it.
@@ -72,6 +73,8 @@ type actor struct {
 	// leaving is the draining node that it has left, until it runs again.
 	leaving *node
 	buried  bool // Its head is a tombstone.
+
+	counted tally
 
 	command *Command
 	request *Request
@@ -124,8 +127,8 @@ func (s *Scheduler) adopt(a *actor, h *Head) {
 
 func (s *Scheduler) name(a *actor) {
 	a.Spec.Env = nil
-	i, _ := slices.BinarySearch(s.names, a.Spec.Name)
-	s.names, s.byName[a.Spec.Name] = slices.Insert(s.names, i, a.Spec.Name), a
+	s.byName[a.Spec.Name] = a
+	s.names.ReplaceOrInsert(a.Spec.Name)
 }
 
 func (s *Scheduler) setPhase(a *actor, p Phase) {
@@ -134,8 +137,8 @@ func (s *Scheduler) setPhase(a *actor, p Phase) {
 		return
 	}
 	a.Phase = p
-	if i, ok := slices.BinarySearch(s.names, a.Spec.Name); ok && p == Removed && s.byName[a.Spec.Name] == a {
-		s.names = slices.Delete(s.names, i, i+1)
+	if p == Removed && s.byName[a.Spec.Name] == a {
+		s.names.Delete(a.Spec.Name)
 		delete(s.byName, a.Spec.Name)
 	}
 	s.save(a)

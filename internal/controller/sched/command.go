@@ -57,6 +57,7 @@ type Command struct {
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
 	memory         int64
+	hot            bool
 }
 
 // An Outcome is how a command ended.
@@ -92,7 +93,7 @@ func (s *Scheduler) send(a *actor, c Command) {
 		c.Address = c.worker.node.Address
 	}
 	if c.target != nil {
-		c.To, c.ToAddress, c.memory = c.target.owner, c.target.node.Address, a.need().memory
+		c.To, c.ToAddress, c.memory, c.hot = c.target.owner, c.target.node.Address, a.need().memory, a.hot
 	}
 	if a.head != nil {
 		c.HeadToken = a.head.Token
@@ -120,6 +121,9 @@ func (s *Scheduler) count(a *actor, by int) {
 	}
 	c.target.node.incoming += by
 	c.target.node.incomingMemory += int64(by) * c.memory
+	if c.hot {
+		c.target.node.incomingHot += by
+	}
 	if c.Kind == Stop {
 		c.worker.node.outgoing += by
 		if by < 0 && c.worker.node.draining() {

@@ -34,6 +34,7 @@ type node struct {
 	// The load that it reported, and what is on its way there.
 	memory, incomingMemory int64
 	cpu                    float64
+	hot, incomingHot       int
 	incoming, outgoing     int
 	// left holds the actors that a drain took from it and that do not run yet.
 	left actorSet
@@ -93,6 +94,8 @@ type Instance struct {
 	Epoch  uint64
 	Memory int64
 	CPU    float64
+	// Hot says whether it changes much more than a typical actor. It is nil until the instance knows.
+	Hot *bool
 }
 
 // draining reports whether the node's actors should move away.
@@ -194,8 +197,11 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 	if t.state != lease.Listed || r.Version < t.version {
 		return
 	}
-	t.version, t.node.memory, t.node.cpu = r.Version, 0, 0
-	delete(s.awaited, t.owner)
+	t.version, t.node.memory, t.node.cpu, t.node.hot = r.Version, 0, 0, 0
+	if s.awaited[t.owner] {
+		delete(s.awaited, t.owner)
+		s.warmAt = min(max(s.warmAt, s.now+lull), s.began+lease.TTL)
+	}
 	gone := make(actorSet, len(t.running))
 	for a := range t.running {
 		gone[a] = struct{}{}
@@ -204,6 +210,12 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		t.node.memory += in.Memory
 		t.node.cpu += in.CPU
 		a := s.find(in.ID)
+		if in.Hot != nil {
+			a.hot = *in.Hot
+		}
+		if a.hot {
+			t.node.hot++
+		}
 		if in.Epoch < a.epoch && !a.buried {
 			continue
 		}

@@ -13,6 +13,9 @@ const (
 	candidates = 16
 	// leastMemory is what an actor is taken to need until it reports more.
 	leastMemory = 64 << 20
+	// A new actor is refused unless some worker has one part in reserve of its memory left. So
+	// a full fleet still has room for the actors of that share of its workers, drained or dead.
+	reserve = 20
 	// doubt is how long after a failed start a worker is the last choice for a move.
 	doubt = 5 * time.Minute
 )
@@ -29,13 +32,16 @@ type noRoom struct {
 type need struct {
 	memory   int64
 	features string
+	hot      bool
+	// fresh says that it is a new actor, and may not have the reserve.
+	fresh bool
 	// not is the worker that it is leaving.
 	not   *node
 	avoid []*node
 }
 
 func (a *actor) need() need {
-	n := need{memory: max(a.memory, leastMemory), avoid: a.failedOn}
+	n := need{memory: max(a.memory, leastMemory), hot: a.hot, avoid: a.failedOn}
 	if a.at != nil {
 		n.features, n.not = a.at.node.features, a.at.node
 	} else if a.head != nil {
@@ -64,6 +70,8 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "has left a command unanswered"
 	case n.MemoryFree-n.incomingMemory-n.Memory/50 < need.memory:
 		return "has too little free memory"
+	case need.fresh && n.MemoryFree-n.incomingMemory-n.Memory/50-n.Memory/reserve < need.memory:
+		return "has too little free memory, beyond what it keeps for failovers"
 	}
 	if need.features != "" && need.features != n.features {
 		if missing := s.missing(need.features, n.features); len(missing) > 0 {
@@ -74,11 +82,15 @@ func (s *Scheduler) misfit(n *node, need need) string {
 }
 
 // cost ranks the workers that fit. Actors on their way count thrice, which scatters those of a dead node.
+// Hot actors share a worker's bandwidth, so to one of them each other weighs as much as a full memory.
 func (s *Scheduler) cost(n *node, need need) float64 {
 	cost := float64(n.memory+n.incomingMemory)/float64(max(n.Memory, 1)) + n.cpu/float64(max(n.CPUs, 1)) +
 		0.01*float64(len(n.current.running)+3*n.incoming)
 	if s.now < n.shunUntil || n.StoreAway || need.not != nil && s.now < n.doubtUntil {
 		cost += 1000
+	}
+	if need.hot {
+		cost += float64(n.hot + n.incomingHot)
 	}
 	if n.Next {
 		cost += 500
@@ -92,7 +104,7 @@ func (s *Scheduler) place(need need) (*node, error) {
 	if len(s.nodeList) == 0 {
 		return nil, errors.New("no worker has joined: start one")
 	}
-	if known := s.noRoom[need.features]; need.not == nil && s.now < known.until && need.memory >= known.memory {
+	if known := s.noRoom[need.features]; need.not == nil && !need.fresh && s.now < known.until && need.memory >= known.memory {
 		return nil, known.reason
 	}
 	var best *node
@@ -113,7 +125,7 @@ func (s *Scheduler) place(need need) (*node, error) {
 		return best, nil
 	}
 	reason := s.explain(need)
-	if need.not == nil {
+	if need.not == nil && !need.fresh {
 		s.noRoom[need.features] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
 	}
 	return nil, reason

@@ -54,7 +54,7 @@ func (s *Scheduler) Room(now time.Duration, node string) error {
 	if s.halted {
 		return errors.New("the cluster is halted: bring it up first")
 	}
-	_, err := s.placeOn(node, need{memory: leastMemory})
+	_, err := s.placeOn(node, need{memory: leastMemory, fresh: true})
 	return err
 }
 
@@ -159,8 +159,8 @@ func (s *Scheduler) Halt(on bool) []string {
 		s.write(Write{Halted: &on})
 	}
 	var ids []string
-	for _, name := range s.names {
-		if a := s.byName[name]; a.Phase == Running || a.Phase == Suspending {
+	for _, id := range s.Page("", len(s.byName)) {
+		if a := s.actors[id]; a.Phase == Running || a.Phase == Suspending {
 			ids = append(ids, a.ID)
 			if changed {
 				a.failures, a.retryAt, a.lastError = 0, 0, ""

@@ -11,17 +11,18 @@
 package sched
 
 import (
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
+
+	"github.com/google/btree"
 
 	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/timers"
 )
 
-// warmup bounds how long a new leader waits for the first reports.
-const warmup = 1500 * time.Millisecond
+// A new leader waits warmup for the first reports, and then for as long as they come less than
+// lull apart, up to a lease's length. Otherwise it would read the heads of all that a large fleet has yet to report.
+const warmup, lull = 1500 * time.Millisecond, 500 * time.Millisecond
 
 // Config is the start of a term.
 type Config struct {
@@ -74,7 +75,8 @@ type Scheduler struct {
 
 	actors  map[string]*actor // By ID.
 	byName  map[string]*actor
-	names   []string // Sorted.
+	names   *btree.BTreeG[string]
+	census  map[tally]int
 	unknown actorSet // Those whose phase is not known yet.
 	timers  timers.Queue[*actor]
 	dirty   []*actor
@@ -87,9 +89,9 @@ type Scheduler struct {
 	expiry   timers.Queue[*node]
 	terms    map[lease.Owner]*tenure
 	// awaited holds the listed leases that have not reported in this term.
-	awaited map[lease.Owner]bool
-	warmAt  time.Duration
-	noRoom  map[string]noRoom // By the CPU features needed.
+	awaited       map[lease.Owner]bool
+	began, warmAt time.Duration
+	noRoom        map[string]noRoom // By the CPU features needed.
 
 	ready Ready
 }
@@ -104,10 +106,13 @@ func New(now time.Duration, config Config) *Scheduler {
 		halted:  config.Index.Halted,
 		actors:  map[string]*actor{},
 		byName:  map[string]*actor{},
+		names:   btree.NewOrderedG[string](32),
+		census:  map[tally]int{},
 		unknown: actorSet{},
 		nodes:   map[string]*node{},
 		terms:   map[lease.Owner]*tenure{},
 		awaited: map[lease.Owner]bool{},
+		began:   now,
 		warmAt:  now + warmup,
 		noRoom:  map[string]noRoom{},
 	}
@@ -122,14 +127,13 @@ func New(now time.Duration, config Config) *Scheduler {
 		a := &actor{Record: r}
 		s.actors[a.ID] = a
 		if a.Phase != Removed {
-			s.byName[a.Spec.Name] = a
+			s.name(a)
 		}
 		if a.Phase == Creating {
 			s.setPhase(a, Removing) // The call that was creating it died with the last leader.
 		}
 		s.touch(a)
 	}
-	s.names = slices.Sorted(maps.Keys(s.byName))
 	return s
 }
 
@@ -160,6 +164,7 @@ func (s *Scheduler) Ready(now time.Duration) Ready {
 			a := s.dirty[i]
 			s.reconcile(a)
 			a.dirty = false
+			s.recount(a)
 			s.ready.Changed = append(s.ready.Changed, a.ID)
 		}
 		s.dirty = nil

@@ -48,14 +48,13 @@ func (s *Scheduler) Lookup(name string) string {
 
 // Page returns the IDs of up to limit actors whose names come after the given one, in that order.
 func (s *Scheduler) Page(after string, limit int) []string {
-	i, found := slices.BinarySearch(s.names, after)
-	if found {
-		i++
-	}
 	var ids []string
-	for _, name := range s.names[i:min(i+limit, len(s.names))] {
-		ids = append(ids, s.byName[name].ID)
-	}
+	s.names.AscendGreaterOrEqual(after+"\x00", func(name string) bool {
+		if len(ids) < limit {
+			ids = append(ids, s.byName[name].ID)
+		}
+		return len(ids) < limit
+	})
 	return ids
 }
 
@@ -70,35 +69,78 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 		Record: a.Record, State: StatePending, Epoch: a.epoch, Reason: a.reason, LastError: a.lastError, Failures: a.failures, BadCommand: a.badCommand,
 		Busy: a.Phase == Creating || a.Rollback != 0 || a.request != nil && !a.request.done,
 	}
-	t, c := cmp.Or(a.at, a.holder), a.command
-	if c != nil && c.Kind == Start {
-		t = c.worker
+	t := s.tally(a)
+	if v.State = s.stateOf(t); t.under != nil {
+		v.Node = t.under.node.Name
 	}
-	if t != nil {
-		v.Node = t.node.Name
+	switch {
+	case v.State == StateUnreachable:
+		v.Reason = v.Node + " does not answer"
+	case v.State == StateSuspended && a.Phase != Suspended:
+		v.Reason = "the cluster is halted"
 	}
 	if a.at != nil {
 		v.Node, v.Address = a.at.node.Name, a.at.node.Address
 	}
+	return v, true
+}
+
+// A tally is an actor's state for as long as the lease under which it is, if any, answers.
+type tally struct {
+	state State
+	under *tenure
+}
+
+func (s *Scheduler) tally(a *actor) tally {
+	t, c := tally{StatePending, cmp.Or(a.at, a.holder)}, a.command
+	if c != nil && c.Kind == Start {
+		t.under = c.worker
+	}
 	switch {
 	case a.Phase == Removing || a.Phase == Removed:
-		v.State = StateRemoving
-	case t != nil && !s.answers(t):
-		v.State, v.Reason = StateUnreachable, t.node.Name+" does not answer"
+		t.state = StateRemoving
 	case a.at != nil && c != nil && c.Kind == Stop && c.target != nil:
-		v.State = StateMoving
+		t.state = StateMoving
 	case a.at != nil:
-		v.State = StateRunning
+		t.state = StateRunning
 	case a.Phase == Suspended:
-		v.State = StateSuspended
+		t.state = StateSuspended
 	case a.Phase == Exited:
-		v.State = StateExited
-	case s.halted && t == nil && c == nil && a.head != nil && !a.dirty:
-		v.State, v.Reason = StateSuspended, "the cluster is halted"
-	case t != nil || a.Phase == Creating || a.reason == "":
-		v.State = StateStarting
+		t.state = StateExited
+	case s.halted && t.under == nil && c == nil && a.head != nil && !a.dirty:
+		t.state = StateSuspended
+	case t.under != nil || a.Phase == Creating || a.reason == "":
+		t.state = StateStarting
 	}
-	return v, true
+	return t
+}
+
+func (s *Scheduler) stateOf(t tally) State {
+	if t.state != StateRemoving && t.under != nil && !s.answers(t.under) {
+		return StateUnreachable
+	}
+	return t.state
+}
+
+// recount keeps the census true of an actor that may have changed.
+func (s *Scheduler) recount(a *actor) {
+	if s.census[a.counted]--; s.census[a.counted] <= 0 {
+		delete(s.census, a.counted)
+	}
+	if a.counted = (tally{}); s.byName[a.Spec.Name] == a {
+		a.counted = s.tally(a)
+		s.census[a.counted]++
+	}
+}
+
+// Census counts the named actors in each state, as of the last Ready, without visiting them.
+func (s *Scheduler) Census(now time.Duration) map[State]int {
+	s.now = now
+	counts := map[State]int{}
+	for t, n := range s.census {
+		counts[s.stateOf(t)] += n
+	}
+	return counts
 }
 
 // Unindexed counts the actors that were found and not yet adopted, and those

@@ -3,6 +3,8 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -42,6 +44,7 @@ func checkSettled(t testing.TB, s *Sim, seed uint64) {
 	if len(s.Violations) > 0 {
 		t.Fatalf("seed %d: %s", seed, strings.Join(s.Violations, "\n"))
 	}
+	checkCensus(t, s, seed)
 	for id, h := range s.heads {
 		v, found := s.leader.sched.View(s.now, id)
 		want := map[sched.Phase]sched.State{sched.Running: sched.StateRunning, sched.Suspended: sched.StateSuspended, sched.Exited: sched.StateExited}
@@ -56,6 +59,22 @@ func checkSettled(t testing.TB, s *Sim, seed uint64) {
 			t.Fatalf("seed %d: %s is %s, and %q in the index", seed, id, v.Phase, s.index.actors[id].Phase)
 		}
 	}
+}
+
+// checkCensus fails unless the counts that the leader keeps are those that a visit to every actor gives.
+func checkCensus(t testing.TB, s *Sim, seed uint64) {
+	t.Helper()
+	s.Do(func(*sched.Scheduler) {})
+	s.Do(func(sc *sched.Scheduler) {
+		visited := map[sched.State]int{}
+		for _, id := range sc.Page("", math.MaxInt) {
+			v, _ := sc.View(s.now, id)
+			visited[v.State]++
+		}
+		if kept := sc.Census(s.now); sc.Warm() && !maps.Equal(kept, visited) {
+			t.Fatalf("seed %d: the census is %v, and a visit finds %v", seed, kept, visited)
+		}
+	})
 }
 
 func TestOneFaultStopsNoActor(t *testing.T) {
@@ -181,11 +200,12 @@ func disturb(s *Sim, r *rand.Rand, actors *int) {
 	actions[r.IntN(len(actions))]()
 }
 
-func chaos(seed uint64, s *Sim) {
+func chaos(t testing.TB, seed uint64, s *Sim) {
 	r, actors := rand.New(rand.NewPCG(seed, 2)), len(s.heads)
 	s.Loss, s.Late, s.RestoreFailures = r.Float64()*0.1, r.Float64()*0.05, r.Float64()*0.3
 	for range 200 {
 		disturb(s, r, &actors)
+		checkCensus(t, s, seed)
 		s.Run(time.Duration(r.ExpFloat64() * r.ExpFloat64() * float64(time.Second)))
 	}
 	s.Loss, s.Late, s.RestoreFailures = 0, 0, 0
@@ -211,7 +231,7 @@ func TestNeverTwoInstancesAndNeverStuck(t *testing.T) {
 		if *seeds == 1 {
 			s.Trace = t.Output()
 		}
-		chaos(seed, s)
+		chaos(t, seed, s)
 		checkSettled(t, s, seed)
 		failovers += s.Failovers
 	}
@@ -225,7 +245,7 @@ func TestASeedFixesTheRun(t *testing.T) {
 	for i := range traces {
 		s := cluster(7, 5, 20)
 		s.Trace = &traces[i]
-		chaos(7, s)
+		chaos(t, 7, s)
 	}
 	if traces[0].String() != traces[1].String() {
 		t.Fatal("two runs differ")
