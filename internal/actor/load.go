@@ -1,54 +1,47 @@
 package actor
 
 import (
+	"log/slog"
 	"time"
-
-	"github.com/stet-run/stet/internal/timers"
 )
 
 const (
-	// A restored actor's files are fetched unasked only after it has run for settleTime, and
-	// after the node's other starts, for which it waits up to longestYield.
-	settleTime, longestYield = 2 * time.Second, 15 * time.Second
-	// Volumes load one at a time. To leave the processors and the disk to running
-	// actors, the node then rests for restFactor times as long, up to longestRest.
-	restFactor, longestRest = 3, 2 * time.Second
-	// An actor that waits for needyReads reads in a watchPeriod needs no turn.
-	needyReads, watchPeriod = 32, 500 * time.Millisecond
+	// A volume loads after the node's other starts, for which it looks each yieldPeriod and waits up to longestYield.
+	yieldPeriod, longestYield = 100 * time.Millisecond, 15 * time.Second
 	// latestLoad is when a volume loads itself, if its turn has not come.
 	latestLoad = 10 * time.Minute
 )
 
-// loadFiles fetches the blocks that the actor has not asked for, and then removes its warm copy.
+// loadFiles fetches the blocks that the actor has not asked for, removes its warm copy,
+// and then helps it over its cold page cache. Any earlier, that would compete with the load.
 func (in *Instance) loadFiles() {
-	if in.volume.Fetching() {
-		_ = timers.Sleep(in.ctx, settleTime)
-		turn, began := in.awaitLoading(), time.Now()
-		err := in.volume.Load(in.ctx)
-		if turn {
-			time.AfterFunc(min(restFactor*time.Since(began), longestRest), func() { <-in.host.loading })
-		}
-		if err != nil {
-			return // The instance is ending.
-		}
+	if in.awaitLoading() {
+		_ = in.volume.Load(in.ctx) // It fails only as the instance ends.
+		<-in.host.loading
+	}
+	if in.ctx.Err() != nil || in.volume.Fetching() {
+		return
 	}
 	removeShelf(in.path(shelfDir))
+	if in.record.RestoredFrom == 0 {
+		return
+	}
+	if err := in.volume.Rewarm(in.ctx, 2*in.record.Spec.Memory); err != nil && in.ctx.Err() == nil {
+		slog.Warn("the page cache stays cold", "actor", in.record.Spec.Name, "error", err)
+	}
 }
 
-// awaitLoading returns when the volume should be loaded, and reports whether it has taken the node's turn.
+// awaitLoading takes the node's turn to load a volume, unless this one stops needing it.
 func (in *Instance) awaitLoading() bool {
-	for began := time.Now(); in.ctx.Err() == nil; {
-		turn, reads := in.host.loading, in.volume.Reads()
+	for began := time.Now(); in.ctx.Err() == nil && in.volume.Fetching(); {
+		turn := in.host.loading
 		if in.host.starting.Load() > 0 && time.Since(began) < longestYield {
 			turn = nil
 		}
 		select {
 		case turn <- struct{}{}:
 			return true
-		case <-time.After(watchPeriod):
-		}
-		if in.volume.Reads()-reads >= needyReads {
-			break
+		case <-time.After(yieldPeriod):
 		}
 	}
 	return false

@@ -30,7 +30,6 @@ func (in *Instance) run() {
 	go in.watchProgram(exited)
 	go in.watchParts()
 	go in.loadFiles()
-	go in.rewarm()
 
 	routine := newCadence(in.record.Spec.Interval, time.Now(), rand.Float64())
 	var collect collector

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/timers"
 )
 
 // warmFor is how long a warm copy waits for its actor.
@@ -80,20 +79,6 @@ func (in *Instance) takeShelf() error {
 		}
 	}
 	return err
-}
-
-// rewarm helps a restored actor over its cold page cache.
-func (in *Instance) rewarm() {
-	if in.record.RestoredFrom == 0 {
-		return
-	}
-	// Until the volume is local, fetching whole files would compete with the faster load of all blocks.
-	for in.ctx.Err() == nil && in.volume.Fetching() {
-		_ = timers.Sleep(in.ctx, 100*time.Millisecond)
-	}
-	if err := in.volume.Rewarm(in.ctx, 2*in.record.Spec.Memory); err != nil && in.ctx.Err() == nil {
-		slog.Warn("the page cache stays cold", "actor", in.record.Spec.Name, "error", err)
-	}
 }
 
 func removeShelf(dir string) {

@@ -18,6 +18,7 @@ const (
 	loadBatch    = 1 << 30   // the span of one background load
 	fetchTimeout = time.Minute
 	loadTimeout  = 10 * time.Minute
+	longestRest  = 100 * time.Millisecond
 )
 
 // A fetcher brings a disk's missing blocks from its base. It never gives up, so
@@ -27,6 +28,9 @@ type fetcher struct {
 	base page.Space
 	fail func(error) // for errors of the disk; does not return
 	done atomic.Bool // nothing is missing any more
+	// hurried is set once the reader loses more by its misses than a load at full speed would cost it.
+	hurried atomic.Bool
+	stalls  stalls
 
 	mu       sync.Mutex
 	inFlight map[uint64]chan struct{} // by the unit's offset; guarded by mu
@@ -34,6 +38,8 @@ type fetcher struct {
 
 // need returns once no block of r is missing.
 func (f *fetcher) need(r page.Range) {
+	f.stalls.count(time.Now(), 1)
+	defer func() { f.stalls.count(time.Now(), -1) }()
 	// After many small writes, neighbouring blocks lie in as many bundles. A small read takes only its own.
 	if r.Len() < smallRead {
 		f.fetch(r)
@@ -87,10 +93,18 @@ func (f *fetcher) fetch(r page.Range) {
 	})
 }
 
-// loadAll fetches everything that is missing.
+// loadAll fetches everything that is missing. Until it is hurried it takes one unit at a
+// time and rests as long again, so that a reader's misses do not queue behind it.
 func (f *fetcher) loadAll() {
 	for off := uint64(0); off < f.disk.size; off += loadBatch {
 		for batch := (page.Range{Start: off, End: off + loadBatch}); len(f.disk.missing(batch)) > 0; {
+			for unit := batch.Start; unit < batch.End && !f.hurried.Load(); unit += fetchUnit {
+				if r := (page.Range{Start: unit, End: unit + fetchUnit}); len(f.disk.missing(r)) > 0 {
+					began := time.Now()
+					f.fetch(r)
+					time.Sleep(min(time.Since(began), longestRest))
+				}
+			}
 			retry("load blocks", loadTimeout, func(ctx context.Context) error {
 				return f.base.Load(ctx, f.disk.missing(batch), f.put)
 			})

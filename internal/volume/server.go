@@ -58,6 +58,7 @@ func Serve(open Opener) {
 	f.done.Store(len(present) == 0)
 	load := sync.OnceFunc(func() { go f.loadAll() })
 	time.AfterFunc(c.LoadAfter, load)
+	go f.hurryWhenStarved(load)
 	go evictLoop(file)
 
 	// The mount is in this process's own namespace, and goes when the process does.

@@ -66,12 +66,6 @@ func (v *Volume) deviceStat() (s deviceStat, err error) {
 	return s, err
 }
 
-// Reads returns how many reads have missed the volume's page cache, or 0 if the device is gone.
-func (v *Volume) Reads() int64 {
-	s, _ := v.deviceStat()
-	return s.reads
-}
-
 func (v *Volume) written() (int64, error) {
 	s, err := v.deviceStat()
 	return s.written, err

@@ -61,7 +61,7 @@ type Volume struct {
 	root    *os.File // opened before any write, so that syncfs reports every failed one
 	blocks  *blockFile
 	server  *rpc.Client
-	local   atomic.Bool // the server needs its base no more
+	local   chan struct{} // closed, in the turn for asking, once the server needs its base no more
 	cutOpen atomic.Bool
 	atCut   atomic.Int64 // the bytes that the device had taken at the last cut
 	// Turns for calls on the file system and on the server, which may have been abandoned.
@@ -180,7 +180,7 @@ func Attach(dir string) (*Volume, error) {
 }
 
 func attach(dir string, st state) (_ *Volume, err error) {
-	v := &Volume{dir: dir, state: st, syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1)}
+	v := &Volume{dir: dir, state: st, local: make(chan struct{}), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1)}
 	v.failed, v.cancel = context.WithCancelCause(context.Background())
 	var conn net.Conn
 	if err := withSocketPath(dir, func(path string) (err error) {
@@ -292,18 +292,30 @@ func (v *Volume) fail(err error) error {
 }
 
 // Fetching reports whether the volume may still need its base. It never blocks.
-func (v *Volume) Fetching() bool { return !v.local.Load() }
+func (v *Volume) Fetching() bool {
+	select {
+	case <-v.local:
+		return false
+	default:
+		return true
+	}
+}
 
 // Load fetches all the blocks that are still in the base, and returns once they are
-// local. The fetching goes on after ctx has ended.
+// local. The fetching goes on after ctx has ended. It is gentle, but a volume whose user
+// mostly waits for blocks loads at full speed, and without being asked.
 func (v *Volume) Load(ctx context.Context) error {
-	for v.Fetching() {
-		if _, err := v.request(ctx, requestLoad); err != nil {
-			return err
-		}
-		time.Sleep(10 * time.Millisecond)
+	if _, err := v.request(ctx, requestLoad); err != nil {
+		return err
 	}
-	return nil
+	select {
+	case <-v.local:
+		return nil
+	case <-v.Failed():
+		return v.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // watchFetching keeps Fetching up to date, as every request does.
@@ -320,7 +332,9 @@ func (v *Volume) request(ctx context.Context, r Request) (*Reply, error) {
 		if err := v.server.Call("Volume.Do", r, reply); err != nil {
 			return fmt.Errorf("block server: %w", err)
 		}
-		v.local.Store(!reply.Fetching)
+		if !reply.Fetching && v.Fetching() {
+			close(v.local)
+		}
 		return nil
 	})
 	return reply, err
