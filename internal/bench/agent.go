@@ -28,6 +28,8 @@ type Agent struct {
 	Name string
 	url  string
 	web  *http.Client
+	// oldest is the greatest checkpoint age that has been sampled.
+	oldest time.Duration
 }
 
 // StartAgent runs m under a name, on node if that is not empty, and returns once it has filled its state.

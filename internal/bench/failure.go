@@ -27,6 +27,11 @@ func (t *trial) death(ctx context.Context) error {
 	if err := t.gather(ctx); err != nil {
 		return err
 	}
+	if t.Settle > 0 {
+		if err := t.settle(ctx); err != nil {
+			return err
+		}
+	}
 	rates, acknowledged := make([]float64, len(t.agents)), make([]uint64, len(t.agents))
 	period := interval + rand.N(2*interval)
 	err := t.each(ctx, -1, func(ctx context.Context, i int, a *Agent) (err error) {
@@ -91,6 +96,9 @@ func (t *trial) recovery(ctx context.Context, a *Agent, died time.Time, rate flo
 	t.add(a.Pace, "  age of the cut (s)", age.Seconds())
 	t.add(a.Pace, "  death to first answer (s)", answered.Seconds())
 	t.add(a.Pace, "  then to 90% of its rate (s)", (back - answered).Seconds())
+	if t.Settle > 0 {
+		t.add(a.Pace, "seconds lost at its oldest checkpoint", (max(age, a.oldest) + back).Seconds())
+	}
 	return nil
 }
 
@@ -151,20 +159,28 @@ func (t *trial) drain(ctx context.Context) error {
 // coldRestore suspends the first few agents in turn, and times their return from the store.
 func (t *trial) coldRestore(ctx context.Context) error {
 	for _, a := range t.agents[:min(len(t.agents), 9)] {
-		if _, err := t.Client.Suspend(ctx, a.Name); err != nil {
-			return err
-		}
-		began := time.Now()
-		if _, err := t.Client.Resume(ctx, a.Name); err != nil {
-			return err
-		}
-		if err := a.FirstAnswer(ctx); err != nil {
-			return err
-		}
-		t.add(a.Pace, "cold restore to first answer (s)", time.Since(began).Seconds())
-		if err := a.Check(ctx); err != nil {
+		if err := t.restore(ctx, a, ""); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (t *trial) restore(ctx context.Context, a *Agent, label string) error {
+	if _, err := t.Client.Suspend(ctx, a.Name); err != nil {
+		return err
+	}
+	began := time.Now()
+	if _, err := t.Client.Resume(ctx, a.Name); err != nil {
+		return err
+	}
+	if err := a.FirstAnswer(ctx); err != nil {
+		return err
+	}
+	t.add(a.Pace, "cold restore to first answer"+label+" (s)", time.Since(began).Seconds())
+	if err := a.Check(ctx); err != nil {
+		return err
+	}
+	t.add(a.Pace, "cold restore to a check of all its data"+label+" (s)", time.Since(began).Seconds())
 	return nil
 }

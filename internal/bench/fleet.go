@@ -77,7 +77,7 @@ func (f Fleet) agents(ctx context.Context, workers []string) (on, others []*flee
 			continue
 		}
 		pace, _, _ := strings.Cut(rest, "-")
-		a := &fleetAgent{Agent{Member{Pace: Pace(pace)}, actor.Name, actor.Urls[workloads.Port], web}, actor.Node, actor.Epoch}
+		a := &fleetAgent{Agent{Member: Member{Pace: Pace(pace)}, Name: actor.Name, url: actor.Urls[workloads.Port], web: web}, actor.Node, actor.Epoch}
 		if slices.Contains(workers, actor.Node) {
 			on = append(on, a)
 		} else {

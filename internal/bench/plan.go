@@ -73,7 +73,7 @@ func Solo(languages []workloads.Language, paces []string, size Size) (groups []G
 // Node returns a worker's worth of agents: 4% hot, 36% typical and the rest idle.
 // Typical ones rest between turns, so that the worker has cores for them all.
 func Node(languages []workloads.Language, count int, size Size) (Group, error) {
-	g := Group{Name: "node"}
+	g := Group{Name: "worker"}
 	for i := range count {
 		pace := Idle
 		if i*100 < count*4 {

@@ -25,6 +25,11 @@ type Bench struct {
 	Windows int
 	// Deaths and Drains are how often the group's worker dies and is drained.
 	Deaths, Drains int
+	// Settle is how long the group is watched before each death.
+	Settle time.Duration
+	// Generations, if not 0, replaces all the above with a history that long, saved at each Interval.
+	Generations int
+	Interval    time.Duration
 	// CRIU, if not empty, is the path of that program, under which a lone agent's pauses are measured too.
 	CRIU     string
 	Progress local.Reporter
@@ -40,7 +45,11 @@ type trial struct {
 // Run measures one group. It returns the figures so far even with an error.
 func (b *Bench) Run(ctx context.Context, g Group) ([]Figure, error) {
 	t := &trial{Bench: b}
-	err := t.run(ctx, g)
+	run := t.run
+	if b.Generations > 0 {
+		run = t.history
+	}
+	err := run(ctx, g)
 	return t.figures(g.Name), err
 }
 

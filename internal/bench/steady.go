@@ -111,23 +111,6 @@ func beside(ctx context.Context, sample, work func(context.Context) error) error
 	return errors.Join(err, group.Wait())
 }
 
-func (t *trial) sampleAges(ctx context.Context) error {
-	if err := timers.Sleep(ctx, rand.N(2*time.Second)); err != nil {
-		return err
-	}
-	for actor, err := range t.Client.List(ctx) {
-		if err != nil {
-			return err
-		}
-		for _, a := range t.agents {
-			if a.Name == actor.GetName() {
-				t.add(a.Pace, "checkpoint age (s)", actor.GetCheckpointAge().AsDuration().Seconds())
-			}
-		}
-	}
-	return nil
-}
-
 // acknowledgments asks for checkpoints at random moments of the routine ones.
 func (t *trial) acknowledgments(ctx context.Context) error {
 	end := time.Now().Add(time.Duration(t.Windows) * interval / 2)
@@ -136,14 +119,21 @@ func (t *trial) acknowledgments(ctx context.Context) error {
 			if err := timers.Sleep(ctx, rand.N(3*interval/2)); err != nil {
 				return err
 			}
-			began := time.Now()
-			if _, err := t.Client.Checkpoint(ctx, a.Name, ""); err != nil {
+			if err := t.acknowledge(ctx, a); err != nil {
 				return err
 			}
-			t.add(a.Pace, "acknowledgment (ms)", time.Since(began).Seconds()*1000)
 		}
 		return nil
 	})
+}
+
+func (t *trial) acknowledge(ctx context.Context, a *Agent) error {
+	began := time.Now()
+	if _, err := t.Client.Checkpoint(ctx, a.Name, ""); err != nil {
+		return err
+	}
+	t.add(a.Pace, "acknowledgment (ms)", time.Since(began).Seconds()*1000)
+	return nil
 }
 
 // workerMemory adds up the anonymous and shared memory of every process of the subject,

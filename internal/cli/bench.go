@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/bench"
 	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/local"
+	"github.com/stet-run/stet/internal/spec"
 	"github.com/stet-run/stet/workloads"
 )
 
@@ -21,6 +23,7 @@ type benchFlags struct {
 	bench.Bench
 	languages, paces []string
 	memory, files    config.Size
+	bandwidth        config.Size
 	actors, workers  int
 	scratch          string
 }
@@ -61,6 +64,10 @@ Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.`,
 	f.IntVar(&b.Windows, "windows", 12, "checkpoint intervals to watch, with and without checkpoints")
 	f.IntVar(&b.Deaths, "deaths", 5, "host deaths")
 	f.IntVar(&b.Drains, "drains", 1, "drains, each followed by a suspension and a cold restore")
+	f.DurationVar(&b.Settle, "settle", 0, "watch ages, uploads and acknowledgments for this long before each death")
+	f.IntVar(&b.Generations, "generations", 0, "instead, compare storage and restores after 10 generations and after this many more")
+	f.DurationVar(&b.Interval, "interval", spec.DefaultInterval, "time between those generations")
+	f.Var(&b.bandwidth, "bandwidth", "the worker's bytes a second for routine checkpoints (default: 100 MB, shrunk with --memory)")
 	f.StringVar(&b.CRIU, "criu", "", "`path` of CRIU, to measure its pauses on each agent that runs alone")
 	f.StringVar(&b.scratch, "scratch", "/var/tmp", "`directory` under which the cluster keeps its data")
 	return cmd
@@ -102,7 +109,7 @@ func (b *benchFlags) measure(ctx context.Context, groups []bench.Group) (figures
 		}
 	}()
 	_, err = local.Up(ctx, b.Dir, func(s *local.Settings) {
-		s.Workers, s.FirstPort, s.Bandwidth = b.workers, 0, config.Size(actor.DefaultBandwidth*b.size().Scale())
+		s.Workers, s.FirstPort, s.Bandwidth = b.workers, 0, cmp.Or(b.bandwidth, config.Size(actor.DefaultBandwidth*b.size().Scale()))
 	}, b.Progress)
 	if err != nil {
 		return figures, err
