@@ -2,10 +2,18 @@
 ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$$PATH")
 export CGO_ENABLED := 0
 
-.PHONY: build demo test lint setup
+PREFIX ?= /usr/local
+
+.PHONY: build install dist demo test lint setup
 
 build:
 	go build -trimpath -o bin/stet ./cmd/stet
+
+install: build
+	$(ROOT) install -D bin/stet $(PREFIX)/bin/stet
+
+dist: setup build
+	scripts/package.sh bin/stet dist
 
 setup:
 	$(ROOT) scripts/setup.sh

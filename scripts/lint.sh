@@ -8,7 +8,7 @@ go vet ./...
 for program in internal/**/testdata/**/*.go; do go vet "$program"; done
 go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners ./...
 
-shellcheck --external-sources --source-path fidelity/programs/testdata .ci/run {scripts,workloads,fidelity}/**/*.sh
+shellcheck --external-sources --source-path fidelity/programs/testdata .ci/run deploy/debian/postinst {scripts,workloads,fidelity}/**/*.sh
 for script in workloads/**/*.pl; do perl -c "$script"; done
 
 gcc -Wall -Wextra -Werror -fsyntax-only workloads/**/*.c

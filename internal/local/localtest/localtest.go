@@ -51,7 +51,13 @@ func Start(t testing.TB, flags ...string) *Cluster {
 // New returns a cluster that has not been started.
 func New(t testing.TB) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, binary: Binary(t), World: networktest.NewWorld(t)}
+	return NewOf(t, Binary(t))
+}
+
+// NewOf is New with another stet binary.
+func NewOf(t testing.TB, binary string) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, binary: binary, World: networktest.NewWorld(t)}
 	parent, err := os.MkdirTemp("", "stet-test-")
 	c.check(err)
 	// Longer than the path of a Unix socket may be, as users' paths can be too.
