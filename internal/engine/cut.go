@@ -206,7 +206,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		}
 		return nil, err
 	}
-	cut, err := k.finish(ctx, c.files)
+	cut, err := k.finish(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -289,7 +289,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	slots, err := c.readSlots(0, stub.Slots)
 	if err = errors.Join(err, parts.Wait()); err == nil {
 		k.Tasks.LastPid = lastPid
-		err = k.objects.Capture()
+		err = errors.Join(k.Descriptors.TieMappings(k.pages.MappedFiles()), k.objects.Capture())
 	}
 	err = errors.Join(err, beside.Wait())
 	if killed := p.Check(); killed != nil {
@@ -301,12 +301,9 @@ func (c *cutter) capture(p *pause, k *capture) error {
 }
 
 // finish completes a capture while the actor runs again.
-func (k *capture) finish(ctx context.Context, files *fds.Tracker) (_ *Cut, err error) {
+func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 	cut := &Cut{}
-	mapped, locks := k.pages.MappedFiles(), make(chan error, 1)
-	go func() { locks <- files.AddMappedLocks(k.Descriptors, mapped) }()
-	k.Memory, cut.Spaces, err = k.pages.Finish(ctx)
-	if err = errors.Join(err, <-locks); err != nil {
+	if k.Memory, cut.Spaces, err = k.pages.Finish(ctx); err != nil {
 		return nil, err
 	}
 	cut.Memory = k.pages.Stats()

@@ -1,4 +1,6 @@
 // Files: names, contents, holes, offsets, locks and shared mappings.
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 static const char *path(int name) {
 	static char texts[NAMES][16];
@@ -105,7 +107,14 @@ static void use_file(void) {
 		return must(fchmod(fd, inode->mode = 0600 | draw(0100)) == 0);
 	case 6:
 		unmap(i);
-		// A mapping gets a description of its own: a restore does not tie a descriptor's lock to it.
+		if (draw(2)) { // It keeps the descriptor's lock, but not in an overlay.
+			must((m.maps[i].at = mmap(0, LARGEST, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0)) != MAP_FAILED);
+			struct statfs fs;
+			must(fstatfs(fd, &fs) == 0);
+			if (fs.f_type == OVERLAYFS_SUPER_MAGIC) m.maps[i].description = describe((struct description){.kind = REGULAR, .object = d->object}), inode->refs++;
+			else m.maps[i].description = m.fds[slot].description, d->refs++;
+			return;
+		}
 		sprintf(buffer, "/proc/thread-self/fd/%d", fd);
 		must((m.maps[i].at = mmap(0, LARGEST, PROT_READ | PROT_WRITE, MAP_SHARED, fd = open(buffer, O_RDWR), 0)) != MAP_FAILED && close(fd) == 0);
 		m.maps[i].description = describe((struct description){.kind = REGULAR, .object = d->object}), inode->refs++;

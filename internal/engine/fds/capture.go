@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/sysv"
@@ -27,13 +28,12 @@ type Tracker struct {
 	long     longFiles // the garbage collector closes the last ones
 	network  sockets.Tracker
 	ranks    ranks
-	// mappedLocks are those that the last cut saw.
-	mappedLocks map[string]bool
 }
 
 // NewTracker returns a tracker for the actor in sb.
 func NewTracker(sb *sandbox.Sandbox) *Tracker {
 	growOwnTable()
+	_, _ = lockOffsets() // The first call is too slow for a pause.
 	return &Tracker{sb: sb}
 }
 
@@ -52,6 +52,8 @@ type description struct {
 	index int
 	slot  *slot // one of its descriptors
 	inode inode
+	// address is the kernel's for a regular file's description, if the host shows it.
+	address uint64
 	// hidden is the size of an inotify queue that could not be read.
 	hidden int
 }
@@ -114,10 +116,11 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	if err := unix.Stat(procs[0].Path("root"), &root); err != nil {
 		return nil, fmt.Errorf("stat the root: %w", err)
 	}
-	c.state.volume, c.state.locked = root.Dev, map[inode]bool{}
+	c.state.volume = root.Dev
 	for i, d := range c.descs {
-		c.state.Descs[i] = d.Desc
-		c.state.locked[d.inode] = c.state.locked[d.inode] || len(d.Locks) > 0
+		if c.state.Descs[i] = d.Desc; d.Kind == KindFile {
+			c.state.files = append(c.state.files, d)
+		}
 	}
 	return &c.state, nil
 }
@@ -234,6 +237,12 @@ func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, link str
 			name, err := sysv.QueueName(fd)
 			d.Kind, d.Queue = KindQueue, fileref.Path(name)
 			return err
+		}
+	}
+	if st.Mode&unix.S_IFMT == unix.S_IFREG && kernel.Load() == nil {
+		var r kernel.Reader
+		if d.address = r.File(fd); r.Err != nil {
+			return r.Err
 		}
 	}
 	d.Kind = KindFile

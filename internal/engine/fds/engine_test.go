@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 )
 
@@ -78,35 +79,40 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 	enginetest.RunC(t, "testdata/files.c", "refusals")
 }
 
-func TestLockHeldByAMappingIsNotDropped(t *testing.T) {
-	t.Run("flock is saved", func(t *testing.T) {
-		t.Parallel()
-		a := enginetest.New(t)
-		out := a.StartC("testdata/mapped_lock.c", "FLOCK")
-		out.Expect("locked")
-		try := func() string { return a.Run("sh", "-c", "flock -n /tmp/f echo free || echo held") }
-		for range 2 {
-			if a.Move(); try() != "held\n" {
-				t.Fatal("the lock was dropped")
-			}
-		}
-		out.Send("\n")
-		if out.Expect("free"); try() != "free\n" {
-			t.Fatal("the lock outlives its mapping")
-		}
-	})
-	t.Run("an OFD lock is refused", func(t *testing.T) {
-		t.Parallel()
-		a := enginetest.New(t)
-		out := a.StartC("testdata/mapped_lock.c", "OFDLCK")
-		out.Expect("locked")
-		if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); err == nil || !strings.Contains(err.Error(), "OFDLCK") {
-			t.Fatalf("the cut gave %v", err)
-		}
-		out.Send("\n")
-		out.Expect("free")
+func TestAMappingKeepsItsLocks(t *testing.T) {
+	program := enginetest.CompileC(t, "testdata/mapped_lock.c")
+	for _, name := range []string{"closed", "open", "locked_later", "beside_another", "ofd", "forked", "memfd", "overlay", "lease"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			a.Install("/app/program", program)
+			a.Start("/app/program", name).Serve()
+		})
+	}
+}
+
+func TestALockIsSavedThatEndsRightAfterThePause(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/mapped_lock.c", "flicker")
+	out.Expect("running")
+	for range 10 {
 		a.Cut()
-	})
+		a.Failover()
+	}
+	out.Send("\n")
+	out.Succeed()
+}
+
+// Not parallel: it changes what every test sees of the host.
+func TestLocksOnMappedFilesWithoutBTF(t *testing.T) {
+	fds.HideKernel(t)
+	enginetest.RunC(t, "testdata/mapped_lock.c", "closed")
+	a := enginetest.New(t)
+	a.StartC("testdata/mapped_lock.c", "open").Expect("<<")
+	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); err == nil || !strings.Contains(err.Error(), "without BTF") {
+		t.Fatalf("the cut gave %v", err)
+	}
 }
 
 func check(t testing.TB, err error) {

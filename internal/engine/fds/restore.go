@@ -29,14 +29,15 @@ type Restorer struct {
 	masters, slaves []int
 }
 
-// Prepare makes what must exist before the tree does: terminals, and the pidfds of
-// dead processes. init must be stopped and have no children. The caller closes the Restorer.
+// Prepare makes what must exist before the tree does: terminals, the pidfds of dead
+// processes, and the descriptions from which mappings are made.
+// init must be stopped and have no children. The caller closes the Restorer.
 func Prepare(s *State, init *tracee.Process, opener *fileref.Opener) (*Restorer, error) {
 	r := &Restorer{
 		state: s, sb: opener.Sandbox(), init: init, opener: opener, copies: none(len(s.Descs)),
 		masters: none(len(s.Terminals)), slaves: none(len(s.Terminals)),
 	}
-	if err := script.Steps(r.createTerminals, r.createDeadPidfds); err != nil {
+	if err := script.Steps(r.createTerminals, r.createDeadPidfds, r.offerMapped); err != nil {
 		r.Close()
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 		}
 	}
 	return script.Steps(
-		r.createFiles,
+		func() error { return r.createFiles(false) },
 		r.createPipes, r.openTerminals, r.createOthers,
 		func() error { return r.copySockets(socks) },
 		func() error { return socks.Fill(func(ref int) int { return r.copies[ref] }) },
@@ -136,8 +137,9 @@ func (r *Restorer) create(descs []int, s *script.Script) error {
 }
 
 // createFiles works in parts, since the whole tree may hold more than init's limit.
-func (r *Restorer) createFiles() error {
-	for part := range slices.Chunk(r.ofKind(KindFile), 500) {
+func (r *Restorer) createFiles(mapped bool) error {
+	descs := slices.DeleteFunc(r.ofKind(KindFile), func(i int) bool { return r.state.Descs[i].Mapped != mapped })
+	for part := range slices.Chunk(descs, 500) {
 		if err := r.openFiles(part, 0); err != nil {
 			return err
 		}

@@ -23,12 +23,13 @@ type State struct {
 	Pipes     []Pipe         `cbor:",omitempty"`
 	Terminals []Terminal     `cbor:",omitempty"`
 	Sockets   *sockets.State `cbor:",omitempty"`
-	// MappedLocks has, by file, the type of each flock that only a mapping holds.
+	// MappedLocks has, by file, the type of each flock that only a mapping holds. It is for
+	// releases that know no [Desc.Mapped], and counts only in a state that has none.
 	MappedLocks map[fileref.ID][]int16 `cbor:",omitempty"`
 
-	// For AddMappedLocks: the volume's device, and for each open file whether a description of it holds a lock.
+	// For TieMappings: the volume's device, and the descriptions of regular files.
 	volume uint64
-	locked map[inode]bool
+	files  []*description
 }
 
 // A Table is one descriptor table.
@@ -77,6 +78,8 @@ type Desc struct {
 	Owner *Owner `cbor:",omitempty"`
 	// Locks belong to the description: flock and OFD locks, and a lease.
 	Locks []Lock `cbor:",omitempty"`
+	// Mapped says that mappings were made from it. They name it by its index plus one.
+	Mapped bool `cbor:",omitempty"`
 
 	File     fileref.ID   `cbor:",omitempty"`
 	Pipe     *PipeEnd     `cbor:",omitempty"`

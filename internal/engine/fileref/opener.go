@@ -29,6 +29,8 @@ type Opener struct {
 	standIn sync.Mutex
 	// handles[i] leads to Files[i], or is -1 if its path does.
 	handles []int
+	// descriptions are the caller's descriptors from Offer, by their numbers.
+	descriptions map[int]int
 }
 
 // A Request asks for one file with the flags of open.
@@ -37,13 +39,15 @@ type Request struct {
 	Flags int
 	// Distinct asks for a description that no other such request gets. A mapping needs none.
 	Distinct bool
+	// Description, if not zero, asks for the one that [Opener.Offer] was given under that number.
+	Description int
 }
 
 // NewOpener brings back the files that no path leads to: deleted files, entries of
 // /proc for dead processes, and host files of which this host has another build.
 // init must be stopped and have no children yet.
 func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects) (*Opener, error) {
-	o := &Opener{state: s, sb: sb, init: init, written: sync.OnceValues(sb.Written), shared: shared, handles: make([]int, len(s.Files))}
+	o := &Opener{state: s, sb: sb, init: init, written: sync.OnceValues(sb.Written), shared: shared, handles: make([]int, len(s.Files)), descriptions: map[int]int{}}
 	for i := range o.handles {
 		o.handles[i] = -1
 	}
@@ -191,6 +195,10 @@ func (o *Opener) Handle(id ID) (int, error) {
 	return unix.FcntlInt(uintptr(handle), unix.F_DUPFD_CLOEXEC, 0)
 }
 
+// Offer has later requests for a description served by fd, which the caller keeps open.
+// Nothing else may use o meanwhile.
+func (o *Opener) Offer(description, fd int) { o.descriptions[description] = fd }
+
 // Open has p open a file, and returns the descriptor there. p must still have all
 // capabilities and the sandbox's root. Flags that create or truncate are ignored.
 func (o *Opener) Open(p *tracee.Process, id ID, flags int) (fd int, err error) {
@@ -209,7 +217,9 @@ func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 		if r.ID < 1 || int(r.ID) > len(o.handles) {
 			return nil, errors.New("no such file in the cut")
 		}
-		if h := o.createdMemfd(r); h >= 0 {
+		if h, offered := o.descriptions[r.Description]; offered {
+			handles, asIs[i] = append(handles, h), true
+		} else if h := o.createdMemfd(r); h >= 0 {
 			handles, asIs[i] = append(handles, h), true
 		} else if h := o.handles[r.ID-1]; h >= 0 {
 			handles, asIs[i] = append(handles, h), o.File(r.ID).Dead
@@ -231,11 +241,11 @@ func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 		}
 		label := fmt.Sprintf("open %q", f.Path)
 		switch {
+		case asIs[i]:
+			s.Add(label, unix.SYS_DUP, next[0])
 		case o.handles[r.ID-1] < 0:
 			s.Add(label, unix.SYS_OPEN, string(f.Path), flags)
 			continue
-		case asIs[i]:
-			s.Add(label, unix.SYS_DUP, next[0])
 		default:
 			s.Add(label, unix.SYS_OPEN, SelfLink(next[0]), flags&^unix.O_NOFOLLOW)
 		}
@@ -258,10 +268,9 @@ func (o *Opener) createdMemfd(r Request) int {
 	if object == 0 || r.Flags&^(unix.O_CLOEXEC|unix.O_NONBLOCK|unix.O_APPEND|LargeFile) != unix.O_RDWR {
 		return -1
 	}
-	if r.Distinct {
-		if _, taken := o.memfdsTaken.LoadOrStore(object, true); taken {
-			return -1
-		}
+	// A mapping must not share it with a descriptor either, whose locks it would keep.
+	if distinct, taken := o.memfdsTaken.LoadOrStore(object, r.Distinct); taken && (r.Distinct || distinct.(bool)) {
+		return -1
 	}
 	return o.shared.CreatedFD(object)
 }

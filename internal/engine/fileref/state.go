@@ -54,6 +54,19 @@ type File struct {
 	Dead bool `cbor:",omitempty"`
 }
 
+// A Mapped is one mapping of a file, during a cut.
+type Mapped struct {
+	File     ID
+	Dev, Ino uint64
+	// OpenFile is the kernel's address of the description from which the mapping was made, and Locks that
+	// of the file's locks if it ever had any. Both are zero on a host that does not show them.
+	OpenFile, Locks uint64
+	// ReadOnly marks a Shared mapping that can never be made writable.
+	Shared, ReadOnly bool
+	// Description is where to put the number for [Request.Description].
+	Description *int
+}
+
 // A Ghost is an inode that is held under a deleted name.
 type Ghost struct {
 	Mode         uint32

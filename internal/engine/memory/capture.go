@@ -255,11 +255,17 @@ func (c *Pending) copy(ctx context.Context, pt *part, mem int, pages page.Ranges
 	return nil
 }
 
-// MappedFiles returns each file that is mapped at the cut, by its device and inode number.
-func (c *Pending) MappedFiles() map[[2]uint64]fileref.ID {
-	files := map[[2]uint64]fileref.ID{}
-	for b, id := range c.files.Range {
-		files[[2]uint64{b.(backing).dev, b.(backing).inode}] = id.(fileref.ID)
+// MappedFiles returns each mapping of a file at the cut.
+func (c *Pending) MappedFiles() (files []fileref.Mapped) {
+	for _, pt := range c.parts {
+		for i := range pt.vmas {
+			if v := &pt.vmas[i]; v.File != 0 {
+				files = append(files, fileref.Mapped{
+					File: v.File, Dev: v.dev, Ino: v.inode, OpenFile: v.openFile, Locks: v.locks,
+					Shared: v.Kind == SharedFile, ReadOnly: v.Kind == SharedFile && v.Flags&MayWrite == 0, Description: &v.Description,
+				})
+			}
+		}
 	}
 	return files
 }

@@ -9,8 +9,9 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
-	"github.com/cilium/ebpf/btf"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
 // smaps visits every page to show a mapping's flags. A BPF iterator over the mappings
@@ -23,10 +24,11 @@ var kernelFlags = map[string]uint64{
 	"hg": 1 << 29, "nh": 1 << 30, "mg": 1 << 31, "ss": 1 << 37, "dp": 1 << 40,
 }
 
-// An inspector is a loaded iterator. For each mapping it writes its end and its vm_flags.
+// An inspector is a loaded iterator. For each mapping it writes its end, its vm_flags, and the
+// addresses of its open file and of the lists of locks on that file's inode.
 type inspector struct{ program *ebpf.Program }
 
-const recordSize = 16
+const recordSize = 32
 
 var hostInspector = sync.OnceValues(func() (*inspector, error) {
 	in, err := loadInspector()
@@ -48,12 +50,11 @@ func ExactFlags() error {
 }
 
 func loadInspector() (*inspector, error) {
-	types, err := btf.LoadKernelSpec()
-	if err != nil {
-		return nil, err
-	}
-	var area *btf.Struct
-	if err := types.TypeByName("vm_area_struct", &area); err != nil {
+	var end, flags, file, inode, locks uint64
+	if err := kernel.Offsets(map[string]*uint64{
+		"vm_area_struct.vm_end": &end, "vm_area_struct.vm_flags": &flags, "vm_area_struct.vm_file": &file,
+		"file.f_inode": &inode, "inode.i_flctx": &locks,
+	}); err != nil {
 		return nil, err
 	}
 	// The context is {meta, task, vma}, and meta begins with the file to write to.
@@ -62,9 +63,14 @@ func loadInspector() (*inspector, error) {
 		Instructions: asm.Instructions{
 			asm.LoadMem(asm.R2, asm.R1, 16, asm.DWord),
 			asm.JEq.Imm(asm.R2, 0, "end"),
-			asm.LoadMem(asm.R3, asm.R2, offsetOf(area.Members, "vm_end"), asm.DWord),
+			asm.LoadMem(asm.R3, asm.R2, int16(end), asm.DWord),
+			asm.StoreMem(asm.RFP, -32, asm.R3, asm.DWord),
+			asm.LoadMem(asm.R3, asm.R2, int16(flags), asm.DWord),
+			asm.StoreMem(asm.RFP, -24, asm.R3, asm.DWord),
+			asm.LoadMem(asm.R3, asm.R2, int16(file), asm.DWord),
 			asm.StoreMem(asm.RFP, -16, asm.R3, asm.DWord),
-			asm.LoadMem(asm.R3, asm.R2, offsetOf(area.Members, "vm_flags"), asm.DWord),
+			asm.LoadMem(asm.R3, asm.R3, int16(inode), asm.DWord), // A load through NULL gives zero.
+			asm.LoadMem(asm.R3, asm.R3, int16(locks), asm.DWord),
 			asm.StoreMem(asm.RFP, -8, asm.R3, asm.DWord),
 			asm.LoadMem(asm.R1, asm.R1, 0, asm.DWord),
 			asm.LoadMem(asm.R1, asm.R1, 0, asm.DWord),
@@ -77,25 +83,6 @@ func loadInspector() (*inspector, error) {
 		},
 	})
 	return &inspector{program}, err
-}
-
-// offsetOf finds a member, also in anonymous ones. It returns -1, which no program may load, if there is none.
-func offsetOf(members []btf.Member, name string) int16 {
-	for _, m := range members {
-		var inner []btf.Member
-		switch t := m.Type.(type) {
-		case *btf.Struct:
-			inner = t.Members
-		case *btf.Union:
-			inner = t.Members
-		}
-		if m.Name == name {
-			return int16(m.Offset.Bytes())
-		} else if at := offsetOf(inner, name); m.Name == "" && at >= 0 {
-			return int16(m.Offset.Bytes()) + at
-		}
-	}
-	return -1
 }
 
 // verify checks the bits, which are no part of the kernel's interface, against smaps.
@@ -140,7 +127,7 @@ func (in *inspector) addFlags(tid int, vmas []vma) error {
 	defer unix.Close(fd)
 	decoded := map[uint64]*vma{}
 	var records []byte
-	var end, bits uint64
+	var end, bits, file, locks uint64
 	buf := make([]byte, 32<<10) // the most that the kernel gives at once
 	for i := range vmas {
 		v := &vmas[i]
@@ -158,8 +145,10 @@ func (in *inspector) addFlags(tid int, vmas []vma) error {
 			if len(records) < recordSize || binary.NativeEndian.Uint64(records) <= end {
 				return errGone
 			}
-			end, bits, records = binary.NativeEndian.Uint64(records), binary.NativeEndian.Uint64(records[8:]), records[recordSize:]
+			word := binary.NativeEndian.Uint64
+			end, bits, file, locks, records = word(records), word(records[8:]), word(records[16:]), word(records[24:]), records[recordSize:]
 		}
+		v.openFile, v.locks = file, locks
 		if decoded[bits] == nil {
 			decoded[bits] = &vma{}
 			for name, bit := range kernelFlags {

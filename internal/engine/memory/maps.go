@@ -22,6 +22,7 @@ const top = 0x7ffffffff000
 type vma struct {
 	Mapping
 	backing
+	openFile, locks uint64 // only from the inspector: see [fileref.Mapped]
 	// The rest, and the mapping's Flags and Key, come only from smaps.
 	resident, anonymous uint64
 	obstacle            string // why it cannot be saved

@@ -169,9 +169,9 @@ func (p *plan) run(proc *tracee.Process, allowed error) error {
 
 func (m *Mapping) request() fileref.Request {
 	if m.Kind == SharedFile && m.Flags&MayWrite != 0 {
-		return fileref.Request{ID: m.File, Flags: unix.O_RDWR}
+		return fileref.Request{ID: m.File, Flags: unix.O_RDWR, Description: m.Description}
 	}
-	return fileref.Request{ID: m.File, Flags: unix.O_RDONLY}
+	return fileref.Request{ID: m.File, Flags: unix.O_RDONLY, Description: m.Description}
 }
 
 // firstProt is a mapping's protection until it is filled. One that was once

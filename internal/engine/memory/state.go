@@ -43,6 +43,8 @@ type Mapping struct {
 	Name string `cbor:"9,keyasint,omitempty"`
 	// Key is the protection key.
 	Key uint8 `cbor:"10,keyasint,omitempty"`
+	// Description, if not zero, is the saved open file from which the mapping was made.
+	Description int `cbor:"11,keyasint,omitempty"`
 }
 
 func (m *Mapping) span() page.Range { return page.Range{Start: m.Start, End: m.End} }

@@ -93,7 +93,8 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 	blank := pt.state.Layout
 	blank.ArgEnd, blank.EnvEnd, blank.Auxv = blank.ArgStart, blank.EnvStart, nil
 	calls := []tracee.Call{blank.call(-1), tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)}
-	for _, r := range spansOf(pt.vmas, func(v *vma) bool { return v.Kind == SharedFile || v.Kind == Segment }) {
+	// A mapping would keep its file's locks after the actor has let go of them.
+	for _, r := range spansOf(pt.vmas, func(v *vma) bool { return v.Kind == SharedFile || v.Kind == Segment || v.locks != 0 }) {
 		calls = append(calls, tracee.NewCall(unix.SYS_MUNMAP, r.Start, r.Len()))
 	}
 	if err := tw.proc.Run(calls...); err != nil {

@@ -1,0 +1,75 @@
+// Package kernel reads the running kernel's own structures, for state that no system call shows.
+//
+// It needs a kernel that describes its types (BTF) and is not locked down. Its BPF programs
+// are attached to nothing, and run only when this process calls them. They take no lock, so
+// whoever could change a structure must be stopped.
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cilium/ebpf/btf"
+)
+
+// Offsets sets each variable to where its field is in the running kernel's struct. A field is
+// given as "struct.member.member", with "|" between the names that it has in different releases.
+func Offsets(fields map[string]*uint64) error {
+	types, err := btf.LoadKernelSpec()
+	if err != nil {
+		return fmt.Errorf("read the kernel's types: %w", err)
+	}
+	for field, offset := range fields {
+		found := false
+		for name := range strings.SplitSeq(field, "|") {
+			if *offset, found = offsetOf(types, name); found {
+				break
+			}
+		}
+		if !found {
+			err = errors.Join(err, fmt.Errorf("the kernel has no %s", field))
+		}
+	}
+	return err
+}
+
+func offsetOf(types *btf.Spec, field string) (offset uint64, found bool) {
+	names := strings.Split(field, ".")
+	var outer *btf.Struct
+	if types.TypeByName(names[0], &outer) != nil {
+		return 0, false
+	}
+	var t btf.Type = outer
+	for _, name := range names[1:] {
+		m, ok := member(t, name)
+		if !ok {
+			return 0, false
+		}
+		t, offset = m.Type, offset+uint64(m.Offset.Bytes())
+	}
+	return offset, true
+}
+
+// member also looks inside members that have no name.
+func member(t btf.Type, name string) (btf.Member, bool) {
+	var members []btf.Member
+	switch t := btf.UnderlyingType(t).(type) {
+	case *btf.Struct:
+		members = t.Members
+	case *btf.Union:
+		members = t.Members
+	}
+	for _, m := range members {
+		if m.Name == name {
+			return m, true
+		} else if m.Name != "" {
+			continue
+		}
+		if inner, ok := member(m.Type, name); ok {
+			inner.Offset += m.Offset
+			return inner, true
+		}
+	}
+	return btf.Member{}, false
+}
