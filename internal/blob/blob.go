@@ -6,6 +6,7 @@ package blob
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"iter"
 )
@@ -55,4 +56,6 @@ type Config struct {
 	SecretKey string   `json:"secret_key"`
 	// CA is the PEM certificate that signs the servers'. Empty means the system's roots.
 	CA string `json:"ca,omitempty"`
+	// Certificates are shown to a server that asks for one.
+	Certificates []tls.Certificate `json:"-"`
 }

@@ -30,7 +30,7 @@ func NewS3(cfg Config) (Store, error) {
 	if len(cfg.Endpoints) == 0 || cfg.Bucket == "" {
 		return nil, errors.New("the store needs an endpoint and a bucket")
 	}
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: cfg.Certificates, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	if cfg.CA != "" {
 		tlsConfig.RootCAs = x509.NewCertPool()
 		if !tlsConfig.RootCAs.AppendCertsFromPEM([]byte(cfg.CA)) {

@@ -43,6 +43,8 @@ type File struct {
 	ControllerPeers map[string]string `yaml:"controller-peers,omitempty" for:"controller" help:"NAME=host:port of each controller's embedded etcd"`
 	StorePeers      map[string]string `yaml:"store-peers,omitempty" for:"controller store" help:"NAME=host:port on which each founding store meets the others"`
 
+	Zone string `yaml:"zone,omitempty" for:"store" help:"name of the zone or rack whose nodes may fail together"`
+
 	EtcdEndpoints []string `yaml:"etcd-endpoints,omitempty" for:"controller" help:"URLs of your own etcd, in place of the embedded one"`
 	EtcdCert      string   `yaml:"etcd-cert,omitempty" for:"controller" help:"file with the client certificate for that etcd"`
 	EtcdKey       string   `yaml:"etcd-key,omitempty" for:"controller" help:"file with its key"`

@@ -28,6 +28,7 @@ const (
 // Status is a node's account of itself.
 type Status struct {
 	Name  string `json:"name"`
+	Zone  string `json:"zone,omitempty"`
 	State State  `json:"state"`
 	// Reason says what keeps the node from being ready.
 	Reason string `json:"reason,omitempty"`
@@ -41,7 +42,7 @@ const (
 	scrubPath  = "/admin/scrub"
 )
 
-// An Admin asks store nodes at their peer addresses. Goroutines may share it.
+// An Admin asks store nodes, at their peer addresses unless a method says otherwise. Goroutines may share it.
 type Admin struct{ client *peer.Client }
 
 // NewAdmin returns an Admin that authenticates with conf, as a controller or an admin.

@@ -26,7 +26,7 @@ import (
 
 	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/pki"
-	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 type childConfig struct {
@@ -189,7 +189,7 @@ func BenchmarkStall(b *testing.B) {
 				for i := range worst {
 					s := c.nodes[(victim+1+i%2)%3].s3
 					wg.Go(func() {
-						for data := content(i, []int{100, 100_000}[i/2%2]); peer.Sleep(ctx, 50*time.Millisecond); {
+						for data := content(i, []int{100, 100_000}[i/2%2]); timers.Sleep(ctx, 50*time.Millisecond) == nil; {
 							start := time.Now()
 							if _, err := s.Put(b.Context(), fmt.Sprint("key", i), data, blob.Condition{}); err != nil {
 								failed.Add(1)

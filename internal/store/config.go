@@ -18,6 +18,8 @@ type Config struct {
 	// Name is unique in the store. A node that starts under a member's name with an
 	// empty disk replaces that member.
 	Name string
+	// Zone names the nodes that may fail together, and so should share no object. It may be empty.
+	Zone string
 	// Dir holds everything that the node keeps.
 	Dir string
 
@@ -72,6 +74,8 @@ func (c Config) validate() error {
 		return errors.New("a store node needs a certificate with the store role")
 	case c.AccessKey == "" || c.SecretKey == "":
 		return errors.New("a store needs an access key and a secret key")
+	case c.Zone != "" && pki.CheckNode(c.Zone) != nil:
+		return fmt.Errorf("invalid zone %.80q: use 1 to 63 letters, digits, '_', '.' or '-'", c.Zone)
 	case c.Groups < 1 || c.Groups > maxGroups:
 		return fmt.Errorf("a store has 1 to %d groups", maxGroups)
 	}

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/stet-run/stet/internal/store/groups"
-	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 const helloPath = "/hello"
@@ -61,6 +61,13 @@ func choose(me roster.NodeID, answers []*hello, groups int) (*roster.Roster, err
 	if first := slices.MinFunc(founders, func(a, b roster.Member) int { return cmp.Compare(a.Name, b.Name) }); first.ID != me {
 		return nil, fmt.Errorf("%s has yet to found the store", first.Name)
 	}
+	// A founder without a zone may be of a version that knows none, and all must compute one placement.
+	// The others name their zones again once they are members.
+	if slices.ContainsFunc(founders, func(m roster.Member) bool { return m.Zone == "" }) {
+		for i := range founders {
+			founders[i].Zone = ""
+		}
+	}
 	return roster.Found(rand.Uint64(), founders, groups), nil
 }
 
@@ -81,7 +88,7 @@ func (n *node) findStore() error {
 			err = fmt.Errorf("%w: %w", err, failure)
 		}
 		n.await(err)
-		if !peer.Sleep(n.ctx, 100*time.Millisecond) {
+		if timers.Sleep(n.ctx, 100*time.Millisecond) != nil {
 			return context.Cause(n.ctx)
 		}
 	}

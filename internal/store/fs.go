@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // A privateFS creates files that only their owner can read.
@@ -43,7 +43,7 @@ func (p patientFS) persist(try func() error) error {
 		if n%600 == 0 {
 			p.log.Error("the disk is full: waiting for space for metadata")
 		}
-		if !peer.Sleep(p.ctx, 100*time.Millisecond) {
+		if timers.Sleep(p.ctx, 100*time.Millisecond) != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -95,6 +96,10 @@ func (n *node) adopt(r *roster.Roster) {
 	}
 	n.roster.Store(r)
 	n.mesh.Connect(r.Members)
+	// A lost disk may have known seats that its group, rebuilt without it, never had.
+	n.gossip.mu.Lock()
+	maps.DeleteFunc(n.gossip.heard, func(id roster.NodeID, _ []holding) bool { return r.Former[id] == roster.Replaced })
+	n.gossip.mu.Unlock()
 	n.cfg.Log.Info("the store's members have changed", "version", r.Version, "members", len(r.Members))
 }
 

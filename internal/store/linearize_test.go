@@ -20,7 +20,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 type callKind int
@@ -107,7 +107,7 @@ func (c *cluster) startWorkload(seed uint64) *workload {
 
 func (w *workload) client(ctx context.Context, n *testNode, rng *rand.Rand) {
 	seen := map[string]int{}
-	for peer.Sleep(ctx, 5*time.Millisecond) {
+	for timers.Sleep(ctx, 5*time.Millisecond) == nil {
 		// Keys change with time: each write of unknown outcome doubles the checker's work on its key.
 		key := fmt.Sprintf("k%d-%d.", time.Since(w.start)/time.Second, rng.IntN(3))
 		in := call{kind: []callKind{get, get, get, list, put, swap, swap, swap, remove}[rng.IntN(9)], key: key}
@@ -116,7 +116,7 @@ func (w *workload) client(ctx context.Context, n *testNode, rng *rand.Rand) {
 		}
 		switch out := w.do(n, in); {
 		case out.unknown:
-			peer.Sleep(ctx, 200*time.Millisecond)
+			_ = timers.Sleep(ctx, 200*time.Millisecond)
 		case in.kind == get:
 			seen[key] = out.value
 		case in.kind != list && !out.refused:

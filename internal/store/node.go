@@ -56,7 +56,7 @@ type node struct {
 }
 
 func (n *node) member() roster.Member {
-	return roster.Member{Name: n.cfg.Name, Addr: n.cfg.PeerAdvertise, ID: n.me.ID}
+	return roster.Member{Name: n.cfg.Name, Addr: n.cfg.PeerAdvertise, ID: n.me.ID, Zone: n.cfg.Zone}
 }
 
 func (n *node) groups() int { return len(n.roster.Load().Placement) }
@@ -91,7 +91,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), calls); err != nil {
 		return err
 	}
-	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), objects); err != nil {
+	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), n.withRecovery(objects)); err != nil {
 		return err
 	}
 	if err := n.findStore(); err != nil {
@@ -147,7 +147,7 @@ func (n *node) start(calls *http.ServeMux) {
 	n.mesh.Connect(n.roster.Load().Members)
 	n.rosterMu.Unlock()
 	n.mesh.Settle()
-	if n.ctx.Err() != nil {
+	if n.ctx.Err() != nil || n.yieldIfReplaced() {
 		return
 	}
 	n.host.Start()
@@ -157,6 +157,9 @@ func (n *node) start(calls *http.ServeMux) {
 	peers.Handle(askPath, peer.Handle(n.serveAsk))
 	calls.Handle(removePath, operators(peer.Handle(n.serveRemove)))
 	calls.Handle(scrubPath, operators(peer.Handle(n.serveScrub)))
+	calls.Handle(accountPath, storesOnly(peer.Handle(n.serveAccount)))
+	calls.Handle(forcePath, storesOnly(peer.Handle(n.serveForce)))
+	calls.Handle(lackingPath, storesOnly(peer.Handle(n.serveLacking)))
 	n.serving.Store(true)
 	n.cfg.Log.Info("store node started", "name", n.cfg.Name, "s3", n.cfg.Listen, "groups", n.groups())
 }

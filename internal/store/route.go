@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/store/catalog"
-	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 const (
@@ -28,6 +28,8 @@ type question struct {
 	Command *catalog.Command `cbor:",omitempty"`
 	Key     string           `cbor:",omitempty"`
 	Query   *catalog.Query   `cbor:",omitempty"`
+	// Privileged lets a read into a closed group.
+	Privileged bool `cbor:",omitempty"`
 }
 
 type answer struct {
@@ -41,7 +43,9 @@ func (n *node) serveAsk(ctx context.Context, q question) (a answer, err error) {
 		return a, n.host.Propose(ctx, q.Group, q.Command)
 	}
 	err = n.host.Read(ctx, q.Group, func(v catalog.View) (err error) {
-		if q.Query != nil {
+		if !q.Privileged && n.host.Report(q.Group).Closed {
+			return catalog.ErrClosed
+		} else if q.Query != nil {
 			a.Page, err = v.List(*q.Query)
 		} else {
 			a.Object, err = v.Get(q.Key)
@@ -56,6 +60,7 @@ func (n *node) ask(ctx context.Context, q question) (answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	start := time.Now()
+	q.Privileged = privileged(ctx)
 	for try := 0; ; try++ {
 		nodes, err := n.candidates(q.Group)
 		if err != nil {
@@ -66,8 +71,10 @@ func (n *node) ask(ctx context.Context, q question) (answer, error) {
 			return a, nil
 		} else if ok && code <= catalog.ErrVoid {
 			return answer{}, code
+		} else if code == catalog.ErrClosed {
+			return answer{}, fmt.Errorf("%w: %s", catalog.ErrUnavailable, code.Error())
 		}
-		if !peer.Sleep(ctx, time.Duration(try)*10*time.Millisecond) {
+		if timers.Sleep(ctx, time.Duration(try)*10*time.Millisecond) != nil {
 			return answer{}, fmt.Errorf("%w: group %d does not answer", catalog.ErrUnavailable, q.Group)
 		}
 	}
@@ -122,6 +129,7 @@ func (n *node) candidates(group int) ([]roster.NodeID, error) {
 
 // Commit runs a command in a group, once at most. It implements custody.Store.
 func (n *node) Commit(ctx context.Context, group int, c catalog.Command) error {
+	c.Privileged = privileged(ctx)
 	n.tickets.begin(group, &c)
 	defer n.tickets.end(group, &c)
 	_, err := n.ask(ctx, question{Group: group, Command: &c})

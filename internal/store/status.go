@@ -20,7 +20,7 @@ func (n *node) serveStatus(ctx context.Context, _ struct{}) (Status, error) {
 
 // status asks the groups' leaders, so that a node that is behind never calls itself ready.
 func (n *node) status(ctx context.Context) Status {
-	s := Status{Name: n.cfg.Name, State: Joining}
+	s := Status{Name: n.cfg.Name, Zone: n.cfg.Zone, State: Joining}
 	if why := n.waiting.Load(); why != nil {
 		s.Reason = *why
 	}
@@ -79,6 +79,9 @@ func (n *node) checkGroup(ctx context.Context, group int) error {
 	}
 	// While the replica that this one relieves still counts, the group cannot lose another node.
 	mine := n.host.Report(group)
+	if mine.Closed {
+		return catalog.ErrClosed
+	}
 	if roster.SerialOf(mine.Replica) == mine.Seats.Serial && len(mine.Seats.Voters) > roster.Copies {
 		return errors.New("still taking over")
 	}

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/stet-run/stet/internal/store/catalog"
-	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // uploadLife is how long a multipart upload may stay open.
@@ -26,7 +26,7 @@ func (n *node) upkeep() {
 	var wg sync.WaitGroup
 	every := func(d time.Duration, chore func()) {
 		wg.Go(func() {
-			for ok := n.ctx.Err() == nil; ok; ok = peer.Sleep(n.ctx, d) {
+			for ok := n.ctx.Err() == nil; ok; ok = timers.Sleep(n.ctx, d) == nil {
 				chore()
 			}
 		})
@@ -122,9 +122,17 @@ func (n *node) amend(ctx context.Context, change func(*roster.Roster) (*roster.R
 	}
 }
 
-func (n *node) keepMembership() {
-	if n.roster.Load().Former[n.me.ID] == roster.Replaced {
+// yieldIfReplaced ends the node's life if another disk has taken its name.
+func (n *node) yieldIfReplaced() bool {
+	replaced := n.roster.Load().Former[n.me.ID] == roster.Replaced
+	if replaced {
 		n.fail(fmt.Errorf("%w: another has taken its place", errOutdated))
+	}
+	return replaced
+}
+
+func (n *node) keepMembership() {
+	if n.yieldIfReplaced() {
 		return
 	}
 	next, err := n.nextRoster(n.roster.Load())
@@ -145,7 +153,7 @@ func (n *node) nextRoster(r *roster.Roster) (*roster.Roster, error) {
 		return nil, nil
 	case ok && listed.ID != me.ID && n.mesh.Alive(listed.ID):
 		return nil, fmt.Errorf("the node at %s is called %s too", listed.Addr, me.Name)
-	case listed.ID != me.ID || listed.Addr != me.Addr || listed.Away:
+	case listed.ID != me.ID || listed.Addr != me.Addr || listed.Zone != me.Zone || listed.Away:
 		me.Leaving = listed.Leaving && listed.ID == me.ID
 		return r.With(me)
 	}

@@ -31,6 +31,8 @@ const (
 	Complete               // set Key to Parts of Upload, with Object's tag and time
 	Abort                  // remove Upload and its parts
 	Fence                  // make Blob void, and the earlier blobs of its node, unless already committed
+	Close                  // refuse all commands and reads but the privileged; see package groups
+	Reopen                 // undo Close
 )
 
 // A Condition guards a change of a key. The zero value allows any.
@@ -63,6 +65,8 @@ type Command struct {
 	Upload  string     `cbor:"8,keyasint,omitempty"`
 	Parts   []Part     `cbor:"9,keyasint,omitempty"`
 	Blob    Ticket     `cbor:"10,keyasint,omitzero"`
+	// Privileged marks a command of an admin or of the store itself.
+	Privileged bool `cbor:"12,keyasint,omitempty"`
 }
 
 // A session is what a group remembers of one proposing node.
@@ -157,6 +161,7 @@ func (t *Txn) run(c *Command, replicas []uint64) Code {
 		t.closeUpload(c.Upload, t.parts(c.Upload))
 	case Fence:
 		t.session(c.Blob.Node).fence(c.Blob)
+	case Reopen:
 	default:
 		t.note(fmt.Errorf("command of unknown kind %d: upgrade this node", c.Op))
 	}

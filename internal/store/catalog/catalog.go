@@ -28,6 +28,7 @@ const (
 	ErrUnavailable
 	ErrBusy
 	ErrFull
+	ErrClosed
 )
 
 var reasons = map[Code]string{
@@ -41,6 +42,7 @@ var reasons = map[Code]string{
 	ErrUnavailable:  "store unavailable",
 	ErrBusy:         "too many requests at once",
 	ErrFull:         "store disks are full",
+	ErrClosed:       "closed until 'stet node recover' has finished",
 }
 
 func (c Code) Error() string { return reasons[c] }

@@ -114,6 +114,16 @@ func (v View) Extents() ([]Extent, error) {
 	return all, err
 }
 
+// Objects calls visit for every key of the group.
+func (v View) Objects(visit func(key string, o Object)) error {
+	return record.Scan(v.Reader, v.Space.object(""), func(key, value []byte) error {
+		var o Object
+		err := record.Decode(value, &o)
+		visit(string(key), o)
+		return err
+	})
+}
+
 // Needs reports whether an object holds the blob.
 func (v View) Needs(blob Ticket) (bool, error) {
 	return record.Load(v.Reader, v.Space.blob(blob), &Extent{})

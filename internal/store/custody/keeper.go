@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/store/shelf"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // A Store is what a keeper needs to know of the whole store.
@@ -85,7 +86,7 @@ func (k *Keeper) Start(ctx context.Context) {
 		k.wg.Go(func() { k.tend(ctx, g) })
 	}
 	k.wg.Go(func() {
-		for peer.Sleep(ctx, time.Second) {
+		for timers.Sleep(ctx, time.Second) == nil {
 			for _, d := range k.Ledger.due() {
 				k.remove(d.group, d.blob)
 			}

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/stet-run/stet/internal/store/catalog"
-	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/store/shelf"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 const (
@@ -32,7 +32,7 @@ func (k *Keeper) tend(ctx context.Context, group int) {
 	var nextAudit time.Time
 	retry := time.Second
 	// The pause lets copies arrive that were still on their way.
-	for peer.Sleep(ctx, 50*time.Millisecond) {
+	for timers.Sleep(ctx, 50*time.Millisecond) == nil {
 		if _, audited := k.Ledger.Missing(group); !audited || time.Now().After(nextAudit) {
 			files, err := k.audit(ctx, group, orphans)
 			if err != nil && ctx.Err() == nil {
@@ -157,6 +157,12 @@ func (k *Keeper) repair(ctx context.Context, group int) bool {
 	return err == nil
 }
 
+// Lacks reports whether the node has no copy of a blob, or one that it knows to be damaged.
+func (k *Keeper) Lacks(group int, e catalog.Extent) (lacks bool) {
+	k.Ledger.with(group, func(a *account) { lacks = a.wanted[e.Blob].damaged })
+	return lacks || !k.Shelf.Has(group, e)
+}
+
 func (k *Keeper) restore(ctx context.Context, group int, w want) error {
 	if !w.damaged && k.Shelf.Has(group, w.Extent) {
 		return nil
@@ -179,7 +185,7 @@ func (k *Keeper) restore(ctx context.Context, group int, w want) error {
 func (k *Keeper) scrubForever(ctx context.Context) {
 	limit := rate.NewLimiter(scrubRate, MaxBlob)
 	// A node that restarts often must still scrub, so the first pass comes early.
-	for wait := min(time.Minute, k.Pace.Scrub); peer.Sleep(ctx, wait); wait = k.Pace.Scrub {
+	for wait := min(time.Minute, k.Pace.Scrub); timers.Sleep(ctx, wait) == nil; wait = k.Pace.Scrub {
 		if _, err := k.Scrub(ctx, limit); err != nil && ctx.Err() == nil {
 			k.Log.Warn("scrub failed", "err", err)
 		}

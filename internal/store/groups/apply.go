@@ -70,7 +70,7 @@ func (r *replica) apply(messages []*raftpb.Message) error {
 				if err := record.Decode(e.GetData(), &c); err != nil {
 					return err
 				}
-				results[c.Ticket] = txn.Apply(&c, at.Seats.All())
+				results[c.Ticket] = at.run(txn, &c)
 			}
 		}
 	}
@@ -97,6 +97,20 @@ func (r *replica) apply(messages []*raftpb.Message) error {
 		r.truncateLocked()
 	})
 	return nil
+}
+
+// run applies a command, unless the group is closed to it.
+func (p *Position) run(txn *catalog.Txn, c *catalog.Command) catalog.Code {
+	switch {
+	case c.Op == catalog.Close:
+		p.Closed = true
+		return 0
+	case p.Closed && !c.Privileged:
+		return catalog.ErrClosed
+	}
+	code := txn.Apply(c, p.Seats.All())
+	p.Closed = p.Closed && (c.Op != catalog.Reopen || code != 0)
+	return code
 }
 
 func (r *replica) truncateLocked() {

@@ -73,15 +73,18 @@ func Found(batch *pebble.Batch, first *roster.Roster, node roster.NodeID) (err e
 	return err
 }
 
-// A write is work for the log of one replica. It is one of three kinds.
+// A write is work for the log of one replica. It is one of four kinds.
 type write struct {
 	replica  *replica
 	message  *raftpb.Message // a MsgStorageAppend
 	truncate Position
 	destroy  bool
+	forced   chan struct{} // to be closed once the replica is forced
 }
 
-func (w write) replacesState() bool { return w.destroy || !raft.IsEmptySnap(w.message.GetSnapshot()) }
+func (w write) replacesState() bool {
+	return w.destroy || w.forced != nil || !raft.IsEmptySnap(w.message.GetSnapshot())
+}
 
 func (h *Host) writeLogs() {
 	for writes := h.writes.take(h.ctx); writes != nil; writes = h.writes.take(h.ctx) {
@@ -102,9 +105,13 @@ func (h *Host) writeLogs() {
 }
 
 func (h *Host) commit(writes []write) error {
+	first := writes[0]
+	if first.forced != nil {
+		defer close(first.forced)
+		return h.force(first.replica)
+	}
 	batch := h.cfg.DB.NewBatch()
 	defer batch.Close()
-	first := writes[0]
 	if first.replacesState() {
 		first.replica.applyMu.Lock()
 		defer first.replica.applyMu.Unlock()

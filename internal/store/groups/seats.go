@@ -44,6 +44,8 @@ func (s Seats) after(change *raftpb.ConfChange, index uint64) Seats {
 type Position struct {
 	Index, Term uint64
 	Seats       Seats
+	// Closed means that the group was forced, and has not been reopened.
+	Closed bool `cbor:",omitempty"`
 }
 
 func (p Position) snapshot() *raftpb.Snapshot {

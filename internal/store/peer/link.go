@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // A link is the way to one node.
@@ -57,7 +58,7 @@ func (m *Mesh) open(to roster.Member) *link {
 	m.wg.Go(func() {
 		ping()
 		close(l.tried)
-		for Sleep(ctx, pingEvery) {
+		for timers.Sleep(ctx, pingEvery) == nil {
 			ping()
 		}
 	})

@@ -19,6 +19,7 @@ import (
 
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 const (
@@ -148,21 +149,12 @@ func (m *Mesh) Watch(ctx context.Context, node roster.NodeID) (context.Context, 
 		wait = silence
 	}
 	go func() {
-		for wait > 0 && Sleep(ctx, wait) {
+		for wait > 0 && timers.Sleep(ctx, wait) == nil {
 			wait = silence - m.Silent(node)
 		}
 		cancel()
 	}()
 	return ctx, cancel
-}
-
-// Sleep waits for d, and reports whether ctx is still live.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
 
 // Open makes a call with a stream, which it does not keep, and returns the answer's stream.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // RaftPath is where a node serves [Mesh.Receive]. The body of a call is any number of batches.
@@ -76,7 +77,7 @@ func (m *Mesh) pump(ctx context.Context, l *link) {
 			return
 		case first := <-l.outbox:
 			if m.stream(ctx, l, first) != nil {
-				Sleep(ctx, 20*time.Millisecond)
+				_ = timers.Sleep(ctx, 20*time.Millisecond) // The loop notices the end.
 			}
 		}
 	}

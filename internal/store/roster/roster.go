@@ -36,12 +36,12 @@ func SerialOf(replica uint64) uint64 { return replica & (1<<serialBits - 1) }
 type Member struct {
 	Name, Addr string
 	ID         NodeID
+	// Zone names the nodes that may fail together. A member without one is a zone of its own.
+	Zone string `cbor:",omitempty"`
 	// Leaving is set by an operator, and Away by peers after a long silence.
 	// Either hands the member's replicas to others.
 	Leaving, Away bool
 }
-
-func (m Member) active() bool { return !m.Leaving && !m.Away }
 
 // A Fate says what became of a former member.
 type Fate uint8
@@ -109,7 +109,7 @@ func (r *Roster) With(m Member) (*Roster, error) {
 	}
 	others := slices.DeleteFunc(slices.Clone(r.Members), func(o Member) bool { return o.Name == m.Name })
 	members := append(others, m)
-	if len(activeNames(members)) < Copies {
+	if len(active(members)) < Copies {
 		return nil, ErrTooFew
 	}
 	return r.next(func(n *Roster) {
@@ -136,16 +136,10 @@ func (r *Roster) next(change func(*Roster)) *Roster {
 	maps.Copy(n.Former, r.Former)
 	change(&n)
 	slices.SortFunc(n.Members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
-	n.Placement = place(r.Placement, activeNames(n.Members))
+	n.Placement = place(r.Placement, active(n.Members))
 	return &n
 }
 
-func activeNames(members []Member) []string {
-	var names []string
-	for _, m := range members {
-		if m.active() {
-			names = append(names, m.Name)
-		}
-	}
-	return names
+func active(members []Member) []Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Leaving || m.Away })
 }

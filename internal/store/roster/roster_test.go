@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,8 +38,8 @@ func TestPlacementIsEvenAndMovesLittle(t *testing.T) {
 		for range 12 {
 			next := change(t, r)
 			load, moved := map[string]int{}, 0
-			for _, name := range activeNames(next.Members) {
-				load[name] = 0
+			for _, m := range active(next.Members) {
+				load[m.Name] = 0
 			}
 			nodes := len(load)
 			for g, holders := range next.Placement {
@@ -141,4 +142,49 @@ func TestSteeringIsSafeAndArrives(t *testing.T) {
 			t.Fatalf("rests on %v under %d, want %v", nodes, NodeOf(leader), want)
 		}
 	})
+}
+
+func TestPlacementSpreadsOverZones(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := founded(rapid.IntRange(1, 40).Draw(t, "groups"))
+		for range 16 {
+			r = change(t, r)
+			m := rapid.SampledFrom(r.Members).Draw(t, "member")
+			m.Zone = rapid.SampledFrom([]string{"a", "b", "c", "d"}).Draw(t, "zone")
+			r, _ = r.With(m)
+			zoneOf, load, zones := map[string]string{}, map[string]int{}, map[string][]string{}
+			for _, m := range active(r.Members) {
+				zone := cmp.Or(m.Zone, m.Name)
+				zoneOf[m.Name], zones[zone] = zone, append(zones[zone], m.Name)
+			}
+			for g, holders := range r.Placement {
+				names, used := map[string]bool{}, map[string]bool{}
+				for _, name := range holders {
+					names[name], used[zoneOf[name]] = true, true
+					load[name]++
+				}
+				if len(names) != Copies || used[""] || len(used) != min(Copies, len(zones)) {
+					t.Fatalf("group %d is on %v of %v", g, holders, zones)
+				}
+			}
+			byLoad := func(a, b string) int { return load[a] - load[b] }
+			for zone, names := range zones {
+				if load[slices.MaxFunc(names, byLoad)]-load[slices.MinFunc(names, byLoad)] > 1 {
+					t.Fatalf("zone %s has %v, with loads %v", zone, names, load)
+				}
+			}
+		}
+	})
+}
+
+// Founders of different versions must agree.
+func TestFirstPlacementIsThatOfTheFirstRelease(t *testing.T) {
+	var founders []Member
+	for i := range 5 {
+		founders = append(founders, Member{Name: fmt.Sprint(i), ID: NodeID(i + 1)})
+	}
+	const want = "[[0 1 2] [3 4 0] [1 2 3] [4 0 1] [2 3 4] [0 1 2] [3 4 0] [1 2 3]]"
+	if got := fmt.Sprint(Found(1, founders, 8).Placement); got != want {
+		t.Errorf("got %s", got)
+	}
 }

@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/config"
+	"github.com/stet-run/stet/internal/local"
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/rescue"
+	"github.com/stet-run/stet/internal/store"
+)
+
+const mayBeLost = `Every write that only the lost disks had is gone. There is none if the survivor
+was 'ready' until the end. Otherwise, for what happened while it was away:
+
+  - Checkpoints are lost, though they were acknowledged, and later ones that
+    build on them are damaged. 'stet fsck' finds those.
+  - A run, fork, rollback, suspend or rm is undone.
+
+A running actor whose head agrees with it carries on. Any other whose head is in
+doubt is fenced, and goes on from its newest surviving generation, with its epoch
+and generation a million higher.`
+
+func (a *app) recoverStore() *cobra.Command {
+	var accept bool
+	cmd := &cobra.Command{
+		Use: "recover", Short: "Rebuild a store that has lost two of an object's three disks", Args: arguments(0, 0),
+		Long: `Rebuild the parts of the store that have lost two of their three disks, from the
+third. First start each lost node at its old address, on an empty directory.
+It needs STET_DIR, and is safe to repeat.
+
+` + mayBeLost,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx := cmd.Context()
+			s3, admin, err := reachStore(clusterDir())
+			if err != nil {
+				return err
+			}
+			defer admin.Close()
+			addr, damage, err := assess(ctx, admin, s3.Endpoints)
+			if err != nil {
+				return err
+			}
+			if len(damage.Survivors) == 0 {
+				return a.say(recovery{Actors: []rescue.Outcome{}, Dropped: []string{}}, "every group of the store has a quorum: there is nothing to recover")
+			}
+			running, err := runningActors(ctx)
+			if err != nil {
+				a.Warn("the controllers do not say which actors run, so all that are in doubt will be fenced: %v", err)
+			}
+			if !accept {
+				survivors := slices.Compact(slices.Sorted(maps.Values(damage.Survivors)))
+				a.Done()
+				fmt.Fprintf(a.stderr, "%d of the store's %d groups are left with one copy, on %s.\n\n%s\n\n",
+					len(damage.Survivors), damage.Groups, printable(strings.Join(survivors, ", ")), mayBeLost)
+				return errors.New("nothing was changed: if the lost disks cannot come back, run it again with --accept-loss")
+			}
+			return a.rebuildStore(ctx, admin, addr, s3, running)
+		},
+	}
+	cmd.Flags().BoolVar(&accept, "accept-loss", false, "do it; without this, only say what is at stake")
+	return cmd
+}
+
+// A recovery is what was done to the store.
+type recovery struct {
+	Groups  int              `json:"groups"`
+	Actors  []rescue.Outcome `json:"actors"`
+	Dropped []string         `json:"dropped"`
+}
+
+func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string, s3 blob.Config, running map[string]rescue.Instance) error {
+	bucket, err := blob.NewS3(s3)
+	if err != nil {
+		return err
+	}
+	a.Step("rebuilding from the survivors")
+	damage, err := admin.Rebuild(ctx, addr)
+	r := recovery{Groups: len(damage.Survivors), Dropped: append([]string{}, damage.Dropped...)}
+	for _, key := range r.Dropped {
+		a.Warn("deleted %s, whose bytes are lost", key)
+	}
+	if err == nil {
+		a.Step("sealing leases and fencing heads")
+		r.Actors, err = rescue.Fence(ctx, bucket, func(key string) bool { return damage.Covers(s3.Bucket, key) }, running)
+	}
+	if err == nil {
+		err = admin.Reopen(ctx, addr, damage)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the damaged groups stay closed until this command is run to its end", err)
+	}
+	return a.report(r, func(w io.Writer) {
+		row(w, "NAME", "SURVIVING GENERATION", "RESULT")
+		for _, o := range r.Actors {
+			row(w, o.Name, o.Generation, map[bool]string{true: "fenced", false: "carries on"}[o.Fenced])
+		}
+		fmt.Fprintf(w, "\nRebuilt %d groups. Now run 'stet fsck', and roll back any actor that it finds damaged.\n", r.Groups)
+	})
+}
+
+// reachStore returns the ways to a cluster's own store, both with an admin's certificate.
+func reachStore(dir string) (s3 blob.Config, _ *store.Admin, err error) {
+	cluster, err := config.OpenCluster(dir)
+	if err != nil {
+		return s3, nil, err
+	}
+	if len(cluster.Shared.StorePeers) == 0 {
+		return s3, nil, errors.New("this cluster has no store nodes of its own")
+	}
+	bundle, err := cluster.Issue(pki.Admin, "recovery")
+	if err != nil {
+		return s3, nil, err
+	}
+	id, err := pki.Parse([]byte(bundle.Identity))
+	if err != nil {
+		return s3, nil, err
+	}
+	s3, conf := cluster.Shared.S3(), id.ClientTLS(pki.Store)
+	if e, isLocal := local.Find(dir); isLocal {
+		s3.Endpoints = e.S3
+	}
+	s3.Certificates = conf.Certificates
+	return s3, store.NewAdmin(conf), nil
+}
+
+// assess asks the endpoints in turn, and returns the address of the one that told the damage.
+func assess(ctx context.Context, admin *store.Admin, endpoints []string) (addr string, d store.Damage, err error) {
+	failures := []error{errors.New("the store cannot be assessed")}
+	for _, url := range endpoints {
+		addr = strings.TrimPrefix(url, "https://")
+		if d, err = admin.Assess(ctx, addr); err == nil {
+			return addr, d, nil
+		}
+		failures = append(failures, err)
+	}
+	return "", d, errors.Join(failures...)
+}
+
+func runningActors(ctx context.Context) (map[string]rescue.Instance, error) {
+	c, err := connect()
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	running := map[string]rescue.Instance{}
+	for m, err := range c.List(ctx) {
+		if err != nil {
+			return running, err
+		}
+		if m.State == "running" && m.Usage != nil { // Usage comes from the instance itself.
+			running[m.Id] = rescue.Instance{Node: m.Node, Epoch: m.Epoch, Generation: m.Generation}
+		}
+	}
+	return running, nil
+}

@@ -1,0 +1,24 @@
+package snapshot
+
+import "context"
+
+// Skipped is how far [Repo.Skip] moves an actor's epoch and generation.
+const Skipped = 1_000_000
+
+// Skip is for a head whose newest writes the store may have lost. It fences every instance, and
+// moves the numbers past any that those writes can have used. The newest generation that is left
+// becomes the newest again under its new number. The owner stays, so that a takeover waits for its lease.
+func (r *Repo) Skip(ctx context.Context, id string) (Head, error) {
+	return r.update(ctx, id, func(h *Head, _ bool) error {
+		if h.State == Removed {
+			return errDone
+		}
+		h.Epoch += Skipped
+		if latest := h.Latest(); h.Generation > 0 {
+			h.Generation += Skipped - 1
+			latest.Name = ""
+			h.push(latest)
+		}
+		return nil
+	})
+}

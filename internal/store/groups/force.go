@@ -1,0 +1,100 @@
+package groups
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// serialGap is more replicas than a lost majority can have added behind its survivor's back.
+const serialGap = 1 << 10
+
+// Force makes the local replica its group's only one, commits all of its log, and closes the
+// group to clients until a [catalog.Reopen]. Whatever the others committed without it is lost.
+// The caller must know that they can never again form a quorum.
+func (h *Host) Force(ctx context.Context, group int) error {
+	r := h.replicas[group].Load()
+	if r == nil || h.Report(group).Index == 0 {
+		return fmt.Errorf("this node has no copy of group %d", group)
+	}
+	h.cfg.Log.Warn("rebuilding a group from this replica alone", "group", group)
+	r.mu.Lock()
+	r.stop()
+	r.mu.Unlock()
+	done := make(chan struct{})
+	h.writes.push(write{replica: r, forced: done})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// force rewrites the log of a stopped replica, and starts it again.
+func (h *Host) force(r *replica) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.replicas[r.group].Load() != r {
+		return nil // An earlier call has done it.
+	}
+	r.applyMu.Lock()
+	defer r.applyMu.Unlock()
+	saved, _, err := loadReplica(h.cfg.DB, r.group)
+	if err != nil {
+		return err
+	}
+	entries, err := saved.coup()
+	if err != nil {
+		return err
+	}
+	batch := h.cfg.DB.NewBatch()
+	defer batch.Close()
+	last := entries[len(entries)-1]
+	w := write{replica: r, message: &raftpb.Message{Term: last.Term, Commit: last.Index, Entries: entries}}
+	if err := w.stage(batch); err != nil {
+		return err
+	}
+	if err := h.cfg.Stamp.Commit(batch); err != nil {
+		return err
+	}
+	return h.load(r.group)
+}
+
+// coup returns the entries, of a new term, that close the group and unseat all other replicas.
+func (s savedReplica) coup() (entries []*raftpb.Entry, err error) {
+	seats := s.position.Seats
+	for _, e := range s.entries {
+		if e.GetIndex() > s.position.Index && e.GetType() == raftpb.EntryConfChange {
+			change := &raftpb.ConfChange{}
+			err = errors.Join(err, proto.Unmarshal(e.GetData(), change))
+			seats = seats.after(change, e.GetIndex())
+		}
+	}
+	add := func(kind raftpb.EntryType, data []byte) {
+		index := s.header.LastIndex + 1 + uint64(len(entries))
+		entries = append(entries, &raftpb.Entry{Type: &kind, Term: new(s.header.Term + 1), Index: &index, Data: data})
+	}
+	change := func(kind raftpb.ConfChangeType, id uint64) {
+		data, failed := proto.Marshal(&raftpb.ConfChange{Type: &kind, NodeId: &id})
+		err = errors.Join(err, failed)
+		add(raftpb.EntryConfChange, data)
+	}
+	me := s.header.ID
+	add(raftpb.EntryNormal, record.Encode(catalog.Command{Op: catalog.Close}))
+	change(raftpb.ConfChangeAddNode, me)
+	// Removing a replica that never was only raises the serial.
+	for _, id := range append(seats.All(), roster.ReplicaID(roster.NodeOf(me), seats.Serial+serialGap)) {
+		if id != me {
+			change(raftpb.ConfChangeRemoveNode, id)
+		}
+	}
+	return entries, err
+}

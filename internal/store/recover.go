@@ -1,0 +1,295 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/roster"
+	"github.com/stet-run/stet/internal/timers"
+)
+
+// This file rebuilds the groups that have lost most of their disks. Any node leads the work for
+// an admin, who calls it at its S3 address. No bucket's name starts as these paths do.
+const (
+	recoveryPrefix = "/-/"
+	assessPath     = recoveryPrefix + "assess"
+	rebuildPath    = recoveryPrefix + "rebuild"
+	reopenPath     = recoveryPrefix + "reopen"
+
+	accountPath = "/recover/account"
+	forcePath   = "/recover/force"
+	lackingPath = "/recover/lacking"
+
+	// rosterGap is more versions of the roster than can have been lost.
+	rosterGap = 1 << 20
+)
+
+// Damage describes the groups that cannot go on without a recovery.
+type Damage struct {
+	// Groups is the number of all groups.
+	Groups int
+	// Survivors maps each such group to the node with its newest copy.
+	Survivors map[int]string
+	// Dropped lists, as BUCKET/KEY, the objects that a rebuild deleted because no node has their bytes.
+	Dropped []string
+}
+
+// Covers reports whether an object lies in a damaged group, and so may have gone back in time.
+func (d Damage) Covers(bucket, key string) bool {
+	return d.Survivors[catalog.GroupOf(catalog.ObjectKey(bucket, key), d.Groups)] != ""
+}
+
+// Assess asks the node at an S3 address for the damage, and changes nothing. It fails unless a node
+// answers at the peer address of every member: only its successor there shows that a disk is gone.
+func (a *Admin) Assess(ctx context.Context, addr string) (d Damage, err error) {
+	err = a.call(ctx, addr, assessPath, nil, &d)
+	return d, err
+}
+
+// Rebuild has each damaged group start again from its survivor, which loses the writes that
+// the survivor missed. Until [Admin.Reopen], those groups serve only S3 clients with an admin's
+// certificate. It is safe to repeat.
+func (a *Admin) Rebuild(ctx context.Context, addr string) (d Damage, err error) {
+	err = a.call(ctx, addr, rebuildPath, nil, &d)
+	return d, err
+}
+
+// Reopen lets the groups that were rebuilt serve all clients again.
+func (a *Admin) Reopen(ctx context.Context, addr string, d Damage) error {
+	return a.call(ctx, addr, reopenPath, slices.Collect(maps.Keys(d.Survivors)), nil)
+}
+
+// clientKey marks the context of a request that a closed group refuses.
+type clientKey struct{}
+
+func privileged(ctx context.Context) bool { return ctx.Value(clientKey{}) == nil }
+
+// withRecovery adds an admin's calls to the S3 service, and marks all others' requests.
+func (n *node) withRecovery(s3 http.Handler) http.Handler {
+	calls := newMux()
+	calls.Handle(assessPath, peer.Handle(n.serveAssess))
+	calls.Handle(rebuildPath, peer.Handle(n.serveRebuild))
+	calls.Handle(reopenPath, peer.Handle(n.serveReopen))
+	admins := rpc.Only(calls, pki.Admin)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch role, _ := pki.Peer(r.TLS); {
+		case r.URL.Path == assessPath || r.URL.Path == rebuildPath || r.URL.Path == reopenPath:
+			admins.ServeHTTP(w, r)
+		case role == pki.Admin:
+			s3.ServeHTTP(w, r)
+		default:
+			s3.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), clientKey{}, true)))
+		}
+	})
+}
+
+// An account is what one node holds.
+type account struct {
+	Member  roster.Member
+	Roster  *roster.Roster
+	Reports []groups.Report // by group
+}
+
+func (n *node) serveAccount(context.Context, struct{}) (account, error) {
+	a := account{Member: n.member(), Roster: n.roster.Load()}
+	for g := range a.Roster.Placement {
+		a.Reports = append(a.Reports, n.host.Report(g))
+	}
+	return a, nil
+}
+
+// A census is the accounts of the nodes at all members' addresses.
+type census []account
+
+func (n *node) takeCensus(ctx context.Context) (census, error) {
+	if !n.serving.Load() {
+		return nil, errStarting
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	r := n.roster.Load()
+	c := make(census, len(r.Members))
+	var calls errgroup.Group
+	for i, m := range r.Members {
+		calls.Go(func() error {
+			switch err := n.client.Call(ctx, m.Addr, accountPath, struct{}{}, &c[i]); {
+			case err != nil:
+				return fmt.Errorf("%s does not answer at %s: start it there with this version, on an empty directory if its disk is lost: %s", m.Name, m.Addr, err.Error())
+			case c[i].Roster.Store != r.Store || c[i].Member.Name != m.Name:
+				return fmt.Errorf("another node than %s is at %s", m.Name, m.Addr)
+			case c[i].Roster.Version > r.Version:
+				return errors.New("the store's members are changing: try again")
+			}
+			return nil
+		})
+	}
+	return c, calls.Wait()
+}
+
+// newest returns the account with the most of a group's log.
+func (c census) newest(group int) account {
+	return slices.MaxFunc(c, func(a, b account) int {
+		x, y := a.Reports[group], b.Reports[group]
+		return cmp.Or(cmp.Compare(x.Term, y.Term), cmp.Compare(x.Index, y.Index))
+	})
+}
+
+// present returns the accounts of those replicas whose disks still exist.
+func (c census) present(replicas []uint64) census {
+	return slices.DeleteFunc(slices.Clone(c), func(a account) bool {
+		return !slices.ContainsFunc(replicas, func(id uint64) bool { return roster.NodeOf(id) == a.Member.ID })
+	})
+}
+
+func (c census) stuck(group int) bool {
+	voters := c.newest(group).Reports[group].Seats.Voters
+	return 2*len(c.present(voters)) <= len(voters)
+}
+
+func (c census) damage() (Damage, error) {
+	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}}
+	for g := range d.Groups {
+		survivor := c.newest(g)
+		if r := survivor.Reports[g]; r.Index == 0 {
+			return d, fmt.Errorf("no node has a copy of group %d", g)
+		} else if r.Closed || c.stuck(g) {
+			d.Survivors[g] = survivor.Member.Name
+		}
+	}
+	return d, nil
+}
+
+func (n *node) serveAssess(ctx context.Context, _ struct{}) (Damage, error) {
+	c, err := n.takeCensus(ctx)
+	if err != nil {
+		return Damage{}, err
+	}
+	return c.damage()
+}
+
+func (n *node) serveRebuild(ctx context.Context, _ struct{}) (Damage, error) {
+	c, err := n.takeCensus(ctx)
+	if err != nil {
+		return Damage{}, err
+	}
+	d, err := c.damage()
+	if err != nil || len(d.Survivors) == 0 {
+		return d, err
+	}
+	for g := range d.Survivors {
+		if c.stuck(g) {
+			if err := n.client.Call(ctx, c.newest(g).Member.Addr, forcePath, g, nil); err != nil {
+				return d, fmt.Errorf("rebuild group %d: %w", g, err)
+			}
+		}
+	}
+	if err := persist(ctx, func() error { return n.amend(ctx, n.outrankLostRosters) }); err != nil {
+		return d, err
+	}
+	for g := range d.Survivors {
+		if err := persist(ctx, func() error { return n.dropLost(ctx, g, &d) }); err != nil {
+			return d, fmt.Errorf("group %d: %w", g, err)
+		}
+	}
+	slices.Sort(d.Dropped)
+	return d, nil
+}
+
+// persist repeats a step for as long as a sound store may need to get there.
+func persist(ctx context.Context, step func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	for {
+		if err := step(); err == nil || timers.Sleep(ctx, 200*time.Millisecond) != nil {
+			return err
+		}
+	}
+}
+
+// outrankLostRosters returns the newest roster known, under a version that no lost disk has seen.
+// So such a disk that comes back learns that it was replaced.
+func (n *node) outrankLostRosters(*roster.Roster) (*roster.Roster, error) {
+	r := *n.roster.Load()
+	r.Version += rosterGap
+	return &r, nil
+}
+
+// dropLost deletes the objects of a group that need a blob which none of its replicas has.
+// It fails until the group has all its replicas again, since a new one may have kept the blobs of an old one.
+func (n *node) dropLost(ctx context.Context, group int, d *Damage) error {
+	c, err := n.takeCensus(ctx)
+	if err != nil {
+		return err
+	}
+	holders := c.present(c.newest(group).Reports[group].Seats.All())
+	if len(holders) < roster.Copies {
+		return errors.New("it has too few replicas")
+	}
+	var lost map[string]string
+	for i, holder := range holders {
+		var lacking map[string]string
+		if err := n.client.Call(ctx, holder.Member.Addr, lackingPath, group, &lacking); err != nil {
+			return err
+		}
+		if i == 0 {
+			lost = lacking
+		}
+		maps.DeleteFunc(lost, func(blob, _ string) bool { return lacking[blob] == "" })
+	}
+	for _, key := range slices.Compact(slices.Sorted(maps.Values(lost))) {
+		n.cfg.Log.Error("deleting an object whose bytes are lost", "key", key[1:])
+		if err := n.Commit(ctx, group, catalog.Command{Op: catalog.Delete, Key: key}); err != nil {
+			return err
+		}
+		d.Dropped = append(d.Dropped, key[1:])
+	}
+	return nil
+}
+
+func (n *node) serveForce(ctx context.Context, group int) (struct{}, error) {
+	return struct{}{}, n.host.Force(ctx, group)
+}
+
+// serveLacking maps each blob of a group that this node has no good copy of to its object's key.
+func (n *node) serveLacking(ctx context.Context, group int) (map[string]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	lacking := map[string]string{}
+	return lacking, n.host.Read(ctx, group, func(v catalog.View) error {
+		return v.Objects(func(key string, o catalog.Object) {
+			for _, e := range o.Extents {
+				if n.keeper.Lacks(group, e) {
+					lacking[e.Blob.String()] = key
+				}
+			}
+		})
+	})
+}
+
+func (n *node) serveReopen(ctx context.Context, closed []int) (struct{}, error) {
+	if !n.serving.Load() {
+		return struct{}{}, errStarting
+	}
+	for _, g := range closed {
+		if g < 0 || g >= n.groups() {
+			return struct{}{}, fmt.Errorf("there is no group %d", g)
+		}
+		if err := n.Commit(ctx, g, catalog.Command{Op: catalog.Reopen}); err != nil {
+			return struct{}{}, err
+		}
+	}
+	return struct{}{}, nil
+}

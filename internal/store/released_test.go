@@ -1,0 +1,58 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/internal/blob"
+)
+
+// The archive holds three disks that commit ddd961b wrote, and must never be written again.
+// Node 2 had been wiped and rebuilt, and node 1 was down for the last seven writes.
+func TestReleasedDisksOpenWhole(t *testing.T) {
+	t.Parallel()
+	const subnet = "127.77.77."
+	root := t.TempDir()
+	if out, err := exec.Command("tar", "-C", root, "-xzf", "testdata/first-release.tar.gz").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	c := newCluster(t, 3, onDisk)
+	var log syncBuffer
+	for i, n := range c.nodes {
+		dial := n.env.dial
+		n.env.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			return dial(ctx, network, strings.Replace(addr, subnet, c.subnet, 1))
+		}
+		n.cfg.Dir, n.cfg.Log = filepath.Join(root, n.cfg.Name), log.logger()
+		n.cfg.PeerAdvertise = fmt.Sprint(subnet, i+1, ":9901")
+		c.start(i)
+	}
+	c.waitReady()
+	if strings.Contains(log.String(), "aside") {
+		t.Errorf("a disk was not trusted:\n%s", log.String())
+	}
+	objects := map[string][]byte{"head": []byte("released")}
+	for j := range 24 {
+		objects[fmt.Sprint("key", j)] = bytes.Repeat(fmt.Append(nil, "value ", j, ";"), []int{10, 3000, 20000}[j%3])
+	}
+	for i, n := range c.nodes {
+		c.expect(i, objects)
+		if damaged := must(c.admin.Scrub(t.Context(), n.cfg.PeerListen)); damaged != 0 {
+			t.Errorf("node %d has %d damaged blobs", i, damaged)
+		}
+	}
+	s := c.nodes[1].s3
+	if _, _, err := s.Get(t.Context(), "deleted"); !errors.Is(err, blob.ErrNotFound) {
+		t.Errorf("a deleted object: %v", err)
+	}
+	if _, err := s.Put(t.Context(), "head", nil, blob.Condition{ETag: `"23690fd759f17135ec9879b56ff2600c"`}); err != nil {
+		t.Errorf("a swap from the tag that the release gave: %v", err)
+	}
+}
