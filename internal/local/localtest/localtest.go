@@ -7,6 +7,7 @@ package localtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -73,6 +74,14 @@ func NewOf(t testing.TB, binary string) *Cluster {
 		}
 	})
 	return c
+}
+
+// With returns the same cluster as another stet binary sees it. A node runs the binary that
+// started it. The path "" keeps the present one.
+func (c *Cluster) With(binary string) *Cluster {
+	other := *c
+	other.binary = cmp.Or(binary, c.binary)
+	return &other
 }
 
 // Up runs 'stet up' with the given flags.
