@@ -101,6 +101,9 @@ type Instance struct {
 // draining reports whether the node's actors should move away.
 func (n *node) draining() bool { return n.Cordoned || n.Leaving }
 
+// busy reports whether as many actors are on their way to the node as a drain would send.
+func (n *node) busy() bool { return n.incoming >= max(1, n.CPUs/coresPerArrival) }
+
 func (s *Scheduler) node(name string) *node {
 	n := s.nodes[name]
 	if n == nil {

@@ -3,14 +3,16 @@ package sched
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 )
 
 const (
-	// candidates is how many workers that fit are compared for one actor.
-	candidates = 16
+	// So many workers that fit are compared for one actor. Few scatter the actors of a dead worker, which then
+	// restore side by side. A move is in no hurry, and must find the few empty workers of an upgrade.
+	candidates, moveCandidates = 16, 256
 	// leastMemory is what an actor is taken to need until it reports more.
 	leastMemory = 64 << 20
 	// A new actor is refused unless some worker has one part in reserve of its memory left. So
@@ -89,6 +91,9 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 	if s.now < n.shunUntil || n.StoreAway || need.not != nil && s.now < n.doubtUntil {
 		cost += 1000
 	}
+	if need.not != nil && n.busy() {
+		cost += 0.2 // A drain would wait for it.
+	}
 	if need.hot {
 		cost += float64(n.hot + n.incomingHot)
 	}
@@ -108,16 +113,19 @@ func (s *Scheduler) place(need need) (*node, error) {
 		return nil, known.reason
 	}
 	var best *node
-	found := 0
-	for i := 0; i < len(s.nodeList) && found < candidates; i++ {
+	wanted, least := candidates, math.Inf(1)
+	if need.not != nil {
+		wanted = moveCandidates
+	}
+	for i := 0; i < len(s.nodeList) && wanted > 0; i++ {
 		j := i + s.rand.IntN(len(s.nodeList)-i)
 		s.nodeList[i], s.nodeList[j] = s.nodeList[j], s.nodeList[i]
 		if n := s.nodeList[i]; s.misfit(n, need) == "" {
 			if !n.Next {
-				found++
+				wanted--
 			}
-			if best == nil || s.cost(n, need) < s.cost(best, need) {
-				best = n
+			if cost := s.cost(n, need); cost < least {
+				best, least = n, cost
 			}
 		}
 	}

@@ -100,7 +100,7 @@ func (s *Scheduler) steer(a *actor) {
 		switch to, err := s.place(a.need()); {
 		case err != nil:
 			s.stall(a, err.Error())
-		case to.incoming >= max(1, to.CPUs/coresPerArrival):
+		case to.busy():
 			// Its other actors are looked at again at the node's next handover or renewal.
 			n.restUntil = s.now + drainRest
 			s.timers.Set(a, n.restUntil)

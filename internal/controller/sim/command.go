@@ -38,6 +38,14 @@ func (r *run) command(c sched.Command, reply func(sched.Result)) {
 		})
 	case in.epoch != c.Epoch || !in.live():
 		done(sched.Stale)
+	case c.To != lease.Owner{} && r.sim.WarmTime > 0:
+		r.sim.after(&r.process, r.sim.WarmTime, func() {
+			if r.instances[c.ID] == in && in.live() {
+				r.handOver(in, c.To, done)
+			} else {
+				done(sched.Stale)
+			}
+		})
 	default:
 		r.handOver(in, c.To, done)
 	}
@@ -62,7 +70,11 @@ func (r *run) start(c sched.Command, old *instance, done func(sched.Outcome)) {
 			done(o)
 			return
 		}
-		r.sim.after(&r.process, restoreTime, func() {
+		took := restoreTime
+		if c.From != c.To {
+			took += r.sim.FetchTime
+		}
+		r.sim.after(&r.process, took, func() {
 			if r.sim.rand.Float64() < r.sim.RestoreFailures {
 				r.release(c.ID, h.Epoch, self, func(sched.Outcome) { done(sched.Failed) })
 				return

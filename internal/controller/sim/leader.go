@@ -228,7 +228,7 @@ func (l *leader) command(c sched.Command) {
 	default:
 		w := s.byName[c.Address]
 		run := w.run
-		call(s, &l.process, &run.process, func() time.Duration { return max(w.ControllersCutUntil, w.DeafUntil) }, 6*time.Second,
+		call(s, &l.process, &run.process, func() time.Duration { return max(w.ControllersCutUntil, w.DeafUntil) }, 6*time.Second+s.WarmTime+s.FetchTime,
 			func(reply func(sched.Result)) { run.command(c, reply) },
 			func(r sched.Result, ok bool) {
 				if !ok {

@@ -26,6 +26,10 @@ type Sim struct {
 	Jitter time.Duration
 	// RestoreFailures is the share of starts that fail.
 	RestoreFailures float64
+	// WarmTime is how long a move takes before its actor stops, and FetchTime what a cold start adds to a warm one.
+	WarmTime, FetchTime time.Duration
+	// Hot, if not nil, says which actors are hot.
+	Hot func(id string) bool
 	// StoreDownUntil is the end of an outage of the store.
 	StoreDownUntil time.Duration
 

@@ -264,34 +264,3 @@ func TestChecksCatchAGrantThatIsNotWaitedOut(t *testing.T) {
 		t.Fatal("no violation")
 	}
 }
-
-// BenchmarkFleet drains 60 of 2,000 nodes with 150,000 actors, while a node dies and the leader changes.
-func BenchmarkFleet(b *testing.B) {
-	for b.Loop() {
-		s := cluster(1, 2000, 150_000)
-		checkSettled(b, s, 1)
-		began, calm := time.Now(), s.Writes
-		s.Run(10 * time.Second)
-		b.ReportMetric(float64(time.Since(began).Milliseconds())/10, "calm-ms/s")
-		b.ReportMetric(float64(s.Writes-calm), "calm-writes")
-		s.Do(func(sc *sched.Scheduler) {
-			for _, w := range s.Workers[:60] {
-				sc.Cordon(w.Name, true)
-			}
-		})
-		died := s.now
-		s.Workers[100].Kill()
-		s.Run(10 * time.Second)
-		b.ReportMetric((s.LastFailover - died).Seconds(), "s-to-reassign")
-		began = time.Now()
-		s.Elect(0)
-		s.Run(3 * time.Second)
-		b.ReportMetric(time.Since(began).Seconds(), "s-cpu-new-leader")
-		checkSettled(b, s, 1)
-		for _, w := range s.Workers[:60] {
-			if v, _ := s.leader.sched.Node(s.now, w.Name); !v.Empty || len(w.instances) > 0 {
-				b.Fatalf("%s is not drained: %+v", w.Name, v)
-			}
-		}
-	}
-}

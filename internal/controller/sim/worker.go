@@ -153,7 +153,7 @@ func (r *run) report() *sched.Report {
 	report := &sched.Report{Lease: r.lease, Version: r.version}
 	for _, id := range r.Actors() {
 		if in := r.instances[id]; in.lease == r.lease {
-			report.Instances = append(report.Instances, sched.Instance{ID: id, Epoch: in.epoch, Memory: ActorMemory})
+			report.Instances = append(report.Instances, sched.Instance{ID: id, Epoch: in.epoch, Memory: ActorMemory, Hot: new(r.sim.Hot != nil && r.sim.Hot(id))})
 		}
 	}
 	return report
