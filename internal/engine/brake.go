@@ -2,62 +2,120 @@ package engine
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// At level n the brake holds the tree for n times brakeHold, and lets it run for brakeRun>>n.
-const brakeHold, brakeRun = 8 * time.Millisecond, 8 * time.Millisecond
+// cycles says how long the brake holds the tree at each level, and how long it then lets it run.
+var cycles = [...]struct{ hold, run time.Duration }{
+	memory.Slowed:   {15 * time.Millisecond, 5 * time.Millisecond},
+	memory.Crawling: {25 * time.Millisecond, 500 * time.Microsecond},
+}
 
 // A brake slows a tree by stopping it again and again. Unlike a limit on its cgroup, that
-// ends with the worker.
+// ends with the worker. It is a [memory.Brake].
 type brake struct {
-	cutter *cutter
-	level  atomic.Int64
-	done   chan struct{}
-	result chan error
+	tree    *Tree
+	ctx     context.Context
+	done    chan struct{}
+	cycling sync.WaitGroup
+
+	mu      sync.Mutex // Guards the rest.
+	level   memory.Level
+	turn    chan struct{} // While a crawling tree runs, it is not nil. The next hold closes it.
+	longest time.Duration
+	err     error
 }
 
-// apply sets the level, and starts to brake.
-func (b *brake) apply(ctx context.Context, level int) {
-	if b.level.Store(int64(level)); b.done == nil {
-		b.done, b.result = make(chan struct{}), make(chan error, 1)
-		go func() { b.result <- b.run(ctx) }()
-	}
+func newBrake(ctx context.Context, t *Tree) *brake {
+	return &brake{tree: t, ctx: ctx, done: make(chan struct{})}
 }
 
-func (b *brake) run(ctx context.Context) error {
-	wait := func(d time.Duration) bool {
-		select {
-		case <-time.After(d):
-			return true
-		case <-b.done:
-			return false
-		}
+func (b *brake) Set(level memory.Level) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.level == memory.Free && level > memory.Free {
+		b.cycling.Go(b.cycle)
 	}
-	for c := b.cutter; ; {
-		level := b.level.Load()
-		// A stop that fails only lets the tree run on.
-		if p, err := c.stop(ctx, 0, tracee.Options{Limit: firstLimit}); err == nil {
-			wait(time.Duration(level)*brakeHold - time.Since(p.Began))
-			if err := p.end(false); err != nil {
-				return err
-			}
-			c.longest = max(c.longest, time.Since(p.Began))
-		}
-		if !wait(brakeRun >> level) {
-			return nil
-		}
+	b.level = max(b.level, level)
+}
+
+func (b *brake) AwaitTurn() {
+	b.mu.Lock()
+	turn := b.turn
+	b.mu.Unlock()
+	if turn != nil {
+		<-turn
 	}
 }
 
-// release returns once the tree runs freely.
-func (b *brake) release() error {
-	if b.done == nil {
-		return nil
+func (b *brake) Settle() error { return b.hold(func(time.Time) {}) }
+
+// hold stops the tree while during runs, which is told when the stop began.
+func (b *brake) hold(during func(began time.Time)) error {
+	p, err := b.tree.stop(b.ctx, 0, tracee.Options{Limit: firstLimit})
+	if err != nil {
+		return err
 	}
+	during(p.Began)
+	err = p.end(false)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.longest = max(b.longest, time.Since(p.Began)); err != nil {
+		b.err = err
+	}
+	return err
+}
+
+func (b *brake) cycle() {
+	defer b.giveTurn(true)
+	for {
+		b.mu.Lock()
+		level := b.level
+		b.mu.Unlock()
+		work := func(began time.Time) {
+			b.giveTurn(true)
+			b.wait(cycles[level].hold - time.Since(began))
+			b.giveTurn(level < memory.Crawling)
+		}
+		if b.hold(work) != nil {
+			work(time.Now()) // The tree runs on, and so must the copying.
+		}
+		if !b.wait(cycles[level].run) {
+			return
+		}
+	}
+}
+
+// giveTurn lets copying go on, or has it wait.
+func (b *brake) giveTurn(give bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if give && b.turn != nil {
+		close(b.turn)
+		b.turn = nil
+	} else if !give && b.turn == nil {
+		b.turn = make(chan struct{})
+	}
+}
+
+// wait sleeps, and reports whether the brake is still on.
+func (b *brake) wait(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-b.done:
+		return false
+	}
+}
+
+// release returns once the tree runs freely, with the longest of its stops and any
+// failure to end one.
+func (b *brake) release() (time.Duration, error) {
 	close(b.done)
-	return <-b.result
+	b.cycling.Wait()
+	return b.longest, b.err
 }

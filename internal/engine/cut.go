@@ -80,7 +80,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	ctx, cancel := t.bound(ctx)
 	defer cancel()
 	defer t.shared.Close()
-	t.memory.Method = o.Method
+	t.memory.Method, t.memory.Leaving = o.Method, o.Hold
 	c := &cutter{Tree: t, CutOptions: o}
 	for began := time.Now(); ; {
 		c.paused = 0
@@ -215,19 +215,23 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 }
 
 // prepare does all that can be done while the actor runs.
-func (c *cutter) prepare(ctx context.Context) error {
+func (c *cutter) prepare(ctx context.Context) (err error) {
+	b := newBrake(ctx, c.Tree)
+	defer func() {
+		longest, failure := b.release()
+		c.longest, err = max(c.longest, longest), errors.Join(err, failure)
+	}()
 	if c.Before != nil {
 		// It may be slow, so copy what there is first, and then what it left behind.
-		if err := errors.Join(c.copyAhead(ctx, nil), c.Before(ctx)); err != nil {
+		if err := errors.Join(c.copyAhead(ctx, b, false), c.Before(ctx)); err != nil {
 			return err
 		}
 	}
-	b := brake{cutter: c}
-	err := c.copyAhead(ctx, func(level int) { b.apply(ctx, level) })
-	return errors.Join(err, b.release())
+	b.Set(c.memory.Level()) // So that few processes start after those that are armed now.
+	return c.copyAhead(ctx, b, true)
 }
 
-func (c *cutter) copyAhead(ctx context.Context, brake memory.Brake) error {
+func (c *cutter) copyAhead(ctx context.Context, brake memory.Brake, last bool) error {
 	pids, _ := tracee.Walk(c.config.Sandbox.Pid())
 	pids = pids[1:]
 	if privateBytes(c.memory.Unarmed(pids)) > armAbove {
@@ -243,7 +247,7 @@ func (c *cutter) copyAhead(ctx context.Context, brake memory.Brake) error {
 	if err := c.shared.Ahead(ctx, pids); err != nil {
 		return err
 	}
-	return c.memory.Ahead(ctx, brake)
+	return c.memory.Ahead(ctx, brake, last)
 }
 
 func privateBytes(pids []int) (sum uint64) {

@@ -21,25 +21,18 @@ import (
 )
 
 const (
-	maxRounds = 12
-	// So many more are allowed while the pause would be long.
-	extraRounds = 8
-	// A round that takes this long and does not halve what is left is not worth repeating as it is.
-	longRound = 500 * time.Millisecond
-	// This much is little enough to leave for the pause.
-	settled = 1 << 20
 	// Protecting in slices, each just before it is copied, wastes fewer faults and copies.
 	sliceSize = 64 << 20
-	// The stage keeps up to a sixteenth of the actor's size in memory, and more near the pause.
-	stageShare = 16
+	// The stage keeps up to a thirty-second of the actor's size in memory, and more near the pause.
+	stageShare = 32
 	// A second Ahead for the same cut need not read smaps again.
 	listingLife = 2 * time.Second
 )
 
 // Ahead stages the pages that the running actor has written, round after round
-// until few are left or their number stops falling. The stop should follow at once.
-// As a last resort it uses brake, unless that is nil.
-func (t *Tracker) Ahead(ctx context.Context, brake Brake) error {
+// until few are left or their number stops falling. If it is the last before a pause,
+// which should then follow at once, it slows an actor for which that would be long.
+func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
 	_, _ = hostInspector() // the first call is too slow for a pause
 	t.dropExited()
 	spaces := slices.DeleteFunc(slices.Collect(maps.Values(t.spaces)), func(s *space) bool { return s.uffd < 0 })
@@ -56,56 +49,53 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake) error {
 	share := max(stage.DefaultLimit, int64(size.Load()/stageShare))
 	t.stage.SetLimit(share)
 
-	var best, stalls uint64
-	var level int
-	for round := range maxRounds + extraRounds {
-		began := time.Now()
-		var staged, left, unforkable atomic.Uint64
-		areas := make([][]area, len(spaces))
-		err := each(len(spaces), func(i int) error {
-			areas[i] = spaces[i].registerNew()
-			n, err := t.round(ctx, spaces[i], areas[i])
-			staged.Add(n)
-			return err
-		})
+	var pace pacer
+	if last && t.Method == Auto {
+		pace = pacer{level: t.Level(), highest: Crawling}
+	}
+	for again := true; again; {
+		if brake.Set(pace.level); pace.level == Crawling {
+			held, _ := t.stage.Usage()
+			room, _ := t.stage.Room()
+			t.stage.SetLimit(held + room/2) // the rest is for the node's other actors
+		}
+		done, err := t.roundOfAll(ctx, spaces, brake)
 		if err != nil {
 			return fmt.Errorf("copy memory ahead: %w", err)
 		}
-		if round == 0 {
-			best = staged.Load()
-			t.stage.Reserve(min(int64(staged.Load())/4+settled, share/4))
+		if pace.rounds == 0 {
+			t.stage.Reserve(min(int64(done.staged)/4+settled, share/4))
 		}
-		_ = each(len(spaces), func(i int) error {
-			pages := spaces[i].unprotected(areas[i])
-			left.Add(pages.Len())
-			unforkable.Add(spaces[i].beyondTwin(pages).Len())
-			return nil
-		})
-		stalled := left.Load() > best-best/4
-		if stalled {
-			stalls++
+		if done.left >= settled && done.left < uint64(share) {
+			t.stage.Reserve(int64(done.left)) // in case the next round gains nothing
+			t.stage.SetLimit(2 * share)       // the last rounds are quicker without the disk
 		}
-		if left.Load() >= settled && left.Load() < uint64(2*share) {
-			t.stage.Reserve(min(int64(left.Load()), share)) // in case the next round gains nothing
-		}
-		// One stall may be a hiccup of the host's, and is worth another round if that is short.
-		done := left.Load() < settled || stalls > 1 || stalls > 0 && left.Load() > uint64(2*share) || round+1 >= maxRounds
-		long := t.copyTime(unforkable.Load()) > shortCopy
-		futile := long && time.Since(began) > longRound && left.Load() > staged.Load()/2
-		if t.Method == Twin || done && !long || brake == nil && (done || futile) {
-			break
-		}
-		// One short stall may be a burst that passes.
-		if brake != nil && t.Method == Auto && (futile || long && stalled && stalls > 1) {
-			level, best = min(level+1, hardestBrake), left.Load()
-			brake(level)
-		}
-		best = min(best, left.Load())
-		if left.Load() < uint64(share/2) {
-			t.stage.SetLimit(share + share/2) // the last rounds are quicker without the disk
-		}
+		again, t.outrun = t.Method != Twin && pace.next(done), done.long
 	}
 	return nil
+}
+
+// roundOfAll runs one round in each of the spaces, and looks at what they have written meanwhile.
+func (t *Tracker) roundOfAll(ctx context.Context, spaces []*space, brake Brake) (tally, error) {
+	began := time.Now()
+	var staged, left, unforkable atomic.Uint64
+	areas := make([][]area, len(spaces))
+	err := each(len(spaces), func(i int) error {
+		areas[i] = spaces[i].registerNew()
+		n, err := t.round(ctx, spaces[i], areas[i], brake)
+		staged.Add(n)
+		return err
+	})
+	if err != nil {
+		return tally{}, err
+	}
+	_ = each(len(spaces), func(i int) error {
+		pages := spaces[i].unprotected(areas[i])
+		left.Add(pages.Len())
+		unforkable.Add(spaces[i].beyondTwin(pages).Len())
+		return nil
+	})
+	return tally{staged.Load(), left.Load(), time.Since(began), t.copyTime(unforkable.Load()) > shortCopy}, nil
 }
 
 // An area is a run of tracked mappings, either all anonymous or all of files.
@@ -115,8 +105,8 @@ type area struct {
 }
 
 // round protects and stages the written pages of one space, and returns how many bytes it staged.
-func (t *Tracker) round(ctx context.Context, s *space, areas []area) (staged uint64, err error) {
-	if t.Method != Twin && len(s.owed) > 0 && !usesDirectIO(s.dir) {
+func (t *Tracker) round(ctx context.Context, s *space, areas []area, brake Brake) (staged uint64, err error) {
+	if t.Method != Twin {
 		// Owed ranges may be whole reservations. Unprotected, their data turns up below.
 		s.owed = slices.DeleteFunc(s.owed, func(r page.Range) bool { return s.uffd.unprotect(r) == nil })
 	}
@@ -126,9 +116,9 @@ func (t *Tracker) round(ctx context.Context, s *space, areas []area) (staged uin
 			break
 		}
 		unread := pages
-		if t.Method != Twin && !usesDirectIO(s.dir) {
+		if t.Method != Twin && (!usesDirectIO(s.dir) || pages.Len() >= settled && brake.Settle() == nil) {
 			s.saved = s.saved.Union(pages)
-			if unread, err = copyPages(ctx, t.stage, s.name, s.mem, pages); err != nil {
+			if unread, err = copyPages(ctx, t.stage, s.name, s.mem, pages, brake.AwaitTurn); err != nil {
 				unread = pages
 			}
 			staged += pages.Len()
@@ -228,7 +218,7 @@ func withGaps(vmas []vma, keep func(*vma) bool) page.Ranges {
 
 // usesDirectIO reports whether a process has a descriptor with O_DIRECT. A device
 // may still be filling a page that was protected a moment ago, and its write
-// leaves no trace. Such pages are copied only at a cut, when no read is in flight.
+// leaves no trace. Such pages are copied only after a stop, which no read outlasts.
 func usesDirectIO(dir string) bool {
 	infos, err := os.Open(dir + "/fdinfo")
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -24,6 +25,7 @@ type Pending struct {
 	shared  *shmem.Set
 	files   sync.Map // backing to fileref.ID
 	parts   []*part
+	inPause atomic.Uint64 // the bytes that the pause has set out to copy
 }
 
 // A part is the cut of one address space.
@@ -136,7 +138,7 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 			now = now.Intersect(pt.twin.lacking)
 		}
 	}
-	if err := c.tracker.checkCopy(now.Len()); err != nil {
+	if err := c.tracker.checkCopy(c.inPause.Add(now.Len())); err != nil {
 		return err
 	}
 	if err := c.copy(context.Background(), pt, pt.mem, now); err != nil {
@@ -244,7 +246,7 @@ func (pt *part) findDirty(all, inFiles *survey) {
 
 // copy stages pages of a part from the mem file of its process or its twin.
 func (c *Pending) copy(ctx context.Context, pt *part, mem int, pages page.Ranges) error {
-	unread, err := copyPages(ctx, c.tracker.stage, pt.name, mem, pages)
+	unread, err := copyPages(ctx, c.tracker.stage, pt.name, mem, pages, func() {})
 	if err != nil || len(unread) == 0 {
 		return err
 	}
@@ -300,7 +302,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		return nil, nil, err
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
-	t.givenUp = 0
+	t.givenUp, t.outrun = 0, false
 	var names []string
 	for _, pt := range c.parts {
 		// The kernel may empty droppable memory at any time, and a copy of a

@@ -27,11 +27,11 @@ var (
 func copiers() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // copyPages stages pages from the mem file of a process, and returns those that
-// could not be read.
+// could not be read. It calls turn before each batch.
 //
 // process_vm_readv would be faster, but it pins pages, and pinning gives the
 // process its own copy of a page that it shares with a fork.
-func copyPages(ctx context.Context, st *stage.Stage, name string, mem int, pages page.Ranges) (page.Ranges, error) {
+func copyPages(ctx context.Context, st *stage.Stage, name string, mem int, pages page.Ranges, turn func()) (page.Ranges, error) {
 	var mu sync.Mutex
 	var unread []page.Range
 	g, failed := errgroup.WithContext(ctx)
@@ -41,6 +41,7 @@ func copyPages(ctx context.Context, st *stage.Stage, name string, mem int, pages
 			break
 		}
 		g.Go(func() error {
+			turn()
 			buf := buffers.Get().(*[]byte)
 			defer buffers.Put(buf)
 			read, err := readBatch(mem, batch, *buf)

@@ -10,18 +10,93 @@ import (
 
 // Where no twin can hold a cut, the pause must copy whatever is left. These rules keep that short.
 const (
-	// shortCopy is how long a copy Ahead aims to leave for the pause.
-	shortCopy = 25 * time.Millisecond
-	// longCopy is the longest copy that a pause begins. Each pause that is given up adds as much again.
-	longCopy = 50 * time.Millisecond
+	// shortCopy is how long a copy Ahead aims to leave for the pause, and shortFork how long a fork.
+	shortCopy, shortFork = 25 * time.Millisecond, 50 * time.Millisecond
+	// longCopy is the longest copy that a pause begins, and longestCopy the same once one has been given up.
+	longCopy, longestCopy = 50 * time.Millisecond, 75 * time.Millisecond
 	// twinlessLife is how long Ahead expects that a process which could have no twin still can't.
 	twinlessLife = time.Minute
-	// hardestBrake is the highest level that Ahead passes to a Brake.
-	hardestBrake = 4
+
+	// After freeRounds, each round that leaves a long pause raises the level.
+	freeRounds, maxRounds = 12, 20
+	// A round that takes this long and gains nothing is not worth repeating as it is.
+	longRound = 500 * time.Millisecond
+	// This much is little enough to leave for the pause.
+	settled = 1 << 20
+	// Up to this much is copied again after a stall, which may have been a hiccup of the host's.
+	worthRetrying = 128 << 20
 )
 
-// A Brake slows the running actor, and more so at each level from 1. It holds until Ahead returns.
-type Brake func(level int)
+// A Level says how much a [Brake] slows the actor.
+type Level int
+
+// The levels.
+const (
+	Free   Level = iota
+	Slowed       // The actor runs for a quarter of the time, and pages spill as ever.
+	// Crawling has the actor run for a moment between stops, and pages stay in the node's
+	// memory. Writing and copying then both go by processors, and copying gets most of the time.
+	Crawling
+)
+
+// A Brake holds back the running actor. Goroutines may share it.
+type Brake interface {
+	// Set slows the actor until Ahead has returned.
+	Set(Level)
+	// AwaitTurn returns when copying will not delay the next stop of a crawling actor.
+	AwaitTurn()
+	// Settle returns once each thread has left the system call that it was in, or fails.
+	Settle() error
+}
+
+// A tally is the outcome of one round of copying ahead.
+type tally struct {
+	staged, left uint64
+	took         time.Duration
+	long         bool // A pause would be long now.
+}
+
+// A pacer decides how many rounds there are, and at which level. It does no I/O.
+type pacer struct {
+	level, highest Level
+	rounds, stalls int
+	best           uint64
+}
+
+// next takes the outcome of a round, and reports whether there should be another.
+func (p *pacer) next(t tally) bool {
+	if p.rounds++; p.rounds == 1 {
+		p.best = t.staged
+	}
+	stalled := t.left > p.best-p.best/4
+	if p.best = min(p.best, t.left); stalled {
+		p.stalls++
+	}
+	if !t.long {
+		gaining := p.stalls == 0 || p.stalls == 1 && t.left <= worthRetrying
+		return gaining && t.left >= settled && p.level == Free && p.rounds < freeRounds
+	}
+	// One short stall may be a burst that passes.
+	if stalled && (p.stalls > 1 || t.took > longRound || p.level == Slowed) || p.rounds >= freeRounds && p.level < p.highest {
+		if p.level == p.highest {
+			return false
+		}
+		p.level, p.stalls, p.best = p.level+1, 0, t.left
+	}
+	return p.rounds < maxRounds
+}
+
+// Level returns how much the actor must be slowed from the start of the last Ahead
+// before a pause, given how the earlier ones and the pauses since the last cut have ended.
+func (t *Tracker) Level() Level {
+	if t.Method != Auto {
+		return Free
+	}
+	if t.outrun && t.givenUp == 0 {
+		return Slowed
+	}
+	return min(Level(t.givenUp), Crawling)
+}
 
 // copyTime estimates how long a pause would take to copy so many bytes.
 func (t *Tracker) copyTime(bytes uint64) time.Duration {
@@ -30,15 +105,17 @@ func (t *Tracker) copyTime(bytes uint64) time.Duration {
 	return perGiB(copyPerGiB, n)/time.Duration(copiers()) + perGiB(faultPerGiB, n-ready) + perGiB(spillPerGiB, n-room)
 }
 
+func forkTime(size uint64) time.Duration { return forkFixed + perGiB(forkPerGiB, int64(size)) }
+
 func perGiB(cost time.Duration, n int64) time.Duration {
 	return cost * time.Duration(max(n, 0)>>20) >> 10
 }
 
-// beyondTwin returns those of the pages that a twin would probably lack.
+// beyondTwin returns those of the pages that a twin would probably lack, or take too long to get.
 func (s *space) beyondTwin(pages page.Ranges) page.Ranges {
 	const uninherited = DontFork | WipeOnFork
 	switch {
-	case time.Since(s.twinless) < twinlessLife:
+	case time.Since(s.twinless) < twinlessLife, forkTime(resident(s.listing)) > shortFork:
 		return pages
 	case flagged(s.listing, uninherited).Len() < forkWorth:
 		return nil
@@ -49,11 +126,15 @@ func (s *space) beyondTwin(pages page.Ranges) page.Ranges {
 
 // checkCopy gives up a pause that would have to copy too much. Ahead then tries harder.
 func (t *Tracker) checkCopy(bytes uint64) error {
-	if t.Method != Auto || t.copyTime(bytes) <= longCopy*time.Duration(1+t.givenUp) {
+	limit := longCopy
+	if t.givenUp > 0 {
+		limit = longestCopy
+	}
+	if t.Method != Auto || t.Leaving && t.Level() == Crawling || t.copyTime(bytes) <= limit {
 		return nil
 	}
 	return fmt.Errorf("%d MiB were written too recently to be copied ahead: %w", bytes>>20, ErrTooMuch)
 }
 
-// ErrTooMuch is why a pause was given up. Each one lets the next copy more, so cuts that follow one another end in success.
+// ErrTooMuch is why a pause was given up. The next cut slows the actor sooner and more.
 var ErrTooMuch = fmt.Errorf("the pause would be long: %w", tracee.ErrBusy)

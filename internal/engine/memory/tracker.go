@@ -48,10 +48,13 @@ const (
 type Tracker struct {
 	// Method may be changed between cuts.
 	Method Method
+	// Leaving says that the actor stays stopped after the cut, which then matters more than its length.
+	Leaving bool
 
 	stage   *stage.Stage
 	cgroup  *cgroup.Group
 	spaces  map[int]*space // by the host pid of one of its processes
+	outrun  bool           // the last Ahead left a long pause
 	givenUp int            // pauses, since the last cut
 	estate  estate         // from Preload to Restore
 }

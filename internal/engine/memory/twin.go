@@ -52,7 +52,7 @@ func (c *Pending) wantsTwin(pt *part) bool {
 	}
 	gain := pt.dirty.Subtract(flagged(known, DontFork|WipeOnFork)).Len()
 	room, _ := c.tracker.stage.Room()
-	return c.tracker.copyTime(gain) > forkFixed+perGiB(forkPerGiB, int64(pt.data.Len())) || int64(gain) > max(room, forkWorth)
+	return c.tracker.copyTime(gain) > forkTime(pt.data.Len()) || int64(gain) > max(room, forkWorth)
 }
 
 // fork makes a twin of p, or returns nil.
