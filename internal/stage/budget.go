@@ -15,6 +15,8 @@ const (
 	blockPages = blockSize / page.Size
 	// idleLife is about how long a budget keeps memory that no stage uses.
 	idleLife = 10 * time.Second
+	// spillDepth is how many writes a node's stages queue at the disk, where actors' reads wait behind them.
+	spillDepth = 2
 )
 
 // A Budget bounds the memory of all stages of a node. Goroutines may share it.
@@ -23,6 +25,8 @@ const (
 // hands free pages back to its host, fresh memory can be thirty times slower to fill.
 type Budget struct {
 	total int64
+	// spilling holds a value for each write to disk that no pause waits for.
+	spilling chan struct{}
 
 	mu       sync.Mutex
 	used     int64
@@ -32,7 +36,9 @@ type Budget struct {
 }
 
 // NewBudget returns a budget of so many bytes. With zero, every page spills.
-func NewBudget(bytes int64) *Budget { return &Budget{total: bytes} }
+func NewBudget(bytes int64) *Budget {
+	return &Budget{total: bytes, spilling: make(chan struct{}, spillDepth)}
+}
 
 // Used returns the bytes that stages hold now.
 func (b *Budget) Used() int64 {

@@ -135,13 +135,24 @@ func (s *Stage) WritePages(name string, pages page.Ranges, p []byte) error {
 			for i+n < len(places) && places[i+n].slot == places[i].slot+slot(n) {
 				n++
 			}
-			if err := s.disk.write(places[i].slot.index(), p[i*page.Size:(i+n)*page.Size]); err != nil {
+			if err := s.spill(places[i].slot.index(), p[i*page.Size:(i+n)*page.Size]); err != nil {
 				return fmt.Errorf("stage %s: spill: %w", name, err)
 			}
 		}
 		i += n
 	}
 	return nil
+}
+
+func (s *Stage) spill(slot int, p []byte) error {
+	s.mu.Lock()
+	urgent := s.urgent > 0
+	s.mu.Unlock()
+	if !urgent {
+		s.ram.budget.spilling <- struct{}{}
+		defer func() { <-s.ram.budget.spilling }()
+	}
+	return s.disk.write(slot, p)
 }
 
 // A place is where one page is kept. mem is nil for a page on disk.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -15,8 +14,7 @@ import (
 // A blockFile is the sparse file on the host that holds a volume's blocks. It is
 // never synced, since a volume does not outlive a boot. Goroutines may share it.
 type blockFile struct {
-	file   *os.File
-	cached atomic.Int64 // bytes read or written since the last evict
+	file *os.File
 
 	mu   sync.Mutex
 	lost error // guarded by mu
@@ -28,14 +26,12 @@ func openBlockFile(path string, flags int) (*blockFile, error) {
 }
 
 func (f *blockFile) write(p []byte, off uint64) error {
-	f.cached.Add(int64(len(p)))
 	_, err := f.file.WriteAt(p, int64(off))
 	return err
 }
 
 // read fails once the host has lost any write, because it may then return old bytes.
 func (f *blockFile) read(p []byte, off uint64) error {
-	f.cached.Add(int64(len(p)))
 	if _, err := f.file.ReadAt(p, int64(off)); err != nil {
 		return fmt.Errorf("read blocks: %w", err)
 	}
@@ -55,10 +51,4 @@ func (f *blockFile) free(r page.Range) error {
 		return nil
 	}
 	return os.NewSyscallError("free blocks", err)
-}
-
-// evict drops clean blocks from the host's page cache, where they duplicate the
-// volume's own, and starts writing the others so that the next call drops them.
-func (f *blockFile) evict() error {
-	return os.NewSyscallError("evict blocks", unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_DONTNEED))
 }

@@ -27,7 +27,7 @@ type disk struct {
 	size  uint64
 	store storage
 
-	mu     sync.Mutex // guards what follows, and is held while the storage changes
+	mu     sync.Mutex // guards what follows, and is held while current slots change
 	local  blockSet   // content is in the storage
 	remote blockSet   // content is in the base only; blocks in neither are zeros
 	second blockSet   // the second slot is the current one
@@ -145,7 +145,7 @@ func (d *disk) discard(all page.Range) error {
 		d.local.remove(r)
 		d.since.written.remove(r)
 		d.since.discarded.add(r)
-		if err := d.freeLocked(r, false); err != nil {
+		if err := d.free(d.slotsLocked(r, false)); err != nil {
 			return err
 		}
 	}
@@ -170,13 +170,20 @@ func (d *disk) leaveCutLocked(all page.Range) {
 	}
 }
 
-// freeLocked frees the current slots of all, or the others.
-func (d *disk) freeLocked(all page.Range, others bool) error {
+// slotsLocked returns the current slots of all, or the others, where they are worth freeing.
+func (d *disk) slotsLocked(all page.Range, others bool) (slots []page.Range) {
 	for r, second := range d.second.split(all) {
 		if r.Len() >= minFree {
-			if err := d.store.free(d.slot(r, second != others)); err != nil {
-				return err
-			}
+			slots = append(slots, d.slot(r, second != others))
+		}
+	}
+	return slots
+}
+
+func (d *disk) free(slots []page.Range) error {
+	for _, r := range slots {
+		if err := d.store.free(r); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -227,7 +234,13 @@ func (d *disk) layout() (l layout, err error) {
 }
 
 // release closes the open cut, if any. Unless it was committed, the next one includes it.
+// It must not overlap mark.
 func (d *disk) release(committed bool) error {
+	// Nothing uses those slots before the next mark, so the actor's reads need not wait.
+	return d.free(d.closeCut(committed))
+}
+
+func (d *disk) closeCut(committed bool) (unused []page.Range) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.cut == nil {
@@ -244,11 +257,9 @@ func (d *disk) release(committed bool) error {
 	moved := d.moved.ranges()
 	d.cut, d.moved = nil, blockSet{}
 	for _, r := range moved {
-		if err := d.freeLocked(r, true); err != nil {
-			return err
-		}
+		unused = append(unused, d.slotsLocked(r, true)...)
 	}
-	return nil
+	return unused
 }
 
 // readCut fills p with content of the cut that l describes, from the storage of a

@@ -10,7 +10,6 @@ import (
 	"net/rpc"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -25,13 +24,7 @@ const ServerName = "stet-volume"
 // succeeds, and the Space must outlast ctx.
 type Opener = func(ctx context.Context, base []byte) (page.Space, error)
 
-const (
-	// The host's copy of the blocks is evicted after this many bytes, or this long.
-	evictBytes = 512 << 20
-	evictAfter = 10 * time.Second
-
-	failurePrefix = "failed: "
-)
+const failurePrefix = "failed: "
 
 // Serve is the body of the block server process. It does not return.
 func Serve(open Opener) {
@@ -40,6 +33,8 @@ func Serve(open Opener) {
 	var c Config
 	must(json.NewDecoder(os.Stdin).Decode(&c))
 	file, err := openBlockFile(filepath.Join(c.Dir, blocksFile), os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	must(err)
+	cache, err := newHostCache(file)
 	must(err)
 
 	f := &fetcher{fail: die, inFlight: map[uint64]chan struct{}{}}
@@ -54,12 +49,12 @@ func Serve(open Opener) {
 	if n := len(present); n > 0 && present[n-1].End > uint64(c.Size) {
 		die(errors.New("the saved volume is larger than its size"))
 	}
-	f.disk = newDisk(uint64(c.Size), file, present)
+	f.disk = newDisk(uint64(c.Size), cache, present)
 	f.done.Store(len(present) == 0)
 	load := sync.OnceFunc(func() { go f.loadAll() })
 	time.AfterFunc(c.LoadAfter, load)
 	go f.hurryWhenStarved(load)
-	go evictLoop(file)
+	go func() { die(cache.tend()) }()
 
 	// The mount is in this process's own namespace, and goes when the process does.
 	mount, err := mountDisk(filepath.Join(c.Dir, fuseDir), f.disk, f)
@@ -86,20 +81,6 @@ func die(err error) {
 func must(err error) {
 	if err != nil {
 		die(err)
-	}
-}
-
-func evictLoop(file *blockFile) {
-	last, pending := time.Now(), false
-	for now := range time.Tick(time.Second) {
-		if n := file.cached.Load(); n >= evictBytes || (n > 0 || pending) && now.Sub(last) >= evictAfter {
-			file.cached.Add(-n)
-			must(file.evict())
-			if n < evictBytes {
-				debug.FreeOSMemory() // a quiet server would keep the buffers of its last burst
-			}
-			last, pending = now, n > 0
-		}
 	}
 }
 

@@ -1,0 +1,148 @@
+package volume
+
+import (
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Written blocks go to the host's disk once there are behindBytes of them, a stripe at a time.
+	behindBytes, stripeSize = 64 << 20, 2 << 20
+	// The host's copy of the blocks is evicted after this many bytes, or this long.
+	evictBytes, evictAfter = 512 << 20, 10 * time.Second
+	// A volume that has had this many reads within a second outgrows its own cache.
+	busyReads = 32
+)
+
+// A hostCache is a block file that looks after its pages in the host's cache. Goroutines may share it.
+//
+// Left to the kernel they would be written in bursts, behind which any actor's read waits.
+type hostCache struct {
+	*blockFile
+
+	mu      sync.Mutex
+	dirty   map[uint64]struct{} // the stripes that have been written to, by offset
+	traffic traffic
+}
+
+// traffic is what a block file has served.
+type traffic struct{ reads, written int }
+
+func newHostCache(f *blockFile) (*hostCache, error) {
+	// The volume's file system reads ahead by itself.
+	err := os.NewSyscallError("advise on blocks", unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_RANDOM))
+	return &hostCache{blockFile: f, dirty: map[uint64]struct{}{}}, err
+}
+
+func (c *hostCache) read(p []byte, off uint64) error {
+	c.mu.Lock()
+	c.traffic.reads++
+	c.mu.Unlock()
+	return c.blockFile.read(p, off)
+}
+
+func (c *hostCache) write(p []byte, off uint64) error {
+	err := c.blockFile.write(p, off)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.traffic.written += len(p)
+	for at := off - off%stripeSize; at < off+uint64(len(p)); at += stripeSize {
+		c.dirty[at] = struct{}{}
+	}
+	return err
+}
+
+// tend writes pages back and evicts them, until that fails.
+func (c *hostCache) tend() error {
+	const tick = 250 * time.Millisecond
+	policy := cachePolicy{evicted: time.Now()}
+	for {
+		time.Sleep(tick)
+		c.mu.Lock()
+		served := c.traffic
+		c.traffic = traffic{}
+		c.mu.Unlock()
+		step := policy.next(time.Now(), served)
+		if step >= writeBack {
+			if err := c.writeBack(); err != nil {
+				return err
+			}
+		}
+		if step >= evict {
+			if err := unix.Fadvise(int(c.file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+				return os.NewSyscallError("evict blocks", err)
+			}
+		}
+		if step == shrink {
+			debug.FreeOSMemory() // a quiet server would keep the buffers of its last burst
+		}
+	}
+}
+
+// writeBack never has more than one stripe in the disk's queue.
+func (c *hostCache) writeBack() error {
+	c.mu.Lock()
+	stripes := slices.Sorted(maps.Keys(c.dirty))
+	clear(c.dirty)
+	c.mu.Unlock()
+	for _, at := range stripes {
+		const andWait = unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
+		if err := unix.SyncFileRange(int(c.file.Fd()), int64(at), stripeSize, andWait); err != nil {
+			return os.NewSyscallError("write blocks back", err)
+		}
+	}
+	return nil
+}
+
+// A cacheStep includes those before it.
+type cacheStep int
+
+const (
+	leave cacheStep = iota
+	writeBack
+	evict
+	shrink
+)
+
+// A cachePolicy says when the host's copy of a volume is written and dropped. It does no I/O.
+//
+// That copy only duplicates the volume's own cache, unless the actor keeps missing
+// there. Then it stays for as long as the host has no better use for the memory.
+type cachePolicy struct {
+	dirty, cached   int
+	used            bool // since the last eviction
+	reads           int  // since counted
+	counted         time.Time
+	missed, evicted time.Time
+}
+
+func (p *cachePolicy) next(now time.Time, served traffic) cacheStep {
+	if now.Sub(p.counted) > time.Second {
+		p.reads, p.counted = 0, now
+	}
+	if p.reads += served.reads; p.reads >= busyReads {
+		p.missed = now
+	}
+	p.dirty, p.cached, p.used = p.dirty+served.written, p.cached+served.written, p.used || served != traffic{}
+	var step cacheStep
+	switch spare := now.Sub(p.missed) >= evictAfter; {
+	case spare && p.cached >= evictBytes:
+		step = evict
+	case spare && p.used && now.Sub(p.evicted) >= evictAfter:
+		step = shrink
+	case p.dirty >= behindBytes:
+		p.dirty = 0
+		return writeBack
+	default:
+		return leave
+	}
+	// A cut's upload may yet read what was written, and so bring it back.
+	p.used, p.dirty, p.cached, p.evicted = p.cached > 0, 0, 0, now
+	return step
+}
