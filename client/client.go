@@ -4,16 +4,18 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"iter"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/timers"
 )
@@ -21,24 +23,16 @@ import (
 // patience is how long calls may keep failing in passing. It outlasts an election.
 const patience = 30 * time.Second
 
-// Config says how to reach a cluster.
-type Config struct {
-	// Controllers are host:port addresses.
-	Controllers []string
-	// Identity has the role admin or, for Metrics alone, monitor.
-	Identity *pki.Identity
-}
-
 // A Client talks to one cluster. Goroutines may share it. The text of its
 // errors is fit to show, and [connect.CodeOf] gives their kind.
 type Client struct {
-	controllers *rpc.Controllers
+	controllers transport
 	api         stetv1connect.StetServiceClient
 }
 
 // New returns a client without connecting.
 func New(config Config) (*Client, error) {
-	controllers, err := rpc.NewControllers(config.Identity, config.Controllers)
+	controllers, err := config.transport()
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +94,17 @@ func (c *Client) retry(ctx context.Context, try func() error) error {
 
 func isTimeout(err error) bool { return errors.Is(err, context.DeadlineExceeded) }
 
+// identified gives a request its id, if it has a field for one, so that it is safe to repeat.
+func identified[Req any](req *Req) *Req {
+	m := any(req).(proto.Message).ProtoReflect()
+	if field := m.Descriptor().Fields().ByName("request_id"); field != nil {
+		m.Set(field, protoreflect.ValueOfString(rand.Text()))
+	}
+	return req
+}
+
 func call[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (res *Res, err error) {
+	req = identified(req)
 	err = c.retry(ctx, func() error {
 		r, err := method(ctx, connect.NewRequest(req))
 		if err == nil {
@@ -147,20 +151,8 @@ func (c *Client) Checkpoint(ctx context.Context, name, label string) (uint64, er
 
 // Remove ends an actor and frees its storage.
 func (c *Client) Remove(ctx context.Context, name string) error {
-	return remove(ctx, c, c.api.Remove, &v1.RemoveRequest{Name: name})
-}
-
-// remove is call for a removal, which an earlier try may have made.
-func remove[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) error {
-	repeated := false
-	return c.retry(ctx, func() error {
-		_, err := method(ctx, connect.NewRequest(req))
-		if repeated && connect.CodeOf(err) == connect.CodeNotFound {
-			return nil
-		}
-		repeated = true
-		return err
-	})
+	_, err := call(ctx, c, c.api.Remove, &v1.RemoveRequest{Name: name})
+	return err
 }
 
 // Move hands an actor to node, or to any other worker if node is empty.
@@ -208,8 +200,9 @@ func (c *Client) Nodes(ctx context.Context) ([]*v1.Node, error) {
 // It calls progress, if not nil, at each change. The drain outlives ctx; Uncordon ends it.
 // The workers in next are to be drained later, and from now on get actors only if no other fits.
 func (c *Client) Drain(ctx context.Context, nodes []string, progress func(*v1.DrainResponse), next ...string) error {
+	req := identified(&v1.DrainRequest{Nodes: nodes, Next: next})
 	return c.retry(ctx, func() error {
-		stream, err := c.api.Drain(ctx, connect.NewRequest(&v1.DrainRequest{Nodes: nodes, Next: next}))
+		stream, err := c.api.Drain(ctx, connect.NewRequest(req))
 		if err != nil {
 			return err
 		}
@@ -231,7 +224,8 @@ func (c *Client) Uncordon(ctx context.Context, nodes []string) error {
 
 // RemoveNode forgets a node that is down, or hands a store node's replicas to others.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	return remove(ctx, c, c.api.RemoveNode, &v1.RemoveNodeRequest{Name: name})
+	_, err := call(ctx, c, c.api.RemoveNode, &v1.RemoveNodeRequest{Name: name})
+	return err
 }
 
 // Scrub has a store node verify its data, and returns how many blobs it must repair.

@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
 
@@ -16,7 +15,7 @@ const archiveChunk = 1 << 20
 // runs. If archive is not nil it writes the tar archive that fills /app, and
 // is called again for each retry.
 func (c *Client) Run(ctx context.Context, spec *v1.Spec, node string, archive func(io.Writer) error) (actor *v1.Actor, err error) {
-	req := &v1.RunRequest{Spec: spec, Node: node, RequestId: rand.Text()}
+	req := identified(&v1.RunRequest{Spec: spec, Node: node})
 	if err := checkText(spec.GetArgs(), spec.GetEnv(), []string{spec.GetName(), spec.GetImage(), node}); err != nil {
 		return nil, err
 	}
@@ -60,6 +59,6 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 // Fork starts a copy of an actor under a new name, from a kept generation or,
 // if generation is 0, from its state now. It returns once the copy runs.
 func (c *Client) Fork(ctx context.Context, name, newName string, generation uint64) (*v1.Actor, error) {
-	res, err := call(ctx, c, c.api.Fork, &v1.ForkRequest{Name: name, NewName: newName, Generation: generation, RequestId: rand.Text()})
+	res, err := call(ctx, c, c.api.Fork, &v1.ForkRequest{Name: name, NewName: newName, Generation: generation})
 	return res.GetActor(), err
 }

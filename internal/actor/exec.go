@@ -23,7 +23,7 @@ func (in *Instance) complete(cmd engine.Command) engine.Command {
 	if cmd.Dir == "" {
 		cmd.Dir = workDir
 	}
-	defaults := []string{"PATH=" + usualPath, "HOME=/root", "HOSTNAME=" + in.record.Spec.Name}
+	defaults := []string{"PATH=" + usualPath, "HOME=/root", "HOSTNAME=" + spec.Bare(in.record.Spec.Name)}
 	if cmd.TTY {
 		defaults = append(defaults, "TERM=xterm")
 	}

@@ -150,7 +150,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 		return fmt.Errorf("open the volume: %w", err)
 	}
 	in.sandbox, err = sandbox.Start(ctx, sandbox.Config{
-		ID: in.ID(), Hostname: actor.Name, Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
+		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
 		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks,
 		Monotonic: needs.Monotonic, Boottime: needs.Boottime,
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...),
@@ -232,7 +232,7 @@ func (in *Instance) restore(ctx context.Context, saved *snapshot.Generation) err
 // writeRunDir writes what the actor reads under /run/stet.
 func (in *Instance) writeRunDir() error {
 	r := in.record
-	status, err := json.Marshal(map[string]any{"name": r.Spec.Name, "node": in.host.config.Node, "epoch": r.Epoch, "generation": r.RestoredFrom})
+	status, err := json.Marshal(map[string]any{"name": spec.Bare(r.Spec.Name), "node": in.host.config.Node, "epoch": r.Epoch, "generation": r.RestoredFrom})
 	if err != nil {
 		return err
 	}

@@ -61,7 +61,8 @@ func (a *app) root() *cobra.Command {
 		Long: `Stet keeps running programs saved, and restores them when their host dies.
 
 STET_DIR names the cluster's directory (default ` + config.DefaultDir + `).
-STET_CONFIG names an admin bundle to use in place of the one in that directory.`,
+STET_CONFIG names an admin bundle to use in place of the one in that directory.
+Without it, STET_API_KEY, STET_API_URL and STET_CA, as 'stet token create' prints them, act for a tenant.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -77,7 +78,7 @@ STET_CONFIG names an admin bundle to use in place of the one in that directory.`
 	add("Actors", a.run(), a.ls(), a.inspect(), a.exec(), a.cp(), a.logs(), a.events(), a.move(), a.rm())
 	add("Saved states", a.checkpoint(), a.history(), a.suspend(), a.resume(), a.fork(), a.rollback(), a.fsck())
 	add("A cluster on this machine", a.up(), a.down(), a.fault())
-	add("Clusters", append(a.roles(), a.init(), a.issue(), a.node(), a.s3())...)
+	add("Clusters", append(a.roles(), a.init(), a.issue(), a.token(), a.node(), a.s3())...)
 	root.AddCommand(a.doctor(), a.bench(), a.version())
 	return root
 }
@@ -103,6 +104,12 @@ func arguments(least, most int) cobra.PositionalArgs {
 func clusterDir() string { return cmp.Or(os.Getenv("STET_DIR"), config.DefaultDir) }
 
 func connect() (*client.Client, error) {
+	if conf, err := client.FromEnv(); !errors.Is(err, client.ErrNoEnv) && os.Getenv("STET_CONFIG") == "" {
+		if err != nil {
+			return nil, err
+		}
+		return client.New(conf)
+	}
 	return connectWith(cmp.Or(os.Getenv("STET_CONFIG"), filepath.Join(clusterDir(), config.AdminFile)))
 }
 

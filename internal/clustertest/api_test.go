@@ -237,10 +237,8 @@ func TestRolesAreChecked(t *testing.T) {
 		contains(t, fmt.Sprint(errOf(in.Open(c.ctx, c.issue(role, "x").ClientTLS(pki.Worker), "80"))), "403")
 	}
 
-	stranger := c.issue(pki.Admin, "admin").ClientTLS(pki.Controller)
-	stranger.Certificates, stranger.GetClientCertificate = nil, nil
+	contains(t, c.post(c.controllers[0], "", "/members", false, nil), "unauthenticated")
 	for address, client := range map[string]*http.Client{
-		c.controllers[0]:    {Transport: &http.Transport{TLSClientConfig: stranger}},
 		c.address(1, 7101):  c.as(pki.Worker, "w1", pki.Controller),
 		c.address(11, 7200): c.as(pki.Admin, "admin", pki.Worker),
 	} {

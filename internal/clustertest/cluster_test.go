@@ -95,7 +95,7 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 		PeerListen: c.address(1, 7306), PeerAdvertise: c.address(1, 7306),
 	}
 	c.add("g", &node{run: func(ctx context.Context) error { return gateway.Run(ctx, config) }})
-	c.Client = must(client.New(client.Config{Controllers: c.controllers, Identity: c.issue(pki.Admin, "admin")}))(t)
+	c.Client = must(client.New(client.Config{Controllers: c.controllers, Identity: c.issue(pki.Admin, "admin").PEM()}))(t)
 	t.Cleanup(c.Close)
 	c.awaitReady()
 	return c

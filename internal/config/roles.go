@@ -24,8 +24,8 @@ import (
 
 // Client returns the settings of a user of the API.
 func (f File) Client() (client.Config, error) {
-	id, err := f.identity(pki.Admin, pki.Monitor)
-	return client.Config{Controllers: f.Controllers, Identity: id}, cmp.Or(err, addresses("controllers", f.Controllers...))
+	_, err := f.identity(pki.Admin, pki.Monitor)
+	return client.Config{Controllers: f.Controllers, Identity: []byte(f.Identity)}, cmp.Or(err, addresses("controllers", f.Controllers...))
 }
 
 // Controller returns a controller's settings.

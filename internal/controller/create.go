@@ -8,19 +8,19 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/controller/ledger"
 	"github.com/stet-run/stet/internal/controller/sched"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/spec"
 	"github.com/stet-run/stet/internal/timers"
 )
-
-const maxRequestID = 128
 
 // Run implements the API.
 func (t *term) Run(ctx context.Context, req *connect.Request[v1.RunRequest]) (*connect.Response[v1.RunResponse], error) {
@@ -49,8 +49,8 @@ func (a *archive) Read(p []byte) (int, error) {
 		if a.stream.Msg().End {
 			return 0, io.EOF
 		}
-		if !a.stream.Receive() {
-			return 0, rpc.Errorf(connect.CodeInvalidArgument, "the archive was cut off: %v", cmp.Or(a.stream.Err(), errors.New("no last message")))
+		if !a.stream.Receive() { // The code is not a final one: a repetition may bring the whole.
+			return 0, rpc.Errorf(connect.CodeCanceled, "the archive was cut off: %v", cmp.Or(a.stream.Err(), errors.New("no last message")))
 		}
 		a.data = a.stream.Msg().Data
 	}
@@ -62,6 +62,16 @@ func (a *archive) Read(p []byte) (int, error) {
 }
 
 func (t *term) run(ctx context.Context, req *v1.RunRequest, seed *archive) (*connect.Response[v1.RunResponse], error) {
+	return once(ctx, t, req, func(try *attempt) (*v1.RunResponse, error) {
+		a, err := t.runOnce(ctx, try, req, seed)
+		return &v1.RunResponse{Actor: a}, err
+	})
+}
+
+func (t *term) runOnce(ctx context.Context, try *attempt, req *v1.RunRequest, seed *archive) (*v1.Actor, error) {
+	if try.earlier != nil {
+		return t.awaitStart(ctx, try.earlier.Actor)
+	}
 	s := req.GetSpec()
 	actor := spec.Actor{
 		Name: s.GetName(), Args: s.GetArgs(), Env: s.GetEnv(), Interval: max(s.GetInterval().AsDuration(), spec.Never),
@@ -71,7 +81,7 @@ func (t *term) run(ctx context.Context, req *v1.RunRequest, seed *archive) (*con
 	for _, port := range slices.Compact(slices.Sorted(slices.Values(s.GetPorts()))) {
 		actor.Ports = append(actor.Ports, int(port))
 	}
-	a, err := t.create(ctx, actor, req.GetNode(), req.GetRequestId(), func(id string, actor spec.Actor) error {
+	return t.create(ctx, try, actor, req.GetNode(), req.GetRequestId(), func(id string, actor spec.Actor) error {
 		if seed != nil {
 			seed.limit = actor.Disk
 			if err := t.repo.PutSeed(ctx, id, seed); err != nil {
@@ -83,11 +93,20 @@ func (t *term) run(ctx context.Context, req *v1.RunRequest, seed *archive) (*con
 		_, err := t.repo.Create(ctx, id, actor, snapshot.Owner{})
 		return err
 	})
-	return connect.NewResponse(&v1.RunResponse{Actor: a}), err
 }
 
 // Fork implements the API.
 func (t *term) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.ForkResponse, error) {
+		a, err := t.forkOnce(ctx, try, req)
+		return &v1.ForkResponse{Actor: a}, err
+	})
+}
+
+func (t *term) forkOnce(ctx context.Context, try *attempt, req *connect.Request[v1.ForkRequest]) (*v1.Actor, error) {
+	if try.earlier != nil {
+		return t.awaitStart(ctx, try.earlier.Actor)
+	}
 	parent, err := t.head(ctx, req.Msg.Name)
 	if err != nil {
 		return nil, err
@@ -102,7 +121,7 @@ func (t *term) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (
 		return nil, err
 	}
 	actor.Name = req.Msg.NewName
-	a, err := t.create(ctx, actor, "", req.Msg.RequestId, func(id string, actor spec.Actor) (err error) {
+	return t.create(ctx, try, actor, "", req.Msg.RequestId, func(id string, actor spec.Actor) (err error) {
 		if generation == 0 {
 			if generation, err = t.checkpoint(ctx, parent.ID, ""); err != nil {
 				return err
@@ -111,17 +130,16 @@ func (t *term) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (
 		_, err = t.repo.Fork(ctx, parent.ID, generation, id, actor)
 		return err
 	})
-	return connect.NewResponse(&v1.ForkResponse{Actor: a}), err
 }
 
 // create reserves a name, has write make the head, and returns once the actor
 // runs. A repeated request joins the first. On failure it removes the actor.
-func (t *term) create(ctx context.Context, actor spec.Actor, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
-	if err := actor.Validate(); err != nil {
+func (t *term) create(ctx context.Context, try *attempt, actor spec.Actor, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
+	// An actor is always its creator's tenant's.
+	bare := actor
+	bare.Name = strings.TrimPrefix(actor.Name, spec.Qualify(tenantOf(ctx), ""))
+	if err := bare.Validate(); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	if len(requestID) > maxRequestID {
-		return nil, rpc.Errorf(connect.CodeInvalidArgument, "the request id is too long: use at most %d bytes", maxRequestID)
 	}
 	actor.URLSecret = rand.Text()
 	id, fresh, err := t.reserve(ctx, sched.Record{ID: snapshot.NewID(), Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node})
@@ -135,7 +153,18 @@ func (t *term) create(ctx context.Context, actor spec.Actor, node, requestID str
 		if err != nil {
 			return nil, t.undo(ctx, id, fmt.Errorf("create %s: %w", actor.Name, err))
 		}
-		t.do(func(time.Duration) { t.sched.Launch(id) })
+	}
+	t.do(func(time.Duration) {
+		try.markLocked(ledger.Mark{Actor: id})
+		t.sched.Launch(id)
+	})
+	return t.awaitStart(ctx, id)
+}
+
+// awaitStart describes a new actor once it runs, or removes it if it cannot.
+func (t *term) awaitStart(ctx context.Context, id string) (*v1.Actor, error) {
+	if err := t.informed(ctx); err != nil {
+		return nil, err
 	}
 	// A caller that leaves does not leave behind an actor that can never start.
 	giveUp := false
@@ -143,9 +172,9 @@ func (t *term) create(ctx context.Context, actor spec.Actor, node, requestID str
 		giveUp = !v.Started && v.Reason != "" && (v.BadCommand || v.Failures >= sched.FirstTries && v.State != sched.StateUnreachable)
 		switch {
 		case giveUp && v.BadCommand:
-			return true, rpc.Errorf(connect.CodeInvalidArgument, "start %s: %s", actor.Name, v.LastError)
+			return true, rpc.Errorf(connect.CodeInvalidArgument, "start %s: %s", v.Spec.Name, v.LastError)
 		case giveUp:
-			return true, rpc.Errorf(connect.CodeFailedPrecondition, "start %s: %s", actor.Name, v.Reason)
+			return true, rpc.Errorf(connect.CodeFailedPrecondition, "start %s: %s", v.Spec.Name, v.Reason)
 		}
 		return settled(v)
 	})

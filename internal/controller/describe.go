@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/controller/sched"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/spec"
 )
 
 const (
@@ -37,17 +39,35 @@ func (t *term) List(ctx context.Context, req *connect.Request[v1.ListRequest]) (
 	}
 	var views []sched.View
 	t.look(func(now time.Duration) {
-		for _, id := range t.sched.Page(req.Msg.PageToken, size+1) {
-			v, _ := t.sched.View(now, id)
-			views = append(views, v)
-		}
+		views = t.pageLocked(ctx, now, req.Msg.PageToken, size+1)
 	})
 	res := &v1.ListResponse{}
 	if len(views) > size {
-		views, res.NextPageToken = views[:size], views[size-1].Spec.Name
+		views, res.NextPageToken = views[:size], strings.TrimPrefix(views[size-1].Spec.Name, spec.Qualify(tenantOf(ctx), ""))
 	}
 	res.Actors = t.describe(ctx, views...)
 	return connect.NewResponse(res), nil
+}
+
+// pageLocked returns up to limit of the actors that the caller may see, from the first whose name comes after the given one.
+func (t *term) pageLocked(ctx context.Context, now time.Duration, after string, limit int) (views []sched.View) {
+	tenant, all := tenantOf(ctx), callerOf(ctx).role != tenantRole
+	for after = spec.Qualify(tenant, after); len(views) < limit; {
+		ids := t.sched.Page(after, 1)
+		if len(ids) == 0 {
+			break
+		}
+		v, _ := t.sched.View(now, ids[0])
+		switch other := spec.Tenant(v.Spec.Name); {
+		case all || other == tenant:
+			views, after = append(views, v), v.Spec.Name
+		case tenant == "": // The default tenant's names lie between the others'.
+			after = spec.Qualify(other, "\xff")
+		default:
+			return views
+		}
+	}
+	return views
 }
 
 // Inspect implements the API.
@@ -171,15 +191,19 @@ func (t *term) addHead(ctx context.Context, a *v1.Actor) {
 // head reads the head of a named actor.
 func (t *term) head(ctx context.Context, name string) (snapshot.Head, error) {
 	v, err := t.lookup(ctx, name)
-	if err == nil {
-		_, err = t.watch(ctx, v.ID, func(v sched.View) (bool, error) { return v.Phase != sched.Creating, nil })
-	}
 	if err != nil {
+		return snapshot.Head{}, err
+	}
+	return t.headOf(ctx, v.ID)
+}
+
+func (t *term) headOf(ctx context.Context, id string) (snapshot.Head, error) {
+	if _, err := t.watch(ctx, id, func(v sched.View) (bool, error) { return v.Phase != sched.Creating, nil }); err != nil {
 		return snapshot.Head{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return t.repo.Head(ctx, v.ID)
+	return t.repo.Head(ctx, id)
 }
 
 // History implements the API.

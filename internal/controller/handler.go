@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httputil"
-	"strings"
 
 	"connectrpc.com/connect"
 
@@ -15,28 +14,15 @@ import (
 	"github.com/stet-run/stet/internal/rpc"
 )
 
-// callerHeader carries the role and node of a call that a controller passes on.
-const callerHeader = "Stet-Caller"
-
-var handlerOptions = connect.WithHandlerOptions(connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil))
-
-type caller struct {
-	role pki.Role
-	node string
-}
-
-type callerKey struct{}
-
-func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+var handlerOptions = connect.WithHandlerOptions(
+	connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(scope{}),
+)
 
 // handler says who may call what, and which calls are the leader's.
 func (s *server) handler() http.Handler {
 	leader := http.HandlerFunc(s.toLeader)
 	mux := http.NewServeMux()
-	// A controller may pass on anyone's call.
-	allow := func(path string, h http.Handler, roles ...pki.Role) {
-		mux.Handle(path, rpc.Only(h, append(roles, pki.Controller)...))
-	}
+	allow := func(path string, h http.Handler, roles ...pki.Role) { mux.Handle(path, only(h, roles...)) }
 	allow("/"+api.StetServiceName+"/", leader, pki.Admin)
 	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, s.Exec, handlerOptions), pki.Admin)
 	allow(api.StetServiceLogsProcedure, connect.NewServerStreamHandler(api.StetServiceLogsProcedure, s.Logs, handlerOptions), pki.Admin)
@@ -46,27 +32,21 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)
+	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)
 	allow(reachPath, http.HandlerFunc(s.serveReach), pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
 	allow(targetsPath, leader, pki.Monitor, pki.Admin)
 	allow(nodePath+monitor.MetricsPath, leader, pki.Monitor, pki.Admin)
 	allow(nodePath+monitor.ProfilesPath+"{profile}", leader, pki.Admin)
 	monitor.Register(mux, monitor.Reading(s.readMetrics))
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		role, node := pki.Peer(r.TLS)
-		if role != pki.Controller {
-			r.Header.Del(callerHeader)
-		} else if first, name, ok := strings.Cut(r.Header.Get(callerHeader), " "); ok {
-			role, node = pki.Role(first), name
-		}
-		mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{role, node})))
-	})
+	return s.identify(mux)
 }
 
 // toLeader serves a call if this controller leads, and otherwise passes it on, once.
 func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
 	l, err := s.awaitLeader(r.Context())
-	if err == nil && l.local == nil && r.Header.Get(callerHeader) != "" {
+	voucher, _ := r.Context().Value(voucherKey{}).(*leader)
+	if err == nil && (l.local == nil && r.Header.Get(callerHeader) != "" || voucher != nil && voucher != l) {
 		err = errNotLeader
 	}
 	if err != nil {

@@ -51,21 +51,29 @@ type index struct {
 
 func (s *server) loadIndex(ctx context.Context) (*index, error) {
 	x := &index{}
-	for from := indexPrefix; ; {
+	if err := s.scan(ctx, indexPrefix, x.add); err != nil {
+		return nil, fmt.Errorf("load index: %w", err)
+	}
+	return x, nil
+}
+
+// scan passes every key under a prefix to each, with its value.
+func (s *server) scan(ctx context.Context, prefix string, each func(key string, value []byte) error) error {
+	for from := prefix; ; {
 		call, cancel := context.WithTimeout(ctx, etcdTimeout)
-		page, err := s.etcd.Get(call, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(indexPrefix)), clientv3.WithLimit(5000))
+		page, err := s.etcd.Get(call, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(5000))
 		cancel()
 		if err != nil {
-			return nil, fmt.Errorf("load index: %w", err)
+			return err
 		}
 		for _, kv := range page.Kvs {
-			if err := x.add(string(kv.Key), kv.Value); err != nil {
-				return nil, fmt.Errorf("load index: %s: %w", kv.Key, err)
+			if err := each(string(kv.Key), kv.Value); err != nil {
+				return fmt.Errorf("%s: %w", kv.Key, err)
 			}
 			from = string(kv.Key) + "\x00"
 		}
 		if !page.More {
-			return x, nil
+			return nil
 		}
 	}
 }
@@ -97,18 +105,20 @@ func appendJSON[T any](list *[]T, data []byte) error {
 type entry struct {
 	key   string
 	value any
+	// tied puts it in one transaction with the next entry, if there is one.
+	tied bool
 }
 
 func entryOf(w sched.Write) (e entry) {
 	switch {
 	case w.Actor != nil:
-		e = entry{actorKeys + w.Actor.ID, w.Actor}
+		e = entry{key: actorKeys + w.Actor.ID, value: w.Actor}
 	case w.Node != nil:
-		e = entry{workerKeys + w.Node.Name, w.Node}
+		e = entry{key: workerKeys + w.Node.Name, value: w.Node}
 	case w.Lease != nil:
-		e = entry{leaseKeys + w.Lease.Node + "/" + w.Lease.Lease, w.Lease}
+		e = entry{key: leaseKeys + w.Lease.Node + "/" + w.Lease.Lease, value: w.Lease}
 	default:
-		e = entry{haltedKey, w.Halted}
+		e = entry{key: haltedKey, value: w.Halted}
 	}
 	if w.Delete {
 		e.value = nil
@@ -124,9 +134,13 @@ func (s *server) commit(ctx context.Context, revision int64, entries []entry) er
 		ops := []clientv3.Op{clientv3.OpGet(leaderKey)}
 		// Nor does it take two writes of one key.
 		seen := map[string]bool{}
-		for size := 0; len(entries) > 0 && len(ops) < maxTxnOps-1 && size < maxTxnBytes && !seen[entries[0].key]; entries = entries[1:] {
+		for size, tied := 0, false; len(entries) > 0; entries = entries[1:] {
 			e := entries[0]
-			seen[e.key] = true
+			full := len(ops) >= maxTxnOps-2 || size >= maxTxnBytes
+			if seen[e.key] || full && (!tied || e.tied) || e.tied && len(entries) > 1 && seen[entries[1].key] {
+				break
+			}
+			seen[e.key], tied = true, e.tied
 			if e.value == nil {
 				ops = append(ops, clientv3.OpDelete(e.key))
 				continue

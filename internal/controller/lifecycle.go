@@ -3,12 +3,14 @@ package controller
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/controller/ledger"
 	"github.com/stet-run/stet/internal/controller/sched"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -24,12 +26,37 @@ func (t *term) Checkpoint(ctx context.Context, req *connect.Request[v1.Checkpoin
 	if err := spec.ValidateLabel(req.Msg.Label); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	v, err := t.lookup(ctx, req.Msg.Name)
-	if err != nil {
-		return nil, err
+	if req.Msg.Label == "" {
+		req.Msg.RequestId = "" // One more cut does no harm, and recording the call would slow it.
 	}
-	generation, err := t.checkpoint(ctx, v.ID, req.Msg.Label)
-	return connect.NewResponse(&v1.CheckpointResponse{Generation: generation}), err
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.CheckpointResponse, error) {
+		res := &v1.CheckpointResponse{}
+		id, err := try.subject(ctx, req.Msg.Name)
+		if err == nil && req.Msg.RequestId != "" {
+			res.Generation, err = t.labelled(ctx, try, id, req.Msg.Label)
+		}
+		if err == nil && res.Generation == 0 {
+			res.Generation, err = t.checkpoint(ctx, id, req.Msg.Label)
+		}
+		return res, err
+	})
+}
+
+// labelled returns the generation that has taken a label since a call's first attempt, or 0.
+func (t *term) labelled(ctx context.Context, try *attempt, id, label string) (uint64, error) {
+	h, err := t.headOf(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	if try.earlier == nil {
+		return 0, try.mark(ctx, ledger.Mark{Actor: id, Generation: h.Generation})
+	}
+	for _, k := range h.Kept {
+		if k.Name == label && k.Generation > try.earlier.Generation && k.CutAt.After(try.entry.At) {
+			return k.Generation, nil
+		}
+	}
+	return 0, nil
 }
 
 // checkpoint returns a committed generation that holds all that the actor did before the call.
@@ -45,7 +72,7 @@ func (t *term) checkpoint(ctx context.Context, id, label string) (uint64, error)
 			return 0, err
 		}
 		if v.State == sched.StateSuspended && label == "" {
-			h, err := t.head(ctx, v.Spec.Name)
+			h, err := t.headOf(ctx, id)
 			return h.Generation, err
 		}
 		if v.State != sched.StateRunning {
@@ -80,11 +107,17 @@ func (r *retrier) after(ctx context.Context, err error) error {
 
 // Remove implements the API.
 func (t *term) Remove(ctx context.Context, req *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
-	v, err := t.lookup(ctx, req.Msg.Name)
-	if err == nil {
-		err = t.remove(ctx, v.ID)
-	}
-	return connect.NewResponse(&v1.RemoveResponse{}), err
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.RemoveResponse, error) {
+		id, err := try.subject(ctx, req.Msg.Name)
+		if err != nil {
+			return nil, err
+		}
+		t.do(func(time.Duration) {
+			try.markLocked(ledger.Mark{Actor: id})
+			t.sched.Remove(id)
+		})
+		return &v1.RemoveResponse{}, t.remove(ctx, id)
+	})
 }
 
 // remove returns once the actor has ended and its storage is free, or once freeing it has failed and is left for later.
@@ -99,15 +132,20 @@ func (t *term) remove(ctx context.Context, id string) error {
 	return t.sync(ctx)
 }
 
-// change makes a request of a named actor, and describes the actor once it has settled after that.
-func (t *term) change(ctx context.Context, name string, begin func(sched.View) (*sched.Request, error)) (*v1.Actor, error) {
-	v, err := t.lookup(ctx, name)
+// change makes a request of an actor, and describes the actor once it has settled after that.
+func (t *term) change(ctx context.Context, try *attempt, name string, begin func(sched.View) (*sched.Request, error)) (*v1.Actor, error) {
+	id, err := try.subject(ctx, name)
 	if err == nil {
-		err = t.request(ctx, v.ID, begin)
+		err = t.request(ctx, id, begin)
 	}
-	if err == nil {
-		v, err = t.watch(ctx, v.ID, settled)
+	if err != nil {
+		return nil, err
 	}
+	v, err := t.watch(ctx, id, func(v sched.View) (bool, error) {
+		done, err := settled(v)
+		// A new leader knows of a suspension under way only by this phase.
+		return done && (try.earlier == nil || v.Phase != sched.Suspending), err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -116,60 +154,105 @@ func (t *term) change(ctx context.Context, name string, begin func(sched.View) (
 
 // Move implements the API.
 func (t *term) Move(ctx context.Context, req *connect.Request[v1.MoveRequest]) (*connect.Response[v1.MoveResponse], error) {
-	a, err := t.change(ctx, req.Msg.Name, func(v sched.View) (*sched.Request, error) {
-		if v.Phase != sched.Running {
-			return nil, errAtRest(v.Spec.Name, v.State)
+	node := req.Msg.Node
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.MoveResponse, error) {
+		a, err := t.change(ctx, try, req.Msg.Name, func(v sched.View) (*sched.Request, error) {
+			switch {
+			case try.earlier != nil && v.Epoch > try.earlier.Epoch:
+				return nil, nil
+			case v.Phase != sched.Running:
+				return nil, errAtRest(v.Spec.Name, v.State)
+			case try.earlier != nil: // The index does not hold a wish to move.
+				return t.sched.MoveOn(v.ID, node, try.earlier.Epoch), nil
+			}
+			try.markLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch})
+			return t.sched.Move(v.ID, node), nil
+		})
+		if err == nil && node != "" && a.Node != node {
+			err = rpc.Errorf(connect.CodeAborted, "%s did not stay on %s, and is %s on %q: see that worker's log", a.Name, node, a.State, a.Node)
 		}
-		return t.sched.Move(v.ID, req.Msg.Node), nil
+		return &v1.MoveResponse{Actor: a}, err
 	})
-	if err == nil && req.Msg.Node != "" && a.Node != req.Msg.Node {
-		err = rpc.Errorf(connect.CodeAborted, "%s did not stay on %s, and is %s on %q: see that worker's log", a.Name, req.Msg.Node, a.State, a.Node)
-	}
-	return connect.NewResponse(&v1.MoveResponse{Actor: a}), err
 }
 
 // Suspend implements the API.
 func (t *term) Suspend(ctx context.Context, req *connect.Request[v1.SuspendRequest]) (*connect.Response[v1.SuspendResponse], error) {
-	a, err := t.change(ctx, req.Msg.Name, func(v sched.View) (*sched.Request, error) {
-		switch v.Phase {
-		case sched.Suspended:
-			return nil, nil
-		case sched.Exited:
-			return nil, errAtRest(v.Spec.Name, v.State)
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.SuspendResponse, error) {
+		a, err := t.change(ctx, try, req.Msg.Name, func(v sched.View) (*sched.Request, error) {
+			if try.earlier != nil {
+				return nil, nil
+			} else if v.Phase == sched.Exited {
+				return nil, errAtRest(v.Spec.Name, v.State)
+			}
+			if try.markLocked(ledger.Mark{Actor: v.ID}); v.Phase == sched.Suspended {
+				return nil, nil
+			}
+			return t.sched.Suspend(v.ID), nil
+		})
+		if err == nil && try.earlier != nil && a.State != string(sched.StateSuspended) {
+			err = rpc.Errorf(connect.CodeAborted, "%s is %s: its suspension failed, or a later call has ended it", a.Name, a.State)
 		}
-		return t.sched.Suspend(v.ID), nil
+		return &v1.SuspendResponse{Actor: a}, err
 	})
-	return connect.NewResponse(&v1.SuspendResponse{Actor: a}), err
 }
 
 // Resume implements the API.
 func (t *term) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
-	a, err := t.change(ctx, req.Msg.Name, func(v sched.View) (*sched.Request, error) {
-		if v.Phase == sched.Exited {
-			return nil, errAtRest(v.Spec.Name, v.State)
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.ResumeResponse, error) {
+		a, err := t.change(ctx, try, req.Msg.Name, func(v sched.View) (*sched.Request, error) {
+			if try.earlier != nil {
+				return nil, nil
+			} else if v.Phase == sched.Exited {
+				return nil, errAtRest(v.Spec.Name, v.State)
+			}
+			try.markLocked(ledger.Mark{Actor: v.ID})
+			t.sched.Resume(v.ID)
+			return nil, nil
+		})
+		if a.GetState() == string(sched.StateSuspended) {
+			err = rpc.Errorf(connect.CodeFailedPrecondition, "%s does not run: %s", a.Name, cmp.Or(a.Reason, "it was suspended again"))
 		}
-		t.sched.Resume(v.ID)
-		return nil, nil
+		return &v1.ResumeResponse{Actor: a}, err
 	})
-	if a.GetState() == string(sched.StateSuspended) {
-		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s does not run: %s", a.Name, cmp.Or(a.Reason, "it was suspended again"))
-	}
-	return connect.NewResponse(&v1.ResumeResponse{Actor: a}), err
 }
 
 // Rollback implements the API.
 func (t *term) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
-	h, err := t.head(ctx, req.Msg.Name)
-	if err == nil {
-		err = checkKept(req.Msg.Name, h, req.Msg.Generation)
-	}
+	name, generation := req.Msg.Name, req.Msg.Generation
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.RollbackResponse, error) {
+		if try.earlier != nil {
+			a, err := t.endRollback(ctx, try)
+			return &v1.RollbackResponse{Actor: a}, err
+		}
+		h, err := t.head(ctx, name)
+		if err == nil {
+			err = checkKept(name, h, generation)
+		}
+		if err != nil {
+			return nil, err
+		}
+		target := h.Kept[slices.IndexFunc(h.Kept, func(k snapshot.Kept) bool { return k.Generation == generation })]
+		a, err := t.change(ctx, try, name, func(v sched.View) (*sched.Request, error) {
+			try.markLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
+			return t.sched.Rollback(v.ID, generation), nil
+		})
+		return &v1.RollbackResponse{Actor: a}, err
+	})
+}
+
+// endRollback waits for the rollback that an earlier attempt began. Only the head still tells how it went.
+func (t *term) endRollback(ctx context.Context, try *attempt) (*v1.Actor, error) {
+	a, err := t.change(ctx, try, "", func(sched.View) (*sched.Request, error) { return nil, nil })
 	if err != nil {
 		return nil, err
 	}
-	a, err := t.change(ctx, req.Msg.Name, func(v sched.View) (*sched.Request, error) {
-		return t.sched.Rollback(v.ID, req.Msg.Generation), nil
-	})
-	return connect.NewResponse(&v1.RollbackResponse{Actor: a}), err
+	h, err := t.headOf(ctx, a.Id)
+	if err == nil && !slices.ContainsFunc(h.Kept, func(k snapshot.Kept) bool {
+		return k.Generation > try.earlier.Generation && fmt.Sprint(k.Manifest) == try.earlier.Manifest
+	}) {
+		err = rpc.Errorf(connect.CodeAborted, "the rollback of %s failed, or is too long ago to tell: see its events", a.Name)
+	}
+	return a, err
 }
 
 func checkKept(name string, h snapshot.Head, generation uint64) error {
@@ -180,32 +263,47 @@ func checkKept(name string, h snapshot.Head, generation uint64) error {
 }
 
 // Halt implements the API.
-func (t *term) Halt(ctx context.Context, _ *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
-	unsaved, err := t.halt(ctx, true, func(v sched.View) (bool, string) {
-		return v.State == sched.StateSuspended, v.LastError
+func (t *term) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.HaltResponse, error) {
+		unsaved, err := t.halt(ctx, try, true, func(v sched.View) (bool, string) {
+			return v.State == sched.StateSuspended, v.LastError
+		})
+		return &v1.HaltResponse{Unsaved: unsaved}, err
 	})
-	return connect.NewResponse(&v1.HaltResponse{Unsaved: unsaved}), err
 }
 
 // Wake implements the API.
-func (t *term) Wake(ctx context.Context, _ *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
-	pending, err := t.halt(ctx, false, func(v sched.View) (bool, string) {
-		if v.State == sched.StatePending {
-			return v.Failures >= sched.FirstTries, v.Reason
-		}
-		return v.State == sched.StateRunning || v.State == sched.StateSuspended, ""
+func (t *term) Wake(ctx context.Context, req *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.WakeResponse, error) {
+		pending, err := t.halt(ctx, try, false, func(v sched.View) (bool, string) {
+			if v.State == sched.StatePending {
+				return v.Failures >= sched.FirstTries, v.Reason
+			}
+			return v.State == sched.StateRunning || v.State == sched.StateSuspended, ""
+		})
+		return &v1.WakeResponse{Pending: pending}, err
 	})
-	return connect.NewResponse(&v1.WakeResponse{Pending: pending}), err
 }
 
 // halt starts or ends a halt, waits until judge is done with each actor that
 // it concerns, and returns the problems by name. It stops waiting when no actor has finished for long.
-func (t *term) halt(ctx context.Context, on bool, judge func(sched.View) (done bool, problem string)) (map[string]string, error) {
-	if err := t.informed(ctx); err != nil {
+func (t *term) halt(ctx context.Context, try *attempt, on bool, judge func(sched.View) (done bool, problem string)) (map[string]string, error) {
+	err := t.informed(ctx)
+	if err != nil {
 		return nil, err
 	}
 	var ids []string
-	t.do(func(time.Duration) { ids = t.sched.Halt(on) })
+	t.do(func(time.Duration) {
+		if try.earlier != nil && t.sched.Halted() != on {
+			err = rpc.Errorf(connect.CodeAborted, "a later call has undone this one")
+			return
+		}
+		try.markLocked(ledger.Mark{})
+		ids = t.sched.Halt(on)
+	})
+	if err != nil {
+		return nil, err
+	}
 	problems, deadline := map[string]string{}, time.Now().Add(patience)
 	for _, id := range ids {
 		var problem string

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/controller/ledger"
 	"github.com/stet-run/stet/internal/controller/sched"
 	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/pki"
@@ -64,7 +65,7 @@ func (t *term) Announce(ctx context.Context, req *connect.Request[v1.AnnounceReq
 	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress}
 	t.do(func(time.Duration) {
 		if old := t.members[m.Name]; old == nil || old.member != m {
-			t.next.entries = append(t.next.entries, entry{memberKeys + m.Name, m})
+			t.next.entries = append(t.next.entries, entry{key: memberKeys + m.Name, value: m})
 		}
 		t.members[m.Name] = &presence{m, time.Now()}
 	})
@@ -199,7 +200,7 @@ func (t *term) storeNodes(ctx context.Context) (nodes []node) {
 }
 
 // cordon changes all the named workers and puts next in line, or does nothing.
-func (t *term) cordon(ctx context.Context, names, next []string, on bool) (err error) {
+func (t *term) cordon(ctx context.Context, try *attempt, names, next []string, on bool) (err error) {
 	if len(names) == 0 {
 		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
 	}
@@ -207,12 +208,16 @@ func (t *term) cordon(ctx context.Context, names, next []string, on bool) (err e
 		return err
 	}
 	t.do(func(now time.Duration) {
+		if try.earlier != nil {
+			return
+		}
 		for _, name := range slices.Concat(names, next) {
 			if _, ok := t.sched.Node(now, name); !ok {
 				err = rpc.Errorf(connect.CodeNotFound, "no worker is named %.80q: stet node ls shows those there are", name)
 				return
 			}
 		}
+		try.markLocked(ledger.Mark{})
 		for _, name := range names {
 			t.sched.Cordon(name, on)
 		}
@@ -225,13 +230,20 @@ func (t *term) cordon(ctx context.Context, names, next []string, on bool) (err e
 
 // Uncordon implements the API.
 func (t *term) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
-	return connect.NewResponse(&v1.UncordonResponse{}), t.cordon(ctx, req.Msg.Nodes, nil, false)
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.UncordonResponse, error) {
+		return &v1.UncordonResponse{}, t.cordon(ctx, try, req.Msg.Nodes, nil, false)
+	})
 }
 
 // Drain implements the API.
 func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest], stream *connect.ServerStream[v1.DrainResponse]) error {
 	names := slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes)))
-	err := t.cordon(ctx, names, req.Msg.Next, true)
+	try, end, err := t.attempt(ctx, req.Msg)
+	if err != nil {
+		return err
+	}
+	err = t.cordon(ctx, try, names, req.Msg.Next, true)
+	end()
 	for last := (*v1.DrainResponse)(nil); err == nil; {
 		progress, empty := &v1.DrainResponse{}, true
 		t.look(func(now time.Duration) {

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/controller/ledger"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/store"
@@ -17,11 +18,22 @@ import (
 
 // RemoveNode implements the API.
 func (t *term) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.RemoveNodeResponse, error) {
+		return &v1.RemoveNodeResponse{}, t.removeNode(ctx, try, req.Msg.Name)
+	})
+}
+
+func (t *term) removeNode(ctx context.Context, try *attempt, name string) error {
 	// Until then a new leader takes every controller and gateway for down.
 	if err := timers.Sleep(ctx, present-time.Since(t.start)); err != nil {
-		return nil, err
+		return err
 	}
-	n, err := t.node(ctx, req.Msg.Name)
+	n, err := t.node(ctx, name)
+	if err == nil {
+		err = try.mark(ctx, ledger.Mark{})
+	} else if try.earlier != nil && connect.CodeOf(err) == connect.CodeNotFound {
+		return nil
+	}
 	switch role := pki.Role(n.GetRole()); {
 	case err != nil:
 	case role == pki.Store:
@@ -37,7 +49,7 @@ func (t *term) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNod
 	default:
 		err = t.removeMember(ctx, n.Name, role)
 	}
-	return connect.NewResponse(&v1.RemoveNodeResponse{}), cmp.Or(err, t.sync(ctx))
+	return cmp.Or(err, t.sync(ctx))
 }
 
 // removeMember forgets a gateway or a controller, which also loses its vote in the embedded etcd.

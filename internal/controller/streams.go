@@ -18,24 +18,32 @@ import (
 	"github.com/stet-run/stet/internal/wire"
 )
 
-// locate asks the leader where an actor is. From then on req holds its ID.
-func (s *server) locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateResponse, error) {
+// ask makes a call of the leader, and also returns who that was.
+func ask[Req, Res any](ctx context.Context, s *server, method func(stetv1connect.ControlServiceClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (*Res, *leader, error) {
 	l, err := s.awaitLeader(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.ctx, cancel)()
-	res, err := l.control.Locate(ctx, connect.NewRequest(req))
+	res, err := method(l.control, ctx, connect.NewRequest(req))
 	if rpc.Passing(err) {
-		return nil, rpc.Errorf(connect.CodeUnavailable, "ask the leading controller: %s", rpc.Message(err))
+		return nil, nil, rpc.Errorf(connect.CodeUnavailable, "ask the leading controller: %s", rpc.Message(err))
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	req.Id = res.Msg.Id
-	return res.Msg, nil
+	return res.Msg, l, nil
+}
+
+// locate asks the leader where an actor is. From then on req holds its ID.
+func (s *server) locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateResponse, error) {
+	res, _, err := ask(ctx, s, stetv1connect.ControlServiceClient.Locate, req)
+	if err == nil {
+		req.Id = res.Id
+	}
+	return res, err
 }
 
 // Logs implements the API.

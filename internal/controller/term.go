@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/controller/sched"
+	"github.com/stet-run/stet/internal/controller/token"
 	"github.com/stet-run/stet/internal/timers"
 )
 
@@ -20,9 +21,11 @@ type term struct {
 	// warm is closed once workers have reported, and indexed once every actor has its record.
 	warm, indexed chan struct{}
 	// queued tells the writer that next is not empty.
-	queued chan struct{}
-	timer  *time.Timer
-	checks *checker
+	queued   chan struct{}
+	timer    *time.Timer
+	tokens   *token.Ring
+	requests requests
+	checks   *checker
 
 	mu    sync.Mutex // Guards the rest.
 	sched *sched.Scheduler
@@ -62,6 +65,8 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	for _, m := range x.members {
 		t.members[m.Name] = &presence{member: m}
 	}
+	t.tokens, t.requests.loaded = token.NewRing(s.store), make(chan struct{})
+	go t.loadRequests()
 	go t.keepTime()
 	go t.watchReach()
 	if x.complete {
@@ -235,7 +240,7 @@ func (t *term) rebuild() {
 				close(t.indexed)
 			}
 			if done = all == 0; done {
-				t.next.entries = append(t.next.entries, entry{completeKey, true})
+				t.next.entries = append(t.next.entries, entry{key: completeKey, value: true})
 			}
 		})
 	}

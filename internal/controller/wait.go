@@ -30,7 +30,7 @@ func (t *term) informed(ctx context.Context) error {
 
 // lookup returns the actor that has a name.
 func (t *term) lookup(ctx context.Context, name string) (v sched.View, err error) {
-	if err := spec.ValidateName(name); err != nil {
+	if err := spec.ValidateQualified(name); err != nil {
 		return v, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if err := t.informed(ctx); err != nil {

@@ -36,7 +36,7 @@ type dial struct {
 }
 
 // NewPool returns a pool without connections.
-func NewPool(id *pki.Identity, peer pki.Role) *Pool {
+func NewPool(id Credentials, peer pki.Role) *Pool {
 	return &Pool{dialer: NewTransport(id, peer), links: map[string]*link{}}
 }
 

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -19,8 +20,14 @@ const (
 	dialStagger = 100 * time.Millisecond
 )
 
+// Credentials are what a client shows and trusts. A [pki.Identity] is such.
+type Credentials interface {
+	// ClientTLS returns a new configuration for talking to servers of one role.
+	ClientTLS(peer pki.Role) *tls.Config
+}
+
 // NewTransport returns an HTTP/2 transport to servers of one role.
-func NewTransport(id *pki.Identity, peer pki.Role) *http.Transport {
+func NewTransport(id Credentials, peer pki.Role) *http.Transport {
 	return &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     id.ClientTLS(peer),
@@ -45,8 +52,8 @@ type Controllers struct {
 }
 
 // NewControllers returns a client of the controllers at the host:port addresses.
-func NewControllers(id *pki.Identity, addresses []string) (*Controllers, error) {
-	if id == nil {
+func NewControllers(id Credentials, addresses []string) (*Controllers, error) {
+	if identity, ok := id.(*pki.Identity); ok && identity == nil {
 		return nil, errors.New("no identity: give a certificate of the cluster")
 	}
 	if len(addresses) == 0 {

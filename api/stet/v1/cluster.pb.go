@@ -817,6 +817,94 @@ func (x *StatusResponse) GetActors() []*Actor {
 	return nil
 }
 
+type AuthenticateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Secret        string                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthenticateRequest) Reset() {
+	*x = AuthenticateRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthenticateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthenticateRequest) ProtoMessage() {}
+
+func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
+func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AuthenticateRequest) GetSecret() string {
+	if x != nil {
+		return x.Secret
+	}
+	return ""
+}
+
+type AuthenticateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthenticateResponse) Reset() {
+	*x = AuthenticateResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthenticateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthenticateResponse) ProtoMessage() {}
+
+func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
+func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AuthenticateResponse) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type AnnounceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For a gateway, the base of the URLs that users are given.
@@ -829,7 +917,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +929,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +942,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -879,7 +967,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +979,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +992,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type RejoinRequest struct {
@@ -916,7 +1004,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1016,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1029,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RejoinRequest) GetPeerUrl() string {
@@ -961,7 +1049,7 @@ type RejoinResponse struct {
 
 func (x *RejoinResponse) Reset() {
 	*x = RejoinResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1061,7 @@ func (x *RejoinResponse) String() string {
 func (*RejoinResponse) ProtoMessage() {}
 
 func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1074,7 @@ func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinResponse.ProtoReflect.Descriptor instead.
 func (*RejoinResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RejoinResponse) GetMembers() string {
@@ -1004,7 +1092,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1104,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1117,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type Route struct {
@@ -1050,7 +1138,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1150,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1163,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetId() string {
@@ -1131,7 +1219,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1231,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1244,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -1186,7 +1274,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1286,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1299,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LocateRequest) GetName() string {
@@ -1244,7 +1332,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1344,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1357,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -1287,7 +1375,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1387,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1400,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 type LocateResponse struct {
@@ -1328,7 +1416,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1428,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1441,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -1397,7 +1485,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1497,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1610,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"8\n" +
 	"\x0eStatusResponse\x12&\n" +
-	"\x06actors\x18\x01 \x03(\v2\x0e.stet.v1.ActorR\x06actors\"N\n" +
+	"\x06actors\x18\x01 \x03(\v2\x0e.stet.v1.ActorR\x06actors\"-\n" +
+	"\x13AuthenticateRequest\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\tR\x06secret\".\n" +
+	"\x14AuthenticateResponse\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"N\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x12\n" +
@@ -1556,12 +1648,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04rest\x18\x04 \x01(\tR\x04rest2\x80\x03\n" +
+	"\x04rest\x18\x04 \x01(\tR\x04rest2\xcd\x03\n" +
 	"\x0eControlService\x126\n" +
 	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12J\n" +
 	"\vWatchRoutes\x12\x1b.stet.v1.WatchRoutesRequest\x1a\x1c.stet.v1.WatchRoutesResponse0\x01\x129\n" +
 	"\x06Locate\x12\x16.stet.v1.LocateRequest\x1a\x17.stet.v1.LocateResponse\x123\n" +
-	"\x04Doze\x12\x14.stet.v1.DozeRequest\x1a\x15.stet.v1.DozeResponse\x12?\n" +
+	"\x04Doze\x12\x14.stet.v1.DozeRequest\x1a\x15.stet.v1.DozeResponse\x12K\n" +
+	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
 	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xc5\x03\n" +
 	"\rWorkerService\x120\n" +
@@ -1588,83 +1681,87 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_stet_v1_cluster_proto_goTypes = []any{
-	(StopRequest_Mode)(0),       // 0: stet.v1.StopRequest.Mode
-	(Outcome_Result)(0),         // 1: stet.v1.Outcome.Result
-	(*Owner)(nil),               // 2: stet.v1.Owner
-	(*RenewRequest)(nil),        // 3: stet.v1.RenewRequest
-	(*RenewResponse)(nil),       // 4: stet.v1.RenewResponse
-	(*Report)(nil),              // 5: stet.v1.Report
-	(*StartRequest)(nil),        // 6: stet.v1.StartRequest
-	(*StopRequest)(nil),         // 7: stet.v1.StopRequest
-	(*WarmRequest)(nil),         // 8: stet.v1.WarmRequest
-	(*WarmResponse)(nil),        // 9: stet.v1.WarmResponse
-	(*Outcome)(nil),             // 10: stet.v1.Outcome
-	(*StatusRequest)(nil),       // 11: stet.v1.StatusRequest
-	(*StatusResponse)(nil),      // 12: stet.v1.StatusResponse
-	(*AnnounceRequest)(nil),     // 13: stet.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 14: stet.v1.AnnounceResponse
-	(*RejoinRequest)(nil),       // 15: stet.v1.RejoinRequest
-	(*RejoinResponse)(nil),      // 16: stet.v1.RejoinResponse
-	(*WatchRoutesRequest)(nil),  // 17: stet.v1.WatchRoutesRequest
-	(*Route)(nil),               // 18: stet.v1.Route
-	(*WatchRoutesResponse)(nil), // 19: stet.v1.WatchRoutesResponse
-	(*LocateRequest)(nil),       // 20: stet.v1.LocateRequest
-	(*DozeRequest)(nil),         // 21: stet.v1.DozeRequest
-	(*DozeResponse)(nil),        // 22: stet.v1.DozeResponse
-	(*LocateResponse)(nil),      // 23: stet.v1.LocateResponse
-	(*Report_Instance)(nil),     // 24: stet.v1.Report.Instance
-	nil,                         // 25: stet.v1.Route.TokensEntry
-	(*Actor)(nil),               // 26: stet.v1.Actor
-	(*CheckpointRequest)(nil),   // 27: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),         // 28: stet.v1.ExecRequest
-	(*LogsRequest)(nil),         // 29: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),  // 30: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),        // 31: stet.v1.ExecResponse
-	(*Record)(nil),              // 32: stet.v1.Record
+	(StopRequest_Mode)(0),        // 0: stet.v1.StopRequest.Mode
+	(Outcome_Result)(0),          // 1: stet.v1.Outcome.Result
+	(*Owner)(nil),                // 2: stet.v1.Owner
+	(*RenewRequest)(nil),         // 3: stet.v1.RenewRequest
+	(*RenewResponse)(nil),        // 4: stet.v1.RenewResponse
+	(*Report)(nil),               // 5: stet.v1.Report
+	(*StartRequest)(nil),         // 6: stet.v1.StartRequest
+	(*StopRequest)(nil),          // 7: stet.v1.StopRequest
+	(*WarmRequest)(nil),          // 8: stet.v1.WarmRequest
+	(*WarmResponse)(nil),         // 9: stet.v1.WarmResponse
+	(*Outcome)(nil),              // 10: stet.v1.Outcome
+	(*StatusRequest)(nil),        // 11: stet.v1.StatusRequest
+	(*StatusResponse)(nil),       // 12: stet.v1.StatusResponse
+	(*AuthenticateRequest)(nil),  // 13: stet.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil), // 14: stet.v1.AuthenticateResponse
+	(*AnnounceRequest)(nil),      // 15: stet.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),     // 16: stet.v1.AnnounceResponse
+	(*RejoinRequest)(nil),        // 17: stet.v1.RejoinRequest
+	(*RejoinResponse)(nil),       // 18: stet.v1.RejoinResponse
+	(*WatchRoutesRequest)(nil),   // 19: stet.v1.WatchRoutesRequest
+	(*Route)(nil),                // 20: stet.v1.Route
+	(*WatchRoutesResponse)(nil),  // 21: stet.v1.WatchRoutesResponse
+	(*LocateRequest)(nil),        // 22: stet.v1.LocateRequest
+	(*DozeRequest)(nil),          // 23: stet.v1.DozeRequest
+	(*DozeResponse)(nil),         // 24: stet.v1.DozeResponse
+	(*LocateResponse)(nil),       // 25: stet.v1.LocateResponse
+	(*Report_Instance)(nil),      // 26: stet.v1.Report.Instance
+	nil,                          // 27: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                // 28: stet.v1.Actor
+	(*CheckpointRequest)(nil),    // 29: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),          // 30: stet.v1.ExecRequest
+	(*LogsRequest)(nil),          // 31: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),   // 32: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),         // 33: stet.v1.ExecResponse
+	(*Record)(nil),               // 34: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	24, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	26, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
 	2,  // 3: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 4: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
 	1,  // 5: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	5,  // 6: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	26, // 7: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	25, // 8: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	18, // 9: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	28, // 7: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	27, // 8: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	20, // 9: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
 	3,  // 10: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	17, // 11: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	20, // 12: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	21, // 13: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	13, // 14: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	15, // 15: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	6,  // 16: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	7,  // 17: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	8,  // 18: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	11, // 19: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	27, // 20: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	28, // 21: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	29, // 22: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	29, // 23: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 24: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	19, // 25: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	23, // 26: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	22, // 27: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	14, // 28: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	16, // 29: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	10, // 30: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	10, // 31: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	9,  // 32: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	12, // 33: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	30, // 34: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	31, // 35: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	32, // 36: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	32, // 37: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	24, // [24:38] is the sub-list for method output_type
-	10, // [10:24] is the sub-list for method input_type
+	19, // 11: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	22, // 12: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	23, // 13: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	13, // 14: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	15, // 15: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	17, // 16: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	6,  // 17: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	7,  // 18: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	8,  // 19: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	11, // 20: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	29, // 21: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	30, // 22: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	31, // 23: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	31, // 24: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 25: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	21, // 26: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	25, // 27: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	24, // 28: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	14, // 29: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	16, // 30: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	18, // 31: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	10, // 32: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	10, // 33: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	9,  // 34: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	12, // 35: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	32, // 36: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	33, // 37: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	34, // 38: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	34, // 39: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	25, // [25:40] is the sub-list for method output_type
+	10, // [10:25] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1682,7 +1779,7 @@ func file_stet_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -412,8 +412,7 @@ type RunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *Spec                  `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	// The worker to start on. Empty lets Stet choose.
-	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// Calls with the same name and request_id create one actor. At most 128 bytes.
+	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -776,6 +775,7 @@ type CheckpointRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// If set, it names the generation, which is then kept.
 	Label         string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +820,13 @@ func (x *CheckpointRequest) GetName() string {
 func (x *CheckpointRequest) GetLabel() string {
 	if x != nil {
 		return x.Label
+	}
+	return ""
+}
+
+func (x *CheckpointRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -1566,6 +1573,7 @@ func (x *Record) GetCursor() *Cursor {
 type RemoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1603,6 +1611,13 @@ func (*RemoveRequest) Descriptor() ([]byte, []int) {
 func (x *RemoveRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -1648,6 +1663,7 @@ type MoveRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty lets Stet choose.
 	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1692,6 +1708,13 @@ func (x *MoveRequest) GetName() string {
 func (x *MoveRequest) GetNode() string {
 	if x != nil {
 		return x.Node
+	}
+	return ""
+}
+
+func (x *MoveRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -1743,6 +1766,7 @@ func (x *MoveResponse) GetActor() *Actor {
 type SuspendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1780,6 +1804,13 @@ func (*SuspendRequest) Descriptor() ([]byte, []int) {
 func (x *SuspendRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *SuspendRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -1831,6 +1862,7 @@ func (x *SuspendResponse) GetActor() *Actor {
 type ResumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1868,6 +1900,13 @@ func (*ResumeRequest) Descriptor() ([]byte, []int) {
 func (x *ResumeRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *ResumeRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -1921,8 +1960,7 @@ type ForkRequest struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	NewName string                 `protobuf:"bytes,2,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	// A kept generation, or 0 for the actor as it is now.
-	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	// As in RunRequest.
+	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2034,6 +2072,7 @@ type RollbackRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2080,6 +2119,13 @@ func (x *RollbackRequest) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *RollbackRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type RollbackResponse struct {
@@ -2570,6 +2616,7 @@ type DrainRequest struct {
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Workers to be drained later. Until then, or until Uncordon, they get an actor only if no other worker fits.
 	Next          []string `protobuf:"bytes,2,rep,name=next,proto3" json:"next,omitempty"`
+	RequestId     string   `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2616,6 +2663,13 @@ func (x *DrainRequest) GetNext() []string {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *DrainRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type DrainResponse struct {
@@ -2675,6 +2729,7 @@ func (x *DrainResponse) GetReason() string {
 type UncordonRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2716,6 +2771,13 @@ func (x *UncordonRequest) GetNodes() []string {
 	return nil
 }
 
+func (x *UncordonRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 type UncordonResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2755,6 +2817,7 @@ func (*UncordonResponse) Descriptor() ([]byte, []int) {
 type RemoveNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2792,6 +2855,13 @@ func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
 func (x *RemoveNodeRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveNodeRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -2923,6 +2993,7 @@ func (x *ScrubNodeResponse) GetDamaged() uint64 {
 
 type HaltRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2955,6 +3026,13 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
 	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *HaltRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type HaltResponse struct {
@@ -3004,6 +3082,7 @@ func (x *HaltResponse) GetUnsaved() map[string]string {
 
 type WakeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3036,6 +3115,13 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
 	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *WakeRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type WakeResponse struct {
@@ -3081,6 +3167,358 @@ func (x *WakeResponse) GetPending() map[string]string {
 		return x.Pending
 	}
 	return nil
+}
+
+type Token struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Note          string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	Created       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=created,proto3" json:"created,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Token) Reset() {
+	*x = Token{}
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Token) ProtoMessage() {}
+
+func (x *Token) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Token.ProtoReflect.Descriptor instead.
+func (*Token) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *Token) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Token) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Token) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *Token) GetCreated() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Created
+	}
+	return nil
+}
+
+type CreateTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tenant exists from then on. Empty means the one named default.
+	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// What the token is for, in at most 200 bytes.
+	Note          string `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTokenRequest) Reset() {
+	*x = CreateTokenRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTokenRequest) ProtoMessage() {}
+
+func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
+func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *CreateTokenRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *CreateTokenRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *CreateTokenRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type CreateTokenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// To be sent as `Authorization: Bearer SECRET`. It is never shown again.
+	Secret        string `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateTokenResponse) Reset() {
+	*x = CreateTokenResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateTokenResponse) ProtoMessage() {}
+
+func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
+func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *CreateTokenResponse) GetToken() *Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *CreateTokenResponse) GetSecret() string {
+	if x != nil {
+		return x.Secret
+	}
+	return ""
+}
+
+type ListTokensRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, only this tenant's.
+	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensRequest) Reset() {
+	*x = ListTokensRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensRequest) ProtoMessage() {}
+
+func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
+func (*ListTokensRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *ListTokensRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+type ListTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensResponse) Reset() {
+	*x = ListTokensResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensResponse) ProtoMessage() {}
+
+func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
+func (*ListTokensResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ListTokensResponse) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type RevokeTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenRequest) Reset() {
+	*x = RevokeTokenRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenRequest) ProtoMessage() {}
+
+func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *RevokeTokenRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type RevokeTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenResponse) Reset() {
+	*x = RevokeTokenResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenResponse) ProtoMessage() {}
+
+func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
+func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
@@ -3160,10 +3598,12 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
 	"\x0fInspectResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"=\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\\\n" +
 	"\x11CheckpointRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05label\x18\x02 \x01(\tR\x05label\"4\n" +
+	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"4\n" +
 	"\x12CheckpointResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3215,21 +3655,29 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12'\n" +
-	"\x06cursor\x18\x05 \x01(\v2\x0f.stet.v1.CursorR\x06cursor\"#\n" +
+	"\x06cursor\x18\x05 \x01(\v2\x0f.stet.v1.CursorR\x06cursor\"B\n" +
 	"\rRemoveRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x10\n" +
-	"\x0eRemoveResponse\"5\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x10\n" +
+	"\x0eRemoveResponse\"T\n" +
 	"\vMoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"4\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"4\n" +
 	"\fMoveResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"$\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"C\n" +
 	"\x0eSuspendRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"7\n" +
 	"\x0fSuspendResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"#\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"B\n" +
 	"\rResumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"6\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"6\n" +
 	"\x0eResumeResponse\x12$\n" +
 	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"{\n" +
 	"\vForkRequest\x12\x12\n" +
@@ -3241,12 +3689,14 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\"4\n" +
 	"\fForkResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"E\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"d\n" +
 	"\x0fRollbackRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"8\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"8\n" +
 	"\x10RollbackResponse\x12$\n" +
 	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"$\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
@@ -3277,36 +3727,65 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x11memory_free_bytes\x18\b \x01(\x03R\x0fmemoryFreeBytes\"\x12\n" +
 	"\x10ListNodesRequest\"8\n" +
 	"\x11ListNodesResponse\x12#\n" +
-	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\"8\n" +
+	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\"W\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x12\n" +
-	"\x04next\x18\x02 \x03(\tR\x04next\"E\n" +
+	"\x04next\x18\x02 \x03(\tR\x04next\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"E\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\rR\tremaining\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"'\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
 	"\x0fUncordonRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x12\n" +
-	"\x10UncordonResponse\"'\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x12\n" +
+	"\x10UncordonResponse\"F\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x14\n" +
 	"\x12RemoveNodeResponse\"&\n" +
 	"\x10ScrubNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
 	"\x11ScrubNodeResponse\x12\x18\n" +
-	"\adamaged\x18\x01 \x01(\x04R\adamaged\"\r\n" +
-	"\vHaltRequest\"\x88\x01\n" +
+	"\adamaged\x18\x01 \x01(\x04R\adamaged\",\n" +
+	"\vHaltRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\"\x88\x01\n" +
 	"\fHaltResponse\x12<\n" +
 	"\aunsaved\x18\x01 \x03(\v2\".stet.v1.HaltResponse.UnsavedEntryR\aunsaved\x1a:\n" +
 	"\fUnsavedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\r\n" +
-	"\vWakeRequest\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\",\n" +
+	"\vWakeRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\"\x88\x01\n" +
 	"\fWakeResponse\x12<\n" +
 	"\apending\x18\x01 \x03(\v2\".stet.v1.WakeResponse.PendingEntryR\apending\x1a:\n" +
 	"\fPendingEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xe1\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"y\n" +
+	"\x05Token\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x124\n" +
+	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\"_\n" +
+	"\x12CreateTokenRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\x12\x1d\n" +
 	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"S\n" +
+	"\x13CreateTokenResponse\x12$\n" +
+	"\x05token\x18\x01 \x01(\v2\x0e.stet.v1.TokenR\x05token\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"+\n" +
+	"\x11ListTokensRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"<\n" +
+	"\x12ListTokensResponse\x12&\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x0e.stet.v1.TokenR\x06tokens\"$\n" +
+	"\x12RevokeTokenRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
+	"\x13RevokeTokenResponse2\xbc\f\n" +
 	"\vStetService\x120\n" +
 	"\x03Run\x12\x13.stet.v1.RunRequest\x1a\x14.stet.v1.RunResponse\x12@\n" +
 	"\n" +
@@ -3333,7 +3812,11 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"RemoveNode\x12\x1a.stet.v1.RemoveNodeRequest\x1a\x1b.stet.v1.RemoveNodeResponse\x12B\n" +
 	"\tScrubNode\x12\x19.stet.v1.ScrubNodeRequest\x1a\x1a.stet.v1.ScrubNodeResponse\x123\n" +
 	"\x04Halt\x12\x14.stet.v1.HaltRequest\x1a\x15.stet.v1.HaltResponse\x123\n" +
-	"\x04Wake\x12\x14.stet.v1.WakeRequest\x1a\x15.stet.v1.WakeResponseB-Z+github.com/stet-run/stet/api/stet/v1;stetv1b\x06proto3"
+	"\x04Wake\x12\x14.stet.v1.WakeRequest\x1a\x15.stet.v1.WakeResponse\x12H\n" +
+	"\vCreateToken\x12\x1b.stet.v1.CreateTokenRequest\x1a\x1c.stet.v1.CreateTokenResponse\x12E\n" +
+	"\n" +
+	"ListTokens\x12\x1a.stet.v1.ListTokensRequest\x1a\x1b.stet.v1.ListTokensResponse\x12H\n" +
+	"\vRevokeToken\x12\x1b.stet.v1.RevokeTokenRequest\x1a\x1c.stet.v1.RevokeTokenResponseB-Z+github.com/stet-run/stet/api/stet/v1;stetv1b\x06proto3"
 
 var (
 	file_stet_v1_stet_proto_rawDescOnce sync.Once
@@ -3347,7 +3830,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Actor)(nil),                 // 1: stet.v1.Actor
@@ -3400,22 +3883,29 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*HaltResponse)(nil),          // 48: stet.v1.HaltResponse
 	(*WakeRequest)(nil),           // 49: stet.v1.WakeRequest
 	(*WakeResponse)(nil),          // 50: stet.v1.WakeResponse
-	nil,                           // 51: stet.v1.Actor.UrlsEntry
-	nil,                           // 52: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 53: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 54: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 55: google.protobuf.Timestamp
+	(*Token)(nil),                 // 51: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 52: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 53: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 54: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 55: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 56: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 57: stet.v1.RevokeTokenResponse
+	nil,                           // 58: stet.v1.Actor.UrlsEntry
+	nil,                           // 59: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 60: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 61: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 62: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	54, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	54, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	54, // 2: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	51, // 3: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	61, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	61, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	61, // 2: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	58, // 3: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
 	0,  // 4: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	55, // 5: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	62, // 5: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
 	2,  // 6: stet.v1.Actor.usage:type_name -> stet.v1.Usage
-	54, // 7: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	54, // 8: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	61, // 7: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	61, // 8: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
 	0,  // 9: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
 	3,  // 10: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
 	1,  // 11: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
@@ -3425,69 +3915,78 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	13, // 15: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
 	12, // 16: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
 	17, // 17: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	55, // 18: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	62, // 18: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
 	17, // 19: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
 	1,  // 20: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
 	1,  // 21: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
 	1,  // 22: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
 	1,  // 23: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
 	1,  // 24: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	55, // 25: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	62, // 25: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
 	32, // 26: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
 	36, // 27: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	52, // 28: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	53, // 29: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	3,  // 30: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	4,  // 31: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	6,  // 32: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	8,  // 33: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	10, // 34: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	14, // 35: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	16, // 36: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	16, // 37: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	19, // 38: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	21, // 39: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	23, // 40: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	25, // 41: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	27, // 42: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	29, // 43: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	31, // 44: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	34, // 45: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	37, // 46: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	39, // 47: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	41, // 48: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	43, // 49: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	45, // 50: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	47, // 51: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	49, // 52: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	5,  // 53: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	5,  // 54: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	7,  // 55: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	9,  // 56: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	11, // 57: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	15, // 58: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	18, // 59: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	18, // 60: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	20, // 61: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	22, // 62: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	24, // 63: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	26, // 64: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	28, // 65: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	30, // 66: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	33, // 67: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	35, // 68: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	38, // 69: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	40, // 70: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	42, // 71: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	44, // 72: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	46, // 73: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	48, // 74: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	50, // 75: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	53, // [53:76] is the sub-list for method output_type
-	30, // [30:53] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	59, // 28: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	60, // 29: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	62, // 30: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	51, // 31: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	51, // 32: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	3,  // 33: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	4,  // 34: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	6,  // 35: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	8,  // 36: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	10, // 37: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	14, // 38: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	16, // 39: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	16, // 40: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	19, // 41: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	21, // 42: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	23, // 43: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	25, // 44: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	27, // 45: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	29, // 46: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	31, // 47: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	34, // 48: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	37, // 49: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	39, // 50: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	41, // 51: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	43, // 52: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	45, // 53: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	47, // 54: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	49, // 55: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	52, // 56: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	54, // 57: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	56, // 58: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	5,  // 59: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	5,  // 60: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	7,  // 61: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	9,  // 62: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	11, // 63: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	15, // 64: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	18, // 65: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	18, // 66: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	20, // 67: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	22, // 68: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	24, // 69: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	26, // 70: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	28, // 71: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	30, // 72: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	33, // 73: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	35, // 74: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	38, // 75: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	40, // 76: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	42, // 77: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	44, // 78: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	46, // 79: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	48, // 80: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	50, // 81: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	53, // 82: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	55, // 83: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	57, // 84: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	59, // [59:85] is the sub-list for method output_type
+	33, // [33:59] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -3520,7 +4019,7 @@ func file_stet_v1_stet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -94,7 +94,7 @@ func (c *Cluster) Up(flags ...string) {
 // Command returns a stet command on this cluster that has not been started.
 func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.binary, args...)
-	cmd.Env = append(os.Environ(), "STET_DIR="+c.Dir, "STET_CONFIG=")
+	cmd.Env = append(os.Environ(), "STET_DIR="+c.Dir, "STET_CONFIG=", "STET_API_KEY=")
 	return cmd
 }
 

@@ -46,6 +46,9 @@ const (
 	ControlServiceLocateProcedure = "/stet.v1.ControlService/Locate"
 	// ControlServiceDozeProcedure is the fully-qualified name of the ControlService's Doze RPC.
 	ControlServiceDozeProcedure = "/stet.v1.ControlService/Doze"
+	// ControlServiceAuthenticateProcedure is the fully-qualified name of the ControlService's
+	// Authenticate RPC.
+	ControlServiceAuthenticateProcedure = "/stet.v1.ControlService/Authenticate"
 	// ControlServiceAnnounceProcedure is the fully-qualified name of the ControlService's Announce RPC.
 	ControlServiceAnnounceProcedure = "/stet.v1.ControlService/Announce"
 	// ControlServiceRejoinProcedure is the fully-qualified name of the ControlService's Rejoin RPC.
@@ -79,6 +82,8 @@ type ControlServiceClient interface {
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Doze asks that an idle actor be suspended, and returns once it is or has proved busy.
 	Doze(context.Context, *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error)
+	// Authenticate tells another controller whose token a user has shown.
+	Authenticate(context.Context, *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error)
 	// Announce says that a controller or gateway is ready.
 	Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error)
 	// Rejoin takes a controller with an empty disk into the embedded etcd. Any controller answers it.
@@ -120,6 +125,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(controlServiceMethods.ByName("Doze")),
 			connect.WithClientOptions(opts...),
 		),
+		authenticate: connect.NewClient[v1.AuthenticateRequest, v1.AuthenticateResponse](
+			httpClient,
+			baseURL+ControlServiceAuthenticateProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("Authenticate")),
+			connect.WithClientOptions(opts...),
+		),
 		announce: connect.NewClient[v1.AnnounceRequest, v1.AnnounceResponse](
 			httpClient,
 			baseURL+ControlServiceAnnounceProcedure,
@@ -137,12 +148,13 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // controlServiceClient implements ControlServiceClient.
 type controlServiceClient struct {
-	renew       *connect.Client[v1.RenewRequest, v1.RenewResponse]
-	watchRoutes *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
-	locate      *connect.Client[v1.LocateRequest, v1.LocateResponse]
-	doze        *connect.Client[v1.DozeRequest, v1.DozeResponse]
-	announce    *connect.Client[v1.AnnounceRequest, v1.AnnounceResponse]
-	rejoin      *connect.Client[v1.RejoinRequest, v1.RejoinResponse]
+	renew        *connect.Client[v1.RenewRequest, v1.RenewResponse]
+	watchRoutes  *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
+	locate       *connect.Client[v1.LocateRequest, v1.LocateResponse]
+	doze         *connect.Client[v1.DozeRequest, v1.DozeResponse]
+	authenticate *connect.Client[v1.AuthenticateRequest, v1.AuthenticateResponse]
+	announce     *connect.Client[v1.AnnounceRequest, v1.AnnounceResponse]
+	rejoin       *connect.Client[v1.RejoinRequest, v1.RejoinResponse]
 }
 
 // Renew calls stet.v1.ControlService.Renew.
@@ -165,6 +177,11 @@ func (c *controlServiceClient) Doze(ctx context.Context, req *connect.Request[v1
 	return c.doze.CallUnary(ctx, req)
 }
 
+// Authenticate calls stet.v1.ControlService.Authenticate.
+func (c *controlServiceClient) Authenticate(ctx context.Context, req *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error) {
+	return c.authenticate.CallUnary(ctx, req)
+}
+
 // Announce calls stet.v1.ControlService.Announce.
 func (c *controlServiceClient) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
 	return c.announce.CallUnary(ctx, req)
@@ -185,6 +202,8 @@ type ControlServiceHandler interface {
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Doze asks that an idle actor be suspended, and returns once it is or has proved busy.
 	Doze(context.Context, *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error)
+	// Authenticate tells another controller whose token a user has shown.
+	Authenticate(context.Context, *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error)
 	// Announce says that a controller or gateway is ready.
 	Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error)
 	// Rejoin takes a controller with an empty disk into the embedded etcd. Any controller answers it.
@@ -222,6 +241,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		connect.WithSchema(controlServiceMethods.ByName("Doze")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlServiceAuthenticateHandler := connect.NewUnaryHandler(
+		ControlServiceAuthenticateProcedure,
+		svc.Authenticate,
+		connect.WithSchema(controlServiceMethods.ByName("Authenticate")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlServiceAnnounceHandler := connect.NewUnaryHandler(
 		ControlServiceAnnounceProcedure,
 		svc.Announce,
@@ -244,6 +269,8 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceLocateHandler.ServeHTTP(w, r)
 		case ControlServiceDozeProcedure:
 			controlServiceDozeHandler.ServeHTTP(w, r)
+		case ControlServiceAuthenticateProcedure:
+			controlServiceAuthenticateHandler.ServeHTTP(w, r)
 		case ControlServiceAnnounceProcedure:
 			controlServiceAnnounceHandler.ServeHTTP(w, r)
 		case ControlServiceRejoinProcedure:
@@ -271,6 +298,10 @@ func (UnimplementedControlServiceHandler) Locate(context.Context, *connect.Reque
 
 func (UnimplementedControlServiceHandler) Doze(context.Context, *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.Doze is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) Authenticate(context.Context, *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.Authenticate is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) Announce(context.Context, *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {

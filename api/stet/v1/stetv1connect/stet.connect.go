@@ -81,6 +81,12 @@ const (
 	StetServiceHaltProcedure = "/stet.v1.StetService/Halt"
 	// StetServiceWakeProcedure is the fully-qualified name of the StetService's Wake RPC.
 	StetServiceWakeProcedure = "/stet.v1.StetService/Wake"
+	// StetServiceCreateTokenProcedure is the fully-qualified name of the StetService's CreateToken RPC.
+	StetServiceCreateTokenProcedure = "/stet.v1.StetService/CreateToken"
+	// StetServiceListTokensProcedure is the fully-qualified name of the StetService's ListTokens RPC.
+	StetServiceListTokensProcedure = "/stet.v1.StetService/ListTokens"
+	// StetServiceRevokeTokenProcedure is the fully-qualified name of the StetService's RevokeToken RPC.
+	StetServiceRevokeTokenProcedure = "/stet.v1.StetService/RevokeToken"
 )
 
 // StetServiceClient is a client for the stet.v1.StetService service.
@@ -133,6 +139,12 @@ type StetServiceClient interface {
 	Halt(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error)
 	// Wake ends a halt, and returns once each actor that should run does, or has a reason not to.
 	Wake(context.Context, *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error)
+	// CreateToken makes a token that acts for one tenant.
+	CreateToken(context.Context, *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error)
+	// ListTokens describes the tokens, without their secrets.
+	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
+	// RevokeToken ends a token. Its tenant's actors stay.
+	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
 }
 
 // NewStetServiceClient constructs a client for the stet.v1.StetService service. By default, it uses
@@ -284,34 +296,55 @@ func NewStetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(stetServiceMethods.ByName("Wake")),
 			connect.WithClientOptions(opts...),
 		),
+		createToken: connect.NewClient[v1.CreateTokenRequest, v1.CreateTokenResponse](
+			httpClient,
+			baseURL+StetServiceCreateTokenProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("CreateToken")),
+			connect.WithClientOptions(opts...),
+		),
+		listTokens: connect.NewClient[v1.ListTokensRequest, v1.ListTokensResponse](
+			httpClient,
+			baseURL+StetServiceListTokensProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("ListTokens")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeToken: connect.NewClient[v1.RevokeTokenRequest, v1.RevokeTokenResponse](
+			httpClient,
+			baseURL+StetServiceRevokeTokenProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("RevokeToken")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // stetServiceClient implements StetServiceClient.
 type stetServiceClient struct {
-	run        *connect.Client[v1.RunRequest, v1.RunResponse]
-	runArchive *connect.Client[v1.RunArchiveRequest, v1.RunResponse]
-	list       *connect.Client[v1.ListRequest, v1.ListResponse]
-	inspect    *connect.Client[v1.InspectRequest, v1.InspectResponse]
-	checkpoint *connect.Client[v1.CheckpointRequest, v1.CheckpointResponse]
-	exec       *connect.Client[v1.ExecRequest, v1.ExecResponse]
-	logs       *connect.Client[v1.LogsRequest, v1.Record]
-	events     *connect.Client[v1.LogsRequest, v1.Record]
-	remove     *connect.Client[v1.RemoveRequest, v1.RemoveResponse]
-	move       *connect.Client[v1.MoveRequest, v1.MoveResponse]
-	suspend    *connect.Client[v1.SuspendRequest, v1.SuspendResponse]
-	resume     *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
-	fork       *connect.Client[v1.ForkRequest, v1.ForkResponse]
-	rollback   *connect.Client[v1.RollbackRequest, v1.RollbackResponse]
-	history    *connect.Client[v1.HistoryRequest, v1.HistoryResponse]
-	check      *connect.Client[v1.CheckRequest, v1.CheckResponse]
-	listNodes  *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
-	drain      *connect.Client[v1.DrainRequest, v1.DrainResponse]
-	uncordon   *connect.Client[v1.UncordonRequest, v1.UncordonResponse]
-	removeNode *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
-	scrubNode  *connect.Client[v1.ScrubNodeRequest, v1.ScrubNodeResponse]
-	halt       *connect.Client[v1.HaltRequest, v1.HaltResponse]
-	wake       *connect.Client[v1.WakeRequest, v1.WakeResponse]
+	run         *connect.Client[v1.RunRequest, v1.RunResponse]
+	runArchive  *connect.Client[v1.RunArchiveRequest, v1.RunResponse]
+	list        *connect.Client[v1.ListRequest, v1.ListResponse]
+	inspect     *connect.Client[v1.InspectRequest, v1.InspectResponse]
+	checkpoint  *connect.Client[v1.CheckpointRequest, v1.CheckpointResponse]
+	exec        *connect.Client[v1.ExecRequest, v1.ExecResponse]
+	logs        *connect.Client[v1.LogsRequest, v1.Record]
+	events      *connect.Client[v1.LogsRequest, v1.Record]
+	remove      *connect.Client[v1.RemoveRequest, v1.RemoveResponse]
+	move        *connect.Client[v1.MoveRequest, v1.MoveResponse]
+	suspend     *connect.Client[v1.SuspendRequest, v1.SuspendResponse]
+	resume      *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
+	fork        *connect.Client[v1.ForkRequest, v1.ForkResponse]
+	rollback    *connect.Client[v1.RollbackRequest, v1.RollbackResponse]
+	history     *connect.Client[v1.HistoryRequest, v1.HistoryResponse]
+	check       *connect.Client[v1.CheckRequest, v1.CheckResponse]
+	listNodes   *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
+	drain       *connect.Client[v1.DrainRequest, v1.DrainResponse]
+	uncordon    *connect.Client[v1.UncordonRequest, v1.UncordonResponse]
+	removeNode  *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
+	scrubNode   *connect.Client[v1.ScrubNodeRequest, v1.ScrubNodeResponse]
+	halt        *connect.Client[v1.HaltRequest, v1.HaltResponse]
+	wake        *connect.Client[v1.WakeRequest, v1.WakeResponse]
+	createToken *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	listTokens  *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	revokeToken *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
 }
 
 // Run calls stet.v1.StetService.Run.
@@ -429,6 +462,21 @@ func (c *stetServiceClient) Wake(ctx context.Context, req *connect.Request[v1.Wa
 	return c.wake.CallUnary(ctx, req)
 }
 
+// CreateToken calls stet.v1.StetService.CreateToken.
+func (c *stetServiceClient) CreateToken(ctx context.Context, req *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error) {
+	return c.createToken.CallUnary(ctx, req)
+}
+
+// ListTokens calls stet.v1.StetService.ListTokens.
+func (c *stetServiceClient) ListTokens(ctx context.Context, req *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error) {
+	return c.listTokens.CallUnary(ctx, req)
+}
+
+// RevokeToken calls stet.v1.StetService.RevokeToken.
+func (c *stetServiceClient) RevokeToken(ctx context.Context, req *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error) {
+	return c.revokeToken.CallUnary(ctx, req)
+}
+
 // StetServiceHandler is an implementation of the stet.v1.StetService service.
 type StetServiceHandler interface {
 	// Run creates an actor and returns once it runs. If it cannot start, no actor is left.
@@ -479,6 +527,12 @@ type StetServiceHandler interface {
 	Halt(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error)
 	// Wake ends a halt, and returns once each actor that should run does, or has a reason not to.
 	Wake(context.Context, *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error)
+	// CreateToken makes a token that acts for one tenant.
+	CreateToken(context.Context, *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error)
+	// ListTokens describes the tokens, without their secrets.
+	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
+	// RevokeToken ends a token. Its tenant's actors stay.
+	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
 }
 
 // NewStetServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -626,6 +680,24 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(stetServiceMethods.ByName("Wake")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stetServiceCreateTokenHandler := connect.NewUnaryHandler(
+		StetServiceCreateTokenProcedure,
+		svc.CreateToken,
+		connect.WithSchema(stetServiceMethods.ByName("CreateToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	stetServiceListTokensHandler := connect.NewUnaryHandler(
+		StetServiceListTokensProcedure,
+		svc.ListTokens,
+		connect.WithSchema(stetServiceMethods.ByName("ListTokens")),
+		connect.WithHandlerOptions(opts...),
+	)
+	stetServiceRevokeTokenHandler := connect.NewUnaryHandler(
+		StetServiceRevokeTokenProcedure,
+		svc.RevokeToken,
+		connect.WithSchema(stetServiceMethods.ByName("RevokeToken")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/stet.v1.StetService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StetServiceRunProcedure:
@@ -674,6 +746,12 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 			stetServiceHaltHandler.ServeHTTP(w, r)
 		case StetServiceWakeProcedure:
 			stetServiceWakeHandler.ServeHTTP(w, r)
+		case StetServiceCreateTokenProcedure:
+			stetServiceCreateTokenHandler.ServeHTTP(w, r)
+		case StetServiceListTokensProcedure:
+			stetServiceListTokensHandler.ServeHTTP(w, r)
+		case StetServiceRevokeTokenProcedure:
+			stetServiceRevokeTokenHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -773,4 +851,16 @@ func (UnimplementedStetServiceHandler) Halt(context.Context, *connect.Request[v1
 
 func (UnimplementedStetServiceHandler) Wake(context.Context, *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Wake is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) CreateToken(context.Context, *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.CreateToken is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.ListTokens is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.RevokeToken is not implemented"))
 }
