@@ -3,8 +3,7 @@ package snapshot
 import (
 	"context"
 	"fmt"
-
-	"github.com/stet-run/stet/internal/page"
+	"strings"
 )
 
 // A Report is what [Repo.Check] found.
@@ -57,7 +56,7 @@ func (r *Repo) checkGeneration(ctx context.Context, ref Ref, verified map[Ref]bo
 	if err != nil {
 		return 0, err
 	}
-	for _, s := range g.index {
+	for name, s := range g.index {
 		var unseen extents
 		for _, e := range s {
 			if !e.frame.stored() {
@@ -66,11 +65,18 @@ func (r *Repo) checkGeneration(ctx context.Context, ref Ref, verified map[Ref]bo
 			if _, listed := g.manifest.Packs[e.frame.Key]; !listed {
 				return 0, fmt.Errorf("%w: the manifest lacks %s", ErrCorrupt, e.frame.Key)
 			}
-			if size += e.Len(); !verified[e.frame.Ref] {
+			if !isPatches(name) {
+				size += e.Len()
+			}
+			if !verified[e.frame.Ref] {
 				unseen = append(unseen, e)
 			}
 		}
-		if err := (space{r, unseen}).Load(ctx, page.All(), func([]byte, uint64) error { return nil }); err != nil {
+		load := space{r, unseen}.Load
+		if patched, ok := strings.CutPrefix(name, patchPrefix); ok {
+			load = g.Space(patched).Load // Each patch must also fit its page.
+		}
+		if err := load(ctx, unseen.ranges(), func([]byte, uint64) error { return nil }); err != nil {
 			return 0, err
 		}
 		for _, e := range unseen {

@@ -19,17 +19,22 @@ const (
 	// settle generations for its hot pages to die by themselves.
 	sparse = 3
 	settle = 4
+	// The limit is 1/verySparse when bandwidth is short, and for a pack so young that
+	// retention would keep it anyway.
+	verySparse = 8
 	// Each pack costs a restore one request, so only maxSmall may have under smallPack live bytes.
 	smallPack = 512 << 10
 	maxSmall  = 32
-	// A generation moves at most as many stored bytes as it wrote, within these bounds.
-	minMove, maxMove = packBytes / 2, 2 * packBytes
+	// Compaction moves at most as many stored bytes as were written since it last could, within these bounds.
+	minMove, maxMove = 4 << 20, 64 << 20
+	// It holds about moveBatch bytes of pages at once.
+	moveBatch = 16 << 20
 	// compactTime bounds what compaction can add to a commit.
 	compactTime = 2 * time.Second
 )
 
 // pickVictims chooses the packs of base whose live bytes should move into a new generation.
-func pickVictims(base *Generation, livePages map[string]uint64, generation, written uint64) map[string]bool {
+func pickVictims(base *Generation, livePages map[string]uint64, head Head, written uint64, frugal bool) map[string]bool {
 	live := maps.Clone(livePages)
 	for _, l := range base.layers {
 		live[l.ref.Key] += l.ref.Length
@@ -37,7 +42,7 @@ func pickVictims(base *Generation, livePages map[string]uint64, generation, writ
 	var settled []string
 	small := 0
 	for key, info := range base.manifest.Packs {
-		if live[key] > 0 && info.Generation+settle <= generation {
+		if live[key] > 0 && info.Generation+settle <= head.Generation+1 {
 			settled = append(settled, key)
 			if live[key] < smallPack {
 				small++
@@ -46,12 +51,19 @@ func pickVictims(base *Generation, livePages map[string]uint64, generation, writ
 	}
 	slices.SortFunc(settled, func(a, b string) int { return cmp.Or(cmp.Compare(live[a], live[b]), cmp.Compare(a, b)) })
 
+	var young uint64
+	if i := slices.IndexFunc(head.Kept, func(k Kept) bool { return k.Name == "" }); i >= 0 {
+		young = head.Kept[i].Generation
+	}
 	victims := map[string]bool{}
 	budget := int64(min(max(written, minMove), maxMove))
 	for i, key := range settled {
-		size := base.manifest.Packs[key].Size
+		info, limit := base.manifest.Packs[key], uint64(sparse)
+		if frugal || info.Generation >= young {
+			limit = verySparse
+		}
 		crowded := small > maxSmall && i < small-maxSmall/2
-		if budget > 0 && (crowded || size > smallPack && live[key] < size/sparse) {
+		if budget > 0 && (crowded || info.Size > smallPack && live[key] < info.Size/limit) {
 			victims[key] = true
 			budget -= int64(live[key])
 		}
@@ -75,17 +87,14 @@ func (p *packer) compact(x index, victims map[string]bool) (index, error) {
 		}
 		// The pages may be far larger than what they compress to, so move a bounded number at once.
 		for len(doomed) > 0 && ctx.Err() == nil {
-			n := 0
-			for size := uint64(0); n < len(doomed) && size < maxMove; n++ {
-				size += doomed[n].Len()
-			}
+			n := doomed.prefix(moveBatch)
 			pages := &pageMap{pages: map[uint64][]byte{}}
 			if err := (space{p.repo, doomed[:n]}).Load(ctx, page.All(), pages.put); err != nil {
 				slog.Warn("compaction put off", "error", err)
 				cancel()
 				break
 			}
-			p.addPages(&work, name, doomed[:n].ranges(), pages, nil)
+			p.addPages(&work, input{name: name, data: pages}, doomed[:n].ranges())
 			doomed = doomed[n:]
 		}
 	}

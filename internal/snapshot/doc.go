@@ -16,8 +16,9 @@ package snapshot
 
 import "errors"
 
-// Version is the stored format that this package writes.
-const Version = 1
+// Format is the newest stored format, which added patches. Heads, and generations
+// that have no patch, are still written in the first.
+const Format, firstFormat = 2, 1
 
 var (
 	// ErrNotFound means that there is no such actor or kept generation.

@@ -30,7 +30,20 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 		write := func(t *rapid.T) {
 			a.write(name.Draw(t, "space"), first.Draw(t, "first"), n.Draw(t, "n"), rapid.Uint64Range(0, 5).Draw(t, "seed"))
 		}
+		edit := func(t *rapid.T) {
+			parts := rapid.SampledFrom([]uint16{0, 1, 0x8000, 0x0ff0, 0xffff}).Draw(t, "parts")
+			a.edit(name.Draw(t, "space"), first.Draw(t, "first"), n.Draw(t, "n"), parts, rapid.ByteMax(2).Draw(t, "value"))
+		}
 		t.Repeat(map[string]func(*rapid.T){
+			"edit":            edit,
+			"edit and commit": func(t *rapid.T) { edit(t); commit(t) },
+			"patch all": func(t *rapid.T) {
+				for space, i := name.Draw(t, "space"), byte(1); i <= 3; i++ {
+					a.edit(space, 0, 100, 1<<i, i)
+					commit(t)
+				}
+			},
+			"switch format":    func(t *rapid.T) { a.whole = rapid.Bool().Draw(t, "whole") },
 			"write":            write,
 			"commit":           commit,
 			"write and commit": func(t *rapid.T) { write(t); commit(t) },
@@ -72,6 +85,7 @@ func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 	for generation := range uint64(2000) {
 		for range 12 {
 			a.write("m", random.Uint64N(size), 1, 2*generation+3)
+			a.edit("m", random.Uint64N(size), 1, 1<<random.UintN(pageParts), 1)
 		}
 		if a.save(t); generation%10 == 9 {
 			must(t, a.Sweep(bg))
@@ -191,7 +205,7 @@ func FuzzHeadAndManifest(f *testing.F) {
 	f.Add(head)
 	f.Add(record)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, err := decodeHead(data); err == nil && h.Version != Version {
+		if h, err := decodeHead(data); err == nil && (h.Version < 1 || h.Version > Format) {
 			t.Fatalf("accepted version %d", h.Version)
 		}
 		if err := decodeRecord(data, &manifest{}); err != nil && !errors.Is(err, ErrCorrupt) {

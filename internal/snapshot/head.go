@@ -170,8 +170,8 @@ func decodeHead(data []byte) (h Head, err error) {
 }
 
 func checkVersion(v int) error {
-	if v != Version {
-		return fmt.Errorf("stored format %d is not format %d, which this build reads: upgrade stet", v, Version)
+	if v < firstFormat || v > Format {
+		return fmt.Errorf("this build reads stored formats up to %d, not %d: upgrade stet", Format, v)
 	}
 	return nil
 }

@@ -80,6 +80,14 @@ func (s extents) within(want page.Ranges) (out extents) {
 	return out
 }
 
+// prefix returns how many of the first extents it takes to reach size bytes.
+func (s extents) prefix(size uint64) (n int) {
+	for sum := uint64(0); n < len(s) && sum < size; n++ {
+		sum += s[n].Len()
+	}
+	return n
+}
+
 func (s extents) ranges() (out page.Ranges) {
 	for _, e := range s {
 		out = out.Append(e.Range)
@@ -126,6 +134,16 @@ func (x index) under(top index, bottom bool) index {
 		}
 	}
 	return out
+}
+
+// format returns the first stored format that can hold x.
+func (x index) format() int {
+	for name := range x {
+		if isPatches(name) {
+			return Format
+		}
+	}
+	return firstFormat
 }
 
 // weight estimates the cost of writing x.

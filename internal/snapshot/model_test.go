@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,15 +28,19 @@ func must(t failer, err error) {
 }
 
 // A model gives the seed of each present page of each space. Seed 0 is a page of zeros.
+// The bits of a seed from 32 to 47 say which parts are edited, and those above how.
 type model map[string]pages
 
 type pages map[uint64]uint64
 
 func content(seed uint64) []byte {
 	p := make([]byte, page.Size)
-	if seed != 0 {
+	if uint32(seed) != 0 {
 		// Odd seeds do not compress.
 		_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)}).Read(p[:page.Size>>(1-seed%2)])
+	}
+	for part := range pageParts {
+		p[part*partSize+part] += byte(seed >> (32 + part) & 1 * (seed >> 48))
 	}
 	return p
 }
@@ -61,6 +66,8 @@ type instance struct {
 	now     model
 	pending map[string]*page.Change
 	clock   time.Time
+	// whole keeps it to the first format.
+	whole bool
 }
 
 var bg = context.Background()
@@ -103,6 +110,15 @@ func (a *instance) write(name string, first, n, seed uint64) {
 	}
 }
 
+// edit changes a byte in some parts of each page.
+func (a *instance) edit(name string, first, n uint64, parts uint16, value byte) {
+	c := a.change(name)
+	c.Written = c.Written.Union(span(first, n))
+	for i := first; i < first+n; i++ {
+		a.now[name][i*page.Size] = a.now[name][i*page.Size]&(1<<48-1) ^ uint64(parts)<<32 | uint64(value)<<48
+	}
+}
+
 func (a *instance) discard(name string, first, n uint64) {
 	c := a.change(name)
 	c.Written, c.Discarded = c.Written.Subtract(span(first, n)), c.Discarded.Union(span(first, n))
@@ -113,7 +129,7 @@ func (a *instance) discard(name string, first, n uint64) {
 
 func (a *instance) upload(ctx context.Context) (*Upload, error) {
 	a.clock = a.clock.Add(5 * time.Second)
-	cut := Cut{State: []byte("state"), At: a.clock}
+	cut := Cut{State: []byte("state"), At: a.clock, Patch: !a.whole}
 	for name := range a.now {
 		c := *a.change(name)
 		c.Data = a.now[name]
@@ -148,7 +164,7 @@ func differs(repo *Repo, ref Ref, want model) error {
 		return err
 	}
 	for name := range g.index {
-		if len(want[name]) == 0 {
+		if len(want[strings.TrimPrefix(name, patchPrefix)]) == 0 {
 			return fmt.Errorf("space %s should be empty", name)
 		}
 	}

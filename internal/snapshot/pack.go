@@ -1,11 +1,8 @@
 package snapshot
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"fmt"
-	"io"
 	"slices"
 	"sync"
 
@@ -101,13 +98,13 @@ func (p *packer) finish() error {
 	return p.uploads.Wait()
 }
 
-// addPages stores the wanted pages of a space from data, except those that old shows to be unchanged.
-func (p *packer) addPages(work *errgroup.Group, name string, want page.Ranges, data io.ReaderAt, old extents) {
+// addPages stores the wanted pages of a space, except those that are unchanged.
+func (p *packer) addPages(work *errgroup.Group, in input, want page.Ranges) {
 	var batch page.Ranges
 	var size uint64
 	start := func() {
 		ranges := batch
-		work.Go(func() error { return p.addFrame(name, ranges, data, old) })
+		work.Go(func() error { return p.addFrame(in, ranges) })
 		batch, size = nil, 0
 	}
 	for _, r := range want {
@@ -123,60 +120,6 @@ func (p *packer) addPages(work *errgroup.Group, name string, want page.Ranges, d
 	if size > 0 {
 		start()
 	}
-}
-
-func (p *packer) addFrame(name string, ranges page.Ranges, data io.ReaderAt, old extents) error {
-	plain, packed := frameBuffers.Get().(*[frameBytes + 64]byte), frameBuffers.Get().(*[frameBytes + 64]byte)
-	defer frameBuffers.Put(plain)
-	defer frameBuffers.Put(packed)
-
-	f, size := &frame{}, uint64(0)
-	var changed extents
-	for _, r := range ranges {
-		read := plain[size:][:r.Len()]
-		if n, err := data.ReadAt(read, int64(r.Start)); n < len(read) {
-			return fmt.Errorf("read %s at %#x: %w", name, r.Start, err)
-		}
-		for off := r.Start; off < r.End; off += page.Size {
-			content := read[off-r.Start:][:page.Size]
-			was := extent{frame: absent}
-			now := extent{Range: page.Range{Start: off, End: off + page.Size}, frame: zeros}
-			if old = old.from(off); len(old) > 0 && old[0].Start <= off {
-				was = old[0].clip(now.Range)
-			}
-			if bytes.Equal(content, zeroFrame[:page.Size]) {
-				if was.frame == zeros {
-					continue
-				}
-			} else {
-				hash := xxh3.Hash128(content)
-				if was.frame.hashes != nil && was.frame.hashes[was.skip/page.Size] == hash {
-					continue
-				}
-				now.frame, now.skip = f, size
-				f.hashes = append(f.hashes, hash)
-				size += uint64(copy(plain[size:], content))
-			}
-			changed = changed.append(now)
-		}
-	}
-
-	if size > 0 {
-		if err := p.repo.compressors.Acquire(p.ctx, 1); err != nil {
-			return err
-		}
-		stored := compress(plain[:size], packed[:0])
-		p.repo.compressors.Release(1)
-		if uint64(len(stored)) > size-size/16 {
-			stored = plain[:size]
-		}
-		f.Ref, f.pages = p.add(stored), uint32(size/page.Size)
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.written[name] = append(p.written[name], changed...)
-	p.stats.ChangedBytes += size
-	return nil
 }
 
 // takeIndex returns where the pages added since the last call lie.

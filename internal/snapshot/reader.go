@@ -20,9 +20,12 @@ const (
 	parallelReads = 16
 )
 
+// A frameBuffer has slack, with which the decoder is faster.
+type frameBuffer [frameBytes + 64]byte
+
 var (
 	spanBuffers  = sync.Pool{New: func() any { return new([maxSpan]byte) }}
-	frameBuffers = sync.Pool{New: func() any { return new([frameBytes + 64]byte) }} // The decoder is faster with slack.
+	frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 	zeroFrame    [frameBytes]byte
 )
 
@@ -74,23 +77,16 @@ func (r *Repo) Open(ctx context.Context, ref Ref) (*Generation, error) {
 
 // Space implements [page.Source].
 func (g *Generation) Space(name string) page.Space {
-	return newFramedSpace(space{g.repo, g.index[name]})
+	return patchedSpace{newFramedSpace(space{g.repo, g.index[name]}), space{g.repo, g.index[patchPrefix+name]}}
 }
 
+// A space is pages as they are stored, with no patch applied.
 type space struct {
 	repo    *Repo
 	extents extents
 }
 
 func (s space) Present() page.Ranges { return s.extents.ranges() }
-
-func (s space) Read(ctx context.Context, p []byte, off uint64) error {
-	clear(p)
-	return s.Load(ctx, page.Ranges{{Start: off, End: off + uint64(len(p))}}, func(data []byte, at uint64) error {
-		copy(p[at-off:], data)
-		return nil
-	})
-}
 
 func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
 	var stored extents
@@ -170,7 +166,7 @@ func (r *Repo) fetchSpan(ctx context.Context, s extents, use func(stored []byte)
 
 // unpack passes the pages of a span's extents to put.
 func unpack(s extents, span []byte, put func([]byte, uint64) error) (err error) {
-	scratch := frameBuffers.Get().(*[frameBytes + 64]byte)
+	scratch := frameBuffers.Get().(*frameBuffer)
 	defer frameBuffers.Put(scratch)
 	var pages []byte
 	for i, e := range s {

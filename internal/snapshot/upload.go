@@ -23,6 +23,10 @@ type Cut struct {
 	Throttle Throttle
 	// Urgent leaves compaction to a later generation.
 	Urgent bool
+	// Frugal says that bandwidth is short, so that only the emptiest packs are worth compacting.
+	Frugal bool
+	// Patch allows pages to be stored as patches. Set it only if every worker reads [Format].
+	Patch bool
 }
 
 // A Throttle returns once n more bytes may be sent.
@@ -52,11 +56,12 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (*Upload, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w.mu.Lock()
-	base, generation := w.base, w.head.Generation+1
+	base, head := w.base, w.head.Head
 	w.mu.Unlock()
 
+	generation := head.Generation + 1
 	p := newPacker(ctx, w.repo, cut.Throttle, w.newKey)
-	u, err := p.generation(base, generation, cut)
+	u, err := w.pack(p, base, head, cut)
 	if err != nil {
 		err = firstCause(p.ctx, err)
 		cancel()
@@ -78,22 +83,44 @@ func firstCause(ctx context.Context, err error) error {
 	return err
 }
 
-// generation packs the pages, then the records, of a new generation.
-func (p *packer) generation(base *Generation, number uint64, cut Cut) (*Upload, error) {
+// addChanges packs the pages of a cut, and returns the layer that takes old to it.
+func (w *Writer) addChanges(p *packer, old index, cut Cut) (index, error) {
+	w.prints = printsFor(w.prints, cut.Changes)
 	var work errgroup.Group
 	work.SetLimit(parallelFrames)
 	for _, c := range cut.Changes {
-		p.addPages(&work, c.Space, c.Written, c.Data, base.index[c.Space])
+		in := input{name: c.Space, data: c.Data, bases: old[c.Space], patches: old[patchPrefix+c.Space]}
+		if cut.Patch {
+			in.prints = w.prints[c.Space]
+		}
+		p.addPages(&work, in, c.Written)
 	}
 	if err := work.Wait(); err != nil || p.ctx.Err() != nil {
 		return nil, firstCause(p.ctx, err)
 	}
-	change := discards(base.index, cut.Changes).under(p.takeIndex(), false)
+	gone := discards(old, cut.Changes)
+	for name, s := range w.prints {
+		s.trim(gone[name])
+	}
+	return gone.under(p.takeIndex(), false), nil
+}
+
+// pack adds the pages, then the records, of the generation that follows base and head.
+func (w *Writer) pack(p *packer, base *Generation, head Head, cut Cut) (*Upload, error) {
+	change, err := w.addChanges(p, base.index, cut)
+	if err != nil {
+		return nil, err
+	}
+	number := head.Generation + 1
 	next := &Generation{repo: p.repo, index: base.index.under(change, true)}
 
 	live := next.index.liveBytes()
+	var victims map[string]bool
+	if w.earned += p.stats.StoredBytes; !cut.Urgent {
+		victims, w.earned = pickVictims(base, live, head, w.earned, cut.Frugal), 0
+	}
 	dirty := len(base.layers)
-	if victims := pickVictims(base, live, number, p.stats.StoredBytes); len(victims) > 0 && !cut.Urgent {
+	if len(victims) > 0 {
 		moved, err := p.compact(next.index, victims)
 		if err != nil {
 			return nil, err
@@ -106,8 +133,7 @@ func (p *packer) generation(base *Generation, number uint64, cut Cut) (*Upload, 
 	}
 	next.layers = stack(base.layers, change, dirty)
 
-	m := manifest{Version: Version, Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
-	var err error
+	m := manifest{Version: next.index.format(), Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
 	for i := range next.layers {
 		l := &next.layers[i]
 		if l.ref == (Ref{}) {
@@ -143,6 +169,7 @@ func discards(old index, changes []page.Change) index {
 			c.Discarded = page.All()
 		}
 		gone[c.Space] = c.Discarded.Subtract(c.Written)
+		gone[patchPrefix+c.Space] = gone[c.Space]
 	}
 	x := index{}
 	for name, ranges := range gone {

@@ -19,6 +19,11 @@ type Writer struct {
 	prefix string // of this writer's keys
 	serial atomic.Uint64
 
+	// Only Upload uses these two.
+	prints map[string]*prints
+	// earned is what has been stored since the last chance to compact.
+	earned uint64
+
 	mu   sync.Mutex // guards the fields below
 	head tagged
 	base *Generation

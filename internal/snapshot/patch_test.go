@@ -1,0 +1,134 @@
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/stet-run/stet/internal/page"
+)
+
+// rewritten returns an actor whose n pages do not compress, and have their prints.
+func rewritten(t failer, n uint64) (*Repo, *instance) {
+	_, repo, a := newActor(t)
+	for seed := range uint64(2) {
+		for i := range n {
+			a.write("m", i, 1, 1)
+			a.now["m"][i*page.Size] = 4*i + 2*seed + 1
+		}
+		a.save(t)
+	}
+	return repo, a
+}
+
+func (a *instance) cost(t failer) uint64 {
+	u, err := a.upload(bg)
+	must(t, err)
+	a.save(t)
+	return u.StoredBytes
+}
+
+func TestASmallChangeCostsItsPartsUntilThePageIsWorthStoringWhole(t *testing.T) {
+	const n, records = 100, 2000
+	repo, a := rewritten(t, n)
+	for i, step := range []struct {
+		flip   uint16
+		parts  uint64
+		format int
+	}{{1, 1, 2}, {0, 0, 2}, {6, 3, 2}, {7, 0, 1}, {0xff, 8, 2}, {0x100, pageParts, 1}} {
+		a.edit("m", 0, n, step.flip, 1)
+		if cost, want := a.cost(t), n*step.parts*partSize; cost < want || cost > want+want/8+records {
+			t.Errorf("step %d stored %d bytes, want about %d", i, cost, want)
+		}
+		if got := a.base.manifest.Version; got != step.format {
+			t.Errorf("step %d wrote format %d, want %d", i, got, step.format)
+		}
+		if h := headHolds(t, repo, "a", a.now); h.Version != firstFormat {
+			t.Errorf("the head has format %d, which older controllers cannot read", h.Version)
+		}
+	}
+}
+
+func TestNothingIsPatchedUntilThatIsAllowed(t *testing.T) {
+	_, a := rewritten(t, 10)
+	a.whole = true
+	a.edit("m", 0, 10, 1, 1)
+	if a.save(t); a.base.manifest.Version != firstFormat {
+		t.Errorf("it wrote format %d", a.base.manifest.Version)
+	}
+}
+
+func TestPatchedPagesLoadAcrossWindows(t *testing.T) {
+	data := sample(patchWindow+frameBytes, 1)
+	_, _, a := newActor(t)
+	for range 3 {
+		for off := 0; off < len(data); off += page.Size {
+			data[off]++
+		}
+		cut := whole(data)
+		cut.Patch = true
+		u, err := a.Upload(bg, cut)
+		must(t, err)
+		_, err = a.Commit(bg, u, CommitOptions{})
+		must(t, err)
+	}
+	got := make([]byte, len(data))
+	must(t, a.base.Space("m").Read(bg, got, 0))
+	if patched := a.base.index["patch/m"].ranges().Len(); patched != uint64(len(data)) || !bytes.Equal(got, data) {
+		t.Errorf("%d bytes are patched, and the content is right: %v", patched, bytes.Equal(got, data))
+	}
+}
+
+func TestAPatchOnAnotherBaseIsAnError(t *testing.T) {
+	_, a := rewritten(t, 2)
+	a.edit("m", 0, 2, 1, 1)
+	a.save(t)
+	base := a.base.index["m"][0]
+	swapped := extents{{span(0, 1)[0], base.frame, page.Size}, {span(1, 1)[0], base.frame, 0}}
+	for _, bases := range []extents{swapped, nil} {
+		a.base.index["m"] = bases
+		if err := a.base.Space("m").Read(bg, make([]byte, page.Size), 0); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("on %v: got %v", bases, err)
+		}
+	}
+}
+
+func TestPrintsAreKeptOnlyWherePatchesPay(t *testing.T) {
+	const n = 256 * blockPages
+	_, a := rewritten(t, n)
+	for i, step := range []struct {
+		flip        uint16
+		least, most int
+	}{{1, 256, 256}, {0xfff0, 1, 32}, {1, 1, 32}, {0, 1, 32}, {2, 256, 256}} {
+		a.edit("m", 0, n, step.flip, 1)
+		if a.save(t); len(a.prints["m"].blocks) < step.least || len(a.prints["m"].blocks) > step.most {
+			t.Errorf("step %d keeps %d blocks, want %d to %d", i, len(a.prints["m"].blocks), step.least, step.most)
+		}
+	}
+	a.discard("m", 0, n)
+	if a.save(t); len(a.prints["m"].blocks) > 0 || len(a.base.index) > 0 {
+		t.Errorf("an empty space keeps %d blocks and %v", len(a.prints["m"].blocks), a.base.index)
+	}
+}
+
+func FuzzPatch(f *testing.F) {
+	base, seed := content(1), make([]byte, page.Size)
+	edited := content(1 | 0x07a500<<32)
+	makePatch(seed, edited, 0xff00)
+	f.Add(seed)
+	f.Add([]byte{0xff, 0xff})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		stored, got := make([]byte, page.Size), bytes.Clone(base)
+		copy(stored, data)
+		patch, err := trimPatch(stored)
+		if err != nil {
+			if !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("unclassified error: %v", err)
+			}
+			return
+		}
+		if fits := applyPatch(got, patch); bytes.Equal(patch[2:patchHeader], seed[2:patchHeader]) && fits != bytes.Equal(got, edited) {
+			t.Fatalf("the patch %x fits: %v", patch, fits)
+		}
+	})
+}
