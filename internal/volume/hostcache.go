@@ -14,9 +14,9 @@ import (
 const (
 	// Written blocks go to the host's disk once there are behindBytes of them, a stripe at a time.
 	behindBytes, stripeSize = 64 << 20, 2 << 20
-	// The host's copy of the blocks is evicted after this many bytes, or this long.
-	evictBytes, evictAfter = 512 << 20, 10 * time.Second
-	// A volume that has had this many reads within a second outgrows its own cache.
+	// The host's copy of the blocks is evicted once a volume has been calm for this long.
+	evictAfter = 10 * time.Second
+	// A volume that has this many reads in that time outgrows its own cache.
 	busyReads = 32
 )
 
@@ -61,7 +61,7 @@ func (c *hostCache) write(p []byte, off uint64) error {
 // tend writes pages back and evicts them, until that fails.
 func (c *hostCache) tend() error {
 	const tick = 250 * time.Millisecond
-	policy := cachePolicy{evicted: time.Now()}
+	policy := cachePolicy{since: time.Now()}
 	for {
 		time.Sleep(tick)
 		c.mu.Lock()
@@ -74,12 +74,10 @@ func (c *hostCache) tend() error {
 				return err
 			}
 		}
-		if step >= evict {
+		if step == evict {
 			if err := unix.Fadvise(int(c.file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
 				return os.NewSyscallError("evict blocks", err)
 			}
-		}
-		if step == shrink {
 			debug.FreeOSMemory() // a quiet server would keep the buffers of its last burst
 		}
 	}
@@ -107,42 +105,34 @@ const (
 	leave cacheStep = iota
 	writeBack
 	evict
-	shrink
 )
 
 // A cachePolicy says when the host's copy of a volume is written and dropped. It does no I/O.
 //
-// That copy only duplicates the volume's own cache, unless the actor keeps missing
-// there. Then it stays for as long as the host has no better use for the memory.
+// While an actor misses its own cache or writes in bulk, that copy stays for as long as the host
+// has no better use for the memory. Otherwise it only duplicates the volume's own cache.
 type cachePolicy struct {
-	dirty, cached   int
-	used            bool // since the last eviction
-	reads           int  // since counted
-	counted         time.Time
-	missed, evicted time.Time
+	since   time.Time // the last eviction, or the last sign that the volume is busy
+	served  traffic   // since then
+	dirty   int       // bytes since the last write-back
+	written bool      // since the last eviction
+	used    bool      // the copy may hold something
 }
 
 func (p *cachePolicy) next(now time.Time, served traffic) cacheStep {
-	if now.Sub(p.counted) > time.Second {
-		p.reads, p.counted = 0, now
+	p.served = traffic{p.served.reads + served.reads, p.served.written + served.written}
+	if p.served.reads >= busyReads || p.served.written >= behindBytes {
+		p.since, p.served = now, traffic{}
 	}
-	if p.reads += served.reads; p.reads >= busyReads {
-		p.missed = now
-	}
-	p.dirty, p.cached, p.used = p.dirty+served.written, p.cached+served.written, p.used || served != traffic{}
-	var step cacheStep
-	switch spare := now.Sub(p.missed) >= evictAfter; {
-	case spare && p.cached >= evictBytes:
-		step = evict
-	case spare && p.used && now.Sub(p.evicted) >= evictAfter:
-		step = shrink
+	p.dirty, p.written, p.used = p.dirty+served.written, p.written || served.written > 0, p.used || served != traffic{}
+	switch {
 	case p.dirty >= behindBytes:
 		p.dirty = 0
 		return writeBack
-	default:
-		return leave
+	case p.used && now.Sub(p.since) >= evictAfter:
+		// A cut's upload may yet read what was written, and so bring it back.
+		*p = cachePolicy{since: now, used: p.written}
+		return evict
 	}
-	// A cut's upload may yet read what was written, and so bring it back.
-	p.used, p.dirty, p.cached, p.evicted = p.cached > 0, 0, 0, now
-	return step
+	return leave
 }
