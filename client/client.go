@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"iter"
 	"slices"
 	"time"
 
@@ -113,27 +112,6 @@ func call[Req, Res any](ctx context.Context, c *Client, method func(context.Cont
 		return err
 	})
 	return res, err
-}
-
-// List yields every actor in the order of their names, and stops after an error.
-func (c *Client) List(ctx context.Context) iter.Seq2[*v1.Actor, error] {
-	return func(yield func(*v1.Actor, error) bool) {
-		for token := ""; ; {
-			page, err := call(ctx, c, c.api.List, &v1.ListRequest{PageToken: token})
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, a := range page.Actors {
-				if !yield(a, nil) {
-					return
-				}
-			}
-			if token = page.NextPageToken; token == "" {
-				return
-			}
-		}
-	}
 }
 
 // Inspect describes an actor.

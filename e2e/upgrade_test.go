@@ -67,14 +67,14 @@ func swapWorker(t *testing.T, c *localtest.Cluster, name string) {
 	must(t, err)
 	stat, err := old.Stat()
 	must(t, err)
-	own, err := cgroup.Below("any")
+	cluster, err := cgroup.Below(filepath.Base(filepath.Dir(node.Cgroup)))
 	must(t, err)
-	below, err := filepath.Rel(filepath.Dir(own.Unified), node.Cgroup)
-	must(t, err)
-	group, err := cgroup.Below(below)
-	must(t, err)
-	if group.Memory == group.Unified {
-		group.Unified = filepath.Join(group.Unified, cgroup.Leaf)
+	groups := []string{node.Cgroup}
+	for _, dir := range cluster.Legacy() {
+		groups = append(groups, filepath.Join(dir, name))
+	}
+	if len(groups) == 1 {
+		groups[0] = filepath.Join(node.Cgroup, cgroup.Leaf)
 	}
 	must(t, syscall.Kill(stat.PPID, syscall.SIGSTOP)) // Its keeper would start the old binary again.
 	must(t, syscall.Kill(node.Pid, syscall.SIGTERM))
@@ -87,8 +87,8 @@ func swapWorker(t *testing.T, c *localtest.Cluster, name string) {
 	const script = `keeper=$1 stet=$2 bundle=$3 log=$4; shift 4
 		for group; do echo $$ >"$group/cgroup.procs" || exit; done
 		nsenter -t "$keeper" -m -n setsid "$stet" worker --config "$bundle" >>"$log" 2>&1 &`
-	args := []string{"-c", script, "sh", strconv.Itoa(stat.PPID), localtest.Binary(t), config.BundlePath(c.Dir, name), node.Log, group.Unified}
-	if out, err := exec.Command("sh", append(args, group.Legacy()...)...).CombinedOutput(); err != nil {
+	args := []string{"-c", script, "sh", strconv.Itoa(stat.PPID), localtest.Binary(t), config.BundlePath(c.Dir, name), node.Log}
+	if out, err := exec.Command("sh", append(args, groups...)...).CombinedOutput(); err != nil {
 		t.Fatalf("start the new %s: %v: %s", name, err, out)
 	}
 }

@@ -11,12 +11,16 @@ import (
 )
 
 func (a *app) ls() *cobra.Command {
-	var quiet bool
+	var (
+		quiet bool
+		after string
+		limit uint32
+	)
 	cmd := &cobra.Command{
 		Use: "ls", Aliases: []string{"list", "ps"}, Short: "List actors", Args: arguments(0, 0),
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
 			actors := []actorView{}
-			for m, err := range c.List(ctx) {
+			for m, err := range c.ListAfter(ctx, after, limit) {
 				if err != nil {
 					return err
 				}
@@ -37,5 +41,7 @@ func (a *app) ls() *cobra.Command {
 		}),
 	}
 	cmd.Flags().BoolVarP(&quiet, "quiet", "q", false, "print only names")
+	cmd.Flags().Uint32Var(&limit, "limit", 0, "list at most this many (default: all)")
+	cmd.Flags().StringVar(&after, "after", "", "begin after this `name`, such as the last of the previous list")
 	return cmd
 }

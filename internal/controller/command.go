@@ -80,7 +80,7 @@ func reportOf(r *v1.Report) *sched.Report {
 	}
 	report := &sched.Report{Lease: r.Lease, Version: r.Version}
 	for _, in := range r.Instances {
-		report.Instances = append(report.Instances, sched.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, CPU: float64(in.Cpu)})
+		report.Instances = append(report.Instances, sched.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, CPU: float64(in.Cpu), Hot: in.Hot})
 	}
 	return report
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/controller/sched"
 	"github.com/stet-run/stet/internal/pki"
@@ -50,18 +51,40 @@ type index struct {
 }
 
 func (s *server) loadIndex(ctx context.Context) (*index, error) {
-	x := &index{}
-	if err := s.scan(ctx, indexPrefix, x.add); err != nil {
+	// No lease is granted meanwhile, and decoding the actors is most of the work. IDs begin with a random hex digit.
+	const splits = "2468ace"
+	var group errgroup.Group
+	parts := make([]index, len(splits)+1)
+	for i := range parts {
+		from, to := indexPrefix, clientv3.GetPrefixRangeEnd(indexPrefix)
+		if i > 0 {
+			from = actorKeys + splits[i-1:i]
+		}
+		if i < len(splits) {
+			to = actorKeys + splits[i:i+1]
+		}
+		group.Go(func() error { return s.scanRange(ctx, from, to, parts[i].add) })
+	}
+	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("load index: %w", err)
+	}
+	// The actors' keys come before all others.
+	x := &parts[len(splits)]
+	for _, part := range parts[:len(splits)] {
+		x.Actors = append(x.Actors, part.Actors...)
 	}
 	return x, nil
 }
 
 // scan passes every key under a prefix to each, with its value.
 func (s *server) scan(ctx context.Context, prefix string, each func(key string, value []byte) error) error {
-	for from := prefix; ; {
+	return s.scanRange(ctx, prefix, clientv3.GetPrefixRangeEnd(prefix), each)
+}
+
+func (s *server) scanRange(ctx context.Context, from, to string, each func(key string, value []byte) error) error {
+	for {
 		call, cancel := context.WithTimeout(ctx, etcdTimeout)
-		page, err := s.etcd.Get(call, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(5000))
+		page, err := s.etcd.Get(call, from, clientv3.WithRange(to), clientv3.WithLimit(5000))
 		cancel()
 		if err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/actor"
 	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/timers"
 )
@@ -27,14 +28,28 @@ type usage struct {
 	cpu         float64
 	cpuTime     time.Duration
 	checkpoints uint64
+	changed     uint64
+	hot         *bool
 	sampled     time.Time
+}
+
+// hotRate is the bytes a second from which an actor counts as hot: twice the most that a typical one changes.
+const hotRate = 10 << 20
+
+// heat judges an instance by the checkpoints since the last sample, of which the first of all may be a full one.
+// It takes each for one interval's work, as an actor that is saved less often for want of bandwidth is hot too.
+func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
+	if u.checkpoints == 0 || s.Checkpoints == u.checkpoints {
+		return false, false
+	}
+	return interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Checkpoints-u.checkpoints), true
 }
 
 func (w *worker) reportLocked() *v1.Report {
 	report := &v1.Report{Lease: w.tenure.lease, Version: w.version}
 	for id, r := range w.running {
 		if (r.tenure.Load() == w.tenure || r.claimed.Load() == w.tenure) && r.ctx.Err() == nil {
-			report.Instances = append(report.Instances, &v1.Report_Instance{Id: id, Epoch: r.epoch, MemoryBytes: r.usage.memory, Cpu: float32(r.usage.cpu)})
+			report.Instances = append(report.Instances, &v1.Report_Instance{Id: id, Epoch: r.epoch, MemoryBytes: r.usage.memory, Cpu: float32(r.usage.cpu), Hot: r.usage.hot})
 		}
 	}
 	return report
@@ -65,7 +80,11 @@ func (w *worker) watchUsage() error {
 			if s.Checkpoints != u.checkpoints {
 				w.pauses.Observe(s.LastPause.Seconds())
 			}
-			u.cpuTime, u.checkpoints, u.sampled = s.CPUTime, s.Checkpoints, now
+			if hot, known := u.heat(s, r.Spec().Interval); known && (u.hot == nil || *u.hot != hot) {
+				u.hot = &hot
+				w.version++
+			}
+			u.cpuTime, u.checkpoints, u.changed, u.sampled = s.CPUTime, s.Checkpoints, s.ChangedBytes, now
 			if math.Abs(float64(s.Memory-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
 				u.memory, u.cpu = s.Memory, cpu
 				w.version++

@@ -1478,7 +1478,9 @@ type Report_Instance struct {
 	Epoch       uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	MemoryBytes int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// The cores that it keeps busy.
-	Cpu           float32 `protobuf:"fixed32,4,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	Cpu float32 `protobuf:"fixed32,4,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	// Whether it changes much more than a typical actor. Unset until the instance knows.
+	Hot           *bool `protobuf:"varint,5,opt,name=hot,proto3,oneof" json:"hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1541,6 +1543,13 @@ func (x *Report_Instance) GetCpu() float32 {
 	return 0
 }
 
+func (x *Report_Instance) GetHot() bool {
+	if x != nil && x.Hot != nil {
+		return *x.Hot
+	}
+	return false
+}
+
 var File_stet_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_stet_v1_cluster_proto_rawDesc = "" +
@@ -1565,16 +1574,18 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
-	"\adrained\x18\x03 \x01(\bR\adrained\"\xd7\x01\n" +
+	"\adrained\x18\x03 \x01(\bR\adrained\"\xf7\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
-	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x1ae\n" +
+	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x1a\x84\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12\x10\n" +
-	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\"\x81\x01\n" +
+	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\x12\x15\n" +
+	"\x03hot\x18\x05 \x01(\bH\x00R\x03hot\x88\x01\x01B\x06\n" +
+	"\x04_hot\"\x81\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -1773,6 +1784,7 @@ func file_stet_v1_cluster_proto_init() {
 		return
 	}
 	file_stet_v1_stet_proto_init()
+	file_stet_v1_cluster_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
