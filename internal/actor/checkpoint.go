@@ -12,13 +12,15 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// While bandwidth is scarce, only one generation in compactEvery spends any on compaction.
-const compactEvery = 8
+// A checkpoint that somebody waits for does not compact, unless none has had the chance for this long.
+const compactWithin = 10 * time.Second
 
 // A request says what a checkpoint is for.
 type request struct {
 	name     string
 	handover *Handover
+	// routine says that nobody waits for it.
+	routine bool
 }
 
 // A saved is the outcome of a checkpoint.
@@ -105,7 +107,7 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 		}
 	}()
 
-	upload, err := in.upload(ctx, writer, c)
+	upload, err := in.upload(ctx, writer, c, req.routine)
 	if err == nil && hold {
 		err = in.admit(func() { in.leaving = true })
 	}
@@ -143,18 +145,22 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 }
 
 // upload makes everything durable that the cut refers to.
-func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut) (upload *snapshot.Upload, err error) {
+func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut, routine bool) (upload *snapshot.Upload, err error) {
 	changes, err := in.changes(c)
 	if err != nil {
 		return nil, err
 	}
 	hurried := func() bool { return in.hurried.Load() > 0 }
+	compact := !hurried() && (routine || time.Since(in.compacted) > compactWithin)
+	if compact {
+		in.compacted = time.Now()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.host.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
 		upload, err = writer.Upload(ctx, snapshot.Cut{
 			State: c.State, Needs: in.host.needs, At: c.At, Changes: changes,
-			Throttle: in.host.uplink.throttle(hurried), Urgent: hurried() || in.host.uplink.scarce() && writer.Head().Generation%compactEvery != 0,
+			Throttle: in.savings.throttle(hurried), Urgent: !compact, Frugal: in.host.uplink.scarce(),
 		})
 		return err
 	})

@@ -69,6 +69,9 @@ type Instance struct {
 	hurried atomic.Int32
 	// flushLimit bounds the flush in a pause. Only the instance's goroutine uses it.
 	flushLimit time.Duration
+	// compacted is when a checkpoint last had the chance. Only the instance's goroutine uses it.
+	compacted time.Time
+	savings   savings
 
 	admission sync.Mutex // orders calls on the fence, and guards the two fields below
 	lease     string
@@ -105,6 +108,7 @@ func (h *Host) newInstance(r record) *Instance {
 		done: make(chan struct{}), saves: make(chan chan<- saved), tasks: make(chan func()), flushLimit: usualFlush,
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
+	in.savings.link, in.savings.ctx = h.uplink, in.ctx
 	return in
 }
 

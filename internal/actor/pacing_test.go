@@ -27,7 +27,7 @@ func TestHotUploadsShareTheBudgetAndNeverDelayAQuietOne(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		asked := time.Now()
-		if err := u.throttle(never)(t.Context(), 1<<20); err != nil || time.Since(asked) > 150*time.Millisecond {
+		if err := u.throttle(never)(t.Context(), 1<<20); err != nil || time.Since(asked) > 20*time.Millisecond {
 			t.Errorf("a tenth of a second's bytes took %v: %v", time.Since(asked), err)
 		}
 		asked = time.Now()
@@ -79,6 +79,80 @@ func TestALargeUploadEndsAmongEndlessSmallerHotOnes(t *testing.T) {
 		}
 		cancel()
 		others.Wait()
+	})
+}
+
+// saveAgain is the loop of a hot actor whose checkpoints all have one size. It returns the
+// bytes that it has sent, and its greatest checkpoint age after the first two.
+func saveAgain(ctx context.Context, u *uplink, size int) (sent int, oldest time.Duration) {
+	s := &savings{link: u, ctx: ctx}
+	for lastCut := time.Now(); ; {
+		s.aim(uint64(size))
+		select {
+		case <-s.ready():
+		case <-ctx.Done():
+			return sent, oldest
+		}
+		u.turn <- struct{}{}
+		cut, throttle := time.Now(), s.throttle(never)
+		for left := size; left > 0 && throttle(ctx, 1<<20) == nil; left -= 1 << 20 {
+			sent += 1 << 20
+		}
+		<-u.turn
+		if sent > 2*size {
+			oldest = max(oldest, time.Since(lastCut))
+		}
+		lastCut = cut
+	}
+}
+
+func TestHotActorsWaitBeforeTheirCutsAndKeepToTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budget, seconds = 10 << 20, 300
+		u := newUplink(budget)
+		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer cancel()
+		var total atomic.Int64
+		var all sync.WaitGroup
+		// Quiet actors take half, so each of these saves for 30 s, or for 9, and then sends for 2.5 s at most.
+		for size, limit := range map[int]time.Duration{50 << 20: 35 * time.Second, 49 << 20: 35 * time.Second, 15 << 20: 15 * time.Second} {
+			all.Go(func() {
+				sent, oldest := saveAgain(ctx, u, size)
+				if total.Add(int64(sent)); oldest == 0 || oldest > limit {
+					t.Errorf("checkpoints of %d MiB grew %v old, want at most %v", size>>20, oldest, limit)
+				}
+			})
+		}
+		for range seconds - 1 {
+			asked := time.Now()
+			if err := u.throttle(never)(ctx, budget/2); err != nil || time.Since(asked) > 20*time.Millisecond {
+				t.Fatalf("a quiet upload waited %v: %v", time.Since(asked), err)
+			}
+			total.Add(budget / 2)
+			time.Sleep(time.Second - time.Since(asked))
+		}
+		all.Wait()
+		time.Sleep(time.Second) // For the saving to end.
+		if used := float64(total.Load()) / budget / seconds; used < 0.95 || used > 1.01 {
+			t.Errorf("they used %.2f of the budget", used)
+		}
+	})
+}
+
+func TestAnOverdraftIsLimitedAndPaidBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &savings{link: newUplink(1 << 20), ctx: t.Context()}
+		s.aim(1 << 30)
+		began := time.Now()
+		<-s.ready()
+		if !s.withdraw(2*mostSaved<<20) || s.withdraw(1<<20) {
+			t.Errorf("the savings and the overdraft are not %d MiB each", mostSaved)
+		}
+		s.aim(0)
+		<-s.ready()
+		if took := time.Since(began).Round(time.Second); took != (2*mostSaved-1)*time.Second || s.link.heavy(uint64(s.balance)) {
+			t.Errorf("it was paid for after %v, and the balance is %d", took, s.balance)
+		}
 	})
 }
 

@@ -33,7 +33,9 @@ func (in *Instance) run() {
 
 	routine := newCadence(in.record.Spec.Interval, time.Now(), rand.Float64())
 	var collect collector
-	var turn chan<- struct{} // set while a routine checkpoint waits for its turn
+	// A heavy routine checkpoint waits for its savings, and then for its turn.
+	var funded <-chan struct{}
+	var turn chan<- struct{}
 	for in.ctx.Err() == nil {
 		// On a slow store a routine checkpoint is always due, and would win half the draws below.
 		select {
@@ -46,7 +48,7 @@ func (in *Instance) run() {
 		default:
 		}
 		var due <-chan time.Time
-		if in.record.Spec.Interval != spec.Never && turn == nil {
+		if in.record.Spec.Interval != spec.Never && funded == nil && turn == nil {
 			due = time.After(time.Until(routine.next))
 		}
 		var waiters []chan<- saved
@@ -64,31 +66,47 @@ func (in *Instance) run() {
 			waiters = append(waiters, waiter)
 		case turn <- struct{}{}:
 			release = func() { <-in.host.uplink.turn }
+		case <-funded:
+			funded, turn = nil, in.host.uplink.turn
+			continue
 		case <-due:
-			if in.host.uplink.heavy(routine.size) && in.stillHeavy() {
-				turn = in.host.uplink.turn
+			if size := in.guessSize(routine.size); in.host.uplink.heavy(size) {
+				in.savings.aim(size)
+				funded = in.savings.ready()
 				continue
 			}
 		}
-		turn, waiters = nil, append(waiters, in.waitingSaves()...)
+		funded, turn, waiters = nil, nil, append(waiters, in.waitingSaves()...)
 
 		began := time.Now()
-		result := in.save(in.ctx, request{})
+		result := in.save(in.ctx, request{routine: len(waiters) == 0})
 		release()
 		for _, waiter := range waiters {
 			waiter <- result
 		}
-		routine.observe(began, time.Now(), result.size, result.err)
 		collect.after(in, result.size)
+		if result.generation == 1 {
+			result.size = 0 // The first has all the actor's data, and says nothing of the next.
+		}
+		if routine.observe(began, time.Now(), result.size, result.err); in.record.Spec.Interval != spec.Never {
+			in.savings.aim(routine.size)
+		}
 	}
 	in.end(nil)
 }
 
-// stillHeavy tells a hot actor from one that had a burst. The second must not wait for
-// a turn: it would gather enough changes meanwhile to have to wait again.
-func (in *Instance) stillHeavy() bool {
+// guessSize returns about what a checkpoint would upload, given the last one's size or 0. It tells a hot
+// actor from one that had a burst, which must not wait: it would gather enough changes to have to wait again.
+func (in *Instance) guessSize(last uint64) uint64 {
+	if last > 0 && !in.host.uplink.heavy(last) || in.Status().Generation == 0 {
+		return last
+	}
 	files, err := in.volume.Dirty(in.ctx)
-	return err != nil || in.host.uplink.heavy((files+in.tree.Dirty())/2) // Most data shrinks to half.
+	now := (files + in.tree.Dirty()) / 2 // Most data shrinks to half.
+	if err != nil || last > 0 && in.host.uplink.heavy(now) {
+		return last
+	}
+	return now
 }
 
 // waitingSaves takes all requests that the next cut can answer.

@@ -16,17 +16,26 @@ import (
 // slice is the most that one upload sends before others may go ahead of it.
 const slice = 256 << 10
 
-// Uploads that have sent headStart seconds' worth are equals, so that newer ones starve none of them.
+// Uploads that have sent headStart seconds' worth are bulk. They are equals, so that newer ones starve none of them.
 const headStart = 2
+
+// Savings are spent at up to spendFactor times the link's rate.
+const spendFactor = 2
 
 // lookUp is how often an upload that waits checks whether it still has to.
 const lookUp = 50 * time.Millisecond
 
+// yield is the longest that bulk holds the link without sending.
+const yield = 10 * time.Millisecond
+
 // An uplink shares a node's checkpoint bandwidth. The upload that has sent least goes
-// first, so a hot actor never delays a quiet one. Heavy checkpoints take turns, each
-// waiting before its cut rather than after, so that what they send is as young as can be.
+// first, and bulk leaves a second's worth in reserve, so a hot actor never delays a quiet one.
+// Heavy checkpoints do their waiting before the cut, through [savings], and then take turns.
 type uplink struct {
-	limiter *rate.Limiter
+	// rate is in bytes a second, and bulk is the rank of bulk in the queue.
+	rate, bulk        int64
+	limiter, spending *rate.Limiter
+	savers            atomic.Int32
 	// turn holds a value while a heavy routine checkpoint runs.
 	turn chan struct{}
 
@@ -41,30 +50,44 @@ type sender struct {
 }
 
 func newUplink(bytesPerSecond int64) *uplink {
-	// A second's burst gives back the time that a heavy checkpoint spends on its cut.
-	burst := int(max(bytesPerSecond, slice))
-	return &uplink{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), burst), turn: make(chan struct{}, 1)}
+	limit := rate.Limit(bytesPerSecond)
+	return &uplink{
+		rate: bytesPerSecond, bulk: headStart * bytesPerSecond, turn: make(chan struct{}, 1),
+		// Beside the reserve, a second's burst gives back the time that a heavy checkpoint spends on its cut.
+		limiter:  rate.NewLimiter(limit, int(bytesPerSecond+max(bytesPerSecond, slice))),
+		spending: rate.NewLimiter(spendFactor*limit, int(max(bytesPerSecond/4, slice))),
+	}
 }
 
 // heavy reports whether an upload of that size would take the whole link for over a second.
-func (u *uplink) heavy(size uint64) bool { return float64(size) > float64(u.limiter.Limit()) }
+func (u *uplink) heavy(size uint64) bool { return size > uint64(u.rate) }
 
-// scarce reports whether a heavy checkpoint would use whatever others leave.
-func (u *uplink) scarce() bool { return len(u.turn) > 0 }
+// scarce reports whether a hot actor would use whatever others leave.
+func (u *uplink) scarce() bool { return u.savers.Load() > 0 }
 
 // throttle returns the pacing for one upload. It waits for nothing while exempt reports true.
-func (u *uplink) throttle(exempt func() bool) snapshot.Throttle {
+func (u *uplink) throttle(exempt func() bool) snapshot.Throttle { return u.pace(0, exempt) }
+
+// pace is throttle for an upload that counts as having sent some bytes already.
+func (u *uplink) pace(already int64, exempt func() bool) snapshot.Throttle {
 	var sent atomic.Int64
 	return func(ctx context.Context, n int) (err error) {
 		holding := false
+		take := func(rank int64) bool {
+			s := &sender{sent: rank, ready: make(chan struct{})}
+			u.queue(s, holding)
+			holding = u.await(s, func() bool { return exempt() || ctx.Err() != nil })
+			return holding
+		}
 		for ; n > 0 && err == nil && !exempt(); n -= slice {
 			size := min(n, slice)
-			s := &sender{sent: min(sent.Add(int64(size)), headStart*int64(u.limiter.Limit())), ready: make(chan struct{})}
-			u.queue(s, holding)
-			if holding = u.await(s, func() bool { return exempt() || ctx.Err() != nil }); holding {
+			rank := min(already+sent.Add(int64(size)), u.bulk)
+			// While bulk waits for the reserve to fill it lets others pass, but keeps its place among its equals.
+			for take(rank); holding && rank == u.bulk && u.shortfall(size) > 0 && !exempt() && ctx.Err() == nil; take(rank - 1) {
+				time.Sleep(min(u.shortfall(size), yield))
+			}
+			if err = ctx.Err(); holding && err == nil {
 				err = u.limiter.WaitN(ctx, size)
-			} else {
-				err = ctx.Err()
 			}
 		}
 		if holding {
@@ -72,6 +95,11 @@ func (u *uplink) throttle(exempt func() bool) snapshot.Throttle {
 		}
 		return err
 	}
+}
+
+// shortfall returns how long it takes until size bytes can go and leave the reserve whole.
+func (u *uplink) shortfall(size int) time.Duration {
+	return time.Duration((float64(u.rate+int64(size)) - u.limiter.Tokens()) / float64(u.rate) * float64(time.Second))
 }
 
 // await returns true once s holds the link, or false if it has left the queue because leave said so.

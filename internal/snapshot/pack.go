@@ -72,19 +72,22 @@ func (p *packer) addRecord(v any) (Ref, error) {
 	return p.add(stored), nil
 }
 
-// flushLocked starts the open pack's upload. It blocks while too many are under way.
+// flushLocked starts the open pack's upload. It blocks for the throttle, and while too many
+// are under way, so that packs do not pile up in memory.
 func (p *packer) flushLocked() {
 	key, data, buffer := p.key, p.open, p.buffer
 	if key == "" {
 		return
 	}
 	p.key = ""
+	var err error
+	if p.throttle != nil {
+		err = p.throttle(p.ctx, len(data))
+	}
 	p.uploads.Go(func() error {
 		defer packBuffers.Put(buffer)
-		if p.throttle != nil {
-			if err := p.throttle(p.ctx, len(data)); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 		return p.repo.put(p.ctx, key, data)
 	})
