@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/engine"
@@ -28,6 +29,7 @@ import (
 	"github.com/stet-run/stet/internal/network"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/volume"
 )
 
 // Defaults for a node.
@@ -107,10 +109,22 @@ func OpenHost(config Config) (*Host, error) {
 	if err := errors.Join(os.MkdirAll(h.actorsDir(), 0o700), os.RemoveAll(h.warmDir())); err != nil {
 		return nil, err
 	}
+	if h.config.Dir, err = volume.Resolve(config.Dir); err != nil {
+		return nil, err
+	}
+	growDescriptors()
 	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {
 		return h.repo.GetHostFile(ctx, f.Hash, w)
 	})
 	return h, err
+}
+
+// growDescriptors makes the process's table of descriptors large. Each time that the kernel
+// doubles it, whoever opens one waits for tens of milliseconds, often while an actor is stopped.
+func growDescriptors() {
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, 1<<14-1); err == nil {
+		unix.Close(fd)
+	}
 }
 
 func (h *Host) actorsDir() string { return filepath.Join(h.config.Dir, "actors") }

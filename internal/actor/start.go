@@ -71,16 +71,23 @@ func (in *Instance) start(ctx context.Context, head snapshot.Head) error {
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
 	}
-	if err := in.takeShelf(); err != nil {
+	warm, err := in.takeWarm()
+	if err != nil {
 		return err
 	}
+	defer warm.dismiss()
 	saved, err := in.openWriter(ctx, head)
 	if err != nil {
 		return err
 	}
 	from := in.writer.Load().Head().Latest()
 	in.record.RestoredFrom = from.Generation
-	if err := in.build(ctx, from, saved); err != nil {
+	warm.topUp(ctx, saved)
+	helpers, err := warm.helpers()
+	if err != nil {
+		return err
+	}
+	if err := in.build(ctx, from, saved, helpers); err != nil {
 		return err
 	}
 	if err := in.admit(func() { in.lease = head.Owner.Lease }); err != nil {
@@ -127,9 +134,9 @@ func (in *Instance) openWriter(ctx context.Context, head snapshot.Head) (*snapsh
 }
 
 // build makes an empty sandbox, on a volume that holds the files of saved.
-func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapshot.Generation) (err error) {
+func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapshot.Generation, with helpers) (err error) {
 	config, actor := in.host.config, in.record.Spec
-	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad}
+	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
 	if from.Generation > 0 {
 		if needs, err = engine.Describe(saved.State); err != nil {
@@ -151,7 +158,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 	}
 	in.sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
-		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks,
+		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder,
 		Monotonic: needs.Monotonic, Boottime: needs.Boottime,
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...),
 	})

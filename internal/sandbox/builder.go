@@ -12,6 +12,8 @@ import (
 
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/priority"
 )
 
 const (
@@ -22,32 +24,46 @@ const (
 // helperEnv keeps the helpers' threads few, for they count against the actor's limit.
 var helperEnv = []string{"GOMAXPROCS=1", "GOGC=off"}
 
+// init runs a helper in place of the program. It does not wait for main, because the
+// packages that are initialized after this one would take three quarters of its time.
 func init() {
-	reexec.Register(builderName, helper(build))
-	reexec.Register(enterName, helper(enter))
-}
-
-// helper makes the body of a process that reads a plan, and changes the credentials
-// and namespaces of one thread. It reports failure on its standard error.
-func helper(run func(plan) error) func() {
-	return func() {
-		runtime.LockOSThread()
-		unix.Umask(0)
-		var p plan
-		err := json.NewDecoder(os.Stdin).Decode(&p)
-		if err == nil {
-			err = run(p)
-		}
-		if err != nil {
-			fmt.Fprintln(os.Stderr, err)
-			os.Exit(1)
-		}
-		unix.Exit(0)
+	switch os.Args[0] {
+	case builderName:
+		_ = priority.Raise() // The worker has warned of a refusal.
+		secrets := survey()
+		helper(func(p plan) error { return build(p, secrets) })
+	case enterName:
+		helper(enter)
 	}
 }
 
+// helper is the body of a process that reads a plan, and changes the credentials
+// and namespaces of one thread. It reports failure on its standard error.
+func helper(run func(plan) error) {
+	runtime.LockOSThread()
+	unix.Umask(0)
+	var p plan
+	err := json.NewDecoder(os.Stdin).Decode(&p)
+	if err == nil {
+		err = run(p)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	unix.Exit(0)
+}
+
 // build starts the future init, and assembles its root while that process loads.
-func build(p plan) error {
+func build(p plan, secrets []string) error {
+	// Only now is the root mounted in the namespace that this one copies.
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return fmt.Errorf("create a mount namespace: %w", err)
+	}
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return fmt.Errorf("make the mounts private: %w", err)
+	}
+	p.Hide = append(p.Hide, secrets...)
 	child, err := startChild(p)
 	if err != nil {
 		return fmt.Errorf("create namespaces: %w", err)

@@ -5,8 +5,8 @@
 // that the actor sees, whatever the host. The host's system directories show
 // through overlays whose upper layers are in Root too.
 //
-// Starting takes two short-lived copies of this program, so main must call
-// reexec.Init. The builder is root on the host and assembles the mounts in a
+// Starting takes two short-lived copies of this program, which never reach
+// its main function. The builder is root on the host and assembles the mounts in a
 // private namespace. Its child, born in the actor's namespaces, enters that root,
 // installs the filter and executes [Config.Init]. The builder then exits, so init
 // is nobody's child and outlives the process that started it.

@@ -44,13 +44,9 @@ func private(mode fs.FileMode) bool {
 	return mode&0o004 == 0 || mode.IsDir() && mode&0o001 == 0
 }
 
-// secrets lists the paths to hide below the system directory dir.
-func secrets(dir string, extra []string) []string {
-	paths := slices.Clone(extra)
+// survey lists the secrets in the host's system directories.
+func survey() (paths []string) {
 	for _, pattern := range slices.Concat(hidden, suspect) {
-		if !strings.HasPrefix(pattern, dir+"/") {
-			continue
-		}
 		matches, _ := filepath.Glob(pattern)
 		for _, path := range matches {
 			if slices.Contains(hidden, pattern) {
@@ -60,7 +56,7 @@ func secrets(dir string, extra []string) []string {
 			}
 		}
 	}
-	if slices.Contains(walked, dir) {
+	for _, dir := range walked {
 		// What cannot be examined is left to the inner overlay, which refuses to read it.
 		_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
 			if err != nil || e.Type() == fs.ModeSymlink {
@@ -75,7 +71,12 @@ func secrets(dir string, extra []string) []string {
 			return nil
 		})
 	}
-	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasPrefix(path, dir+"/") })
+	return paths
+}
+
+// below returns those of the paths that are below dir.
+func below(dir string, paths []string) []string {
+	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !strings.HasPrefix(path, dir+"/") })
 	slices.Sort(paths) // parents first
 	return slices.Compact(paths)
 }
@@ -108,7 +109,7 @@ func (a *assembly) writeMask(dir, layer string) error {
 			return err
 		}
 	}
-	for _, path := range secrets(dir, a.Hide) {
+	for _, path := range below(dir, a.Hide) {
 		if err := a.whiteout(dir, layer, strings.TrimPrefix(path, dir)); err != nil {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}

@@ -8,11 +8,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -46,6 +49,8 @@ type Config struct {
 	// Hide lists host paths that the actor must not see even if others may read them,
 	// such as Stet's own configuration. Dir and Root are always hidden.
 	Hide []string
+	// Builder, if not nil, has been launched and not used.
+	Builder *Builder `json:"-"`
 }
 
 // A plan is what the builder and its child are told.
@@ -146,32 +151,60 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 	return attach(c.Dir, st)
 }
 
-func runBuilder(ctx context.Context, p plan) (b built, err error) {
-	in, err := json.Marshal(p)
-	if err != nil {
-		return b, err
+// A Builder is the process that will build one sandbox. Until it is given to [Start] it
+// has changed nothing, and it ends with its caller.
+type Builder struct {
+	cmd    *exec.Cmd
+	plan   io.WriteCloser
+	out    io.ReadCloser
+	stderr bytes.Buffer
+	wait   func() error
+}
+
+// Launch starts a builder. It does not wait for it to load and to survey the host's
+// directories, which takes as long as the rest of Start.
+func Launch() (_ *Builder, err error) {
+	b := &Builder{cmd: reexec.Command(builderName)}
+	b.cmd.Env, b.cmd.Stderr, b.cmd.SysProcAttr = helperEnv, &b.stderr, &syscall.SysProcAttr{Setsid: true}
+	b.wait = sync.OnceValue(b.cmd.Wait)
+	if b.plan, err = b.cmd.StdinPipe(); err != nil {
+		return nil, err
 	}
-	var stderr bytes.Buffer
-	cmd := reexec.Command(builderName)
-	cmd.Env = helperEnv
-	cmd.Stdin, cmd.Stderr = bytes.NewReader(in), &stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Unshareflags: syscall.CLONE_NEWNS}
-	out, err := cmd.StdoutPipe()
-	if err != nil {
-		return b, err
+	if b.out, err = b.cmd.StdoutPipe(); err != nil {
+		b.plan.Close()
+		return nil, err
 	}
-	if err := cmd.Start(); err != nil {
-		return b, err
+	if err := b.cmd.Start(); err != nil {
+		return nil, fmt.Errorf("start builder: %w", err)
 	}
-	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill(); out.Close() })()
-	err = json.NewDecoder(out).Decode(&b)
+	return b, nil
+}
+
+// Close lets the builder go. It does nothing to a sandbox that has been built.
+func (b *Builder) Close() {
+	b.plan.Close()
+	// The builder's exit waits for its copy of the host's mounts to be taken down.
+	go func() { _ = b.wait() }()
+}
+
+func runBuilder(ctx context.Context, p plan) (result built, err error) {
+	b := p.Builder
+	if b == nil {
+		if b, err = Launch(); err != nil {
+			return result, err
+		}
+	}
+	defer b.Close()
+	defer context.AfterFunc(ctx, func() { _ = b.cmd.Process.Kill(); b.out.Close() })()
+	if err = json.NewEncoder(b.plan).Encode(p); err == nil {
+		err = json.NewDecoder(b.out).Decode(&result)
+	}
 	if err == nil || ctx.Err() != nil {
-		// The builder's exit waits for its copy of the host's mounts to be taken down.
-		go func() { _ = cmd.Wait() }()
-		return b, ctx.Err()
+		return result, ctx.Err()
 	}
-	if exit := cmd.Wait(); stderr.Len() == 0 {
-		return b, fmt.Errorf("builder: %w", cmp.Or(exit, err))
+	b.plan.Close()
+	if exit := b.wait(); b.stderr.Len() == 0 {
+		return result, fmt.Errorf("builder: %w", cmp.Or(exit, err))
 	}
-	return b, errors.New(strings.TrimSpace(stderr.String()))
+	return result, errors.New(strings.TrimSpace(b.stderr.String()))
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,45 +15,86 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startServer starts the block server, and returns once it serves the disk.
-func startServer(ctx context.Context, c Config, st *state) error {
-	log, err := os.OpenFile(filepath.Join(c.Dir, logFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	cmd := reexec.Command(ServerName, c.Dir)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=4")
-	cmd.Dir, cmd.Stderr = "/", log
+// A Server is the process of a block server that has no volume yet. Until it is given to
+// [Open] it has touched nothing, and it ends with its caller.
+type Server struct {
+	dir     string
+	process *os.Process
+	config  io.WriteCloser
+	ready   *os.File
+}
+
+// Launch starts a server for the volume that will be in dir, a path as from [Resolve].
+// It does not wait for the process to load, which takes as long as the rest of Open.
+func Launch(dir string) (s *Server, err error) {
+	cmd := reexec.Command(ServerName, dir)
+	cmd.Env, cmd.Dir = append(os.Environ(), "GOMAXPROCS=4"), "/"
 	// The server's mount namespace never holds its own volume. If it did, its exit could
 	// be what unmounts the volume, and would wait for itself.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Unshareflags: syscall.CLONE_NEWNS}
+	ready, stdout, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer stdout.Close()
+	cmd.Stdout = stdout
 	config, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
 	if err != nil {
-		return err
+		ready.Close()
+		return nil, fmt.Errorf("start block server: %w", err)
 	}
-	ready, err := cmd.StdoutPipe()
-	if err != nil {
-		return err
+	go func() { _ = cmd.Wait() }()
+	return &Server{dir, cmd.Process, config, ready}, nil
+}
+
+// Close ends the server, unless Open has given it a volume.
+func (s *Server) Close() {
+	s.config.Close()
+	s.ready.Close()
+}
+
+// startServer configures the block server, and returns once it serves the disk.
+func startServer(ctx context.Context, c Config, st *state) (err error) {
+	s := c.Server
+	if s == nil {
+		if s, err = Launch(c.Dir); err != nil {
+			return err
+		}
 	}
-	if err := cmd.Start(); err != nil {
-		return fmt.Errorf("start block server: %w", err)
+	defer s.Close()
+	if s.dir != c.Dir {
+		return fmt.Errorf("the block server was launched for %s", s.dir)
 	}
-	defer func() { go func() { _ = cmd.Wait() }() }()
-	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
+	defer context.AfterFunc(ctx, func() { _ = s.process.Kill() })()
 
 	// The server does nothing before it has its configuration, so Destroy always knows of it.
-	st.Pid = cmd.Process.Pid
+	st.Pid = s.process.Pid
 	if err := st.save(c.Dir); err != nil {
-		return errors.Join(err, cmd.Process.Kill())
+		return err
 	}
-	if err = json.NewEncoder(config).Encode(c); err == nil {
-		_, err = ready.Read(make([]byte, 1))
+	if err = json.NewEncoder(s.config).Encode(c); err == nil {
+		_, err = s.ready.Read(make([]byte, 1))
 	}
 	if err != nil {
 		return errors.Join(ctx.Err(), explain(c.Dir, errServerEnded))
 	}
 	return nil
+}
+
+// configure waits for the server's configuration, and sends its standard error to the volume's log.
+func configure() (c Config, err error) {
+	if err := json.NewDecoder(os.Stdin).Decode(&c); err != nil {
+		return c, err
+	}
+	log, err := os.OpenFile(filepath.Join(c.Dir, logFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return c, err
+	}
+	defer log.Close()
+	return c, unix.Dup2(int(log.Fd()), unix.Stderr)
 }
 
 var errServerEnded = errors.New("block server ended")

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,8 +29,8 @@ const failurePrefix = "failed: "
 func Serve(open Opener) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	_ = priority.Raise() // The worker has warned of a refusal.
-	var c Config
-	must(json.NewDecoder(os.Stdin).Decode(&c))
+	c, err := configure()
+	must(err)
 	file, err := openBlockFile(filepath.Join(c.Dir, blocksFile), os.O_RDWR|os.O_CREATE|os.O_EXCL)
 	must(err)
 	cache, err := newHostCache(file)

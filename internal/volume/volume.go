@@ -51,6 +51,8 @@ type Config struct {
 	// LoadAfter delays the fetching of blocks that nothing has asked for yet, unless
 	// [Volume.Load] comes first.
 	LoadAfter time.Duration
+	// Server, if not nil, has been launched for Dir.
+	Server *Server `json:"-"`
 }
 
 // A Volume is a mounted file system and its block server. Goroutines may share it,
@@ -82,7 +84,7 @@ func Open(ctx context.Context, c Config) (_ *Volume, err error) {
 	if err := errors.Join(os.MkdirAll(c.Dir, 0o700), os.Chmod(c.Dir, 0o700), Destroy(c.Dir)); err != nil {
 		return nil, fmt.Errorf("open volume: %w", err)
 	}
-	if c.Dir, err = resolve(c.Dir); err != nil {
+	if c.Dir, err = Resolve(c.Dir); err != nil {
 		return nil, fmt.Errorf("open volume: %w", err)
 	}
 	v, err := open(ctx, c)
@@ -95,7 +97,8 @@ func Open(ctx context.Context, c Config) (_ *Volume, err error) {
 	return v, nil
 }
 
-func resolve(dir string) (string, error) {
+// Resolve returns the absolute path, with no links, by which a block server knows a directory.
+func Resolve(dir string) (string, error) {
 	abs, err := filepath.Abs(dir)
 	if err != nil {
 		return "", err
@@ -161,7 +164,7 @@ func mountDevice(ctx context.Context, c Config, st *state, mount string) error {
 // Attach takes over the volume that an earlier process opened in dir. The next cut
 // includes any that was left open. After [ErrGone], call [Destroy].
 func Attach(dir string) (*Volume, error) {
-	dir, err := resolve(dir)
+	dir, err := Resolve(dir)
 	if err != nil {
 		return nil, errors.Join(ErrGone, err)
 	}
@@ -237,7 +240,7 @@ func (c watchedConn) Read(p []byte) (int, error) {
 // namespace. It removes its own files from dir, and nothing else. A sandbox that
 // still uses the volume sees errors, and leaves an unbound loop device when it ends.
 func Destroy(dir string) error {
-	dir, err := resolve(dir)
+	dir, err := Resolve(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
