@@ -4,17 +4,24 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/spf13/pflag"
 
 	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/config"
 )
 
-// load has clients store a pack of 64 KiB and swap a head of 4 KiB, as a checkpoint does, and prints
-// their rate. Each client leaves its two objects behind. Dir is the cluster's STET_DIR.
+var packKiB = pflag.Int("pack", 64, "load: `KiB` in each pack")
+
+// load has clients store a pack and swap a head of 4 KiB, as a checkpoint does, and prints their
+// rate and latency. Each client leaves its two objects behind. Dir is the cluster's STET_DIR.
 func load(ctx context.Context, dir string, clients int, period time.Duration) error {
+	if *packKiB < 4 {
+		return errUsage
+	}
 	cluster, err := config.OpenCluster(dir)
 	if err != nil {
 		return err
@@ -23,29 +30,42 @@ func load(ctx context.Context, dir string, clients int, period time.Duration) er
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, period)
+	// A fifth of the period comes first and is not counted, so that connections are open.
+	from := time.Now().Add(period / 5)
+	ctx, cancel := context.WithDeadline(ctx, from.Add(period))
 	defer cancel()
 	var wg sync.WaitGroup
-	var done, failed atomic.Int64
+	var mu sync.Mutex
+	var took []time.Duration
+	var failed int
 	for range clients {
 		wg.Go(func() {
-			pack, head, cond := make([]byte, 64<<10), "load/"+rand.Text(), blob.Condition{}
+			pack, head, cond := make([]byte, *packKiB<<10), "load/"+rand.Text(), blob.Condition{}
 			rand.Read(pack)
 			for key := "load/" + rand.Text(); ctx.Err() == nil; {
+				start := time.Now()
 				rand.Read(pack[:16])
 				_, err := store.Put(ctx, key, pack, blob.Condition{})
 				if err == nil {
 					cond.ETag, err = store.Put(ctx, head, pack[:4<<10], cond)
 				}
-				if err == nil {
-					done.Add(1)
-				} else if ctx.Err() == nil {
-					failed.Add(1)
+				mu.Lock()
+				if counts := ctx.Err() == nil && time.Now().After(from); counts && err == nil {
+					took = append(took, time.Since(start))
+				} else if counts {
+					failed++
 				}
+				mu.Unlock()
 			}
 		})
 	}
 	wg.Wait()
-	fmt.Printf("%.0f commits a second, %d failed\n", float64(done.Load())/period.Seconds(), failed.Load())
+	if len(took) == 0 {
+		return fmt.Errorf("no commit succeeded, and %d failed", failed)
+	}
+	slices.Sort(took)
+	rate := float64(len(took)) / period.Seconds()
+	fmt.Printf("%.1f commits a second, %.1f MB/s, p50 %d ms, p99 %d ms, %d failed\n",
+		rate, rate*float64(*packKiB<<10)/1e6, took[len(took)/2].Milliseconds(), took[len(took)*99/100].Milliseconds(), failed)
 	return nil
 }

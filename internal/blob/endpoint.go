@@ -19,6 +19,8 @@ const (
 	probeKey = "probe/reachable"
 	// suspectLoad makes a suspect endpoint lose against any other.
 	suspectLoad = 1 << 32
+	// forwardLoad is how many more calls a node of the key's group must have before another is asked.
+	forwardLoad = 64
 )
 
 // An endpoint is one server of a bucket. After a failure it is suspect, and gets
@@ -26,6 +28,7 @@ const (
 type endpoint struct {
 	client    *s3.Client
 	transport *http.Transport
+	router    *router
 	inFlight  atomic.Int64
 	suspect   atomic.Bool
 	probing   atomic.Bool
@@ -33,7 +36,10 @@ type endpoint struct {
 
 // call runs one request on the best endpoint.
 func (b *bucket) call(ctx context.Context, verb, key string, request func(*s3.Client) error) error {
-	e := b.pick()
+	return b.pick(key, nil).call(ctx, verb, key, request)
+}
+
+func (e *endpoint) call(ctx context.Context, verb, key string, request func(*s3.Client) error) error {
 	e.inFlight.Add(1)
 	err := classify(request(e.client))
 	e.inFlight.Add(-1)
@@ -46,14 +52,25 @@ func (b *bucket) call(ctx context.Context, verb, key string, request func(*s3.Cl
 	return nil
 }
 
-// pick returns the least busy endpoint, which also steers calls away from one that hangs.
-func (b *bucket) pick() *endpoint {
+// pick returns the least busy endpoint among those that hold a key, which also steers calls
+// away from one that hangs. The leader wins a tie. It never returns except.
+func (b *bucket) pick(key string, except *endpoint) *endpoint {
+	name := *b.name + "/" + key
 	var best *endpoint
 	var bestLoad int64
 	first := rand.IntN(len(b.endpoints))
 	for i := range b.endpoints {
 		e := b.endpoints[(first+i)%len(b.endpoints)]
-		load := e.inFlight.Load()
+		if e == except {
+			continue
+		}
+		load := 2 * e.inFlight.Load()
+		switch e.router.seat(name) {
+		case Follows:
+			load++
+		case Forwards:
+			load += 2 * forwardLoad
+		}
 		if e.suspect.Load() {
 			load += suspectLoad
 			if e.probing.CompareAndSwap(false, true) {

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -18,11 +19,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+	"golang.org/x/time/rate"
 )
 
 type bucket struct {
 	name      *string
 	endpoints []*endpoint
+	hedges    *rate.Limiter
+	usualWait atomic.Int64 // for a read's answer to begin, in nanoseconds
 }
 
 // NewS3 returns the bucket that cfg names. It sends no request.
@@ -40,7 +44,7 @@ func NewS3(cfg Config) (Store, error) {
 	if cfg.Region == "" {
 		cfg.Region = "us-east-1"
 	}
-	b := &bucket{name: &cfg.Bucket}
+	b := &bucket{name: &cfg.Bucket, hedges: rate.NewLimiter(hedgeRate, 4*hedgeRate)}
 	for _, url := range cfg.Endpoints {
 		transport := &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
@@ -50,12 +54,13 @@ func NewS3(cfg Config) (Store, error) {
 			DisableCompression:  true,
 			WriteBufferSize:     32 << 10,
 		}
-		b.endpoints = append(b.endpoints, &endpoint{transport: transport, client: s3.New(s3.Options{
+		r := &router{client: http.Client{Transport: transport}}
+		b.endpoints = append(b.endpoints, &endpoint{transport: transport, router: r, client: s3.New(s3.Options{
 			BaseEndpoint: &url,
 			Region:       cfg.Region,
 			UsePathStyle: true,
 			Credentials:  credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""),
-			HTTPClient:   &http.Client{Transport: transport},
+			HTTPClient:   r,
 			// A hidden retry could turn a write that landed into a failed precondition.
 			Retryer: aws.NopRetryer{},
 			// Snapshots carry their own checksums from end to end.
@@ -91,12 +96,7 @@ func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Conditio
 }
 
 func (b *bucket) Get(ctx context.Context, key string) (data []byte, etag string, err error) {
-	err = b.call(ctx, "get", key, func(c *s3.Client) error {
-		out, err := c.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: &key})
-		if err != nil {
-			return err
-		}
-		defer out.Body.Close()
+	err = b.read(ctx, "get", s3.GetObjectInput{Bucket: b.name, Key: &key}, func(out *s3.GetObjectOutput) (err error) {
 		etag = aws.ToString(out.ETag)
 		data, err = io.ReadAll(out.Body)
 		return err
@@ -109,16 +109,11 @@ func (b *bucket) ReadAt(ctx context.Context, key string, p []byte, off int64) er
 		return nil
 	}
 	span := fmt.Sprintf("bytes=%d-%d", off, off+int64(len(p))-1)
-	return b.call(ctx, "read", key, func(c *s3.Client) error {
-		out, err := c.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: &key, Range: &span})
-		if err != nil {
-			return err
-		}
-		defer out.Body.Close()
+	return b.read(ctx, "read", s3.GetObjectInput{Bucket: b.name, Key: &key, Range: &span}, func(out *s3.GetObjectOutput) error {
 		if n := aws.ToInt64(out.ContentLength); n != int64(len(p)) {
 			return fmt.Errorf("asked for %d bytes and got %d", len(p), n)
 		}
-		_, err = io.ReadFull(out.Body, p)
+		_, err := io.ReadFull(out.Body, p)
 		return err
 	})
 }

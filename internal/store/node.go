@@ -91,7 +91,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), calls); err != nil {
 		return err
 	}
-	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), n.withRecovery(objects)); err != nil {
+	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), n.withSeats(n.withRecovery(objects))); err != nil {
 		return err
 	}
 	if err := n.findStore(); err != nil {

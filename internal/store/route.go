@@ -1,12 +1,16 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/timers"
@@ -125,6 +129,33 @@ func (n *node) candidates(group int) ([]roster.NodeID, error) {
 	}
 	slices.SortFunc(nodes, func(a, b roster.NodeID) int { return rank[b] - rank[a] })
 	return nodes, nil
+}
+
+// withSeats tells S3 clients which groups this node holds, so that they can spare it the forwarding of others.
+func (n *node) withSeats(s3 http.Handler) http.Handler {
+	type hint struct {
+		of    *roster.Roster
+		seats []string
+	}
+	var last atomic.Pointer[hint]
+	last.Store(&hint{})
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		h := last.Load()
+		if r := n.roster.Load(); r != h.of {
+			seats := bytes.Repeat([]byte{blob.Forwards}, len(r.Placement))
+			for g := range seats {
+				if i := slices.Index(r.Holders(g), n.me.ID); i == 0 {
+					seats[g] = blob.Leads
+				} else if i > 0 {
+					seats[g] = blob.Follows
+				}
+			}
+			h = &hint{r, []string{string(seats)}}
+			last.Store(h)
+		}
+		w.Header()[blob.GroupsHeader] = h.seats
+		s3.ServeHTTP(w, req)
+	})
 }
 
 // Commit runs a command in a group, once at most. It implements custody.Store.

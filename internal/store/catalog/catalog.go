@@ -8,8 +8,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
@@ -124,7 +123,7 @@ func PartKey(upload string, number int) string {
 // GroupOf returns which of so many groups holds a key.
 func GroupOf(key string, groups int) int {
 	name, _, _ := strings.Cut(key[1:], "\x00")
-	return int(xxhash.Sum64String(name) % uint64(groups))
+	return blob.GroupOf(name, groups)
 }
 
 // A Space is the prefix of one group's records in the database.

@@ -1,0 +1,50 @@
+package blob
+
+import (
+	"net/http"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// GroupsHeader is how a node of Stet's own store tells clients which keys are best sent to it.
+// Its value has a [Seat] for each group. It is only a hint: every node serves every key.
+const GroupsHeader = "Stet-Groups"
+
+// A Seat is a node's part in one group.
+type Seat = byte
+
+// The seats.
+const (
+	Leads    Seat = 'L'
+	Follows  Seat = 'f'
+	Forwards Seat = '-'
+)
+
+// GroupOf returns which of so many groups holds the object called BUCKET/KEY.
+func GroupOf(name string, groups int) int { return int(xxhash.Sum64String(name) % uint64(groups)) }
+
+// A router is one server's HTTP client, which notes the server's seats.
+type router struct {
+	client http.Client
+	seats  atomic.Pointer[string]
+}
+
+func (r *router) Do(req *http.Request) (*http.Response, error) {
+	resp, err := r.client.Do(req)
+	if err == nil {
+		if seats, old := resp.Header.Get(GroupsHeader), r.seats.Load(); seats != "" && (old == nil || *old != seats) {
+			r.seats.Store(&seats)
+		}
+	}
+	return resp, err
+}
+
+// seat returns the server's part in an object's group. One that has not said is taken to lead, and so is tried.
+func (r *router) seat(name string) Seat {
+	seats := r.seats.Load()
+	if seats == nil {
+		return Leads
+	}
+	return (*seats)[GroupOf(name, len(*seats))]
+}
