@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +26,7 @@ func (a *app) issue() *cobra.Command {
 	var (
 		path  string
 		token bool
+		valid time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "issue ROLE NAME [HOST...]",
@@ -33,7 +36,10 @@ store, gateway, controller, admin, or monitor, who can read only metrics. Other
 nodes reach a node at its first HOST.`,
 		Example: "  stet issue worker worker-9 10.0.0.9 --token\n  stet issue admin ci --file ci.yaml",
 		Args:    arguments(2, many),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("valid") && !token {
+				return errors.New("a bundle does not expire: add --token, or leave out --valid")
+			}
 			dir, role, name, hosts := clusterDir(), pki.Role(args[0]), args[1], args[2:]
 			cluster, err := config.OpenCluster(dir)
 			if err != nil {
@@ -49,7 +55,14 @@ nodes reach a node at its first HOST.`,
 				return err
 			}
 			if token {
-				return a.say(map[string]string{"token": f.Token()}, "%s", f.Token())
+				if !role.IsNode() {
+					return fmt.Errorf("a token is for a node: give a user a bundle, with 'stet issue %s %s --file FILE'", role, name)
+				}
+				word, err := cluster.Invite(f, name, valid)
+				if err != nil {
+					return err
+				}
+				return a.say(map[string]string{"token": word}, "%s", word)
 			}
 			if path == "-" {
 				_, err := a.stdout.Write(f.Encode())
@@ -70,6 +83,7 @@ nodes reach a node at its first HOST.`,
 	}
 	cmd.Flags().StringVar(&path, "file", "", "where to write it; - prints it (default: bundles/NAME.yaml in STET_DIR)")
 	cmd.Flags().BoolVar(&token, "token", false, "print it as one word, for a node's "+tokenVariable)
+	cmd.Flags().DurationVar(&valid, "valid", 24*time.Hour, "how long a machine can begin to use the token")
 	cmd.MarkFlagsMutuallyExclusive("file", "token")
 	return cmd
 }

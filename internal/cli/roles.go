@@ -44,6 +44,13 @@ func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C
 			if err != nil {
 				return err
 			}
+			if source == tokenVariable && f.Sealed == "" {
+				a.Warn("%s holds credentials that never expire: keep them as secret as a bundle, or issue a new token", source)
+			}
+			f, err = f.Redeem(cmd.Context(), clusterDir(), func(why error) { a.Warn("waiting for a controller to accept the token: %v", why) })
+			if err != nil {
+				return err
+			}
 			override(&f)
 			if filepath.IsAbs(source) {
 				f.Hide = append(f.Hide, source)

@@ -72,6 +72,8 @@ type File struct {
 
 	// Identity is what pki.Identity.PEM wrote. It gives the role and the name.
 	Identity string `yaml:"identity,omitempty"`
+	// Sealed is the encrypted bundle in a token. See [File.Redeem].
+	Sealed string `yaml:"sealed,omitempty"`
 }
 
 // Load is Parse for the file at path.

@@ -11,7 +11,7 @@ import (
 // tokenPrefix tells a token from YAML, and lets scanners of secrets know one.
 const tokenPrefix = "stet-token-"
 
-// Token returns the file as one word, which Parse also reads. It is as secret as the file.
+// Token returns the file as one word, which Parse also reads. It is as secret and as lasting as the file.
 func (f File) Token() string {
 	var packed bytes.Buffer
 	w := gzip.NewWriter(&packed)

@@ -39,7 +39,7 @@ const (
 var Roles = []Role{Admin, Monitor, Controller, Worker, Store, Gateway}
 
 // IsNode reports whether holders of the role are nodes, and not users.
-func (r Role) IsNode() bool { return r != Admin && r != Monitor }
+func (r Role) IsNode() bool { return r != Admin && r != Monitor && r != Joiner }
 
 // ServerName returns the DNS name that the certificates of this role, and no
 // others, are valid for.
@@ -78,6 +78,7 @@ type Authority struct {
 func NewAuthority() (*Authority, error) {
 	cert, key, err := sign(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Stet cluster " + rand.Text()[:8]},
+		NotAfter:              time.Now().Add(lifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		MaxPathLenZero:        true,
@@ -114,11 +115,16 @@ func (a *Authority) Issue(role Role, node string, hosts ...string) (*Identity, e
 	if !slices.Contains(Roles, role) {
 		return nil, fmt.Errorf("unknown role %.80q: use one of %v", role, Roles)
 	}
+	return a.issue(role, node, time.Now().Add(lifetime), hosts...)
+}
+
+func (a *Authority) issue(role Role, node string, until time.Time, hosts ...string) (*Identity, error) {
 	if err := CheckNode(node); err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: node, OrganizationalUnit: []string{string(role)}},
+		NotAfter:    until,
 		DNSNames:    []string{role.ServerName()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -148,7 +154,7 @@ func sign(template *x509.Certificate, issuer *Authority) (*x509.Certificate, any
 	if err != nil {
 		return nil, nil, err
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(lifetime)
+	template.NotBefore = time.Now().Add(-backdate)
 	if issuer == nil {
 		issuer = &Authority{cert: template, key: key}
 	}
