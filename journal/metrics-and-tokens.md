@@ -1,4 +1,4 @@
-# Metrics behind the node's own TLS; a token is the bundle
+# Metrics behind the node's own TLS; a token is the bundle, sealed
 
 ## Metrics
 
@@ -15,8 +15,16 @@ had relied on the handshake alone; they now check the role, and a test tries eve
 
 ## Tokens
 
-A short token that a controller exchanges for a certificate would need the authority's key on the controllers, and a controller that is
-up before a store can start. That was only reasoned about. The token is the bundle, compressed. The price is that it is long, and neither expires nor can be revoked.
+At first a token was the bundle, compressed, and so held the store's keys and a certificate for ten years. Tokens end up in cloud-init data and shell histories.
+
+| Option | Verdict |
+|---|---|
+| A date in the token, which the node checks | Reasoned only. Whoever finds the token can unpack it and ignore the date. |
+| A short token that a controller exchanges for a certificate | Reasoned only. It puts the authority's key on the controllers. |
+| The bundle encrypted, beside a short-lived certificate that gets its key from a controller | Built. The key is derived from the store's secret and that certificate, so `issue` stays offline and controllers keep no list. |
+
+The price is a long token, a controller that must be up at a node's first start, and a token that can be used more than once until it expires.
+The bundle inside still cannot be revoked.
 
 ## What bad input found
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/local/localtest"
@@ -82,6 +83,14 @@ func TestDeployment(t *testing.T) {
 		c.Eventually(func() error { return cmp.Or(shows(n, " ready ", "node", "ls"), shows(n+1, "\n", "node", "ls")) })
 	}
 	awaitReady(6)
+
+	// A token that has run out opens nothing on a machine that has not used it.
+	stale := c.Command(t.Context(), "gateway")
+	stale.Env = append(stale.Env, "STET_TOKEN="+c.Run("issue", "gateway", "stale", "127.0.1.4", "--token", "--valid=2s"))
+	time.Sleep(2 * time.Second)
+	if out, err := stale.CombinedOutput(); err == nil || !strings.Contains(string(out), "the token expired") {
+		t.Errorf("an expired token gave %v: %s", err, out)
+	}
 
 	// Apart from the gateway and S3, which check each request, no port talks to a stranger.
 	for _, addr := range []string{"127.0.1.1:7301", "127.0.1.1:7302", "127.0.1.1:7304", "127.0.1.4:7305", "127.0.1.1:7306"} {

@@ -109,7 +109,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error {
-		return rpc.Serve(running, l, config.Identity.PublicTLS(), s.handler())
+		return rpc.Serve(running, l, config.Identity.PublicTLS(), s.admitJoiners(s.handler()))
 	})
 	stopEtcd, err := s.openEtcd(running, group)
 	if err != nil {
