@@ -137,7 +137,14 @@ type StartCommandRequest struct {
 	// If false, the command reads /dev/null.
 	Stdin bool `protobuf:"varint,7,opt,name=stdin,proto3" json:"stdin,omitempty"`
 	// USER or USER:GROUP, by name or number. By default the image's user, or root.
-	User          string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
+	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
+	// Of the calls with one request_id, one starts a command, even if that has been removed since.
+	// If a failover undoes the start, a stream or a repeated call makes it again.
+	RequestId string `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// For RunCommand: as in AttachCommandRequest, if the call is a repetition.
+	Cursor string `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The answer, or for RunCommand the exit code, waits for a checkpoint, so that no failover undoes it.
+	Durable       bool `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +235,27 @@ func (x *StartCommandRequest) GetUser() string {
 	return ""
 }
 
+func (x *StartCommandRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *StartCommandRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *StartCommandRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
 type CommandRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -285,7 +313,9 @@ type AttachCommandRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The last cursor received. Empty starts at the beginning of the output.
-	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The exit code waits for a checkpoint.
+	Durable       bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +371,13 @@ func (x *AttachCommandRequest) GetCursor() string {
 	return ""
 }
 
+func (x *AttachCommandRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
 type CommandEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -352,7 +389,10 @@ type CommandEvent struct {
 	//	*CommandEvent_ExitCode
 	Kind isCommandEvent_Kind `protobuf_oneof:"kind"`
 	// The place after this message. Set on output and gaps.
-	Cursor        string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Set on gaps: the place in each output at which it goes on, in bytes from its start.
+	StdoutOffset  uint64 `protobuf:"varint,7,opt,name=stdout_offset,json=stdoutOffset,proto3" json:"stdout_offset,omitempty"`
+	StderrOffset  uint64 `protobuf:"varint,8,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +484,20 @@ func (x *CommandEvent) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *CommandEvent) GetStdoutOffset() uint64 {
+	if x != nil {
+		return x.StdoutOffset
+	}
+	return 0
+}
+
+func (x *CommandEvent) GetStderrOffset() uint64 {
+	if x != nil {
+		return x.StderrOffset
+	}
+	return 0
 }
 
 type isCommandEvent_Kind interface {
@@ -656,7 +710,9 @@ type WriteCommandRequest struct {
 	// Ends the input, after stdin. A terminal's input ends only with its end-of-file character.
 	CloseStdin bool `protobuf:"varint,5,opt,name=close_stdin,json=closeStdin,proto3" json:"close_stdin,omitempty"`
 	// If set, the terminal's new size.
-	Resize        *TerminalSize `protobuf:"bytes,6,opt,name=resize,proto3" json:"resize,omitempty"`
+	Resize *TerminalSize `protobuf:"bytes,6,opt,name=resize,proto3" json:"resize,omitempty"`
+	// The answer waits for a checkpoint.
+	Durable       bool `protobuf:"varint,7,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +789,13 @@ func (x *WriteCommandRequest) GetResize() *TerminalSize {
 	return nil
 }
 
+func (x *WriteCommandRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
 type WriteCommandResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The bytes of input that the command has taken in all.
@@ -783,7 +846,9 @@ type SignalCommandRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// 9, SIGKILL, by default.
-	Signal        int32 `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
+	Signal int32 `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
+	// The answer waits for a checkpoint.
+	Durable       bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +904,13 @@ func (x *SignalCommandRequest) GetSignal() int32 {
 	return 0
 }
 
+func (x *SignalCommandRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
 var File_stet_v1_command_proto protoreflect.FileDescriptor
 
 const file_stet_v1_command_proto_rawDesc = "" +
@@ -853,7 +925,7 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\texit_code\x18\x06 \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12!\n" +
 	"\fstdin_offset\x18\a \x01(\x04R\vstdinOffsetB\f\n" +
 	"\n" +
-	"_exit_code\"\xce\x01\n" +
+	"_exit_code\"\x9f\x02\n" +
 	"\x13StartCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -862,21 +934,29 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\x03dir\x18\x05 \x01(\tR\x03dir\x121\n" +
 	"\bterminal\x18\x06 \x01(\v2\x15.stet.v1.TerminalSizeR\bterminal\x12\x14\n" +
 	"\x05stdin\x18\a \x01(\bR\x05stdin\x12\x12\n" +
-	"\x04user\x18\b \x01(\tR\x04user\"4\n" +
+	"\x04user\x18\b \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\t \x01(\tR\trequestId\x12\x16\n" +
+	"\x06cursor\x18\n" +
+	" \x01(\tR\x06cursor\x12\x18\n" +
+	"\adurable\x18\v \x01(\bR\adurable\"4\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"R\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"l\n" +
 	"\x14AttachCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\xc5\x01\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x18\n" +
+	"\adurable\x18\x04 \x01(\bR\adurable\"\x8f\x02\n" +
 	"\fCommandEvent\x12.\n" +
 	"\battached\x18\x01 \x01(\v2\x10.stet.v1.CommandH\x00R\battached\x12\x18\n" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12\x12\n" +
 	"\x03gap\x18\x04 \x01(\tH\x00R\x03gap\x12\x1d\n" +
 	"\texit_code\x18\x05 \x01(\x05H\x00R\bexitCode\x12\x16\n" +
-	"\x06cursor\x18\x06 \x01(\tR\x06cursorB\x06\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12#\n" +
+	"\rstdout_offset\x18\a \x01(\x04R\fstdoutOffset\x12#\n" +
+	"\rstderr_offset\x18\b \x01(\x04R\fstderrOffsetB\x06\n" +
 	"\x04kind\"\x80\x01\n" +
 	"\x13WaitCommandResponse\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x16\n" +
@@ -886,7 +966,7 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\x13ListCommandsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"D\n" +
 	"\x14ListCommandsResponse\x12,\n" +
-	"\bcommands\x18\x01 \x03(\v2\x10.stet.v1.CommandR\bcommands\"\xc7\x01\n" +
+	"\bcommands\x18\x01 \x03(\v2\x10.stet.v1.CommandR\bcommands\"\xe1\x01\n" +
 	"\x13WriteCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -894,14 +974,16 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x1f\n" +
 	"\vclose_stdin\x18\x05 \x01(\bR\n" +
 	"closeStdin\x12-\n" +
-	"\x06resize\x18\x06 \x01(\v2\x15.stet.v1.TerminalSizeR\x06resizeB\t\n" +
+	"\x06resize\x18\x06 \x01(\v2\x15.stet.v1.TerminalSizeR\x06resize\x12\x18\n" +
+	"\adurable\x18\a \x01(\bR\adurableB\t\n" +
 	"\a_offset\"9\n" +
 	"\x14WriteCommandResponse\x12!\n" +
-	"\fstdin_offset\x18\x01 \x01(\x04R\vstdinOffset\"R\n" +
+	"\fstdin_offset\x18\x01 \x01(\x04R\vstdinOffset\"l\n" +
 	"\x14SignalCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06signal\x18\x03 \x01(\x05R\x06signal2\xbc\x04\n" +
+	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12\x18\n" +
+	"\adurable\x18\x04 \x01(\bR\adurable2\xbc\x04\n" +
 	"\x0eCommandService\x12>\n" +
 	"\fStartCommand\x12\x1c.stet.v1.StartCommandRequest\x1a\x10.stet.v1.Command\x12C\n" +
 	"\n" +
