@@ -1,0 +1,232 @@
+"""Calls to whichever controller answers."""
+
+import http.client
+import json
+import os
+import secrets
+import socket
+import ssl
+import struct
+import time
+import weakref
+from collections.abc import Callable, Generator, Iterator
+from contextlib import contextmanager
+from typing import IO, Any, TypeVar
+from urllib.parse import urlsplit
+
+from .errors import SandboxException, failure
+
+Message = dict[str, Any]
+_T = TypeVar("_T")
+
+# A controller has this many seconds to take a connection. After as long a silence, it must take another.
+_SILENCE = 3.0
+# Calls may keep failing in passing for this many seconds. It outlasts an election.
+_PATIENCE = 30.0
+# Every controller's certificate has this name, whatever its address.
+_SERVER_NAME = "controller.stet"
+_END_OF_STREAM = 2
+
+
+def new_id() -> str:
+    """Returns a request id that has never been used."""
+    return secrets.token_hex(12)
+
+
+class _Socket(ssl.SSLSocket):
+    """Waits without limit, for as long as `on_silence` does not raise."""
+
+    on_silence: Callable[[], None]
+
+    def _patiently(self, step: Callable[[], _T]) -> _T:
+        while True:
+            try:
+                return step()
+            except TimeoutError:
+                self.on_silence()
+
+    def recv_into(self, *args: Any, **options: Any) -> int:
+        return self._patiently(lambda: ssl.SSLSocket.recv_into(self, *args, **options))
+
+    def send(self, *args: Any, **options: Any) -> int:
+        return self._patiently(lambda: ssl.SSLSocket.send(self, *args, **options))
+
+
+class Retries:
+    """Paces the attempts at one call."""
+
+    def __init__(self) -> None:
+        self._failures = 0
+        self._since = self._last = float("-inf")
+
+    def after(self, error: SandboxException) -> None:
+        """Returns when the call should be repeated, or else raises the error."""
+        now = time.monotonic()
+        if now - self._last > _PATIENCE / 3:  # An attempt that lasted was being served.
+            self._since, self._failures = now, 0
+        if error.code != "unavailable" or now - self._since > _PATIENCE:
+            raise error
+        time.sleep(min(self._failures, 5) * 0.05)
+        self._last, self._failures = time.monotonic(), self._failures + 1
+
+
+class Connection:
+    """A cluster, and a tenant's key to it. Threads may share it.
+
+    The arguments default to STET_API_KEY, STET_API_URL and STET_CA, which `stet token create` prints:
+    the key, the controllers' URLs with commas between them, and the path of the cluster's authority.
+    """
+
+    def __init__(self, api_key: str | None = None, api_url: str | None = None, ca: str | None = None) -> None:
+        self._key = _setting(api_key, "STET_API_KEY")
+        self._addresses = [_address(url) for url in _setting(api_url, "STET_API_URL").split(",")]
+        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._tls.load_verify_locations(_setting(ca, "STET_CA"))
+        self._tls.sslsocket_class = _Socket
+        self._first = secrets.randbelow(len(self._addresses))
+        self._idle: list[tuple[int, http.client.HTTPConnection]] = []
+        weakref.finalize(self, _close_all, self._idle)
+
+    def close(self) -> None:
+        """Drops the connections that are not in use."""
+        _close_all(self._idle)
+
+    def _dial(self, index: int) -> _Socket:
+        with socket.create_connection(self._addresses[index], _SILENCE) as plain:
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            plain.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            secure = self._tls.wrap_socket(plain, server_hostname=_SERVER_NAME)
+        assert isinstance(secure, _Socket)
+        return secure
+
+    def _take(self) -> tuple[int, http.client.HTTPConnection]:
+        try:
+            return self._idle.pop()
+        except IndexError:
+            pass
+        causes = []
+        for _ in self._addresses:
+            index = self._first
+            link = http.client.HTTPConnection(*self._addresses[index], blocksize=1 << 20)
+            try:
+                link.sock = self._dial(index)
+                return index, link
+            except OSError as cause:
+                causes.append(cause)
+                self._first = (index + 1) % len(self._addresses)
+        if all(isinstance(cause, ssl.SSLCertVerificationError) for cause in causes):
+            raise failure("unauthenticated", f"the controllers are not those of STET_CA: {causes[0]}")
+        raise failure("unavailable", f"no controller answers ({causes[0]}): check that the cluster is up")
+
+    @contextmanager
+    def request(
+        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None
+    ) -> Iterator[http.client.HTTPResponse]:
+        """Makes one attempt and gives its reply. A break, also while the reply is read, raises "unavailable"."""
+        index, link = self._take()
+        sock = link.sock
+
+        def on_silence() -> None:
+            sock.settimeout(_time_left(deadline))
+            self._dial(index).close()
+
+        try:
+            sock.on_silence = on_silence
+            sock.settimeout(_time_left(deadline))
+            try:
+                link.request(method, path, body, {"Authorization": f"Bearer {self._key}", "Content-Type": kind})
+            except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                pass  # A refusal may have come before the body was sent.
+            with link.getresponse() as reply:
+                if reply.status != 200:
+                    raise _refusal(reply.status, reply.read())
+                yield reply
+                reply.read()
+        except BaseException as cause:
+            link.close()
+            broken = isinstance(cause, (OSError, http.client.HTTPException))
+            if broken or isinstance(cause, SandboxException) and cause.code == "unavailable":
+                self._first = (index + 1) % len(self._addresses)
+                self.close()
+            if broken:
+                raise failure("unavailable", f"lost the controller: {cause!r}") from cause
+            raise
+        if link.sock is not None:
+            self._idle.append((index, link))
+
+    def retry(self, attempt: Callable[[], _T]) -> _T:
+        """Repeats an attempt while it fails in passing."""
+        retries = Retries()
+        while True:
+            try:
+                return attempt()
+            except SandboxException as error:
+                retries.after(error)
+
+    def call(self, procedure: str, message: Message) -> Message:
+        """Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing."""
+
+        def attempt() -> Message:
+            with self.request("POST", f"/stet.v1.{procedure}", json.dumps(message).encode(), "application/json") as reply:
+                answer: Message = json.loads(reply.read())
+                return answer
+
+        return self.retry(attempt)
+
+    def stream(self, procedure: str, message: Message, deadline: float | None = None) -> Generator[Message, None, None]:
+        """Makes one attempt at a call that streams its answer."""
+        data = json.dumps(message).encode()
+        body = struct.pack(">BI", 0, len(data)) + data
+        with self.request("POST", f"/stet.v1.{procedure}", body, "application/connect+json", deadline) as reply:
+            while True:
+                flags, size = struct.unpack(">BI", _read(reply, 5))
+                answer = json.loads(_read(reply, size))
+                if flags & _END_OF_STREAM:
+                    break
+                yield answer
+                _time_left(deadline)
+        if "error" in answer:
+            raise failure(answer["error"]["code"], answer["error"].get("message", ""))
+
+
+def _close_all(idle: list[tuple[int, http.client.HTTPConnection]]) -> None:
+    try:
+        while True:
+            idle.pop()[1].close()
+    except IndexError:
+        pass
+
+
+def _time_left(deadline: float | None) -> float:
+    """Returns how long a socket may be silent."""
+    left = _SILENCE if deadline is None else deadline - time.monotonic()
+    if left <= 0:
+        raise failure("deadline_exceeded", "the command has run out of time")
+    return min(left, _SILENCE)
+
+
+def _setting(given: str | None, variable: str) -> str:
+    if value := given or os.environ.get(variable):
+        return value.strip()
+    raise failure("unauthenticated", f"{variable} is not set: set the variables that 'stet token create' prints")
+
+
+def _address(url: str) -> tuple[str, int]:
+    parts = urlsplit(url)
+    if parts.scheme != "https" or not parts.hostname or not parts.port:
+        raise failure("invalid_argument", f"invalid URL {url!r} in STET_API_URL: write https://HOST:PORT")
+    return parts.hostname, parts.port
+
+
+def _read(reply: http.client.HTTPResponse, size: int) -> bytes:
+    if len(data := reply.read(size)) < size:
+        raise http.client.IncompleteRead(data)
+    return data
+
+
+def _refusal(status: int, body: bytes) -> SandboxException:
+    try:
+        error = json.loads(body)
+        return failure(error["code"], error.get("message", ""))
+    except (ValueError, KeyError):
+        return failure("unknown", f"status {status}: {body[:200].decode(errors='replace')}")

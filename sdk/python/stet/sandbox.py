@@ -1,0 +1,148 @@
+"""Sandboxes, which the rest of Stet calls actors."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from .commands import Commands, arguments, environment
+from .connection import Connection, Message, new_id
+from .errors import NotFoundException
+from .files import Filesystem
+
+
+@dataclass(frozen=True)
+class SandboxInfo:
+    """A sandbox at one moment. The state of a paused one is "suspended"."""
+
+    sandbox_id: str
+    state: str
+    epoch: int
+    generation: int
+    urls: Mapping[int, str]
+
+
+def _info(actor: Message) -> SandboxInfo:
+    urls = {int(port): url for port, url in actor.get("urls", {}).items()}
+    return SandboxInfo(actor["name"], actor["state"], int(actor.get("epoch", 0)), int(actor.get("generation", 0)), urls)
+
+
+class Sandbox:
+    """A running program with its files, which outlives its host. Leaving a `with` block kills it.
+
+    If it is `durable`, a call that changes it returns only once a checkpoint holds the change.
+    Otherwise calls are quicker, and a host's death undoes those of the last few seconds.
+    """
+
+    def __init__(self, sandbox_id: str, connection: Connection, durable: bool) -> None:
+        """Use `create` or `connect`."""
+        self.sandbox_id = sandbox_id
+        self.commands = Commands(connection, sandbox_id, durable)
+        self.files = Filesystem(connection, sandbox_id, durable)
+        self._connection, self._durable = connection, durable
+
+    @classmethod
+    def create(
+        cls,
+        template: str = "",
+        *,
+        name: str = "",
+        cmd: str | Sequence[str] = ("sleep", "infinity"),
+        envs: Mapping[str, str] | None = None,
+        ports: Sequence[int] = (),
+        memory_mb: int = 0,
+        disk_mb: int = 0,
+        idle_after: float = 0,
+        durable: bool = True,
+        connection: Connection | None = None,
+    ) -> Sandbox:
+        """Starts a sandbox on an OCI image or, with no template, on the host's system directories.
+
+        It lives until it is killed or `cmd` ends. After `idle_after` idle seconds it sleeps until its next use.
+        """
+        sandbox = cls(name or f"sandbox-{new_id()}", connection or Connection(), durable)
+        spec = {
+            "name": sandbox.sandbox_id,
+            "image": template,
+            "args": arguments(cmd),
+            "env": environment(envs),
+            "ports": [*ports],
+            "memoryBytes": memory_mb << 20,
+            "diskBytes": disk_mb << 20,
+            "idleAfter": f"{idle_after:f}s",
+        }
+        sandbox._call("Run", spec=spec)
+        return sandbox
+
+    @classmethod
+    def connect(cls, sandbox_id: str, *, durable: bool = True, connection: Connection | None = None) -> Sandbox:
+        """Returns a sandbox that exists, and resumes it if it is paused."""
+        sandbox = cls(sandbox_id, connection or Connection(), durable)
+        sandbox.resume()
+        return sandbox
+
+    @staticmethod
+    def list(connection: Connection | None = None) -> Iterator[SandboxInfo]:
+        """Yields the tenant's sandboxes, in the order of their ids."""
+        connection, token = connection or Connection(), ""
+        while True:
+            page = connection.call("StetService/List", {"pageToken": token})
+            yield from map(_info, page.get("actors", []))
+            if not (token := page.get("nextPageToken", "")):
+                return
+
+    def _call(self, method: str, **fields: object) -> Message:
+        return self._connection.call(f"StetService/{method}", {"name": self.sandbox_id, "requestId": new_id(), **fields})
+
+    def get_info(self) -> SandboxInfo:
+        """Describes the sandbox."""
+        return _info(self._call("Inspect")["actor"])
+
+    def is_running(self) -> bool:
+        """Tells whether it runs, or is on its way to another host."""
+        try:
+            return self.get_info().state not in ("suspended", "exited", "removing")
+        except NotFoundException:
+            return False
+
+    def get_url(self, port: int) -> str:
+        """Returns the lasting URL of a published port. It holds its own secret."""
+        if url := self.get_info().urls.get(port):
+            return url
+        raise NotFoundException("not_found", f"port {port} is not published: create the sandbox with ports=[{port}]")
+
+    def checkpoint(self, label: str = "") -> int:
+        """Saves the sandbox now and returns the generation. A label keeps it."""
+        return int(self._call("Checkpoint", label=label)["generation"])
+
+    def rollback(self, generation: int) -> None:
+        """Takes memory and files back to a kept generation."""
+        self._call("Rollback", generation=generation)
+
+    def pause(self) -> None:
+        """Saves the sandbox and stops it, with its processes as they are."""
+        self._call("Suspend")
+
+    def resume(self) -> None:
+        """Returns once the sandbox runs."""
+        self._call("Resume")
+
+    def fork(self, name: str = "", generation: int = 0) -> Sandbox:
+        """Starts a copy of the sandbox as it is now, or of a kept generation."""
+        copy = Sandbox(name or f"sandbox-{new_id()}", self._connection, self._durable)
+        self._call("Fork", newName=copy.sandbox_id, generation=generation)
+        return copy
+
+    def kill(self) -> bool:
+        """Ends the sandbox and frees its storage. It tells whether there was one."""
+        try:
+            self._call("Remove")
+        except NotFoundException:
+            return False
+        return True
+
+    def __enter__(self) -> Sandbox:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()

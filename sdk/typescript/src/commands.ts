@@ -1,0 +1,231 @@
+import { StringDecoder } from "node:string_decoder";
+
+import { type Connection, newId, retry } from "./connection.js";
+import { failure, falseIfMissing, SandboxError, TimeoutError } from "./errors.js";
+
+const inputChunk = 1 << 20;
+
+/** How a command ended. Its outputs hold nothing that a failover has undone. */
+export interface CommandResult {
+  stdout: string;
+  stderr: string;
+  exitCode: number;
+  /** Set if the start of the output was no longer kept. */
+  truncated: boolean;
+}
+
+/** A command that runs. */
+export interface ProcessInfo {
+  pid: number;
+  id: string;
+  args: string[];
+}
+
+export interface WaitOptions {
+  onStdout?: (text: string) => unknown;
+  onStderr?: (text: string) => unknown;
+  timeoutMs?: number;
+}
+
+export interface CommandOptions {
+  envs?: Record<string, string>;
+  cwd?: string;
+  user?: string;
+}
+
+/** A command has ended with a code other than 0. */
+export class CommandExitError extends SandboxError {
+  readonly stdout: string;
+  readonly stderr: string;
+  readonly exitCode: number;
+
+  constructor(result: CommandResult) {
+    super("exit", `the command exited with code ${String(result.exitCode)}: ${result.stderr.slice(-500)}`);
+    [this.stdout, this.stderr, this.exitCode] = [result.stdout, result.stderr, result.exitCode];
+  }
+}
+
+/** A sandbox, as its calls name it. */
+export interface Target {
+  connection: Connection;
+  name: string;
+  durable: boolean;
+}
+
+interface Command {
+  id: string;
+  pid: number;
+  args?: string[];
+  exitCode?: number;
+  stdinOffset?: string;
+}
+
+type Event = Partial<Record<"stdout" | "stderr" | "gap" | "cursor" | "stdoutOffset" | "stderrOffset", string>> & { exitCode?: number };
+
+function call<Answer>({ connection, name, durable }: Target, method: string, fields: object): Promise<Answer> {
+  return connection.call(`CommandService/${method}`, { name, durable, ...fields });
+}
+
+/** One output of a command, from byte `start` on. */
+class Output {
+  start = 0;
+  private pieces: Buffer[] = [];
+  private readonly decoder = new StringDecoder();
+
+  async add(encoded: string, handler?: (text: string) => unknown): Promise<void> {
+    const piece = Buffer.from(encoded, "base64");
+    this.pieces.push(piece);
+    await handler?.(this.decoder.write(piece));
+  }
+
+  seek(offset: number): void {
+    const all = Buffer.concat(this.pieces);
+    if (offset >= this.start && offset <= this.start + all.length) this.pieces = [all.subarray(0, offset - this.start)];
+    else [this.start, this.pieces] = [offset, []];
+  }
+
+  text(): string {
+    return Buffer.concat(this.pieces).toString();
+  }
+}
+
+/** A command that has been started. */
+export class CommandHandle {
+  readonly id: string;
+  readonly pid: number;
+  private input: number;
+  private writing: Promise<unknown> = Promise.resolve();
+  private cursor = "";
+  private readonly stdout = new Output();
+  private readonly stderr = new Output();
+
+  /** @internal */
+  constructor(
+    private readonly target: Target,
+    command: Command,
+  ) {
+    [this.id, this.pid, this.input] = [command.id, command.pid, Number(command.stdinOffset ?? 0)];
+  }
+
+  /** Resolves once the command has ended, or throws a CommandExitError. After a timeout it runs on. */
+  async wait(options: WaitOptions = {}): Promise<CommandResult> {
+    return checked(await this.follow("AttachCommand", {}, options));
+  }
+
+  /** Kills the command and its process group, and tells whether it was running. */
+  kill(): Promise<boolean> {
+    return call<Command>(this.target, "SignalCommand", { id: this.id }).then((c) => c.exitCode === undefined, falseIfMissing);
+  }
+
+  /** Gives input to a command that was started with `stdin`. */
+  async sendStdin(data: string | Uint8Array): Promise<void> {
+    const raw = Buffer.from(data);
+    for (let at = 0; at < raw.length; at += inputChunk) {
+      void this.write({ stdin: raw.toString("base64", at, at + inputChunk), offset: this.input + at }).catch(() => undefined);
+    }
+    this.input += raw.length;
+    await this.writing;
+  }
+
+  /** Ends the command's input. */
+  async closeStdin(): Promise<void> {
+    await this.write({ closeStdin: true });
+  }
+
+  /** Writes take turns, and all fail after one has. */
+  private write(fields: object): Promise<unknown> {
+    return (this.writing = this.writing.then(() => call(this.target, "WriteCommand", { id: this.id, ...fields })));
+  }
+
+  /** @internal */
+  async follow(method: string, fields: object, { onStdout, onStderr, timeoutMs }: WaitOptions): Promise<CommandResult> {
+    const { connection, name, durable } = this.target;
+    const signal = timeoutMs ? AbortSignal.timeout(timeoutMs) : undefined;
+    let exitCode = -1;
+    await retry(async () => {
+      const request = { name, durable, id: this.id, cursor: this.cursor, ...fields };
+      for await (const event of connection.stream<Event>(`CommandService/${method}`, request, signal)) {
+        [this.cursor, exitCode] = [event.cursor ?? this.cursor, event.exitCode ?? exitCode];
+        if (event.stdout) await this.stdout.add(event.stdout, onStdout);
+        if (event.stderr) await this.stderr.add(event.stderr, onStderr);
+        if (event.gap) {
+          this.stdout.seek(Number(event.stdoutOffset ?? 0));
+          this.stderr.seek(Number(event.stderrOffset ?? 0));
+        }
+      }
+    });
+    return { stdout: this.stdout.text(), stderr: this.stderr.text(), exitCode, truncated: this.stdout.start + this.stderr.start > 0 };
+  }
+}
+
+function checked(result: CommandResult): CommandResult {
+  if (result.exitCode !== 0) throw new CommandExitError(result);
+  return result;
+}
+
+/** The commands of one sandbox. */
+export class Commands {
+  /** @internal */
+  constructor(private readonly target: Target) {}
+
+  /**
+   * Runs a line of shell, or a list of arguments as it is. It gives the result or throws a
+   * CommandExitError; after `timeoutMs` it kills the command and throws a TimeoutError.
+   */
+  run(cmd: string | string[], options?: CommandOptions & WaitOptions & { background?: false }): Promise<CommandResult>;
+  /** Starts a command, and gives its handle at once. */
+  run(cmd: string | string[], options: CommandOptions & { background: true; stdin?: boolean }): Promise<CommandHandle>;
+  async run(
+    cmd: string | string[],
+    options: CommandOptions & WaitOptions & { background?: boolean; stdin?: boolean } = {},
+  ): Promise<CommandResult | CommandHandle> {
+    const id = newId();
+    const start = { id, requestId: id, args: commandArguments(cmd), env: environment(options.envs), dir: options.cwd, user: options.user };
+    if (options.background) {
+      return new CommandHandle(this.target, await call<Command>(this.target, "StartCommand", { ...start, stdin: options.stdin }));
+    }
+    const handle = new CommandHandle(this.target, { id, pid: 0 });
+    const result = await handle.follow("RunCommand", start, options).catch(async (error: unknown) => {
+      if (error instanceof TimeoutError) await handle.kill();
+      throw error;
+    });
+    await call(this.target, "RemoveCommand", { id }).catch(() => undefined); // The sandbox drops old output by itself.
+    return checked(result);
+  }
+
+  private async all(): Promise<Command[]> {
+    return (await call<{ commands?: Command[] }>(this.target, "ListCommands", {})).commands ?? [];
+  }
+
+  /** Lists the commands that run. */
+  async list(): Promise<ProcessInfo[]> {
+    return (await this.all()).filter((c) => c.exitCode === undefined).map(({ pid, id, args = [] }) => ({ pid, id, args }));
+  }
+
+  /** Gives a handle of the newest command with a pid, or of the one with an id. It may have ended. */
+  async connect(pid: number | string): Promise<CommandHandle> {
+    const command = (await this.all()).reverse().find((c) => c.pid === pid || c.id === pid);
+    if (!command) throw failure("not_found", `${this.target.name} has no command ${String(pid)}`);
+    return new CommandHandle(this.target, command);
+  }
+
+  /** Kills a command, and tells whether it was running. */
+  kill(pid: number | string): Promise<boolean> {
+    return this.connect(pid).then((handle) => handle.kill(), falseIfMissing);
+  }
+
+  /** Gives input to a command that was started with `stdin`. Await each call before the next. */
+  async sendStdin(pid: number | string, data: string | Uint8Array): Promise<void> {
+    await (await this.connect(pid)).sendStdin(data);
+  }
+}
+
+/** Returns the arguments for a line of shell, which bash runs if the sandbox has it. */
+export function commandArguments(cmd: string | string[]): string[] {
+  return typeof cmd === "string" ? ["sh", "-c", 'command -v bash >/dev/null && exec bash -c "$0"; exec sh -c "$0"', cmd] : cmd;
+}
+
+/** Returns variables as the API takes them. */
+export function environment(envs: Record<string, string> = {}): string[] {
+  return Object.entries(envs).map(([name, value]) => `${name}=${value}`);
+}

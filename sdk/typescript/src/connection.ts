@@ -1,0 +1,181 @@
+import { randomBytes, randomInt } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import type { IncomingMessage } from "node:http";
+import { Agent, request } from "node:https";
+import { setTimeout as sleep } from "node:timers/promises";
+import { connect, createSecureContext, type SecureContext, type TLSSocket } from "node:tls";
+
+import { failure, SandboxError } from "./errors.js";
+
+/** A controller has this many milliseconds to take a connection. After as long a silence, it must take another. */
+const silence = 3000;
+/** Calls may keep failing in passing for this many milliseconds. It outlasts an election. */
+const patience = 30_000;
+/** Every controller's certificate has this name, whatever its address. */
+const servername = "controller.stet";
+const endOfStream = 2;
+
+/** Each defaults to a variable that `stet token create` prints. */
+export interface ConnectionOptions {
+  /** The tenant's key: STET_API_KEY. */
+  apiKey?: string;
+  /** The controllers' URLs, with commas between them: STET_API_URL. */
+  apiUrl?: string;
+  /** The path of the cluster's authority: STET_CA. */
+  ca?: string;
+}
+
+interface Refusal {
+  code: string;
+  message?: string;
+}
+
+interface Address {
+  host: string;
+  port: number;
+}
+
+/** Returns a request id that has never been used. */
+export function newId(): string {
+  return randomBytes(12).toString("hex");
+}
+
+/** Repeats an attempt while it fails in passing. */
+export async function retry<T>(attempt: () => Promise<T>): Promise<T> {
+  for (let failures = 0, since = performance.now(); ; failures++) {
+    const began = performance.now();
+    try {
+      return await attempt();
+    } catch (error) {
+      const now = performance.now();
+      if (now - began > patience / 3) [since, failures] = [now, 0]; // An attempt that lasted was being served.
+      if (!(error instanceof SandboxError) || error.code !== "unavailable" || now - since > patience) throw error;
+      await sleep(Math.min(failures, 5) * 50);
+    }
+  }
+}
+
+/** A cluster, and a tenant's key to it. */
+export class Connection {
+  private readonly key: string;
+  private readonly addresses: Address[];
+  private readonly secureContext: SecureContext;
+  private readonly agent: Agent;
+  private first: number;
+
+  constructor(options: ConnectionOptions = {}) {
+    this.key = setting(options.apiKey, "STET_API_KEY");
+    this.addresses = setting(options.apiUrl, "STET_API_URL").split(",").map(address);
+    this.secureContext = createSecureContext({ ca: readFileSync(setting(options.ca, "STET_CA")) });
+    this.agent = new Agent({ keepAlive: true, secureContext: this.secureContext, servername });
+    this.first = randomInt(this.addresses.length);
+  }
+
+  /** Drops the connections, also those in use. */
+  close(): void {
+    this.agent.destroy();
+  }
+
+  private async probe(at: Address): Promise<void> {
+    const socket = connect({ ...at, secureContext: this.secureContext, servername });
+    try {
+      await once(socket, "secureConnect", { signal: AbortSignal.timeout(silence) });
+    } finally {
+      socket.destroy();
+    }
+  }
+
+  /**
+   * Makes one attempt, and yields the pieces of its reply. A break throws "unavailable".
+   * @internal
+   */
+  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal): AsyncGenerator<Buffer> {
+    const index = this.first;
+    const at = this.addresses[index] as Address;
+    const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type };
+    const sent = request({ ...at, agent: this.agent, method, path, headers, signal });
+    const watch = setInterval(() => {
+      const dead = (): void => void sent.destroy(new Error("it does not answer"));
+      if ((sent.socket as TLSSocket | null)?.authorized) this.probe(at).catch(dead);
+      else dead();
+    }, silence);
+    sent.on("error", () => undefined); // Once there is a reply, reading it fails too.
+    try {
+      const [reply] = (await once(sent.end(body), "response")) as [IncomingMessage];
+      if (reply.statusCode !== 200) throw refusal(reply.statusCode, await collect(reply));
+      for await (const piece of reply) {
+        watch.refresh();
+        yield piece as Buffer;
+      }
+    } catch (cause) {
+      if (signal?.aborted) throw failure("deadline_exceeded", "the command has run out of time");
+      if (cause instanceof SandboxError && cause.code !== "unavailable") throw cause;
+      this.first = (index + 1) % this.addresses.length;
+      throw cause instanceof SandboxError ? cause : failure("unavailable", `no answer from ${at.host}:${String(at.port)}: ${String(cause)}`);
+    } finally {
+      clearInterval(watch);
+      if (!sent.writableFinished) sent.destroy(); // The answer has come before the body was sent.
+    }
+  }
+
+  /** Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing. */
+  async call<Answer>(procedure: string, message: object): Promise<Answer> {
+    const body = Buffer.from(JSON.stringify(message));
+    const reply = await retry(() => collect(this.request("POST", `/stet.v1.${procedure}`, "application/json", body)));
+    return JSON.parse(reply.toString()) as Answer;
+  }
+
+  /** Makes one attempt at a call that streams its answer. */
+  async *stream<Answer>(procedure: string, message: object, signal?: AbortSignal): AsyncGenerator<Answer> {
+    const body = Buffer.concat([Buffer.alloc(5), Buffer.from(JSON.stringify(message))]);
+    body.writeUInt32BE(body.length - 5, 1);
+    let end: { error?: Refusal } = { error: { code: "unavailable", message: "the stream broke off" } };
+    let pieces: Buffer[] = [];
+    let [have, need] = [0, 5];
+    for await (const piece of this.request("POST", `/stet.v1.${procedure}`, "application/connect+json", body, signal)) {
+      pieces.push(piece);
+      if ((have += piece.length) < need) continue;
+      let rest = Buffer.concat(pieces);
+      while (rest.length >= (need = rest.length < 5 ? 5 : 5 + rest.readUInt32BE(1))) {
+        const answer: unknown = JSON.parse(rest.toString("utf8", 5, need));
+        if (rest.readUInt8(0) & endOfStream) end = answer as typeof end;
+        else yield answer as Answer;
+        rest = rest.subarray(need);
+      }
+      [pieces, have] = [[rest], rest.length];
+    }
+    if (end.error) throw failure(end.error.code, end.error.message);
+  }
+}
+
+/**
+ * Joins the pieces of a reply.
+ * @internal
+ */
+export async function collect(reply: AsyncIterable<Buffer>): Promise<Buffer> {
+  const pieces: Buffer[] = [];
+  for await (const piece of reply) pieces.push(piece);
+  return Buffer.concat(pieces);
+}
+
+function setting(given: string | undefined, variable: string): string {
+  const value = given ?? process.env[variable];
+  if (!value) throw failure("unauthenticated", `${variable} is not set: set the variables that 'stet token create' prints`);
+  return value.trim();
+}
+
+function address(url: string): Address {
+  const [, host, port] = /^https:\/\/\[?([^/\]]+)\]?:(\d+)\/?$/.exec(url) ?? [];
+  if (!host) throw failure("invalid_argument", `invalid URL "${url}" in STET_API_URL: write https://HOST:PORT`);
+  return { host, port: Number(port) };
+}
+
+function refusal(status: number | undefined, body: Buffer): SandboxError {
+  try {
+    const { code, message } = JSON.parse(body.toString()) as Refusal;
+    return failure(code, message);
+  } catch {
+    return failure("unknown", `status ${String(status)}: ${body.toString("utf8", 0, 200)}`);
+  }
+}

@@ -1,0 +1,36 @@
+/** A call has failed. `code` is its Connect code, such as "not_found". */
+export class SandboxError extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+    this.name = new.target.name;
+  }
+}
+
+/** There is no such sandbox, command or file. */
+export class NotFoundError extends SandboxError {}
+
+/** The key is missing, unknown or revoked. */
+export class AuthenticationError extends SandboxError {}
+
+/** A command or a call has run out of time. */
+export class TimeoutError extends SandboxError {}
+
+const kinds: Record<string, typeof SandboxError> = {
+  not_found: NotFoundError,
+  unauthenticated: AuthenticationError,
+  deadline_exceeded: TimeoutError,
+};
+
+/** Returns the error for a Connect code. */
+export function failure(code: string, message = ""): SandboxError {
+  return new (kinds[code] ?? SandboxError)(code, message);
+}
+
+/** A handler of rejections that turns a NotFoundError into false. */
+export function falseIfMissing(error: unknown): false {
+  if (error instanceof NotFoundError) return false;
+  throw error;
+}

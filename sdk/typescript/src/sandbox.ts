@@ -1,0 +1,157 @@
+import { commandArguments, Commands, environment, type Target } from "./commands.js";
+import { Connection, newId } from "./connection.js";
+import { failure, falseIfMissing } from "./errors.js";
+import { Filesystem } from "./files.js";
+
+/** A sandbox at one moment. The state of a paused one is "suspended". */
+export interface SandboxInfo {
+  sandboxId: string;
+  state: string;
+  epoch: number;
+  generation: number;
+  urls: Record<number, string>;
+}
+
+export interface ConnectOptions {
+  /**
+   * By default a call that changes the sandbox ends only once a checkpoint holds the change.
+   * With false, calls are quicker, and a host's death undoes those of the last few seconds.
+   */
+  durable?: boolean;
+  connection?: Connection;
+}
+
+export interface SandboxOptions extends ConnectOptions {
+  /** Its id. By default one is made up. */
+  name?: string;
+  /** Its program, with whose end it ends. By default it only waits. */
+  cmd?: string | string[];
+  envs?: Record<string, string>;
+  /** The ports that get a URL. */
+  ports?: number[];
+  memoryMB?: number;
+  diskMB?: number;
+  /** After so long without work it sleeps until its next use. */
+  idleAfterMs?: number;
+}
+
+interface Actor {
+  name: string;
+  state: string;
+  epoch?: string;
+  generation?: string;
+  urls?: Record<number, string>;
+}
+
+function info({ name, state, epoch, generation, urls = {} }: Actor): SandboxInfo {
+  return { sandboxId: name, state, epoch: Number(epoch ?? 0), generation: Number(generation ?? 0), urls };
+}
+
+/** A running program with its files, which outlives its host. The rest of Stet calls it an actor. */
+export class Sandbox {
+  readonly commands: Commands;
+  readonly files: Filesystem;
+  private readonly target: Target;
+
+  private constructor(
+    readonly sandboxId = `sandbox-${newId()}`,
+    { durable = true, connection = new Connection() }: ConnectOptions,
+  ) {
+    this.target = { connection, name: sandboxId, durable };
+    this.commands = new Commands(this.target);
+    this.files = new Filesystem(this.target);
+  }
+
+  /** Starts a sandbox on the host's system directories. */
+  static create(options?: SandboxOptions): Promise<Sandbox>;
+  /** Starts a sandbox on an OCI image. */
+  static create(template: string, options?: SandboxOptions): Promise<Sandbox>;
+  static async create(first: string | SandboxOptions = {}, second: SandboxOptions = {}): Promise<Sandbox> {
+    const [image, options] = typeof first === "string" ? [first, second] : ["", first];
+    const sandbox = new Sandbox(options.name, options);
+    const spec = {
+      name: sandbox.sandboxId,
+      image,
+      args: commandArguments(options.cmd ?? ["sleep", "infinity"]),
+      env: environment(options.envs),
+      ports: options.ports,
+      memoryBytes: (options.memoryMB ?? 0) * 2 ** 20,
+      diskBytes: (options.diskMB ?? 0) * 2 ** 20,
+      idleAfter: `${((options.idleAfterMs ?? 0) / 1000).toFixed(3)}s`,
+    };
+    await sandbox.call("Run", { spec });
+    return sandbox;
+  }
+
+  /** Gives a sandbox that exists, and resumes it if it is paused. */
+  static async connect(sandboxId: string, options: ConnectOptions = {}): Promise<Sandbox> {
+    const sandbox = new Sandbox(sandboxId, options);
+    await sandbox.resume();
+    return sandbox;
+  }
+
+  /** Lists the tenant's sandboxes, in the order of their ids. */
+  static async list({ connection = new Connection() }: Pick<ConnectOptions, "connection"> = {}): Promise<SandboxInfo[]> {
+    const all: SandboxInfo[] = [];
+    let pageToken: string | undefined;
+    do {
+      const page: { actors?: Actor[]; nextPageToken?: string } = await connection.call("StetService/List", { pageToken });
+      all.push(...(page.actors ?? []).map(info));
+      pageToken = page.nextPageToken;
+    } while (pageToken);
+    return all;
+  }
+
+  private call<Answer>(method: string, fields: object = {}): Promise<Answer> {
+    return this.target.connection.call(`StetService/${method}`, { name: this.sandboxId, requestId: newId(), ...fields });
+  }
+
+  /** Describes the sandbox. */
+  async getInfo(): Promise<SandboxInfo> {
+    return info((await this.call<{ actor: Actor }>("Inspect")).actor);
+  }
+
+  /** Tells whether it runs, or is on its way to another host. */
+  isRunning(): Promise<boolean> {
+    return this.getInfo().then(({ state }) => !["suspended", "exited", "removing"].includes(state), falseIfMissing);
+  }
+
+  /** Gives the lasting URL of a published port. It holds its own secret. */
+  async getUrl(port: number): Promise<string> {
+    const url = (await this.getInfo()).urls[port];
+    if (!url) throw failure("not_found", `port ${String(port)} is not published: create the sandbox with it in ports`);
+    return url;
+  }
+
+  /** Saves the sandbox now and gives the generation. A label keeps it. */
+  async checkpoint(label = ""): Promise<number> {
+    return Number((await this.call<{ generation: string }>("Checkpoint", { label })).generation);
+  }
+
+  /** Takes memory and files back to a kept generation. */
+  async rollback(generation: number): Promise<void> {
+    await this.call("Rollback", { generation });
+  }
+
+  /** Saves the sandbox and stops it, with its processes as they are. */
+  async pause(): Promise<void> {
+    await this.call("Suspend");
+  }
+
+  /** Resolves once the sandbox runs. */
+  async resume(): Promise<void> {
+    await this.call("Resume");
+  }
+
+  /** Starts a copy of the sandbox as it is now, or of a kept generation. */
+  async fork({ name, generation }: { name?: string; generation?: number } = {}): Promise<Sandbox> {
+    const copy = new Sandbox(name, this.target);
+    await this.call("Fork", { newName: copy.sandboxId, generation });
+    return copy;
+  }
+
+  /** Ends the sandbox and frees its storage. It tells whether there was one. */
+  kill(): Promise<boolean> {
+    return this.call("Remove").then(() => true, falseIfMissing);
+  }
+}
