@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -92,14 +93,18 @@ func TestDeployment(t *testing.T) {
 		t.Errorf("an expired token gave %v: %s", err, out)
 	}
 
-	// Apart from the gateway and S3, which check each request, no port talks to a stranger.
+	// Apart from the gateway, S3 and the API, which check each request, no port talks to a stranger.
 	for _, addr := range []string{"127.0.1.1:7301", "127.0.1.1:7302", "127.0.1.1:7304", "127.0.1.4:7305", "127.0.1.1:7306"} {
 		raw, err := network.DialFrom(t.Context(), c.World.Host, "tcp", netip.MustParseAddrPort(addr))
 		must(t, err)
 		conn := tls.Client(raw, &tls.Config{InsecureSkipVerify: true})
 		_, _ = conn.Write([]byte("GET / HTTP/1.0\r\n\r\n"))
-		if _, err := conn.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "remote error: tls") {
-			t.Errorf("%s without a certificate: %v", addr, err)
+		want := "remote error: tls"
+		if strings.HasSuffix(addr, ":7301") {
+			want = "HTTP/1.0 401 Unauthorized"
+		}
+		if reply, err := io.ReadAll(conn); !strings.Contains(fmt.Sprint(string(reply), err), want) {
+			t.Errorf("%s without a certificate: %q, %v", addr, reply, err)
 		}
 		conn.Close()
 	}
