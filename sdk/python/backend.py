@@ -36,7 +36,7 @@ def build_wheel(wheel_directory: str, config_settings: object = None, metadata_d
 def build_sdist(sdist_directory: str, config_settings: object = None) -> str:
     """Writes the source archive and returns its name."""
     with tarfile.open(Path(sdist_directory, f"{_STEM}.tar.gz"), "w:gz") as archive:
-        for path in ["pyproject.toml", "backend.py", "README.md", *_SOURCES]:
+        for path in [*map(Path, ["pyproject.toml", "backend.py", "README.md"]), *_SOURCES]:
             archive.add(path, f"{_STEM}/{path}")
         entry = tarfile.TarInfo(f"{_STEM}/PKG-INFO")
         entry.size = len(_METADATA)

@@ -11,7 +11,7 @@ import time
 import weakref
 from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
-from typing import IO, Any, TypeVar
+from typing import IO, Any, TypeVar, cast
 from urllib.parse import urlsplit
 
 from .errors import SandboxException, failure
@@ -96,8 +96,7 @@ class Connection:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             plain.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             secure = self._tls.wrap_socket(plain, server_hostname=_SERVER_NAME)
-        assert isinstance(secure, _Socket)
-        return secure
+        return cast(_Socket, secure)
 
     def _take(self) -> tuple[int, http.client.HTTPConnection]:
         try:
@@ -124,7 +123,7 @@ class Connection:
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one attempt and gives its reply. A break, also while the reply is read, raises "unavailable"."""
         index, link = self._take()
-        sock = link.sock
+        sock = cast(_Socket, link.sock)
 
         def on_silence() -> None:
             sock.settimeout(_time_left(deadline))
