@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/page"
 )
@@ -91,6 +92,64 @@ func BenchmarkHistory(b *testing.B) {
 			b.ReportMetric(float64(report.StoredBytes)/float64(first.StoredBytes), "stored/full")
 			b.ReportMetric(float64(len(keys(b, store, "data/"))), "packs")
 			b.ReportMetric(float64(len(a.base.layers)), "layers")
+		})
+	}
+}
+
+// BenchmarkHotHistory commits what a hot agent of a sixteenth of the full size changes in the default
+// interval, on a clock of its own. Run it with -benchtime 10x and 2000x.
+func BenchmarkHotHistory(b *testing.B) {
+	const chunk, interval, changed = 4 * page.Size, 5 * time.Second, 5 * 300 << 20 / 16
+	spaces := []struct {
+		data   []byte
+		writes int
+	}{{sample(64<<20, 8), changed / chunk * 7 / 8}, {sample(320<<20, 8), changed / chunk / 8}}
+	for _, frugal := range []bool{false, true} {
+		b.Run(fmt.Sprint("frugal=", frugal), func(b *testing.B) {
+			store, _, a := newActor(b)
+			random := rand.New(rand.NewPCG(1, 2))
+			cut := Cut{Frugal: frugal, Patch: true}
+			for i, s := range spaces {
+				cut.Changes = append(cut.Changes, whole(s.data).Changes[0])
+				cut.Changes[i].Space = fmt.Sprint(i)
+			}
+			var most uint64
+			for b.Loop() {
+				cut.At = cut.At.Add(interval)
+				u, err := a.Upload(bg, cut)
+				must(b, err)
+				_, err = a.Commit(bg, u, CommitOptions{})
+				must(b, err)
+				var stored uint64
+				for o, err := range store.List(bg, "data/") {
+					must(b, err)
+					stored += uint64(o.Size)
+				}
+				most = max(most, stored)
+				must(b, a.Sweep(bg))
+				for i, s := range spaces {
+					dirty := make([]page.Range, s.writes)
+					for j := range dirty {
+						start := random.Uint64N(uint64(len(s.data)/chunk)) * chunk
+						dirty[j] = page.Range{Start: start, End: start + chunk}
+						for off := start; off < start+chunk; off += partSize {
+							s.data[off]++
+						}
+					}
+					cut.Changes[i].Written = page.Normalize(dirty)
+				}
+			}
+			b.ReportMetric(float64(most)/float64(len(spaces[0].data)+len(spaces[1].data)), "stored/live")
+			for i, name := range []string{"memory", "files"} {
+				fetched := map[*frame]bool{}
+				var size uint64
+				for _, e := range a.base.index[fmt.Sprint(i)] {
+					if !fetched[e.frame] {
+						fetched[e.frame], size = true, size+uint64(e.frame.pages)*page.Size
+					}
+				}
+				b.ReportMetric(float64(size)/float64(len(spaces[i].data)), name+"-fetched/live")
+			}
 		})
 	}
 }
