@@ -27,6 +27,8 @@ const patience = 30 * time.Second
 type Client struct {
 	controllers transport
 	api         stetv1connect.StetServiceClient
+	commands    stetv1connect.CommandServiceClient
+	images      stetv1connect.ImageServiceClient
 }
 
 // New returns a client without connecting.
@@ -35,7 +37,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{controllers, stetv1connect.NewStetServiceClient(controllers, rpc.ControllersURL)}, nil
+	return &Client{
+		controllers, stetv1connect.NewStetServiceClient(controllers, rpc.ControllersURL),
+		stetv1connect.NewCommandServiceClient(controllers, rpc.ControllersURL), stetv1connect.NewImageServiceClient(controllers, rpc.ControllersURL),
+	}, nil
 }
 
 // Close drops the connections that are not in use.

@@ -20,6 +20,8 @@ import (
 const (
 	inputChunk = 32 << 10
 	maxUnacked = 32
+	// keptInput is how much acknowledged input is kept, to be sent again after a failover.
+	keptInput = 64 << 20
 )
 
 // Exec describes a command to run inside an actor, or a session to attach to.
@@ -29,7 +31,8 @@ type Exec struct {
 	// Session names the session, and is made up if empty. With no Args, it must exist.
 	Session   string
 	Args, Env []string
-	Dir       string
+	// Dir and User are the actor's by default.
+	Dir, User string
 	// Terminal, if not nil, gives the command a terminal of this size.
 	Terminal *v1.TerminalSize
 	// Stdin may be nil. A read from it may still be under way when Exec returns.
@@ -39,15 +42,17 @@ type Exec struct {
 	// Resize and Signals, if not nil, are passed on to the command.
 	Resize  <-chan *v1.TerminalSize
 	Signals <-chan syscall.Signal
-	// Interrupted, if not nil, is called when the session is attached again
-	// after a break that may have lost or repeated input or output. A move is no such break.
-	Interrupted func()
+	// Cursor, if not empty, is where the output begins, in place of after what anyone has had.
+	Cursor string
+	// Interrupted, if not nil, is called when input or output does not go on where it stopped, as
+	// when a failover has undone output that the command does not write again. A move never causes it.
+	Interrupted func(why string)
 }
 
 // Exec runs a command to its end, following the actor as it moves, and returns
 // its exit code. If ctx ends first, the command goes on and can be attached again.
 func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
-	if err := checkText(e.Args, e.Env, []string{e.Actor, e.Session, e.Dir}); err != nil {
+	if err := checkText(e.Args, e.Env, []string{e.Actor, e.Session, e.Dir, e.User}); err != nil {
 		return 0, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -82,11 +87,10 @@ type inputRead struct {
 }
 
 func readInput(ctx context.Context, r io.Reader, reads chan<- inputRead) {
-	for {
-		buf := make([]byte, inputChunk)
+	for buf := make([]byte, inputChunk); ; {
 		n, err := r.Read(buf)
 		select {
-		case reads <- inputRead{buf[:n], err}:
+		case reads <- inputRead{slices.Clone(buf[:n]), err}:
 		case <-ctx.Done():
 			return
 		}
@@ -99,11 +103,16 @@ func readInput(ctx context.Context, r io.Reader, reads chan<- inputRead) {
 // A session is what an Exec remembers from one attachment to the next.
 type session struct {
 	Exec
-	input    chan inputRead
-	unacked  [][]byte
-	inputEOF bool
-	broken   bool // The last attachment ended without a last message.
-	exitCode *int32
+	input chan inputRead
+	// kept is the newest input, keptBytes of it, which ends at the place end of the command's whole input.
+	kept           [][]byte
+	keptBytes, end uint64
+	// unsent and unacked are what this attachment has yet to send, and to hear of.
+	unsent, unacked [][]byte
+	attached        bool
+	inputEOF        bool
+	broken          bool // The last attachment ended without a last message.
+	exitCode        *int32
 }
 
 type execStream = connect.BidiStreamForClient[v1.ExecRequest, v1.ExecResponse]
@@ -117,13 +126,15 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 	send := func(r *v1.ExecRequest) { _ = stream.Send(r) }
 	send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{
 		Name: s.Actor, Session: s.Session, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
+		User: s.User, Cursor: s.Cursor,
 	}}})
-	if _, err := stream.Receive(); err != nil {
+	first, err := stream.Receive()
+	if err != nil {
 		return err
 	}
 	s.Args = nil // It has started, and must never start again.
-	if s.broken && s.Interrupted != nil {
-		s.Interrupted()
+	if err := s.resume(first); err != nil {
+		return localError{err}
 	}
 	s.broken = true
 
@@ -132,28 +143,23 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 		defer close(acks)
 		ended <- s.receive(stream, acks)
 	}()
-	for _, p := range s.unacked {
-		send(&v1.ExecRequest{Kind: &v1.ExecRequest_Stdin{Stdin: p}})
-	}
-	closeInput := &v1.ExecRequest{Kind: &v1.ExecRequest_CloseStdin{CloseStdin: true}}
-	if s.inputEOF {
-		send(closeInput)
-	}
 	var inputErr error
-	for {
+	for closed := false; ; {
+		for ; len(s.unsent) > 0 && len(s.unacked) < maxUnacked; s.unsent = s.unsent[1:] {
+			s.unacked = append(s.unacked, s.unsent[0])
+			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Stdin{Stdin: s.unsent[0]}})
+		}
 		input := s.input
-		if len(s.unacked) >= maxUnacked {
+		if len(s.unsent) > 0 {
 			input = nil
+		} else if s.inputEOF && !closed {
+			closed = true
+			send(&v1.ExecRequest{Kind: &v1.ExecRequest_CloseStdin{CloseStdin: true}})
 		}
 		select {
 		case read := <-input:
-			if len(read.data) > 0 {
-				s.unacked = append(s.unacked, read.data)
-				send(&v1.ExecRequest{Kind: &v1.ExecRequest_Stdin{Stdin: read.data}})
-			}
-			if s.inputEOF = errors.Is(read.err, io.EOF); s.inputEOF {
-				send(closeInput)
-			} else if read.err != nil {
+			s.take(read.data)
+			if s.inputEOF = errors.Is(read.err, io.EOF); read.err != nil && !s.inputEOF {
 				inputErr = localError{fmt.Errorf("read input: %w", read.err)}
 				cancel()
 			}
@@ -176,6 +182,50 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 	}
 }
 
+func (s *session) interrupt(why string) {
+	if s.Interrupted != nil {
+		s.Interrupted(why)
+	}
+}
+
+// take queues new input.
+func (s *session) take(data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	s.unsent, s.kept = append(s.unsent, data), append(s.kept, data)
+	s.end, s.keptBytes = s.end+uint64(len(data)), s.keptBytes+uint64(len(data))
+	for ; s.keptBytes > keptInput; s.kept = s.kept[1:] {
+		s.keptBytes -= uint64(len(s.kept[0]))
+	}
+}
+
+// resume queues the input that the command lacks, by the first message of an attachment.
+func (s *session) resume(first *v1.ExecResponse) error {
+	s.unsent, s.unacked, s.Cursor = append(s.unacked, s.unsent...), nil, first.Cursor
+	var waiting uint64
+	for _, p := range s.unsent {
+		waiting += uint64(len(p))
+	}
+	has, again := first.GetStdinOffset(), s.attached
+	switch s.attached = true; {
+	case first.StdinOffset == nil: // The worker is of a release that does not count.
+		if s.broken {
+			s.interrupt("the connection broke and is back; input or output may have been lost or repeated")
+		}
+	case s.Stdin == nil:
+	case !again || has > s.end, s.Terminal != nil && has < s.end-waiting: // Old keystrokes are not typed again.
+		s.end, s.kept, s.keptBytes = has+waiting, slices.Clone(s.unsent), waiting
+	case has < s.end-s.keptBytes:
+		return errors.New("the actor went back to an earlier state, and the input since then is no longer at hand: run the command again")
+	default:
+		s.unacked = slices.Clone(s.kept)
+		s.acknowledge(int(has - (s.end - s.keptBytes)))
+		s.unsent, s.unacked = s.unacked, nil
+	}
+	return nil
+}
+
 func (s *session) acknowledge(n int) {
 	for n > 0 && len(s.unacked) > 0 {
 		step := min(n, len(s.unacked[0]))
@@ -192,7 +242,10 @@ func (s *session) receive(stream *execStream, acks chan<- uint32) error {
 		if err != nil {
 			return err
 		}
+		s.Cursor = cmp.Or(msg.Cursor, s.Cursor)
 		switch kind := msg.Kind.(type) {
+		case *v1.ExecResponse_Gap:
+			s.interrupt(kind.Gap)
 		case *v1.ExecResponse_Stdout:
 			_, err = cmp.Or(s.Stdout, io.Discard).Write(kind.Stdout)
 		case *v1.ExecResponse_Stderr:

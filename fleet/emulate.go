@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/actor"
 	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/command"
 	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/fence"
@@ -132,7 +133,6 @@ func (in *hollow) ID() string                                  { return in.head.
 func (in *hollow) Spec() spec.Actor                            { return in.head.Spec }
 func (in *hollow) Done() <-chan struct{}                       { return in.ctx.Done() }
 func (in *hollow) Kill() error                                 { in.end(actor.ErrKilled); return nil }
-func (in *hollow) Sessions() []worker.Session                  { return nil }
 func (in *hollow) Logs() *tape.Tape                            { return in.host.blank }
 func (in *hollow) Events() *tape.Tape                          { return in.host.blank }
 func (in *hollow) Dial(context.Context, int) (net.Conn, error) { return nil, errHollow }
@@ -141,8 +141,8 @@ func (in *hollow) Now() actor.Moment                        { return 0 }
 func (in *hollow) Save(context.Context, actor.Moment) error { return errHollow }
 func (in *hollow) Activity() (actor.Activity, error)        { return actor.Activity{}, nil }
 
-func (in *hollow) Exec(context.Context, string, engine.Command) (worker.Session, error) {
-	return nil, errHollow
+func (in *hollow) Commands() *command.Set {
+	return command.NewSet(in.ctx, command.Config{Spawn: func(context.Context, command.Spec) (command.Process, error) { return nil, errHollow }})
 }
 
 func (in *hollow) Err() error {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/command"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/page"
@@ -27,6 +28,7 @@ type cut struct {
 	*engine.Cut
 	files        *volume.Cut
 	logs, events tape.Mark
+	commands     *command.Set
 	moment       Moment
 }
 
@@ -57,7 +59,7 @@ func (in *Instance) tryCut(ctx context.Context, handover *Handover) (_ *cut, err
 	defer leave()
 	defer time.AfterFunc(longCut, leave).Stop()
 
-	c := &cut{}
+	c := &cut{commands: in.commands}
 	release := func() {}
 	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
 		Hold: handover != nil,
@@ -74,6 +76,7 @@ func (in *Instance) tryCut(ctx context.Context, handover *Handover) (_ *cut, err
 		},
 		Stopped: func() (err error) {
 			c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.horizon.stop()
+			c.commands.Mark(handover != nil)
 			c.files, err = in.cutVolume(ctx)
 			return err
 		},
@@ -101,11 +104,12 @@ func (in *Instance) cutVolume(ctx context.Context) (*volume.Cut, error) {
 // changes lists every space of the cut.
 func (in *Instance) changes(c *cut) ([]page.Change, error) {
 	files, err := c.files.Change()
-	return append(in.stage.Changes(c.Spaces), files, c.logs.Change(tape.LogSpace), c.events.Change(tape.EventSpace)), err
+	return append(append(in.stage.Changes(c.Spaces), c.commands.Changes()...), files, c.logs.Change(tape.LogSpace), c.events.Change(tape.EventSpace)), err
 }
 
 // close ends the cut. What it did not commit stays dirty for the next one.
 func (c *cut) close(committed bool) error {
+	c.commands.Settle(committed)
 	if committed {
 		c.logs.Committed()
 		c.events.Committed()

@@ -1,13 +1,17 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
+	"os"
 	"slices"
 	"strings"
 
+	"github.com/stet-run/stet/internal/command"
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/network"
 	"github.com/stet-run/stet/internal/spec"
 )
@@ -16,56 +20,65 @@ const (
 	workDir     = "/app"
 	usualPath   = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/local/go/bin"
 	mainSession = "main"
+	commandsDir = "commands"
 )
 
-// complete gives a command the actor's directory and environment, under its own.
-func (in *Instance) complete(cmd engine.Command) engine.Command {
-	if cmd.Dir == "" {
-		cmd.Dir = workDir
+// complete gives a command the actor's user, directory and environment, under its own.
+func (in *Instance) complete(s command.Spec) (engine.Command, error) {
+	image := in.record.Image
+	cmd := engine.Command{Args: s.Args, Dir: cmp.Or(s.Dir, image.Dir, workDir), TTY: s.TTY, Rows: s.Rows, Cols: s.Cols, Stdin: s.Stdin}
+	home := "/root"
+	if name := cmp.Or(s.User, image.User); name != "" {
+		u, err := in.sandbox.User(name)
+		if err != nil {
+			return cmd, err
+		}
+		cmd.User, home = task.User{UID: u.UID, GID: u.GID, Groups: u.Groups}, u.Home
 	}
-	defaults := []string{"PATH=" + usualPath, "HOME=/root", "HOSTNAME=" + spec.Bare(in.record.Spec.Name)}
+	defaults := []string{"PATH=" + usualPath, "HOME=" + home, "HOSTNAME=" + spec.Bare(in.record.Spec.Name)}
 	if cmd.TTY {
 		defaults = append(defaults, "TERM=xterm")
 	}
-	var env []string
 	position := map[string]int{}
-	for _, entry := range slices.Concat(defaults, in.record.Spec.Env, cmd.Env) {
+	for _, entry := range slices.Concat(defaults, image.Env, in.record.Spec.Env, s.Env) {
 		name, _, _ := strings.Cut(entry, "=")
 		if i, set := position[name]; set {
-			env[i] = entry
+			cmd.Env[i] = entry
 		} else {
-			position[name], env = len(env), append(env, entry)
+			position[name], cmd.Env = len(cmd.Env), append(cmd.Env, entry)
 		}
 	}
-	cmd.Env = env
-	return cmd
+	return cmd, nil
 }
 
-// Exec starts a command inside the actor, as the session with that ID.
-func (in *Instance) Exec(ctx context.Context, id string, cmd engine.Command) (*engine.Session, error) {
-	if id == mainSession {
+// Commands returns the commands that users have started, here or before a move.
+func (in *Instance) Commands() *command.Set { return in.commands }
+
+func (in *Instance) openCommands() error {
+	in.commands = command.NewSet(in.ctx, command.Config{Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel})
+	return os.MkdirAll(in.path(commandsDir), 0o700)
+}
+
+func (in *Instance) spawn(ctx context.Context, s command.Spec) (command.Process, error) {
+	if s.ID == mainSession {
 		return nil, errors.New(`the session name "main" is taken: choose another`)
 	}
-	if err := spec.ValidateCommand(cmd.Args, cmd.Env); err != nil {
+	cmd, err := in.complete(s)
+	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := in.bound(ctx)
-	defer cancel()
-	return in.tree.Spawn(ctx, id, in.complete(cmd))
+	return in.tree.Spawn(ctx, s.ID, cmd)
 }
 
-// Session returns the session that Exec started under id, here or before a move, or nil.
-func (in *Instance) Session(id string) *engine.Session {
-	if id == mainSession {
-		return nil
+// adoptCommands joins the commands that were loaded or recovered to the engine's sessions.
+func (in *Instance) adoptCommands() error {
+	var processes []command.Process
+	for _, s := range in.tree.Sessions() {
+		if s.ID() != mainSession {
+			processes = append(processes, s)
+		}
 	}
-	return in.tree.Session(id)
-}
-
-// Sessions returns all the sessions that Exec started.
-func (in *Instance) Sessions() []*engine.Session {
-	main := in.tree.Session(mainSession)
-	return slices.DeleteFunc(in.tree.Sessions(), func(s *engine.Session) bool { return s == main })
+	return in.commands.Adopt(processes)
 }
 
 // Dial connects to a port inside the actor.

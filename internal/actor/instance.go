@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/command"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/network"
 	"github.com/stet-run/stet/internal/sandbox"
@@ -38,6 +39,8 @@ type record struct {
 	Epoch        uint64     `json:"epoch"`
 	RestoredFrom uint64     `json:"restored_from"`
 	Spec         spec.Actor `json:"spec"`
+	// Image is zero for an actor on the host's files.
+	Image spec.ImageConfig `json:"image,omitzero"`
 }
 
 // An Instance is one epoch of an actor, on this node. Goroutines may share it.
@@ -58,6 +61,7 @@ type Instance struct {
 	stage        *stage.Stage
 	tree         *engine.Tree
 	logs, events *tape.Tape
+	commands     *command.Set
 
 	// writer is nil in a recovered instance until its first Rebind.
 	writer atomic.Pointer[snapshot.Writer]
@@ -228,6 +232,9 @@ func (in *Instance) end(cause error) {
 	}
 	if in.stage != nil {
 		errs = append(errs, in.stage.Close())
+	}
+	if in.commands != nil {
+		in.commands.Close()
 	}
 	for _, t := range []*tape.Tape{in.logs, in.events} {
 		if t != nil {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/command"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/sandbox"
@@ -110,7 +111,7 @@ func (in *Instance) start(ctx context.Context, head snapshot.Head) error {
 	if err := in.logs.Append(tape.System, []byte(note+"\n")); err != nil {
 		return err
 	}
-	if err := in.tree.Resume(); err != nil {
+	if err := errors.Join(in.adoptCommands(), in.tree.Resume()); err != nil {
 		return err
 	}
 	return in.writeRecord()
@@ -184,6 +185,9 @@ func (in *Instance) join() error {
 	if in.events, err = tape.Open(in.path("events"), eventLimit); err != nil {
 		return err
 	}
+	if err := in.openCommands(); err != nil {
+		return err
+	}
 	if err := in.listen(); err != nil {
 		return fmt.Errorf("listen for the actor's requests: %w", err)
 	}
@@ -213,7 +217,11 @@ func (in *Instance) launch(ctx context.Context) error {
 			return in.blame(ctx, fmt.Errorf("copy files to %s: %w", workDir, err))
 		}
 	}
-	_, err := in.tree.Spawn(ctx, mainSession, in.complete(engine.Command{Args: in.record.Spec.Args}))
+	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
+	if err != nil {
+		return in.blame(ctx, err)
+	}
+	_, err = in.tree.Spawn(ctx, mainSession, cmd)
 	if _, ok := errors.AsType[*engine.ExecError](err); ok {
 		return in.blame(ctx, err)
 	}
@@ -232,6 +240,7 @@ func (in *Instance) restore(ctx context.Context, saved *snapshot.Generation) err
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(tape.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(tape.EventSpace)) })
+	group.Go(func() error { return in.commands.Load(ctx, saved) })
 	group.Go(func() error { return in.tree.Restore(ctx, saved.State, saved) })
 	return group.Wait()
 }
@@ -281,5 +290,8 @@ func (in *Instance) attach() error {
 	if in.tree.Session(mainSession) == nil {
 		return errors.New("the actor's program is unknown to the engine")
 	}
-	return nil
+	if err := in.commands.Recover(); err != nil {
+		return err
+	}
+	return in.adoptCommands()
 }

@@ -129,7 +129,7 @@ func runTar(ctx context.Context, c *client.Client, e client.Exec, dir string, ar
 	defer cancel(nil)
 	var complaint head
 	e.Args, e.Dir, e.Stderr = append([]string{"tar"}, args...), dir, &complaint
-	e.Interrupted = func() { cancel(errors.New("the connection to the actor broke: copy again")) }
+	e.Interrupted = func(why string) { cancel(fmt.Errorf("%s: copy again", why)) }
 	code, err := c.Exec(ctx, e)
 	if err = cmp.Or(err, context.Cause(ctx)); err == nil && code != 0 {
 		return fmt.Errorf("copy failed in %s: %s", e.Actor, cmp.Or(strings.TrimSpace(string(complaint)), fmt.Sprint("tar ended with code ", code)))

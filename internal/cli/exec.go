@@ -24,15 +24,15 @@ const signalGrace = 2 * time.Second
 
 func (a *app) exec() *cobra.Command {
 	var (
-		e                client.Exec
-		interactive, tty bool
+		e                        client.Exec
+		interactive, tty, detach bool
 	)
 	cmd := &cobra.Command{
-		Use:   "exec [-it] NAME -- COMMAND [ARG...]",
+		Use:   "exec [-it | -d] NAME -- COMMAND [ARG...]",
 		Short: "Run a command inside an actor",
 		Long: `Run a command inside an actor, with its streams and exit code. What it leaves
 running is part of the actor. With --session and no command, attach again to a
-command that is still there.`,
+command that is still there. 'stet command' lists, follows and ends commands.`,
 		Args: arguments(1, many), ValidArgsFunction: completeActor,
 		PreRunE: func(cmd *cobra.Command, args []string) error {
 			// Flags may also stand between the name and the command.
@@ -48,11 +48,14 @@ command that is still there.`,
 			return spec.ValidateCommand(e.Args, e.Env)
 		},
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
+			if detach {
+				return a.startCommand(ctx, c, e, interactive, tty)
+			}
 			e.Stdout, e.Stderr = a.stdout, a.stderr
 			if interactive {
 				e.Stdin = a.stdin
 			}
-			e.Interrupted = func() { a.Warn("the connection broke and is back; input or output may have been lost or repeated") }
+			e.Interrupted = func(why string) { a.Warn("%s", why) }
 			// Signals go to the command, which decides whether to end.
 			ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 			defer cancel(nil)
@@ -72,10 +75,24 @@ command that is still there.`,
 	f.SetInterspersed(false)
 	f.BoolVarP(&interactive, "interactive", "i", false, "pass on standard input")
 	f.BoolVarP(&tty, "tty", "t", false, "give the command a terminal")
+	f.BoolVarP(&detach, "detach", "d", false, "run it in the background, and print its session")
+	f.StringVarP(&e.User, "user", "u", "", "run it as `USER[:GROUP]`")
 	f.StringArrayVarP(&e.Env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from this environment")
-	f.StringVarP(&e.Dir, "workdir", "w", "", "working `directory` (default /app)")
+	f.StringVarP(&e.Dir, "workdir", "w", "", "working `directory` (default the actor's)")
 	f.StringVar(&e.Session, "session", "", "a `name` by which to attach again")
 	return cmd
+}
+
+func (a *app) startCommand(ctx context.Context, c *client.Client, e client.Exec, stdin, tty bool) error {
+	req := &v1.StartCommandRequest{Name: e.Actor, Id: e.Session, Args: e.Args, Env: e.Env, Dir: e.Dir, User: e.User, Stdin: stdin}
+	if tty {
+		req.Terminal = &v1.TerminalSize{Rows: 24, Cols: 80}
+	}
+	started, err := c.StartCommand(ctx, req)
+	if err != nil {
+		return err
+	}
+	return a.say(map[string]any{"session": started.Id, "pid": started.Pid}, "%s", started.Id)
 }
 
 // passSignals yields the signals that ask this process to end, and gives up on

@@ -177,7 +177,7 @@ func TestExecLosesNothingAcrossMoves(t *testing.T) {
 		}
 		return n
 	})
-	code, err := c.Exec(c.ctx, client.Exec{Actor: "a", Args: []string{"cat"}, Stdin: bytes.NewReader(input), Stdout: &output, Interrupted: func() { t.Error("interrupted") }})
+	code, err := c.Exec(c.ctx, client.Exec{Actor: "a", Args: []string{"cat"}, Stdin: bytes.NewReader(input), Stdout: &output, Interrupted: func(why string) { t.Error(why) }})
 	stop()
 	if n := moves(); err != nil || code != 7 || n < 2 || !bytes.Equal(output.Bytes(), input) {
 		t.Fatalf("after %d moves: code %d, %d bytes, %v", n, code, output.Len(), err)
@@ -210,7 +210,7 @@ func TestExecAttachesAgain(t *testing.T) {
 	equal(t, must(c.Exec(c.ctx, client.Exec{Actor: "a", Session: "s", Signals: signals}))(t), 130)
 	wg.Wait()
 	refused(t, first(), connect.CodeAborted, "someone else")
-	equal(t, len(c.nodes["w2"].host.all()[0].Sessions()), 0)
+	equal(t, len(c.nodes["w2"].host.all()[0].Commands().List()), 0)
 }
 
 func TestRolesAreChecked(t *testing.T) {

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -17,8 +19,8 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/actor"
+	"github.com/stet-run/stet/internal/command"
 	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/page"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/spec"
 	"github.com/stet-run/stet/internal/tape"
@@ -76,6 +78,7 @@ type fakeInstance struct {
 	head         snapshot.Head
 	writer       *snapshot.Writer
 	logs, events *tape.Tape
+	commands     *command.Set
 	server       *portServer
 	ctx          context.Context
 	end          context.CancelCauseFunc
@@ -119,8 +122,14 @@ func (h *fakeHost) Start(ctx context.Context, head snapshot.Head) (worker.Instan
 	if err = errors.Join(err, in.events.AppendEvent(tape.Event{Kind: "start", Message: fmt.Sprint("epoch ", head.Epoch)})); err != nil {
 		return nil, err
 	}
+	var processes []command.Process
 	for _, s := range in.state.Sessions {
-		s.in = in
+		s.in, processes = in, append(processes, s)
+	}
+	dir, err := os.MkdirTemp(h.dir, "")
+	in.commands = command.NewSet(in.ctx, command.Config{Dir: dir, Epoch: head.Epoch, Spawn: in.spawn, Fail: in.end})
+	if err := errors.Join(err, in.commands.Load(ctx, saved), in.commands.Adopt(processes)); err != nil {
+		return nil, err
 	}
 	in.server = newServer(in.ctx, in)
 	h.mu.Lock()
@@ -129,6 +138,7 @@ func (h *fakeHost) Start(ctx context.Context, head snapshot.Head) (worker.Instan
 	context.AfterFunc(in.ctx, func() {
 		in.logs.Close()
 		in.events.Close()
+		in.commands.Close()
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		if h.instances[head.ID] == in {
@@ -171,7 +181,9 @@ func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions, l
 		return snapshot.Head{}, err
 	}
 	logs, events := in.logs.Mark(), in.events.Mark()
-	upload, err := in.writer.Upload(ctx, snapshot.Cut{State: state, At: time.Now(), Changes: []page.Change{logs.Change(tape.LogSpace), events.Change(tape.EventSpace)}})
+	in.commands.Mark(last != nil)
+	defer in.commands.Settle(false)
+	upload, err := in.writer.Upload(ctx, snapshot.Cut{State: state, At: time.Now(), Changes: append(in.commands.Changes(), logs.Change(tape.LogSpace), events.Change(tape.EventSpace))})
 	if err != nil {
 		return snapshot.Head{}, err
 	}
@@ -182,6 +194,7 @@ func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions, l
 	}
 	logs.Committed()
 	events.Committed()
+	in.commands.Settle(true)
 	if last != nil {
 		in.end(last)
 	}
@@ -311,21 +324,14 @@ type fakeSession struct {
 	Code   int
 }
 
-func (in *fakeInstance) Exec(_ context.Context, id string, cmd engine.Command) (worker.Session, error) {
+func (in *fakeInstance) Commands() *command.Set { return in.commands }
+
+func (in *fakeInstance) spawn(_ context.Context, cmd command.Spec) (command.Process, error) {
 	if cmd.Args[0] != "cat" {
 		return nil, errors.New(cmd.Args[0] + ": no such command")
 	}
-	s := &fakeSession{in: in, Name: id, Closed: !cmd.Stdin, Code: 7}
-	return s, s.when(in.ctx, func() bool { in.state.Sessions[id] = s; return true })
-}
-
-func (in *fakeInstance) Sessions() (sessions []worker.Session) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for _, s := range in.state.Sessions {
-		sessions = append(sessions, s)
-	}
-	return sessions
+	s := &fakeSession{in: in, Name: cmd.ID, Closed: !cmd.Stdin, Code: 7}
+	return s, s.when(in.ctx, func() bool { in.state.Sessions[cmd.ID] = s; return true })
 }
 
 // when calls try, between cuts, until it succeeds.
@@ -346,6 +352,8 @@ func (s *fakeSession) change(f func()) error {
 }
 
 func (s *fakeSession) ID() string        { return s.Name }
+func (s *fakeSession) Pid() int          { return 2 }
+func (s *fakeSession) TTY() bool         { return false }
 func (s *fakeSession) CloseInput() error { return s.change(func() { s.Closed = true }) }
 func (s *fakeSession) Forget() error     { return s.change(func() { delete(s.in.state.Sessions, s.Name) }) }
 
@@ -353,7 +361,7 @@ func (s *fakeSession) Resize(rows, cols uint16) error {
 	return s.change(func() { s.Note += fmt.Sprintf("%dx%d ", rows, cols) })
 }
 
-func (s *fakeSession) Signal(sig syscall.Signal) error {
+func (s *fakeSession) SignalGroup(sig syscall.Signal) error {
 	return s.change(func() { s.Closed, s.Code = true, 128+int(sig) })
 }
 
@@ -362,27 +370,31 @@ func (s *fakeSession) Wait(ctx context.Context) (code int, err error) {
 	return code, err
 }
 
-func (s *fakeSession) WriteInput(ctx context.Context, p []byte) (n int, err error) {
+func (s *fakeSession) WriteInputNoting(ctx context.Context, p []byte, wrote func(int)) (n int, err error) {
 	err = s.when(ctx, func() bool {
-		step := min(len(p)-n, 4096-len(s.Pipe))
-		s.Pipe, n = append(s.Pipe, p[n:n+step]...), n+step
+		if step := min(len(p)-n, 4096-len(s.Pipe)); step > 0 {
+			s.Pipe, n = append(s.Pipe, p[n:n+step]...), n+step
+			wrote(step)
+		}
 		return n == len(p)
 	})
 	return n, err
 }
 
-func (s *fakeSession) ReadOutput(ctx context.Context, p []byte) (n int, stderr bool, err error) {
-	err = s.when(ctx, func() bool {
-		if stderr = s.Note != ""; stderr {
+func (s *fakeSession) ReadOutput(ctx context.Context, p []byte, deliver func(int, bool) error) error {
+	result := io.EOF
+	err := s.when(ctx, func() bool {
+		n, stderr := 0, s.Note != ""
+		if stderr {
 			n, s.Note = copy(p, s.Note), ""
 		} else {
 			n = copy(p, s.Pipe)
 			s.Pipe = s.Pipe[n:]
 		}
+		if n > 0 {
+			result = deliver(n, stderr)
+		}
 		return n > 0 || s.Closed
 	})
-	if n == 0 && err == nil {
-		err = io.EOF
-	}
-	return n, stderr, err
+	return cmp.Or(err, result)
 }

@@ -25,6 +25,8 @@ func (s *server) handler() http.Handler {
 	allow := func(path string, h http.Handler, roles ...pki.Role) { mux.Handle(path, only(h, roles...)) }
 	allow("/"+api.StetServiceName+"/", leader, pki.Admin)
 	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, s.Exec, handlerOptions), pki.Admin)
+	path, service := api.NewCommandServiceHandler(commands{s}, handlerOptions)
+	allow(path, service, pki.Admin)
 	allow(api.StetServiceLogsProcedure, connect.NewServerStreamHandler(api.StetServiceLogsProcedure, s.Logs, handlerOptions), pki.Admin)
 	allow(api.StetServiceEventsProcedure, connect.NewServerStreamHandler(api.StetServiceEventsProcedure, s.Events, handlerOptions), pki.Admin)
 	allow(api.ControlServiceRenewProcedure, leader, pki.Worker)

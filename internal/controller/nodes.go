@@ -34,7 +34,7 @@ func (t *term) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest])
 	m := req.Msg
 	r := sched.Renewal{
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
-		Capacity: sched.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving},
+		Capacity: sched.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Level: int(m.Level)},
 		Report:   reportOf(m.Report), Features: string(m.Features),
 	}
 	if c := callerOf(ctx); c != (caller{pki.Worker, r.Owner.Node}) || r.Owner.Lease == "" || r.Address == "" {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -141,27 +142,19 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 	if start.Session == "" {
 		start.Session = rand.Text()
 	}
-	var retries retrier
-	for where := (&v1.LocateRequest{Name: start.Name}); ; {
-		at, err := s.locate(ctx, where)
-		if err != nil {
+	name := start.Name
+	var ending error
+	err = s.atWorker(ctx, &start.Name, func(address string) error {
+		attached, err := relayExec(ctx, s.worker(address), first, user)
+		if !attached {
 			return err
 		}
-		if at.Rest != "" {
-			return errAtRest(where.Name, sched.State(at.Rest))
+		if ending = err; rpc.Passing(err) {
+			ending = rpc.Errorf(connect.CodeUnavailable, "lost the worker of %s: %s", name, rpc.Message(err))
 		}
-		start.Name = at.Id
-		attached, err := relayExec(ctx, s.worker(at.Address), first, user)
-		if attached {
-			if rpc.Passing(err) {
-				return rpc.Errorf(connect.CodeUnavailable, "lost the worker of %s: %s", where.Name, rpc.Message(err))
-			}
-			return err
-		}
-		if err := retries.after(ctx, err); err != nil {
-			return err
-		}
-	}
+		return nil
+	})
+	return cmp.Or(err, ending)
 }
 
 func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, first *v1.ExecRequest, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) (attached bool, _ error) {

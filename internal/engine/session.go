@@ -36,7 +36,6 @@ type Session struct {
 
 	ctx    context.Context // Ends at Forget or Close.
 	cancel context.CancelCauseFunc
-	found  chan struct{} // Closed once pidfd is set or known to stay nil.
 	pidfd  *os.File
 	done   chan struct{} // Closed once code or err is set.
 	code   int
@@ -88,7 +87,7 @@ func (t *Tree) openSession(index int, record slot) (*Session, error) {
 	s := &Session{
 		tree: t, id: record.id(), index: index, pid: int(record.Pid), tty: record.TTY,
 		stdin: take(record.Stdin), stdout: take(record.Stdout), stderr: take(record.Stderr),
-		found: make(chan struct{}), done: make(chan struct{}),
+		done: make(chan struct{}),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(t.ctx)
 	go func() {
@@ -108,9 +107,6 @@ func (t *Tree) openSession(index int, record slot) (*Session, error) {
 // watch waits until init has recorded the end of the command.
 func (s *Session) watch() (code int, err error) {
 	defer func() {
-		if s.pidfd == nil {
-			close(s.found)
-		}
 		if s.ctx.Err() != nil && err != nil {
 			err = context.Cause(s.ctx)
 		}
@@ -122,7 +118,6 @@ func (s *Session) watch() (code int, err error) {
 		}
 		if s.pidfd == nil {
 			if s.pidfd = s.find(); s.pidfd != nil {
-				close(s.found)
 				s.awaitExit()
 				continue
 			}
@@ -179,16 +174,17 @@ func (s *Session) Wait(ctx context.Context) (int, error) {
 	}
 }
 
-// Signal sends sig to the command's first process. It does nothing once that has ended.
-func (s *Session) Signal(sig unix.Signal) error {
-	if <-s.found; s.pidfd == nil {
-		return context.Cause(s.ctx)
-	}
-	err := control(s.pidfd, func(fd int) error { return unix.PidfdSendSignal(fd, sig, nil, 0) })
-	if errors.Is(err, unix.ESRCH) {
+// SignalGroup sends sig to the command's process group. It does nothing once the command has ended.
+func (s *Session) SignalGroup(sig unix.Signal) error {
+	return s.tree.inInit(s.tree.ctx, func(init *tracee.Process) error {
+		if isClosed(s.done) {
+			return nil
+		}
+		if _, err := init.Call(unix.SYS_KILL, -s.pid, int(sig)); !errors.Is(err, unix.ESRCH) {
+			return err
+		}
 		return nil
-	}
-	return err
+	})
 }
 
 // Resize sets the size of the command's terminal. It does nothing without one.
@@ -215,6 +211,9 @@ func control(f *os.File, op func(fd int) error) error {
 // drops its exit code. What still runs stays part of the actor.
 func (s *Session) Forget() error {
 	t := s.tree
+	if t.Session(s.id) != s {
+		return nil
+	}
 	err := s.edit(func(record *slot) []int32 {
 		fds := []int32{record.Stdin, record.Stdout, record.Stderr}
 		*record = slot{}

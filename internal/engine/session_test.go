@@ -76,7 +76,7 @@ func TestSessionsOutliveWorkersAndHosts(t *testing.T) {
 	a.Attach()
 	a.Move()
 	counter.Send("two\n")
-	must(t, errors.Join(counter.Session().CloseInput(), killed.Session().Signal(unix.SIGTERM)))
+	must(t, errors.Join(counter.Session().CloseInput(), killed.Session().SignalGroup(unix.SIGTERM)))
 	a.Move()
 	counter.Expect("2\n")
 	if got := fmt.Sprint(ended.Wait(), unseen.Wait(), killed.Wait(), counter.Wait()); got != "3 4 143 0" {
@@ -139,10 +139,10 @@ func TestReadOutputEndsWithTheCommand(t *testing.T) {
 	_, err = s.WriteInput(t.Context(), []byte("\n"))
 	got := map[bool]string{}
 	for err == nil {
-		var n int
-		var stderr bool
-		n, stderr, err = s.ReadOutput(t.Context(), buf)
-		got[stderr] += string(buf[:n])
+		err = s.ReadOutput(t.Context(), buf, func(n int, stderr bool) error {
+			got[stderr] += string(buf[:n])
+			return nil
+		})
 	}
 	if !errors.Is(err, io.EOF) || got[false] != "out\n" || got[true] != "err\n" {
 		t.Errorf("read %v, then %v", got, err)

@@ -16,7 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// A Command is a program to run in the actor, as its root.
+// A Command is a program to run in the actor.
 type Command struct {
 	// Args[0] is looked up in the PATH of Env, unless it has a slash.
 	Args, Env []string
@@ -27,6 +27,8 @@ type Command struct {
 	Rows, Cols uint16
 	// Stdin gives it a pipe to read. Otherwise it reads /dev/null.
 	Stdin bool
+	// User is whom it runs as. The zero value is root.
+	User task.User
 }
 
 // An ExecError says that a command's directory or program cannot be used.
@@ -111,6 +113,11 @@ func launch(init *tracee.Process, record *slot, c Command) (err error) {
 			calls = append(calls, tracee.NewCall(unix.SYS_DUP2, fd, target))
 		}
 	}
+	for target, fd := range near { // It may open them again, as /dev/stdout.
+		if fd != noFD && c.User.UID != 0 {
+			calls = append(calls, tracee.NewCall(unix.SYS_FCHOWN, target, c.User.UID, -1))
+		}
+	}
 	if c.TTY {
 		calls = append(calls, tracee.NewCall(unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0))
 	}
@@ -121,7 +128,7 @@ func launch(init *tracee.Process, record *slot, c Command) (err error) {
 		}
 	}
 	calls = append(calls, tracee.NewCall(unix.SYS_CLOSE_RANGE, 3, ^uint32(0), 0))
-	if err := errors.Join(child.Run(calls...), task.DropPrivilege(child, init)); err != nil {
+	if err := errors.Join(child.Run(calls...), task.DropPrivilege(child, init, c.User)); err != nil {
 		return err
 	}
 	dir := cmp.Or(c.Dir, "/")

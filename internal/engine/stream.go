@@ -34,24 +34,19 @@ func (s *Session) Copy(ctx context.Context, stdout, stderr io.Writer) error {
 	}
 }
 
-// ReadOutput reads from either output, and takes bytes only if it returns them. It gives
-// io.EOF once no process holds the outputs, or the command has ended and they are empty.
-// A terminal has only the one output.
-func (s *Session) ReadOutput(ctx context.Context, p []byte) (n int, stderr bool, err error) {
-	if len(p) == 0 {
-		return 0, false, nil
-	}
+// ReadOutput reads once from either output into p, and calls deliver before any cut can fall.
+// It gives io.EOF once no process holds the outputs, or the command has ended and they are
+// empty. A terminal has only the one output.
+func (s *Session) ReadOutput(ctx context.Context, p []byte, deliver func(n int, stderr bool) error) error {
 	if s.late.Load() > lateLimit {
-		return 0, false, io.EOF
+		return io.EOF
 	}
-	err = s.read(ctx, s.done, p, func(got int, isStderr bool) error {
-		n, stderr = got, isStderr
-		return nil
+	return s.read(ctx, s.done, p, func(n int, stderr bool) error {
+		if isClosed(s.done) {
+			s.late.Add(int64(n))
+		}
+		return deliver(n, stderr)
 	})
-	if isClosed(s.done) {
-		s.late.Add(int64(n))
-	}
-	return n, stderr, err
 }
 
 func isClosed(c <-chan struct{}) bool {
@@ -105,7 +100,12 @@ func (s *Session) read(ctx context.Context, until <-chan struct{}, p []byte, del
 
 // WriteInput writes to the command's input, never during a pause, and returns exactly how
 // much it wrote. Without an input it gives io.ErrClosedPipe.
-func (s *Session) WriteInput(ctx context.Context, p []byte) (done int, err error) {
+func (s *Session) WriteInput(ctx context.Context, p []byte) (int, error) {
+	return s.WriteInputNoting(ctx, p, func(int) {})
+}
+
+// WriteInputNoting is WriteInput, and tells wrote of each piece before any cut can fall.
+func (s *Session) WriteInputNoting(ctx context.Context, p []byte, wrote func(n int)) (done int, err error) {
 	f := s.stdin
 	if s.tty {
 		f = s.stdout
@@ -116,7 +116,10 @@ func (s *Session) WriteInput(ctx context.Context, p []byte) (done int, err error
 		}
 		err = s.outsidePause(ctx, f, func(fd int) error {
 			n, err := unix.Write(fd, p[done:])
-			done += max(n, 0)
+			if n > 0 {
+				done += n
+				wrote(n)
+			}
 			return err
 		})
 		if errors.Is(err, unix.EAGAIN) {

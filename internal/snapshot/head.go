@@ -38,6 +38,7 @@ const (
 
 // A Head is the one mutable record of an actor.
 type Head struct {
+	// Version is the level of Spec, so that older nodes leave the head alone.
 	Version int    `json:"version"`
 	ID      string `json:"id"`
 	// Token is unique to the write, which keeps a store's tags from repeating.
@@ -165,6 +166,9 @@ func decodeHead(data []byte) (h Head, err error) {
 	var sealed sealedHead
 	if json.Unmarshal(data, &sealed) != nil || xxh3.Hash(sealed.Head) != sealed.Sum || json.Unmarshal(sealed.Head, &h) != nil {
 		return Head{}, fmt.Errorf("%w: head fails its checksum", ErrCorrupt)
+	}
+	if h.Version > Format && h.Version <= spec.Level {
+		return h, nil
 	}
 	return h, checkVersion(h.Version)
 }

@@ -111,7 +111,7 @@ func (r *Repo) swap(ctx context.Context, cur tagged, stalled func(error), change
 		} else if err != nil {
 			return cur, err
 		}
-		next.Version, next.Token = firstFormat, NewID()
+		next.Version, next.Token = next.Spec.Level(), NewID()
 		data, err := next.encode()
 		if err != nil {
 			return cur, err

@@ -25,6 +25,7 @@ type Tape struct {
 	mu         sync.Mutex // guards the fields below
 	start, end int64
 	saved      int64 // where the last committed cut ended
+	marked     Mark  // the newest, until it is committed
 	closed     bool
 	readers    int
 	grown      chan struct{} // closed and replaced at each change
@@ -95,7 +96,17 @@ func (t *Tape) Append(stream Stream, data []byte) error {
 	t.grown = make(chan struct{})
 	if start := t.oldestKept(); start > t.start {
 		t.start = start
-		return unix.Fallocate(int(t.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, start)
+		return t.trimLocked()
+	}
+	return nil
+}
+
+// trimLocked frees what is no longer kept, except what the newest mark has yet to save.
+func (t *Tape) trimLocked() error {
+	for _, r := range (page.Ranges{{End: uint64(t.start)}}).Subtract(t.marked.unsaved()) {
+		if err := unix.Fallocate(int(t.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(r.Start), int64(r.Len())); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -174,18 +185,22 @@ type Mark struct {
 	start, saved, end int64
 }
 
-// Mark returns the present instant.
+// Mark returns the present instant. An earlier mark is of no further use.
 func (t *Tape) Mark() Mark {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return Mark{t, t.start, t.saved, t.end}
+	t.marked = Mark{t, t.start, t.saved, t.end}
+	return t.marked
+}
+
+func (m Mark) unsaved() page.Ranges {
+	return page.Ranges{}.Append(page.Range{Start: page.Floor(uint64(max(m.start, m.saved))), End: page.Ceil(uint64(m.end))})
 }
 
 // Change returns what was added between the last committed mark and m.
 func (m Mark) Change(space string) page.Change {
-	c := page.Change{Space: space, Data: m}
+	c := page.Change{Space: space, Written: m.unsaved(), Data: m}
 	c.Discarded = c.Discarded.Append(page.Range{End: uint64(m.start)})
-	c.Written = c.Written.Append(page.Range{Start: page.Floor(uint64(max(m.start, m.saved))), End: page.Ceil(uint64(m.end))})
 	return c
 }
 
@@ -205,5 +220,5 @@ func (m Mark) ReadAt(p []byte, off int64) (int, error) {
 func (m Mark) Committed() {
 	m.tape.mu.Lock()
 	defer m.tape.mu.Unlock()
-	m.tape.saved = m.end
+	m.tape.saved, m.tape.marked = m.end, Mark{}
 }

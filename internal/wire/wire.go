@@ -11,6 +11,10 @@ import (
 	"github.com/stet-run/stet/internal/tape"
 )
 
+// InputOffset names the metadata in which a worker's refusal of WriteCommand gives the
+// place of the data's first byte, if the command has taken any of it.
+const InputOffset = "Stet-Input-Offset"
+
 var streamNames = map[tape.Stream]string{tape.Stdout: "stdout", tape.Stderr: "stderr", tape.System: "stet"}
 
 // Records returns a function that takes the records of the tape in space from

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/actor"
+	"github.com/stet-run/stet/internal/command"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/fence"
 	"github.com/stet-run/stet/internal/network"
@@ -39,26 +40,13 @@ type Instance interface {
 	Activity() (actor.Activity, error)
 	Handover(ctx context.Context, h actor.Handover) (snapshot.Head, error)
 	Rebind(ctx context.Context, to snapshot.Owner) error
-	Exec(ctx context.Context, id string, cmd engine.Command) (Session, error)
-	Sessions() []Session
+	Commands() *command.Set
 	Dial(ctx context.Context, port int) (net.Conn, error)
 	Logs() *tape.Tape
 	Events() *tape.Tape
 	Done() <-chan struct{}
 	Err() error
 	Kill() error
-}
-
-// A Session is what a worker needs of [engine.Session].
-type Session interface {
-	ID() string
-	ReadOutput(ctx context.Context, p []byte) (n int, stderr bool, err error)
-	WriteInput(ctx context.Context, p []byte) (int, error)
-	CloseInput() error
-	Resize(rows, cols uint16) error
-	Signal(sig unix.Signal) error
-	Wait(ctx context.Context) (int, error)
-	Forget() error
 }
 
 // A realHost is this machine.
@@ -121,25 +109,11 @@ func (h *realHost) Warm(ctx context.Context, id string) error { return h.actors.
 func (h *realHost) Recover(ctx context.Context) (instances []Instance, _ error) {
 	found, err := h.actors.Recover(ctx)
 	for _, in := range found {
-		instances = append(instances, realInstance{in})
+		instances = append(instances, in)
 	}
 	return instances, err
 }
 
 func (h *realHost) Start(ctx context.Context, head snapshot.Head) (Instance, error) {
-	in, err := h.actors.Start(ctx, head)
-	return realInstance{in}, err
-}
-
-type realInstance struct{ *actor.Instance }
-
-func (in realInstance) Exec(ctx context.Context, id string, cmd engine.Command) (Session, error) {
-	return in.Instance.Exec(ctx, id, cmd)
-}
-
-func (in realInstance) Sessions() (sessions []Session) {
-	for _, s := range in.Instance.Sessions() {
-		sessions = append(sessions, s)
-	}
-	return sessions
+	return h.actors.Start(ctx, head)
 }

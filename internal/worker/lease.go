@@ -15,6 +15,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/fence"
 	"github.com/stet-run/stet/internal/lease"
+	"github.com/stet-run/stet/internal/spec"
 )
 
 // A tenure is one lease of this worker. The lease "" stands for the time without one.
@@ -119,7 +120,7 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 	req := &v1.RenewRequest{
 		Owner: &v1.Owner{Node: w.Name, Lease: a.Lease}, StoreSeq: a.Seq, Address: w.Advertise,
 		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
-		Leaving: w.leaving.Load(),
+		Leaving: w.leaving.Load(), Level: spec.Level,
 	}
 	w.mu.Lock()
 	if w.known != w.version && w.tenure.lease == a.Lease {

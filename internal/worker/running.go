@@ -45,24 +45,19 @@ type running struct {
 	// pieces holds a value for each piece of a reply that waits for a checkpoint.
 	pieces chan struct{}
 
-	// starting orders the calls that may start a session.
-	starting sync.Mutex
-	mu       sync.Mutex // Guards sessions.
-	sessions map[string]*session
+	// attached has the attachment of each command that has one.
+	attached sync.Map
 }
 
 // adopt takes charge of an instance.
 func (w *worker) adopt(in Instance, t *tenure) {
 	s := in.Status()
 	r := &running{
-		Instance: in, epoch: s.Epoch, adopted: time.Now(), cleared: make(chan struct{}), sessions: map[string]*session{},
+		Instance: in, epoch: s.Epoch, adopted: time.Now(), cleared: make(chan struct{}),
 		usage: usage{memory: s.Memory, cpuTime: s.CPUTime, sampled: time.Now()}, pieces: make(chan struct{}, sharedPieces),
 	}
 	r.ctx, r.end = context.WithCancel(w.ctx)
 	r.tenure.Store(t)
-	for _, s := range in.Sessions() {
-		r.keep(s)
-	}
 	w.mu.Lock()
 	w.running[in.ID()] = r
 	w.mu.Unlock()

@@ -4,7 +4,7 @@
 // commands, and joins gateways and users to actors. Only the worker that a head
 // names gives that head away while its lease lives, and it starts an epoch at most once.
 //
-// Lock order: an actor's turn, then worker.mu or running.mu.
+// Lock order: an actor's turn, then worker.mu.
 package worker
 
 import (
@@ -192,7 +192,10 @@ func (w *worker) prepare() error {
 
 func (w *worker) handler() http.Handler {
 	mux := http.NewServeMux()
-	path, service := stetv1connect.NewWorkerServiceHandler(w, connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil))
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil))
+	path, service := stetv1connect.NewCommandServiceHandler(w, options)
+	mux.Handle(path, rpc.Only(service, pki.Controller))
+	path, service = stetv1connect.NewWorkerServiceHandler(w, options)
 	mux.Handle(path, rpc.Only(service, pki.Controller))
 	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))
 	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(w.serveProbe), pki.Gateway))

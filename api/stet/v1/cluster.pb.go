@@ -201,7 +201,9 @@ type RenewRequest struct {
 	// The worker's last read of the store failed.
 	StoreAway bool `protobuf:"varint,9,opt,name=store_away,json=storeAway,proto3" json:"store_away,omitempty"`
 	// The worker's host is shutting down: drain it for as long as it says so.
-	Leaving       bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The highest level of actor that the worker can run. Unset means 1.
+	Level         uint32 `protobuf:"varint,30,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *RenewRequest) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *RenewRequest) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 type RenewResponse struct {
@@ -1557,7 +1566,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xcc\x02\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xe2\x02\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -1570,7 +1579,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"store_away\x18\t \x01(\bR\tstoreAway\x12\x18\n" +
 	"\aleaving\x18\n" +
-	" \x01(\bR\aleaving\"h\n" +
+	" \x01(\bR\aleaving\x12\x14\n" +
+	"\x05level\x18\x1e \x01(\rR\x05level\"h\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +

@@ -68,6 +68,8 @@ type Capacity struct {
 	StoreAway bool
 	// Leaving says that its host is shutting down. Unlike a cordon, that ends with the worker's process.
 	Leaving bool
+	// Level is the highest level of actor that it can run. 0 means 1.
+	Level int
 }
 
 // A Renewal is a worker's request to extend its lease.

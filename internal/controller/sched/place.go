@@ -30,11 +30,17 @@ type noRoom struct {
 	reason error
 }
 
+// A kind is what a worker must be, whatever its load.
+type kind struct {
+	features string
+	level    int
+}
+
 // A need is what an actor asks of a worker.
 type need struct {
-	memory   int64
-	features string
-	hot      bool
+	kind
+	memory int64
+	hot    bool
 	// fresh says that it is a new actor, and may not have the reserve.
 	fresh bool
 	// not is the worker that it is leaving.
@@ -44,10 +50,11 @@ type need struct {
 
 func (a *actor) need() need {
 	n := need{memory: max(a.memory, leastMemory), hot: a.hot, avoid: a.failedOn}
+	n.level = a.Spec.Level()
 	if a.at != nil {
 		n.features, n.not = a.at.node.features, a.at.node
 	} else if a.head != nil {
-		n.features = a.head.Needs
+		n.features, n.level = a.head.Needs, max(n.level, a.head.Spec.Level())
 	}
 	return n
 }
@@ -61,6 +68,8 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "is down"
 	case !s.answers(n.current):
 		return "does not answer"
+	case need.level > max(n.Level, 1):
+		return "runs a release that is too old for it"
 	case n.Cordoned:
 		return "is cordoned"
 	case n.Leaving:
@@ -109,7 +118,7 @@ func (s *Scheduler) place(need need) (*node, error) {
 	if len(s.nodeList) == 0 {
 		return nil, errors.New("no worker has joined: start one")
 	}
-	if known := s.noRoom[need.features]; need.not == nil && !need.fresh && s.now < known.until && need.memory >= known.memory {
+	if known := s.noRoom[need.kind]; need.not == nil && !need.fresh && s.now < known.until && need.memory >= known.memory {
 		return nil, known.reason
 	}
 	var best *node
@@ -134,7 +143,7 @@ func (s *Scheduler) place(need need) (*node, error) {
 	}
 	reason := s.explain(need)
 	if need.not == nil && !need.fresh {
-		s.noRoom[need.features] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
+		s.noRoom[need.kind] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
 	}
 	return nil, reason
 }

@@ -91,7 +91,7 @@ type Scheduler struct {
 	// awaited holds the listed leases that have not reported in this term.
 	awaited       map[lease.Owner]bool
 	began, warmAt time.Duration
-	noRoom        map[string]noRoom // By the CPU features needed.
+	noRoom        map[kind]noRoom
 
 	ready Ready
 }
@@ -114,7 +114,7 @@ func New(now time.Duration, config Config) *Scheduler {
 		awaited: map[lease.Owner]bool{},
 		began:   now,
 		warmAt:  now + warmup,
-		noRoom:  map[string]noRoom{},
+		noRoom:  map[kind]noRoom{},
 	}
 	for _, r := range config.Index.Nodes {
 		s.node(r.Name).NodeRecord = r

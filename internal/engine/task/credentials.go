@@ -89,10 +89,22 @@ const rootCapabilities = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.
 	1<<unix.CAP_KILL | 1<<unix.CAP_SETGID | 1<<unix.CAP_SETUID | 1<<unix.CAP_SETPCAP | 1<<unix.CAP_NET_BIND_SERVICE |
 	1<<unix.CAP_SYS_CHROOT | 1<<unix.CAP_AUDIT_WRITE | 1<<unix.CAP_SETFCAP
 
-// DropPrivilege leaves a new child of init with the capabilities of the actor's root.
-func DropPrivilege(child, init *tracee.Process) error {
+// A User is the ids that a new command starts with.
+type User struct {
+	UID, GID uint32
+	Groups   []uint32
+}
+
+// DropPrivilege makes a new child of init that user. Only root keeps capabilities.
+func DropPrivilege(child, init *tracee.Process, u User) error {
 	var s script.Script
-	c := Credentials{Permitted: rootCapabilities, Effective: rootCapabilities, Bounding: rootCapabilities}
+	c := Credentials{UIDs: [4]uint32{u.UID, u.UID, u.UID, u.UID}, GIDs: [4]uint32{u.GID, u.GID, u.GID, u.GID}, Bounding: rootCapabilities}
+	if u.UID == 0 {
+		c.Permitted, c.Effective = rootCapabilities, rootCapabilities
+	}
+	for _, group := range u.Groups {
+		c.Groups = le.AppendUint32(c.Groups, group)
+	}
 	c.apply(&s, init.Threads[0].Status.CapPermitted)
 	return run(&s, child.Threads[0])
 }

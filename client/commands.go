@@ -1,0 +1,78 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+)
+
+// StartCommand starts a command in the background.
+func (c *Client) StartCommand(ctx context.Context, req *v1.StartCommandRequest) (*v1.Command, error) {
+	req = proto.CloneOf(req)
+	req.Id = cmp.Or(req.Id, rand.Text()[:12])
+	return call(ctx, c, c.commands.StartCommand, req)
+}
+
+// AttachCommand passes a command's events after a cursor to emit, up to its exit code,
+// which it returns. An empty cursor is the beginning of the output.
+func (c *Client) AttachCommand(ctx context.Context, name, id, cursor string, emit func(*v1.CommandEvent) error) (exitCode int, err error) {
+	err = c.retry(ctx, func() error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stream, err := c.commands.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: id, Cursor: cursor}))
+		if err != nil {
+			return err
+		}
+		defer func() { cancel(); stream.Close() }()
+		for stream.Receive() {
+			cursor, exitCode = cmp.Or(stream.Msg().Cursor, cursor), int(stream.Msg().GetExitCode())
+			if err := emit(stream.Msg()); err != nil {
+				return localError{err}
+			}
+		}
+		return stream.Err()
+	})
+	return exitCode, err
+}
+
+// WaitCommand returns a command's exit code and the end of its output, once it has ended.
+func (c *Client) WaitCommand(ctx context.Context, name, id string) (*v1.WaitCommandResponse, error) {
+	return call(ctx, c, c.commands.WaitCommand, &v1.CommandRequest{Name: name, Id: id})
+}
+
+// Commands lists an actor's commands, oldest first.
+func (c *Client) Commands(ctx context.Context, name string) ([]*v1.Command, error) {
+	res, err := call(ctx, c, c.commands.ListCommands, &v1.ListCommandsRequest{Name: name})
+	return res.GetCommands(), err
+}
+
+// WriteCommand gives a command input, and returns how much it has taken in all.
+// Without an offset in req, a broken connection may double the input.
+func (c *Client) WriteCommand(ctx context.Context, req *v1.WriteCommandRequest) (uint64, error) {
+	res, err := call(ctx, c, c.commands.WriteCommand, req)
+	return res.GetStdinOffset(), err
+}
+
+// SignalCommand signals a command's process group.
+func (c *Client) SignalCommand(ctx context.Context, name, id string, signal int) error {
+	_, err := call(ctx, c, c.commands.SignalCommand, &v1.SignalCommandRequest{Name: name, Id: id, Signal: int32(signal)})
+	return err
+}
+
+// RemoveCommand kills a command if it runs, and frees its ID and output.
+func (c *Client) RemoveCommand(ctx context.Context, name, id string) error {
+	repeated := false
+	return c.retry(ctx, func() error {
+		_, err := c.commands.RemoveCommand(ctx, connect.NewRequest(&v1.CommandRequest{Name: name, Id: id}))
+		if repeated && connect.CodeOf(err) == connect.CodeNotFound {
+			return nil
+		}
+		repeated = true
+		return err
+	})
+}

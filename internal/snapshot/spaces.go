@@ -1,0 +1,9 @@
+package snapshot
+
+import (
+	"maps"
+	"slices"
+)
+
+// Spaces returns the names of the generation's spaces, in order.
+func (g *Generation) Spaces() []string { return slices.Sorted(maps.Keys(g.index)) }

@@ -1,0 +1,232 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/command"
+	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/wire"
+)
+
+const (
+	maxInputBytes = 1 << 20
+	// waitOutput is how much of each output WaitCommand returns.
+	waitOutput = 1 << 20
+	maxSignal  = 64
+)
+
+// startCommand starts a command, or finds the one with its ID.
+func (w *worker) startCommand(req *v1.StartCommandRequest, background bool) (*running, *command.Command, error) {
+	r := w.find(req.Name)
+	if !r.live() {
+		return nil, nil, errGone
+	}
+	defer r.use()()
+	if err := cmp.Or(spec.ValidateName(req.Id), spec.ValidateCommand(req.Args, req.Env)); err != nil {
+		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background}
+	s.Rows, s.Cols = size(req.Terminal)
+	c, err := r.Commands().Start(s)
+	if errors.Is(err, unix.EAGAIN) {
+		err = fmt.Errorf("%w: the actor may have reached its limit of %d processes and threads", err, spec.MaxTasks)
+	}
+	if err != nil {
+		return nil, nil, r.explain(connect.CodeInvalidArgument, err)
+	}
+	return r, c, nil
+}
+
+func (w *worker) findCommand(actor, id string) (*running, *command.Command, error) {
+	r := w.find(actor)
+	if !r.live() || r.Err() != nil {
+		return nil, nil, errGone
+	}
+	defer r.use()()
+	c := r.Commands().Get(id)
+	if c == nil {
+		return nil, nil, rpc.Errorf(connect.CodeNotFound, "the actor has no session %.80s: the command was removed, or began after the generation that the actor was restored from", id)
+	}
+	return r, c, nil
+}
+
+// commandError gives the failure of a call on a command its code.
+func (r *running) commandError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, command.ErrRemoved):
+		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, command.ErrInputUndone):
+		return connect.NewError(connect.CodeOutOfRange, err)
+	case errors.Is(err, command.ErrInputClosed):
+		return r.explain(connect.CodeFailedPrecondition, err)
+	}
+	return r.explain(connect.CodeInternal, err)
+}
+
+func size(t *v1.TerminalSize) (rows, cols uint16) {
+	return uint16(min(t.GetRows(), math.MaxUint16)), uint16(min(t.GetCols(), math.MaxUint16))
+}
+
+func describeCommand(c *command.Command) *v1.Command {
+	input, exit := c.Status()
+	m := &v1.Command{Id: c.ID, Args: c.Args, Pid: int32(c.Pid), Terminal: c.TTY, Started: timestamppb.New(c.StartTime()), StdinOffset: input}
+	if exit != nil {
+		m.ExitCode = new(int32(*exit))
+	}
+	return m
+}
+
+func checkSignal(signal int32) error {
+	if signal < 1 || signal > maxSignal {
+		return rpc.Errorf(connect.CodeInvalidArgument, "invalid signal %d: use 1 to %d", signal, maxSignal)
+	}
+	return nil
+}
+
+// StartCommand implements the API.
+func (w *worker) StartCommand(_ context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
+	_, c, err := w.startCommand(req.Msg, true)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(describeCommand(c)), nil
+}
+
+// RunCommand implements the API.
+func (w *worker) RunCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest], stream *connect.ServerStream[v1.CommandEvent]) error {
+	r, c, err := w.startCommand(req.Msg, false)
+	if err != nil {
+		return err
+	}
+	defer r.use()()
+	return r.commandError(streamCommand(ctx, c, command.Cursor{}, stream))
+}
+
+// AttachCommand implements the API.
+func (w *worker) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], stream *connect.ServerStream[v1.CommandEvent]) error {
+	from, err := command.ParseCursor(req.Msg.Cursor)
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	if err != nil {
+		return err
+	}
+	defer r.use()()
+	return r.commandError(streamCommand(ctx, c, from, stream))
+}
+
+func streamCommand(ctx context.Context, c *command.Command, from command.Cursor, stream *connect.ServerStream[v1.CommandEvent]) error {
+	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c)}}); err != nil {
+		return err
+	}
+	code, err := c.Read(ctx, from, func(e command.Event) error {
+		m := &v1.CommandEvent{Kind: &v1.CommandEvent_Stdout{Stdout: e.Data}, Cursor: e.Cursor.String()}
+		if e.Gap != "" {
+			m.Kind = &v1.CommandEvent_Gap{Gap: e.Gap}
+		} else if e.Stderr {
+			m.Kind = &v1.CommandEvent_Stderr{Stderr: e.Data}
+		}
+		return stream.Send(m)
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_ExitCode{ExitCode: int32(code)}})
+}
+
+// WaitCommand implements the API.
+func (w *worker) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	if err != nil {
+		return nil, err
+	}
+	defer r.use()()
+	res := &v1.WaitCommandResponse{}
+	code, err := c.Read(ctx, command.Cursor{}, func(e command.Event) error {
+		tail := &res.Stdout
+		if e.Stderr {
+			tail = &res.Stderr
+		}
+		*tail = append(*tail, e.Data...)
+		excess := max(0, len(*tail)-waitOutput)
+		*tail, res.Truncated = (*tail)[excess:], res.Truncated || excess > 0 || e.Gap != ""
+		return nil
+	})
+	res.ExitCode = int32(code)
+	return connect.NewResponse(res), r.commandError(err)
+}
+
+// ListCommands implements the API.
+func (w *worker) ListCommands(_ context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
+	r := w.find(req.Msg.Name)
+	if !r.live() {
+		return nil, errGone
+	}
+	res := &v1.ListCommandsResponse{}
+	for _, c := range r.Commands().List() {
+		res.Commands = append(res.Commands, describeCommand(c))
+	}
+	return connect.NewResponse(res), nil
+}
+
+// WriteCommand implements the API.
+func (w *worker) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+	m := req.Msg
+	if len(m.Stdin) > maxInputBytes {
+		return nil, rpc.Errorf(connect.CodeInvalidArgument, "%d bytes of input are too many for one call: send at most %d", len(m.Stdin), maxInputBytes)
+	}
+	r, c, err := w.findCommand(m.Name, m.Id)
+	if err != nil {
+		return nil, err
+	}
+	defer r.use()()
+	if m.Resize != nil {
+		err = c.Resize(size(m.Resize))
+	}
+	var start, end uint64
+	if err == nil {
+		start, end, err = c.Write(ctx, m.Offset, m.Stdin)
+	}
+	if err == nil && m.CloseStdin {
+		err = c.CloseInput()
+	}
+	if err = r.commandError(err); err != nil && end > start {
+		refusal := connect.NewError(connect.CodeOf(err), errors.New(rpc.Message(err)))
+		refusal.Meta().Set(wire.InputOffset, strconv.FormatUint(start, 10))
+		return nil, refusal
+	}
+	return connect.NewResponse(&v1.WriteCommandResponse{StdinOffset: end}), err
+}
+
+// SignalCommand implements the API.
+func (w *worker) SignalCommand(_ context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
+	signal := cmp.Or(req.Msg.Signal, int32(unix.SIGKILL))
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	if err = cmp.Or(checkSignal(signal), err); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(describeCommand(c)), r.commandError(c.Signal(unix.Signal(signal)))
+}
+
+// RemoveCommand implements the API.
+func (w *worker) RemoveCommand(_ context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(describeCommand(c)), r.commandError(r.Commands().Remove(c))
+}
