@@ -32,15 +32,8 @@ func (c *Client) Run(ctx context.Context, spec *v1.Spec, node string, archive fu
 
 func (c *Client) runArchive(ctx context.Context, req *v1.RunRequest, archive func(io.Writer) error) (*v1.Actor, error) {
 	stream := c.api.RunArchive(ctx)
-	// A failed send only says that the call is over; its answer says why.
-	sendErr := stream.Send(&v1.RunArchiveRequest{Run: req})
-	w := bufio.NewWriterSize(writerFunc(func(p []byte) (int, error) {
-		for n := 0; n < len(p) && sendErr == nil; n += archiveChunk {
-			sendErr = stream.Send(&v1.RunArchiveRequest{Data: p[n:min(n+archiveChunk, len(p))]})
-		}
-		return len(p), sendErr
-	}), archiveChunk)
-	if err := errors.Join(archive(w), w.Flush()); err != nil && sendErr == nil {
+	_ = stream.Send(&v1.RunArchiveRequest{Run: req}) // If it fails, so does the next.
+	if err := sendChunks(archive, func(p []byte) error { return stream.Send(&v1.RunArchiveRequest{Data: p}) }); err != nil {
 		_, _ = stream.CloseAndReceive() // Without the end, the server undoes the call before it answers.
 		return nil, localError{err}
 	}
@@ -50,6 +43,22 @@ func (c *Client) runArchive(ctx context.Context, req *v1.RunRequest, archive fun
 		return nil, err
 	}
 	return res.Msg.Actor, nil
+}
+
+// sendChunks sends what write writes, and returns only the errors of write itself.
+// A failed send only says that the call is over; its answer says why.
+func sendChunks(write func(io.Writer) error, send func([]byte) error) error {
+	var sendErr error
+	w := bufio.NewWriterSize(writerFunc(func(p []byte) (int, error) {
+		for n := 0; n < len(p) && sendErr == nil; n += archiveChunk {
+			sendErr = send(p[n:min(n+archiveChunk, len(p))])
+		}
+		return len(p), sendErr
+	}), archiveChunk)
+	if err := errors.Join(write(w), w.Flush()); sendErr == nil {
+		return err
+	}
+	return nil
 }
 
 type writerFunc func([]byte) (int, error)

@@ -18,6 +18,9 @@ type volumeBase struct {
 	Store    blob.Config  `json:"store"`
 	Manifest snapshot.Ref `json:"manifest"`
 	Shelf    string       `json:"shelf"`
+	// Image, if not zero, lies under them.
+	Image      snapshot.Ref `json:"image,omitzero"`
+	ImageShelf string       `json:"image_shelf,omitempty"`
 }
 
 func init() {
@@ -36,9 +39,17 @@ func openBase(ctx context.Context, encoded []byte) (page.Space, error) {
 	if err != nil {
 		return nil, err
 	}
-	saved, err := snapshot.NewRepo(store).WithShelf(base.Shelf).Open(ctx, base.Manifest)
+	repo := snapshot.NewRepo(store)
+	saved, err := repo.WithShelf(base.Shelf).Open(ctx, base.Manifest)
 	if err != nil {
 		return nil, err
 	}
-	return saved.Space(volume.Space), nil
+	if base.Image == (snapshot.Ref{}) {
+		return saved.Space(volume.Space), nil
+	}
+	image, err := repo.WithShelf(base.ImageShelf).Open(ctx, base.Image)
+	if err != nil {
+		return nil, err
+	}
+	return volume.NewOnImage(saved.Space(volume.Space), image.Space(volume.Space)), nil
 }

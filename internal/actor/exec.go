@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"path"
 	"slices"
 	"strings"
 
@@ -26,7 +27,10 @@ const (
 // complete gives a command the actor's user, directory and environment, under its own.
 func (in *Instance) complete(s command.Spec) (engine.Command, error) {
 	image := in.record.Image
-	cmd := engine.Command{Args: s.Args, Dir: cmp.Or(s.Dir, image.Dir, workDir), TTY: s.TTY, Rows: s.Rows, Cols: s.Cols, Stdin: s.Stdin}
+	cmd := engine.Command{Args: s.Args, Dir: s.Dir, TTY: s.TTY, Rows: s.Rows, Cols: s.Cols, Stdin: s.Stdin}
+	if !path.IsAbs(cmd.Dir) {
+		cmd.Dir = strings.TrimSuffix(cmp.Or(image.Dir, workDir)+"/"+cmd.Dir, "/")
+	}
 	home := "/root"
 	if name := cmp.Or(s.User, image.User); name != "" {
 		u, err := in.sandbox.User(name)

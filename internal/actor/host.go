@@ -66,6 +66,7 @@ type Host struct {
 	config    Config
 	repo      *snapshot.Repo
 	hostFiles *fileref.Cache
+	images    *imageCache
 	budget    *stage.Budget
 	uplink    *uplink
 	cutters   *semaphore.Weighted
@@ -113,6 +114,9 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	growDescriptors()
+	if h.images, err = openImageCache(filepath.Join(config.Dir, "images"), h.repo); err != nil {
+		return nil, err
+	}
 	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {
 		return h.repo.GetHostFile(ctx, f.Hash, w)
 	})

@@ -147,7 +147,15 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 			return fmt.Errorf("generation %d needs a processor with %s", from.Generation, strings.Join(missing, ", "))
 		}
 		disk.Revive = needs.Revive
-		if disk.Base, err = json.Marshal(volumeBase{config.Store, from.Manifest, in.path(shelfDir)}); err != nil {
+	}
+	base := volumeBase{Store: config.Store, Manifest: from.Manifest, Shelf: in.path(shelfDir)}
+	if actor.Image != "" {
+		if err := in.useImage(ctx, &disk, &base); err != nil {
+			return err
+		}
+	}
+	if from.Generation > 0 || actor.Image != "" {
+		if disk.Base, err = json.Marshal(base); err != nil {
 			return err
 		}
 	}
@@ -159,7 +167,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 	}
 	in.sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
-		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder,
+		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "",
 		Monotonic: needs.Monotonic, Boottime: needs.Boottime,
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...),
 	})
@@ -200,6 +208,10 @@ func (in *Instance) join() error {
 
 // launch fills /app and starts the actor's program.
 func (in *Instance) launch(ctx context.Context) error {
+	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
+	if err != nil {
+		return in.blame(ctx, err)
+	}
 	if in.record.Spec.Seeded {
 		archive, w := io.Pipe()
 		fetched := make(chan error, 1)
@@ -208,7 +220,7 @@ func (in *Instance) launch(ctx context.Context) error {
 			w.CloseWithError(err)
 			fetched <- err
 		}()
-		err := in.sandbox.Extract(ctx, archive, workDir)
+		err := in.sandbox.ExtractAs(ctx, archive, workDir, int(cmd.User.UID), int(cmd.User.GID))
 		archive.Close()
 		if err := <-fetched; err != nil && !errors.Is(err, io.ErrClosedPipe) {
 			return fmt.Errorf("fetch the copied files: %w", err)
@@ -216,10 +228,6 @@ func (in *Instance) launch(ctx context.Context) error {
 		if err != nil {
 			return in.blame(ctx, fmt.Errorf("copy files to %s: %w", workDir, err))
 		}
-	}
-	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
-	if err != nil {
-		return in.blame(ctx, err)
 	}
 	_, err = in.tree.Spawn(ctx, mainSession, cmd)
 	if _, ok := errors.AsType[*engine.ExecError](err); ok {
@@ -290,7 +298,7 @@ func (in *Instance) attach() error {
 	if in.tree.Session(mainSession) == nil {
 		return errors.New("the actor's program is unknown to the engine")
 	}
-	if err := in.commands.Recover(); err != nil {
+	if err := errors.Join(in.holdImage(), in.commands.Recover()); err != nil {
 		return err
 	}
 	return in.adoptCommands()

@@ -25,7 +25,7 @@ func (a *app) cp() *cobra.Command {
 		Long: `Copy a file or a tree into or out of an actor, keeping modes and links.
 
 As with cp -r, the copy goes inside a destination that is a directory, and a
-source that ends in /. stands for its contents. Paths in the actor start at /app.
+source that ends in /. stands for its contents. Paths in the actor start at its working directory.
 Write a local path that holds a colon as ./a:b. The actor needs tar.`,
 		Args: arguments(2, 2),
 		PreRunE: func(_ *cobra.Command, args []string) error {
@@ -52,7 +52,7 @@ func parseLocation(arg string) location {
 		return location{path: arg}
 	}
 	if !filepath.IsAbs(path) {
-		path = "/app/" + cmp.Or(path, ".")
+		path = "./" + cmp.Or(path, ".")
 	}
 	return location{name, path}
 }
@@ -80,7 +80,7 @@ func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) e
 	if _, err := os.Stat(from.path); err != nil {
 		return err
 	}
-	code, err := c.Exec(ctx, client.Exec{Actor: to.actor, Args: []string{"test", "-d", to.path}})
+	code, err := c.Exec(ctx, client.Exec{Actor: to.actor, User: "0:0", Args: []string{"test", "-d", to.path}})
 	if err != nil {
 		return err
 	}
@@ -107,14 +107,14 @@ func (a *app) copyOut(ctx context.Context, c *client.Client, from, to location) 
 		}
 		dest = filepath.Join(dest, name)
 	} else if refusal := to.wantsDirectory(); refusal != nil {
-		if code, err := c.Exec(ctx, client.Exec{Actor: from.actor, Args: []string{"test", "-d", from.path}}); err != nil || code != 0 {
+		if code, err := c.Exec(ctx, client.Exec{Actor: from.actor, User: "0:0", Args: []string{"test", "-d", from.path}}); err != nil || code != 0 {
 			return cmp.Or(err, refusal)
 		}
 	}
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() {
-		w.CloseWithError(runTar(ctx, c, client.Exec{Actor: from.actor, Stdout: io.MultiWriter(w, a.meter())}, dir, "-cf", "-", "--no-unquote", "./"+name))
+		w.CloseWithError(runTar(ctx, c, client.Exec{Actor: from.actor, Stdout: io.MultiWriter(w, a.meter())}, dir, "-cf", "-", "./"+name))
 	}()
 	if err := archive.Unpack(r, name, dest, a.skipped); err != nil {
 		return err
@@ -129,6 +129,7 @@ func runTar(ctx context.Context, c *client.Client, e client.Exec, dir string, ar
 	defer cancel(nil)
 	var complaint head
 	e.Args, e.Dir, e.Stderr = append([]string{"tar"}, args...), dir, &complaint
+	e.User, e.Env = "0:0", []string{"TAR_OPTIONS=--no-unquote"} // Only GNU's tar unquotes names, and only it reads this.
 	e.Interrupted = func(why string) { cancel(fmt.Errorf("%s: copy again", why)) }
 	code, err := c.Exec(ctx, e)
 	if err = cmp.Or(err, context.Cause(ctx)); err == nil && code != 0 {

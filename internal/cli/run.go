@@ -23,6 +23,7 @@ func (a *app) run() *cobra.Command {
 	var (
 		s            spec.Actor
 		source, node string
+		entrypoint   *string
 		memory, disk = config.Size(spec.DefaultMemory), config.Size(spec.DefaultDisk)
 	)
 	cmd := &cobra.Command{
@@ -42,12 +43,26 @@ func (a *app) run() *cobra.Command {
 			if info, err := os.Stat(source); cmd.Flags().Changed("copy") && (err != nil || !info.IsDir()) {
 				return fmt.Errorf("cannot copy %q: give --copy an existing directory", source)
 			}
-			return s.Validate()
+			if cmd.Flags().Changed("entrypoint") {
+				entrypoint = new(cmd.Flag("entrypoint").Value.String())
+			}
+			check := s
+			if check.Args = (spec.ImageConfig{}).Command(entrypoint, s.Args); s.Image != "" {
+				check.Args = append([]string{"its entrypoint"}, check.Args...)
+			}
+			return check.Validate()
 		},
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
 			m := &v1.Spec{
 				Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: s.Memory, DiskBytes: s.Disk, Image: s.Image,
 				IdleAfter: durationpb.New(s.IdleAfter), DurableReplies: s.DurableReplies,
+			}
+			if m.Entrypoint = entrypoint; s.Image != "" {
+				stored, err := a.addImage(ctx, c, s.Image)
+				if err != nil {
+					return err
+				}
+				m.Image = stored.Id
 			}
 			for _, port := range s.Ports {
 				m.Ports = append(m.Ports, uint32(port))
@@ -74,7 +89,8 @@ func (a *app) run() *cobra.Command {
 	f.BoolVar(&s.DurableReplies, "durable-replies", false, "hold each reply through the gateway until the state behind it is saved")
 	f.Var(&memory, "memory", "limit of memory")
 	f.Var(&disk, "disk", "size of its disk")
-	f.StringVar(&s.Image, "image", "", "an OCI image in place of the host's system directories")
+	f.StringVar(&s.Image, "image", "", "a registry `reference`, OCI layout, archive or id of an image, in place of the host's system directories")
+	f.String("entrypoint", "", "a `program` in place of the image's Entrypoint and Cmd")
 	f.StringVar(&node, "node", "", "the worker to start on")
 	return cmd
 }

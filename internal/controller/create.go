@@ -81,7 +81,16 @@ func (t *term) runOnce(ctx context.Context, try *attempt, req *v1.RunRequest, se
 	for _, port := range slices.Compact(slices.Sorted(slices.Values(s.GetPorts()))) {
 		actor.Ports = append(actor.Ports, int(port))
 	}
+	if s == nil {
+		return nil, rpc.Errorf(connect.CodeInvalidArgument, "the request has no spec: send one")
+	}
+	if err := t.chooseImage(ctx, &actor, s.Entrypoint); err != nil {
+		return nil, err
+	}
 	return t.create(ctx, try, actor, req.GetNode(), req.GetRequestId(), func(id string, actor spec.Actor) error {
+		if err := t.claimImage(ctx, actor); err != nil {
+			return err
+		}
 		if seed != nil {
 			seed.limit = actor.Disk
 			if err := t.repo.PutSeed(ctx, id, seed); err != nil {

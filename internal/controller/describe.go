@@ -126,7 +126,7 @@ func actorOf(v sched.View, gateway string) *v1.Actor {
 		Urls: map[uint32]string{},
 		Spec: &v1.Spec{
 			Name: v.Spec.Name, Args: v.Spec.Args, Interval: durationpb.New(v.Spec.Interval),
-			MemoryBytes: v.Spec.Memory, DiskBytes: v.Spec.Disk, Image: v.Spec.Image,
+			MemoryBytes: v.Spec.Memory, DiskBytes: v.Spec.Disk, Image: v.Spec.ImageID(),
 			IdleAfter: durationpb.New(v.Spec.IdleAfter), DurableReplies: v.Spec.DurableReplies,
 		},
 	}

@@ -24,6 +24,7 @@ func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	allow := func(path string, h http.Handler, roles ...pki.Role) { mux.Handle(path, only(h, roles...)) }
 	allow("/"+api.StetServiceName+"/", leader, pki.Admin)
+	allow("/"+api.ImageServiceName+"/", leader, pki.Admin)
 	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, s.Exec, handlerOptions), pki.Admin)
 	path, service := api.NewCommandServiceHandler(commands{s}, handlerOptions)
 	allow(path, service, pki.Admin)
@@ -84,6 +85,7 @@ func (t *term) handler() http.Handler {
 	options := connect.WithHandlerOptions(handlerOptions, connect.WithInterceptors(t))
 	mux := http.NewServeMux()
 	mux.Handle(api.NewStetServiceHandler(t, options))
+	mux.Handle(api.NewImageServiceHandler(t, options))
 	mux.Handle(api.NewControlServiceHandler(t, options))
 	mux.HandleFunc(targetsPath, t.serveTargets)
 	mux.HandleFunc(nodePath+monitor.MetricsPath, t.serveNode)

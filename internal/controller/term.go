@@ -68,6 +68,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	t.tokens, t.requests.loaded = token.NewRing(s.store), make(chan struct{})
 	go t.loadRequests()
 	go t.keepTime()
+	go t.collectImages()
 	go t.watchReach()
 	if x.complete {
 		close(t.indexed)

@@ -58,8 +58,9 @@ type Config struct {
 // A Node is the network of one worker. A namespace has at most one.
 // Goroutines may share it.
 type Node struct {
-	ns  *os.File
-	dns *Resolver
+	config Config
+	ns     *os.File
+	dns    *Resolver
 
 	mu    sync.Mutex
 	links map[string]int // slots, by actor
@@ -85,7 +86,7 @@ func Open(c Config) (*Node, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{ns: c.Namespace, links: map[string]int{}, taken: map[int]bool{}, next: rand.N(slots)}
+	n := &Node{config: c, ns: c.Namespace, links: map[string]int{}, taken: map[int]bool{}, next: rand.N(slots)}
 	links, err := n.list()
 	if err != nil {
 		return nil, fmt.Errorf("list links: %w", err)

@@ -26,22 +26,22 @@ func changeCaps(edit func(*caps)) error {
 	return unix.Capset(&header, &d[0])
 }
 
-// withFileCreds runs f with id as the owner of new files, and with only the given
+// withFileCreds runs f with uid and gid as the owner of new files, and with only the given
 // capabilities in effect. The caller must be root, and locked to its thread.
-func withFileCreds(id int, effective uint64, f func() error) error {
-	become := func(id int, effective uint64) error {
+func withFileCreds(uid, gid int, effective uint64, f func() error) error {
+	become := func(uid, gid int, effective uint64) error {
 		err := errors.Join(
 			changeCaps(func(c *caps) { c.effective = c.permitted }),
-			unix.Setfsgid(id), unix.Setfsuid(id),
+			unix.Setfsgid(gid), unix.Setfsuid(uid),
 			changeCaps(func(c *caps) { c.effective = c.permitted & effective }))
 		if err != nil {
 			return fmt.Errorf("change credentials: %w", err)
 		}
 		return nil
 	}
-	err := become(id, effective)
+	err := become(uid, gid, effective)
 	if err == nil {
 		err = f()
 	}
-	return errors.Join(err, become(0, ^uint64(0)))
+	return errors.Join(err, become(0, 0, ^uint64(0)))
 }

@@ -20,6 +20,11 @@ import (
 // it creates if need be. Entries keep their modes and times, and belong to the
 // actor's root. One that leads out of dir or into another mount is an error.
 func (s *Sandbox) Extract(ctx context.Context, archive io.Reader, dir string) error {
+	return s.ExtractAs(ctx, archive, dir, 0, 0)
+}
+
+// ExtractAs is Extract, with another of the actor's users and groups as the owner of what is new.
+func (s *Sandbox) ExtractAs(ctx context.Context, archive io.Reader, dir string, uid, gid int) error {
 	root, err := s.openInProc("root", unix.O_PATH)
 	if err != nil {
 		return err
@@ -28,7 +33,7 @@ func (s *Sandbox) Extract(ctx context.Context, archive io.Reader, dir string) er
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	const owner = 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.CAP_FOWNER | 1<<unix.CAP_FSETID
-	return withFileCreds(s.state.HostID, owner, func() error {
+	return withFileCreds(s.state.HostID+uid, s.state.HostID+gid, owner, func() error {
 		top, err := makeDirs(root, filepath.Join(".", dir), unix.RESOLVE_IN_ROOT)
 		if err != nil {
 			return err

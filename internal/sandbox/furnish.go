@@ -15,16 +15,19 @@ const furnished = privateDir + "/furnished"
 
 // furnish gives a new root the directories that programs expect, and checks that no
 // mount point leads elsewhere.
-func furnish(path string) error {
+func (a *assembly) furnish(path string) error {
 	root, err := os.OpenRoot(path)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	for _, dir := range slices.Concat(pinned, []string{privateDir, privateDir + "/shm", "/run/stet", "/proc", "/sys", "/dev"}) {
+	for _, dir := range slices.Concat(a.pinned(), []string{privateDir, privateDir + "/shm", "/run/stet", "/proc", "/sys", "/dev"}) {
 		if err := ensureDir(root, dir); err != nil {
 			return err
 		}
+	}
+	if a.Image {
+		return a.furnishImage(root)
 	}
 	if _, err := root.Lstat("." + furnished); !errors.Is(err, fs.ErrNotExist) {
 		return err

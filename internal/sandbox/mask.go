@@ -89,6 +89,15 @@ func holdsCredential(path string) bool {
 	return err != nil || credential.Match(b)
 }
 
+// ownFiles returns the files that describe the actor.
+func (a *assembly) ownFiles() map[string][]byte {
+	return map[string][]byte{
+		"/etc/hostname":    []byte(a.Hostname + "\n"),
+		"/etc/hosts":       fmt.Appendf(nil, "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n127.0.1.1\t%s\n", a.Hostname),
+		"/etc/resolv.conf": a.ResolvConf,
+	}
+}
+
 // writeMask fills layer, which lies over the host's dir, with a whiteout for each
 // secret and with the files that describe the actor.
 func (a *assembly) writeMask(dir, layer string) error {
@@ -97,11 +106,7 @@ func (a *assembly) writeMask(dir, layer string) error {
 	}
 	var own map[string][]byte
 	if dir == "/etc" {
-		own = map[string][]byte{
-			"/etc/hostname":    []byte(a.Hostname + "\n"),
-			"/etc/hosts":       fmt.Appendf(nil, "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n127.0.1.1\t%s\n", a.Hostname),
-			"/etc/resolv.conf": a.ResolvConf,
-		}
+		own = a.ownFiles()
 	}
 	for path, content := range own {
 		path = layer + strings.TrimPrefix(path, dir)

@@ -28,6 +28,9 @@ const (
 )
 
 func (a *assembly) mountSystemDirs() error {
+	if a.Image {
+		return nil
+	}
 	root, err := os.OpenRoot(plainRoot)
 	if err != nil {
 		return err
@@ -76,7 +79,7 @@ func (a *assembly) mountSystemDir(root *os.Root, dir string) error {
 	if err := errors.Join(os.Mkdir(public, 0o755), os.WriteFile(filepath.Join(masks, probe), nil, 0o644)); err != nil {
 		return err
 	}
-	err := withFileCreds(0, 1<<unix.CAP_SYS_ADMIN, func() error {
+	err := withFileCreds(0, 0, 1<<unix.CAP_SYS_ADMIN, func() error {
 		return mountAt("host", public, "overlay", unix.MS_RDONLY, "xino=on,lowerdir="+masks+":"+host)
 	})
 	if err != nil {
@@ -89,7 +92,7 @@ func (a *assembly) mountSystemDir(root *os.Root, dir string) error {
 	}
 	// Without CAP_DAC_READ_SEARCH the overlay stores no handle of a host's file in the
 	// volume, and with xino off a file's device tells which layer it began in.
-	err = withFileCreds(a.HostID, ^uint64(1<<unix.CAP_DAC_READ_SEARCH|1<<unix.CAP_SYS_RESOURCE), func() error {
+	err = withFileCreds(a.HostID, a.HostID, ^uint64(1<<unix.CAP_DAC_READ_SEARCH|1<<unix.CAP_SYS_RESOURCE), func() error {
 		return mountAt("overlay", newRoot+dir, "overlay", unix.MS_NODEV|unix.MS_NOATIME, fmt.Sprintf(
 			"xino=off,index=off,metacopy=off,uuid=off,redirect_dir=on,lowerdir=%s,upperdir=%s,workdir=%s",
 			public, mappedDir+upper, mappedDir+work))

@@ -21,9 +21,14 @@ const (
 // privateDir holds the upper layers and /dev/shm. The actor sees it empty.
 const privateDir = "/.stet"
 
-// pinned are the directories above deeper mounts. Each is mounted on itself, so that
+// pinned returns the directories above deeper mounts. Each is mounted on itself, so that
 // the actor cannot move a mount to where a restore would not put it.
-var pinned = []string{"/run", "/var", "/var/lib"}
+func (a *assembly) pinned() []string {
+	if a.Image {
+		return []string{"/run"}
+	}
+	return []string{"/run", "/var", "/var/lib"}
+}
 
 // assemble mounts the actor's root at newRoot, for the user namespace of process pid.
 func assemble(p plan, pid int) ([]mount, error) {
@@ -65,7 +70,7 @@ func (a *assembly) mountVolume() error {
 	if err := attachMount(plain, plainRoot); err != nil {
 		return err
 	}
-	if err := furnish(plainRoot); err != nil {
+	if err := a.furnish(plainRoot); err != nil {
 		return fmt.Errorf("furnish root: %w", err)
 	}
 	writable := a.idmap(0)
@@ -74,7 +79,7 @@ func (a *assembly) mountVolume() error {
 		return err
 	}
 	a.mounts = append(a.mounts, mount{Path: "/"})
-	for _, dir := range pinned {
+	for _, dir := range a.pinned() {
 		if err := bind(newRoot+dir, newRoot+dir, unix.MountAttr{}); err != nil {
 			return err
 		}
@@ -99,7 +104,7 @@ func (a *assembly) mountDev() error {
 	if err := mountAt("dev", dev, "tmpfs", unix.MS_NOSUID, a.tmpfsOptions()); err != nil {
 		return err
 	}
-	err := withFileCreds(a.HostID, 1<<unix.CAP_MKNOD, func() (err error) {
+	err := withFileCreds(a.HostID, a.HostID, 1<<unix.CAP_MKNOD, func() (err error) {
 		for name, n := range map[string][2]uint32{
 			"null": {1, 3}, "zero": {1, 5}, "full": {1, 7}, "random": {1, 8}, "urandom": {1, 9}, "tty": {5, 0},
 		} {

@@ -32,6 +32,8 @@ type Config struct {
 	// Root is the directory that becomes /, and holds everything that the actor
 	// writes. Files in it have the actor's ids, so keep it from the host's users.
 	Root string
+	// Image says that Root began as what [PrepareImage] left. It then shows none of the host's files.
+	Image bool
 	// RunDir is a host directory shown read-only at /run/stet, or "" for none.
 	RunDir string
 	// Init is the program that becomes pid 1. It starts with every capability in the

@@ -6,4 +6,6 @@ import (
 )
 
 // Spaces returns the names of the generation's spaces, in order.
-func (g *Generation) Spaces() []string { return slices.Sorted(maps.Keys(g.index)) }
+func (g *Generation) Spaces() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.index)), isPatches)
+}

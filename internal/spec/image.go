@@ -1,5 +1,11 @@
 package spec
 
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
 // An ImageConfig is what an image says about the commands that run on it.
 type ImageConfig struct {
 	Entrypoint []string `json:"entrypoint,omitempty"`
@@ -7,4 +13,42 @@ type ImageConfig struct {
 	Env        []string `json:"env,omitempty"`
 	Dir        string   `json:"dir,omitempty"`
 	User       string   `json:"user,omitempty"`
+}
+
+// Validate holds c to the limits of a command.
+func (c ImageConfig) Validate() error {
+	return ValidateCommand(slices.Concat([]string{c.Dir, c.User}, c.Entrypoint, c.Cmd), c.Env)
+}
+
+// Command returns what an actor runs, given the user's arguments and, unless it is nil, entrypoint.
+func (c ImageConfig) Command(entrypoint *string, args []string) []string {
+	switch {
+	case entrypoint == nil && len(args) == 0:
+		return slices.Concat(c.Entrypoint, c.Cmd)
+	case entrypoint == nil:
+		return slices.Concat(c.Entrypoint, args)
+	case *entrypoint == "":
+		return args
+	}
+	return slices.Concat([]string{*entrypoint}, args)
+}
+
+var imageIDPattern = regexp.MustCompile(`^sha256:[0-9a-f]{64}$`)
+
+// IsImageID reports whether s has the form of an image's ID.
+func IsImageID(s string) bool { return imageIDPattern.MatchString(s) }
+
+// PinImage returns the value of [Actor.Image] for one stored copy of an image.
+func PinImage(id, build string) string { return id + "/" + build }
+
+// ImageID returns the ID of the actor's image, or "".
+func (a Actor) ImageID() string {
+	id, _, _ := strings.Cut(a.Image, "/")
+	return id
+}
+
+// ImageBuild names the stored copy of the actor's image, whose blocks lie under its own.
+func (a Actor) ImageBuild() string {
+	_, build, _ := strings.Cut(a.Image, "/")
+	return build
 }

@@ -42,7 +42,8 @@ type Actor struct {
 	Interval time.Duration `json:"interval"`
 	Memory   int64         `json:"memory"`
 	Disk     int64         `json:"disk"`
-	Image    string        `json:"image,omitempty"`
+	// Image, if not empty, comes from [PinImage].
+	Image string `json:"image,omitempty"`
 	// IdleAfter, if not 0, is how long the actor may be idle before it is suspended until the next request.
 	IdleAfter time.Duration `json:"idle_after,omitempty"`
 	// DurableReplies holds what it sends through the gateway until the state behind that is committed.
@@ -107,8 +108,6 @@ func (a Actor) Validate() error {
 		return fmt.Errorf("disk of %d bytes is out of range: use 64MiB to 1TiB", a.Disk)
 	case len(a.Ports) > MaxPorts:
 		return fmt.Errorf("%d ports are too many: publish at most %d", len(a.Ports), MaxPorts)
-	case a.Image != "":
-		return errors.New("images are not supported yet: leave out --image to use the host's system directories")
 	}
 	for _, p := range a.Ports {
 		if p < 1 || p > 65535 {

@@ -75,7 +75,7 @@ func (c *Cut) Change() (page.Change, error) {
 		v.atCut.Store(written)
 	}
 	l := reply.Layout
-	return page.Change{Space: Space, Written: l.Written, Discarded: l.Discarded, Data: cutData{c, l}}, nil
+	return withZeros(page.Change{Space: Space, Written: l.Written, Discarded: l.Discarded, Data: cutData{c, l}}, l.Zeroed), nil
 }
 
 // cutData reads a cut's blocks straight from the server's file.

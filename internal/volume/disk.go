@@ -44,6 +44,8 @@ type layout struct {
 	Written, Discarded page.Ranges
 	// Second is the part of Written that is in second slots.
 	Second page.Ranges
+	// Zeroed is the part of Discarded that must be saved as zeros.
+	Zeroed page.Ranges
 }
 
 func newDisk(size uint64, store storage, base page.Ranges) *disk {

@@ -97,16 +97,16 @@ func (f *fetcher) fetch(r page.Range) {
 // time and rests as long again, so that a reader's misses do not queue behind it.
 func (f *fetcher) loadAll() {
 	for off := uint64(0); off < f.disk.size; off += loadBatch {
-		for batch := (page.Range{Start: off, End: off + loadBatch}); len(f.disk.missing(batch)) > 0; {
+		for batch := (page.Range{Start: off, End: off + loadBatch}); len(f.eager(batch)) > 0; {
 			for unit := batch.Start; unit < batch.End && !f.hurried.Load(); unit += fetchUnit {
-				if r := (page.Range{Start: unit, End: unit + fetchUnit}); len(f.disk.missing(r)) > 0 {
+				if r := (page.Range{Start: unit, End: unit + fetchUnit}); len(f.eager(r)) > 0 {
 					began := time.Now()
 					f.fetch(r)
 					time.Sleep(min(time.Since(began), longestRest))
 				}
 			}
 			retry("load blocks", loadTimeout, func(ctx context.Context) error {
-				return f.base.Load(ctx, f.disk.missing(batch), f.put)
+				return f.base.Load(ctx, f.eager(batch), f.put)
 			})
 		}
 	}

@@ -27,6 +27,13 @@ const spareInodes = 32
 
 func sparePath(mount string, n int) string { return fmt.Sprint(mount, "/spare", n) }
 
+func makeSpares(mount string) (err error) {
+	for n := range spareInodes {
+		err = errors.Join(err, os.WriteFile(sparePath(mount, n), nil, 0o600))
+	}
+	return err
+}
+
 // relink gives each deleted inode a name in lost+found, before the file system on dev
 // is mounted. Without a journal ext4 keeps no list of them, and they would stay
 // allocated for ever. A deleted directory cannot come back, and is freed.

@@ -49,7 +49,7 @@ func Serve(open Opener) {
 		die(errors.New("the saved volume is larger than its size"))
 	}
 	f.disk = newDisk(uint64(c.Size), cache, present)
-	f.done.Store(len(present) == 0)
+	f.done.Store(len(f.eager(page.Range{End: f.disk.size})) == 0)
 	load := sync.OnceFunc(func() { go f.loadAll() })
 	time.AfterFunc(c.LoadAfter, load)
 	go f.hurryWhenStarved(load)
@@ -160,6 +160,7 @@ func (s session) Do(r Request, reply *Reply) (err error) {
 		must(s.disk.mark())
 	case requestLayout:
 		reply.Layout, err = s.disk.layout()
+		s.fetcher.coverImage(&reply.Layout)
 	case requestCommit, requestAbandon:
 		must(s.disk.release(r == requestCommit))
 	default:

@@ -45,6 +45,8 @@ type Config struct {
 	Size int64
 	// Base is passed to the [Opener], and written nowhere. Nil makes a new file system.
 	Base []byte
+	// Grow says that the base is an [Image] alone, whose file system is to be extended to Size.
+	Grow bool
 	// Revive lists inodes that were deleted but in use at the base's cut. Files
 	// appear in [RevivedDir], and directories are freed.
 	Revive []uint64
@@ -145,11 +147,13 @@ func mountDevice(ctx context.Context, c Config, st *state, mount string) error {
 		if err := mountExt4(dev.Name(), mount); err != nil {
 			return err
 		}
-		for n := range spareInodes {
-			err = errors.Join(err, os.WriteFile(sparePath(mount, n), nil, 0o600))
-		}
 		root := filepath.Join(mount, rootDir)
-		return errors.Join(err, os.Mkdir(root, 0o755), os.Chmod(root, 0o755))
+		return errors.Join(makeSpares(mount), os.Mkdir(root, 0o755), os.Chmod(root, 0o755))
+	}
+	if c.Grow {
+		if err := grow(ctx, dev.Name(), c.Size); err != nil {
+			return err
+		}
 	}
 	linked, err := relink(ctx, dev, c.Revive)
 	if err != nil {

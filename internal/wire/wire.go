@@ -8,12 +8,21 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/tape"
 )
 
 // InputOffset names the metadata in which a worker's refusal of WriteCommand gives the
 // place of the data's first byte, if the command has taken any of it.
 const InputOffset = "Stet-Input-Offset"
+
+// Tenant names the header that tells a worker for whom it imports an image.
+const Tenant = "Stet-Tenant"
+
+// Image describes a stored image.
+func Image(e snapshot.ImageEntry) *v1.Image {
+	return &v1.Image{Id: e.ID, Source: e.Source, SizeBytes: e.Size, StoredBytes: e.Stored, LastUsed: timestamppb.New(e.Used)}
+}
 
 var streamNames = map[tape.Stream]string{tape.Stdout: "stdout", tape.Stderr: "stderr", tape.System: "stet"}
 

@@ -57,6 +57,8 @@ type Config struct {
 	Bandwidth, StageMemory int64
 	// ShuttingDown, if not nil, tells a worker that is asked to stop whether its whole host is going down.
 	ShuttingDown func() bool
+
+	images *importer // nil on a host that is not this machine
 }
 
 type worker struct {
@@ -101,7 +103,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(RunOn(ctx, config, host, store), host.close())
+	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(store), host.network); err == nil {
+		err = RunOn(ctx, config, host, store)
+	}
+	return errors.Join(err, host.close())
 }
 
 func (c Config) validate() error {
@@ -195,6 +200,10 @@ func (w *worker) handler() http.Handler {
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil))
 	path, service := stetv1connect.NewCommandServiceHandler(w, options)
 	mux.Handle(path, rpc.Only(service, pki.Controller))
+	if w.images != nil {
+		path, service = stetv1connect.NewImageServiceHandler(w.images, options)
+		mux.Handle(path, rpc.Only(service, pki.Controller))
+	}
 	path, service = stetv1connect.NewWorkerServiceHandler(w, options)
 	mux.Handle(path, rpc.Only(service, pki.Controller))
 	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))

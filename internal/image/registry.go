@@ -1,0 +1,64 @@
+package image
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/name"
+	oci "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+)
+
+// PullAsUser reads an image's configuration from its registry, with the credentials
+// that Docker would use. The image reads its layers from there, until ctx ends.
+func PullAsUser(ctx context.Context, reference string) (*Image, error) {
+	return pull(ctx, reference, remote.WithAuthFromKeychain(authn.DefaultKeychain))
+}
+
+// Pull is like [PullAsUser], but has only the credentials given, which may be empty, and only transport.
+func Pull(ctx context.Context, reference, username, password string, transport http.RoundTripper) (*Image, error) {
+	auth := authn.Anonymous
+	if username != "" || password != "" {
+		auth = &authn.Basic{Username: username, Password: password}
+	}
+	return pull(ctx, reference, remote.WithAuth(auth), remote.WithTransport(transport))
+}
+
+func pull(ctx context.Context, reference string, options ...remote.Option) (*Image, error) {
+	var parsing []name.Option
+	reference, plain := strings.CutPrefix(reference, "http://")
+	if plain {
+		parsing = append(parsing, name.Insecure)
+	}
+	ref, err := name.ParseReference(reference, parsing...)
+	if err != nil {
+		return nil, fmt.Errorf("invalid image reference %.200q: write [REGISTRY/]NAME[:TAG|@DIGEST]", reference)
+	}
+	found, err := remote.Image(ref, append(options, remote.WithContext(ctx), remote.WithPlatform(platform))...)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := found.Manifest()
+	if err != nil {
+		return nil, err
+	}
+	// The library checks each blob against its digest.
+	fetch := func(d oci.Descriptor) blob {
+		return blob{d.Size, func() (io.ReadCloser, error) {
+			layer, err := found.LayerByDigest(d.Digest)
+			if err != nil {
+				return nil, err
+			}
+			return layer.Compressed()
+		}}
+	}
+	var layers []blob
+	for _, d := range manifest.Layers {
+		layers = append(layers, fetch(d))
+	}
+	return newImage(fetch(manifest.Config), layers)
+}

@@ -1,0 +1,68 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// PrepareImage clears the unpacked image at path of what a sandbox needs for itself, and adds its working directory.
+func PrepareImage(path, workDir string) error {
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, dir := range []string{"/run", "/etc"} {
+		if err := ensureDir(root, dir); err != nil {
+			return fmt.Errorf("the image's %w", err)
+		}
+	}
+	for _, name := range []string{privateDir, privateDir + "-revived", "/proc", "/sys", "/dev", "/run/stet", "/etc/hostname", "/etc/hosts", "/etc/resolv.conf"} {
+		if err := root.RemoveAll("." + name); err != nil {
+			return err
+		}
+	}
+	top, err := root.Open(".")
+	if err != nil {
+		return err
+	}
+	defer top.Close()
+	dir, err := makeDirs(top, filepath.Join(".", workDir), unix.RESOLVE_IN_ROOT)
+	if err != nil {
+		return fmt.Errorf("make the working directory: %w", err)
+	}
+	return dir.Close()
+}
+
+// furnishImage writes the files that describe the actor, except those that it has changed.
+func (a *assembly) furnishImage(root *os.Root) error {
+	if err := root.Chmod("."+privateDir+"/shm", 0o777|fs.ModeSticky); err != nil {
+		return err
+	}
+	for path, content := range a.ownFiles() {
+		path, noted := "."+path, "."+privateDir+"/"+filepath.Base(path)
+		last, err := root.ReadFile(noted)
+		if err == nil && (bytes.Equal(last, content) || !holds(root, path, last)) {
+			continue
+		}
+		// The actor may have filled its volume or removed /etc, and must restore all the same.
+		if root.WriteFile(noted+".new", content, 0o644) == nil && root.Rename(noted+".new", path) == nil {
+			_ = root.WriteFile(noted, content, 0o600)
+		}
+	}
+	return nil
+}
+
+// holds reports whether path is a regular file with that content.
+func holds(root *os.Root, path string, content []byte) bool {
+	if info, err := root.Lstat(path); err != nil || !info.Mode().IsRegular() || info.Size() != int64(len(content)) {
+		return false
+	}
+	now, err := root.ReadFile(path)
+	return err == nil && bytes.Equal(now, content)
+}

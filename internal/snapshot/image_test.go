@@ -1,0 +1,55 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/blob/blobtest"
+	"github.com/stet-run/stet/internal/page"
+)
+
+func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
+	store, ctx := blobtest.NewMemory(), t.Context()
+	repo := NewRepo(store)
+	put := func(tenant string) ImageEntry {
+		blocks := page.Change{Space: "s", Written: page.Ranges{{End: page.Size}}, Data: bytes.NewReader(bytes.Repeat([]byte{1}, page.Size))}
+		e, err := repo.PutImage(ctx, tenant, Image{ID: "id"}, blocks)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return e
+	}
+	whole := func(e ImageEntry) bool { return repo.WithShelf(t.TempDir()).StockBuild(ctx, e.Image) == nil }
+	collect := func(ahead time.Duration, users func() map[string]string) {
+		if err := repo.CollectImages(ctx, time.Now().Add(ahead), func(context.Context) (map[string]string, error) { return users(), nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	used, raced, unused := put(""), put("raced"), put("unused")
+	if again := put(""); again.Build != used.Build || raced.Build == used.Build {
+		t.Errorf("the builds are %s, %s and %s", used.Build, again.Build, raced.Build)
+	}
+	if collect(-time.Minute, func() map[string]string { return nil }); !whole(unused) {
+		t.Error("a new image was collected")
+	}
+	collect(100*importLimit, func() map[string]string {
+		// An actor is made just after the collector has looked.
+		if _, err := repo.UseImage(ctx, "raced", "id"); err != nil {
+			t.Fatal(err)
+		}
+		return map[string]string{used.Build: "a"}
+	})
+	if _, err := repo.UseImage(ctx, "unused", "id"); !errors.Is(err, ErrNotFound) || !whole(used) || !whole(raced) {
+		t.Errorf("the unused one gives %v; the others are whole: %v, %v", err, whole(used), whole(raced))
+	}
+	collect(time.Minute, func() map[string]string { return nil })
+	for o := range store.List(ctx, buildsPrefix) {
+		t.Errorf("%s is left", o.Key)
+	}
+	if !whole(put("")) {
+		t.Error("the image cannot be stored again")
+	}
+}
