@@ -72,7 +72,7 @@ func (t *term) runOnce(ctx context.Context, try *attempt, req *v1.RunRequest, se
 	if try.earlier != nil {
 		return t.awaitStart(ctx, try.earlier.Actor)
 	}
-	s := req.GetSpec()
+	s := cmp.Or(req.GetSpec(), &v1.Spec{})
 	actor := spec.Actor{
 		Name: s.GetName(), Args: s.GetArgs(), Env: s.GetEnv(), Interval: max(s.GetInterval().AsDuration(), spec.Never),
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
@@ -80,9 +80,6 @@ func (t *term) runOnce(ctx context.Context, try *attempt, req *v1.RunRequest, se
 	}.WithDefaults()
 	for _, port := range slices.Compact(slices.Sorted(slices.Values(s.GetPorts()))) {
 		actor.Ports = append(actor.Ports, int(port))
-	}
-	if s == nil {
-		return nil, rpc.Errorf(connect.CodeInvalidArgument, "the request has no spec: send one")
 	}
 	if err := t.chooseImage(ctx, &actor, s.Entrypoint); err != nil {
 		return nil, err
