@@ -24,7 +24,7 @@ func (t *Tree) Restore(ctx context.Context, state []byte, src page.Source) error
 		return err
 	}
 	if missing := s.CPU.Missing(LocalCPU()); len(missing) > 0 {
-		return fmt.Errorf("this processor lacks %s", strings.Join(missing, ", "))
+		return fmt.Errorf("this host lacks %s", strings.Join(missing, ", "))
 	}
 	if len(s.Sessions) > stub.Slots {
 		return fmt.Errorf("the saved state has %d sessions", len(s.Sessions))
@@ -33,7 +33,7 @@ func (t *Tree) Restore(ctx context.Context, state []byte, src page.Source) error
 	defer t.cutting.Unlock()
 	ctx, cancel := t.bound(ctx)
 	defer cancel()
-	p, err := t.stop(ctx, 0, alone)
+	p, err := t.stop(ctx, 0, tracee.Options{Limit: alone.Limit, Direct: true})
 	if err != nil {
 		return err
 	}

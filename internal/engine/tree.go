@@ -65,6 +65,9 @@ type Tree struct {
 // Attach takes charge of a new sandbox, or of one that has outlived its worker. The
 // first cut then holds everything, unless a restore comes before it.
 func Attach(c Config) (*Tree, error) {
+	if err := tracee.Prepare(); err != nil {
+		return nil, err
+	}
 	init, err := tracee.ReadStatus(c.Sandbox.Pid())
 	if err != nil {
 		return nil, sandbox.ErrGone

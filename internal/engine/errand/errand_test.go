@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
@@ -96,7 +97,7 @@ var relay = NewJob("relay", func(suffix string, fds []int) (int, error) {
 func TestKeeperFinishesWithoutItsCaller(t *testing.T) {
 	in, proceed, errIn := os.Pipe()
 	result, out, errOut := os.Pipe()
-	conn, err := startKeeper()
+	conn, err := keeper.Conn(time.Minute)
 	if err := errors.Join(err, errIn, errOut); err != nil {
 		t.Fatal(err)
 	}

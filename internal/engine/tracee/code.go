@@ -32,6 +32,7 @@ const (
 type program struct {
 	base uint64
 	text []byte
+	end  uint64 // Where the epilogue's system call returns to.
 }
 
 func (p *program) here() uint64 { return p.base + uint64(len(p.text)) }
@@ -91,6 +92,7 @@ func (p *program) epilogue(regs unix.PtraceRegs, mask uint64) {
 	maskAddr := p.here()
 	p.text = le.AppendUint64(p.text, mask)
 	p.syscall(unix.SYS_RT_SIGPROCMASK, sigSetMask, maskAddr, 0, 8)
+	p.end = p.here()
 	regs = rewound(regs)
 	for _, r := range []struct {
 		register

@@ -1,6 +1,8 @@
 // Package tracee stops process trees with ptrace and runs system calls in them.
 //
-// The tracer may die at any instant without harm to a program. A thread is only
+// The caller may die at any instant without a program noticing, because another process does
+// the tracing for it: see deputy.go. Programs outlive the death of that one too.
+// A thread is only
 // ever pointed at code that ends by putting its signal mask and registers back,
 // and nothing is written to the program's own memory. That code lies in the unused
 // tail of the vDSO, or in a scratch mapping that lasts until the release.

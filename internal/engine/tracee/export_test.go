@@ -13,5 +13,8 @@ func StopListed(ctx context.Context, root int, tids []int, o Options) (*Group, e
 // SetAfterRequest has f called after each ptrace request. Nothing may be traced yet.
 func SetAfterRequest(f func()) { afterRequest = f }
 
+// Deputy returns the id of a thread of the process that holds the group.
+func (g *Group) Deputy() int { return g.tracers[0].holder }
+
 // SetShieldTime sets how long shielded threads sleep after their tracer's death.
 func SetShieldTime(d time.Duration) { shieldTime = d }

@@ -85,8 +85,8 @@ func (f *flight) run(results [][]Result) (err error) {
 	// Only a thread that has been killed fails to start, and it needs no putting back.
 	var started []*Thread
 	for i, t := range f.threads {
-		if err = t.do(func() error { return t.jumpTo(batches[i].entry) }); err == nil {
-			err = ptrace(unix.PTRACE_CONT, t.Tid, 0, 0)
+		if err = t.do(func() error { return t.jumpTo(batches[i].entry, batches[i].code.end) }); err == nil {
+			err = t.ptrace(unix.PTRACE_CONT, 0)
 		}
 		if err != nil {
 			break

@@ -43,7 +43,7 @@ func (t *Thread) clone(flags uint64, call Call, keep bool) (child *Thread, err e
 	parent := t.Process
 	err = t.do(func() error {
 		if !parent.made {
-			if err := ptrace(unix.PTRACE_SETOPTIONS, t.Tid, 0, cloneOptions); err != nil {
+			if err := t.ptrace(unix.PTRACE_SETOPTIONS, cloneOptions); err != nil {
 				return err
 			}
 		}
@@ -78,7 +78,7 @@ func (t *Thread) receive(cloned Result, flags uint64, keep bool) (*Thread, error
 	if _, err := child.await(); err != nil {
 		return child, err
 	}
-	return child, ptrace(unix.PTRACE_SETOPTIONS, child.Tid, 0, madeOptions)
+	return child, child.ptrace(unix.PTRACE_SETOPTIONS, madeOptions)
 }
 
 // adopt makes a process of a new thread that p has cloned.
@@ -150,7 +150,7 @@ func (t *Thread) take(sig unix.Signal) error {
 		return err
 	}
 	// The interrupt holds a thread that turns out to ignore the signal.
-	if err := ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0); err != nil {
+	if err := t.ptrace(unix.PTRACE_INTERRUPT, 0); err != nil {
 		return err
 	}
 	_, err := t.advance(unix.PTRACE_CONT, sig, event.isTrap)
@@ -191,7 +191,7 @@ func (p *Process) ExitLeader(code int) error {
 		if _, err := p.WriteAt(exit.text, int64(exit.base)); err != nil {
 			return err
 		}
-		if err := errors.Join(t.setRegs(&regs), t.setMask(allSignals), ptrace(unix.PTRACE_DETACH, t.Tid, 0, 0)); err != nil {
+		if err := errors.Join(t.setRegs(&regs), t.setMask(allSignals), t.ptrace(unix.PTRACE_DETACH, 0)); err != nil {
 			return err
 		}
 		t.state = ended

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,16 +34,6 @@ type Group struct {
 	mu      sync.Mutex
 	adopted []*Process
 	alarms  []Alarm
-}
-
-// peek returns a thread's current stop, or reaps it if it has died.
-func (g *Group) peek(tid int) (event, error) {
-	e, err := waitEvent(tid, unix.WNOWAIT)
-	// The root may be the caller's own child, whose end is not ours to take.
-	if err == nil && e.isExit() && tid != g.root {
-		_, err = waitEvent(tid, 0)
-	}
-	return e, err
 }
 
 // onTracers runs f on every tracer at once, and returns their first error. While it
@@ -102,8 +93,18 @@ func (g *Group) Check() error {
 		if t.jobMoved {
 			return fmt.Errorf("pid %d was being stopped or continued: %w", t.NSTid, ErrBusy)
 		}
-		return t.do(func() error { return ptraceBuffer(unix.PTRACE_GETSIGMASK, t.Tid, 8, make([]byte, 8)) })
+		return t.do(func() error { return t.ptraceBuffer(unix.PTRACE_GETSIGMASK, 8, make([]byte, 8)) })
 	})
+}
+
+// tieToTracer has the root die if the deputy does, in a tree with seccomp filters of its own. Injected
+// calls could trip those then, and kill one process of many. An actor that dies whole is restored.
+func (g *Group) tieToTracer() error {
+	root := g.Procs[0].Threads[0]
+	if !slices.ContainsFunc(g.Procs, func(p *Process) bool { return slices.ContainsFunc(p.Threads, (*Thread).filtered) }) {
+		return nil
+	}
+	return root.do(func() error { return root.ptrace(unix.PTRACE_SETOPTIONS, baseOptions|unix.PTRACE_O_EXITKILL) })
 }
 
 // Tidy removes the scratch memory, so that a later release need not run anything in the
@@ -123,7 +124,13 @@ func (g *Group) Tidy() error {
 // Release lets every thread go on, and returns the alarms that their waits need. The
 // processes from [Process.Fork] stay until they are killed.
 func (g *Group) Release() ([]Alarm, error) {
-	err := errors.Join(g.Tidy(), g.detachAll())
+	err := g.Tidy()
+	for _, p := range g.Procs {
+		if slices.ContainsFunc(p.Threads, func(t *Thread) bool { return t.lost && t.filtered() }) {
+			g.Procs[0].Threads[0].lost = true // So it dies with its tracer: see tieToTracer.
+		}
+	}
+	err = errors.Join(err, g.detachAll())
 	var ending sync.Map
 	err = errors.Join(err, g.onTracers(func(tr *tracer) (err error) {
 		var clings, keeps bool
@@ -176,7 +183,7 @@ func (t *Thread) detach() error {
 		}
 		t.noteAlarm()
 	}
-	if err := ptrace(unix.PTRACE_DETACH, t.Tid, 0, 0); err != nil {
+	if err := t.ptrace(unix.PTRACE_DETACH, 0); err != nil {
 		return err
 	}
 	t.state = ended

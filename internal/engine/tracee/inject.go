@@ -2,6 +2,7 @@ package tracee
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,8 @@ const (
 	doorbell = unix.SIGURG
 	// doorbellMark, in si_errno, tells the doorbell from a signal of the program's.
 	doorbellMark = 0x73746574
+	onlyDoorbell = allSignals &^ (1 << (doorbell - 1))
+	unblockable  = 1<<(unix.SIGKILL-1) | 1<<(unix.SIGSTOP-1)
 
 	// frameSize bounds the code and data that a batch adds to its calls.
 	frameSize = 4*callCodeSize + epilogueCodeSize + 2*siginfoSize
@@ -116,7 +119,7 @@ func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, e
 	b := t.layOut(base, t.tracer.buffer[:0], calls, done)
 	t.tracer.buffer = b.code.text
 	if err := t.divert(&b.code, b.entry, func() error {
-		if err := ptrace(unix.PTRACE_CONT, t.Tid, 0, 0); err != nil {
+		if err := t.ptrace(unix.PTRACE_CONT, 0); err != nil {
 			return err
 		}
 		return t.awaitDoorbell()
@@ -162,7 +165,7 @@ func (t *Thread) layOut(base uint64, buf []byte, calls []Call, done []Result) ba
 	le.PutUint32(bell, uint32(doorbell))
 	le.PutUint32(bell[4:], doorbellMark)
 	bellAddr := base + uint64(a.put(bell))
-	maskAddr := base + uint64(a.put(Words(allSignals&^(1<<(doorbell-1)))))
+	maskAddr := base + uint64(a.put(Words(onlyDoorbell)))
 
 	p := program{base: base, text: a.data}
 	entry := p.here()
@@ -201,12 +204,12 @@ func (t *Thread) awaitDoorbell() error {
 		return err
 	}
 	var info Siginfo
-	if err := ptraceBuffer(unix.PTRACE_GETSIGINFO, t.Tid, 0, info[:]); err != nil {
+	if err := t.ptraceBuffer(unix.PTRACE_GETSIGINFO, 0, info[:]); err != nil {
 		return err
 	}
-	if le.Uint32(info[4:]) == doorbellMark {
+	if info.isDoorbell() {
 		// Collecting the stop makes the kernel drop the signal even if the tracer dies now.
-		_, err := waitEvent(t.Tid, 0)
+		_, err := waitEvent(t.tracer.port, t.Tid, 0)
 		return err
 	}
 	// The program's own signal was pending and absorbed the doorbell. The kernel
@@ -214,7 +217,7 @@ func (t *Thread) awaitDoorbell() error {
 	if err := t.setMask(allSignals); err != nil {
 		return err
 	}
-	if err := ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0); err != nil {
+	if err := t.ptrace(unix.PTRACE_INTERRUPT, 0); err != nil {
 		return err
 	}
 	_, err := t.advance(unix.PTRACE_CONT, doorbell, event.isTrap)
@@ -298,7 +301,7 @@ func (t *Thread) pointAt(p *program, entry uint64) error {
 	if err := t.Process.install(p); err != nil {
 		return err
 	}
-	return t.jumpTo(entry)
+	return t.jumpTo(entry, p.end)
 }
 
 func (p *Process) install(code *program) error {
@@ -309,10 +312,11 @@ func (p *Process) install(code *program) error {
 	return err
 }
 
-func (t *Thread) jumpTo(entry uint64) error {
+// jumpTo sends the thread to code whose last system call returns to end.
+func (t *Thread) jumpTo(entry, end uint64) error {
 	regs := t.Regs
 	regs.Rip, regs.Orig_rax = entry, noSyscall
-	if err := t.setRegs(&regs); err != nil {
+	if err := t.ptraceBuffer(opDivert, uintptr(end), slices.Concat(regsBytes(&regs), regsBytes(&t.Regs), Words(t.Mask))); err != nil {
 		return err
 	}
 	return t.setMask(allSignals)
@@ -328,7 +332,7 @@ func (t *Thread) putBack() error {
 
 // advance resumes the thread with sig, and follows it.
 func (t *Thread) advance(request int, sig unix.Signal, wanted func(event) bool) (event, error) {
-	if err := ptrace(request, t.Tid, 0, uintptr(sig)); err != nil {
+	if err := t.ptrace(request, uintptr(sig)); err != nil {
 		return event{}, err
 	}
 	return t.follow(request, wanted)
@@ -345,11 +349,9 @@ func (t *Thread) follow(request int, wanted func(event) bool) (event, error) {
 		sig := e.signal()
 		switch {
 		case e.isClone():
-			child, err := unix.PtraceGetEventMsg(t.Tid)
-			if err != nil {
-				return e, gone(err)
+			if t.cloned, err = t.eventMessage(); err != nil {
+				return e, err
 			}
-			t.cloned = int(child)
 		case sig != 0 && sig != unix.SIGSTOP:
 			// Only a fault gets past the mask. It is ours, so the program must not see it.
 			if err := t.putBack(); err != nil {
@@ -357,7 +359,7 @@ func (t *Thread) follow(request int, wanted func(event) bool) (event, error) {
 			}
 			return e, fmt.Errorf("injected code raised %s", unix.SignalName(sig))
 		}
-		if err := ptrace(request, t.Tid, 0, uintptr(sig)); err != nil {
+		if err := t.ptrace(request, uintptr(sig)); err != nil {
 			return e, err
 		}
 	}

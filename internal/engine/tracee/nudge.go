@@ -15,11 +15,12 @@ const maxNudges, nudgeTime = 128, 40 * time.Microsecond
 // nudge lets a thread that was caught inside the vDSO run on, and reports whether it did.
 // Such a call cannot be finished on another kernel, whose data has another layout.
 func (t *Thread) nudge() bool {
-	if t.jobStop != 0 || int64(t.Regs.Orig_rax) >= 0 || t.nudges >= maxNudges || !t.inVDSO() {
+	t.InVDSO = int64(t.Regs.Orig_rax) < 0 && t.inVDSO()
+	if !t.InVDSO || t.jobStop != 0 || t.nudges >= maxNudges {
 		return false
 	}
 	t.nudges, t.nudged = t.nudges+1, time.Now()
-	_ = ptrace(unix.PTRACE_CONT, t.Tid, 0, 0) // The poll notices one that is gone.
+	_ = t.ptrace(unix.PTRACE_CONT, 0) // The poll notices one that is gone.
 	return true
 }
 
@@ -31,7 +32,8 @@ func (t *Thread) inVDSO() bool {
 	if err != nil {
 		return false
 	}
-	if _, err := unix.PtracePeekText(t.Tid, uintptr(at), code[:]); err != nil {
+	remote := []unix.RemoteIovec{{Base: uintptr(at), Len: len(code)}}
+	if _, err := unix.ProcessVMReadv(t.Tid, []unix.Iovec{{Base: &code[0], Len: uint64(len(code))}}, remote, 0); err != nil {
 		return false
 	}
 	for off := int(at % page.Size); off < len(image); off += page.Size {

@@ -7,70 +7,72 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func ptrace(request, tid int, addr, data uintptr) error {
-	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(tid), addr, data, 0, 0)
-	return ptraceError(errno)
-}
+// direct is the port of a thread that is itself the tracees' tracer.
+type direct struct{}
 
-// afterRequest lets a test end the tracer at each step in turn.
-var afterRequest = func() {}
-
-func ptraceError(errno unix.Errno) error {
-	afterRequest()
-	if errno == 0 {
-		return nil
+func (direct) exchange(r request, buf []byte) (result int, err error) {
+	var n uintptr
+	var errno unix.Errno
+	op, tid := uintptr(r.op), uintptr(r.tid)
+	if r.op == opDivert {
+		op = unix.PTRACE_SETREGS
 	}
-	return gone(errno)
-}
-
-// ptraceCount makes a request whose data is a buffer, and returns its result.
-func ptraceCount(request, tid int, addr uintptr, buf []byte) (int, error) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(tid), addr, uintptr(unsafe.Pointer(unsafe.SliceData(buf))), 0, 0)
-	return int(n), ptraceError(errno)
-}
-
-func ptraceBuffer(request, tid int, addr uintptr, buf []byte) error {
-	_, err := ptraceCount(request, tid, addr, buf)
-	return err
-}
-
-func ptraceRegs(request, tid int, regs *unix.PtraceRegs) error {
-	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(tid), 0, uintptr(unsafe.Pointer(regs)), 0, 0)
-	return ptraceError(errno)
-}
-
-// ptraceRegset gets or sets a register set, and returns its size.
-func ptraceRegset(request, tid int, set uintptr, buf []byte) (int, error) {
-	iov := unix.Iovec{Base: &buf[0], Len: uint64(len(buf))}
-	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(tid), set, uintptr(unsafe.Pointer(&iov)), 0, 0)
-	return int(iov.Len), ptraceError(errno)
-}
-
-// peekSiginfo fills infos from a queue of pending signals, starting at index from.
-func peekSiginfo(tid, from int, flags uint32, infos []Siginfo) (int, error) {
-	args := struct {
-		off       uint64
-		flags, nr uint32
-	}{uint64(from), flags, uint32(len(infos))}
-	n, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_PEEKSIGINFO, uintptr(tid), uintptr(unsafe.Pointer(&args)), uintptr(unsafe.Pointer(&infos[0])), 0, 0)
-	return int(n), ptraceError(errno)
-}
-
-// waitEvent returns the thread's latest stop or its end, if any, without blocking.
-func waitEvent(tid, flags int) (event, error) {
-	var info Siginfo
-	flags |= unix.WEXITED | unix.WNOHANG | unix.WALL
-	_, _, errno := unix.RawSyscall6(unix.SYS_WAITID, unix.P_PID, uintptr(tid), uintptr(unsafe.Pointer(&info)), uintptr(flags), 0, 0)
+	switch {
+	case r.op == opWait:
+		_, _, errno = unix.RawSyscall6(unix.SYS_WAITID, unix.P_PID, tid, uintptr(unsafe.Pointer(&buf[0])), r.data, 0, 0)
+	case r.op == unix.PTRACE_GETREGSET || r.op == unix.PTRACE_SETREGSET:
+		iov := unix.Iovec{Base: &buf[0], Len: uint64(len(buf))}
+		_, _, errno = unix.RawSyscall6(unix.SYS_PTRACE, op, tid, r.addr, uintptr(unsafe.Pointer(&iov)), 0, 0)
+		n = uintptr(iov.Len)
+	case r.op == unix.PTRACE_PEEKSIGINFO: // The arguments are at the start of the buffer, and read first.
+		n, _, errno = unix.RawSyscall6(unix.SYS_PTRACE, op, tid, uintptr(unsafe.Pointer(&buf[0])), uintptr(unsafe.Pointer(&buf[0])), 0, 0)
+	case len(buf) > 0:
+		n, _, errno = unix.RawSyscall6(unix.SYS_PTRACE, op, tid, r.addr, uintptr(unsafe.Pointer(&buf[0])), 0, 0)
+	default: // Seizing may sleep.
+		n, _, errno = unix.Syscall6(unix.SYS_PTRACE, op, tid, r.addr, r.data, 0, 0)
+	}
 	if errno != 0 {
-		return event{}, errno
+		return 0, errno
 	}
-	return event{code: int32(le.Uint32(info[8:])), status: int32(le.Uint32(info[24:]))}, nil
+	return int(n), nil
 }
+
+const regsSize = int(unsafe.Sizeof(unix.PtraceRegs{}))
+
+func regsBytes(regs *unix.PtraceRegs) []byte { return (*[regsSize]byte)(unsafe.Pointer(regs))[:] }
 
 func robustList(tid int) (head uint64, err error) {
 	var size uint64
-	_, _, errno := unix.RawSyscall(unix.SYS_GET_ROBUST_LIST, uintptr(tid), uintptr(unsafe.Pointer(&head)), uintptr(unsafe.Pointer(&size)))
-	return head, ptraceError(errno)
+	if _, _, errno := unix.RawSyscall(unix.SYS_GET_ROBUST_LIST, uintptr(tid), uintptr(unsafe.Pointer(&head)), uintptr(unsafe.Pointer(&size))); errno != 0 {
+		return 0, gone(errno)
+	}
+	return head, nil
+}
+
+// send sends a message. There is room for it, because each end sends only one at a time.
+func send(conn int, message []byte) error {
+	const flags = unix.MSG_NOSIGNAL | unix.MSG_DONTWAIT
+	if _, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(conn), uintptr(unsafe.Pointer(&message[0])), uintptr(len(message)), flags, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// receiveAtOnce returns a message that comes within the socket's timeout, or else nil. It waits
+// without telling Go's scheduler, which would give the processor to another thread meanwhile.
+func receiveAtOnce(conn int, room []byte) []byte {
+	n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(conn), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)))
+	if errno != 0 || n < headerSize {
+		return nil
+	}
+	return room[:n]
+}
+
+// currentCPU returns the processor that runs the caller.
+func currentCPU() int {
+	var cpu uint32
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0) // It cannot fail.
+	return int(cpu)
 }
 
 // muteStops keeps the kernel from sending this process a SIGCHLD for each stop of a

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,20 +35,36 @@ func (s *stopper) spread(list []int, f func(*tracer, int) error) error {
 		tr := s.tracers[s.next%len(s.tracers)]
 		shares[tr], s.next = append(shares[tr], id), s.next+1
 	}
+	var done atomic.Int64
+	seen := int64(-1)
 	return onEach(slices.Collect(maps.Keys(shares)), func(tr *tracer) error {
 		for _, id := range shares[tr] {
 			if err := f(tr, id); err != nil {
 				return err
 			}
+			done.Add(1)
 		}
 		return nil
 	}, func() {
+		if now := done.Load(); now != seen {
+			seen = now
+			return
+		}
+		var spare port = direct{}
+		if !s.options.Direct {
+			relays, err := dial(1, Options{})
+			if err != nil {
+				return
+			}
+			defer relays[0].end()
+			spare = relays[0]
+		}
 		// Seizing waits for an exec, which waits for its killed siblings to be reaped.
 		s.threadsMu.Lock()
 		tids := ids(slices.Concat(s.inState(running), s.inState(stopped)))
 		s.threadsMu.Unlock()
 		for _, tid := range tids {
-			_, _ = s.peek(tid) // The thread's next poll finds it gone.
+			_, _ = peek(spare, tid) // The thread's next poll finds it gone.
 		}
 	})
 }
@@ -78,14 +95,14 @@ func (s *stopper) seizeOne(tr *tracer, tid int, descend bool) (bool, error) {
 			}
 		}
 	}
-	if err := ptrace(unix.PTRACE_SEIZE, tid, 0, baseOptions); err != nil {
+	if err := t.ptrace(unix.PTRACE_SEIZE, baseOptions); err != nil {
 		return true, s.explainRefusal(tid, err)
 	}
 	if now := pidNamespace(tid); now != s.namespace && now != "" {
 		tr.threads = append(tr.threads, &Thread{Tid: tid, tracer: tr, state: undead}) // The tracer's end frees it.
 		return true, fmt.Errorf("a thread's id was reused: %w", ErrBusy)
 	}
-	_ = ptrace(unix.PTRACE_INTERRUPT, tid, 0, 0) // The poll notices one that is gone.
+	_ = t.ptrace(unix.PTRACE_INTERRUPT, 0) // The poll notices one that is gone.
 	s.threadsMu.Lock()
 	t.state = running
 	s.threadsMu.Unlock()
@@ -138,7 +155,7 @@ func (tr *tracer) gather() error {
 	for _, t := range tr.threads {
 		if t.state == running {
 			if t.waited { // An exec or a signal's delivery may have used up the interrupt.
-				_ = ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0) // The poll notices one that is gone.
+				_ = t.ptrace(unix.PTRACE_INTERRUPT, 0) // The poll notices one that is gone.
 			}
 			t.waited = true
 			waiting = append(waiting, t)
@@ -163,7 +180,7 @@ func (t *Thread) catch() error {
 	e, err := t.poll()
 	if err != nil || !e.isStop() {
 		if err == nil && !t.nudged.IsZero() && time.Since(t.nudged) > nudgeTime {
-			t.nudged, err = time.Time{}, ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0)
+			t.nudged, err = time.Time{}, t.ptrace(unix.PTRACE_INTERRUPT, 0)
 		}
 		return unlessGone(err)
 	}
@@ -175,7 +192,7 @@ func (t *Thread) catch() error {
 	}
 	if sig := e.signal(); sig != 0 {
 		// Let it take the signal. It stops again before the handler's first instruction.
-		return unlessGone(errors.Join(ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0), ptrace(unix.PTRACE_CONT, t.Tid, 0, uintptr(sig))))
+		return unlessGone(errors.Join(t.ptrace(unix.PTRACE_INTERRUPT, 0), t.ptrace(unix.PTRACE_CONT, uintptr(sig))))
 	}
 	if t.nudge() {
 		return nil
@@ -191,7 +208,7 @@ func (s *stopper) unblock(late []*Thread) error {
 		status, err := ReadStatus(t.Tid)
 		switch {
 		case err != nil:
-		case status.State == 't' && status.TracerPid != t.tracer.tid:
+		case status.State == 't' && status.TracerPid != t.tracer.holder:
 			return replaced(status)
 		case status.State == 'Z' && status.Threads > 1 && status.Tgid == t.Tid:
 			t.state = undead

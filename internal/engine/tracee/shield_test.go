@@ -60,6 +60,7 @@ func runShielder(t *testing.T, v *victim, last int) (survived bool) {
 	if err != nil && cmd.ProcessState.Exited() {
 		t.Fatalf("the tracer failed: %v %s", err, out)
 	}
+	v.awaitUntraced()
 	return err == nil
 }
 

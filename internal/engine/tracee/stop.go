@@ -26,6 +26,8 @@ type Options struct {
 	// they can finish what the others have asked of them.
 	Late  []int
 	Grace time.Duration
+	// Direct does without the deputy. That is quicker, and right if no program has run yet.
+	Direct bool
 }
 
 const (
@@ -70,7 +72,9 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 	if s.namespace == "" {
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
-	s.startTracers(min(1+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0)))
+	if err := s.startTracers(min(1+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0))); err != nil {
+		return nil, err
+	}
 	naps, err := s.observe(tids)
 	if err == nil {
 		err = s.stopEarly(tids)
@@ -81,6 +85,9 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 	if err == nil {
 		s.assemble()
 		err = s.Each(func(t *Thread) error { return t.settle(naps[t.Tid]) })
+	}
+	if err == nil && depths != nil {
+		err = s.tieToTracer()
 	}
 	if err != nil {
 		s.giveUp()
@@ -222,7 +229,7 @@ func (tr *tracer) survey() (err error) {
 		if t.Status, err = ReadStatus(t.Tid); err != nil {
 			return err
 		}
-		if t.Status.State == 't' && t.Status.TracerPid != tr.tid {
+		if t.Status.State == 't' && t.Status.TracerPid != tr.holder {
 			return replaced(t.Status)
 		}
 		if t.Status.State != 't' || (t.Status.Pending|t.Status.SharedPending)&(1<<(unix.SIGKILL-1)) != 0 {
@@ -331,7 +338,7 @@ func (t *Thread) settle(n nap) error {
 		return err
 	}
 	var mask [8]byte
-	if err := errors.Join(t.checkInjectable(), ptraceBuffer(unix.PTRACE_GETSIGMASK, t.Tid, 8, mask[:])); err != nil {
+	if err := errors.Join(t.checkInjectable(), t.ptraceBuffer(unix.PTRACE_GETSIGMASK, 8, mask[:])); err != nil {
 		return err
 	}
 	t.Mask = le.Uint64(mask[:])
@@ -380,7 +387,7 @@ func (s *stopper) giveUp() {
 			expected := false
 			for _, t := range tr.threads {
 				if t.state == running {
-					_ = ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0)
+					_ = t.ptrace(unix.PTRACE_INTERRUPT, 0)
 					_ = t.catch()
 				}
 				if t.state == stopped {

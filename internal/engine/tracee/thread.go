@@ -24,6 +24,8 @@ type Thread struct {
 	JobStop unix.Signal
 	// Children are the host's ids of the thread's children then.
 	Children []int
+	// InVDSO says that it stopped in the middle of one of the vDSO's functions.
+	InVDSO bool
 
 	// The rest belongs to the tracer.
 	tracer   *tracer
@@ -59,6 +61,8 @@ type Siginfo [siginfoSize]byte
 // Signal returns the signal's number.
 func (s *Siginfo) Signal() unix.Signal { return unix.Signal(le.Uint32(s[:])) }
 
+func (s *Siginfo) isDoorbell() bool { return le.Uint32(s[4:]) == doorbellMark }
+
 // An event is what waitid reports. The zero value is no event.
 type event struct{ code, status int32 }
 
@@ -90,8 +94,11 @@ func (e event) signal() unix.Signal {
 // poll returns the thread's current stop, or reaps it. It leaves a stop uncollected,
 // so that a signal which the thread is about to take survives the tracer's death.
 func (t *Thread) poll() (event, error) {
-	e, err := t.tracer.group.peek(t.Tid)
+	e, err := peek(t.tracer.port, t.Tid)
 	switch {
+	case errors.Is(err, errNoDeputy):
+		t.state = ended
+		t.tracer.group.astray.Store(true)
 	case errors.Is(err, unix.ECHILD):
 		t.state = ended
 		return e, errGone
@@ -117,15 +124,22 @@ func (t *Thread) do(f func() error) error {
 }
 
 func (t *Thread) getRegs(regs *unix.PtraceRegs) error {
-	return ptraceRegs(unix.PTRACE_GETREGS, t.Tid, regs)
+	return t.ptraceBuffer(unix.PTRACE_GETREGS, 0, regsBytes(regs))
 }
 
 func (t *Thread) setRegs(regs *unix.PtraceRegs) error {
-	return ptraceRegs(unix.PTRACE_SETREGS, t.Tid, regs)
+	return t.ptraceBuffer(unix.PTRACE_SETREGS, 0, regsBytes(regs))
+}
+
+// eventMessage returns the host's id of the clone that the thread has stopped to report.
+func (t *Thread) eventMessage() (int, error) {
+	var tid [8]byte
+	err := t.ptraceBuffer(unix.PTRACE_GETEVENTMSG, 0, tid[:])
+	return int(le.Uint64(tid[:])), err
 }
 
 func (t *Thread) setMask(mask uint64) error {
-	return ptraceBuffer(unix.PTRACE_SETSIGMASK, t.Tid, 8, Words(mask))
+	return t.ptraceBuffer(unix.PTRACE_SETSIGMASK, 8, Words(mask))
 }
 
 // Path returns the path of an entry in the thread's directory under /proc.
@@ -136,11 +150,11 @@ func (t *Thread) Path(name string) string {
 // XState calls use with the extended registers in XSAVE's standard form. It may change
 // them and pass them to SetXState, but must not keep them.
 func (t *Thread) XState(use func(area []byte) error) error {
-	const room = 32 << 10 // Three times the largest so far.
+	const room = largestBuffer // Three times the largest so far.
 	return t.do(func() error {
 		t.tracer.buffer = slices.Grow(t.tracer.buffer[:0], room)
 		area := t.tracer.buffer[:room]
-		n, err := ptraceRegset(unix.PTRACE_GETREGSET, t.Tid, unix.NT_X86_XSTATE, area)
+		n, err := t.ask(unix.PTRACE_GETREGSET, unix.NT_X86_XSTATE, 0, area)
 		if err != nil {
 			return err
 		}
@@ -150,10 +164,7 @@ func (t *Thread) XState(use func(area []byte) error) error {
 
 // SetXState sets the extended registers.
 func (t *Thread) SetXState(buf []byte) error {
-	return t.do(func() error {
-		_, err := ptraceRegset(unix.PTRACE_SETREGSET, t.Tid, unix.NT_X86_XSTATE, buf)
-		return err
-	})
+	return t.do(func() error { return t.ptraceBuffer(unix.PTRACE_SETREGSET, unix.NT_X86_XSTATE, buf) })
 }
 
 // Pending returns the signals that wait for the thread itself or, if shared, for its process.
@@ -163,14 +174,18 @@ func (t *Thread) Pending(shared bool) (infos []Siginfo, err error) {
 		flags = unix.PTRACE_PEEKSIGINFO_SHARED
 	}
 	err = t.do(func() error {
-		var buf [8]Siginfo
-		for {
-			n, err := peekSiginfo(t.Tid, len(infos), flags, buf[:])
-			if err != nil || n == 0 {
+		const most = 8
+		buf := make([]byte, most*siginfoSize)
+		for n := most; n > 0; {
+			copy(buf, Words(uint64(len(infos)), most<<32|uint64(flags))) // struct ptrace_peeksiginfo_args
+			if n, err = t.ask(unix.PTRACE_PEEKSIGINFO, 0, 0, buf); err != nil {
 				return err
 			}
-			infos = append(infos, buf[:n]...)
+			for info := range slices.Chunk(buf[:n*siginfoSize], siginfoSize) {
+				infos = append(infos, Siginfo(info))
+			}
 		}
+		return nil
 	})
 	return infos, err
 }
@@ -188,7 +203,7 @@ type Rseq struct {
 func (t *Thread) Rseq() (r Rseq, err error) {
 	err = t.do(func() error {
 		var b [24]byte
-		err := ptraceBuffer(unix.PTRACE_GET_RSEQ_CONFIGURATION, t.Tid, uintptr(len(b)), b[:])
+		err := t.ptraceBuffer(unix.PTRACE_GET_RSEQ_CONFIGURATION, uintptr(len(b)), b[:])
 		r = Rseq{le.Uint64(b[:]), le.Uint32(b[8:]), le.Uint32(b[12:])}
 		return err
 	})
@@ -219,24 +234,27 @@ func (t *Thread) abortRseq() error {
 func (t *Thread) SeccompFilter(n int) (program []byte, flags uint64, err error) {
 	err = t.do(func() error {
 		program = make([]byte, 8*unix.BPF_MAXINSNS)
-		length, err := ptraceCount(unix.PTRACE_SECCOMP_GET_FILTER, t.Tid, uintptr(n), program)
+		length, err := t.ask(unix.PTRACE_SECCOMP_GET_FILTER, uintptr(n), 0, program)
 		if err != nil {
 			return err
 		}
 		program = program[:8*length]
 		meta := Words(uint64(n), 0)
-		err = ptraceBuffer(unix.PTRACE_SECCOMP_GET_METADATA, t.Tid, uintptr(len(meta)), meta)
+		err = t.ptraceBuffer(unix.PTRACE_SECCOMP_GET_METADATA, uintptr(len(meta)), meta)
 		flags = le.Uint64(meta[8:])
 		return err
 	})
 	return program, flags, err
 }
 
+// filtered reports whether the thread has a seccomp filter of the program's own.
+func (t *Thread) filtered() bool { return t.Status.SeccompFilters > t.tracer.group.options.Filters }
+
 // checkInjectable refuses a thread in which injected code would not run as written.
 func (t *Thread) checkInjectable() error {
 	const userCS64, trapFlag = 0x33, 0x100
 	var dispatch [32]byte
-	if err := ptraceBuffer(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, t.Tid, uintptr(len(dispatch)), dispatch[:]); err != nil {
+	if err := t.ptraceBuffer(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, uintptr(len(dispatch)), dispatch[:]); err != nil {
 		return err
 	}
 	switch {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -99,35 +100,89 @@ func exercise(pid int) error {
 	return errors.Join(err, releaseErr)
 }
 
-// doomedTracer exercises the pid in its first argument, and dies after as many requests as the second says.
+// doomedTracer exercises the pid in its first argument, and dies after as many requests as the
+// second says. With a third argument, its deputy dies first.
 func doomedTracer() {
 	pid, _ := strconv.Atoi(os.Args[1])
 	last, _ := strconv.Atoi(os.Args[2])
 	var requests atomic.Int64
+	err := tracee.Prepare()
+	children, _ := tracee.Walk(os.Getpid())
 	tracee.SetAfterRequest(func() {
 		if requests.Add(1) == int64(last) {
+			if len(os.Args) > 3 {
+				_ = unix.Kill(children[1], unix.SIGKILL)
+			}
 			_ = unix.Kill(os.Getpid(), unix.SIGKILL)
 		}
 	})
-	if err := exercise(pid); err != nil {
+	if err = errors.Join(err, exercise(pid)); err != nil {
 		fmt.Print(err)
 		os.Exit(1)
 	}
 }
 
-func TestTracerMayDieAfterAnyRequest(t *testing.T) {
-	v := startVictim(t, "testdata/victim.c")
-	for step := 1; ; step++ {
-		cmd := reexec.Command("doomed-tracer", strconv.Itoa(v.pid), strconv.Itoa(step))
-		cmd.SysProcAttr = nil
-		out, err := cmd.CombinedOutput()
-		v.check(fmt.Sprint("after request ", step))
-		if err == nil && step > 60 {
-			t.Logf("the tracer died after each of %d requests", step-1)
+// awaitUntraced waits until a dead tracer's deputy has let go.
+func (v *victim) awaitUntraced() {
+	for began := time.Now(); time.Since(began) < enginetest.Timeout; time.Sleep(time.Millisecond) {
+		_, tids := tracee.Walk(v.pid)
+		if !slices.ContainsFunc(tids, func(tid int) bool {
+			status, _ := tracee.ReadStatus(tid)
+			return status.TracerPid != 0
+		}) {
 			return
 		}
-		if cmd.ProcessState.Exited() {
-			t.Fatalf("step %d: the tracer ended by itself: %v %s", step, err, out)
+	}
+	v.t.Fatal("the program is still traced")
+}
+
+func TestTracerMayDieAfterAnyRequest(t *testing.T) {
+	for name, c := range map[string]struct {
+		source string
+		args   []string
+	}{
+		"alone":                 {"victim.c", nil},
+		"with its deputy":       {"victim.c", []string{"both"}},
+		"with a touchy program": {"touchy.c", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v := startVictim(t, "testdata/"+c.source)
+			for step := 1; ; step++ {
+				cmd := reexec.Command("doomed-tracer", strconv.Itoa(v.pid), strconv.Itoa(step))
+				cmd.Args, cmd.SysProcAttr = append(cmd.Args, c.args...), nil
+				out, err := cmd.CombinedOutput()
+				v.check(fmt.Sprint("after request ", step))
+				v.awaitUntraced()
+				if err == nil && step > 60 {
+					t.Logf("the tracer died after each of %d requests", step-1)
+					return
+				}
+				if cmd.ProcessState.Exited() {
+					t.Fatalf("step %d: the tracer ended by itself: %v %s", step, err, out)
+				}
+			}
+		})
+	}
+}
+
+// Not parallel: other groups have the same deputy.
+func TestDeputysDeathFailsTheStopAndEndsOnlyAFilteredTree(t *testing.T) {
+	for _, source := range []string{"victim.c", "touchy.c"} {
+		v := startVictim(t, "testdata/"+source)
+		g, err := tracee.Stop(t.Context(), v.pid, patient)
+		must(t, err)
+		must(t, unix.Kill(g.Deputy(), unix.SIGKILL))
+		v.awaitUntraced()
+		if err := g.Check(); !errors.Is(err, tracee.ErrBusy) {
+			t.Errorf("the stop seems to hold: %v", err)
+		}
+		_, _ = g.Release()
+		if source == "victim.c" {
+			v.check("after the deputy's death")
+			must(t, exercise(v.pid))
+		} else if rest, err := io.ReadAll(v.output); err != nil || len(rest) > 0 {
+			t.Errorf("the filtered program says %q (%v)", rest, err)
 		}
 	}
 }

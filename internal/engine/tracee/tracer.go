@@ -19,15 +19,17 @@ const (
 
 var errReleased = errors.New("the process is no longer held")
 
-// A tracer is an operating system thread that holds tracees. When it ends, the kernel
-// lets go of whatever it still holds.
+// A tracer is an operating system thread that holds tracees, through a thread of the deputy's.
+// When it ends, the kernel lets go of whatever it still holds.
 type tracer struct {
-	group *Group
-	index int
-	tid   int
-	jobs  chan func()
-	ready chan struct{}
-	done  chan struct{}
+	group  *Group
+	index  int
+	tid    int
+	port   port
+	holder int // The id of the thread behind the port.
+	jobs   chan func()
+	ready  chan struct{}
+	done   chan struct{}
 
 	// These belong to the tracer's own goroutine, or to Stop between jobs.
 	threads  []*Thread
@@ -35,45 +37,74 @@ type tracer struct {
 	buffer   []byte // For laying out batches.
 }
 
-func (g *Group) startTracers(n int) {
-	muteStops()
-	for i := range n {
+func (g *Group) startTracers(n int) (err error) {
+	relays := make([]*relay, n)
+	if g.options.Direct {
+		muteStops()
+	} else if relays, err = dial(n, g.options); err != nil {
+		return err
+	}
+	for i, r := range relays {
 		tr := &tracer{group: g, index: i, jobs: make(chan func()), ready: make(chan struct{}), done: make(chan struct{})}
 		g.tracers = append(g.tracers, tr)
-		go tr.serve()
+		go tr.serve(r)
 	}
 	for _, tr := range g.tracers {
 		<-tr.ready
 	}
+	return nil
 }
 
-func (tr *tracer) serve() {
+// serve is the tracer. It holds its tracees itself if r is nil.
+func (tr *tracer) serve(r *relay) {
 	runtime.LockOSThread()
 	if unix.Gettid() == os.Getpid() {
 		// The main thread never ends. Occupy it while another one starts.
-		go tr.serve()
+		go tr.serve(r)
 		<-tr.ready
 		runtime.UnlockOSThread()
 		return
 	}
 	defer close(tr.done)
 	tr.tid = unix.Gettid()
-	// Both only shorten pauses, so a refusal is no error.
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
-	_ = unix.Setpriority(unix.PRIO_PROCESS, tr.tid, -15)
+	if tr.port, tr.holder = (direct{}), tr.tid; r != nil {
+		tr.port, tr.holder = r, r.tid
+		defer r.end()
+	}
+	hurry(tr.tid)
+	var anywhere unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &anywhere)
 	close(tr.ready)
 	tick := time.NewTicker(reapEvery)
 	defer tick.Stop()
 	for !tr.released || slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.keep && t.state == stopped }) {
 		select {
 		case job := <-tr.jobs:
-			job()
+			tr.run(job, &anywhere)
 		case <-tick.C:
 			if tr.group.settled.Load() {
 				tr.reap()
 			}
 		}
 	}
+}
+
+// run does a job on one processor with the deputy's thread. They take turns, and waking
+// another processor for each would cost more than the request.
+func (tr *tracer) run(job func(), anywhere *unix.CPUSet) {
+	if tr.holder != tr.tid {
+		var here unix.CPUSet
+		here.Set(currentCPU())
+		_, _ = unix.SchedSetaffinity(0, &here), unix.SchedSetaffinity(tr.holder, &here) // It only saves time.
+		defer unix.SchedSetaffinity(0, anywhere)                                        //nolint:errcheck // It had that set before.
+	}
+	job()
+}
+
+// hurry favours the calling thread, whose id is tid. That only shortens pauses, so a refusal is no error.
+func hurry(tid int) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+	_ = unix.Setpriority(unix.PRIO_PROCESS, tid, -15)
 }
 
 // reap collects the threads that have died.
@@ -112,8 +143,10 @@ func (tr *tracer) start(f func() error, result chan<- error) {
 // awaitEnd returns once the kernel has ended the tracer's thread, and so let go of its tracees.
 func (tr *tracer) awaitEnd() {
 	<-tr.done
-	for b := newBackoff(); unix.Tgkill(os.Getpid(), tr.tid, 0) == nil; {
-		b.wait()
+	for b := newBackoff(); ; b.wait() {
+		if status, err := ReadStatus(tr.holder); err != nil || status.State == 'Z' || status.State == 'X' {
+			return
+		}
 	}
 }
 

@@ -69,7 +69,7 @@ func (t *Thread) leavingTransfer() bool {
 // it. Where a filter of the program's own might object to that, the short count stands,
 // as it does after SIGSTOP.
 func (t *Thread) finishTransfer() error {
-	if !t.leavingTransfer() || t.Status.SeccompFilters > t.Process.group.options.Filters {
+	if !t.leavingTransfer() || t.filtered() {
 		return nil
 	}
 	nr, _ := splitCall(&t.Regs)

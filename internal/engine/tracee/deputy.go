@@ -1,0 +1,212 @@
+package tracee
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/aide"
+	"github.com/stet-run/stet/internal/priority"
+)
+
+// The kernel lets go of a thread the moment that its tracer dies. A call that the stop has just
+// interrupted then fails, and injected calls meet the program's own seccomp filter. So the tracer
+// is another process, the deputy. It makes the requests that the worker sends it and, if the
+// worker dies, leaves each thread as a release would. See journal/tracing-by-deputy.md.
+
+const deputyName = "stet-tracer"
+
+var deputy *aide.Aide
+
+func init() { deputy = aide.New(deputyName, serveDeputy) }
+
+func serveDeputy(conn *os.File) {
+	runtime.LockOSThread() // The main thread never ends, so it must not become a tracer.
+	muteStops()
+	// While some are idle, Go leaves a thread its processor through a short wait.
+	runtime.GOMAXPROCS(runtime.NumCPU() + 4*maxTracers)
+	// Both only make a failure less likely, so a refusal is no error.
+	_ = priority.Raise()
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-1000"), 0)
+	var all sync.WaitGroup
+	defer all.Wait()
+	for {
+		conns := aide.ReceiveFDs(conn)
+		if len(conns) == 0 {
+			return
+		}
+		e := &estate{stopper: stopper{Group: &Group{ctx: context.Background()}}}
+		e.parked.Add(len(conns))
+		e.mended.Add(len(conns))
+		for _, conn := range conns {
+			all.Go(func() { e.serve(conn) })
+		}
+	}
+}
+
+// An estate is what the deputy holds of one group.
+type estate struct {
+	stopper
+	described sync.Once
+	// These count the tracers that have yet to finish each step after the worker's death.
+	parked, mended sync.WaitGroup
+}
+
+// A ward is a thread that the deputy has seized.
+type ward struct {
+	*Thread
+	// end is where the last system call of its injected code returns to, or 0 if it is in none.
+	end uint64
+}
+
+// A guardian is one of the deputy's tracers.
+type guardian struct {
+	tracer
+	wards  map[int]*ward
+	clones map[int]bool // The other threads that it holds.
+}
+
+// serve is one tracer. Its thread ends with it, which frees all that it holds.
+func (e *estate) serve(conn int) {
+	runtime.LockOSThread()
+	defer unix.Close(conn)
+	g := &guardian{wards: map[int]*ward{}, clones: map[int]bool{}}
+	g.tracer = tracer{group: e.Group, port: direct{}, tid: unix.Gettid(), holder: unix.Gettid()}
+	hurry(g.tid)
+	for room := make([]byte, headerSize+largestBuffer); receive(conn, room) != nil; {
+		word := func(i int) int { return int(le.Uint64(room[8*i:])) }
+		r, buf := request{word(0), word(1), uintptr(word(2)), uintptr(word(3))}, room[headerSize:][:word(4)]
+		result, errno := g.tid, unix.Errno(0)
+		switch r.op {
+		case opEnd:
+			e.parked.Done()
+			e.mended.Done()
+			return
+		case opBegin:
+			e.described.Do(func() { e.options = Options{ClockOffset: time.Duration(r.addr), Filters: int(r.data)} })
+		default:
+			var err error
+			result, err = g.make(r, buf)
+			errors.As(err, &errno)
+		}
+		le.PutUint64(room, uint64(result))
+		le.PutUint64(room[8:], uint64(errno))
+		_ = send(conn, room[:headerSize+r.written(len(buf), result)]) // The next read tells of the worker's death.
+	}
+	// No thread goes on before all are parked, or it could rewrite code that runs with no filter.
+	g.park()
+	e.parked.Done()
+	e.parked.Wait()
+	for _, w := range g.wards {
+		if w.state == stopped {
+			e.rescue(w.Thread)
+			_ = w.ptrace(unix.PTRACE_SETOPTIONS, baseOptions) // See tieToTracer.
+		}
+	}
+	e.mended.Done()
+	e.mended.Wait()
+}
+
+// make makes a request, and notes what it changes.
+func (g *guardian) make(r request, buf []byte) (int, error) {
+	op, w := r.op, g.wards[r.tid]
+	result, err := g.port.exchange(r, buf)
+	switch {
+	case err != nil:
+	case op == unix.PTRACE_SEIZE:
+		g.wards[r.tid] = &ward{Thread: &Thread{Tid: r.tid, tracer: &g.tracer, nudges: maxNudges}}
+	case op == unix.PTRACE_GETEVENTMSG:
+		g.clones[int(le.Uint64(buf))] = true
+	case op == unix.PTRACE_DETACH:
+		delete(g.wards, r.tid)
+		delete(g.clones, r.tid)
+	case op == opDivert && w != nil:
+		copy(regsBytes(&w.Regs), buf[regsSize:])
+		w.Mask, w.end = le.Uint64(buf[2*regsSize:]), uint64(r.addr)
+	case op == unix.PTRACE_SETREGS && w != nil:
+		w.end = 0
+	}
+	return result, err
+}
+
+// park brings each thread to a stop in its program, with any interrupted call set to restart.
+// Injected code first runs to its end. A thread that takes too long is left to itself.
+func (g *guardian) park() {
+	for _, w := range g.wards {
+		_ = w.ptrace(unix.PTRACE_INTERRUPT, 0) // The poll notices one that is gone.
+		var regs unix.PtraceRegs
+		if w.getRegs(&regs) != nil {
+			continue
+		}
+		// It has stopped. Nothing reports that again if the worker has collected the stop.
+		if e, _ := w.poll(); e == (event{}) && w.end != 0 {
+			g.lead(w, e)
+		} else if e == (event{}) {
+			w.Regs, w.state = regs, stopped
+		}
+	}
+	for b, busy := newBackoff(), true; busy && b.elapsed() < callLimit; b.wait() {
+		busy = false
+		for tid := range g.clones { // Injected code may wait for their end.
+			if e, err := peek(g.port, tid); err != nil || e.isExit() {
+				delete(g.clones, tid)
+			} else {
+				_ = unix.Kill(tid, unix.SIGKILL)
+			}
+		}
+		for _, w := range g.wards {
+			switch {
+			case w.state != running:
+			case w.end != 0:
+				if e, _ := w.poll(); e.isStop() {
+					g.lead(w, e)
+				}
+				busy = true
+			case w.catch() == nil && w.state == running && b.elapsed() < stragglerLimit:
+				status, _ := ReadStatus(w.Tid)
+				busy = busy || status.State == 'R' || status.State == 't'
+			}
+		}
+	}
+}
+
+// lead takes a thread that has stopped in injected code one step further. An error means that it was killed.
+func (g *guardian) lead(w *ward, e event) {
+	var regs unix.PtraceRegs
+	var info Siginfo
+	if w.getRegs(&regs) != nil {
+		return
+	}
+	const entering = -int64(unix.ENOSYS)
+	sig := e.signal()
+	switch {
+	case e.isSyscall() && regs.Rip == w.end && int64(regs.Rax) != entering, sig != 0 && sig != doorbell && sig != unix.SIGSTOP:
+		if w.putBack() == nil {
+			_, _ = waitEvent(g.port, w.Tid, 0) // This drops a fault, which is ours.
+			w.state = stopped
+		}
+		return
+	case e.isClone():
+		if child, err := w.eventMessage(); err == nil {
+			g.clones[child] = true
+		}
+	case sig == doorbell && w.ptraceBuffer(unix.PTRACE_GETSIGINFO, 0, info[:]) == nil && info.isDoorbell():
+		sig = 0
+	}
+	// The doorbell must be let in, so that it does not reach the program. Any other signal stays queued.
+	if !e.isSyscall() && (e.signal() != 0 || !w.awaitsDoorbell()) {
+		_ = w.setMask(allSignals)
+	}
+	_ = w.ptrace(unix.PTRACE_SYSCALL, uintptr(sig))
+}
+
+// awaitsDoorbell reports whether the thread's batch has let the doorbell in.
+func (t *Thread) awaitsDoorbell() bool {
+	var mask [8]byte
+	return t.ptraceBuffer(unix.PTRACE_GETSIGMASK, 8, mask[:]) == nil && le.Uint64(mask[:])|unblockable == onlyDoorbell
+}
