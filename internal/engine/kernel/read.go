@@ -11,13 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MaxRead is the most that one read returns.
-const MaxRead = 255
-
 // A request to the copier has an address and a size, and then room for the bytes.
 const (
 	requestHeader = 16
-	requestRoom   = MaxRead + 1
+	requestRoom   = 256
+	longestRead   = requestRoom - 1
 )
 
 type programs struct{ copier, finder *ebpf.Program }
@@ -44,14 +42,16 @@ func Load() error {
 // A Reader keeps the first error of its reads, which give zeros after it. The zero value is ready.
 type Reader struct{ Err error }
 
-// Bytes returns size bytes, at most [MaxRead], from an address.
+// Bytes returns size bytes from an address.
 func (r *Reader) Bytes(address uint64, size int) []byte {
-	request := make([]byte, requestHeader+requestRoom)
-	binary.NativeEndian.PutUint64(request, address)
-	binary.NativeEndian.PutUint64(request[8:], uint64(size))
 	p, _ := loaded()
-	r.run(p.copier, request)
-	return request[requestHeader:][:size]
+	data, request := make([]byte, size, max(size, 8)), make([]byte, requestHeader+requestRoom)
+	for done := 0; done < size; done += copy(data[done:], request[requestHeader:][:longestRead]) {
+		binary.NativeEndian.PutUint64(request, address+uint64(done))
+		binary.NativeEndian.PutUint64(request[8:], uint64(min(size-done, longestRead)))
+		r.run(p.copier, request)
+	}
+	return data
 }
 
 // Number returns the unsigned number, of up to 8 bytes, at an address.
@@ -107,7 +107,7 @@ func copier() asm.Instructions {
 		asm.Mov.Reg(asm.R1, asm.RFP),
 		asm.Add.Imm(asm.R1, -requestRoom),
 		asm.LoadMem(asm.R2, asm.R6, 8, asm.DWord),
-		asm.And.Imm(asm.R2, MaxRead),
+		asm.And.Imm(asm.R2, longestRead),
 		asm.JEq.Imm(asm.R2, 0, "end"),
 		asm.LoadMem(asm.R3, asm.R6, 0, asm.DWord),
 		asm.FnProbeReadKernel.Call(),

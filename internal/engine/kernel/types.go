@@ -9,14 +9,18 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/cilium/ebpf/btf"
 )
 
+// kernelTypes is kept, because a first use of some fields may come in a pause.
+var kernelTypes = sync.OnceValues(btf.LoadKernelSpec)
+
 // Offsets sets each variable to where its field is in the running kernel's struct. A field is
 // given as "struct.member.member", with "|" between the names that it has in different releases.
 func Offsets(fields map[string]*uint64) error {
-	types, err := btf.LoadKernelSpec()
+	types, err := kernelTypes()
 	if err != nil {
 		return fmt.Errorf("read the kernel's types: %w", err)
 	}

@@ -141,8 +141,5 @@ func load() *reader {
 		"inotify_inode_mark.wd": &r.markWD, "inotify_inode_mark.fsn_mark.connector": &r.connector,
 		"fsnotify_mark_connector.obj": &r.object, "inode.i_mode": &r.mode,
 	})
-	if r.err == nil && r.name > kernel.MaxRead {
-		r.err = errors.New("its events are too large")
-	}
 	return r
 }

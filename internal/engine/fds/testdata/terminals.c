@@ -27,6 +27,19 @@ static void queues(void) {
 	CHECK(read(packet, b, 8) == 2 && !b[0] && b[1] == 'p');
 }
 
+// More is pasted than the line discipline holds. The rest is echoed and edited only as it gets in.
+static void full_input(void) {
+	int m = new_master(), s = open_slave(m), lines = 0;
+	char echo[16];
+	while (lines < 900) put(m, "pastex\x7f" "d\r"), lines++;
+	await_cuts();
+	for (int i = 0; i < lines; i++) CHECK(gives(s, "pasted\n"));
+	for (int i = 0; i < lines; i++) {
+		for (int n = 0; n < 12;) n += OK(read(m, echo + n, 12 - n));
+		CHECK(!memcmp(echo, "pastex\b \bd\r\n", 12));
+	}
+}
+
 static void closed_ends(void) {
 	char c;
 	int fresh = OK(posix_openpt(O_RDWR | O_NOCTTY)), left = new_master(), s = open_slave(left), m = new_master(), orphan = open_slave(m);
@@ -91,4 +104,4 @@ static void busy_terminal(void) {
 	}
 }
 
-SCENARIOS(S(busy_terminal), S(queues), S(closed_ends), S(job_control))
+SCENARIOS(S(busy_terminal), S(queues), S(full_input), S(closed_ends), S(job_control))

@@ -40,20 +40,23 @@ func (p Pair) fillOutput(data []byte) error {
 	if len(data) <= disciplineRoom {
 		return inject(p.Master, data...)
 	}
-	err := errors.Join(p.prepareBuffers(), inject(p.Master, data[:disciplineRoom]...))
-	data = data[disciplineRoom:]
+	return errors.Join(p.prepareBuffers(), inject(p.Master, data[:disciplineRoom]...), p.pack(data[disciplineRoom:]))
+}
+
+// pack writes what a full line discipline has no room for, after prepareBuffers.
+func (p Pair) pack(data []byte) error {
 	for i := 0; len(data) > 0; i++ {
 		n := smallWrite
 		if i < len(packing) {
 			n = packing[i]
 		}
 		n = min(n, len(data))
-		if e := p.write(data[:n]); e != nil {
-			return errors.Join(err, fmt.Errorf("queue the last %d bytes: %w", len(data), e))
+		if err := p.write(data[:n]); err != nil {
+			return fmt.Errorf("queue the last %d bytes: %w", len(data), err)
 		}
 		data = data[n:]
 	}
-	return err
+	return nil
 }
 
 // prepareBuffers passes filler through the queue, so that all the small buffers there

@@ -10,55 +10,65 @@ import (
 
 // ErrUnsettled is returned while a terminal holds something that could not be put
 // back as it was. It passes when the terminal's users read.
-var ErrUnsettled = errors.New("terminal has unread input or status")
+var ErrUnsettled = errors.New("terminal has unread status, or full input that cannot be copied")
 
 // Peek returns what waits in the terminal, and leaves it there.
 func (p Pair) Peek(shield errand.Shield) (Queues, error) {
 	ends := []int{p.Master}
 	if p.Slave >= 0 {
-		if idle, err := p.inspect(); idle || err != nil {
+		if idle, _, err := p.inspect(); idle || err != nil {
 			return Queues{}, err
 		}
 		ends = append(ends, p.Slave)
 	}
-	q, err := peekJob.Run(shield, struct{}{}, ends...)
-	if err != nil {
-		return Queues{}, err
-	} else if q == nil {
-		return Queues{}, ErrUnsettled
+	seen, err := peekJob.Run(shield, p.flows(), ends...)
+	switch {
+	case err != nil:
+	case seen.Unsettled:
+		err = ErrUnsettled
+	case seen.Full:
+		err = p.copyInput(&seen.Queues)
 	}
-	return *q, nil
+	return seen.Queues, err
 }
 
-// peekJob gives nil for a terminal that is unsettled.
-var peekJob = errand.NewJob("terminal", func(_ struct{}, ends []int) (q *Queues, err error) {
+// A sight is what the keeper has seen of a terminal. It leaves input alone that is Full.
+type sight struct {
+	Queues
+	Full, Unsettled bool
+}
+
+var peekJob = errand.NewJob("terminal", func(flows bool, ends []int) (s sight, err error) {
 	ends = append(ends, -1)
-	err = Pair{ends[0], ends[1]}.withSlave(func(p Pair) error {
-		if _, err := p.inspect(); errors.Is(err, ErrUnsettled) {
+	err = Pair{ends[0], ends[1]}.withSlave(func(p Pair) (err error) {
+		if _, s.Full, err = p.inspect(); s.Full && !flows {
+			err = ErrUnsettled // Only a key restarts some output, and there is no room for one.
+		} else if err == nil {
+			s.Queues, err = p.takeAndReturn(s.Full)
+		}
+		if s.Unsettled = errors.Is(err, ErrUnsettled); s.Unsettled {
 			return nil
 		}
-		taken, err := p.takeAndReturn()
-		q = &taken
 		return err
 	})
-	return q, err
+	return s, err
 })
 
-// inspect reports whether nothing can be waiting, or returns ErrUnsettled.
-func (p Pair) inspect() (idle bool, err error) {
-	modes, err := unix.IoctlGetTermios(p.Master, unix.TCGETS2)
+// inspect reports whether nothing can be waiting, and whether the input may be more than the line
+// discipline holds. Reading that would have the rest processed. It may return ErrUnsettled.
+func (p Pair) inspect() (idle, full bool, err error) {
+	modes, err := p.modes()
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	input := waiting(p.Slave)
-	// Input behind a full line discipline could not be put back unprocessed.
 	// In canonical mode the line being typed is not counted.
-	full := input > disciplineRoom-8 || canonical(modes) && input > disciplineRoom/2 ||
+	full = input > disciplineRoom-8 || canonical(modes) && input > disciplineRoom/2 ||
 		input > 0 && Poll(p.Master, unix.POLLOUT)&unix.POLLOUT == 0
-	if full || Poll(p.Master, unix.POLLPRI)&unix.POLLPRI != 0 || waiting(p.Master) == disciplineRoom && !p.canRefill() {
-		return false, ErrUnsettled
+	if Poll(p.Master, unix.POLLPRI)&unix.POLLPRI != 0 || waiting(p.Master) == disciplineRoom && !p.canRefill() {
+		return false, false, ErrUnsettled
 	}
-	return input == 0 && waiting(p.Master) == 0 && !p.blocked() && !canonical(modes), nil
+	return input == 0 && waiting(p.Master) == 0 && !p.blocked() && !canonical(modes), full, nil
 }
 
 // withSlave calls f with a pair that has a slave. If it has to open one, that leaves no trace.

@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,7 +18,8 @@ import (
 type Queues struct {
 	// Lines are the finished lines of input in canonical mode, one for each read.
 	Lines [][]byte `cbor:",omitempty"`
-	// Input is the rest of the input: in canonical mode, the line being typed.
+	// Input is the rest of the input: in canonical mode, the line being typed. What
+	// the line discipline has no room for is as it was typed.
 	Input []byte `cbor:",omitempty"`
 	// Output waits for the master to read it.
 	Output []byte `cbor:",omitempty"`
@@ -68,15 +68,19 @@ func waiting(fd int) int {
 
 func (p Pair) blocked() bool { return Poll(p.Slave, unix.POLLOUT)&unix.POLLOUT == 0 }
 
+func (p Pair) modes() (*unix.Termios, error) { return unix.IoctlGetTermios(p.Master, unix.TCGETS2) }
+
 func (p Pair) setModes(t *unix.Termios) error { return unix.IoctlSetTermios(p.Master, unix.TCSETS2, t) }
 
-// takeAndReturn empties the terminal and fills it again.
-func (p Pair) takeAndReturn() (q Queues, err error) {
-	modes, err := unix.IoctlGetTermios(p.Master, unix.TCGETS2)
+// takeAndReturn empties the terminal, or with leaveInput only its output, and fills it again.
+func (p Pair) takeAndReturn(leaveInput bool) (q Queues, err error) {
+	modes, err := p.modes()
 	if err != nil {
 		return q, err
 	}
-	err = p.takeInput(&q, modes)
+	if !leaveInput {
+		err = p.takeInput(&q, modes)
+	}
 	if q.Lines == nil && q.Input == nil && waiting(p.Master) == 0 && !p.blocked() {
 		return q, err
 	}
@@ -170,7 +174,7 @@ func (p Pair) Fill(q Queues) error {
 }
 
 func (p Pair) fill(q Queues) error {
-	modes, err := unix.IoctlGetTermios(p.Master, unix.TCGETS2)
+	modes, err := p.modes()
 	if err != nil {
 		return err
 	}
@@ -189,25 +193,23 @@ func (p Pair) fill(q Queues) error {
 }
 
 func (p Pair) fillInput(q Queues, canonical bool) error {
-	if !canonical {
-		n := min(len(q.Input), disciplineRoom)
-		return errors.Join(inject(p.Slave, q.Input[:n]...), retype(p.Master, q.Input[n:]))
-	}
 	var keys []byte
 	quote := func(text []byte) {
 		for _, c := range text {
-			if c == '\n' || c == keyEOF || c == keyLiteral {
+			if canonical && (c == '\n' || c == keyEOF || c == keyLiteral) {
 				keys = append(keys, keyLiteral)
 			}
 			keys = append(keys, c)
 		}
 	}
-	room := disciplineRoom
+	room, rest := disciplineRoom, q.Input
 	for i, line := range q.Lines {
-		if room -= len(bytes.TrimSuffix(line, []byte("\n"))) + 1; room < 0 {
-			return errors.Join(inject(p.Slave, keys...), retype(p.Master, append(bytes.Join(q.Lines[i:], nil), q.Input...)))
-		}
 		text, newline := bytes.CutSuffix(line, []byte("\n"))
+		if len(text) >= room { // Only a very long line gets here. It may be echoed again.
+			rest = append(bytes.Join(q.Lines[i:], nil), q.Input...)
+			break
+		}
+		room -= len(text) + 1
 		quote(text)
 		if newline {
 			keys = append(keys, '\n')
@@ -215,22 +217,24 @@ func (p Pair) fillInput(q Queues, canonical bool) error {
 			keys = append(keys, keyEOF)
 		}
 	}
-	if len(q.Input) > room {
-		return errors.Join(inject(p.Slave, keys...), retype(p.Master, q.Input))
+	room = min(room, len(rest))
+	quote(rest[:room])
+	if room == len(rest) {
+		return inject(p.Slave, keys...)
 	}
-	quote(q.Input)
-	return inject(p.Slave, keys...)
+	return p.overfill(keys, rest[room:])
 }
 
-// retype queues input for which the line discipline has no room. It may be echoed again.
-// So much passes the test in [Pair.inspect] only in a very long line, or if it has just been written.
-func retype(master int, text []byte) error {
-	if len(text) == 0 {
-		return nil
+// overfill fills the line discipline with keys, and has the rest wait behind it.
+func (p Pair) overfill(keys, rest []byte) error {
+	modes, err := p.modes()
+	if err != nil {
+		return err
 	}
-	n, err := unix.Write(master, text)
-	if err == nil && n < len(text) {
-		err = io.ErrShortWrite
+	raw, backwards := *modes, Pair{Master: p.Slave, Slave: p.Master}
+	if !backwards.canRefill() { // It is the actor's own master, and held just this much a moment ago.
+		return errors.Join(inject(p.Slave, keys...), backwards.write(rest))
 	}
-	return err
+	raw.Lflag &^= unix.ICANON
+	return errors.Join(p.setModes(&raw), backwards.prepareBuffers(), p.setModes(modes), inject(p.Slave, keys...), backwards.pack(rest))
 }

@@ -145,18 +145,35 @@ func TestFullOutputSurvives(t *testing.T) {
 	})
 }
 
-func TestFullInputIsLeftAlone(t *testing.T) {
-	p := openPair(func(m *unix.Termios) { m.Iflag, m.Lflag = 0, 0 })
-	defer p.close()
-	input := bytes.Repeat([]byte("0123456789"), 500)
-	check(inject(p.Slave, input[:disciplineRoom]...))
-	must(unix.Write(p.Master, input[disciplineRoom:]))
-	if _, err := p.Peek(unshielded); !errors.Is(err, ErrUnsettled) {
-		t.Fatalf("got %v", err)
-	}
-	if !bytes.Equal(bytes.Join(reads(p.Slave), nil), input) {
-		t.Error("the queue changed")
-	}
+// A terminal that was peeked at, and one filled from that, must give what an untouched one does.
+func TestFullInputSurvives(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		lflag := rapid.SampledFrom([]uint32{0, unix.ICANON}).Draw(t, "mode")
+		modes := func(m *unix.Termios) { m.Iflag, m.Lflag = unix.ICRNL, lflag }
+		untouched, peeked, restored := openPair(modes), openPair(modes), openPair(modes)
+		line := append(bytes.Repeat([]byte("ab\x7f"), rapid.IntRange(1, 600).Draw(t, "length")), rapid.SampledFrom([]byte("\r\n\x04")).Draw(t, "end"))
+		for left := rapid.IntRange(3000, 40000).Draw(t, "size"); left > 0; left -= len(line) {
+			n, _ := unix.Write(peeked.Master, line)
+			for rest := line[:max(n, 0)]; len(rest) > 0; {
+				sent, err := unix.Write(untouched.Master, rest)
+				if rest = rest[max(sent, 0):]; err != nil && waiting(untouched.Slave) > 0 && Poll(untouched.Master, unix.POLLOUT) == 0 {
+					t.Skip("its buffers are packed otherwise")
+				}
+			}
+			waiting(peeked.Slave)
+		}
+		check(restored.Fill(must(peeked.Peek(unshielded))))
+		all := func(p Pair) []byte {
+			defer p.close()
+			if lflag == 0 {
+				return bytes.Join(reads(p.Slave), nil)
+			}
+			return bytes.Join(reads(p.Slave), []byte("|"))
+		}
+		if want, a, b := all(untouched), all(peeked), all(restored); !bytes.Equal(a, want) || !bytes.Equal(b, want) {
+			t.Fatalf("%d bytes became %d after a peek and %d after a restore", len(want), len(a), len(b))
+		}
+	})
 }
 
 func TestInputForASlaveThatWasNeverOpened(t *testing.T) {
