@@ -39,6 +39,12 @@ func TestRandomCallsMatchTheirModel(t *testing.T) {
 			programs[0].Expect("ready\n")
 			random, cuts := rand.New(rand.NewPCG(seed, 0)), 0
 			rest := func() { time.Sleep(time.Duration(random.IntN(20_000)) * time.Microsecond) }
+			var stage string
+			defer func() {
+				if t.Failed() {
+					t.Log("the last comparison was", stage)
+				}
+			}()
 			for round := 1; round <= *restores; round++ {
 				// Some cuts are never committed, as when an upload fails.
 				for committed := false; !committed || random.IntN(3) > 0; cuts++ {
@@ -50,7 +56,9 @@ func TestRandomCallsMatchTheirModel(t *testing.T) {
 					}
 				}
 				// What goes wrong after the cut must not vanish with the restore.
+				stage = "after a cut"
 				compare(programs, round)
+				stage = "after a restore"
 				a.Failover()
 				compare(programs, round)
 			}

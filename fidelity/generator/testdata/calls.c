@@ -5,7 +5,7 @@
 #include "files.h"
 #include "channels.h"
 
-enum { CARRIED_MODEL = 99 };
+enum { CARRIED_MODEL = 99, HANDED_OVER = 11, THREAD_LOST };
 
 static void use_counter(void) {
 	int slot = pick(COUNTER, COUNTER);
@@ -67,7 +67,7 @@ static void *check_beside(void *unused) {
 static void leave_to_child(void) {
 	pid_t parent = getpid(), child = fork();
 	must(child >= 0);
-	if (child) _exit(0);
+	if (child) _exit(HANDED_OVER);
 	while (getppid() == parent) usleep(100);
 	m.signals_taken = m.signals_sent;
 	if (draw(4) == 0) must((draw(2) ? setsid() : setpgid(0, 0)) >= 0);
@@ -93,7 +93,7 @@ static void change_tasks(void) {
 		return leave_to_program();
 	case 2:
 		must(pthread_create(&thread, 0, work, 0) == 0);
-		syscall(SYS_exit, 0); // pthread_exit loads a library, which a fork could catch half done
+		syscall(SYS_exit, THREAD_LOST); // pthread_exit loads a library, which a fork could catch half done
 	case 3:
 		return must(pthread_create(&thread, 0, check_beside, 0) == 0 && pthread_join(thread, 0) == 0);
 	default:
@@ -113,7 +113,7 @@ static void *work(void *unused) {
 		m.step++;
 		operations[i].run();
 		if (ppoll(&(struct pollfd){0, POLLIN}, 1, &(struct timespec){0, m.step % 8 ? 0 : 200000}, NULL) <= 0) continue;
-		if (read(0, buffer, 1) != 1) exit(0);
+		must(read(0, buffer, 1) == 1);
 		check_all();
 		dprintf(1, "ok\n");
 	}
@@ -132,6 +132,7 @@ int main(int argc, char **argv) {
 	hold_by_mapping();
 	dprintf(1, "ready\n");
 	if (fork() == 0) work(0);
-	for (int status; wait(&status) > 0;)
-		if (status) return dprintf(1, "FAIL: a process ended with status %#x\n", status), 1;
+	int status = 0;
+	while (wait(&status) > 0 && status == HANDED_OVER << 8) {}
+	return dprintf(1, "FAIL: the last process to end had status %#x (errno: %m)\n", status), 1;
 }
