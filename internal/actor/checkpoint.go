@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -150,6 +151,12 @@ func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut,
 	if err != nil {
 		return nil, err
 	}
+	needs := in.host.needs
+	if c.Needs.Inside {
+		if needs, err = json.Marshal(c.Needs); err != nil {
+			return nil, err
+		}
+	}
 	hurried := func() bool { return in.hurried.Load() > 0 }
 	compact := !hurried() && (routine || time.Since(in.compacted) > compactWithin)
 	if compact {
@@ -159,7 +166,7 @@ func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut,
 	group.Go(func() error { return in.host.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
 		upload, err = writer.Upload(ctx, snapshot.Cut{
-			State: c.State, Needs: in.host.needs, At: c.At, Changes: changes,
+			State: c.State, Needs: needs, At: c.At, Changes: changes,
 			Throttle: in.savings.throttle(hurried), Urgent: !compact, Frugal: in.host.uplink.scarce(),
 		})
 		return err

@@ -144,7 +144,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 			return err
 		}
 		if missing := needs.CPU.Missing(engine.LocalCPU()); len(missing) > 0 {
-			return fmt.Errorf("generation %d needs a processor with %s", from.Generation, strings.Join(missing, ", "))
+			return fmt.Errorf("generation %d needs a host with %s", from.Generation, strings.Join(missing, ", "))
 		}
 		disk.Revive = needs.Revive
 	}

@@ -43,6 +43,8 @@ type Cut struct {
 	// Spaces names the spaces that State needs.
 	Spaces    []string
 	HostFiles []fileref.HostFile
+	// Needs is what another host must have to restore it.
+	Needs Features
 	// At is the instant.
 	At time.Time
 	// Pause is the longest that the actor was stopped at a time, apart from a hold.
@@ -138,6 +140,7 @@ type cutter struct {
 	allowForks    func()
 	stopping      tracee.Options
 	calledStopped bool
+	inVDSO        int           // The stops that were given up for that.
 	paused        time.Duration // In this attempt.
 	longest       time.Duration
 }
@@ -151,6 +154,12 @@ func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
 	if errors.Is(err, tracee.ErrSlow) {
 		c.count(c.stopping.Limit)
 		c.slowStops++
+	}
+	// A tree that is about to move should be free to go to any kernel.
+	if err == nil && c.Hold && c.inVDSO < shortAttempts && featuresFor(p.Procs).Inside {
+		c.inVDSO++
+		c.count(time.Since(p.Began))
+		return nil, errors.Join(fmt.Errorf("a thread is inside the vDSO: %w", tracee.ErrBusy), p.end(false))
 	}
 	return p, err
 }
@@ -172,7 +181,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	if err := c.prepare(ctx); err != nil {
 		return nil, err
 	}
-	k := &capture{state: state{Version: stateVersion, CPU: LocalCPU()}, objects: c.shared.Begin()}
+	k := &capture{state: state{Version: stateVersion}, objects: c.shared.Begin()}
 	defer k.objects.Close()
 	k.table = fileref.NewTable(c.config.Sandbox, c.config.HostFiles, &c.finder, k.objects)
 	defer k.table.Close()
@@ -299,6 +308,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	if killed := p.Check(); killed != nil {
 		return killed // It explains any other error.
 	}
+	k.CPU = featuresFor(p.Procs)
 	k.Sessions = slices.Collect(maps.Values(slots))
 	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
 	return err
@@ -306,7 +316,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 
 // finish completes a capture while the actor runs again.
 func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
-	cut := &Cut{}
+	cut := &Cut{Needs: k.CPU}
 	if k.Memory, cut.Spaces, err = k.pages.Finish(ctx); err != nil {
 		return nil, err
 	}

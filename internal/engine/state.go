@@ -3,6 +3,8 @@ package engine
 import (
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -13,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // stateVersion changes when an older engine would restore the state wrongly.
@@ -53,11 +56,26 @@ func decodeState(data []byte) (*state, error) {
 	return s, nil
 }
 
-// Features describes a processor's instruction sets and register layout. It encodes as JSON.
+// Features describes a processor's instruction sets and register layout, and a kernel's vDSO. It encodes as JSON.
 type Features = task.Features
 
 // LocalCPU returns this machine's features. The caller must not change them.
-func LocalCPU() Features { return task.LocalCPU() }
+func LocalCPU() Features { return localFeatures() }
+
+var localFeatures = sync.OnceValue(func() Features {
+	f := task.LocalCPU()
+	f.VDSO, f.Build = memory.DescribeVDSO()
+	return f
+})
+
+// featuresFor returns what a stopped tree needs of another host.
+func featuresFor(procs []*tracee.Process) Features {
+	f := LocalCPU()
+	f.Inside = slices.ContainsFunc(procs, func(p *tracee.Process) bool {
+		return slices.ContainsFunc(p.Threads, func(t *tracee.Thread) bool { return t.InVDSO })
+	})
+	return f
+}
 
 // Needs is what a restore requires of its host, sandbox and volume.
 type Needs struct {

@@ -28,12 +28,19 @@ func TestACutLetsThreadsLeaveTheVDSO(t *testing.T) {
 	must(t, err)
 	inside := 0
 	for range 40 {
-		a.Hold()
-		at := savedRip(t, a.Last.State)
+		cut := a.Cut()
+		at, found := savedRip(t, cut.State), false
 		for _, m := range maps {
-			if m.Pathname == "[vdso]" && uint64(m.StartAddr) <= at && at < uint64(m.EndAddr) {
-				inside++
-			}
+			found = found || m.Pathname == "[vdso]" && uint64(m.StartAddr) <= at && at < uint64(m.EndAddr)
+		}
+		if found {
+			inside++
+		}
+		if found && !cut.Needs.Inside {
+			t.Error("a cut inside the vDSO claims to fit any kernel")
+		}
+		if a.Hold().Needs.Inside {
+			t.Error("a held cut is inside the vDSO")
 		}
 		must(t, a.Tree.Resume())
 	}

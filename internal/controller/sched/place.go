@@ -86,7 +86,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 	}
 	if need.features != "" && need.features != n.features {
 		if missing := s.missing(need.features, n.features); len(missing) > 0 {
-			return "lacks the CPU features " + strings.Join(missing, ", ")
+			return "lacks the features " + strings.Join(missing, ", ")
 		}
 	}
 	return ""

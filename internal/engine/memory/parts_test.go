@@ -115,9 +115,13 @@ func TestRedirectNamesAMissingFunction(t *testing.T) {
 	if distance := int32(binary.LittleEndian.Uint32(jump[1:])); jump[0] != 0xe9 || distance != to-from-jumpSize {
 		t.Errorf("time begins with % x", jump[:jumpSize])
 	}
-	lacking := bytes.Replace(own, []byte("__vdso_getcpu"), []byte("__vdso_getgpu"), 1)
-	if _, _, err := redirect(own, from, lacking, to); err == nil || !strings.Contains(err.Error(), "getcpu") {
-		t.Errorf("a vDSO without getcpu gives %v", err)
+	other := bytes.ReplaceAll(own, []byte("getcpu"), []byte("getgpu"))
+	if _, _, err := redirect(other, from, own, to); err == nil || !strings.Contains(err.Error(), "getgpu") {
+		t.Errorf("a vDSO without an unknown function gives %v", err)
+	}
+	call := []byte{0xb8, 0x35, 1, 0, 0, 0x0f, 0x05, 0xc3}
+	if patched, _, err := redirect(own, from, other, to); err != nil || !bytes.HasPrefix(patched[offsets["__vdso_getcpu"]:], call) {
+		t.Errorf("a vDSO without getcpu gives no system call in its place: %v", err)
 	}
 	older := bytes.ReplaceAll(own, []byte("futex_robust_list"), []byte("futex_absent_list"))
 	if _, _, err := redirect(own, from, older, to); err != nil {

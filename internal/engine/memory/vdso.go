@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"maps"
 	"slices"
 	"strings"
 
@@ -132,12 +134,10 @@ func redirect(image []byte, from uint64, target []byte, to uint64) (patched []by
 		code := []byte{0xe9} // JMP
 		if there, ok := current[name]; ok {
 			code = binary.LittleEndian.AppendUint32(code, uint32(to+there-(from+offset+jumpSize)))
-		} else if strings.HasSuffix(name, "getrandom") {
-			code = append(binary.LittleEndian.AppendUint32([]byte{0xb8}, unix.SYS_GETRANDOM), 0x0f, 0x05, 0xc3) // the system call
-		} else if strings.HasSuffix(name, "sgx_enter_enclave") {
-			continue // an actor has no enclave
-		} else if strings.HasPrefix(name, "__vdso_futex_robust_list") {
-			continue // the old code works: it is an exchange on its arguments, and reads no data of the kernel's
+		} else if nr, ok := systemCalls[strings.TrimPrefix(name, "__vdso_")]; ok {
+			code = append(binary.LittleEndian.AppendUint32([]byte{0xb8}, nr), 0x0f, 0x05, 0xc3) // MOV EAX; SYSCALL; RET
+		} else if selfContained(name) {
+			continue
 		} else {
 			return nil, nil, fmt.Errorf("it lacks %s", name)
 		}
@@ -148,6 +148,33 @@ func redirect(image []byte, from uint64, target []byte, to uint64) (patched []by
 		entries = append(entries, from+offset)
 	}
 	return patched, entries, nil
+}
+
+// systemCalls has the call that can take the place of each function, by its name less "__vdso_".
+var systemCalls = map[string]uint32{
+	"getrandom": unix.SYS_GETRANDOM, "clock_gettime": unix.SYS_CLOCK_GETTIME, "clock_getres": unix.SYS_CLOCK_GETRES,
+	"gettimeofday": unix.SYS_GETTIMEOFDAY, "time": unix.SYS_TIME, "getcpu": unix.SYS_GETCPU,
+}
+
+// selfContained reports whether a function's old code works on any kernel, because it reads none of its data.
+func selfContained(name string) bool {
+	return name == "__vdso_sgx_enter_enclave" || strings.HasPrefix(name, "__vdso_futex_robust_list")
+}
+
+// DescribeVDSO returns the functions of this kernel's vDSO that a restore can take only from a
+// kernel that has them too, and a name for its build. Both are empty if it cannot be read.
+func DescribeVDSO() (irreplaceable []string, build string) {
+	image, err := tracee.VDSO()
+	if err != nil {
+		return nil, ""
+	}
+	offsets, _ := functions(image)
+	for _, name := range slices.Sorted(maps.Keys(offsets)) {
+		if _, ok := systemCalls[strings.TrimPrefix(name, "__vdso_")]; !ok && !selfContained(name) {
+			irreplaceable = append(irreplaceable, name)
+		}
+	}
+	return irreplaceable, fmt.Sprintf("%08x", crc32.ChecksumIEEE(image))
 }
 
 // functions returns the offset of each function that a vDSO exports.

@@ -13,7 +13,7 @@ func cpuid(leaf, subleaf uint32) (r [4]uint32)
 // enabledComponents returns the register components that the kernel has turned on.
 func enabledComponents() uint32
 
-// Features describes what a program may have found out about its processor, and so may
+// Features describes what a program may have found out about its processor and kernel, and so may
 // rely on for the rest of its life.
 type Features struct {
 	// Flags are the instruction sets, in order, by their names in /proc/cpuinfo.
@@ -21,9 +21,15 @@ type Features struct {
 	// Layout gives the offset of each component of the extended registers. Signal frames
 	// on a program's stacks have that layout.
 	Layout map[int]uint32 `json:"layout"`
+	// VDSO has the vDSO's functions that only a kernel with the same function can stand in for.
+	VDSO []string `json:"vdso,omitempty" cbor:",omitempty"`
+	// Build tells one vDSO from another. A host that gives none is not judged by its vDSO.
+	Build string `json:"vdso_build,omitempty" cbor:",omitempty"`
+	// Inside says that a thread was stopped in the middle of the vDSO, and so needs that very build.
+	Inside bool `json:"inside_vdso,omitempty" cbor:",omitempty"`
 }
 
-// Missing names what a processor with have lacks to run a program that started with f.
+// Missing names what a host with have lacks to run a program that started with f.
 func (f Features) Missing(have Features) (missing []string) {
 	for _, flag := range f.Flags {
 		if !slices.Contains(have.Flags, flag) {
@@ -34,6 +40,17 @@ func (f Features) Missing(have Features) (missing []string) {
 		if have.Layout[n] != f.Layout[n] {
 			missing = append(missing, fmt.Sprintf("register component %d at offset %d", n, f.Layout[n]))
 		}
+	}
+	if have.Build == "" {
+		return missing
+	}
+	for _, name := range f.VDSO {
+		if !slices.Contains(have.VDSO, name) {
+			missing = append(missing, name)
+		}
+	}
+	if f.Inside && f.Build != have.Build {
+		missing = append(missing, "the vDSO "+f.Build+", in which a thread was stopped")
 	}
 	return missing
 }

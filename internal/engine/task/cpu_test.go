@@ -34,12 +34,31 @@ func TestRegistersMoveBetweenLayouts(t *testing.T) {
 }
 
 func TestMissingNamesWhatTheTargetLacks(t *testing.T) {
-	need := Features{[]string{"avx", "avx512f"}, map[int]uint32{2: 576, 9: 2432}}
-	have := Features{[]string{"avx", "sha_ni"}, map[int]uint32{2: 576, 9: 2688, 17: 2752}}
+	need := Features{Flags: []string{"avx", "avx512f"}, Layout: map[int]uint32{2: 576, 9: 2432}}
+	have := Features{Flags: []string{"avx", "sha_ni"}, Layout: map[int]uint32{2: 576, 9: 2688, 17: 2752}}
 	if got, want := need.Missing(have), []string{"avx512f", "register component 9 at offset 2432"}; !slices.Equal(got, want) {
 		t.Errorf("missing %q, want %q", got, want)
 	}
 	if local := LocalCPU(); !slices.Contains(local.Flags, "xsave") || len(local.Missing(local)) > 0 {
 		t.Errorf("this machine: %+v", local)
+	}
+}
+
+func TestMissingNamesWhatAnotherVDSOLacks(t *testing.T) {
+	newer, older := Features{VDSO: []string{"__vdso_new"}, Build: "b"}, Features{Build: "a"}
+	inside := Features{Build: "a", Inside: true}
+	for _, c := range []struct {
+		need, have Features
+		want       []string
+	}{
+		{older, newer, nil},
+		{newer, older, []string{"__vdso_new"}},
+		{inside, older, nil},
+		{inside, newer, []string{"the vDSO a, in which a thread was stopped"}},
+		{newer, Features{}, nil},
+	} {
+		if got := c.need.Missing(c.have); !slices.Equal(got, c.want) {
+			t.Errorf("%+v on %+v: missing %q, want %q", c.need, c.have, got, c.want)
+		}
 	}
 }
