@@ -3,6 +3,7 @@
 //
 //	mkdir app && cc -O2 -o app/agent workloads/c/agent.c
 //	fleet --admin admin.yaml fill app WORKER...
+//	fleet --admin admin.yaml calm WORKER...
 //	fleet --admin admin.yaml storm acks.json WORKER...
 //	fleet --admin admin.yaml restore acks.json
 //	fleet --admin admin.yaml drain WORKER...
@@ -41,18 +42,19 @@ import (
 )
 
 var (
-	admin   = pflag.String("admin", "", "the admin's `bundle`")
-	actors  = pflag.Int("actors", 75, "fill, scale: actors on each worker")
-	memory  = pflag.Int("memory", 16, "fill: `MiB` of memory that each agent rewrites, besides 16 that it only reads")
-	files   = pflag.Int("files", 4, "fill: `MiB` of files for each agent")
-	workers = pflag.Int("workers", 100, "emulate, scale: how many")
-	cores   = pflag.Int("cores", 4, "scale: the processors that each controller may use")
-	port    = pflag.Int("port", 8000, "emulate: the first worker's port")
-	clients = pflag.Int("clients", 32, "load: how many commit at once")
-	period  = pflag.Duration("period", 15*time.Second, "load: for how long")
-	label   = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
-	calm    = pflag.Duration("calm", 30*time.Second, "drain: how long to watch first")
-	doomed  = pflag.StringSlice("doomed", nil, "drain: the `workers` that you will kill")
+	admin    = pflag.String("admin", "", "the admin's `bundle`")
+	actors   = pflag.Int("actors", 75, "fill, scale: actors on each worker")
+	memory   = pflag.Int("memory", 16, "fill: `MiB` of memory that each agent rewrites, besides 16 that it only reads")
+	restless = pflag.Int("restless", 0, "fill: agents on each worker that use a whole core")
+	files    = pflag.Int("files", 4, "fill: `MiB` of files for each agent")
+	workers  = pflag.Int("workers", 100, "emulate, scale: how many")
+	cores    = pflag.Int("cores", 4, "scale: the processors that each controller may use")
+	port     = pflag.Int("port", 8000, "emulate: the first worker's port")
+	clients  = pflag.Int("clients", 32, "load: how many commit at once")
+	period   = pflag.Duration("period", 15*time.Second, "load: for how long")
+	label    = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
+	calm     = pflag.Duration("calm", 30*time.Second, "calm, drain, scale: how long to watch a fleet that is left alone")
+	doomed   = pflag.StringSlice("doomed", nil, "drain: the `workers` that you will kill")
 )
 
 func main() {
@@ -71,7 +73,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load DIR")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -105,13 +107,15 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 	defer c.Close()
 	switch f, verb := (bench.Fleet{Client: c}), args[0]; {
 	case verb == "fill" && len(args) > 2:
-		return nil, f.Fill(ctx, args[2:], *actors, bench.Size{MemoryMiB: *memory, FilesMiB: *files}, args[1])
+		return nil, f.Fill(ctx, args[2:], *actors, *restless, bench.Size{MemoryMiB: *memory, FilesMiB: *files}, args[1])
 	case verb == "crowd" && len(args) == 2:
 		count, err := strconv.Atoi(args[1])
 		if err != nil {
 			return nil, err
 		}
 		return nil, crowd(ctx, c, count)
+	case verb == "calm":
+		return f.Calm(ctx, args[1:], *calm)
 	case verb == "drain":
 		return f.Drain(ctx, args[1:], *doomed, *calm)
 	case verb == "storm":

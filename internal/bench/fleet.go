@@ -26,16 +26,26 @@ const (
 	fleetPrefix = "fleet-"
 	// fleetWidth is how many calls run at once, except in a storm.
 	fleetWidth = 128
+	// busy is the typical pace without rest.
+	busy Pace = "busy"
 )
 
 // A Fleet measures a cluster on many machines. It touches no actor that Fill did not make.
 type Fleet struct{ Client *client.Client }
 
 // Fill starts count agents in the mix of [Node] on each worker. Dir holds the compiled C agent, as "agent".
-func (f Fleet) Fill(ctx context.Context, workers []string, count int, size Size, dir string) error {
+// All rest between turns, but for restless ones of the typical pace, which each use a whole core and so feel any slowdown.
+func (f Fleet) Fill(ctx context.Context, workers []string, count, restless int, size Size, dir string) error {
 	mix, err := Node(workloads.Languages[:1], count, size)
 	if err != nil {
 		return err
+	}
+	for i := range mix.Members {
+		m := &mix.Members[i]
+		if m.Load.SleepMs = 100; m.Pace == Typical && restless > 0 {
+			m.Pace, m.Load.SleepMs = busy, 0
+			restless--
+		}
 	}
 	var group errgroup.Group
 	for _, worker := range workers {
@@ -43,7 +53,6 @@ func (f Fleet) Fill(ctx context.Context, workers []string, count int, size Size,
 			var starts errgroup.Group
 			starts.SetLimit(2)
 			for i, m := range mix.Members {
-				m.Load.SleepMs = 100 // A turn of each of 75 agents every 2 ms would take a large machine.
 				spec := &v1.Spec{
 					Name: fmt.Sprint(fleetPrefix, m.Pace, "-", worker, "-", i), Args: []string{"./agent"}, Env: m.Load.Env(),
 					Ports: []uint32{workloads.Port}, Interval: durationpb.New(0),
@@ -62,8 +71,8 @@ func (f Fleet) Fill(ctx context.Context, workers []string, count int, size Size,
 // A fleetAgent is an agent as it was when a measurement began.
 type fleetAgent struct {
 	Agent
-	node  string
-	epoch uint64
+	node     string
+	uploaded int64
 }
 
 // agents returns the agents on the named workers, and the others.
@@ -77,7 +86,7 @@ func (f Fleet) agents(ctx context.Context, workers []string) (on, others []*flee
 			continue
 		}
 		pace, _, _ := strings.Cut(rest, "-")
-		a := &fleetAgent{Agent{Member: Member{Pace: Pace(pace)}, Name: actor.Name, url: actor.Urls[workloads.Port], web: web}, actor.Node, actor.Epoch}
+		a := &fleetAgent{Agent{Member: Member{Pace: Pace(pace)}, Name: actor.Name, url: actor.Urls[workloads.Port], web: web}, actor.Node, actor.Usage.GetUploadedBytes()}
 		if slices.Contains(workers, actor.Node) {
 			on = append(on, a)
 		} else {
@@ -135,6 +144,27 @@ func (f Fleet) watch(ctx context.Context, agents []*fleetAgent, t *tally, label 
 			seen[actor.Name] = actor.Generation
 		}
 	}
+}
+
+// Calm watches the agents of the workers for a period, and adds up what they upload.
+func (f Fleet) Calm(ctx context.Context, workers []string, period time.Duration) ([]Figure, error) {
+	agents, _, err := f.agents(ctx, workers)
+	if err != nil {
+		return nil, err
+	}
+	var t tally
+	if err := f.during(ctx, agents, &t, "calm", func() error { return timers.Sleep(ctx, period) }); err != nil {
+		return nil, err
+	}
+	after, _, err := f.agents(ctx, workers)
+	uploaded := func(agents []*fleetAgent) (bytes int64) {
+		for _, a := range agents {
+			bytes += a.uploaded
+		}
+		return bytes
+	}
+	t.add(anyPace, "uploaded (MB/s)", float64(uploaded(after)-uploaded(agents))/1e6/period.Seconds())
+	return t.figures("calm"), err
 }
 
 // during runs work while it watches agents.

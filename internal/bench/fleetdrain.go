@@ -21,7 +21,8 @@ const askEvery = 4 * time.Second
 // cutAge finds, in the event of a restore, how long before its end the actor was stopped.
 var cutAge = regexp.MustCompile(`from a cut (\S+) old`)
 
-// Drain watches the fleet for a calm period, drains the workers all at once, and has every
+// Drain watches the fleet for a calm period, drains the workers all at once with the other filled ones next in line,
+// and has every
 // agent check its state. The agents of a worker in doomed, which the caller kills meanwhile,
 // are counted apart. It is an error if any other agent is seen to lose a turn.
 func (f Fleet) Drain(ctx context.Context, workers, doomed []string, calm time.Duration) ([]Figure, error) {
@@ -36,10 +37,14 @@ func (f Fleet) Drain(ctx context.Context, workers, doomed []string, calm time.Du
 	if err := f.during(ctx, others, &t, "others, calm", func() error { return timers.Sleep(ctx, calm) }); err != nil {
 		return nil, err
 	}
+	var next []string
+	for _, a := range others {
+		next = append(next, a.node)
+	}
 	began := time.Now()
 	slog.Info("draining", "workers", len(workers), "agents", len(leaving), "others", len(others))
 	err = f.during(ctx, others, &t, "others, drain", func() error {
-		return f.Client.Drain(ctx, workers, func(r *v1.DrainResponse) { slog.Info("drain", "remaining", r.Remaining, "reason", r.Reason) })
+		return f.Client.Drain(ctx, workers, func(r *v1.DrainResponse) { slog.Info("drain", "remaining", r.Remaining, "reason", r.Reason) }, slices.Compact(slices.Sorted(slices.Values(next)))...)
 	})
 	ended := time.Now()
 	if err != nil {

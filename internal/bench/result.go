@@ -45,7 +45,7 @@ func (t *tally) add(pace Pace, name string, value float64) {
 func (t *tally) figures(group string) (figures []Figure) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, pace := range []Pace{Idle, Typical, Hot, anyPace} {
+	for _, pace := range []Pace{Idle, Typical, busy, Hot, anyPace} {
 		for _, key := range t.order {
 			if key.pace == pace {
 				v := slices.Sorted(slices.Values(t.samples[key]))
