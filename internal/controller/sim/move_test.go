@@ -120,3 +120,38 @@ func TestADrainAvoidsAWorkerThatFailedARestore(t *testing.T) {
 		t.Fatalf("%d of 40 are on the sound worker", got)
 	}
 }
+
+func TestANewLeaderCallsNoWorkerDrainedThatIsRestoring(t *testing.T) {
+	s := cluster(1, 2, 0)
+	s.FetchTime = time.Minute
+	s.Create("a", "w2")
+	s.Run(time.Second)
+	s.Elect(0)
+	s.StoreDownUntil = s.now + 3*time.Second
+	s.Do(func(sc *sched.Scheduler) { sc.Cordon("w2", true) })
+	for range 500 {
+		s.Run(10 * time.Millisecond)
+		if v, _ := s.leader.sched.Node(s.now, "w2"); v.Empty {
+			t.Fatalf("drained at %v", s.now)
+		}
+	}
+	s.Run(2 * time.Minute)
+	if v, _ := s.leader.sched.Node(s.now, "w2"); !v.Empty || !slices.Equal(s.Running("a"), []string{"w1"}) {
+		t.Fatalf("w2 is %+v, and a runs on %v", v, s.Running("a"))
+	}
+}
+
+func TestAFullFleetKeepsRoomForADeath(t *testing.T) {
+	s := cluster(1, 25, 0)
+	created := 0
+	for ; s.leader.sched.Room(s.now, "") == nil; created++ {
+		s.Create(fmt.Sprint("a", created), "")
+		s.Run(400 * time.Millisecond)
+	}
+	s.Workers[0].Kill()
+	s.Run(10 * time.Second)
+	checkSettled(t, s, 1)
+	if created < 25*128*9/10 {
+		t.Fatalf("only %d actors were taken", created)
+	}
+}

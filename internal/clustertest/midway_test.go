@@ -1,0 +1,63 @@
+package clustertest
+
+import (
+	"fmt"
+	"testing"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+)
+
+// The death comes when some actors have been handed to w2 and do not run there yet, and the rest have not left.
+func TestADrainEndsWithOneInstanceOfEachWhoeverDies(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"w1", "w2", "leader"} {
+		t.Run(victim, func(t *testing.T) {
+			t.Parallel()
+			const actors = 40
+			c := newCluster(t, 3, 2)
+			urls, target := c.counting("w1", actors), c.nodes["w2"].host
+			if victim == "w1" { // What it has not handed over goes back to its last generation.
+				for name := range urls {
+					must(c.Checkpoint(c.ctx, name, ""))(t)
+				}
+			}
+			target.slow.Lock()
+			var progress buffer
+			wait := background(func() error {
+				return c.Drain(c.ctx, []string{"w1"}, func(p *v1.DrainResponse) { fmt.Fprintln(&progress, p.Remaining) })
+			})
+			c.eventually("a move is half done", func() bool { return target.reading.Load() > 0 && progress.String() != "" })
+			contains(t, progress.String(), fmt.Sprintln(actors))
+			if victim == "leader" {
+				_, victim = c.states()
+			}
+			c.kill(victim)
+			if victim != "w2" {
+				target.slow.Unlock()
+			}
+			c.addWorker(3)
+			check(t, wait())
+			equal(t, len(c.nodes["w1"].host.all()), 0)
+			c.kill("w1")
+			for _, url := range urls {
+				equal(t, c.get(url+"/add"), "2")
+			}
+			equal(t, len(target.all())+len(c.nodes["w3"].host.all()), actors)
+		})
+	}
+}
+
+func TestAListingGoesOnAfterAName(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.counting("w1", 5)
+	names := func(after string, limit uint32) (list string) {
+		for _, a := range collect(t, c.ListAfter(c.ctx, after, limit)) {
+			list += a.Name + " "
+		}
+		return list
+	}
+	equal(t, names("", 2), "w1-0 w1-1 ")
+	equal(t, names("w1-1", 2), "w1-2 w1-3 ")
+	equal(t, names("w1-3", 2)+names("w1-2x", 0)+names("x", 0), "w1-4 w1-3 w1-4 ")
+}
