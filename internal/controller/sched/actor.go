@@ -171,6 +171,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 	}
 	if t != nil {
 		t.running[a] = struct{}{}
+		delete(s.unseen, a)
 		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
 		s.hold(a, nil)
 		s.leave(a, nil)

@@ -169,6 +169,9 @@ func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 		return
 	}
 	c := s.finish(a)
+	if r.Outcome != Unanswered {
+		delete(s.unseen, a)
+	}
 	if r.Report != nil && r.Report.Lease == c.worker.owner.Lease {
 		c.worker.node.shunUntil = 0
 		s.report(c.worker, r.Report)

@@ -78,6 +78,8 @@ type Scheduler struct {
 	names   *btree.BTreeG[string]
 	census  map[tally]int
 	unknown actorSet // Those whose phase is not known yet.
+	// unseen holds those that should have run as the term began, until a report or their head says where.
+	unseen  actorSet
 	timers  timers.Queue[*actor]
 	dirty   []*actor
 	toRead  []*actor
@@ -109,6 +111,7 @@ func New(now time.Duration, config Config) *Scheduler {
 		names:   btree.NewOrderedG[string](32),
 		census:  map[tally]int{},
 		unknown: actorSet{},
+		unseen:  actorSet{},
 		nodes:   map[string]*node{},
 		terms:   map[lease.Owner]*tenure{},
 		awaited: map[lease.Owner]bool{},
@@ -128,6 +131,9 @@ func New(now time.Duration, config Config) *Scheduler {
 		s.actors[a.ID] = a
 		if a.Phase != Removed {
 			s.name(a)
+		}
+		if a.Phase == Running || a.Phase == Suspending {
+			s.unseen[a] = struct{}{}
 		}
 		if a.Phase == Creating {
 			s.setPhase(a, Removing) // The call that was creating it died with the last leader.

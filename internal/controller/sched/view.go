@@ -206,6 +206,9 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		if !known {
 			v.Reason = cmp.Or(v.Reason, "waiting for "+name+" to answer, or for its lease to end")
 		}
+		if len(s.unseen) > 0 { // An earlier leader may have sent one of them here.
+			known, v.Reason = false, cmp.Or(v.Reason, "waiting for a new leader to find every actor")
+		}
 		v.Remaining, v.Empty = len(remaining), known && len(remaining) == 0
 	}
 	if n.Next {
