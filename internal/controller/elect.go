@@ -23,8 +23,9 @@ const leaderTTL = 3
 // A leader is what this controller knows of who leads.
 type leader struct {
 	// address is empty if nobody is known to.
-	address string
-	control stetv1connect.ControlServiceClient
+	address  string
+	control  stetv1connect.ControlServiceClient
+	renewals *gatherer
 	// local is set if this controller does.
 	local http.Handler
 	// ctx ends when this knowledge is replaced.
@@ -35,6 +36,7 @@ type leader struct {
 func (s *server) setLeader(address string, local http.Handler) {
 	l := &leader{address: address, local: local, control: stetv1connect.NewControlServiceClient(s.peers, "https://"+address)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.renewals = &gatherer{ctx: l.ctx, leader: stetv1connect.NewRelayServiceClient(s.peers, "https://"+address)}
 	if old := s.leader.Swap(l); old != nil {
 		old.cancel()
 	}

@@ -30,7 +30,8 @@ func (s *server) handler() http.Handler {
 	allow(path, service, pki.Admin)
 	allow(api.StetServiceLogsProcedure, connect.NewServerStreamHandler(api.StetServiceLogsProcedure, s.Logs, handlerOptions), pki.Admin)
 	allow(api.StetServiceEventsProcedure, connect.NewServerStreamHandler(api.StetServiceEventsProcedure, s.Events, handlerOptions), pki.Admin)
-	allow(api.ControlServiceRenewProcedure, leader, pki.Worker)
+	allow(api.ControlServiceRenewProcedure, s.renewals(), pki.Worker)
+	allow(api.RelayServiceRenewAllProcedure, leader, pki.Controller)
 	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
@@ -87,6 +88,7 @@ func (t *term) handler() http.Handler {
 	mux.Handle(api.NewStetServiceHandler(t, options))
 	mux.Handle(api.NewImageServiceHandler(t, options))
 	mux.Handle(api.NewControlServiceHandler(t, options))
+	mux.Handle(api.NewRelayServiceHandler(t, options))
 	mux.HandleFunc(targetsPath, t.serveTargets)
 	mux.HandleFunc(nodePath+monitor.MetricsPath, t.serveNode)
 	mux.HandleFunc(nodePath+monitor.ProfilesPath+"{profile}", t.serveNode)
@@ -96,7 +98,8 @@ func (t *term) handler() http.Handler {
 // blame turns the failure of a call that its term did not outlast into one worth
 // repeating. A timeout without a code is the store's.
 func (t *term) blame(err error) error {
-	if err != nil && t.ctx.Err() != nil {
+	// At a shutdown the call's context may end before the term's.
+	if err != nil && t.ctx.Err() != nil || errors.Is(err, context.Canceled) {
 		return errNotLeader
 	}
 	if errors.Is(err, context.DeadlineExceeded) && connect.CodeOf(err) == connect.CodeUnknown {

@@ -13,8 +13,6 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/controller/ledger"
-	"github.com/stet-run/stet/internal/controller/sched"
-	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/store"
@@ -27,37 +25,6 @@ const present = 3 * time.Second
 type presence struct {
 	member
 	heard time.Time
-}
-
-// Renew implements the API. The grant is the reply, and so follows a sync.
-func (t *term) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
-	m := req.Msg
-	r := sched.Renewal{
-		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
-		Capacity: sched.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Level: int(m.Level)},
-		Report:   reportOf(m.Report), Features: string(m.Features),
-	}
-	if c := callerOf(ctx); c != (caller{pki.Worker, r.Owner.Node}) || r.Owner.Lease == "" || r.Address == "" {
-		return nil, rpc.Errorf(connect.CodePermissionDenied, "%s may renew only a lease of its own", c.node)
-	}
-	for {
-		var state lease.State
-		res := &v1.RenewResponse{}
-		t.do(func(now time.Duration) { state, res.ReportVersion = t.sched.Renew(now, r) })
-		if state == lease.Listed && m.Leaving {
-			t.look(func(now time.Duration) {
-				v, _ := t.sched.Node(now, r.Owner.Node)
-				res.Drained = v.Leaving && v.Empty && t.sched.Warm()
-			})
-		}
-		if state != lease.Unlisted {
-			res.Closed = state != lease.Listed
-			return connect.NewResponse(res), t.sync(ctx)
-		}
-		if err := t.checks.look(ctx, r.Owner); err != nil {
-			return nil, connect.NewError(connect.CodeUnavailable, err)
-		}
-	}
 }
 
 // Announce implements the API.
