@@ -98,10 +98,10 @@ func (c *Client) retry(ctx context.Context, try func() error) error {
 
 func isTimeout(err error) bool { return errors.Is(err, context.DeadlineExceeded) }
 
-// identified gives a request its id, if it has a field for one, so that it is safe to repeat.
+// identified gives a request its id, if it has a field for one that is not set, so that it is safe to repeat.
 func identified[Req any](req *Req) *Req {
 	m := any(req).(proto.Message).ProtoReflect()
-	if field := m.Descriptor().Fields().ByName("request_id"); field != nil {
+	if field := m.Descriptor().Fields().ByName("request_id"); field != nil && !m.Has(field) {
 		m.Set(field, protoreflect.ValueOfString(rand.Text()))
 	}
 	return req

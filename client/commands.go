@@ -18,13 +18,56 @@ func (c *Client) StartCommand(ctx context.Context, req *v1.StartCommandRequest) 
 	return call(ctx, c, c.commands.StartCommand, req)
 }
 
+// A Result is how a command ended. Its outputs hold nothing that a failover has undone.
+type Result struct {
+	Stdout, Stderr []byte
+	ExitCode       int
+	// Truncated says that some output was no longer kept.
+	Truncated bool
+}
+
+// RunCommand runs a command to its end, again if a failover undoes its start, and collects
+// its output. It also passes each event to watch, if that is not nil. Set req.Durable
+// so that no later failover undoes the command.
+func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, watch func(*v1.CommandEvent)) (r Result, err error) {
+	req = identified(proto.CloneOf(req))
+	req.Id = cmp.Or(req.Id, rand.Text()[:12])
+	open := func(ctx context.Context, cursor string) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
+		req.Cursor = cursor
+		return c.commands.RunCommand(ctx, connect.NewRequest(req))
+	}
+	r.ExitCode, err = c.events(ctx, open, "", func(e *v1.CommandEvent) error {
+		if r.Stdout, r.Stderr = append(r.Stdout, e.GetStdout()...), append(r.Stderr, e.GetStderr()...); e.GetGap() != "" {
+			r.Truncated = r.Truncated || e.StdoutOffset > uint64(len(r.Stdout)) || e.StderrOffset > uint64(len(r.Stderr))
+			r.Stdout, r.Stderr = r.Stdout[:min(e.StdoutOffset, uint64(len(r.Stdout)))], r.Stderr[:min(e.StderrOffset, uint64(len(r.Stderr)))]
+		}
+		if watch != nil {
+			watch(e)
+		}
+		return nil
+	})
+	if err == nil {
+		_ = c.RemoveCommand(ctx, req.Name, req.Id) // The actor drops old output by itself.
+	}
+	return r, err
+}
+
 // AttachCommand passes a command's events after a cursor to emit, up to its exit code,
 // which it returns. An empty cursor is the beginning of the output.
 func (c *Client) AttachCommand(ctx context.Context, name, id, cursor string, emit func(*v1.CommandEvent) error) (exitCode int, err error) {
+	return c.events(ctx, func(ctx context.Context, cursor string) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
+		return c.commands.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: id, Cursor: cursor}))
+	}, cursor, emit)
+}
+
+// events follows a command, and opens its stream again at the last cursor after a break.
+func (c *Client) events(ctx context.Context, open func(ctx context.Context, cursor string) (*connect.ServerStreamForClient[v1.CommandEvent], error),
+	cursor string, emit func(*v1.CommandEvent) error,
+) (exitCode int, err error) {
 	err = c.retry(ctx, func() error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stream, err := c.commands.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: id, Cursor: cursor}))
+		stream, err := open(ctx, cursor)
 		if err != nil {
 			return err
 		}

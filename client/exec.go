@@ -58,7 +58,7 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e.Session = cmp.Or(e.Session, rand.Text()[:12])
-	s := &session{Exec: e}
+	s := &session{Exec: e, requestID: rand.Text()}
 	if e.Stdin != nil {
 		s.input = make(chan inputRead)
 		go readInput(ctx, e.Stdin, s.input)
@@ -103,7 +103,8 @@ func readInput(ctx context.Context, r io.Reader, reads chan<- inputRead) {
 // A session is what an Exec remembers from one attachment to the next.
 type session struct {
 	Exec
-	input chan inputRead
+	requestID string
+	input     chan inputRead
 	// kept is the newest input, keptBytes of it, which ends at the place end of the command's whole input.
 	kept           [][]byte
 	keptBytes, end uint64
@@ -125,7 +126,7 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 	// A failed send only says that the call is over; Receive says why.
 	send := func(r *v1.ExecRequest) { _ = stream.Send(r) }
 	send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{
-		Name: s.Actor, Session: s.Session, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
+		Name: s.Actor, Session: s.Session, RequestId: s.requestID, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
 		User: s.User, Cursor: s.Cursor,
 	}}})
 	first, err := stream.Receive()

@@ -26,15 +26,23 @@ func (c *Client) Profile(ctx context.Context, node, kind string, options url.Val
 	return c.fromNode(ctx, node, monitor.ProfilesPath+url.PathEscape(kind)+"?"+options.Encode())
 }
 
-func (c *Client) fromNode(ctx context.Context, node, path string) (body []byte, err error) {
+func (c *Client) fromNode(ctx context.Context, node, path string) ([]byte, error) {
 	if err := pki.CheckNode(node); err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.ControllersURL+"/nodes/"+node+path, nil)
-	if err != nil {
-		return nil, err
-	}
+	return c.plain(ctx, http.MethodGet, "/nodes/"+node+path, nil)
+}
+
+// plain makes a request that is no RPC, and returns the reply's body. Content, if not nil, gives that of each attempt.
+func (c *Client) plain(ctx context.Context, method, path string, content func() io.Reader) (body []byte, err error) {
 	err = c.retry(ctx, func() error {
+		req, err := http.NewRequestWithContext(ctx, method, rpc.ControllersURL+path, nil)
+		if err != nil {
+			return localError{err}
+		}
+		if content != nil {
+			req.Body = io.NopCloser(content())
+		}
 		res, err := c.controllers.Do(req)
 		if err != nil {
 			return err

@@ -8,7 +8,7 @@ go vet ./...
 for program in internal/**/testdata/**/*.go; do go vet "$program"; done
 go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners ./...
 
-shellcheck --external-sources --source-path fidelity/programs/testdata .ci/run deploy/debian/postinst {scripts,workloads,fidelity}/**/*.sh
+shellcheck --external-sources --source-path fidelity/programs/testdata .ci/run deploy/debian/postinst {scripts,workloads,fidelity,examples,sdk/testdata}/**/*.sh
 for script in workloads/**/*.pl; do perl -c "$script"; done
 
 gcc -Wall -Wextra -Werror -fsyntax-only workloads/**/*.c
@@ -16,14 +16,16 @@ gcc -Wall -Werror -fsyntax-only {check,internal/sandbox}/**/*.c
 # These are compiled as enginetest.CompileC does it.
 gcc -Wall -Werror -Wno-return-type -fsyntax-only -include internal/engine/enginetest/testdata/prelude.h {fidelity,internal/engine}/**/*.c
 
-pyflakes3 {workloads,fidelity,internal}/**/*.py
+pyflakes3 {workloads,fidelity,internal,examples,sdk/python,sdk/testdata}/**/*.py
+/usr/bin/mypy --strict --cache-dir /dev/null sdk/python/{stet,backend.py} {examples,sdk/testdata}/**/*.py
 /usr/bin/mypy --strict --cache-dir /dev/null workloads/**/*.py
 /usr/bin/mypy --check-untyped-defs --no-site-packages --cache-dir /dev/null {fidelity,internal}/**/*.py
 
 tools=$(mktemp -d)
 trap 'rm -rf "$tools"' EXIT
 javac -Xlint:all -Werror -d "$tools" {workloads,fidelity,internal}/**/*.java
-npm install --silent --prefix "$tools" typescript@5.9 @types/node@20 oxlint@1.14
+cp scripts/lint/{package.json,package-lock.json,eslint.config.mjs} "$tools"
+npm ci --silent --no-audit --prefer-offline --prefix "$tools"
 "$tools/node_modules/.bin/oxlint" --deny-warnings {workloads,internal}/**/*.js fidelity/**/*.mjs
 typecheck() {
   "$tools/node_modules/.bin/tsc" --allowJs --checkJs --noEmit --target es2022 --module node16 \
@@ -31,3 +33,8 @@ typecheck() {
 }
 typecheck --strict workloads/**/*.js
 typecheck fidelity/**/*.mjs internal/**/*.js
+
+# The TypeScript is checked in a copy, beside the tools and with the package standing in for its installation.
+cp -r sdk/typescript/src {sdk/testdata,examples/agent}/*.mts scripts/lint/tsconfig.json "$tools"
+cp sdk/typescript/tsconfig.json "$tools/base.json"
+(cd "$tools" && node_modules/.bin/tsc && node_modules/.bin/eslint --max-warnings 0 src ./*.mts)

@@ -84,7 +84,7 @@ command that is still there. 'stet command' lists, follows and ends commands.`,
 }
 
 func (a *app) startCommand(ctx context.Context, c *client.Client, e client.Exec, stdin, tty bool) error {
-	req := &v1.StartCommandRequest{Name: e.Actor, Id: e.Session, Args: e.Args, Env: e.Env, Dir: e.Dir, User: e.User, Stdin: stdin}
+	req := &v1.StartCommandRequest{Name: e.Actor, Id: e.Session, Args: e.Args, Env: e.Env, Dir: e.Dir, User: e.User, Stdin: stdin, Durable: true}
 	if tty {
 		req.Terminal = &v1.TerminalSize{Rows: 24, Cols: 80}
 	}

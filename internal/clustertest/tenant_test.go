@@ -103,7 +103,8 @@ func (c *cluster) post(controller, secret, path string, streaming bool, body []b
 	config.Certificates = nil
 	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: streaming}
 	defer transport.CloseIdleConnections()
-	res := must(transport.RoundTrip(req))(c.t)
+	res, err := transport.RoundTrip(req)
+	check(c.t, err)
 	defer res.Body.Close()
 	return string(must(io.ReadAll(res.Body))(c.t))
 }
@@ -141,6 +142,9 @@ func TestEveryCallKeepsToItsTenant(t *testing.T) {
 				for _, name := range []string{"hidden", "owner/hidden", "default/hidden", "../hidden", id} {
 					req := dynamicpb.NewMessage(method.Input())
 					aimed := aim(req, name)
+					if field := method.Input().Fields().ByName("path"); field != nil {
+						req.Set(field, protoreflect.ValueOfString("f"))
+					}
 					call := func(secret string) string {
 						calls++
 						return c.post(c.controllers[calls%3], secret, path, method.IsStreamingClient() || method.IsStreamingServer(), must(protojson.Marshal(req))(t))
@@ -168,6 +172,12 @@ func TestEveryCallKeepsToItsTenant(t *testing.T) {
 	})
 	for _, path := range []string{"/nodes", "/nodes/w1/metrics", "/metrics", "/debug/pprof/", "/stet.v1.StetService/List/../Halt"} {
 		contains(t, c.post(c.controllers[0], secret, path, false, nil), "token may not call")
+	}
+	for name, refusal := range map[string]string{"hidden": "no actor is named other/", "owner/hidden": "invalid name"} {
+		thief := must(client.New(client.Config{Controllers: c.controllers, Token: secret, CA: c.issue(pki.Admin, "admin").AuthorityPEM()}))(t)
+		contains(t, fmt.Sprint(errOf(thief.Files(name).Read(c.ctx, "f"))), refusal)
+		contains(t, fmt.Sprint(thief.Files(name).Write(c.ctx, "f", strings.NewReader("x"), 1)), refusal)
+		thief.Close()
 	}
 	if equal(t, c.summary(), before); open < 50 {
 		t.Fatalf("only %d calls were open to the tenant", open)

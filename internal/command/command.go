@@ -62,6 +62,8 @@ type Info struct {
 	TTY, Background bool
 	// Started is in Unix nanoseconds.
 	Started int64
+	// Request is the hash of the request id that started it, if one did.
+	Request []byte `cbor:",omitempty"`
 }
 
 // A note is a command's state at one place of its tape.

@@ -39,6 +39,9 @@ type Cursor struct {
 	at    position
 }
 
+// Offsets returns the bytes of each output that come before the cursor.
+func (c Cursor) Offsets() (stdout, stderr uint64) { return c.at[0].Len, c.at[1].Len }
+
 // cursorBytes is a cursor as it travels.
 type cursorBytes struct {
 	Epoch uint64

@@ -38,6 +38,8 @@ type Spec struct {
 	Rows, Cols uint16
 	// Background lets it write on while nobody reads.
 	Background bool
+	// Request, if not empty, is a request id. Of the specs with the same, one is run.
+	Request string
 }
 
 // Config describes the commands of one instance of an actor.
@@ -61,6 +63,8 @@ type Set struct {
 	mu       sync.Mutex // guards the rest
 	commands map[string]*Command
 	marks    map[*Command]tape.Mark // of the open cut
+	past     *tape.Tape             // nil while it is empty
+	pastMark *tape.Mark
 }
 
 // NewSet returns an empty set, which works until ctx ends.
@@ -81,6 +85,8 @@ func (s *Set) Load(ctx context.Context, saved Saved) error {
 	for _, space := range saved.Spaces() {
 		if name, ok := strings.CutPrefix(space, spacePrefix); ok {
 			group.Go(func() error { return s.open(ctx, filepath.Base(name), saved.Space(space)) })
+		} else if space == pastSpace {
+			group.Go(func() error { return s.loadPast(ctx, saved.Space(space)) })
 		}
 	}
 	return group.Wait()
@@ -90,7 +96,11 @@ func (s *Set) Load(ctx context.Context, saved Saved) error {
 func (s *Set) Recover() error {
 	entries, err := os.ReadDir(s.config.Dir)
 	for _, e := range entries {
-		err = errors.Join(err, s.open(s.ctx, e.Name(), nil))
+		if e.Name() == pastName {
+			err = errors.Join(err, s.loadPast(s.ctx, nil))
+		} else {
+			err = errors.Join(err, s.open(s.ctx, e.Name(), nil))
+		}
 	}
 	return err
 }
@@ -153,7 +163,7 @@ func (s *Set) Adopt(processes []Process) error {
 }
 
 func (s *Set) create(p Process, spec Spec) (*Command, error) {
-	info := Info{ID: spec.ID, Pid: p.Pid(), TTY: p.TTY(), Background: spec.Background, Started: time.Now().UnixNano()}
+	info := Info{ID: spec.ID, Pid: p.Pid(), TTY: p.TTY(), Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
 	for room, i := maxArgs, 0; room > 0 && i < len(spec.Args); i++ {
 		info.Args = append(info.Args, strings.ToValidUTF8(spec.Args[i][:min(len(spec.Args[i]), room)], ""))
 		room -= len(spec.Args[i]) + 1
@@ -178,12 +188,15 @@ func (c *Command) run() {
 	go c.keep()
 }
 
-// Start starts a command, unless the set has one with that ID.
+// Start starts a command, unless the set has one with that ID or request. If it had one with that request, it returns a [*RanError].
 func (s *Set) Start(spec Spec) (*Command, error) {
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	if c := s.Get(spec.ID); c != nil {
 		return c, nil
+	}
+	if c, err := s.repeated(hashRequest(spec.Request)); c != nil || err != nil {
+		return c, err
 	}
 	p, err := s.config.Spawn(s.ctx, spec)
 	if err != nil {
@@ -258,7 +271,7 @@ func (s *Set) drop(c *Command) {
 		return
 	}
 	delete(s.commands, c.ID)
-	if err := os.Remove(filepath.Join(s.config.Dir, c.name())); err != nil && s.ctx.Err() == nil {
+	if err := errors.Join(s.rememberLocked(c), os.Remove(filepath.Join(s.config.Dir, c.name()))); err != nil && s.ctx.Err() == nil {
 		s.config.Fail(err)
 	}
 	if _, inCut := s.marks[c]; !inCut {
@@ -272,6 +285,9 @@ func (s *Set) Mark(last bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.marks = make(map[*Command]tape.Mark, len(s.commands))
+	if s.past != nil {
+		s.pastMark = new(s.past.Mark())
+	}
 	for _, c := range s.commands {
 		c.mu.Lock()
 		if c.held = last; c.unnoted {
@@ -288,6 +304,9 @@ func (s *Set) Changes() (changes []page.Change) {
 	defer s.mu.Unlock()
 	for c, mark := range s.marks {
 		changes = append(changes, mark.Change(spacePrefix+c.name()))
+	}
+	if s.pastMark != nil {
+		changes = append(changes, s.pastMark.Change(pastSpace))
 	}
 	return changes
 }
@@ -309,11 +328,17 @@ func (s *Set) Settle(committed bool) {
 			c.tape.Close()
 		}
 	}
-	s.marks = nil
+	if committed && s.pastMark != nil {
+		s.pastMark.Committed()
+	}
+	s.marks, s.pastMark = nil, nil
 }
 
 // Close lets go of the tapes, after the set's context has ended.
 func (s *Set) Close() {
+	if past := s.pastTape(); past != nil {
+		past.Close()
+	}
 	for _, c := range s.List() {
 		c.tape.Close()
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/spec"
 	"github.com/stet-run/stet/internal/timers"
+	"github.com/stet-run/stet/internal/wire"
 )
 
 // tenantCalls lists all that a token may call. Their handlers see names only
@@ -31,6 +32,9 @@ var tenantCalls = []string{
 	api.CommandServiceStartCommandProcedure, api.CommandServiceRunCommandProcedure, api.CommandServiceAttachCommandProcedure,
 	api.CommandServiceWaitCommandProcedure, api.CommandServiceListCommandsProcedure, api.CommandServiceWriteCommandProcedure,
 	api.CommandServiceSignalCommandProcedure, api.CommandServiceRemoveCommandProcedure,
+
+	api.FileServiceStatFileProcedure, api.FileServiceListFilesProcedure, api.FileServiceMakeDirectoryProcedure,
+	api.FileServiceRenameFileProcedure, api.FileServiceRemoveFileProcedure, wire.ContentPath,
 
 	// These name no actor, and keep to the images of [tenantOf].
 	api.ImageServicePullImageProcedure, api.ImageServiceImportImageProcedure, api.ImageServiceGetImageProcedure,

@@ -113,23 +113,23 @@ func (c commands) RemoveCommand(ctx context.Context, req *connect.Request[v1.Com
 // RunCommand implements the API.
 func (c commands) RunCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest], user *connect.ServerStream[v1.CommandEvent]) error {
 	req.Msg.Id = cmp.Or(req.Msg.Id, rand.Text()[:12])
-	return c.follow(ctx, req.Msg, &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id}, user)
+	return c.follow(ctx, req.Msg, &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable}, user.Send)
 }
 
 // AttachCommand implements the API.
 func (c commands) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], user *connect.ServerStream[v1.CommandEvent]) error {
-	return c.follow(ctx, nil, req.Msg, user)
+	return c.follow(ctx, nil, req.Msg, user.Send)
 }
 
 // follow streams a command's events wherever the actor goes. If start is not nil it first starts the command.
-func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, user *connect.ServerStream[v1.CommandEvent]) error {
+func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, send func(*v1.CommandEvent) error) error {
 	attached := false
 	return c.atWorker(ctx, &attach.Name, func(address string) (err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var events *connect.ServerStreamForClient[v1.CommandEvent]
-		if start != nil && !attached {
-			start.Name = attach.Name
+		if start != nil && (!attached || start.RequestId != "") { // A failover may have undone the start.
+			start.Name, start.Cursor = attach.Name, attach.Cursor
 			events, err = c.client(address).RunCommand(ctx, connect.NewRequest(start))
 		} else {
 			events, err = c.client(address).AttachCommand(ctx, connect.NewRequest(attach))
@@ -144,7 +144,7 @@ func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, att
 				continue
 			}
 			attached, attach.Cursor = true, cmp.Or(e.Cursor, attach.Cursor)
-			if err := user.Send(e); err != nil {
+			if err := send(e); err != nil {
 				return err
 			}
 			if _, last := e.Kind.(*v1.CommandEvent_ExitCode); last {

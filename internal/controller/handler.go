@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/monitor"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/wire"
 )
 
 var handlerOptions = connect.WithHandlerOptions(
@@ -32,6 +33,9 @@ func (s *server) handler() http.Handler {
 	allow(api.StetServiceEventsProcedure, connect.NewServerStreamHandler(api.StetServiceEventsProcedure, s.Events, handlerOptions), pki.Admin)
 	allow(api.ControlServiceRenewProcedure, s.renewals(), pki.Worker)
 	allow(api.RelayServiceRenewAllProcedure, leader, pki.Controller)
+	filePath, fileHandler := api.NewFileServiceHandler(files{commands{s}}, handlerOptions)
+	allow(filePath, fileHandler, pki.Admin)
+	allow(wire.ContentPath, http.HandlerFunc(files{commands{s}}.serveContent), pki.Admin)
 	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)

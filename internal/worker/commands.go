@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
@@ -24,9 +25,11 @@ const (
 	// waitOutput is how much of each output WaitCommand returns.
 	waitOutput = 1 << 20
 	maxSignal  = 64
+	// saveFor is how long the checkpoints for a durable call may keep failing.
+	saveFor = 10 * time.Second
 )
 
-// startCommand starts a command, or finds the one with its ID.
+// startCommand starts a command, or finds the one with its ID. If its request has run before, it returns the instance with the error.
 func (w *worker) startCommand(req *v1.StartCommandRequest, background bool) (*running, *command.Command, error) {
 	r := w.find(req.Name)
 	if !r.live() {
@@ -36,9 +39,14 @@ func (w *worker) startCommand(req *v1.StartCommandRequest, background bool) (*ru
 	if err := cmp.Or(spec.ValidateName(req.Id), spec.ValidateCommand(req.Args, req.Env)); err != nil {
 		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background}
+	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
 	s.Rows, s.Cols = size(req.Terminal)
 	c, err := r.Commands().Start(s)
+	if ran, ok := errors.AsType[*command.RanError](err); ok {
+		refusal := connect.NewError(connect.CodeAlreadyExists, ran)
+		refusal.Meta().Set(wire.ExitCode, strconv.Itoa(ran.Exit))
+		return r, nil, refusal
+	}
 	if errors.Is(err, unix.EAGAIN) {
 		err = fmt.Errorf("%w: the actor may have reached its limit of %d processes and threads", err, spec.MaxTasks)
 	}
@@ -76,6 +84,23 @@ func (r *running) commandError(err error) error {
 	return r.explain(connect.CodeInternal, err)
 }
 
+// secure returns, if durable is set, once a checkpoint holds all that the actor has done so far.
+func (r *running) secure(ctx context.Context, durable bool) error {
+	if !durable {
+		return nil
+	}
+	defer r.use()()
+	brief, cancel := context.WithTimeout(ctx, saveFor)
+	defer cancel()
+	if r.Save(brief, r.Now()) == nil {
+		return nil
+	}
+	if _, err := r.Checkpoint(ctx, ""); err != nil { // This waits for a slow upload, or tells the cause.
+		return r.explain(connect.CodeAborted, fmt.Errorf("the call has taken effect, but a failover would undo it, as the actor cannot be saved: %w", err))
+	}
+	return nil
+}
+
 func size(t *v1.TerminalSize) (rows, cols uint16) {
 	return uint16(min(t.GetRows(), math.MaxUint16)), uint16(min(t.GetCols(), math.MaxUint16))
 }
@@ -97,8 +122,11 @@ func checkSignal(signal int32) error {
 }
 
 // StartCommand implements the API.
-func (w *worker) StartCommand(_ context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
-	_, c, err := w.startCommand(req.Msg, true)
+func (w *worker) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
+	r, c, err := w.startCommand(req.Msg, true)
+	if r != nil {
+		err = cmp.Or(r.secure(ctx, req.Msg.Durable), err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -107,12 +135,18 @@ func (w *worker) StartCommand(_ context.Context, req *connect.Request[v1.StartCo
 
 // RunCommand implements the API.
 func (w *worker) RunCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest], stream *connect.ServerStream[v1.CommandEvent]) error {
-	r, c, err := w.startCommand(req.Msg, false)
+	from, err := command.ParseCursor(req.Msg.Cursor)
 	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	r, c, err := w.startCommand(req.Msg, false)
+	if err != nil && r != nil {
+		return cmp.Or(r.secure(ctx, req.Msg.Durable), err)
+	} else if err != nil {
 		return err
 	}
 	defer r.use()()
-	return r.commandError(streamCommand(ctx, c, command.Cursor{}, stream))
+	return r.streamCommand(ctx, c, from, req.Msg.Durable, stream)
 }
 
 // AttachCommand implements the API.
@@ -126,10 +160,10 @@ func (w *worker) AttachCommand(ctx context.Context, req *connect.Request[v1.Atta
 		return err
 	}
 	defer r.use()()
-	return r.commandError(streamCommand(ctx, c, from, stream))
+	return r.streamCommand(ctx, c, from, req.Msg.Durable, stream)
 }
 
-func streamCommand(ctx context.Context, c *command.Command, from command.Cursor, stream *connect.ServerStream[v1.CommandEvent]) error {
+func (r *running) streamCommand(ctx context.Context, c *command.Command, from command.Cursor, durable bool, stream *connect.ServerStream[v1.CommandEvent]) error {
 	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c)}}); err != nil {
 		return err
 	}
@@ -137,12 +171,16 @@ func streamCommand(ctx context.Context, c *command.Command, from command.Cursor,
 		m := &v1.CommandEvent{Kind: &v1.CommandEvent_Stdout{Stdout: e.Data}, Cursor: e.Cursor.String()}
 		if e.Gap != "" {
 			m.Kind = &v1.CommandEvent_Gap{Gap: e.Gap}
+			m.StdoutOffset, m.StderrOffset = e.Cursor.Offsets()
 		} else if e.Stderr {
 			m.Kind = &v1.CommandEvent_Stderr{Stderr: e.Data}
 		}
 		return stream.Send(m)
 	})
 	if err != nil {
+		return r.commandError(err)
+	}
+	if err := r.secure(ctx, durable); err != nil {
 		return err
 	}
 	return stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_ExitCode{ExitCode: int32(code)}})
@@ -204,7 +242,10 @@ func (w *worker) WriteCommand(ctx context.Context, req *connect.Request[v1.Write
 	if err == nil && m.CloseStdin {
 		err = c.CloseInput()
 	}
-	if err = r.commandError(err); err != nil && end > start {
+	if err = r.commandError(err); err == nil {
+		err = r.secure(ctx, m.Durable)
+	}
+	if err != nil && end > start {
 		refusal := connect.NewError(connect.CodeOf(err), errors.New(rpc.Message(err)))
 		refusal.Meta().Set(wire.InputOffset, strconv.FormatUint(start, 10))
 		return nil, refusal
@@ -213,13 +254,17 @@ func (w *worker) WriteCommand(ctx context.Context, req *connect.Request[v1.Write
 }
 
 // SignalCommand implements the API.
-func (w *worker) SignalCommand(_ context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
+func (w *worker) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
 	signal := cmp.Or(req.Msg.Signal, int32(unix.SIGKILL))
 	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
 	if err = cmp.Or(checkSignal(signal), err); err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(describeCommand(c)), r.commandError(c.Signal(unix.Signal(signal)))
+	before := describeCommand(c)
+	if err := c.Signal(unix.Signal(signal)); err != nil {
+		return nil, r.commandError(err)
+	}
+	return connect.NewResponse(before), r.secure(ctx, req.Msg.Durable)
 }
 
 // RemoveCommand implements the API.

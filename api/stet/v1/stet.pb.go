@@ -945,7 +945,9 @@ type ExecStart struct {
 	// As in StartCommandRequest.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
 	// The last cursor received. Empty starts at the output that nobody has been sent.
-	Cursor        string `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// As in StartCommandRequest.
+	RequestId     string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1041,13 @@ func (x *ExecStart) GetUser() string {
 func (x *ExecStart) GetCursor() string {
 	if x != nil {
 		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ExecStart) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -3610,7 +3619,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"generation\"6\n" +
 	"\fTerminalSize\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x12\n" +
-	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xe6\x01\n" +
+	"\x04cols\x18\x02 \x01(\rR\x04cols\"\x85\x02\n" +
 	"\tExecStart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
@@ -3620,7 +3629,10 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\bterminal\x18\x06 \x01(\v2\x15.stet.v1.TerminalSizeR\bterminal\x12\x14\n" +
 	"\x05stdin\x18\a \x01(\bR\x05stdin\x12\x12\n" +
 	"\x04user\x18\b \x01(\tR\x04user\x12\x16\n" +
-	"\x06cursor\x18\t \x01(\tR\x06cursor\"\xdd\x01\n" +
+	"\x06cursor\x18\t \x01(\tR\x06cursor\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\n" +
+	" \x01(\tR\trequestId\"\xdd\x01\n" +
 	"\vExecRequest\x12*\n" +
 	"\x05start\x18\x01 \x01(\v2\x12.stet.v1.ExecStartH\x00R\x05start\x12\x16\n" +
 	"\x05stdin\x18\x02 \x01(\fH\x00R\x05stdin\x12!\n" +

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/wire"
+)
+
+// Files are those of one actor. Relative paths start in its working directory.
+type Files struct {
+	// Durable makes a change return only once a checkpoint holds it.
+	Durable bool
+
+	client *Client
+	api    stetv1connect.FileServiceClient
+	actor  string
+}
+
+// Files returns an actor's files, with Durable set.
+func (c *Client) Files(actor string) Files {
+	return Files{true, c, stetv1connect.NewFileServiceClient(c.controllers, rpc.ControllersURL), actor}
+}
+
+func (f Files) request(path, to string) *v1.FileRequest {
+	return &v1.FileRequest{Name: f.actor, Path: path, To: to, Durable: f.Durable}
+}
+
+func (f Files) content(path string) string {
+	id := identified(f.request(path, "")).RequestId
+	query := url.Values{"name": {f.actor}, "path": {path}, "request_id": {id}, "durable": {strconv.FormatBool(f.Durable)}}
+	return wire.ContentPath + "?" + query.Encode()
+}
+
+// Read returns a file's contents.
+func (f Files) Read(ctx context.Context, path string) ([]byte, error) {
+	return f.client.plain(ctx, http.MethodGet, f.content(path), nil)
+}
+
+// Write replaces a file at once with size bytes of data, and makes the directories above it.
+func (f Files) Write(ctx context.Context, path string, data io.ReaderAt, size int64) error {
+	_, err := f.client.plain(ctx, http.MethodPut, f.content(path), func() io.Reader { return io.NewSectionReader(data, 0, size) })
+	return err
+}
+
+// Stat describes a file, or a link itself.
+func (f Files) Stat(ctx context.Context, path string) (*v1.File, error) {
+	return call(ctx, f.client, f.api.StatFile, f.request(path, ""))
+}
+
+// List describes what is in a directory, in the order of the names.
+func (f Files) List(ctx context.Context, path string) ([]*v1.File, error) {
+	res, err := call(ctx, f.client, f.api.ListFiles, f.request(path, ""))
+	return res.GetFiles(), err
+}
+
+// MakeDir makes a directory and those above it, unless they exist.
+func (f Files) MakeDir(ctx context.Context, path string) error {
+	_, err := call(ctx, f.client, f.api.MakeDirectory, f.request(path, ""))
+	return err
+}
+
+// Rename moves a file or directory.
+func (f Files) Rename(ctx context.Context, from, to string) error {
+	_, err := call(ctx, f.client, f.api.RenameFile, f.request(from, to))
+	return err
+}
+
+// Remove removes a file, or a directory with all in it.
+func (f Files) Remove(ctx context.Context, path string) error {
+	_, err := call(ctx, f.client, f.api.RemoveFile, f.request(path, ""))
+	return err
+}

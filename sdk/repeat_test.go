@@ -1,0 +1,84 @@
+package sdk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+)
+
+// A brokenFile fails once, after its first megabytes.
+type brokenFile struct {
+	*strings.Reader
+	broke bool
+}
+
+func (f *brokenFile) ReadAt(p []byte, off int64) (int, error) {
+	if off > 3e6 && !f.broke {
+		f.broke = true
+		return 0, io.ErrUnexpectedEOF
+	}
+	return f.Reader.ReadAt(p, off)
+}
+
+func TestCommandsAndFileCallsTakeEffectOnce(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, "--workers=2")
+	c, ctx := u.client(t), t.Context()
+	_, err := c.Run(ctx, &v1.Spec{Name: "a", Args: []string{"sleep", "infinity"}}, "", nil)
+	check(t, err)
+	sh := func(script string) string { return u.Run("exec", "acme/a", "--", "sh", "-c", script) }
+	curl := func(call string, args ...string) string {
+		const script = `curl -sS --cacert "$STET_CA" -H "Authorization: Bearer $STET_API_KEY" "${STET_API_URL%%,*}/stet.v1.$0" "$@"`
+		out, err := u.run(ctx, append([]string{"bash", "-c", script, call}, args...)...)
+		check(t, err)
+		return out
+	}
+	count := &v1.StartCommandRequest{Name: "a", Args: []string{"sh", "-c", "echo x >>count"}, RequestId: "count"}
+	calls := func() string {
+		return curl("FileService/Content?name=a&path=written&request_id=1", "-X", "PUT", "-d", "first") +
+			curl("FileService/RemoveFile", "--json", `{"name": "a", "path": "removed", "requestId": "1"}`) +
+			curl("FileService/RenameFile", "--json", `{"name": "a", "path": "missing", "to": "renamed", "requestId": "1"}`)
+	}
+	sh("echo >removed; echo >private; chmod 640 private; ln -s private link")
+	_, err = c.RunCommand(ctx, count, nil)
+	check(t, err)
+	first := calls()
+	if !strings.HasPrefix(first, `{}{"code":"not_found"`) || sh("cat written; ls removed 2>/dev/null || :") != "first" {
+		t.Fatalf("the calls gave %s", first)
+	}
+
+	sh("echo second >written; echo back >removed; echo here >missing")
+	u.Run("move", "acme/a")
+	if _, err := c.RunCommand(ctx, count, nil); connect.CodeOf(err) != connect.CodeAlreadyExists {
+		t.Fatalf("a repeated command gave %v", err)
+	}
+	if again, files := calls(), sh("cat count written removed missing"); again != first || files != "x\nsecond\nback\nhere\n" {
+		t.Fatalf("the repetitions gave %s, and left %q", again, files)
+	}
+
+	// A write that breaks off is repeated, through the link and with the file's mode, and leaves nothing else.
+	data := strings.Repeat("0123456", 1e6)
+	source := &brokenFile{Reader: strings.NewReader(data)}
+	check(t, c.Files("a").Write(ctx, "link", source, int64(len(data))))
+	got, err := c.Files("a").Read(ctx, "private")
+	if check(t, err); string(got) != data || !source.broke {
+		t.Fatalf("got %d bytes of %d", len(got), len(data))
+	}
+	u.Eventually(func() error {
+		if left := sh("stat -c %a private; ls -A"); left != "640\ncount\nlink\nmissing\nprivate\nremoved\nwritten\n" {
+			return errors.New(left)
+		}
+		return nil
+	})
+	for path, want := range map[string]string{"": "invalid path", "\xff": "invalid path", "a\x00": "NUL", "/proc/f": "/proc", "count/f": "count", "dir/": "not a regular"} {
+		if err := c.Files("a").Write(ctx, path, strings.NewReader("x"), 1); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("writing %q gave %v", path, err)
+		}
+	}
+}

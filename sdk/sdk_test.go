@@ -1,0 +1,89 @@
+package sdk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// examples returns the code blocks of a language in a page, as one program.
+func examples(t *testing.T, page, language string) (program string) {
+	text, err := os.ReadFile(page)
+	check(t, err)
+	for _, block := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
+		program += block[1]
+	}
+	return program
+}
+
+// printed returns what a program's comments say that it prints.
+func printed(program string) (want string) {
+	for _, line := range regexp.MustCompile(`(?m)(?:#|//) prints (.*)$`).FindAllStringSubmatch(program, -1) {
+		want += line[1] + "\n"
+	}
+	return want
+}
+
+func TestPackagesAndTheirManuals(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, "--workers=1")
+	for name, args := range map[string][]string{
+		"python":            {"python3", "check.py"},
+		"typescript":        {"node", "check.mjs"},
+		"curl manual":       {"bash", "-euo", "pipefail", "-c", examples(t, "../docs/api.md", "bash")},
+		"python manual":     {"python3", "-c", examples(t, "python/README.md", "python")},
+		"typescript manual": {"node", "--input-type=module", "-e", examples(t, "typescript/README.md", "ts")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			out, err := u.run(t.Context(), args...)
+			check(t, err)
+			if want := printed(args[len(args)-1]); strings.HasSuffix(name, "manual") && (out != want || want == "") {
+				t.Fatalf("it printed:\n%s\nand its comments say:\n%s", out, want)
+			}
+		})
+	}
+}
+
+func TestCallsRideThroughFaults(t *testing.T) {
+	t.Parallel()
+	u, marks := newUser(t, "--workers=2"), t.TempDir()
+	u.Run("node", "drain", "worker-2")
+	group, ctx := errgroup.WithContext(t.Context())
+	for _, args := range [][]string{{"python3", "ride.py", marks}, {"node", "ride.mjs", marks}} {
+		group.Go(func() error { _, err := u.run(ctx, args...); return err })
+	}
+	progress := func() {
+		for _, name := range []string{"python", "node"} {
+			done, _ := filepath.Glob(filepath.Join(marks, name+"-*"))
+			u.Eventually(func() error {
+				if ctx.Err() != nil {
+					t.Fatal(group.Wait())
+				}
+				_, err := os.Stat(filepath.Join(marks, fmt.Sprint(name, "-", len(done)+2)))
+				return err
+			})
+		}
+	}
+	progress()
+	u.Run("node", "uncordon", "worker-2")
+	u.Run("node", "drain", "worker-1")
+	u.Run("node", "uncordon", "worker-1")
+	progress()
+	var nodes []struct{ Name, Detail string }
+	u.JSON(&nodes, "node", "ls")
+	u.Run("fault", "kill", "worker-2")
+	for _, n := range nodes {
+		if n.Detail == "leader" {
+			u.Run("fault", "kill", n.Name)
+		}
+	}
+	progress()
+	check(t, errors.Join(os.WriteFile(filepath.Join(marks, "stop"), nil, 0o600), group.Wait()))
+}

@@ -1,0 +1,70 @@
+// Tests the TypeScript package on a cluster.
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { test } from "node:test";
+
+import { AuthenticationError, Connection, NotFoundError, Sandbox, TimeoutError } from "stet";
+
+function withSandbox(name: string, body: (sandbox: Sandbox) => Promise<void>): Promise<void> {
+  return test(name, async () => {
+    const sandbox = await Sandbox.create({ envs: { A: "1" }, ports: [8000] });
+    await body(sandbox).finally(() => sandbox.kill());
+  });
+}
+
+await withSandbox("commands", async ({ commands, sandboxId }) => {
+  let seen = "";
+  const line = String.raw`printf "$A$B$PWD\303"; sleep .05; printf "\251"; echo e >&2`;
+  const result = await commands.run(line, { envs: { B: "2" }, cwd: "/tmp", onStdout: (text) => (seen += text) });
+  assert.deepEqual([result.stdout, seen, result.stderr], ["12/tmpé", "12/tmpé", "e\n"]);
+  assert.equal((await commands.run(["echo", "$A"])).stdout, "$A\n");
+  assert.equal((await commands.run("seq 500000")).stdout, Array.from({ length: 500000 }, (_, n) => `${String(n + 1)}\n`).join(""));
+  await assert.rejects(commands.run("echo out; exit 3"), { name: "CommandExitError", exitCode: 3, stdout: "out\n" });
+  await assert.rejects(commands.run("sleep 1000", { timeoutMs: 300 }), TimeoutError);
+
+  const cat = await commands.run("cat", { background: true, stdin: true });
+  await Promise.all([cat.sendStdin("one"), cat.sendStdin(" ")]);
+  const again = await (await Sandbox.connect(sandboxId)).commands.connect(cat.pid);
+  assert.ok((await commands.list()).some((c) => c.pid === cat.pid));
+  await again.sendStdin("two");
+  await again.closeStdin();
+  assert.deepEqual([(await cat.wait()).stdout, (await again.wait()).stdout, await cat.kill()], ["one two", "one two", false]);
+  const sleeper = await commands.run("sleep 1000", { background: true });
+  assert.ok(await commands.kill(sleeper.pid));
+  await assert.rejects(sleeper.wait(), { exitCode: 137 });
+});
+
+await withSandbox("files", async ({ files }) => {
+  const [odd, data] = ["-a 'b' $(c)&%20\n", randomBytes(2500000)];
+  await files.write(`d/${odd}`, data);
+  await files.write("d/text", "é");
+  await files.makeDir("d/sub");
+  assert.ok(data.equals(await files.read(`/app/d/${odd}`, { format: "bytes" })));
+  assert.equal(await files.read("d/text"), "é");
+  assert.deepEqual((await files.list("d")).map((e) => `${e.name}:${e.type}`), [`${odd}:file`, "sub:dir", "text:file"]);
+  await files.rename("d/text", "moved");
+  await files.remove("d");
+  assert.deepEqual([await files.exists("d"), await files.exists("moved"), (await files.getInfo("moved")).size], [false, true, 2]);
+  await assert.rejects(files.read("d/text"), NotFoundError);
+  await assert.rejects(files.write("/tmp", Buffer.alloc(25000000)), /not a regular file/);
+});
+
+await withSandbox("saved states", async (sandbox) => {
+  await sandbox.commands.run("python3 -m http.server 8000", { background: true });
+  await sandbox.commands.run("until curl -s localhost:8000; do sleep .05; done");
+  await sandbox.files.write("n", "1");
+  const generation = await sandbox.checkpoint("one");
+  const copy = await sandbox.fork();
+  await sandbox.files.write("n", "2");
+  await sandbox.pause();
+  const states = new Map((await Sandbox.list()).map((s) => [s.sandboxId, s.state]));
+  assert.deepEqual([states.get(sandbox.sandboxId), states.get(copy.sandboxId)], ["suspended", "running"]);
+  assert.ok(await (await Sandbox.connect(sandbox.sandboxId)).isRunning());
+  const get = async (s: Sandbox): Promise<string> => (await fetch(`${await s.getUrl(8000)}/n`)).text();
+  assert.deepEqual([await get(sandbox), await get(copy), await copy.kill()], ["2", "1", true]);
+  await sandbox.rollback(generation);
+  assert.deepEqual([await sandbox.files.read("n"), await copy.kill(), await copy.isRunning()], ["1", false, false]);
+  await assert.rejects(copy.files.exists("n"), NotFoundError);
+  await assert.rejects(sandbox.getUrl(1), NotFoundError);
+  await assert.rejects(Sandbox.create({ connection: new Connection({ apiKey: "stet_WRONG" }) }), AuthenticationError);
+});

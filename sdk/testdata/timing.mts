@@ -1,0 +1,36 @@
+// Prints how many milliseconds each call takes, and checks its answer.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+
+import { Sandbox } from "stet";
+
+const [inputs = "", durable] = process.argv.slice(2);
+
+async function timed<T>(name: string, call: () => Promise<T>): Promise<T> {
+  const began = performance.now();
+  const result = await call();
+  console.log(name, String(performance.now() - began));
+  return result;
+}
+
+const sandbox = await timed("create", () => Sandbox.create({ durable: durable === "true" }));
+for (const [size, repeats] of [["1KB", 9], ["200MB", 1]] as const) {
+  const data = readFileSync(`${inputs}/${size}`);
+  for (let i = 0; i < repeats; i++) {
+    await timed(`write-${size}`, () => sandbox.files.write("f", data));
+    assert.ok(data.equals(await timed(`read-${size}`, () => sandbox.files.read("f", { format: "bytes" }))));
+  }
+  await sandbox.files.remove("f");
+}
+for (let i = 0; i < 9; i++) {
+  assert.equal((await timed("inspect", () => sandbox.getInfo())).state, "running");
+  assert.equal((await timed("command", () => sandbox.commands.run(["echo", "hi"]))).stdout, "hi\n");
+}
+const output = await timed("output-100MB", () => sandbox.commands.run(["sh", "-c", "yes 123456789 | head -c 100000000"]));
+assert.ok(output.stdout === "123456789\n".repeat(10000000));
+await sandbox.checkpoint();
+await timed("pause", () => sandbox.pause());
+assert.ok(!(await sandbox.isRunning()));
+await timed("resume", () => sandbox.resume());
+const copy = await timed("fork", () => sandbox.fork());
+assert.ok((await copy.isRunning()) && (await timed("kill", () => copy.kill())) && (await sandbox.kill()));

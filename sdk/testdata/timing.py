@@ -1,0 +1,39 @@
+"""Prints how many milliseconds each call takes, and checks its answer."""
+
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from stet import Sandbox
+
+T = TypeVar("T")
+inputs, durable = Path(sys.argv[1]), sys.argv[2] == "true"
+
+
+def timed(name: str, call: Callable[[], T]) -> T:
+    began = time.perf_counter()
+    result = call()
+    print(name, (time.perf_counter() - began) * 1000)
+    return result
+
+
+sandbox = timed("create", lambda: Sandbox.create(durable=durable))
+for size, repeats in ("1KB", 9), ("200MB", 1):
+    data = (inputs / size).read_bytes()
+    for _ in range(repeats):
+        timed(f"write-{size}", lambda: sandbox.files.write("f", data))
+        assert timed(f"read-{size}", lambda: sandbox.files.read("f", "bytes")) == data
+    sandbox.files.remove("f")
+for _ in range(9):
+    assert timed("inspect", sandbox.get_info).state == "running"
+    assert timed("command", lambda: sandbox.commands.run(["echo", "hi"])).stdout == "hi\n"
+output = timed("output-100MB", lambda: sandbox.commands.run(["sh", "-c", "yes 123456789 | head -c 100000000"]))
+assert output.stdout == "123456789\n" * 10000000
+sandbox.checkpoint()
+timed("pause", sandbox.pause)
+assert not sandbox.is_running()
+timed("resume", sandbox.resume)
+copy = timed("fork", sandbox.fork)
+assert copy.is_running() and timed("kill", copy.kill) and sandbox.kill()
