@@ -18,8 +18,8 @@ import (
 
 // The input that may be unacknowledged is at most maxUnacked chunks.
 const (
-	inputChunk = 32 << 10
-	maxUnacked = 32
+	inputChunk = 64 << 10
+	maxUnacked = 16
 	// keptInput is how much acknowledged input is kept, to be sent again after a failover.
 	keptInput = 64 << 20
 )

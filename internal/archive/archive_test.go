@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +25,7 @@ func describe(dir string) map[string]string {
 		content, _ := os.Readlink(path)
 		if info.Mode().IsRegular() {
 			data, _ := os.ReadFile(path)
-			content = fmt.Sprint(string(data), info.ModTime().Unix())
+			content = fmt.Sprint(string(data), info.ModTime().Unix(), info.Sys().(*syscall.Stat_t).Nlink)
 		}
 		all[strings.TrimPrefix(path, dir)] = fmt.Sprint(info.Mode(), content)
 		return err
@@ -37,6 +38,7 @@ func TestRoundTrip(t *testing.T) {
 	if err := errors.Join(
 		os.WriteFile(src+"/run", []byte("#!/bin/sh"), 0o751),
 		os.WriteFile(src+"/odd \n\xff"+strings.Repeat("é", 100), nil, 0o400),
+		os.Link(src+"/run", src+"/second"),
 		os.Mkdir(src+"/empty", 0o500),
 		os.Symlink("/nowhere", src+"/dangling"),
 		os.Symlink(".", src+"/loop"),

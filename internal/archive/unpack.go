@@ -2,6 +2,7 @@ package archive
 
 import (
 	"archive/tar"
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -19,8 +20,8 @@ import (
 // in a directory that the stream itself listed, no link is followed, and a hard
 // link may only name a file of the same stream. Set-id bits are dropped.
 func Unpack(r io.Reader, top, dest string, skip func(path string)) error {
-	u := &unpacker{top: filepath.Clean(top), dest: filepath.Clean(dest), made: map[string]byte{}}
-	for in := tar.NewReader(r); ; {
+	u := &unpacker{top: filepath.Clean(top), dest: filepath.Clean(dest), made: map[string]byte{}, buf: make([]byte, bufferSize)}
+	for in := tar.NewReader(bufio.NewReaderSize(r, bufferSize)); ; {
 		header, err := in.Next()
 		if errors.Is(err, io.EOF) {
 			break
@@ -45,6 +46,7 @@ type unpacker struct {
 	top, dest string
 	made      map[string]byte // type flags, by path
 	dirs      []func() error
+	buf       []byte
 }
 
 // place returns where an entry belongs.
@@ -104,6 +106,6 @@ func (u *unpacker) add(h *tar.Header, content io.Reader, skip func(string)) erro
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(f, content)
+	_, err = io.CopyBuffer(struct{ io.Writer }{f}, content, u.buf)
 	return errors.Join(err, f.Close(), finish())
 }

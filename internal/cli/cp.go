@@ -77,7 +77,7 @@ func (l location) wantsDirectory() error {
 }
 
 func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) error {
-	if _, err := os.Stat(from.path); err != nil {
+	if _, err := os.Lstat(from.path); err != nil {
 		return err
 	}
 	code, err := c.Exec(ctx, client.Exec{Actor: to.actor, User: "0:0", Args: []string{"test", "-d", to.path}})

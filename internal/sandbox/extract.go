@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"archive/tar"
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ func (s *Sandbox) ExtractAs(ctx context.Context, archive io.Reader, dir string, 
 		if place, _, err := s.Locate(int(top.Fd())); err != nil || place == Elsewhere {
 			return errors.Join(fmt.Errorf("cannot copy into %s: it is not saved", dir), err)
 		}
-		return extract(ctx, tar.NewReader(archive), top)
+		return extract(ctx, tar.NewReader(bufio.NewReaderSize(archive, 1<<20)), top)
 	})
 }
 
@@ -50,7 +51,7 @@ const beneath = unix.RESOLVE_BENEATH | unix.RESOLVE_NO_XDEV
 
 func extract(ctx context.Context, r *tar.Reader, top *os.File) error {
 	var dirs []*tar.Header
-	for {
+	for buf := make([]byte, 256<<10); ; {
 		h, err := r.Next()
 		if errors.Is(err, io.EOF) {
 			break
@@ -67,7 +68,7 @@ func extract(ctx context.Context, r *tar.Reader, top *os.File) error {
 		case tar.TypeDir:
 			dirs = append(dirs, h)
 		default:
-			if err := extractEntry(h, r, top); errors.Is(err, unix.ENOSPC) {
+			if err := extractEntry(h, r, top, buf); errors.Is(err, unix.ENOSPC) {
 				return fmt.Errorf("extract %q: %w: give the actor a larger disk", h.Name, err)
 			} else if err != nil {
 				return fmt.Errorf("extract %q: %w", h.Name, err)
@@ -88,7 +89,7 @@ func extract(ctx context.Context, r *tar.Reader, top *os.File) error {
 }
 
 // extractEntry replaces whatever has the entry's name, and never writes through it.
-func extractEntry(h *tar.Header, content io.Reader, top *os.File) error {
+func extractEntry(h *tar.Header, content io.Reader, top *os.File, buf []byte) error {
 	parent, err := makeDirs(top, filepath.Dir(h.Name), beneath)
 	if err != nil {
 		return err
@@ -101,7 +102,7 @@ func extractEntry(h *tar.Header, content io.Reader, top *os.File) error {
 	mode := uint32(h.Mode & 0o7777)
 	switch h.Typeflag {
 	case tar.TypeReg, tar.TypeGNUSparse:
-		err = writeFile(dir, name, mode, content)
+		err = writeFile(dir, name, mode, content, buf)
 	case tar.TypeSymlink:
 		err = unix.Symlinkat(h.Linkname, dir, name)
 	case tar.TypeFifo:
@@ -126,13 +127,13 @@ func extractEntry(h *tar.Header, content io.Reader, top *os.File) error {
 //
 // A process that another goroutine is starting holds a copy of the descriptor until
 // its own exec, and meanwhile the file is "busy". A lock lasts as long as the last copy.
-func writeFile(dir int, name string, mode uint32, content io.Reader) error {
+func writeFile(dir int, name string, mode uint32, content io.Reader, buf []byte) error {
 	fd, err := unix.Openat(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return err
 	}
 	f := os.NewFile(uintptr(fd), name)
-	_, err = io.Copy(f, content)
+	_, err = io.CopyBuffer(struct{ io.Writer }{f}, content, buf)
 	if err != nil || mode&0o111 == 0 {
 		return errors.Join(err, unix.Fchmod(fd, mode), f.Close())
 	}

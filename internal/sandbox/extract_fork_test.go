@@ -32,7 +32,7 @@ func TestExtractedProgramIsNotBusy(t *testing.T) {
 	}
 	for range 300 {
 		h := &tar.Header{Typeflag: tar.TypeReg, Name: "program", Mode: 0o755}
-		if err := extractEntry(h, strings.NewReader("#!/bin/sh\n"), top); err != nil {
+		if err := extractEntry(h, strings.NewReader("#!/bin/sh\n"), top, nil); err != nil {
 			t.Fatal(err)
 		}
 		if err := exec.Command(filepath.Join(dir, h.Name)).Run(); err != nil {

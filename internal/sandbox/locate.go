@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -38,7 +39,7 @@ type mount struct {
 
 // Locate says where the file behind fd lives, deleted or not. O_PATH will do.
 // The inode is the file's number in Root's file system. It is 0 if there is none, and
-// in an overlay for a directory, or a host's file that the actor changed and then deleted.
+// in an overlay for a directory, or a host's file that the actor changed and then deleted, unless its directory has another name for it.
 func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 	var st unix.Statx_t
 	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_MNT_ID, &st); err != nil {
@@ -90,7 +91,7 @@ func (m mount) findCopy(fd int, file *unix.Statx_t) (Place, uint64, error) {
 		if file.Nlink > 0 && time.Unix(file.Btime.Sec, int64(file.Btime.Nsec)).Before(m.Since) {
 			return OnHost, 0, nil // a copy would be younger than the mount
 		}
-		return OnOverlay, 0, nil
+		return OnOverlay, m.findOtherName(path, file), nil
 	}
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
 	upper, err := unix.Openat2(unix.AT_FDCWD, m.Upper+strings.TrimPrefix(path, m.Path), &how)
@@ -105,4 +106,36 @@ func (m mount) findCopy(fd int, file *unix.Statx_t) (Place, uint64, error) {
 		return Elsewhere, 0, fmt.Errorf("locate file: %w", err)
 	}
 	return OnOverlay, st.Ino, nil
+}
+
+// findOtherName returns the number of a copy whose name was deleted, or 0 unless exactly one file
+// beside that name has all its times and its size. A package manager keeps such a backup.
+func (m mount) findOtherName(path string, file *unix.Statx_t) (inode uint64) {
+	if file.Nlink == 0 {
+		return 0
+	}
+	how := unix.OpenHow{Flags: unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	fd, err := unix.Openat2(unix.AT_FDCWD, m.Upper+strings.TrimPrefix(filepath.Dir(path), m.Path), &how)
+	if err != nil {
+		return 0
+	}
+	dir := os.NewFile(uintptr(fd), "upper")
+	defer dir.Close()
+	names, _ := dir.Readdirnames(-1)
+	links := uint32(0)
+	for _, name := range names {
+		var st unix.Statx_t
+		if unix.Statx(fd, name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st) != nil ||
+			st.Btime != file.Btime || st.Ctime != file.Ctime || st.Mtime != file.Mtime || st.Size != file.Size || st.Mode != file.Mode || st.Nlink != file.Nlink {
+			continue
+		}
+		if inode != 0 && inode != st.Ino {
+			return 0
+		}
+		inode, links = st.Ino, links+1
+	}
+	if links != file.Nlink {
+		return 0
+	}
+	return inode
 }

@@ -1,12 +1,10 @@
 package sandbox
 
 import (
-	"encoding/json"
-	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/stet-run/stet/internal/cgroup"
+	"github.com/stet-run/stet/internal/statefile"
 )
 
 const stateFile = "sandbox.json"
@@ -23,28 +21,8 @@ type state struct {
 	Mounts              []mount
 }
 
-func (st state) save(dir string) error {
-	b, err := json.Marshal(st)
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(dir, stateFile)
-	if err := os.WriteFile(path+".new", b, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}
+func (st state) save(dir string) error { return statefile.Save(filepath.Join(dir, stateFile), st) }
 
-func loadState(dir string) (st state, err error) {
-	b, err := os.ReadFile(filepath.Join(dir, stateFile))
-	if err != nil {
-		return st, err
-	}
-	if len(b) == 0 { // a power loss emptied it
-		return st, os.ErrNotExist
-	}
-	if err := json.Unmarshal(b, &st); err != nil {
-		return st, fmt.Errorf("read sandbox state in %s: %w", dir, err)
-	}
-	return st, nil
+func loadState(dir string) (state, error) {
+	return statefile.Load[state](filepath.Join(dir, stateFile))
 }

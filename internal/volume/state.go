@@ -1,10 +1,11 @@
 package volume
 
 import (
-	"encoding/json"
-	"fmt"
-	"os"
+	"errors"
+	"io/fs"
 	"path/filepath"
+
+	"github.com/stet-run/stet/internal/statefile"
 )
 
 // What a volume keeps in its directory.
@@ -27,29 +28,13 @@ type state struct {
 	Mounted bool
 }
 
-func (st *state) save(dir string) error {
-	b, err := json.Marshal(st)
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(dir, stateFile)
-	if err := os.WriteFile(path+".new", b, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
-}
+func (st *state) save(dir string) error { return statefile.Save(filepath.Join(dir, stateFile), st) }
 
-// loadState returns the zero state if there is none, or a power loss emptied it.
-func loadState(dir string) (st state, err error) {
-	b, err := os.ReadFile(filepath.Join(dir, stateFile))
-	if os.IsNotExist(err) || err == nil && len(b) == 0 {
+// loadState returns the zero state if there is none.
+func loadState(dir string) (state, error) {
+	st, err := statefile.Load[state](filepath.Join(dir, stateFile))
+	if errors.Is(err, fs.ErrNotExist) {
 		return st, nil
 	}
-	if err == nil {
-		err = json.Unmarshal(b, &st)
-	}
-	if err != nil {
-		return st, fmt.Errorf("read volume state in %s: %w", dir, err)
-	}
-	return st, nil
+	return st, err
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/statefile"
 )
 
 // Space names the volume's blocks in a generation.
@@ -277,7 +278,7 @@ func Destroy(dir string) error {
 	if err != nil {
 		return err
 	}
-	return remove(blocksFile, socketFile, logFile, stateFile+".new", stateFile)
+	return remove(blocksFile, socketFile, logFile, stateFile+statefile.Draft, stateFile)
 }
 
 // Path returns the directory that holds the actor's files.

@@ -39,7 +39,7 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 	case place == sandbox.OnOverlay && st.Nlink > 0 && ino != 0:
 		g.Linked = ino
 	case place == sandbox.OnOverlay && st.Nlink > 0:
-		err = tracee.Unsupported("a deleted name of a changed host file that has another")
+		err = tracee.Unsupported("a deleted name of a changed host file that has one in another directory")
 	case place == sandbox.OnOverlay && kind == unix.S_IFREG && ino == 0:
 		g.Content, err = readContent(fd, st.Size)
 	case place == sandbox.OnOverlay && kind == unix.S_IFREG:
