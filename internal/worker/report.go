@@ -10,9 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/prometheus/procfs"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/actor"
@@ -138,28 +136,4 @@ func (w *worker) sampleMemory() error {
 	}
 	w.memory.Store(m)
 	return nil
-}
-
-// Status implements the API.
-func (w *worker) Status(_ context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
-	res := &v1.StatusResponse{}
-	for _, id := range req.Msg.Ids {
-		r := w.find(id)
-		if r == nil || r.ctx.Err() != nil {
-			continue
-		}
-		s := r.Status()
-		a := &v1.Actor{
-			Id: id, Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(s.LastError),
-			Usage: &v1.Usage{
-				MemoryBytes: s.Memory, Checkpoints: s.Checkpoints, FailedCheckpoints: s.Failed,
-				LastPause: durationpb.New(s.LastPause), MaxPause: durationpb.New(s.MaxPause), UploadedBytes: int64(s.StoredBytes),
-			},
-		}
-		if !s.CutAt.IsZero() {
-			a.CheckpointAge = durationpb.New(max(time.Since(s.CutAt), 0))
-		}
-		res.Actors = append(res.Actors, a)
-	}
-	return connect.NewResponse(res), nil
 }

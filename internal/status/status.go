@@ -1,0 +1,36 @@
+// Package status sums up how well actors are protected, and shows that as a web page.
+package status
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+)
+
+// MaxActors bounds the actors that an overview names.
+const MaxActors = 50
+
+// Add returns the risk of two groups of actors together. Either may be nil.
+func Add(a, b *v1.Risk) *v1.Risk {
+	return &v1.Risk{
+		Unsaved: durationpb.New(a.GetUnsaved().AsDuration() + b.GetUnsaved().AsDuration()),
+		Oldest:  durationpb.New(max(a.GetOldest().AsDuration(), b.GetOldest().AsDuration())),
+		Pause:   durationpb.New(max(a.GetPause().AsDuration(), b.GetPause().AsDuration())),
+		Blocked: a.GetBlocked() + b.GetBlocked(),
+	}
+}
+
+// Problem says what is wrong with an actor, or returns "".
+func Problem(a *v1.Actor) string { return cmp.Or(a.LastError, a.Reason) }
+
+// Worst sorts actors, those most in need of attention first, and returns up to MaxActors.
+func Worst(actors []*v1.Actor) []*v1.Actor {
+	troubled := func(a *v1.Actor) int { return min(len(Problem(a)), 1) }
+	slices.SortFunc(actors, func(a, b *v1.Actor) int {
+		return cmp.Or(troubled(b)-troubled(a), cmp.Compare(b.CheckpointAge.AsDuration(), a.CheckpointAge.AsDuration()), cmp.Compare(a.Id, b.Id))
+	})
+	return actors[:min(len(actors), MaxActors)]
+}
