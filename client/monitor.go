@@ -21,6 +21,12 @@ func (c *Client) Metrics(ctx context.Context, node string) ([]byte, error) {
 	return c.fromNode(ctx, node, monitor.MetricsPath)
 }
 
+// Health returns nil if a node can do its job, and otherwise why not.
+func (c *Client) Health(ctx context.Context, node string) error {
+	_, err := c.fromNode(ctx, node, monitor.HealthPath)
+	return err
+}
+
 // Profile returns one of a node's Go profiles, with options as for net/http/pprof.
 func (c *Client) Profile(ctx context.Context, node, kind string, options url.Values) ([]byte, error) {
 	return c.fromNode(ctx, node, monitor.ProfilesPath+url.PathEscape(kind)+"?"+options.Encode())
@@ -55,7 +61,7 @@ func (c *Client) plain(ctx context.Context, method, path string, content func() 
 			Code    connect.Code
 			Message string
 		}{connect.CodeUnknown, strings.TrimSpace(string(body))}
-		_ = json.Unmarshal(body, &refusal) // The profiler's own refusals are plain text.
+		_ = json.Unmarshal(body, &refusal) // A node's own refusals are plain text.
 		return connect.NewWireError(refusal.Code, errors.New(refusal.Message))
 	})
 	return body, err

@@ -110,11 +110,20 @@ func TestAMonitorReadsEveryRolesMetricsAndNothingElse(t *testing.T) {
 		"gateway-1": "stet_gateway_routes 0", "worker-1": "stet_worker_pause_seconds_count 0",
 	} {
 		says(want, "node", "metrics", node)
+		says("is healthy", "node", "health", node)
 		says("may not call", "node", "profile", node, "heap")
 		if profile := c.Run("node", "profile", node, "heap"); !strings.HasPrefix(profile, "\x1f\x8b") {
 			t.Errorf("the profile of %s is %.80q", node, profile)
 		}
 	}
+	c.Run("fault", "isolate", "worker-1", "--from", "store")
+	c.Eventually(func() error {
+		if _, err := c.Try("node", "health", "worker-1"); err == nil || !strings.Contains(err.Error(), "cannot reach the store") {
+			return fmt.Errorf("the worker's health: %v", err) //nolint:errorlint // It may be nil.
+		}
+		return nil
+	})
 	says("may not call", "ls")
+	says("may not call", "status")
 	says("may not call", "node", "rm", "store-1")
 }

@@ -28,6 +28,18 @@ func (a *app) metrics() *cobra.Command {
 	}
 }
 
+func (a *app) health() *cobra.Command {
+	return &cobra.Command{
+		Use: "health NODE", Short: "Fail, with the reason, unless a node can do its job", Args: arguments(1, 1),
+		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
+			if err := c.Health(ctx, args[0]); err != nil {
+				return err
+			}
+			return a.say(map[string]any{"node": args[0], "healthy": true}, "%s is healthy", args[0])
+		}),
+	}
+}
+
 func (a *app) profile() *cobra.Command {
 	var seconds uint16
 	cmd := &cobra.Command{

@@ -28,7 +28,7 @@ func (a *app) node() *cobra.Command {
 			}
 			return a.say(map[string]any{"uncordoned": nodes}, "uncordoned %s", strings.Join(nodes, ", "))
 		}),
-	}, a.removeNode(), a.scrub(), a.recoverStore(), a.metrics(), a.profile())
+	}, a.removeNode(), a.scrub(), a.recoverStore(), a.metrics(), a.health(), a.profile())
 	return cmd
 }
 

@@ -2,12 +2,15 @@ package controller
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httputil"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/controller/sched"
 	"github.com/stet-run/stet/internal/monitor"
 	"github.com/stet-run/stet/internal/pki"
@@ -27,6 +30,29 @@ var (
 	actorsMetric    = monitor.New("stet_actors", "Actors in each state. Only the leader reports it.", "state")
 	workersMetric   = monitor.New("stet_workers", "Workers in each state. Only the leader reports it.", "state")
 )
+
+// monitor adds to mux all that tells how the cluster is doing. Leader serves the calls of [term.monitor].
+func (s *server) monitor(mux *http.ServeMux, leader http.Handler) {
+	monitor.Register(mux, monitor.Reading(s.readMetrics))
+	monitor.RegisterHealth(mux, func() error {
+		if s.leader.Load().address == "" {
+			return errors.New("it knows of no leader")
+		}
+		return nil
+	})
+	for _, path := range []string{targetsPath, nodePath + monitor.MetricsPath, nodePath + monitor.HealthPath} {
+		mux.Handle(path, only(leader, pki.Monitor, pki.Admin))
+	}
+	for _, path := range []string{nodePath + monitor.ProfilesPath + "{profile}", stetv1connect.OverviewServiceOverviewProcedure} {
+		mux.Handle(path, only(leader, pki.Admin))
+	}
+}
+
+func (t *term) monitor(mux *http.ServeMux, options connect.HandlerOption) {
+	mux.HandleFunc(targetsPath, t.serveTargets)
+	mux.HandleFunc(nodePath+"/", t.serveNode)
+	mux.Handle(stetv1connect.NewOverviewServiceHandler(&overviews{term: t}, options))
+}
 
 func (s *server) readMetrics(report monitor.Report) {
 	l := s.leader.Load()
@@ -74,7 +100,7 @@ func (t *term) serveTargets(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(groups) // It fails only if the caller is gone.
 }
 
-// serveNode passes a request for metrics or a profile on to the node that it names.
+// serveNode passes a request for metrics, health or a profile on to the node that it names.
 func (t *term) serveNode(w http.ResponseWriter, r *http.Request) {
 	n, err := t.node(r.Context(), r.PathValue("node"))
 	if err != nil {
@@ -83,10 +109,7 @@ func (t *term) serveNode(w http.ResponseWriter, r *http.Request) {
 	}
 	transport := rpc.NewTransport(t.Identity, pki.Role(n.Role))
 	defer transport.CloseIdleConnections()
-	path := monitor.MetricsPath
-	if profile := r.PathValue("profile"); profile != "" {
-		path = monitor.ProfilesPath + profile
-	}
+	path := strings.TrimPrefix(r.URL.Path, targetsPath+"/"+n.Name)
 	proxy := httputil.ReverseProxy{
 		Transport: transport, ErrorLog: rpc.DebugLog(),
 		Rewrite: func(p *httputil.ProxyRequest) {

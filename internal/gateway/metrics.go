@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,5 +32,11 @@ func (g *gateway) monitoring() http.Handler {
 		report(requestsMetric, float64(g.requests.Load()))
 		report(heldMetric, float64(g.held.Load()))
 	}))
+	monitor.RegisterHealth(mux, func() error {
+		if !g.loaded.Load() {
+			return errors.New("it has yet to receive the routes")
+		}
+		return nil
+	})
 	return mux
 }

@@ -11,11 +11,11 @@ import (
 // HealthPath answers 200 while a node can do its job, and otherwise 503 with the reason.
 const HealthPath = "/healthz"
 
-// RegisterHealth adds HealthPath to mux. Problem returns "" for a healthy node.
-func RegisterHealth(mux *http.ServeMux, problem func() string) {
+// RegisterHealth adds HealthPath to mux. Check returns nil for a healthy node.
+func RegisterHealth(mux *http.ServeMux, check func() error) {
 	mux.Handle(HealthPath, rpc.Only(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if problem := problem(); problem != "" {
-			http.Error(w, problem, http.StatusServiceUnavailable)
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ok")

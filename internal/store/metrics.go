@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +23,12 @@ func (n *node) monitored(calls *http.ServeMux, s3 http.Handler) http.Handler {
 		Name: "stet_store_request_seconds", Help: "Time taken by S3 requests.",
 	}, []string{"method", "code"})
 	monitor.Register(calls, requests, monitor.Reading(n.readMetrics))
+	monitor.RegisterHealth(calls, func() error {
+		if s := n.status(n.ctx); s.State != Ready {
+			return fmt.Errorf("it is %s: %s", s.State, s.Reason)
+		}
+		return nil
+	})
 	return promhttp.InstrumentHandlerDuration(requests, s3)
 }
 

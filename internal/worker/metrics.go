@@ -1,11 +1,16 @@
 package worker
 
 import (
+	"errors"
+	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/monitor"
+	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/rpc"
 )
 
 func actorMetric(name, help string) monitor.Metric {
@@ -61,4 +66,20 @@ func (w *worker) readMetrics(report monitor.Report) {
 			report(metric, value, spec.Name, r.ID())
 		}
 	}
+}
+
+// monitor adds to mux all that tells how the worker and its actors are doing.
+func (w *worker) monitor(mux *http.ServeMux) {
+	monitor.Register(mux, w.pauses, monitor.Reading(w.readMetrics))
+	monitor.RegisterHealth(mux, func() error {
+		switch {
+		case !w.currentTenure().live():
+			return errors.New("it holds no lease")
+		case w.storeAway.Load():
+			return errors.New("it cannot reach the store")
+		}
+		return nil
+	})
+	path, overview := stetv1connect.NewOverviewServiceHandler(w)
+	mux.Handle(path, rpc.Only(overview, pki.Controller))
 }
