@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/monitor"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/wire"
@@ -43,10 +42,7 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)
 	allow(reachPath, http.HandlerFunc(s.serveReach), pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
-	allow(targetsPath, leader, pki.Monitor, pki.Admin)
-	allow(nodePath+monitor.MetricsPath, leader, pki.Monitor, pki.Admin)
-	allow(nodePath+monitor.ProfilesPath+"{profile}", leader, pki.Admin)
-	monitor.Register(mux, monitor.Reading(s.readMetrics))
+	s.monitor(mux, leader)
 	return s.identify(mux)
 }
 
@@ -93,9 +89,7 @@ func (t *term) handler() http.Handler {
 	mux.Handle(api.NewImageServiceHandler(t, options))
 	mux.Handle(api.NewControlServiceHandler(t, options))
 	mux.Handle(api.NewRelayServiceHandler(t, options))
-	mux.HandleFunc(targetsPath, t.serveTargets)
-	mux.HandleFunc(nodePath+monitor.MetricsPath, t.serveNode)
-	mux.HandleFunc(nodePath+monitor.ProfilesPath+"{profile}", t.serveNode)
+	t.monitor(mux, options)
 	return mux
 }
 

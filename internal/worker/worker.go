@@ -26,7 +26,6 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/monitor"
 	"github.com/stet-run/stet/internal/network"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
@@ -209,7 +208,7 @@ func (w *worker) handler() http.Handler {
 	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))
 	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(w.serveProbe), pki.Gateway))
 	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(w.serveTunnel), pki.Gateway))
-	monitor.Register(mux, w.pauses, monitor.Reading(w.readMetrics))
+	w.monitor(mux)
 	return mux
 }
 
