@@ -6,7 +6,7 @@ import "time"
 type cadence struct {
 	interval time.Duration
 	next     time.Time
-	// size is what the last checkpoint uploaded, and the guess for the next. It is 0 if there is no guess.
+	// size is what the last checkpoint uploaded, and the guess for the next.
 	size    uint64
 	backoff time.Duration
 }

@@ -70,8 +70,7 @@ func (in *Instance) run() {
 			funded, turn = nil, in.host.uplink.turn
 			continue
 		case <-due:
-			if size := in.guessSize(routine.size); in.host.uplink.heavy(size) {
-				in.savings.aim(size)
+			if in.host.uplink.heavy(routine.size) && in.stillHeavy() {
 				funded = in.savings.ready()
 				continue
 			}
@@ -95,18 +94,11 @@ func (in *Instance) run() {
 	in.end(nil)
 }
 
-// guessSize returns about what a checkpoint would upload, given the last one's size or 0. It tells a hot
-// actor from one that had a burst, which must not wait: it would gather enough changes to have to wait again.
-func (in *Instance) guessSize(last uint64) uint64 {
-	if last > 0 && !in.host.uplink.heavy(last) || in.Status().Generation == 0 {
-		return last
-	}
+// stillHeavy tells a hot actor from one that had a burst. The second must not wait:
+// it would gather enough changes meanwhile to have to wait again.
+func (in *Instance) stillHeavy() bool {
 	files, err := in.volume.Dirty(in.ctx)
-	now := (files + in.tree.Dirty()) / 2 // Most data shrinks to half.
-	if err != nil || last > 0 && in.host.uplink.heavy(now) {
-		return last
-	}
-	return now
+	return err != nil || in.host.uplink.heavy((files+in.tree.Dirty())/2) // Most data shrinks to half.
 }
 
 // waitingSaves takes all requests that the next cut can answer.

@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot"
 )
@@ -53,8 +54,6 @@ func (s *savings) saveLocked() {
 	}
 	s.reached = make(chan struct{})
 	go func() {
-		s.link.savers.Add(1)
-		defer s.link.savers.Add(-1)
 		bulk := s.link.pace(s.link.bulk, func() bool { return false })
 		for s.deposit(bulk(s.ctx, slice)) {
 		}
@@ -68,6 +67,7 @@ func (s *savings) deposit(failed error) bool {
 	if failed != nil {
 		return false
 	}
+	s.link.saved.Store(new(time.Now()))
 	if s.balance += slice; s.balance < s.goal {
 		return true
 	}

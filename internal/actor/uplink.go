@@ -35,7 +35,8 @@ type uplink struct {
 	// rate is in bytes a second, and bulk is the rank of bulk in the queue.
 	rate, bulk        int64
 	limiter, spending *rate.Limiter
-	savers            atomic.Int32
+	// saved is when a hot actor last added to its savings, or nil.
+	saved atomic.Pointer[time.Time]
 	// turn holds a value while a heavy routine checkpoint runs.
 	turn chan struct{}
 
@@ -63,7 +64,10 @@ func newUplink(bytesPerSecond int64) *uplink {
 func (u *uplink) heavy(size uint64) bool { return size > uint64(u.rate) }
 
 // scarce reports whether a hot actor would use whatever others leave.
-func (u *uplink) scarce() bool { return u.savers.Load() > 0 }
+func (u *uplink) scarce() bool {
+	saved := u.saved.Load()
+	return saved != nil && time.Since(*saved) < time.Minute
+}
 
 // throttle returns the pacing for one upload. It waits for nothing while exempt reports true.
 func (u *uplink) throttle(exempt func() bool) snapshot.Throttle { return u.pace(0, exempt) }
