@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -54,37 +53,39 @@ func (k *Keeper) borrow(ctx context.Context, size int64) (frames []byte, release
 	}, nil
 }
 
-// Write reads a new blob of 1 to [MaxBlob] bytes from body, and returns the replicas that
-// have synced it: all that answer, and unless it fails, [catalog.MinCopies] at least.
+// Write passes on a new blob of 1 to [MaxBlob] bytes as it comes from body, and returns the replicas
+// that have synced it: all that answer, and unless it fails, [catalog.MinCopies] at least.
 func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io.Reader) (holders []uint64, err error) {
 	frames, release, err := k.borrow(ctx, e.Size)
 	if err != nil {
 		return nil, err
 	}
-	if err := shelf.Fill(frames, e.Blob, body); err != nil {
-		release()
-		return nil, err
-	}
-	targets := k.Store.Seats(group).All()
-	if alive := slices.DeleteFunc(slices.Clone(targets), k.silent); len(alive) >= catalog.MinCopies {
-		targets = alive
-	}
 	type outcome struct {
 		replica uint64
 		err     error
 	}
-	outcomes := make(chan outcome, len(targets))
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	var targets []uint64
+	var outcomes chan outcome
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// A hung local disk cannot be interrupted, so the copies may outlive this call.
 	var copies sync.WaitGroup
-	for _, replica := range targets {
-		copies.Go(func() { outcomes <- outcome{replica, k.copyTo(ctx, writeArgs{group, replica, e}, frames)} })
-	}
+	in := newInflow(frames)
+	err = in.fill(e.Blob, body, func() {
+		targets = k.targets(group)
+		outcomes = make(chan outcome, len(targets))
+		for _, replica := range targets {
+			copies.Go(func() { outcomes <- outcome{replica, k.copyTo(ctx, writeArgs{group, replica, e}, in.reader())} })
+		}
+	})
 	k.wg.Go(func() {
 		copies.Wait()
 		release()
 	})
+	if err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(writeTimeout, cancel).Stop()
 	var failures []error
 	var patience <-chan time.Time
 	for range targets {
@@ -112,6 +113,15 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 	return holders, unavailable("too few copies were written", failures)
 }
 
+// targets returns the replicas that answer, unless those are too few.
+func (k *Keeper) targets(group int) []uint64 {
+	all := k.Store.Seats(group).All()
+	if alive := slices.DeleteFunc(slices.Clone(all), k.silent); len(alive) >= catalog.MinCopies {
+		return alive
+	}
+	return all
+}
+
 func unavailable(what string, failures []error) error {
 	return fmt.Errorf("%w: %s: %q", catalog.ErrUnavailable, what, failures)
 }
@@ -124,10 +134,10 @@ type writeArgs struct {
 	Extent  catalog.Extent
 }
 
-func (k *Keeper) copyTo(ctx context.Context, args writeArgs, frames []byte) error {
+func (k *Keeper) copyTo(ctx context.Context, args writeArgs, frames *io.SectionReader) error {
 	node := roster.NodeOf(args.Replica)
 	if node == k.Node {
-		return k.keep(args, bytes.NewReader(frames))
+		return k.keep(args, frames)
 	}
 	ctx, cancel := k.Mesh.Watch(ctx, node)
 	defer cancel()

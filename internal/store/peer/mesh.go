@@ -158,7 +158,7 @@ func (m *Mesh) Watch(ctx context.Context, node roster.NodeID) (context.Context, 
 }
 
 // Open makes a call with a stream, which it does not keep, and returns the answer's stream.
-func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args any, stream []byte) (io.ReadCloser, error) {
+func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args any, stream *io.SectionReader) (io.ReadCloser, error) {
 	l := m.link(node)
 	if l == nil {
 		return nil, catalog.ErrUnavailable
@@ -167,7 +167,7 @@ func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args a
 	if err != nil {
 		return nil, err
 	}
-	if len(stream) > 0 {
+	if stream != nil {
 		defer lend(req, stream)()
 	}
 	return m.send(l, req)
@@ -193,7 +193,7 @@ func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
 }
 
 // Call is like [Mesh.Open], but decodes the answer into reply, unless that is nil.
-func (m *Mesh) Call(ctx context.Context, node roster.NodeID, path string, args any, stream []byte, reply any) error {
+func (m *Mesh) Call(ctx context.Context, node roster.NodeID, path string, args any, stream *io.SectionReader, reply any) error {
 	body, err := m.Open(ctx, node, path, args, stream)
 	if err != nil {
 		return err

@@ -76,12 +76,12 @@ func newRequest(ctx context.Context, addr, path string, body io.Reader) (*http.R
 }
 
 // lend appends a stream to a request's body. Nothing touches the stream once end has returned.
-func lend(req *http.Request, stream []byte) (end func()) {
+func lend(req *http.Request, stream *io.SectionReader) (end func()) {
 	l, head := &loan{data: stream}, req.GetBody
-	req.ContentLength += int64(len(stream))
+	req.ContentLength += stream.Size()
 	req.GetBody = func() (io.ReadCloser, error) {
 		args, err := head()
-		return io.NopCloser(io.MultiReader(args, io.NewSectionReader(l, 0, int64(len(stream))))), err
+		return io.NopCloser(io.MultiReader(args, io.NewSectionReader(l, 0, stream.Size()))), err
 	}
 	req.Body, _ = req.GetBody() // a body in memory cannot fail
 	return l.end
@@ -90,7 +90,7 @@ func lend(req *http.Request, stream []byte) (end func()) {
 // A loan lends bytes to net/http, which may go on reading a body after the call has failed.
 type loan struct {
 	mu   sync.Mutex
-	data []byte
+	data io.ReaderAt
 }
 
 func (l *loan) ReadAt(p []byte, off int64) (int, error) {
@@ -99,7 +99,7 @@ func (l *loan) ReadAt(p []byte, off int64) (int, error) {
 	if l.data == nil {
 		return 0, context.Canceled
 	}
-	return copy(p, l.data[off:]), nil
+	return l.data.ReadAt(p, off)
 }
 
 func (l *loan) end() {

@@ -41,9 +41,9 @@ func sum(blob catalog.Ticket, block int64, data []byte) uint32 {
 	return crc32.Update(uint32(seed>>32), castagnoli, data)
 }
 
-// Fill reads a whole blob from r into frames, whose length is [Framed] of its size.
-func Fill(frames []byte, blob catalog.Ticket, r io.Reader) error {
-	for block := int64(0); len(frames) > 0; block++ {
+// Fill reads a blob's blocks, from first on, from r into frames, whose length is [Framed] of their size.
+func Fill(frames []byte, blob catalog.Ticket, first int64, r io.Reader) error {
+	for block := first; len(frames) > 0; block++ {
 		frame := frames[:min(Frame, len(frames))]
 		data := Data(frame)
 		if _, err := io.ReadFull(r, data); err != nil {

@@ -17,7 +17,7 @@ import (
 func sample(size int64) (catalog.Extent, []byte) {
 	e := catalog.Extent{Blob: catalog.Ticket{Node: 1, Run: 2, N: 3}, Size: size}
 	frames := make([]byte, Framed(size))
-	if err := Fill(frames, e.Blob, rand.NewChaCha8([32]byte{})); err != nil {
+	if err := Fill(frames, e.Blob, 0, rand.NewChaCha8([32]byte{})); err != nil {
 		panic(err)
 	}
 	return e, frames
