@@ -70,6 +70,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	go t.keepTime()
 	go t.collectImages()
 	go t.watchReach()
+	go t.collect()
 	if x.complete {
 		close(t.indexed)
 	} else {
