@@ -70,7 +70,6 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	go t.keepTime()
 	go t.collectImages()
 	go t.watchReach()
-	go t.collect()
 	if x.complete {
 		close(t.indexed)
 	} else {

@@ -33,7 +33,7 @@ type Repo struct {
 
 // NewRepo returns the snapshots in s.
 func NewRepo(s blob.Store) *Repo {
-	return &Repo{store: batched(s), uploads: &blob.Gate{}, downloads: &blob.Gate{}, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+	return &Repo{store: s, uploads: &blob.Gate{}, downloads: &blob.Gate{}, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
 }
 
 // NewID returns an identifier that has never been used.

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/batch"
 	"github.com/stet-run/stet/internal/page"
 )
 
@@ -54,7 +53,7 @@ type Upload struct {
 // Upload stores cut as the successor of the last committed generation.
 // After an error nothing has changed, and the next cut must include this one's changes.
 func (w *Writer) Upload(ctx context.Context, cut Cut) (*Upload, error) {
-	ctx, cancel := context.WithCancel(batch.Owner(ctx))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w.mu.Lock()
 	base, head := w.base, w.head.Head

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-
-	"github.com/stet-run/stet/internal/batch"
 )
 
 // A Writer commits the generations of one instance of an actor. Upload and Commit
@@ -100,9 +98,6 @@ type CommitOptions struct {
 // [ErrFenced] means that the actor has another owner, and any other that ctx ended
 // and the commit may still land.
 func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Head, error) {
-	if opts.Handover == nil && opts.ExitCode == nil {
-		ctx = batch.Owner(ctx)
-	}
 	m := u.next.manifest
 	mine := Kept{Generation: m.Generation, Name: opts.Name, CutAt: m.CutAt, Manifest: u.ref, Final: opts.ExitCode != nil}
 	w.mu.Lock()
