@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -330,4 +332,28 @@ func TestHungDiskStallsNoOtherNode(t *testing.T) {
 	resume()
 	c.waitReady()
 	c.waitBlobs(8, 0)
+}
+
+// The replicas have begun to write by the time that the client gives up.
+func TestAnUploadThatBreaksOffLeavesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	kept := content(1, 3<<20)
+	c.put(0, "key", kept)
+	broken := io.MultiReader(bytes.NewReader(content(2, 2<<20)), iotest.ErrReader(io.ErrClosedPipe))
+	_, err := c.sdk(0, "secret").PutObject(t.Context(), &s3.PutObjectInput{Bucket: new("stet"), Key: new("key"), Body: broken, ContentLength: new(int64(3 << 20))},
+		func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+	if err == nil {
+		t.Fatal("two thirds of a body were accepted")
+	}
+	c.expect(1, map[string][]byte{"key": kept})
+	c.waitBlobs(3, c.all()...)
+	c.eventually("remove the partial copies", func() error {
+		for _, n := range c.nodes {
+			if left := must(n.disk.List("/node/data/tmp")); len(left) > 0 {
+				return fmt.Errorf("%s has %v", n.cfg.Name, left)
+			}
+		}
+		return nil
+	})
 }
