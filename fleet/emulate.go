@@ -93,6 +93,7 @@ type hollowHost struct {
 
 func (hollowHost) Recover(context.Context) ([]worker.Instance, error) { return nil, nil }
 func (hollowHost) Warm(context.Context, string) error                 { return nil }
+func (hollowHost) SetFloor(int)                                       {}
 func (hollowHost) CPU() engine.Features                               { return localCPU() }
 
 var localCPU = sync.OnceValue(engine.LocalCPU)

@@ -167,7 +167,7 @@ func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut,
 	group.Go(func() (err error) {
 		upload, err = writer.Upload(ctx, snapshot.Cut{
 			State: c.State, Needs: needs, At: c.At, Changes: changes,
-			Throttle: in.savings.throttle(hurried), Urgent: !compact, Frugal: in.host.uplink.scarce(),
+			Throttle: in.savings.throttle(hurried), Urgent: !compact, Frugal: in.host.uplink.scarce(), Patchable: in.host.patchable,
 		})
 		return err
 	})

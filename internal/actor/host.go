@@ -69,6 +69,7 @@ type Host struct {
 	images    *imageCache
 	budget    *stage.Budget
 	uplink    *uplink
+	patching  atomic.Bool
 	cutters   *semaphore.Weighted
 	// starting counts the starts under way, and loading holds a value during a volume's turn to load.
 	starting atomic.Int32

@@ -149,7 +149,10 @@ func (t *term) RenewAll(ctx context.Context, req *connect.Request[v1.RenewAllReq
 func (t *term) grant(r sched.Renewal) *v1.RenewResponse {
 	var state lease.State
 	res := &v1.RenewResponse{}
-	t.do(func(now time.Duration) { state, res.ReportVersion = t.sched.Renew(now, r) })
+	t.do(func(now time.Duration) {
+		state, res.ReportVersion = t.sched.Renew(now, r)
+		res.Floor = uint32(t.sched.Floor())
+	})
 	if state == lease.Unlisted {
 		return nil
 	}
@@ -166,6 +169,6 @@ func renewalOf(m *v1.RenewRequest) sched.Renewal {
 	return sched.Renewal{
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
 		Capacity: sched.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Level: int(m.Level)},
-		Report:   reportOf(m.Report), Features: string(m.Features),
+		Report:   reportOf(m.Report), Features: string(m.Features), Floor: int(m.Floor),
 	}
 }

@@ -74,15 +74,7 @@ func BenchmarkHistory(b *testing.B) {
 				} else if later.StoredBytes += u.StoredBytes; i%12 == 0 {
 					must(b, a.Sweep(bg))
 				}
-				var dirty []page.Range
-				for range changed / run {
-					start := random.Uint64N(size/run) * run
-					for off := start; off < start+run; off += page.Size {
-						data[off]++
-					}
-					dirty = append(dirty, page.Range{Start: start, End: start + run})
-				}
-				cut.Changes[0].Written = page.Normalize(dirty)
+				cut.Changes[0].Written = scribble(random, data, run, changed/run)
 				later.ChangedBytes += cut.Changes[0].Written.Len()
 			}
 			must(b, a.Sweep(bg))
@@ -96,60 +88,75 @@ func BenchmarkHistory(b *testing.B) {
 	}
 }
 
-// BenchmarkHotHistory commits what a hot agent of a sixteenth of the full size changes in the default
-// interval, on a clock of its own. Run it with -benchtime 10x and 2000x.
+// BenchmarkHotHistory commits what a hot agent of a sixteenth of the full size changes in
+// each interval, on a clock of its own. Run it with -benchtime 10x and 2000x.
 func BenchmarkHotHistory(b *testing.B) {
-	const chunk, interval, changed = 4 * page.Size, 5 * time.Second, 5 * 300 << 20 / 16
+	for _, interval := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
+		for _, frugal := range []bool{false, true} {
+			b.Run(fmt.Sprint("interval=", interval, "/frugal=", frugal), func(b *testing.B) { hotHistory(b, interval, frugal) })
+		}
+	}
+}
+
+func hotHistory(b *testing.B, interval time.Duration, frugal bool) {
+	const chunk, rate = 4 * page.Size, 300 << 20 / 16
+	writes := int(rate * interval.Seconds() / chunk)
 	spaces := []struct {
+		name   string
 		data   []byte
 		writes int
-	}{{sample(64<<20, 8), changed / chunk * 7 / 8}, {sample(320<<20, 8), changed / chunk / 8}}
-	for _, frugal := range []bool{false, true} {
-		b.Run(fmt.Sprint("frugal=", frugal), func(b *testing.B) {
-			store, _, a := newActor(b)
-			random := rand.New(rand.NewPCG(1, 2))
-			cut := Cut{Frugal: frugal, Patch: true}
-			for i, s := range spaces {
-				cut.Changes = append(cut.Changes, whole(s.data).Changes[0])
-				cut.Changes[i].Space = fmt.Sprint(i)
-			}
-			var most uint64
-			for b.Loop() {
-				cut.At = cut.At.Add(interval)
-				u, err := a.Upload(bg, cut)
-				must(b, err)
-				_, err = a.Commit(bg, u, CommitOptions{})
-				must(b, err)
-				var stored uint64
-				for o, err := range store.List(bg, "data/") {
-					must(b, err)
-					stored += uint64(o.Size)
-				}
-				most = max(most, stored)
-				must(b, a.Sweep(bg))
-				for i, s := range spaces {
-					dirty := make([]page.Range, s.writes)
-					for j := range dirty {
-						start := random.Uint64N(uint64(len(s.data)/chunk)) * chunk
-						dirty[j] = page.Range{Start: start, End: start + chunk}
-						for off := start; off < start+chunk; off += partSize {
-							s.data[off]++
-						}
-					}
-					cut.Changes[i].Written = page.Normalize(dirty)
-				}
-			}
-			b.ReportMetric(float64(most)/float64(len(spaces[0].data)+len(spaces[1].data)), "stored/live")
-			for i, name := range []string{"memory", "files"} {
-				fetched := map[*frame]bool{}
-				var size uint64
-				for _, e := range a.base.index[fmt.Sprint(i)] {
-					if !fetched[e.frame] {
-						fetched[e.frame], size = true, size+uint64(e.frame.pages)*page.Size
-					}
-				}
-				b.ReportMetric(float64(size)/float64(len(spaces[i].data)), name+"-fetched/live")
-			}
-		})
+	}{{"memory", sample(64<<20, 8), writes * 7 / 8}, {"files", sample(320<<20, 8), writes / 8}}
+	store, _, a := newActor(b)
+	random := rand.New(rand.NewPCG(1, 2))
+	cut := Cut{Frugal: frugal, Patchable: plenty}
+	for i, s := range spaces {
+		cut.Changes = append(cut.Changes, whole(s.data).Changes[0])
+		cut.Changes[i].Space = s.name
 	}
+	var most, sent uint64
+	for b.Loop() {
+		cut.At = cut.At.Add(interval)
+		u, err := a.Upload(bg, cut)
+		must(b, err)
+		_, err = a.Commit(bg, u, CommitOptions{})
+		must(b, err)
+		var stored uint64
+		for o, err := range store.List(bg, "data/") {
+			must(b, err)
+			stored += uint64(o.Size)
+		}
+		if most = max(most, stored); u.Generation > 1 {
+			sent += u.StoredBytes
+		}
+		must(b, a.Sweep(bg))
+		for i, s := range spaces {
+			cut.Changes[i].Written = scribble(random, s.data, chunk, s.writes)
+		}
+	}
+	b.ReportMetric(float64(most)/float64(len(spaces[0].data)+len(spaces[1].data)), "stored/live")
+	b.ReportMetric(float64(sent)/1e6/float64(b.N-1)/interval.Seconds(), "MB/s-sent")
+	b.ReportMetric(float64(len(a.base.manifest.Packs)), "packs")
+	for _, s := range spaces {
+		frames := map[*frame]bool{}
+		var fetched uint64
+		for _, e := range a.base.index[s.name] {
+			if !frames[e.frame] {
+				frames[e.frame], fetched = true, fetched+uint64(e.frame.pages)*page.Size
+			}
+		}
+		b.ReportMetric(float64(fetched)/float64(len(s.data)), s.name+"-fetched/live")
+	}
+}
+
+// scribble changes every part of n random chunks of data, and returns where they are.
+func scribble(random *rand.Rand, data []byte, chunk uint64, n int) page.Ranges {
+	dirty := make([]page.Range, n)
+	for i := range dirty {
+		start := random.Uint64N(uint64(len(data))/chunk) * chunk
+		dirty[i] = page.Range{Start: start, End: start + chunk}
+		for off := start; off < start+chunk; off += partSize {
+			data[off]++
+		}
+	}
+	return page.Normalize(dirty)
 }

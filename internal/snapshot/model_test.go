@@ -70,6 +70,8 @@ type instance struct {
 	whole bool
 }
 
+func plenty(string) uint64 { return 1 << 30 }
+
 var bg = context.Background()
 
 func newActor(t failer) (*blobtest.Memory, *Repo, *instance) {
@@ -129,7 +131,10 @@ func (a *instance) discard(name string, first, n uint64) {
 
 func (a *instance) upload(ctx context.Context) (*Upload, error) {
 	a.clock = a.clock.Add(5 * time.Second)
-	cut := Cut{State: []byte("state"), At: a.clock, Patch: !a.whole}
+	cut := Cut{State: []byte("state"), At: a.clock}
+	if !a.whole {
+		cut.Patchable = plenty
+	}
 	for name := range a.now {
 		c := *a.change(name)
 		c.Data = a.now[name]

@@ -66,7 +66,7 @@ func TestPatchedPagesLoadAcrossWindows(t *testing.T) {
 			data[off]++
 		}
 		cut := whole(data)
-		cut.Patch = true
+		cut.Patchable = plenty
 		u, err := a.Upload(bg, cut)
 		must(t, err)
 		_, err = a.Commit(bg, u, CommitOptions{})

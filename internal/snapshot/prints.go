@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"cmp"
+	"maps"
 	"math/bits"
 	"sync"
 
@@ -10,11 +12,12 @@ import (
 )
 
 const (
-	// Prints are kept in blocks, at most maxBlocks for a space: 34 MiB, for 1 GiB of pages.
-	blockPages, maxBlocks = 16, 16 << 10
-	blockBytes            = blockPages * page.Size
-	// Where patches save under 1/worthwhile of the rewritten parts, only one block in sampled is kept.
-	worthwhile, sampled = 12, 16
+	// Prints are kept in blocks.
+	blockPages = 16
+	blockBytes = blockPages * page.Size
+	// Where patches save under 1/worthwhile of the rewritten parts, only one block in sampled
+	// is kept. When bandwidth is short, 1/barelyWorthwhile is enough.
+	worthwhile, barelyWorthwhile, sampled = 4, 12, 16
 	// That verdict takes trialPages rewritten pages, and is then taken afresh.
 	trialPages = 256
 )
@@ -35,11 +38,18 @@ func printOf(content []byte, hash xxh3.Uint128) pagePrint {
 	return p
 }
 
+type printBlock struct {
+	pages [blockPages]pagePrint
+	// used says that it has led to a patch.
+	used bool
+}
+
 // prints are those of one space's rewritten pages. They are a cache: a page without its
 // print is stored whole. Goroutines may share them, each for pages of its own.
 type prints struct {
-	mu     sync.Mutex // guards the fields below, but not what is in a block
-	blocks map[uint64]*[blockPages]pagePrint
+	mu     sync.Mutex // guards the fields below, but not a block's pages
+	blocks map[uint64]*printBlock
+	limit  int // of blocks
 	sparse bool
 	// compared counts the parts that had a print, and saved those that a patch left out.
 	compared, saved int
@@ -47,28 +57,25 @@ type prints struct {
 
 func isSampled(block uint64) bool { return block*0x9e3779b97f4a7c15>>32%sampled == 0 }
 
-// slot returns the place of a page's print, or nil if it is to have none.
-func (s *prints) slot(off uint64) *pagePrint {
+// block returns the place of a page's print, or nil if it is to have none.
+func (s *prints) block(off uint64) *printBlock {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n := off / blockBytes
-	if s.blocks[n] == nil {
-		if len(s.blocks) >= maxBlocks || s.sparse && !isSampled(n) {
-			return nil
-		}
-		s.blocks[n] = new([blockPages]pagePrint)
+	if s.blocks[n] == nil && len(s.blocks) < s.limit && (!s.sparse || isSampled(n)) {
+		s.blocks[n] = &printBlock{}
 	}
-	return &s.blocks[n][off%blockBytes/page.Size]
+	return s.blocks[n]
 }
 
 // differing returns the parts in which a page differs from its base, given the hashes of
 // both. If the page should be stored whole it returns 0, and takes it for the new base.
 func (s *prints) differing(off uint64, content []byte, hash, base xxh3.Uint128) (mask uint16) {
-	old := s.slot(off)
-	if old == nil {
+	block := s.block(off)
+	if block == nil {
 		return 0
 	}
-	now := printOf(content, hash)
+	old, now := &block.pages[off%blockBytes/page.Size], printOf(content, hash)
 	if old.of == base.Lo && old.of != 0 {
 		for i := range now.parts {
 			if now.parts[i] != old.parts[i] {
@@ -79,7 +86,7 @@ func (s *prints) differing(off uint64, content []byte, hash, base xxh3.Uint128) 
 		defer s.mu.Unlock()
 		s.compared += pageParts
 		if n := bits.OnesCount16(mask); n > 0 && n <= mostParts {
-			s.saved += pageParts - n
+			s.saved, block.used = s.saved+pageParts-n, true
 			return mask
 		}
 	}
@@ -88,8 +95,9 @@ func (s *prints) differing(off uint64, content []byte, hash, base xxh3.Uint128) 
 }
 
 // trim frees the prints of pages that are gone, and most of them where patches do not pay.
+// At the limit, those that have not been of use make room.
 // Precondition: no page is being compared.
-func (s *prints) trim(gone extents) {
+func (s *prints) trim(gone extents, frugal bool) {
 	for _, e := range gone {
 		for n := e.Start / blockBytes; n*blockBytes < e.End; n++ {
 			delete(s.blocks, n)
@@ -98,20 +106,24 @@ func (s *prints) trim(gone extents) {
 	if s.compared < trialPages*pageParts {
 		return
 	}
-	s.sparse, s.compared, s.saved = s.saved*worthwhile < s.compared, 0, 0
-	for n := range s.blocks {
-		if s.sparse && !isSampled(n) {
-			delete(s.blocks, n)
-		}
+	bar, full := worthwhile, len(s.blocks) >= s.limit
+	if frugal {
+		bar = barelyWorthwhile
 	}
+	s.sparse, s.compared, s.saved = s.saved*bar < s.compared, 0, 0
+	maps.DeleteFunc(s.blocks, func(n uint64, b *printBlock) bool { return full && !b.used || s.sparse && !isSampled(n) })
 }
 
-// printsFor returns the prints of each space of a cut, and forgets those of other spaces.
-func printsFor(old map[string]*prints, changes []page.Change) map[string]*prints {
-	all := make(map[string]*prints, len(changes))
-	for _, c := range changes {
-		if all[c.Space] = old[c.Space]; all[c.Space] == nil {
-			all[c.Space] = &prints{blocks: map[uint64]*[blockPages]pagePrint{}}
+// printsFor returns the prints of each space of a cut that may have some, and forgets the others.
+func printsFor(old map[string]*prints, cut Cut) map[string]*prints {
+	if cut.Patchable == nil {
+		return nil
+	}
+	all := make(map[string]*prints, len(cut.Changes))
+	for _, c := range cut.Changes {
+		if limit := int(cut.Patchable(c.Space) / blockBytes); limit > 0 {
+			s := cmp.Or(old[c.Space], &prints{blocks: map[uint64]*printBlock{}})
+			s.limit, all[c.Space] = limit, s
 		}
 	}
 	return all

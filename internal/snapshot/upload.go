@@ -23,10 +23,12 @@ type Cut struct {
 	Throttle Throttle
 	// Urgent leaves compaction to a later generation.
 	Urgent bool
-	// Frugal says that bandwidth is short, so that only the emptiest packs are worth compacting.
+	// Frugal says that bandwidth is short, so that only the emptiest packs are worth compacting,
+	// and small savings from patches are worth their memory.
 	Frugal bool
-	// Patch allows pages to be stored as patches. Set it only if every worker reads [Format].
-	Patch bool
+	// Patchable returns how many bytes of a space may be watched for changes that fit in a patch.
+	// It must be nil or return 0 unless every worker reads [Format].
+	Patchable func(space string) uint64
 }
 
 // A Throttle returns once n more bytes may be sent.
@@ -85,14 +87,11 @@ func firstCause(ctx context.Context, err error) error {
 
 // addChanges packs the pages of a cut, and returns the layer that takes old to it.
 func (w *Writer) addChanges(p *packer, old index, cut Cut) (index, error) {
-	w.prints = printsFor(w.prints, cut.Changes)
+	w.prints = printsFor(w.prints, cut)
 	var work errgroup.Group
 	work.SetLimit(parallelFrames)
 	for _, c := range cut.Changes {
-		in := input{name: c.Space, data: c.Data, bases: old[c.Space], patches: old[patchPrefix+c.Space]}
-		if cut.Patch {
-			in.prints = w.prints[c.Space]
-		}
+		in := input{name: c.Space, data: c.Data, bases: old[c.Space], patches: old[patchPrefix+c.Space], prints: w.prints[c.Space]}
 		p.addPages(&work, in, c.Written)
 	}
 	if err := work.Wait(); err != nil || p.ctx.Err() != nil {
@@ -100,7 +99,7 @@ func (w *Writer) addChanges(p *packer, old index, cut Cut) (index, error) {
 	}
 	gone := discards(old, cut.Changes)
 	for name, s := range w.prints {
-		s.trim(gone[name])
+		s.trim(gone[name], cut.Frugal)
 	}
 	return gone.under(p.takeIndex(), false), nil
 }

@@ -27,6 +27,7 @@ type Host interface {
 	Warm(ctx context.Context, id string) error
 	Extend(lease string, deadline time.Duration) error
 	CPU() engine.Features
+	SetFloor(level int)
 }
 
 // An Instance is what a worker needs of [actor.Instance].
@@ -101,6 +102,8 @@ func (h *realHost) close() (err error) {
 	}
 	return err
 }
+
+func (h *realHost) SetFloor(level int) { h.actors.SetFloor(level) }
 
 func (h *realHost) CPU() engine.Features { return engine.LocalCPU() }
 

@@ -120,7 +120,7 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 	req := &v1.RenewRequest{
 		Owner: &v1.Owner{Node: w.Name, Lease: a.Lease}, StoreSeq: a.Seq, Address: w.Advertise,
 		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
-		Leaving: w.leaving.Load(), Level: spec.Level,
+		Leaving: w.leaving.Load(), Level: spec.Level, Floor: w.floor.Load(),
 	}
 	w.mu.Lock()
 	if w.known != w.version && w.tenure.lease == a.Lease {
@@ -141,6 +141,10 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 		return lease.Closed, nil
 	}
 	w.drained.Store(res.Msg.Drained)
+	if res.Msg.Floor > w.floor.Load() {
+		w.floor.Store(res.Msg.Floor)
+		w.host.SetFloor(int(res.Msg.Floor))
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.tenure.lease == a.Lease {

@@ -76,7 +76,9 @@ type worker struct {
 	storeAway  atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
-	pauses           prometheus.Histogram
+	// floor is the highest that a leader has told of.
+	floor  atomic.Uint32
+	pauses prometheus.Histogram
 
 	mu      sync.Mutex // Guards the rest.
 	tenure  *tenure

@@ -203,7 +203,9 @@ type RenewRequest struct {
 	// The worker's host is shutting down: drain it for as long as it says so.
 	Leaving bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The highest level of actor that the worker can run. Unset means 1.
-	Level         uint32 `protobuf:"varint,30,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,30,opt,name=level,proto3" json:"level,omitempty"`
+	// The highest floor that a leader has told it of.
+	Floor         uint32 `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *RenewRequest) GetLevel() uint32 {
 	return 0
 }
 
+func (x *RenewRequest) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lease will never be extended again.
@@ -322,7 +331,9 @@ type RenewResponse struct {
 	// The version of the last report that the leader has.
 	ReportVersion uint64 `protobuf:"varint,2,opt,name=report_version,json=reportVersion,proto3" json:"report_version,omitempty"`
 	// The worker said that it is leaving, and nothing depends on it any more.
-	Drained       bool `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained bool `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
+	// The level that every worker has which is given actors. Unset means 1.
+	Floor         uint32 `protobuf:"varint,30,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +387,13 @@ func (x *RenewResponse) GetDrained() bool {
 		return x.Drained
 	}
 	return false
+}
+
+func (x *RenewResponse) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 // A Report lists every actor that a worker runs under one lease.
@@ -1566,7 +1584,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xe2\x02\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xf8\x02\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -1580,11 +1598,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"store_away\x18\t \x01(\bR\tstoreAway\x12\x18\n" +
 	"\aleaving\x18\n" +
 	" \x01(\bR\aleaving\x12\x14\n" +
-	"\x05level\x18\x1e \x01(\rR\x05level\"h\n" +
+	"\x05level\x18\x1e \x01(\rR\x05level\x12\x14\n" +
+	"\x05floor\x18\x1f \x01(\rR\x05floor\"~\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
-	"\adrained\x18\x03 \x01(\bR\adrained\"\xf7\x01\n" +
+	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
+	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xf7\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +

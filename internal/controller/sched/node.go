@@ -81,6 +81,8 @@ type Renewal struct {
 	// Report, and Features with it, is left out if the leader has the newest.
 	Report   *Report
 	Features string
+	// Floor is the highest [Scheduler.Floor] that the worker has been told of.
+	Floor int
 }
 
 // A Report lists all that runs under one lease. Versions start at 1.
@@ -176,6 +178,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 		n.features = r.Features
 		s.report(t, r.Report)
 	}
+	s.raiseFloor(r.Floor)
 	if !answered && s.answers(t) || leaving != n.Leaving {
 		clear(s.noRoom)
 		for a := range t.held {

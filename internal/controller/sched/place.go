@@ -68,7 +68,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "is down"
 	case !s.answers(n.current):
 		return "does not answer"
-	case need.level > max(n.Level, 1):
+	case max(need.level, s.floor) > max(n.Level, 1):
 		return "runs a release that is too old for it"
 	case n.Cordoned:
 		return "is cordoned"

@@ -93,6 +93,7 @@ type Scheduler struct {
 	// awaited holds the listed leases that have not reported in this term.
 	awaited       map[lease.Owner]bool
 	began, warmAt time.Duration
+	floor         int
 	noRoom        map[kind]noRoom
 
 	ready Ready
