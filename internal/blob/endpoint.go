@@ -43,7 +43,7 @@ func (e *endpoint) call(ctx context.Context, verb, key string, request func(*s3.
 	e.inFlight.Add(1)
 	err := classify(request(e.client))
 	e.inFlight.Add(-1)
-	if !errors.Is(ctx.Err(), context.Canceled) {
+	if !errors.Is(ctx.Err(), context.Canceled) || errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		e.observe(err)
 	}
 	if err != nil {

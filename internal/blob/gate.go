@@ -5,13 +5,14 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// A lane admits between these numbers of calls at once.
 	narrowest, widest = 2, 64
-	// largeCall is the size from which a call takes the second lane, where it holds up no small one.
+	// largeCall is the size from which a call takes a lane, where it holds up no small one.
 	largeCall = 1 << 20
 	// stuck is how long calls wait in a lane in which none succeeds.
 	stuck = 45 * time.Second
@@ -23,37 +24,80 @@ var ErrOverloaded = errors.New("the store is overloaded or down: try again in a 
 // A Gate keeps the transfers in one direction from swamping a slow store or link, where
 // all would time out and begin again. It lets fewer run at once when they are slow or
 // refused, gives each of those more time, and widens again when they are quick.
+// Large uploads also yield to small calls, through a valve, unless they are [Urgent].
 // The zero Gate is ready for use, and goroutines may share it.
-type Gate struct{ lanes [2]lane }
+type Gate struct {
+	small, large, urgent lane
+	valve                valve
+}
 
 // Retry is like the function [Retry], with each attempt waiting for its turn.
 func (g *Gate) Retry(ctx context.Context, size int, call func(context.Context) error) error {
-	l, asked := &g.lanes[min(size/largeCall, 1)], time.Now()
-	return retry(ctx, func(scale time.Duration) (bool, error) {
+	l, asked := &g.large, time.Now()
+	if ctx.Value(urgentKey{}) != nil {
+		l = &g.urgent
+	} else if size < largeCall {
+		l = &g.small
+	}
+	return retry(ctx, func(scale time.Duration) (timedOut bool, err error) {
 		began, stretch, err := l.enter(ctx, asked)
 		if err != nil {
 			return false, err
 		}
 		transfer := transferTime(size)
-		timedOut, err := attempt(ctx, max(scale, min(stretch, 4))*attemptTime+max(scale, min(stretch, 16))*transfer, call)
+		limit, held := max(scale, min(stretch, 4))*attemptTime+max(scale, min(stretch, 16))*transfer, time.Duration(0)
+		if l == &g.large {
+			timedOut, held, err = g.attemptPaced(ctx, limit, call)
+		} else {
+			timedOut, err = attempt(ctx, limit, call)
+		}
+		took := time.Since(began) - held
+		if l == &g.small && ctx.Err() == nil && (timedOut || definite(err)) {
+			g.valve.observe(size, took)
+		}
 		keep := 1.0
 		if timedOut && ctx.Err() == nil {
 			keep = 1.0 / 8
-		} else if time.Since(began) > (attemptTime+transfer)/2 || slowDown(err) {
+		} else if took > (attemptTime+transfer)/2 || slowDown(err) {
 			keep = 1.0 / 2
 		}
+		g.large.confine(g.valve.width())
 		l.leave(began, keep, definite(err))
 		return timedOut, err
 	})
 }
 
+// attemptPaced is attempt through the valve. The time for which that holds the call back does not count towards limit.
+func (g *Gate) attemptPaced(ctx context.Context, limit time.Duration, call func(context.Context) error) (timedOut bool, held time.Duration, _ error) {
+	var waited atomic.Int64
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	deadline, timer := time.Now().Add(limit), time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	err := call(context.WithValue(ctx, paceKey{}, func(n int) time.Duration {
+		wait := g.valve.take(n)
+		if wait > 0 {
+			timer.Reset(time.Until(deadline) + time.Duration(waited.Add(int64(wait))))
+		}
+		return wait
+	}))
+	return ctx.Err() != nil, time.Duration(waited.Load()), err
+}
+
 type lane struct {
 	mu sync.Mutex
-	// closed is by how many calls it is narrower than widest.
-	closed              float64
+	// closed is by how many calls it is narrower than widest, and confined by how many the valve would have it be.
+	closed, confined    float64
 	running             int
 	waiting             []chan struct{}
 	narrowed, succeeded time.Time
+}
+
+func (l *lane) confine(width float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.confined = widest - width
+	l.admitLocked()
 }
 
 func (l *lane) width() float64 { return widest - l.closed }
@@ -102,7 +146,7 @@ func (l *lane) leave(began time.Time, keep float64, succeeded bool) {
 }
 
 func (l *lane) admitLocked() {
-	for ; len(l.waiting) > 0 && l.running < int(l.width()); l.running++ {
+	for ; len(l.waiting) > 0 && l.running < int(min(l.width(), widest-l.confined)); l.running++ {
 		close(l.waiting[0])
 		l.waiting = l.waiting[1:]
 	}

@@ -75,7 +75,7 @@ func NewS3(cfg Config) (Store, error) {
 func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Condition) (etag string, err error) {
 	body := &revocable{r: bytes.NewReader(data)}
 	defer body.revoke()
-	in := &s3.PutObjectInput{Bucket: b.name, Key: &key, Body: body, ContentLength: aws.Int64(int64(len(data)))}
+	in := &s3.PutObjectInput{Bucket: b.name, Key: &key, Body: paced(ctx, body), ContentLength: aws.Int64(int64(len(data)))}
 	if cond.Absent {
 		in.IfNoneMatch = aws.String("*")
 	}
