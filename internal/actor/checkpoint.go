@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -159,6 +160,10 @@ func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut,
 	}
 	hurried := func() bool { return in.hurried.Load() > 0 }
 	compact := !hurried() && (routine || time.Since(in.compacted) > compactWithin)
+	if in.host.repo.Congested() {
+		// The chance grows with the wait: each actor gets one about every five minutes, and not all at once.
+		compact = compact && time.Since(in.compacted) > rand.N(2*time.Hour)
+	}
 	if compact {
 		in.compacted = time.Now()
 	}

@@ -109,7 +109,7 @@ type Status struct {
 func (h *Host) newInstance(r record) *Instance {
 	in := &Instance{
 		host: h, record: r, dir: filepath.Join(h.actorsDir(), r.ID),
-		done: make(chan struct{}), saves: make(chan chan<- saved), tasks: make(chan func()), flushLimit: usualFlush,
+		done: make(chan struct{}), saves: make(chan chan<- saved), tasks: make(chan func()), flushLimit: usualFlush, compacted: time.Now(),
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
 	in.savings.link, in.savings.ctx = h.uplink, in.ctx

@@ -47,7 +47,7 @@ func NewS3(cfg Config) (Store, error) {
 	b := &bucket{name: &cfg.Bucket, hedges: rate.NewLimiter(hedgeRate, 4*hedgeRate)}
 	for _, url := range cfg.Endpoints {
 		transport := &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+			DialContext:         dial,
 			TLSClientConfig:     tlsConfig,
 			MaxIdleConnsPerHost: 64,
 			IdleConnTimeout:     time.Minute,
@@ -70,6 +70,16 @@ func NewS3(cfg Config) (Store, error) {
 		})})
 	}
 	return b, nil
+}
+
+// dial makes a connection that drops what it has not sent when it is closed. The kernel would otherwise
+// go on sending an upload that has timed out, beside its next attempt, on the link that was too slow for one.
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return conn, conn.(*net.TCPConn).SetLinger(0)
 }
 
 func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Condition) (etag string, err error) {

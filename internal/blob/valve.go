@@ -28,10 +28,13 @@ type valve struct {
 	// rate is in bytes a second, or 0 while it is open. The bytes given so far are paid for at paid.
 	rate float64
 	paid time.Time
+	// usual is what bulk sends while it is open. Bulk keeps a sixteenth of that, as it may not be to blame.
+	usual float64
 	// quickest creeps up, so that a store that has become slower for good is not taken for a full one.
 	quickest time.Duration
 	// calm counts the windows since the last that was congested.
-	calm int
+	calm      int
+	congested time.Time
 
 	// The present window.
 	began             time.Time
@@ -56,18 +59,26 @@ func (v *valve) adjustLocked() {
 	if elapsed < window || v.calls < enough && elapsed < enough*window {
 		return
 	}
-	switch moved := float64(v.sent) / elapsed.Seconds(); {
-	case 2*v.slow <= v.calls:
+	moved, least := float64(v.sent)/elapsed.Seconds(), max(trickle, v.usual/16)
+	switch {
+	case 2*v.slow > v.calls:
+		if v.rate > 0 {
+			v.rate = max(least, 0.7*min(v.rate, max(moved, v.rate/2)))
+		} else if moved > 0 {
+			v.rate = max(least, 0.7*moved)
+		}
+		v.congested, v.calm = time.Now(), 0
+	case v.rate == 0:
+		v.usual += (moved - v.usual) / 16
+	default:
 		v.calm++
 		if v.rate *= 1 + float64(v.calm)/32; v.rate >= flood {
 			v.rate = 0
 		}
-	case v.rate > 0:
-		v.rate, v.calm = max(trickle, 0.7*min(v.rate, max(moved, v.rate/2))), 0
-	case moved > 0:
-		v.rate, v.calm = max(trickle, 0.7*moved), 0
 	}
-	v.quickest += min(elapsed, enough*window) / 1000
+	if v.quickest > 0 {
+		v.quickest += min(elapsed, enough*window) / 1000
+	}
 	v.began, v.calls, v.slow, v.sent = time.Now(), 0, 0, 0
 }
 
@@ -93,6 +104,13 @@ func (v *valve) width() float64 {
 		return widest
 	}
 	return 1 + v.rate/slowestRate
+}
+
+// Congested reports whether most small calls were slow at some time in the last half minute.
+func (g *Gate) Congested() bool {
+	g.valve.mu.Lock()
+	defer g.valve.mu.Unlock()
+	return time.Since(g.valve.congested) < 30*time.Second
 }
 
 type (

@@ -33,6 +33,9 @@ const (
 	compactTime = 2 * time.Second
 )
 
+// Congested reports whether the store or the way to it has lately been too slow for the uploads, so that compaction should wait.
+func (r *Repo) Congested() bool { return r.uploads.Congested() }
+
 // pickVictims chooses the packs of base whose live bytes should move into a new generation.
 func pickVictims(base *Generation, livePages map[string]uint64, head Head, written uint64, frugal bool) map[string]bool {
 	live := maps.Clone(livePages)
