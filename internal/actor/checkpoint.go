@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -167,7 +168,7 @@ func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut,
 	if compact {
 		in.compacted = time.Now()
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(blob.Urgent(ctx, hurried))
 	group.Go(func() error { return in.host.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
 		upload, err = writer.Upload(ctx, snapshot.Cut{

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -37,7 +36,7 @@ type Handover struct {
 func (in *Instance) Handover(ctx context.Context, h Handover) (snapshot.Head, error) {
 	in.hurried.Add(1)
 	defer in.hurried.Add(-1)
-	ctx, cancel := in.bound(blob.Urgent(ctx))
+	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	h.Quiet = sync.OnceFunc(h.Quiet)
 	in.warm(ctx, &h) // The bulk goes first, while routine checkpoints go on.

@@ -14,6 +14,8 @@ const (
 	narrowest, widest = 2, 64
 	// largeCall is the size from which a call takes a lane, where it holds up no small one.
 	largeCall = 1 << 20
+	// lookUp is how often a call that waits checks whether it has become urgent.
+	lookUp = 250 * time.Millisecond
 	// stuck is how long calls wait in a lane in which none succeeds.
 	stuck = 45 * time.Second
 )
@@ -34,13 +36,15 @@ type Gate struct {
 // Retry is like the function [Retry], with each attempt waiting for its turn.
 func (g *Gate) Retry(ctx context.Context, size int, call func(context.Context) error) error {
 	l, asked := &g.large, time.Now()
-	if ctx.Value(urgentKey{}) != nil {
-		l = &g.urgent
-	} else if size < largeCall {
+	if size < largeCall {
 		l = &g.small
 	}
 	return retry(ctx, func(scale time.Duration) (timedOut bool, err error) {
-		began, stretch, err := l.enter(ctx, asked)
+		began, stretch, err := l.enter(ctx, asked, func() bool { return l != &g.urgent && isUrgent(ctx) })
+		if errors.Is(err, errLeft) {
+			l = &g.urgent
+			began, stretch, err = l.enter(ctx, asked, func() bool { return false })
+		}
 		if err != nil {
 			return false, err
 		}
@@ -75,6 +79,9 @@ func (g *Gate) attemptPaced(ctx context.Context, limit time.Duration, call func(
 	deadline, timer := time.Now().Add(limit), time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
 	err := call(context.WithValue(ctx, paceKey{}, func(n int) time.Duration {
+		if isUrgent(ctx) {
+			return 0
+		}
 		wait := g.valve.take(n)
 		if wait > 0 {
 			timer.Reset(time.Until(deadline) + time.Duration(waited.Add(int64(wait))))
@@ -102,8 +109,14 @@ func (l *lane) confine(width float64) {
 
 func (l *lane) width() float64 { return widest - l.closed }
 
-// enter waits for a turn. Stretch is how many times narrower than widest the lane then is.
-func (l *lane) enter(ctx context.Context, asked time.Time) (began time.Time, stretch time.Duration, err error) {
+// errLeft is why a call leaves a lane's queue for another.
+var errLeft = errors.New("left the queue")
+
+// enter waits for a turn, unless leave says otherwise. Stretch is how many times narrower than widest the lane then is.
+func (l *lane) enter(ctx context.Context, asked time.Time, leave func() bool) (began time.Time, stretch time.Duration, err error) {
+	if leave() {
+		return began, 0, errLeft
+	}
 	turn := make(chan struct{})
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -113,6 +126,8 @@ func (l *lane) enter(ctx context.Context, asked time.Time) (began time.Time, str
 		wait := stuck - min(time.Since(asked), time.Since(l.succeeded))
 		if err = context.Cause(ctx); err == nil && wait <= 0 {
 			err = ErrOverloaded
+		} else if err == nil && leave() {
+			err = errLeft
 		}
 		if err != nil {
 			l.waiting = slices.DeleteFunc(l.waiting, func(c chan struct{}) bool { return c == turn })
@@ -122,7 +137,7 @@ func (l *lane) enter(ctx context.Context, asked time.Time) (began time.Time, str
 		select {
 		case <-turn:
 		case <-ctx.Done():
-		case <-time.After(wait):
+		case <-time.After(min(wait, lookUp)):
 		}
 		l.mu.Lock()
 	}

@@ -118,8 +118,16 @@ type (
 	urgentKey struct{}
 )
 
-// Urgent marks the calls made under the result as ones that a [Gate] neither paces nor queues behind routine ones.
-func Urgent(ctx context.Context) context.Context { return context.WithValue(ctx, urgentKey{}, true) }
+// Urgent marks the calls made under the result. While now reports true, a [Gate] neither
+// paces them nor queues them behind routine ones, also if they began before that.
+func Urgent(ctx context.Context, now func() bool) context.Context {
+	return context.WithValue(ctx, urgentKey{}, now)
+}
+
+func isUrgent(ctx context.Context) bool {
+	now, ok := ctx.Value(urgentKey{}).(func() bool)
+	return ok && now()
+}
 
 // A pacedBody is an upload that asks before each sip how long to wait.
 type pacedBody struct {

@@ -84,7 +84,7 @@ func TestBulkTakesWhatSmallCallsLeaveOfALink(t *testing.T) {
 			t.Errorf("with half of the link left: small calls take %v, and bulk gets %.0f bytes a second", median, bulk)
 		}
 		began := time.Now()
-		if err := g.Retry(Urgent(t.Context()), 1<<20, p.put(1<<20)); err != nil || time.Since(began) > 1300*time.Millisecond {
+		if err := g.Retry(Urgent(t.Context(), func() bool { return true }), 1<<20, p.put(1<<20)); err != nil || time.Since(began) > 1300*time.Millisecond {
 			t.Errorf("a second's urgent bytes took %v: %v", time.Since(began), err)
 		}
 		p.rate.Store(8 << 20)
@@ -92,6 +92,26 @@ func TestBulkTakesWhatSmallCallsLeaveOfALink(t *testing.T) {
 		if _, bulk := p.mix(&g, 20*time.Second); bulk < 5<<20 {
 			t.Errorf("on a wider link bulk gets %.0f bytes a second", bulk)
 		}
+	})
+}
+
+func TestACallThatBecomesUrgentStopsWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pipe
+		var wg sync.WaitGroup
+		g := Gate{valve: valve{rate: trickle}}
+		g.large.confine(1)
+		p.rate.Store(1 << 30)
+		began := time.Now()
+		ctx := Urgent(t.Context(), func() bool { return time.Since(began) > time.Second })
+		for range 3 { // One is paced, and two queue.
+			wg.Go(func() {
+				if err := g.Retry(ctx, 8<<20, p.put(8<<20)); err != nil || time.Since(began) < time.Second || time.Since(began) > 2*time.Second {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+			})
+		}
+		wg.Wait()
 	})
 }
 
