@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -94,7 +95,11 @@ func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) e
 	}
 	r, w := io.Pipe()
 	defer r.Close()
-	go func() { w.CloseWithError(archive.Pack(io.MultiWriter(w, a.meter()), from.path, name, a.skipped)) }()
+	go func() {
+		// Each write would be a message, and each small file several.
+		batched := bufio.NewWriterSize(io.MultiWriter(w, a.meter()), 256<<10)
+		w.CloseWithError(cmp.Or(archive.Pack(batched, from.path, name, a.skipped), batched.Flush()))
+	}()
 	return runTar(ctx, c, client.Exec{Actor: to.actor, Stdin: r}, dir, "-xpf", "-", "--no-same-owner")
 }
 

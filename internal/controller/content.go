@@ -116,31 +116,37 @@ func (s *script) callOff(name string) {
 // feed gives the script its input, which it ends only after all of body, and returns the exit code.
 func (s *script) feed(ctx context.Context, name string, body io.Reader, durable bool) (exit int, err error) {
 	buf := make([]byte, writeChunk)
-	for offset, ended := uint64(0), false; !ended && err == nil; {
-		n, last, readErr := fill(body, buf)
-		if readErr != nil {
-			return 0, rpc.Errorf(connect.CodeCanceled, "the contents were cut off: %w", readErr)
+	write := &v1.WriteCommandRequest{Id: s.start.Id, Offset: new(uint64)}
+	taken := true // The script has all of write.
+	err = s.atWorker(ctx, &name, func(address string) error {
+		worker := s.client(address)
+		// A failover may open the input again, so the last write is repeated together with the wait.
+		for write.Name = name; ; {
+			if taken && !write.CloseStdin {
+				*write.Offset += uint64(len(write.Stdin))
+				n, last, err := fill(body, buf)
+				if err != nil {
+					return connect.NewWireError(connect.CodeCanceled, fmt.Errorf("the contents were cut off: %w", err))
+				}
+				write.Stdin, write.CloseStdin = buf[:n], last
+			}
+			_, err := worker.WriteCommand(ctx, connect.NewRequest(write))
+			if taken = err == nil; taken && write.CloseStdin || connect.CodeOf(err) == connect.CodeFailedPrecondition {
+				break
+			} else if err != nil {
+				return err
+			}
 		}
-		write := &v1.WriteCommandRequest{Name: name, Id: s.start.Id, Stdin: buf[:n], Offset: new(offset), CloseStdin: last}
-		offset += uint64(n)
-		// A failover may open the input again, so the last write and the wait are repeated together.
-		err = s.atWorker(ctx, &write.Name, func(address string) error {
-			_, err := s.client(address).WriteCommand(ctx, connect.NewRequest(write))
-			if ended = err == nil && last || connect.CodeOf(err) == connect.CodeFailedPrecondition; !ended {
-				return err
-			}
-			attach := &v1.AttachCommandRequest{Name: write.Name, Id: write.Id, Durable: durable}
-			events, err := s.client(address).AttachCommand(ctx, connect.NewRequest(attach))
-			if err != nil {
-				return err
-			}
-			defer events.Close()
-			for s.complaint = nil; events.Receive(); exit = int(events.Msg().GetExitCode()) {
-				s.note(events.Msg())
-			}
-			return events.Err()
-		})
-	}
+		events, err := worker.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: write.Id, Durable: durable}))
+		if err != nil {
+			return err
+		}
+		defer events.Close()
+		for s.complaint = nil; events.Receive(); exit = int(events.Msg().GetExitCode()) {
+			s.note(events.Msg())
+		}
+		return events.Err()
+	})
 	return exit, err
 }
 

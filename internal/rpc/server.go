@@ -22,9 +22,10 @@ import (
 // MaxMessage bounds the bytes of one request message.
 const MaxMessage = 4 << 20
 
-// pings finds a dead peer on a connection that carries only quiet streams.
+// pings finds a dead peer on a connection that carries only quiet streams. Its large
+// frames spare a server most of its work for a bulky reply.
 func pings() *http.HTTP2Config {
-	return &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second, MaxConcurrentStreams: 1000}
+	return &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second, MaxReadFrameSize: 256 << 10, MaxConcurrentStreams: 1000}
 }
 
 // Serve answers on l, with TLS unless config is nil, until ctx ends. It then

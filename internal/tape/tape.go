@@ -17,6 +17,9 @@ import (
 
 const readSize = 1 << 20
 
+// buffers are for appending and reading, which would otherwise make garbage of every byte of output.
+var buffers = sync.Pool{New: func() any { return new([readSize]byte) }}
+
 // A Tape is a stream in a local file that keeps its newest bytes. Goroutines may share it.
 type Tape struct {
 	file  *os.File
@@ -78,7 +81,9 @@ func (t *Tape) Append(stream Stream, data []byte) error {
 	if t.closed {
 		return os.ErrClosed
 	}
-	var p []byte
+	buffer := buffers.Get().(*[readSize]byte)
+	defer buffers.Put(buffer)
+	p := buffer[:0]
 	for len(data) > 0 {
 		left := page.Size - int((t.end+int64(len(p)))%page.Size)
 		n := min(len(data), left-headerSize)
@@ -136,13 +141,15 @@ func (t *Tape) Follow(ctx context.Context, from int64, follow bool, each func(Re
 		t.mu.Lock()
 		from = max(from, t.start)
 		off := int64(page.Floor(uint64(from)))
-		pages := make([]byte, min(t.end-off, readSize))
+		buffer := buffers.Get().(*[readSize]byte)
+		pages := buffer[:min(t.end-off, readSize)]
 		_, err := t.file.ReadAt(pages, off)
 		atEnd, closed, grown := off+int64(len(pages)) == t.end, t.closed, t.grown
 		t.mu.Unlock()
 		if err == nil {
 			err = parse(pages, off, from, each)
 		}
+		buffers.Put(buffer)
 		from = off + int64(len(pages))
 		if err != nil || !follow && from >= stop || atEnd && closed {
 			return err
