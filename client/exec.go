@@ -16,10 +16,11 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 )
 
-// The input that may be unacknowledged is at most maxUnacked chunks.
+// The input that may be unacknowledged is at most maxUnacked chunks, and inputWindow bytes.
 const (
-	inputChunk = 64 << 10
-	maxUnacked = 16
+	inputChunk  = 256 << 10
+	inputWindow = 1 << 20
+	maxUnacked  = 16
 	// keptInput is how much acknowledged input is kept, to be sent again after a failover.
 	keptInput = 64 << 20
 )
@@ -146,7 +147,7 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 	}()
 	var inputErr error
 	for closed := false; ; {
-		for ; len(s.unsent) > 0 && len(s.unacked) < maxUnacked; s.unsent = s.unsent[1:] {
+		for ; s.canSend(); s.unsent = s.unsent[1:] {
 			s.unacked = append(s.unacked, s.unsent[0])
 			send(&v1.ExecRequest{Kind: &v1.ExecRequest_Stdin{Stdin: s.unsent[0]}})
 		}
@@ -225,6 +226,17 @@ func (s *session) resume(first *v1.ExecResponse) error {
 		s.unsent, s.unacked = s.unacked, nil
 	}
 	return nil
+}
+
+func (s *session) canSend() bool {
+	if len(s.unsent) == 0 || len(s.unacked) >= maxUnacked {
+		return false
+	}
+	size := len(s.unsent[0])
+	for _, p := range s.unacked {
+		size += len(p)
+	}
+	return size <= inputWindow
 }
 
 func (s *session) acknowledge(n int) {
