@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/task"
 )
 
 var cuts = flag.Int("cuts", 100, "cuts to take of each tree that never rests")
@@ -67,4 +71,24 @@ func TestBuildGivesTheSameOutput(t *testing.T) {
 		t.Fatalf("the builds printed %q, and one without cuts %q", out, want)
 	}
 	t.Logf("%d builds", builds)
+}
+
+// A process can move to another parent between the readings of their lists of children.
+func TestACutMissesNoOrphan(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.StartC("testdata/heirs.c").Expect("running\n")
+	missed := 0
+	for range *cuts {
+		cut, err := a.TryCut(engine.CutOptions{}, false)
+		must(t, err)
+		var s struct{ Tasks task.State }
+		must(t, cbor.Unmarshal(cut.State, &s))
+		if !slices.ContainsFunc(s.Tasks.Processes[1:], func(p *task.Process) bool { return len(p.Threads) > 0 }) {
+			missed++
+		}
+	}
+	if missed > 0 {
+		t.Errorf("%d of %d cuts lack the living descendant", missed, *cuts)
+	}
 }

@@ -26,6 +26,9 @@ type Options struct {
 	// they can finish what the others have asked of them.
 	Late  []int
 	Grace time.Duration
+	// Census, if set, lists the tree's processes without going by their parents. An orphan can
+	// move from a list of children that is yet to be read to one that has been.
+	Census func() ([]int, error)
 	// Direct does without the deputy. That is quicker, and right if no program has run yet.
 	Direct bool
 }
@@ -283,7 +286,15 @@ func (s *stopper) missing() (tids, pids []int, err error) {
 	if len(tids) == 0 && reached != len(members) {
 		return nil, nil, fmt.Errorf("a process left the tree: %w", ErrBusy)
 	}
-	return tids, pids, nil
+	if len(tids) > 0 || s.options.Census == nil {
+		return tids, pids, nil
+	}
+	pids, err = s.options.Census()
+	pids = slices.DeleteFunc(pids, func(pid int) bool {
+		_, zombie := dead[pid]
+		return len(members[pid]) > 0 || zombie || pidNamespace(pid) != s.namespace
+	})
+	return pids, pids, err
 }
 
 // members returns the stopped threads of each process, the leader first and the rest by id.
