@@ -48,7 +48,8 @@ and a property test tops the queue up between cuts.
 **What is left.**
 
 - If the worker dies while the keeper works, the actor [sleeps for a second](shielding-errands.md), which must be enough.
-- Full input (4 KiB, or 2 KiB of finished lines) and an unread packet-mode status make cuts wait, by name,
-  until they are read.
+- Full input (4 KiB, or 2 KiB of finished lines) is not taken, because the first read has the kernel edit and echo what waits behind it.
+  The BPF reader copies the line discipline's ring and those buffers instead. Without BTF, or with the output suspended, cuts wait by name.
+  So they do for an unread packet-mode status.
 - Input to a terminal whose slave has never been opened is not saved. Opening the slave would make the master
   see a hang-up afterwards.

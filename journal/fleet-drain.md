@@ -80,7 +80,7 @@ I did not profile it. I did not find the cause of the 502s either. A move gives 
 Three of the first run's targets had Linux 6.18 and the rest 7.3, whose vDSO has two more functions. No actor could be restored on those three,
 so they stayed empty and looked best: 483 starts failed there and were repeated, cold, elsewhere. Now those functions keep their old code, and
 a worker that fails a start is the last choice for a move. Both fixes have unit tests only: in the second run the three were sources.
-Placement still knows nothing of vDSOs, so a drain onto workers that all lack some other function would leave its actors stopped.
+Placement has since learned of [vDSOs](../docs/fidelity.md#another-host).
 
 Between the runs all workers were restarted with a newer build, and so was the controller, within two minutes. No actor changed its epoch.
 

@@ -44,8 +44,7 @@ its own checks.
 ## What is left
 
 - A death leaves the scratch memory mapped. Later cuts save it like any mapping.
-- The suspension of seccomp ends with the tracer. If the program has a filter of its own that kills for one of the calls in
-  flight, a death during that batch kills the program.
+- The suspension of seccomp ends with the tracer, so the tracer is [not the worker](tracing-by-deputy.md).
 - A thread that a freezer catches in a batch is left to finish it after the thaw, as if the tracer had died.
 
 ## A wrong guess

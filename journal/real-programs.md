@@ -12,7 +12,7 @@ The generator keeps its model in private memory and its subject in the kernel, s
 | Test | Fault | Outcome |
 |---|---|---|
 | Generator | A deleted name with another hard link, in a system directory, could not be restored in 7 of 8 seeds. An overlay's directories and files can have the same handle. | fixed |
-| Generator | A `flock` that only a mapping holds is lost. | fixed for one that lasts, which the generator now holds; [four cases remain](../docs/fidelity.md#lost-without-warning) |
+| Generator | A `flock` that only a mapping holds is lost. | [fixed](mapped-locks.md), at the second try |
 | Chromium, multiprocessing | On an overloaded host the stop's time limit was never enough, and checkpoints failed. | fixed |
 | make | A tracer thread of our own that was ending was taken for a debugger. | fixed |
 | All | The worker had no priority over actors. | [fixed](priority.md) |

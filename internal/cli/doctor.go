@@ -17,9 +17,12 @@ func (a *app) doctor() *cobra.Command {
 			results := doctor.Run()
 			return errors.Join(needs(results), a.report(results, func(w io.Writer) {
 				for _, r := range results {
-					if r.OK {
+					switch {
+					case r.OK:
 						row(w, r.Name, "ok")
-					} else {
+					case r.Optional:
+						row(w, r.Name, "missing, so checkpoints refuse some state; "+r.Remedy)
+					default:
 						row(w, r.Name, "missing")
 					}
 				}
@@ -32,7 +35,7 @@ func (a *app) doctor() *cobra.Command {
 func needs(results []doctor.Result) error {
 	var list string
 	for _, r := range results {
-		if !r.OK {
+		if !r.OK && !r.Optional {
 			list += fmt.Sprintf("\n  %s: %s\n    remedy: %s", r.Name, r.Problem, r.Remedy)
 		}
 	}

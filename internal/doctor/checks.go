@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/cgroup"
+	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/network"
 )
 
@@ -112,6 +113,20 @@ func ptraceAllowed() error {
 		return errors.New("the Yama module forbids all tracing")
 	}
 	return nil
+}
+
+// unfiltered fails under a seccomp filter, because only a tracer with none may suspend its tracees'.
+func unfiltered() error {
+	status, err := tracee.ReadStatus(os.Getpid())
+	if err == nil && status.SeccompFilters > 0 {
+		return errors.New("this process has a seccomp filter, so it cannot make calls in actors")
+	}
+	return err
+}
+
+func usableVDSO() error {
+	_, err := tracee.VDSO()
+	return err
 }
 
 func socketDiagnostics() error {

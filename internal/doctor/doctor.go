@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/fence"
 )
 
@@ -14,6 +15,8 @@ import (
 type Result struct {
 	Name string `json:"name"`
 	OK   bool   `json:"ok"`
+	// Optional says that actors run without it, and some of their state is refused.
+	Optional bool `json:"optional,omitempty"`
 	// Problem and Remedy are set unless OK.
 	Problem string `json:"problem,omitempty"`
 	Remedy  string `json:"remedy,omitempty"`
@@ -25,6 +28,9 @@ type check struct {
 	remedy string
 }
 
+// kernelTypes names the one optional check.
+const kernelTypes = "kernel types"
+
 var checks = []check{
 	{"root", isRoot, "run workers and local clusters as root"},
 	{"capabilities", hasCapabilities, "run outside a container, or in a privileged one"},
@@ -32,6 +38,9 @@ var checks = []check{
 	{"write tracking", writeTracking, "use Linux 6.7 or later, built with CONFIG_USERFAULTFD"},
 	{"checkpoint support", checkpointSupport, "use a kernel built with CONFIG_CHECKPOINT_RESTORE"},
 	{"ptrace", ptraceAllowed, "boot with kernel.yama.ptrace_scope at 2 or less"},
+	{"no seccomp filter", unfiltered, "run outside a container that filters system calls; under systemd, set no SystemCallFilter"},
+	{"vDSO", usableVDSO, "boot without vdso=0"},
+	{kernelTypes, fds.ExactLocks, "use a kernel built with CONFIG_DEBUG_INFO_BTF, without lockdown"},
 	{"socket diagnostics", socketDiagnostics, "modprobe unix_diag tcp_diag udp_diag"},
 	{"cgroups", cgroups, "mount cgroup2 with the memory and pids controllers; under systemd, set Delegate=yes"},
 	{"fuse", opens("/dev/fuse"), "modprobe fuse"},
@@ -56,6 +65,7 @@ func Run() []Result {
 			} else if err != nil {
 				results[i] = Result{Name: c.name, Problem: err.Error(), Remedy: c.remedy}
 			}
+			results[i].Optional = c.name == kernelTypes
 		})
 	}
 	wg.Wait()

@@ -16,7 +16,7 @@ func TestMain(m *testing.M) {
 
 func TestAHostThatRunsTheTestsLacksNothing(t *testing.T) {
 	for _, r := range Run() {
-		if !r.OK {
+		if !r.OK && !r.Optional {
 			t.Errorf("%s: %s; %s", r.Name, r.Problem, r.Remedy)
 		}
 	}
