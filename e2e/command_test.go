@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -94,8 +95,15 @@ func TestCommandsOutliveAFailover(t *testing.T) {
 	if got := copied.String(); got != "one two three" || !strings.Contains(terminal.String(), "still-saved") {
 		t.Errorf("cat gave %q, and the shell %q", got, terminal.String())
 	}
-	logs.await(c, "said\nrestored generation 1 on")
+	logs.await(c, "said\nrolled back: ")
 	logs.await(c, "epoch 2\nsaid\n")
+	c.Run("move", "a")
+	logs.await(c, "epoch 3\n")
+	if got := logs.String(); strings.Count(got, "rolled back") != 1 || strings.Count(got, "said") != 2 {
+		t.Errorf("a move changed the logs:\n%s", got)
+	}
+	c.Run("rollback", "a", "1")
+	logs.await(c, "epoch 3\nrolled back: ")
 }
 
 func TestBackgroundCommandsOutliveSuspensions(t *testing.T) {
@@ -161,7 +169,7 @@ func TestLargeOutputArrivesWholeThroughMoves(t *testing.T) {
 		_, err := c.Client().Exec(t.Context(), client.Exec{Actor: "a", Args: []string{"seq", fmt.Sprint(lines)}, Stdout: w, Interrupted: func(why string) { t.Error(why) }})
 		w.CloseWithError(err)
 	}()
-	for _, err := io.CopyN(got, r, 20<<20); err != io.EOF; _, err = io.CopyN(got, r, 20<<20) {
+	for _, err := io.CopyN(got, r, 20<<20); !errors.Is(err, io.EOF); _, err = io.CopyN(got, r, 20<<20) {
 		must(t, err)
 		c.Run("move", "a")
 	}

@@ -61,7 +61,9 @@ func TestAnImageRunsAsWithDockerAndOutlivesItsSource(t *testing.T) {
 		})
 	}
 	c.Run("exec", "b", "--", "sh", "-c", "echo mine > file")
-	asRoot := func(actor, script string) string { return c.Run("exec", "-u", "root", actor, "--", "sh", "-ec", script) }
+	asRoot := func(actor, script string) string {
+		return c.Run("exec", "-u", "root", actor, "--", "sh", "-ec", script)
+	}
 	asRoot("a", "test ! -e /usr/bin/env; rm /large; echo changed >> /data/first")
 	if free := asRoot("a", "df --output=avail -BG /"); !strings.Contains(free, "39G") {
 		t.Errorf("the free disk is %q", free)
@@ -122,7 +124,9 @@ func TestPrivateImagesNeedCredentialsAndStayWithTheirTenant(t *testing.T) {
 
 	docker := t.TempDir()
 	t.Setenv("DOCKER_CONFIG", docker)
-	login := func(auths string) { must(t, os.WriteFile(docker+"/config.json", []byte(`{"auths": {`+auths+`}}`), 0o600)) }
+	login := func(auths string) {
+		must(t, os.WriteFile(docker+"/config.json", []byte(`{"auths": {`+auths+`}}`), 0o600))
+	}
 	login("")
 	fails(t, c, "401", "run", "--name", "a", "--image", ref.String())
 	login(fmt.Sprintf(`%q: {"auth": %q}`, host, base64.StdEncoding.EncodeToString([]byte("ann:secret"))))
@@ -171,4 +175,31 @@ func tenantClient(t *testing.T, c *localtest.Cluster, tenant string) *client.Cli
 	must(t, err)
 	t.Cleanup(api.Close)
 	return api
+}
+
+func TestAnOldWorkerNeverRunsAnActorThatHasAnImage(t *testing.T) {
+	if *oldBinary == "" {
+		t.Skip("needs -old, the binary of a release without images")
+	}
+	c := localtest.New(t)
+	c.With(*oldBinary).Up("--workers", "2")
+	upgrade := func(nodes ...string) {
+		for _, node := range nodes {
+			c.Run("fault", "kill", node)
+			c.Run("fault", "start", node)
+		}
+		awaitAllReady(c)
+	}
+	archive := filepath.Join(t.TempDir(), "image.tar")
+	must(t, tarball.WriteToFile(archive, name.MustParseReference("test"), testImage(t, oci.Config{Cmd: []string{"sleep", "infinity"}})))
+	upgrade("controller-1", "controller-2", "controller-3")
+	fails(t, c, "no worker that knows images", "run", "--name", "a", "--image", archive)
+	upgrade("worker-1")
+	c.Run("run", "--name", "a", "--image", archive)
+	c.Checkpoint("a")
+	fails(t, c, "too old", "move", "a", "--to", "worker-2")
+	c.Run("fault", "kill", "worker-1")
+	c.Await("a", func(a localtest.Actor) bool { return a.State == "pending" && strings.Contains(a.Reason, "too old") })
+	upgrade("worker-2")
+	c.Run("exec", "a", "--", "test", "!", "-e", "/usr/bin/env")
 }

@@ -142,7 +142,8 @@ func TestFailoverNeverRepeatsOrLosesSilently(t *testing.T) {
 			// With a gap for one output, the other may be taken back with it.
 			once, twice, got := joined(saved, after)[i], joined(saved, undone, after)[i], h.out[i].String()
 			matches := strings.HasPrefix(again[i], lost[i])
-			if gap = gap || !matches; !(matches && got == once || len(h.gaps) > 0 && got == twice) {
+			right := matches && got == once || len(h.gaps) > 0 && got == twice
+			if gap = gap || !matches; !right {
 				rt.Fatalf("output %d is %.40q of %d bytes, with gaps %q", i, got, len(got), h.gaps)
 			}
 		}

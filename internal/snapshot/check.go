@@ -14,11 +14,11 @@ type Report struct {
 	LiveBytes uint64 `json:"live_bytes"`
 	// StoredBytes is the size of all the actor's objects.
 	StoredBytes uint64 `json:"stored_bytes"`
-	// Problems has one line for each generation that could not be read.
+	// Problems has one line for each generation or image that could not be read.
 	Problems []string `json:"problems"`
 }
 
-// Check reads and verifies every page of every kept generation of an actor.
+// Check reads and verifies every page of every kept generation of an actor, and of its image.
 func (r *Repo) Check(ctx context.Context, id string) (Report, error) {
 	report := Report{Problems: []string{}}
 	h, err := r.Head(ctx, id)
@@ -39,6 +39,15 @@ func (r *Repo) Check(ctx context.Context, id string) (Report, error) {
 		}
 		if now.has(k) { // Otherwise it was retired and collected meanwhile.
 			report.Problems = append(report.Problems, fmt.Sprintf("generation %d: %v", k.Generation, problem))
+		}
+	}
+	if h.Spec.Image != "" {
+		m, problem := r.Build(ctx, h.Spec.ImageBuild())
+		if problem == nil {
+			_, problem = r.checkGeneration(ctx, m.Manifest, verified)
+		}
+		if problem != nil {
+			report.Problems = append(report.Problems, fmt.Sprintf("image %s: %v", h.Spec.ImageID(), problem))
 		}
 	}
 	for o, err := range r.store.List(ctx, dataPrefix(id)) {

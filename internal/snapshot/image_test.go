@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/blob/blobtest"
 	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/spec"
 )
 
 func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
@@ -46,10 +47,19 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 		t.Errorf("the unused one gives %v; the others are whole: %v, %v", err, whole(used), whole(raced))
 	}
 	collect(time.Minute, func() map[string]string { return nil })
-	for o := range store.List(ctx, buildsPrefix) {
-		t.Errorf("%s is left", o.Key)
+	for o, err := range store.List(ctx, buildsPrefix) {
+		t.Errorf("%s is left, %v", o.Key, err)
 	}
 	if !whole(put("")) {
 		t.Error("the image cannot be stored again")
+	}
+}
+
+func TestAHeadWithAnImageIsOfAVersionThatTheFirstReleaseRefuses(t *testing.T) {
+	repo := NewRepo(blobtest.NewMemory())
+	for image, want := range map[string]int{"": 1, spec.PinImage("id", "build"): 2} {
+		if h, err := repo.Create(t.Context(), NewID(), spec.Actor{Image: image}, Owner{}); err != nil || h.Version != want {
+			t.Errorf("with the image %q the version is %d, %v", image, h.Version, err)
+		}
 	}
 }

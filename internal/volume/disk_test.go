@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -144,5 +145,66 @@ func TestDiskMatchesModel(t *testing.T) {
 				open, l = false, layout{}
 			},
 		})
+	})
+}
+
+// A pages is a space in memory, whose present pages are filled with one byte each.
+type pages map[uint64]byte
+
+func (s pages) Present() (present page.Ranges) {
+	for off := range s {
+		present = present.Union(page.Ranges{{Start: off, End: off + page.Size}})
+	}
+	return present
+}
+
+func (pages) Read(context.Context, []byte, uint64) error { return errors.ErrUnsupported }
+
+func (s pages) Load(_ context.Context, want page.Ranges, put func([]byte, uint64) error) (err error) {
+	for off, fill := range s {
+		if want.Contains(off) {
+			err = errors.Join(err, put(bytes.Repeat([]byte{fill}, page.Size), off))
+		}
+	}
+	return err
+}
+
+func TestAnImageNeverShowsThroughWhatWasWrittenOrDiscarded(t *testing.T) {
+	const blocks = 8
+	rapid.Check(t, func(t *rapid.T) {
+		image, own, want := pages{}, pages{}, make([]byte, blocks*page.Size)
+		for _, n := range rapid.SliceOf(rapid.Uint64Range(0, blocks-1)).Draw(t, "image") {
+			image[n*page.Size] = 0xff
+			copy(want[n*page.Size:], bytes.Repeat([]byte{0xff}, page.Size))
+		}
+		for life := range byte(4) {
+			base, store := NewOnImage(own, image), make(memoryStorage, 2*len(want))
+			f := &fetcher{base: base, disk: newDisk(uint64(len(want)), store, base.Present())}
+			got := make([]byte, len(want))
+			if err := base.Read(t.Context(), got, 0); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("life %d begins with other content: %v", life, err)
+			}
+			if eager := f.eager(page.Range{End: f.disk.size}); eager.Len() != own.Present().Len() {
+				t.Fatalf("%v is loaded unasked", eager)
+			}
+			written, discarded := drawRange(t, blocks, 3), drawRange(t, blocks, 3)
+			copy(part(want, 0, written), bytes.Repeat([]byte{life + 1}, len(want)))
+			err := errors.Join(f.disk.write(part(want, 0, written), written.Start), f.disk.discard(discarded), f.disk.mark())
+			clear(part(want, 0, discarded))
+			l, layoutErr := f.disk.layout()
+			f.coverImage(&l)
+			change := withZeros(page.Change{Written: l.Written, Data: bytes.NewReader(store)}, l.Zeroed)
+			for off := uint64(0); off < f.disk.size; off += page.Size {
+				if change.Written.Contains(off) {
+					_, _ = change.Data.ReadAt(got[:page.Size], int64(off))
+					own[off] = got[0]
+				} else if l.Discarded.Contains(off) {
+					delete(own, off)
+				}
+			}
+			if err := errors.Join(err, layoutErr); err != nil {
+				t.Fatal(err)
+			}
+		}
 	})
 }

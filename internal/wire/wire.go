@@ -40,18 +40,23 @@ var streamNames = map[tape.Stream]string{tape.Stdout: "stdout", tape.Stderr: "st
 // offsets that the reader has passed. Their times tell them apart.
 func Records(space string, after *v1.Cursor, send func(*v1.Record) error) func(tape.Record) error {
 	next := after.GetOffset()
+	var passed int64 // the end of the last record that the reader has seen
 	return func(r tape.Record) error {
 		nanos := r.Time.UnixNano()
 		if after != nil && r.Offset < after.Offset && nanos <= after.UnixNanos {
+			passed = r.Next
 			return nil
 		}
+		var notice []byte
 		// Records follow one another, apart from the unused end of a page.
-		skipped := int64(page.Floor(uint64(r.Offset))) - int64(page.Ceil(uint64(next)))
-		if after, next = nil, r.Next; skipped > 0 && space == tape.LogSpace {
-			mark := &v1.Record{
-				Time: timestamppb.New(r.Time), Stream: streamNames[tape.System], Cursor: &v1.Cursor{Offset: r.Offset, UnixNanos: nanos},
-				Data: fmt.Appendf(nil, "skipped about %d bytes of output that are no longer kept\n", skipped),
-			}
+		switch skipped := int64(page.Floor(uint64(r.Offset))) - int64(page.Ceil(uint64(next))); {
+		case skipped > 0:
+			notice = fmt.Appendf(nil, "skipped about %d bytes of output that are no longer kept\n", skipped)
+		case after != nil && nanos > after.UnixNanos && passed != after.Offset && (passed > 0 || r.Offset < after.Offset):
+			notice = []byte("rolled back: the last of the output above was undone, and may come again\n")
+		}
+		if after, next = nil, r.Next; notice != nil && space == tape.LogSpace {
+			mark := &v1.Record{Time: timestamppb.New(r.Time), Stream: streamNames[tape.System], Cursor: &v1.Cursor{Offset: r.Offset, UnixNanos: nanos}, Data: notice}
 			if err := send(mark); err != nil {
 				return err
 			}
