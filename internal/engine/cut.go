@@ -77,6 +77,9 @@ const armAbove = 4 << 20
 // wraps [tracee.ErrBusy] is worth another try. State that cannot be saved gives a
 // [*tracee.UnsupportedError].
 func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
+	if err := t.Loaded(ctx); err != nil {
+		return nil, err
+	}
 	t.cutting.Lock()
 	defer t.cutting.Unlock()
 	ctx, cancel := t.bound(ctx)

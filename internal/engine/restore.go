@@ -8,6 +8,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -19,6 +20,12 @@ import (
 // spaces in src. The tree stays stopped until Resume, and the next cut holds only what
 // has changed since. After an error nothing has run, and the sandbox is of no further use.
 func (t *Tree) Restore(ctx context.Context, state []byte, src page.Source) error {
+	return t.RestoreOnDemand(ctx, state, src, nil)
+}
+
+// RestoreOnDemand is like Restore, but unless d is nil it may leave memory to be read from src
+// later. It calls d.Ended unless it returns an error.
+func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Source, d *Demand) error {
 	s, err := decodeState(state)
 	if err != nil {
 		return err
@@ -38,16 +45,26 @@ func (t *Tree) Restore(ctx context.Context, state []byte, src page.Source) error
 		return err
 	}
 	p.restored = true
+	loader := t.newLoader(d, s)
 	if len(p.Procs) > 1 || len(t.Sessions()) > 0 {
 		err = errors.New("the sandbox has been used")
 	} else {
-		err = t.rebuild(ctx, s, p.Procs[0], src)
+		err = t.rebuild(ctx, s, p.Procs[0], src, loader)
+	}
+	if err == nil {
+		err = beginLoad(loader, d, p)
 	}
 	if err == nil {
 		err = p.Tidy()
 	}
+	if loader != nil && (err != nil || p.load == nil) {
+		defer loader.Close()
+	}
 	if err != nil {
 		return errors.Join(err, p.end(true))
+	}
+	if t.load.Store(p.load); p.load == nil && d != nil {
+		d.Ended(nil)
 	}
 	t.hold(p)
 	return nil
@@ -55,7 +72,7 @@ func (t *Tree) Restore(ctx context.Context, state []byte, src page.Source) error
 
 // rebuild restores each kind of state. Until the last step every process has all of
 // init's capabilities.
-func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src page.Source) (err error) {
+func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src page.Source, loader *memory.Loader) (err error) {
 	sb := t.config.Sandbox
 	objects, err := t.shared.Restore(ctx, s.Shared, init, src)
 	if err != nil {
@@ -87,7 +104,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	}{
 		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
 		{"memory", func() error {
-			return t.memory.Restore(ctx, s.Memory, tree.Procs, opener, src, s.Descriptors.MappedLocker())
+			return t.memory.Restore(ctx, s.Memory, tree.Procs, opener, src, s.Descriptors.MappedLocker(), loader)
 		}},
 		{"directories", func() error { return tree.EnterDirectories(opener) }},
 		{"descriptors", func() error { return descriptors.Restore(tree.Procs) }},

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine/fds"
@@ -53,8 +54,9 @@ type Tree struct {
 	slowStops int // Since the last cut.
 	finder    fileref.Finder
 
-	tracing chan struct{} // Holds a token while any thread of the actor is traced.
-	streams gate          // Shut while the whole tree is stopped.
+	tracing chan struct{}        // Holds a token while any thread of the actor is traced.
+	load    atomic.Pointer[load] // Of a restore on demand.
+	streams gate                 // Shut while the whole tree is stopped.
 
 	mu       sync.Mutex
 	held     *pause
@@ -71,6 +73,9 @@ func Attach(c Config) (*Tree, error) {
 	init, err := tracee.ReadStatus(c.Sandbox.Pid())
 	if err != nil {
 		return nil, sandbox.ErrGone
+	}
+	if err := checkWhole(c.Sandbox.Pid()); err != nil {
+		return nil, err
 	}
 	mem, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", c.Sandbox.Pid()), os.O_RDWR, 0)
 	if err != nil {
@@ -96,8 +101,11 @@ func (t *Tree) Close() error {
 	defer t.cutting.Unlock()
 	var err error
 	if p := t.takeHeld(); p != nil {
-		err = p.end(p.restored)
+		if err = p.end(p.restored); p.load != nil {
+			p.load.end(ErrClosed)
+		}
 	}
+	_ = t.Loaded(context.Background()) // It fails now, if it has not ended.
 	t.tracing <- struct{}{}
 	defer func() { <-t.tracing }()
 	t.cancelAlarms()
@@ -112,7 +120,9 @@ func (t *Tree) Close() error {
 
 // Resume lets a tree that a cut or a restore holds run. It does nothing to a running one.
 func (t *Tree) Resume() error {
-	if p := t.takeHeld(); p != nil {
+	if p := t.takeHeld(); p != nil && p.load != nil {
+		go func() { p.load.end(t.escort(p)) }()
+	} else if p != nil {
 		return p.end(false)
 	}
 	return context.Cause(t.ctx)
@@ -144,6 +154,7 @@ type pause struct {
 	tree     *Tree
 	whole    bool
 	restored bool
+	load     *load
 }
 
 // stop stops the whole tree if tid is 0, or else that thread.
@@ -226,6 +237,9 @@ var alone = tracee.Options{Limit: 5 * time.Second}
 func (t *Tree) inInit(ctx context.Context, f func(init *tracee.Process) error) error {
 	ctx, cancel := t.bound(ctx)
 	defer cancel()
+	if l := t.load.Load(); l != nil {
+		l.Hurry()
+	}
 	p, err := t.stop(ctx, t.config.Sandbox.Pid(), alone)
 	if err != nil {
 		return err

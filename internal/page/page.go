@@ -46,6 +46,21 @@ type Space interface {
 	Load(ctx context.Context, want Ranges, put func(p []byte, off uint64) error) error
 }
 
+type widthKey struct{}
+
+// WithWidth returns a context under which a Load makes at most n requests at once.
+func WithWidth(ctx context.Context, n int) context.Context {
+	return context.WithValue(ctx, widthKey{}, n)
+}
+
+// Width returns how many requests a Load that would make most at once may make under ctx.
+func Width(ctx context.Context, most int) int {
+	if n, ok := ctx.Value(widthKey{}).(int); ok {
+		return min(n, most)
+	}
+	return most
+}
+
 // Bundled is implemented by a Space that stores pages in bundles, which it can only fetch whole.
 type Bundled interface {
 	// Together returns want, and the other pages that fetching it brings at no further cost.

@@ -102,7 +102,7 @@ func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelReads)
+	group.SetLimit(page.Width(ctx, parallelReads))
 	for batch := range spans(stored) {
 		group.Go(func() error {
 			return s.repo.fetchSpan(ctx, batch, func(stored []byte) error { return unpack(batch, stored, put) })

@@ -72,6 +72,8 @@ type Actor struct {
 	Method memory.Method
 	// HostFiles may be replaced before a restore.
 	HostFiles *fileref.Cache
+	// Source, if not nil, is where each restore loads memory from, on demand.
+	Source *Slow
 
 	t       testing.TB
 	id, dir string
@@ -96,6 +98,9 @@ func New(t testing.TB) *Actor {
 		a.must(os.RemoveAll(dir))
 	})
 	a.Store = NewStore(filepath.Join(dir, "store"))
+	if *onDemand > 0 {
+		a.Source = &Slow{Store: a.Store, Delay: *onDemand}
+	}
 	a.boot(engine.Needs{}, nil)
 	return a
 }
@@ -239,9 +244,9 @@ func (a *Actor) Hold() *engine.Cut {
 	return cut
 }
 
-// TryRestore kills the actor, and restores the last committed cut in a new sandbox on a
-// new volume, where it stays stopped until Tree.Resume. The outputs go back to that cut.
-func (a *Actor) TryRestore() error {
+// Reboot kills the actor, and gives it a new sandbox on a new volume that are ready for
+// its last committed cut. The outputs go back to that cut.
+func (a *Actor) Reboot() {
 	a.t.Helper()
 	a.Kill()
 	a.rewindOutputs()
@@ -250,10 +255,21 @@ func (a *Actor) TryRestore() error {
 	base, err := json.Marshal(a.Store.Space(volume.Space))
 	a.must(err)
 	a.boot(needs, base)
+}
+
+// TryRestore reboots the actor and restores its last committed cut, which stays stopped until Tree.Resume.
+func (a *Actor) TryRestore() error {
+	a.t.Helper()
+	a.Reboot()
 	ctx, cancel := a.context()
 	defer cancel()
 	defer a.pumpAll()
-	return a.Tree.Restore(ctx, bytes.Clone(a.Last.State), a.Store)
+	if a.Source == nil {
+		return a.Tree.Restore(ctx, bytes.Clone(a.Last.State), a.Store)
+	}
+	return a.Tree.RestoreOnDemand(ctx, bytes.Clone(a.Last.State), a.Source, &engine.Demand{
+		Passing: func(err error) bool { return errors.Is(err, ErrOutage) }, Ended: func(error) {},
+	})
 }
 
 // Failover kills the actor, and has it carry on from the last committed cut.

@@ -16,12 +16,13 @@ const chunkSize = 1 << 20
 
 // A Store holds the spaces of an actor's last committed cut, each in a sparse file.
 type Store struct {
-	dir    string
-	spaces map[string]*space
+	dir string
+	// Spaces is exported so that a store encodes as JSON, for reading in another process.
+	Spaces map[string]*space
 }
 
 // NewStore returns an empty store that keeps its files in dir.
-func NewStore(dir string) *Store { return &Store{dir: dir, spaces: map[string]*space{}} }
+func NewStore(dir string) *Store { return &Store{dir: dir, Spaces: map[string]*space{}} }
 
 // Commit applies one change for each live space, drops the others, and returns the
 // number of bytes that the changes wrote.
@@ -29,7 +30,7 @@ func (s *Store) Commit(changes []page.Change) (written uint64, err error) {
 	live := map[string]*space{}
 	for _, c := range changes {
 		next := &space{Path: filepath.Join(s.dir, url.PathEscape(c.Space))}
-		if old := s.spaces[c.Space]; old != nil && !c.Reset {
+		if old := s.Spaces[c.Space]; old != nil && !c.Reset {
 			next.Pages = old.Pages
 		}
 		next.Pages = next.Pages.Subtract(c.Discarded).Union(c.Written)
@@ -39,18 +40,18 @@ func (s *Store) Commit(changes []page.Change) (written uint64, err error) {
 		live[c.Space] = next
 		written += c.Written.Len()
 	}
-	for name, old := range s.spaces {
+	for name, old := range s.Spaces {
 		if live[name] == nil {
 			err = errors.Join(err, os.RemoveAll(old.Path))
 		}
 	}
-	s.spaces = live
+	s.Spaces = live
 	return written, err
 }
 
 // Space implements [page.Source].
 func (s *Store) Space(name string) page.Space {
-	if sp := s.spaces[name]; sp != nil {
+	if sp := s.Spaces[name]; sp != nil {
 		return sp
 	}
 	return &space{}

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"context"
 	"errors"
 	"runtime"
 	"unsafe"
@@ -24,6 +25,19 @@ const (
 	uffdFeatureAsync   = 1 << 15
 	uffdRegisterModeWP = 2
 	uffdCopyModeWP     = 2
+
+	uffdNew      = 0xAA00
+	uffdWake     = 0x8010AA02
+	uffdZeroPage = 0xC020AA04
+
+	uffdFeatureEvents       = 1<<1 | 1<<2 | 1<<3 // of fork, mremap and madvise
+	uffdRegisterModeMissing = 1
+	uffdProtectModeWP       = 1
+
+	uffdMessageSize = 32
+	uffdEventFault  = 0x12
+	uffdEventFork   = 0x13
+	uffdEventRemap  = 0x14
 )
 
 func ioctl[T any](fd int, request uintptr, arg *T) (int, error) {
@@ -52,22 +66,55 @@ func (u userfault) register(r page.Range) error {
 	return err
 }
 
+// handshakeForEvents is handshake for a userfaultfd that is read.
+func (u userfault) handshakeForEvents() error {
+	_, err := ioctl(int(u), uffdAPI, &[3]uint64{uffdVersion, uffdFeatureAsync | uffdFeatureHoles | uffdFeatureEvents})
+	return err
+}
+
+// registerMissing is like register, and also makes threads wait at each empty page.
+func (u userfault) registerMissing(r page.Range) error {
+	_, err := ioctl(int(u), uffdRegister, &[4]uint64{r.Start, r.Len(), uffdRegisterModeWP | uffdRegisterModeMissing})
+	return err
+}
+
+// zero wakes the threads that wait at the page r, and gives it zeros if it is empty. If that fails, they fault again.
+func (u userfault) zero(r page.Range) {
+	if _, err := ioctl(int(u), uffdZeroPage, &[4]uint64{r.Start, r.Len()}); err != nil {
+		_, _ = ioctl(int(u), uffdWake, &[2]uint64{r.Start, r.Len()}) // It fails only for a bad range.
+	}
+}
+
+// protect write-protects r, all of whose pages must be present.
+func (u userfault) protect(r page.Range) error {
+	_, err := ioctl(int(u), uffdWriteProtect, &[3]uint64{r.Start, r.Len(), uffdProtectModeWP})
+	return err
+}
+
 // unprotect makes every page in r count as written.
 func (u userfault) unprotect(r page.Range) error {
 	_, err := ioctl(int(u), uffdWriteProtect, &[3]uint64{r.Start, r.Len()})
 	return err
 }
 
-// copy installs write-protected pages at addr, inside one registered mapping.
-func (u userfault) copy(p []byte, addr uint64) error {
-	for len(p) > 0 {
+// copy installs write-protected pages at addr, in registered mappings.
+func (u userfault) copy(ctx context.Context, p []byte, addr uint64) error {
+	for most := len(p); len(p) > 0; {
 		arg := struct {
 			to        uint64
 			from      *byte
 			len, mode uint64
 			copied    int64
-		}{addr, &p[0], uint64(len(p)), uffdCopyModeWP, 0}
-		if _, err := ioctl(int(u), uffdCopy, &arg); !errors.Is(err, unix.EAGAIN) {
+		}{addr, &p[0], uint64(min(len(p), most)), uffdCopyModeWP, 0}
+		switch _, err := ioctl(int(u), uffdCopy, &arg); {
+		case errors.Is(err, unix.ENOENT) && arg.len > page.Size: // One request cannot span two.
+			most = page.Size
+		case errors.Is(err, unix.EAGAIN) && arg.copied <= 0: // An event waits to be read.
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			runtime.Gosched()
+		case err != nil && !errors.Is(err, unix.EAGAIN):
 			return err
 		}
 		done := max(arg.copied, 0)

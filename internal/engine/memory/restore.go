@@ -37,9 +37,9 @@ var advice = []struct {
 // the actor sees. They need all capabilities, and their scratch memory must lie
 // outside the saved mappings. System V segments must exist. The processes are
 // tracked afterwards, so the next cut stages only what changes. mapped may add calls
-// for each descriptor through which a process has mapped a file.
+// for each descriptor through which a process has mapped a file. What a loader that is not nil takes is left to it.
 func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*tracee.Process, opener *fileref.Opener, src page.Source,
-	mapped func(*script.Script, fileref.ID, int)) error {
+	mapped func(*script.Script, fileref.ID, int), loader *Loader) error {
 	estate := t.estate
 	t.estate.shares, t.estate.mapped = nil, nil
 	if err := estate.leave(); err != nil {
@@ -51,7 +51,7 @@ func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*trac
 		if len(as.Pids) == 0 || procs[as.Pids[0]] == nil {
 			return fmt.Errorf("address space %s has no process", as.Space)
 		}
-		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], opener: opener, mapped: mapped, inherited: estate.shares[as]}
+		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], opener: opener, mapped: mapped, inherited: estate.shares[as], procs: procs, loader: loader}
 		if spaces[i], err = r.restore(ctx, state.VDSO, src.Space(as.Space)); err != nil {
 			return fmt.Errorf("memory of pid %d: %w", as.Pids[0], err)
 		}
@@ -72,6 +72,8 @@ type restorer struct {
 	opener    *fileref.Opener
 	mapped    func(*script.Script, fileref.ID, int)
 	inherited share
+	procs     map[int]*tracee.Process
+	loader    *Loader
 	// spare is a large range of addresses that nothing uses.
 	spare page.Range
 }
@@ -295,7 +297,11 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 	if stray := s.saved.Subtract(trackable); len(stray) > 0 {
 		return fmt.Errorf("saved page at %#x is in no private mapping", stray[0].Start)
 	}
-	for _, run := range trackable {
+	later, err := r.loader.take(r, s, content)
+	if err != nil {
+		return err
+	}
+	for _, run := range trackable.Subtract(later) {
 		if err := s.uffd.register(run); err != nil {
 			return fmt.Errorf("track %#x: %w", run.Start, err)
 		}
@@ -307,7 +313,7 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 	if err := trim.run(r.proc, nil); err != nil {
 		return err
 	}
-	err := content.Load(ctx, s.saved.Subtract(r.inherited.own), func(p []byte, addr uint64) (err error) {
+	err = content.Load(ctx, s.saved.Subtract(r.inherited.own).Subtract(later), func(p []byte, addr uint64) (err error) {
 		for len(p) > 0 {
 			m := &r.Mappings[sort.Search(len(r.Mappings), func(i int) bool { return r.Mappings[i].End > addr })]
 			n := min(uint64(len(p)), m.End-addr)
@@ -315,7 +321,7 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 			case m.meets(r.inherited.mappings):
 				err = amend(r.proc, p[:n], addr)
 			case m.Kind == Anonymous:
-				err = s.uffd.copy(p[:n], addr)
+				err = s.uffd.copy(ctx, p[:n], addr)
 			default:
 				_, err = r.proc.WriteAt(p[:n], int64(addr))
 			}

@@ -85,3 +85,11 @@ var muteStops = sync.OnceFunc(func() {
 		_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGCHLD), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0) // It only saves time.
 	}
 })
+
+// waitAny collects an event of any of the calling thread's tracees, or returns a tid of 0.
+func waitAny() (tid int, _ event) {
+	var info Siginfo
+	const flags = unix.WEXITED | unix.WNOHANG | unix.WCLONE | unix.WNOTHREAD // Which leaves out its ordinary children.
+	_, _, _ = unix.RawSyscall6(unix.SYS_WAITID, unix.P_ALL, 0, uintptr(unsafe.Pointer(&info)), flags, 0, 0)
+	return int(le.Uint32(info[16:])), event{code: int32(le.Uint32(info[8:])), status: int32(le.Uint32(info[24:]))}
+}

@@ -1,0 +1,52 @@
+package enginetest
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"sync/atomic"
+	"time"
+
+	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/timers"
+)
+
+var onDemand = flag.Duration("on-demand", 0, "load every restore's memory on demand, and hold back the rest of it for this long")
+
+// ErrOutage is the error of a [Slow] that is down.
+var ErrOutage = errors.New("the store is down")
+
+// A Slow is a store from which the pages that nothing has asked for come late.
+type Slow struct {
+	*Store
+	// Delay holds back the load in the background, unless that is hurried. Each holds back every load.
+	Delay, Each time.Duration
+	// Stuck holds back even a hurried one. While Down is set, every load fails.
+	Stuck, Down atomic.Bool
+}
+
+// Space implements [page.Source].
+func (s *Slow) Space(name string) page.Space { return &slowSpace{Space: s.Store.Space(name), store: s} }
+
+type slowSpace struct {
+	page.Space
+	store *Slow
+}
+
+func (s *slowSpace) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
+	const all, large = 1 << 30, 8 << 20
+	if page.Width(ctx, all) < all {
+		_ = timers.Sleep(ctx, s.store.Delay)
+	}
+	time.Sleep(s.store.Each)
+	for s.store.Stuck.Load() && want.Len() > large && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	if s.store.Down.Load() {
+		return ErrOutage
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return s.Space.Load(ctx, want, put)
+}

@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/timers"
+)
+
+// Demand lets a restored tree run before its memory is loaded. Until that is done, the tree's
+// system calls are slower, some of them wait for it, and so does whatever else would stop a thread:
+// a cut or a new command. If the engine lets go before, the tree is lost, and [Attach] refuses it.
+type Demand struct {
+	// Least is the size below which an address space is loaded at once.
+	Least uint64
+	// Passing reports whether an error of the source is worth another try. Those never end.
+	Passing func(error) bool
+	// Ended is called once for each restore, when its memory is loaded or that is given up.
+	// After an error the tree waits for ever, and must be killed.
+	Ended func(error)
+}
+
+// A load is the memory that a restore has left to come in.
+type load struct {
+	*memory.Loader
+	ended func(error)
+	held  []int32       // Init's copies of the loader's descriptors.
+	lost  error         // Set before over is closed.
+	over  chan struct{} // Closed once the tree is like any other, or lost.
+}
+
+// newLoader returns nil if the tree cannot be loaded on demand.
+func (t *Tree) newLoader(d *Demand, s *state) *memory.Loader {
+	if _, err := os.Stat(memory.Device); d == nil || err != nil {
+		return nil
+	}
+	if slices.ContainsFunc(s.Files.Files, func(f fileref.File) bool { return memory.NamesMemory(string(f.Path)) }) {
+		return nil
+	}
+	return memory.NewLoader(t.ctx, d.Least, d.Passing)
+}
+
+// beginLoad gives init copies of the loader's descriptors. Were they closed with the
+// worker, the pages that are still missing would read as zeros.
+func beginLoad(loader *memory.Loader, d *Demand, p *pause) error {
+	if loader == nil || len(loader.Userfaults()) == 0 {
+		return nil
+	}
+	given, err := p.Procs[0].GiveFDs(loader.Userfaults())
+	if err != nil {
+		return err
+	}
+	p.load = &load{Loader: loader, ended: d.Ended, over: make(chan struct{})}
+	for _, fd := range given {
+		p.load.held = append(p.load.held, int32(fd))
+	}
+	loader.Start()
+	return nil
+}
+
+// checkWhole returns an error if the actor of the init with that pid was left while its memory was loading.
+func checkWhole(init int) error {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", init)) // The pattern is sound.
+	for _, link := range links {
+		if target, _ := os.Readlink(link); strings.HasSuffix(target, ":[userfaultfd]") {
+			return errors.New("its memory was still being loaded")
+		}
+	}
+	return nil
+}
+
+func (l *load) end(err error) {
+	if l.Close(); err != nil {
+		l.lost = fmt.Errorf("load memory: %w", err)
+	}
+	close(l.over)
+	l.ended(l.lost)
+}
+
+// escort runs a restored tree while its memory comes in.
+func (t *Tree) escort(p *pause) error {
+	l := p.load
+	t.streams.open()
+	p.whole = false
+	err := p.Escort(l.Admit, l.Done())
+	if err == nil {
+		err = l.Err()
+	}
+	if err != nil {
+		l.Close() // From here on nothing gets past a fault, a fork or a discard.
+	}
+	if err := errors.Join(err, p.end(false)); err != nil {
+		return err
+	}
+	return t.adopt(l)
+}
+
+// adopt ends a load that is complete.
+func (t *Tree) adopt(l *load) error {
+	const tries, rest = 5, 20 * time.Millisecond
+	for {
+		err := t.inInit(t.ctx, func(init *tracee.Process) error { return closeIn(init, l.held) })
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, tracee.ErrBusy) || timers.Sleep(t.ctx, rest) != nil { // It may be frozen.
+			return err
+		}
+	}
+	// No cut uses the tracker before the load is over. After any failure here the next one
+	// copies all of that memory, which only costs time.
+	for range tries {
+		allowForks := fds.HoldForks()
+		p, err := t.stop(t.ctx, 0, tracee.Options{Limit: firstLimit})
+		if err == nil {
+			_ = t.memory.Adopt(l.Loader)
+			_ = p.end(false)
+		}
+		if allowForks(); !errors.Is(err, tracee.ErrBusy) || timers.Sleep(t.ctx, rest) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// Loaded returns once no memory is left to load on demand, and hurries the load meanwhile.
+func (t *Tree) Loaded(ctx context.Context) error {
+	l := t.load.Load()
+	if l == nil {
+		return nil
+	}
+	l.Hurry()
+	select {
+	case <-l.over:
+		return l.lost
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,196 @@
+package engine_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/moby/sys/reexec"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/stage"
+)
+
+// settleTime is how long a test watches for what must not happen.
+const settleTime = 100 * time.Millisecond
+
+// startLazy restores a story of lazy.c from a store that sends only what is asked for, and lets it begin.
+func startLazy(t *testing.T, story string, prepare func(*enginetest.Slow)) (*enginetest.Actor, *enginetest.Output) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/lazy.c", story)
+	out.Expect("<<ready>>")
+	a.Source = &enginetest.Slow{Store: a.Store, Delay: time.Hour}
+	a.Hold()
+	must(t, a.TryRestore())
+	prepare(a.Source)
+	must(t, a.Tree.Resume())
+	out.Send("\n")
+	return a, out
+}
+
+func stuck(s *enginetest.Slow) { s.Stuck.Store(true) }
+
+func finishLazy(out *enginetest.Output) {
+	out.Expect("<<done>>")
+	out.Send("\n")
+	out.Succeed()
+}
+
+func TestWhatIsDiscardedDuringALoadStaysZeros(t *testing.T) {
+	a, out := startLazy(t, "discard", stuck)
+	out.Expect("<<early>>")
+	// A cut waits for the load, and then holds only what has changed.
+	ctx, cancel := context.WithTimeout(t.Context(), settleTime)
+	defer cancel()
+	if _, err := a.Tree.Cut(ctx, engine.CutOptions{}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("a cut with memory missing: %v", err)
+	}
+	a.Source.Stuck.Store(false)
+	if a.Cut(); a.Written > 2<<20 {
+		t.Errorf("the first cut wrote %d bytes", a.Written)
+	}
+	for n := range 2 {
+		out.Send("\n")
+		out.ExpectCount("<<checkpoint>>", n+1)
+		a.Move()
+	}
+	out.Send("\n")
+	finishLazy(out)
+}
+
+func TestAForkWaitsForTheLoad(t *testing.T) {
+	a, out := startLazy(t, "forks", stuck)
+	out.Expect("forking\n")
+	if time.Sleep(settleTime); !strings.HasSuffix(out.String(), "forking\n") {
+		t.Fatalf("with memory missing: %s", out)
+	}
+	a.Source.Stuck.Store(false)
+	finishLazy(out)
+}
+
+func TestMemoryThatMovesDuringALoadIsSavedWhereItIs(t *testing.T) {
+	a, out := startLazy(t, "remap", func(*enginetest.Slow) {})
+	out.Expect("<<checkpoint>>")
+	a.Move()
+	out.Send("\n")
+	finishLazy(out)
+}
+
+func TestAProgramReadsItselfThroughProcDuringALoad(t *testing.T) {
+	_, out := startLazy(t, "peek", func(*enginetest.Slow) {})
+	finishLazy(out)
+}
+
+func TestALoadWaitsThroughAnOutage(t *testing.T) {
+	a, out := startLazy(t, "sweep", func(s *enginetest.Slow) { s.Down.Store(true) })
+	if time.Sleep(settleTime); strings.Contains(out.String(), "read\n") || out.Exited() {
+		t.Fatalf("with the store down: %s", out)
+	}
+	a.Source.Down.Store(false)
+	finishLazy(out)
+}
+
+// A restoral is what the process that serves pages is told.
+type restoral struct {
+	Sandbox, Dir string
+	State        []byte
+	Store        *enginetest.Store
+}
+
+func init() { reexec.Register("restorer", restorer) }
+
+// restorer restores a story on demand, copies its output, and serves its faults until it is killed.
+func restorer() {
+	var r restoral
+	if err := json.NewDecoder(os.Stdin).Decode(&r); err != nil {
+		log.Fatal(err)
+	}
+	sb, sandboxErr := sandbox.Attach(r.Sandbox)
+	st, stageErr := stage.Open(r.Dir, stage.NewBudget(1<<30))
+	cache, cacheErr := fileref.OpenCache(r.Dir, nil)
+	if err := errors.Join(sandboxErr, stageErr, cacheErr); err != nil {
+		log.Fatal(err)
+	}
+	tree, err := engine.Attach(engine.Config{Sandbox: sb, Stage: st, HostFiles: cache})
+	if err != nil {
+		log.Fatal(err)
+	}
+	ctx, source := context.Background(), &enginetest.Slow{Store: r.Store, Each: time.Millisecond}
+	stuck(source)
+	if err := tree.RestoreOnDemand(ctx, r.State, source, &engine.Demand{Passing: func(error) bool { return false }, Ended: func(error) {}}); err != nil {
+		log.Fatal(err)
+	}
+	session := tree.Sessions()[0]
+	resumeErr := tree.Resume()
+	_, inputErr := session.WriteInput(ctx, []byte("\n"))
+	log.Fatal(resumeErr, inputErr, session.Copy(ctx, os.Stdout, os.Stdout))
+}
+
+func TestTheDeathOfWhoeverServesPagesGivesNoWrongByte(t *testing.T) {
+	for _, story := range []string{"forks", "sweep"} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			out := a.StartC("testdata/lazy.c", story)
+			out.Expect("<<ready>>")
+			a.Hold()
+			a.Reboot()
+			a.Detach()
+			input, err := json.Marshal(restoral{a.SandboxDir(), t.TempDir(), a.Last.State, a.Store})
+			must(t, err)
+			cmd := reexec.Command("restorer")
+			cmd.SysProcAttr, cmd.Stdin, cmd.Stderr = nil, strings.NewReader(string(input)), os.Stderr
+			stdout, err := cmd.StdoutPipe()
+			must(t, errors.Join(err, cmd.Start()))
+			first, err := bufio.NewReader(stdout).ReadString('\n')
+			if _ = errors.Join(cmd.Process.Kill(), cmd.Wait()); err != nil || !strings.HasSuffix(first, "ing\n") {
+				t.Fatalf("the story began with %q: %v", first, err)
+			}
+
+			// Init holds the far end of the program's output.
+			time.Sleep(settleTime)
+			if said := unread(t, a.Sandbox.Pid()); said != 0 {
+				t.Errorf("the program has gone on, and written %d bytes", said)
+			}
+			if _, err := engine.Attach(engine.Config{Sandbox: a.Sandbox}); !strings.Contains(fmt.Sprint(err), "still being loaded") {
+				t.Errorf("attach: %v", err)
+			}
+			a.Failover()
+			out.Send("\n")
+			finishLazy(out)
+		})
+	}
+}
+
+// unread returns the bytes that wait in the pipes of a process.
+func unread(t *testing.T, pid int) (sum int) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	must(t, err)
+	pipes := 0
+	for _, path := range paths {
+		if target, _ := os.Readlink(path); strings.HasPrefix(target, "pipe:") {
+			fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+			must(t, err)
+			n, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
+			must(t, errors.Join(err, unix.Close(fd)))
+			sum, pipes = sum+n, pipes+1
+		}
+	}
+	if pipes == 0 {
+		t.Fatal("no pipe is held")
+	}
+	return sum
+}

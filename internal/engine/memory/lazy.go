@@ -1,0 +1,210 @@
+package memory
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/page"
+)
+
+// A lazySpace is the part of one address space that a [Loader] fills. Those mappings have a
+// userfaultfd of their own, which protects the pages that it installs as the tracker's would.
+type lazySpace struct {
+	loader  *Loader
+	space   *space
+	content page.Space
+	// mappings are as they were restored, and saved is their pages in content.
+	mappings, saved page.Ranges
+	stripes         map[uint64]*stripe
+	heapEnd         uint64
+
+	uffd  userfault
+	file  *os.File // owns uffd
+	close func()
+	// moved is where mremap has put any of the mappings. It belongs to serve until that returns.
+	moved page.Ranges
+	forks []int
+}
+
+// mayWait reports whether a mapping can be filled on demand. The kernel reads a program's
+// arguments for other processes in a way that cannot wait.
+func (r *restorer) mayWait(m *Mapping) bool {
+	arguments := page.Ranges{}.Append(page.Range{Start: r.Layout.ArgStart, End: r.Layout.ArgEnd}).
+		Union(page.Ranges{{Start: r.Layout.EnvStart, End: r.Layout.EnvEnd}})
+	return m.Kind == Anonymous && m.Flags&(Droppable|GrowsDown|Locked) == 0 && !m.meets(r.inherited.mappings) && !m.meets(arguments)
+}
+
+// take has the loader fill what it can of an address space, and returns those mappings. L may be nil.
+func (l *Loader) take(r *restorer, tracked *space, content page.Space) (page.Ranges, error) {
+	if l == nil {
+		return nil, nil
+	}
+	s := &lazySpace{loader: l, space: tracked, content: content, mappings: spans(r.Mappings, r.mayWait), stripes: map[uint64]*stripe{}, heapEnd: r.Layout.Brk}
+	if s.saved = tracked.saved.Intersect(s.mappings); s.saved.Len() < max(l.least, 1) {
+		return nil, nil
+	}
+	for _, run := range s.saved {
+		for n := run.Start / stripeSize; n*stripeSize < run.End; n++ {
+			if s.stripes[n] == nil {
+				s.stripes[n] = &stripe{missing: s.saved.Intersect(page.Ranges{{Start: n * stripeSize, End: (n + 1) * stripeSize}})}
+			}
+		}
+	}
+	var err error
+	if s.uffd, err = waitingUserfault(r.proc); err != nil {
+		return nil, fmt.Errorf("load on demand: %w", err)
+	}
+	s.file = os.NewFile(uintptr(s.uffd), "userfaultfd")
+	s.close = sync.OnceFunc(func() {
+		s.file.Close()
+		for _, fd := range s.forks {
+			unix.Close(fd)
+		}
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all = append(l.all, s)
+	for _, pid := range r.Pids {
+		l.spaces[r.procs[pid].Tgid] = s
+	}
+	l.work.Go(s.serve)
+	for _, run := range s.mappings {
+		if err := s.uffd.registerMissing(run); err != nil {
+			return nil, fmt.Errorf("load %#x on demand: %w", run.Start, err)
+		}
+	}
+	return s.mappings, nil
+}
+
+// Device gives out the userfaultfds at which even the kernel's own accesses wait. A [Loader] needs it.
+const Device = "/dev/userfaultfd"
+
+func waitingUserfault(p *tracee.Process) (userfault, error) {
+	device, err := openProc(Device)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(device)
+	given, err := p.GiveFDs([]int{device})
+	if err != nil {
+		return -1, err
+	}
+	remote, err := p.Call(unix.SYS_IOCTL, given[0], uffdNew, unix.O_CLOEXEC|unix.O_NONBLOCK)
+	if err != nil {
+		return -1, err
+	}
+	fd, err := p.TakeFD(int(remote))
+	if err != nil {
+		return -1, err
+	}
+	if err := errors.Join(p.Run(tracee.NewCall(unix.SYS_CLOSE, remote), tracee.NewCall(unix.SYS_CLOSE, given[0])), userfault(fd).handshakeForEvents()); err != nil {
+		unix.Close(fd)
+		return -1, err
+	}
+	return userfault(fd), nil
+}
+
+// serve answers faults and events until the loader ends. Under Admit no event says anything
+// new. They are asked for so that the calls which raise them wait for ever if nobody serves.
+func (s *lazySpace) serve() {
+	l := s.loader
+	defer context.AfterFunc(l.ctx, func() { _ = s.file.SetReadDeadline(time.Now()) })()
+	for messages := make([]byte, 64*uffdMessageSize); l.ctx.Err() == nil; {
+		n, err := s.file.Read(messages)
+		if err != nil {
+			l.fail(fmt.Errorf("read faults: %w", err))
+		}
+		for m := range slices.Chunk(messages[:n], uffdMessageSize) {
+			word := func(i int) uint64 { return binary.LittleEndian.Uint64(m[8*i:]) }
+			switch m[0] {
+			case uffdEventFault:
+				addr := page.Floor(word(2))
+				l.work.Go(func() { s.answer(page.Range{Start: addr, End: addr + page.Size}) })
+			case uffdEventRemap:
+				s.moved = s.moved.Union(page.Ranges{{Start: word(2), End: word(2) + word(3)}})
+			case uffdEventFork:
+				s.forked(int(uint32(word(1))))
+			}
+		}
+	}
+}
+
+// answer lets the threads that wait for a page go on. One that is not saved, or has been discarded, is zeros.
+func (s *lazySpace) answer(r page.Range) {
+	if s.need(s.loader.ctx, r) {
+		s.uffd.zero(r)
+	}
+}
+
+// forked lets a new child run without its userfaultfd, if it has inherited every page.
+func (s *lazySpace) forked(uffd int) {
+	if len(s.missing(everywhere)) > 0 {
+		s.forks = append(s.forks, uffd)
+		s.loader.fail(errors.New("a process forked before its memory was loaded"))
+		return
+	}
+	unix.Close(uffd)
+}
+
+// Adopt closes a loader that has loaded everything, and tracks its mappings from here on, so that
+// the next cut stages only the pages that have been written. The processes must be stopped, and
+// nothing else may hold its descriptors. After an error or without Adopt, that cut stages them all.
+func (t *Tracker) Adopt(l *Loader) error {
+	registered, clean := make([]page.Ranges, len(l.all)), make([]page.Ranges, len(l.all))
+	err := each(len(l.all), func(i int) (err error) {
+		registered[i], clean[i], err = l.all[i].unwritten()
+		return err
+	})
+	if l.Close(); err != nil {
+		return err
+	}
+	return each(len(l.all), func(i int) error {
+		s := l.all[i]
+		for _, run := range registered[i] {
+			if err := s.space.uffd.register(run); err != nil {
+				return fmt.Errorf("track %#x: %w", run.Start, err)
+			}
+		}
+		for _, run := range clean[i].Subtract(s.moved) {
+			if err := s.space.uffd.protect(run); err != nil {
+				return fmt.Errorf("protect %#x: %w", run.Start, err)
+			}
+		}
+		return nil
+	})
+}
+
+// unwritten returns what is left of the mappings, and their pages that are as they were installed.
+func (s *lazySpace) unwritten() (registered, clean page.Ranges, _ error) {
+	const piece = 128 << 20
+	var pieces []page.Range
+	for _, run := range s.mappings {
+		for ; run.Start < run.End; run.Start = pieces[len(pieces)-1].End {
+			rest := s.saved.Intersect(page.Ranges{run})
+			end := run.End
+			if len(rest) > 0 {
+				end = min(end, rest[0].Start+piece)
+			}
+			pieces = append(pieces, page.Range{Start: run.Start, End: end})
+		}
+	}
+	found := make([][]region, len(pieces))
+	err := each(len(pieces), func(i int) error {
+		return scan(s.space.pagemap, pieces[i], query{all: isTracked, report: isWritten | isPresent}, func(r region) { found[i] = append(found[i], r) })
+	})
+	for _, r := range slices.Concat(found...) {
+		if registered = registered.Append(r.Range); r.is == isPresent {
+			clean = clean.Append(r.Range)
+		}
+	}
+	return registered, clean.Intersect(s.saved), err
+}

@@ -1,0 +1,160 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/timers"
+)
+
+// A Loader brings in anonymous memory while its processes run: each page when it is first
+// touched, and all others in the background. Goroutines may share it.
+//
+// One rule keeps that right: a saved page is installed exactly once, before anything can
+// unmap, move, discard or inherit it. So the caller runs the processes under [Loader.Admit]
+// until Done, and then calls [Tracker.Adopt]. It also keeps the [Loader.Userfaults] open in
+// a process that ends with them, so that they wait and never see zeros if the caller dies.
+type Loader struct {
+	least   uint64
+	ctx     context.Context // Ends at Close, or with the first failure.
+	fail    context.CancelCauseFunc
+	passing func(error) bool
+	hurried context.Context
+	hurry   context.CancelFunc
+	work    sync.WaitGroup
+	done    chan struct{}
+	err     error // Set before done is closed.
+
+	mu     sync.Mutex
+	spaces map[int]*lazySpace // by the host pid of each of its processes
+	all    []*lazySpace
+}
+
+// NewLoader returns a loader that works until ctx ends, and takes the address spaces that
+// have at least so many bytes for it. It repeats, without end, each fetch whose error is passing.
+func NewLoader(ctx context.Context, least uint64, passing func(error) bool) *Loader {
+	l := &Loader{least: least, passing: passing, done: make(chan struct{}), spaces: map[int]*lazySpace{}}
+	l.ctx, l.fail = context.WithCancelCause(ctx)
+	l.hurried, l.hurry = context.WithCancel(context.Background())
+	return l
+}
+
+// Userfaults returns the loader's descriptors, which stay its own. With none, it has nothing to load.
+func (l *Loader) Userfaults() (fds []int) {
+	for _, s := range l.all {
+		fds = append(fds, int(s.uffd))
+	}
+	return fds
+}
+
+// Start begins the load in the background.
+func (l *Loader) Start() {
+	l.work.Go(func() {
+		defer close(l.done)
+		for _, s := range l.all {
+			s.loadAll()
+		}
+		l.err = context.Cause(l.ctx)
+	})
+}
+
+// Hurry tells the loader that someone waits for it. Until then it leaves processors and bandwidth to faults.
+func (l *Loader) Hurry() { l.hurry() }
+
+// Done is closed once every page is loaded or the load has failed.
+func (l *Loader) Done() <-chan struct{} { return l.done }
+
+// Err returns why the load has failed, after Done.
+func (l *Loader) Err() error { return l.err }
+
+// Close stops serving faults. It returns once no page is on its way.
+func (l *Loader) Close() {
+	l.fail(errors.New("the load was given up"))
+	l.work.Wait()
+	for _, s := range l.all {
+		s.close()
+	}
+}
+
+// stripeSize is the span of addresses in which one goroutine at a time installs pages.
+const stripeSize = 2 << 20
+
+type stripe struct {
+	mu      sync.Mutex // Held while any of missing is being installed.
+	missing page.Ranges
+}
+
+// eachStripe calls f, with its lock held, for each stripe that meets r, and gives it that part of r.
+func (s *lazySpace) eachStripe(r page.Range, f func(*stripe, page.Ranges) error) error {
+	for _, run := range s.saved.Intersect(page.Ranges{r}) {
+		for run.Start < run.End {
+			st, end := s.stripes[run.Start/stripeSize], min(run.End, (run.Start/stripeSize+1)*stripeSize)
+			st.mu.Lock()
+			err := f(st, page.Ranges{{Start: run.Start, End: end}})
+			if st.mu.Unlock(); err != nil {
+				return err
+			}
+			run.Start = end
+		}
+	}
+	return nil
+}
+
+// missing returns the saved pages in r that have yet to be installed.
+func (s *lazySpace) missing(r page.Range) (missing page.Ranges) {
+	_ = s.eachStripe(r, func(st *stripe, part page.Ranges) error {
+		for _, run := range st.missing.Intersect(part) {
+			missing = missing.Append(run)
+		}
+		return nil
+	})
+	return missing
+}
+
+// install puts those of the pages that are missing in place.
+func (s *lazySpace) install(p []byte, addr uint64) error {
+	return s.eachStripe(page.Range{Start: addr, End: addr + uint64(len(p))}, func(st *stripe, part page.Ranges) error {
+		for _, run := range st.missing.Intersect(part) {
+			if err := s.uffd.copy(s.loader.ctx, p[run.Start-addr:run.End-addr], run.Start); err != nil && !errors.Is(err, unix.ESRCH) {
+				s.loader.fail(fmt.Errorf("fill %#x: %w", run.Start, err))
+				return err
+			}
+		}
+		st.missing = st.missing.Subtract(part)
+		return nil
+	})
+}
+
+// need loads the saved pages in r, and reports whether it could before ctx ended.
+func (s *lazySpace) need(ctx context.Context, r page.Range) bool {
+	for wait := 20 * time.Millisecond; ctx.Err() == nil; wait = min(2*wait, time.Second) {
+		want := s.missing(r)
+		if len(want) == 0 {
+			return true
+		}
+		if bundled, ok := s.content.(page.Bundled); ok && r != everywhere {
+			want = bundled.Together(want)
+		}
+		if err := s.content.Load(ctx, want, s.install); err != nil && ctx.Err() == nil {
+			if !s.loader.passing(err) {
+				s.loader.fail(err)
+			}
+			_ = timers.Sleep(ctx, wait)
+		}
+	}
+	return false
+}
+
+func (s *lazySpace) loadAll() {
+	gently, stop := context.WithCancel(page.WithWidth(s.loader.ctx, max(2, runtime.GOMAXPROCS(0)/2)))
+	defer stop()
+	defer context.AfterFunc(s.loader.hurried, stop)()
+	_ = s.need(gently, everywhere) || s.need(s.loader.ctx, everywhere)
+}

@@ -1,0 +1,101 @@
+// Each story runs just after a restore on demand, while most of its memory is still missing.
+enum { PAGE = 4096, PAGES = 8192, SIZE = PAGE * PAGES, WORDS = PAGE / 8, PART = 64 };
+
+static volatile uint64_t *memory;
+
+static volatile uint64_t *at(long page) { return memory + page * WORDS; }
+static int saved(volatile uint64_t *p, long page) { return p[0] == page + 1 && p[WORDS - 1] == ~page; }
+static int zeros(volatile uint64_t *p) { return p[0] == 0 && p[WORDS - 1] == 0; }
+static void *address(long page) { return (void *)at(page); }
+
+static void expect(long from, long to) {
+	for (long i = from; i < to; i++) CHECK(saved(at(i), i));
+}
+
+static atomic_long racing = -1;
+
+static void *reader(void *_) {
+	for (long first; (first = racing) < PAGES;)
+		for (long i = first; first >= 0 && i < first + PART; i++) {
+			uint64_t word = at(i)[0];
+			CHECK(word == 0 || word == i + 1);
+		}
+	return NULL;
+}
+
+// One thread reads ranges while another discards, unmaps and replaces them.
+static void discard(void) {
+	pthread_t thread;
+	CHECK(pthread_create(&thread, NULL, reader, NULL) == 0);
+	for (long first = 0; first < PAGES / 2; first += PART) {
+		racing = first;
+		if (first / PART % 3)
+			CHECK(madvise(address(first), PART * PAGE, MADV_DONTNEED) == 0);
+		else
+			CHECK(mmap(address(first), PART * PAGE, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == address(first));
+		for (long i = first; i < first + PART; i += 5) CHECK(zeros(at(i)));
+	}
+	racing = PAGES;
+	CHECK(munmap(address(PAGES / 2), PAGE) == 0 && mprotect(address(PAGES / 2 + 3), 2 * PAGE, PROT_READ) == 0);
+	expect(PAGES / 2 + 1, PAGES / 2 + PART);
+	at(PAGES - 2)[1] = 7;
+	int ends[2]; // The kernel waits for a page too.
+	CHECK(pipe(ends) == 0 && write(ends[1], address(PAGES - PART), 8) == 8 && read(ends[0], (void *)(at(PAGES - 1) + 1), 8) == 8);
+	for (int round = 0; round < 3; round++) {
+		if (round == 0) ask("early");
+		else checkpoint();
+		for (long i = 0; i < PAGES / 2; i++) CHECK(zeros(at(i)));
+		expect(PAGES / 2 + 1, PAGES);
+		CHECK(at(PAGES - 2)[1] == 7 && at(PAGES - 1)[1] == PAGES - PART + 1);
+	}
+}
+
+static void forks(void) {
+	puts("forking");
+	for (long first = 0; first < PAGES; first += 4 * PART) {
+		int status, child = fork();
+		if (child == 0) {
+			expect(first, first + 4 * PART);
+			_exit(0);
+		}
+		CHECK(waitpid(child, &status, 0) == child && status == 0);
+	}
+	puts("forked");
+}
+
+// The halves change places, so each address has another saved page.
+static void remap(void) {
+	void *spare = mmap(NULL, SIZE / 2, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	void *places[] = {spare, address(0), address(PAGES / 2), spare};
+	for (int i = 0; i < 3; i++) CHECK(mremap(places[i + 1], SIZE / 2, SIZE / 2, MREMAP_MAYMOVE | MREMAP_FIXED, places[i]) == places[i]);
+	for (int round = 0; round < 2; round++) {
+		for (long i = 0; i < PAGES; i++) CHECK(saved(at(i), (i + PAGES / 2) % PAGES));
+		if (round == 0) checkpoint();
+	}
+}
+
+static void peek(void) {
+	uint64_t word;
+	int mem = open("/proc/self/mem", O_RDONLY);
+	CHECK(pread(mem, &word, 8, (off_t)at(PAGES / 2)) == 8 && word == PAGES / 2 + 1);
+}
+
+static void sweep(void) {
+	puts("reading");
+	expect(0, PAGES);
+	puts("read");
+}
+
+int main(int argc, char **argv) {
+	setvbuf(stdout, NULL, _IONBF, 0);
+	memory = mmap(NULL, SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	for (long i = 0; i < PAGES; i++) at(i)[0] = i + 1, at(i)[WORDS - 1] = ~i;
+	ask("ready");
+	if (!strcmp(argv[1], "discard")) discard();
+	if (!strcmp(argv[1], "forks")) forks();
+	if (!strcmp(argv[1], "remap")) remap();
+	if (!strcmp(argv[1], "peek")) peek();
+	if (!strcmp(argv[1], "sweep")) sweep();
+	ask("done");
+	return 0;
+}
