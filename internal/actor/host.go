@@ -74,6 +74,9 @@ type Host struct {
 	// starting counts the starts under way, and loading holds a value during a volume's turn to load.
 	starting atomic.Int32
 	loading  chan struct{}
+	// onDemand has a place for each actor that runs while its memory loads, and failedLoads the IDs of those for which that failed.
+	onDemand    *semaphore.Weighted
+	failedLoads sync.Map
 	// needs is what every generation cut here needs of a processor.
 	needs   json.RawMessage
 	ballast []byte
@@ -103,6 +106,7 @@ func OpenHost(config Config) (*Host, error) {
 		cutters: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store),
 		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth), loading: make(chan struct{}, 1),
+		onDemand:  semaphore.NewWeighted(maxOnDemand),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
 	if h.needs, err = json.Marshal(engine.LocalCPU()); err != nil {

@@ -69,6 +69,8 @@ type Instance struct {
 	saves   chan chan<- saved
 	tasks   chan func()
 	horizon horizon
+	// loading counts the load of memory on demand, while there is one.
+	loading sync.WaitGroup
 	// hurried counts the handovers that wait, and lifts the bandwidth limit for them.
 	hurried atomic.Int32
 	// flushLimit bounds the flush in a pause. Only the instance's goroutine uses it.
@@ -219,7 +221,7 @@ func (in *Instance) end(cause error) {
 	defer in.admission.Unlock()
 
 	var errs []error
-	keep := errors.Is(cause, ErrDetached)
+	keep := errors.Is(cause, ErrDetached) && (in.tree == nil || in.finishLoad() == nil)
 	if !keep {
 		// The record goes first, so that no later worker takes the remains for an actor.
 		errs = append(errs, os.RemoveAll(in.path(recordFile)))

@@ -15,7 +15,7 @@ const (
 // loadFiles fetches the blocks that the actor has not asked for, removes its warm copy,
 // and then helps it over its cold page cache. Any earlier, that would compete with the load.
 func (in *Instance) loadFiles() {
-	if in.awaitLoading() {
+	if in.loading.Wait(); in.awaitLoading() {
 		_ = in.volume.Load(in.ctx) // It fails only as the instance ends.
 		<-in.host.loading
 	}

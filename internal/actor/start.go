@@ -249,7 +249,7 @@ func (in *Instance) restore(ctx context.Context, saved *snapshot.Generation) err
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(tape.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(tape.EventSpace)) })
 	group.Go(func() error { return in.commands.Load(ctx, saved) })
-	group.Go(func() error { return in.tree.Restore(ctx, saved.State, saved) })
+	group.Go(func() error { return in.restoreTree(ctx, saved) })
 	return group.Wait()
 }
 

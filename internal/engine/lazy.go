@@ -92,7 +92,7 @@ func (t *Tree) escort(p *pause) error {
 	l := p.load
 	t.streams.open()
 	p.whole = false
-	err := p.Escort(l.Admit, l.Done())
+	err := p.Escort(t.ctx, l.Admit, l.Done())
 	if err == nil {
 		err = l.Err()
 	}

@@ -244,6 +244,8 @@ func (t *Tree) inInit(ctx context.Context, f func(init *tracee.Process) error) e
 	if err != nil {
 		return err
 	}
-	err = f(p.Procs[0])
+	if err = sandbox.ErrGone; len(p.Procs) > 0 { // Init may be killed as it stops.
+		err = f(p.Procs[0])
+	}
 	return errors.Join(err, p.end(err != nil))
 }

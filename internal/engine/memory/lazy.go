@@ -35,12 +35,12 @@ type lazySpace struct {
 	forks []int
 }
 
-// mayWait reports whether a mapping can be filled on demand. The kernel reads a program's
-// arguments for other processes in a way that cannot wait.
+// mayWait reports whether a mapping can be filled on demand. Accesses through /proc cannot wait
+// for a page: those of a stop, and those of anyone who reads the program's arguments.
 func (r *restorer) mayWait(m *Mapping) bool {
-	arguments := page.Ranges{}.Append(page.Range{Start: r.Layout.ArgStart, End: r.Layout.ArgEnd}).
-		Union(page.Ranges{{Start: r.Layout.EnvStart, End: r.Layout.EnvEnd}})
-	return m.Kind == Anonymous && m.Flags&(Droppable|GrowsDown|Locked) == 0 && !m.meets(r.inherited.mappings) && !m.meets(arguments)
+	l := &r.Layout
+	direct := tracee.Sequels.Union(page.Ranges{{Start: l.ArgStart, End: l.ArgEnd}, {Start: l.EnvStart, End: l.EnvEnd}})
+	return m.Kind == Anonymous && m.Flags&(Droppable|GrowsDown|Locked) == 0 && !m.meets(r.inherited.mappings) && !m.meets(direct)
 }
 
 // take has the loader fill what it can of an address space, and returns those mappings. L may be nil.

@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -15,31 +16,60 @@ const escortOptions = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACECLONE
 // about to make, and reports whether it may. Every thread's next call waits for the answer.
 type Gate func(pid int, nr uint64, args [6]uint64) bool
 
-// Escort starts the threads from [Thread.Clone], and returns once until is closed. Meanwhile each
-// of their system calls has to pass the gate. A thread stands still until the group's release,
-// which must follow, if its call does not pass or it meets a signal for which it has no handler.
-// The gate must refuse whatever makes a process or executes a program.
-func (g *Group) Escort(gate Gate, until <-chan struct{}) error {
+// Escort starts the threads from [Thread.Clone], and returns once until is closed or ctx ends.
+// Meanwhile each of their system calls has to pass the gate. A thread stands still until the
+// group's release, which must follow, if its call does not pass or it meets a signal for which it
+// has no handler. The gate must refuse whatever makes a process or executes a program.
+// After an error the release may interrupt calls.
+func (g *Group) Escort(ctx context.Context, gate Gate, until <-chan struct{}) error {
 	if err := g.Tidy(); err != nil {
 		return err
 	}
 	return g.onTracers(func(tr *tracer) error {
-		e := &escort{tracer: tr, gate: gate, pids: map[int]int{}, signals: map[int]unix.Signal{}}
+		e := &escort{tracer: tr, gate: gate, charges: map[int]*charge{}}
 		for _, t := range tr.threads {
 			if err := unlessGone(e.start(t)); err != nil {
 				return err
 			}
 		}
-		return e.follow(until)
+		if err := e.follow(ctx, func() bool { return isClosed(until) }); err != nil {
+			return err
+		}
+		return e.end(ctx)
 	}, nil)
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }
 
 type escort struct {
 	*tracer
-	gate    Gate
-	pids    map[int]int         // The process of each thread that has made a call.
-	signals map[int]unix.Signal // Those that threads stand still to take.
+	gate    Gate // Nil once no thread is to go on.
+	charges map[int]*charge
 }
+
+// A charge is an escorted thread.
+type charge struct {
+	*Thread
+	pid    int // Of its process, once it has made a call.
+	where  whereabouts
+	signal unix.Signal      // The one that it stands still to take.
+	undone *unix.PtraceRegs // Its registers as it began a call that is being skipped.
+}
+
+type whereabouts int
+
+const (
+	inProgram whereabouts = iota
+	inCall
+	atRest // Stopped, and not at the start of a call.
+)
 
 func (e *escort) start(t *Thread) error {
 	switch {
@@ -50,85 +80,129 @@ func (e *escort) start(t *Thread) error {
 	case t.Regs.Rip == 0:
 		return fmt.Errorf("pid %d has no program", t.NSTid)
 	}
-	if err := errors.Join(t.putBack(), ptrace(unix.PTRACE_SETOPTIONS, t.Tid, 0, escortOptions)); err != nil {
+	c := &charge{Thread: t, where: atRest}
+	e.charges[t.Tid] = c
+	if err := errors.Join(t.putBack(), ptrace(unix.PTRACE_SETOPTIONS, t.Tid, 0, escortOptions)); err != nil || t.jobStop != 0 {
 		return err
-	}
-	if t.jobStop != 0 {
-		return nil
 	}
 	// The interrupt takes it through the kernel's code for signals, which restarts its call.
 	t.state = running
-	return errors.Join(ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0), ptrace(unix.PTRACE_SYSCALL, t.Tid, 0, 0))
+	return errors.Join(ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0), c.proceed(inProgram, 0))
 }
 
-func (e *escort) follow(until <-chan struct{}) (err error) {
-	for b := newBackoff(); err == nil; {
-		select {
-		case <-until:
-			for tid, sig := range e.signals { // The tracer's end would drop them.
-				err = errors.Join(err, unlessGone(ptrace(unix.PTRACE_DETACH, tid, 0, uintptr(sig))))
-			}
-			return err
-		default:
-		}
-		if tid, event := waitAny(); tid == 0 {
+func (c *charge) proceed(to whereabouts, sig unix.Signal) error {
+	c.where = to
+	return ptrace(unix.PTRACE_SYSCALL, c.Tid, 0, uintptr(sig))
+}
+
+// follow handles events until done.
+func (e *escort) follow(ctx context.Context, done func() bool) error {
+	for b := newBackoff(); ctx.Err() == nil && !done(); {
+		tid, event := waitAny()
+		if tid == 0 {
 			b.wait()
-		} else {
-			err, b = unlessGone(e.handle(&Thread{Tid: tid, tracer: e.tracer}, event)), newBackoff()
+			continue
+		}
+		if e.charges[tid] == nil {
+			e.charges[tid] = &charge{Thread: &Thread{Tid: tid, tracer: e.tracer}}
+		}
+		if err := unlessGone(e.handle(e.charges[tid], event)); err != nil {
+			return err
+		}
+		b = newBackoff()
+	}
+	return context.Cause(ctx)
+}
+
+// end readies the threads for the tracer's end. That would interrupt a call whose start a thread
+// has stopped at, so each must be at rest or inside a call, after which it stops.
+func (e *escort) end(ctx context.Context) (err error) {
+	e.gate = nil
+	for _, c := range e.charges {
+		if c.where == inProgram {
+			_ = ptrace(unix.PTRACE_INTERRUPT, c.Tid, 0, 0) // One that is gone reports that.
+		}
+	}
+	err = e.follow(ctx, func() bool {
+		for _, c := range e.charges {
+			if c.where == inProgram || c.undone != nil {
+				return false
+			}
+		}
+		return true
+	})
+	for _, c := range e.charges {
+		if c.signal != 0 && err == nil { // The tracer's end would drop it.
+			err = unlessGone(ptrace(unix.PTRACE_DETACH, c.Tid, 0, uintptr(c.signal)))
 		}
 	}
 	return err
 }
 
-// handle lets a thread go on from an event, or leaves it stopped.
-func (e *escort) handle(t *Thread, event event) (err error) {
-	pass, sig := true, event.signal()
-	switch {
+// handle lets a thread go on from an event, or leaves it at rest.
+func (e *escort) handle(c *charge, event event) error {
+	from, sig := c.where, event.signal()
+	switch c.where = atRest; {
 	case event.isExit():
-		delete(e.pids, t.Tid)
-		delete(e.signals, t.Tid)
+		delete(e.charges, c.Tid)
 		return nil
-	case event.isSyscall():
-		pass, err = e.admit(t)
-	case event.isTrap():
-		pass = unix.Signal(event.status&0xff) == unix.SIGTRAP // Any other is a job control stop.
+	case from == atRest: // The stop from before the escort.
+		return nil
+	case c.undone != nil:
+		regs := *c.undone
+		regs.Rax, c.undone = restartAlways, nil
+		regs = rewound(regs)
+		return c.setRegs(&regs)
+	case event.isSyscall() && from == inProgram:
+		return e.admit(c)
+	case event.isClone() && e.gate != nil:
+		return c.proceed(inCall, 0)
+	case event.isTrap() && unix.Signal(event.status&0xff) != unix.SIGTRAP: // A job control stop.
+		return nil
 	case sig != 0:
-		status, err := ReadStatus(t.Tid)
-		if err != nil {
+		status, err := ReadStatus(c.Tid)
+		if c.signal = sig; err != nil {
 			return err
 		}
-		if status.Caught&(1<<(sig-1)) != 0 {
-			break
+		if status.Caught&(1<<(sig-1)) == 0 {
+			// It would end or stop the process, or else is ignored and only reported to a tracer.
+			if err := c.getRegs(&c.Regs); err != nil || !undoInterruption(&c.Regs) {
+				return err
+			}
+			return c.setRegs(&c.Regs)
 		}
-		// It would end or stop the process, or else is ignored and only reported to a tracer.
-		e.signals[t.Tid] = sig
-		if err := t.getRegs(&t.Regs); err != nil || !undoInterruption(&t.Regs) {
-			return err
-		}
-		return t.setRegs(&t.Regs)
 	}
-	if err != nil || !pass {
-		return err
+	if e.gate == nil {
+		return nil
 	}
-	return ptrace(unix.PTRACE_SYSCALL, t.Tid, 0, uintptr(sig))
+	c.signal = 0
+	return c.proceed(inProgram, sig)
 }
 
-// admit reports whether a thread may go on from the start or end of a system call.
-func (e *escort) admit(t *Thread) (bool, error) {
+// admit lets a thread make the call at whose start it has stopped, or else sets it back to before that.
+func (e *escort) admit(c *charge) error {
 	var info [88]byte // struct ptrace_syscall_info
-	if err := ptraceBuffer(unix.PTRACE_GET_SYSCALL_INFO, t.Tid, uintptr(len(info)), info[:]); err != nil || info[0] != unix.PTRACE_SYSCALL_INFO_ENTRY {
-		return true, err
+	if err := ptraceBuffer(unix.PTRACE_GET_SYSCALL_INFO, c.Tid, uintptr(len(info)), info[:]); err != nil {
+		return err
 	}
-	if e.pids[t.Tid] == 0 {
-		status, err := ReadStatus(t.Tid)
-		if err != nil {
-			return false, err
+	if c.pid == 0 {
+		status, err := ReadStatus(c.Tid)
+		if c.pid = status.Tgid; err != nil {
+			return err
 		}
-		e.pids[t.Tid] = status.Tgid
 	}
 	var args [6]uint64
 	for i := range args {
 		args[i] = le.Uint64(info[32+8*i:])
 	}
-	return le.Uint32(info[4:]) == unix.AUDIT_ARCH_X86_64 && e.gate(e.pids[t.Tid], le.Uint64(info[24:]), args), nil
+	if e.gate != nil && le.Uint32(info[4:]) == unix.AUDIT_ARCH_X86_64 && e.gate(c.pid, le.Uint64(info[24:]), args) {
+		return c.proceed(inCall, 0)
+	}
+	var regs unix.PtraceRegs
+	if err := c.getRegs(&regs); err != nil {
+		return err
+	}
+	c.undone, regs.Orig_rax = new(regs), noSyscall
+	// No filter may judge the call that stands for none.
+	return errors.Join(ptrace(unix.PTRACE_SETOPTIONS, c.Tid, 0, baseOptions), c.setRegs(&regs), c.proceed(inCall, 0))
 }

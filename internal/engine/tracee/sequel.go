@@ -25,6 +25,9 @@ const (
 	recordMark              = "stetrest"
 )
 
+// Sequels is where a process may have the sequel and its records, which a stop reads and writes.
+var Sequels = page.Ranges{{Start: sequelPage - mostRecords*recordSize, End: sequelPage + page.Size}}
+
 // The offsets in a record.
 const (
 	recordInUse   = 8
