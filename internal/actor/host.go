@@ -20,7 +20,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/blob"
 	"github.com/stet-run/stet/internal/engine"
@@ -118,7 +117,7 @@ func OpenHost(config Config) (*Host, error) {
 	if h.config.Dir, err = volume.Resolve(config.Dir); err != nil {
 		return nil, err
 	}
-	growDescriptors()
+	go engine.Prepare()
 	if h.images, err = openImageCache(filepath.Join(config.Dir, "images"), h.repo); err != nil {
 		return nil, err
 	}
@@ -126,14 +125,6 @@ func OpenHost(config Config) (*Host, error) {
 		return h.repo.GetHostFile(ctx, f.Hash, w)
 	})
 	return h, err
-}
-
-// growDescriptors makes the process's table of descriptors large. Each time that the kernel
-// doubles it, whoever opens one waits for tens of milliseconds, often while an actor is stopped.
-func growDescriptors() {
-	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, 1<<14-1); err == nil {
-		unix.Close(fd)
-	}
 }
 
 func (h *Host) actorsDir() string { return filepath.Join(h.config.Dir, "actors") }

@@ -64,6 +64,12 @@ type Tree struct {
 	alarms   map[int]*time.Timer // By the host's id of the thread.
 }
 
+// Prepare does ahead what the first Attach in a process would otherwise wait for.
+func Prepare() {
+	_ = tracee.Prepare() // Attach reports a failure.
+	fds.Warm()
+}
+
 // Attach takes charge of a new sandbox, or of one that has outlived its worker. The
 // first cut then holds everything, unless a restore comes before it.
 func Attach(c Config) (*Tree, error) {

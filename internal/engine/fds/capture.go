@@ -30,10 +30,15 @@ type Tracker struct {
 	ranks    ranks
 }
 
+// Warm does the work that is too slow for a pause, and is needed once in a process.
+func Warm() {
+	growOwnTable()
+	_, _ = lockOffsets()
+}
+
 // NewTracker returns a tracker for the actor in sb.
 func NewTracker(sb *sandbox.Sandbox) *Tracker {
-	growOwnTable()
-	_, _ = lockOffsets() // The first call is too slow for a pause.
+	Warm()
 	return &Tracker{sb: sb}
 }
 

@@ -20,7 +20,7 @@ type Gate func(pid int, nr uint64, args [6]uint64) bool
 // Meanwhile each of their system calls has to pass the gate. A thread stands still until the
 // group's release, which must follow, if its call does not pass or it meets a signal for which it
 // has no handler. The gate must refuse whatever makes a process or executes a program.
-// After an error the release may interrupt calls.
+// After an error the release may interrupt calls. Precondition: the group is [Options.Direct].
 func (g *Group) Escort(ctx context.Context, gate Gate, until <-chan struct{}) error {
 	if err := g.Tidy(); err != nil {
 		return err
@@ -82,17 +82,17 @@ func (e *escort) start(t *Thread) error {
 	}
 	c := &charge{Thread: t, where: atRest}
 	e.charges[t.Tid] = c
-	if err := errors.Join(t.putBack(), ptrace(unix.PTRACE_SETOPTIONS, t.Tid, 0, escortOptions)); err != nil || t.jobStop != 0 {
+	if err := errors.Join(t.putBack(), t.ptrace(unix.PTRACE_SETOPTIONS, escortOptions)); err != nil || t.jobStop != 0 {
 		return err
 	}
 	// The interrupt takes it through the kernel's code for signals, which restarts its call.
 	t.state = running
-	return errors.Join(ptrace(unix.PTRACE_INTERRUPT, t.Tid, 0, 0), c.proceed(inProgram, 0))
+	return errors.Join(t.ptrace(unix.PTRACE_INTERRUPT, 0), c.proceed(inProgram, 0))
 }
 
 func (c *charge) proceed(to whereabouts, sig unix.Signal) error {
 	c.where = to
-	return ptrace(unix.PTRACE_SYSCALL, c.Tid, 0, uintptr(sig))
+	return c.ptrace(unix.PTRACE_SYSCALL, uintptr(sig))
 }
 
 // follow handles events until done.
@@ -120,7 +120,7 @@ func (e *escort) end(ctx context.Context) (err error) {
 	e.gate = nil
 	for _, c := range e.charges {
 		if c.where == inProgram {
-			_ = ptrace(unix.PTRACE_INTERRUPT, c.Tid, 0, 0) // One that is gone reports that.
+			_ = c.ptrace(unix.PTRACE_INTERRUPT, 0) // One that is gone reports that.
 		}
 	}
 	err = e.follow(ctx, func() bool {
@@ -133,7 +133,7 @@ func (e *escort) end(ctx context.Context) (err error) {
 	})
 	for _, c := range e.charges {
 		if c.signal != 0 && err == nil { // The tracer's end would drop it.
-			err = unlessGone(ptrace(unix.PTRACE_DETACH, c.Tid, 0, uintptr(c.signal)))
+			err = unlessGone(c.ptrace(unix.PTRACE_DETACH, uintptr(c.signal)))
 		}
 	}
 	return err
@@ -182,7 +182,7 @@ func (e *escort) handle(c *charge, event event) error {
 // admit lets a thread make the call at whose start it has stopped, or else sets it back to before that.
 func (e *escort) admit(c *charge) error {
 	var info [88]byte // struct ptrace_syscall_info
-	if err := ptraceBuffer(unix.PTRACE_GET_SYSCALL_INFO, c.Tid, uintptr(len(info)), info[:]); err != nil {
+	if err := c.ptraceBuffer(unix.PTRACE_GET_SYSCALL_INFO, uintptr(len(info)), info[:]); err != nil {
 		return err
 	}
 	if c.pid == 0 {
@@ -204,5 +204,5 @@ func (e *escort) admit(c *charge) error {
 	}
 	c.undone, regs.Orig_rax = new(regs), noSyscall
 	// No filter may judge the call that stands for none.
-	return errors.Join(ptrace(unix.PTRACE_SETOPTIONS, c.Tid, 0, baseOptions), c.setRegs(&regs), c.proceed(inCall, 0))
+	return errors.Join(c.ptrace(unix.PTRACE_SETOPTIONS, baseOptions), c.setRegs(&regs), c.proceed(inCall, 0))
 }
