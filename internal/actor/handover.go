@@ -78,7 +78,9 @@ func (in *Instance) handOver(ctx context.Context, h *Handover) saved {
 	ctx, cancel := context.WithTimeout(ctx, heldUpload)
 	defer cancel()
 	result := in.save(ctx, request{handover: h})
-	if result.err == nil {
+	if result.err == nil && h.To == (snapshot.Owner{}) {
+		in.cancel(errSuspended)
+	} else if result.err == nil {
 		in.cancel(errHandedOver)
 	}
 	return result

@@ -62,6 +62,9 @@ type Config struct {
 
 // A Host is the actors of one node. Goroutines may share it.
 type Host struct {
+	// ctx ends at Close.
+	ctx       context.Context
+	cancel    context.CancelFunc
 	config    Config
 	repo      *snapshot.Repo
 	hostFiles *fileref.Cache
@@ -76,6 +79,8 @@ type Host struct {
 	// onDemand has a place for each actor that runs while its memory loads, and failedLoads the IDs of those for which that failed.
 	onDemand    *semaphore.Weighted
 	failedLoads sync.Map
+	// keeping is held while a suspended actor's warm copy is fetched.
+	keeping *semaphore.Weighted
 	// needs is what every generation cut here needs of a processor.
 	needs   json.RawMessage
 	ballast []byte
@@ -105,9 +110,10 @@ func OpenHost(config Config) (*Host, error) {
 		cutters: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store),
 		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth), loading: make(chan struct{}, 1),
-		onDemand:  semaphore.NewWeighted(maxOnDemand),
+		onDemand: semaphore.NewWeighted(maxOnDemand), keeping: semaphore.NewWeighted(1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if h.needs, err = json.Marshal(engine.LocalCPU()); err != nil {
 		return nil, err
 	}
@@ -193,6 +199,7 @@ var ErrDetached = errors.New("the worker has stopped")
 
 // Close lets go of every instance, which runs on for the next worker to recover.
 func (h *Host) Close() error {
+	h.cancel()
 	h.mu.Lock()
 	var all []*Instance
 	for _, in := range h.instances {

@@ -28,6 +28,9 @@ var ErrKilled = errors.New("the instance was ended")
 // errHandedOver ends an instance whose actor lives on elsewhere.
 var errHandedOver = fmt.Errorf("handed over: %w", snapshot.ErrFenced)
 
+// errSuspended is errHandedOver for an actor that nobody has been given.
+var errSuspended = fmt.Errorf("suspended: %w", errHandedOver)
+
 // An ExitError says that an actor's program ended by itself, and that its head says so.
 type ExitError struct{ Code int }
 
@@ -55,6 +58,7 @@ type Instance struct {
 	done   chan struct{}
 
 	// The parts are set before the instance is returned, and then do not change.
+	warmCopy     *warmCopy
 	volume       *volume.Volume
 	sandbox      *sandbox.Sandbox
 	link         *network.Link
@@ -248,6 +252,11 @@ func (in *Instance) end(cause error) {
 	}
 	if err := errors.Join(errs...); err != nil {
 		slog.Error("clean up an actor", "id", in.ID(), "error", err)
+	}
+	if errors.Is(cause, errSuspended) {
+		in.host.keep(in.ID())
+	} else {
+		in.dropWarm(false)
 	}
 	in.host.forget(in)
 	close(in.done)

@@ -22,7 +22,7 @@ func (in *Instance) loadFiles() {
 	if in.ctx.Err() != nil || in.volume.Fetching() {
 		return
 	}
-	removeShelf(in.path(shelfDir))
+	in.dropWarm(true)
 	if in.record.RestoredFrom == 0 {
 		return
 	}

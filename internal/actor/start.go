@@ -29,7 +29,6 @@ const (
 	volumeDir  = "volume"
 	sandboxDir = "sandbox"
 	runDir     = "run"
-	shelfDir   = "shelf"
 )
 
 // The bytes of output and of events that an actor keeps.
@@ -72,20 +71,19 @@ func (in *Instance) start(ctx context.Context, head snapshot.Head) error {
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
 	}
-	warm, err := in.takeWarm()
-	if err != nil {
+	helpers := in.takeWarm()
+	defer helpers.dismiss()
+	if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
 	}
-	defer warm.dismiss()
 	saved, err := in.openWriter(ctx, head)
 	if err != nil {
 		return err
 	}
 	from := in.writer.Load().Head().Latest()
 	in.record.RestoredFrom = from.Generation
-	warm.topUp(ctx, saved)
-	helpers, err := warm.helpers()
-	if err != nil {
+	in.warmCopy.topUp(ctx, saved)
+	if err := helpers.await(); err != nil {
 		return err
 	}
 	if err := in.build(ctx, from, saved, helpers); err != nil {
@@ -121,7 +119,7 @@ func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecon
 
 // openWriter readies the instance to commit, and returns the generation that its head names.
 func (in *Instance) openWriter(ctx context.Context, head snapshot.Head) (*snapshot.Generation, error) {
-	writer, saved, err := in.host.repo.WithShelf(in.path(shelfDir)).NewWriter(ctx, head)
+	writer, saved, err := in.host.repo.WithShelf(in.shelf()).NewWriter(ctx, head)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +133,7 @@ func (in *Instance) openWriter(ctx context.Context, head snapshot.Head) (*snapsh
 }
 
 // build makes an empty sandbox, on a volume that holds the files of saved.
-func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapshot.Generation, with helpers) (err error) {
+func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapshot.Generation, with *helpers) (err error) {
 	config, actor := in.host.config, in.record.Spec
 	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
@@ -148,7 +146,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 		}
 		disk.Revive = needs.Revive
 	}
-	base := volumeBase{Store: config.Store, Manifest: from.Manifest, Shelf: in.path(shelfDir)}
+	base := volumeBase{Store: config.Store, Manifest: from.Manifest, Shelf: in.shelf()}
 	if actor.Image != "" {
 		if err := in.useImage(ctx, &disk, &base); err != nil {
 			return err

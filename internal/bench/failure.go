@@ -158,7 +158,7 @@ func (t *trial) drain(ctx context.Context) error {
 
 // coldRestore suspends the first few agents in turn, and times their return from the store.
 func (t *trial) coldRestore(ctx context.Context) error {
-	for _, a := range t.agents[:min(len(t.agents), 9)] {
+	for _, a := range t.few() {
 		if err := t.restore(ctx, a, ""); err != nil {
 			return err
 		}
@@ -167,8 +167,22 @@ func (t *trial) coldRestore(ctx context.Context) error {
 }
 
 func (t *trial) restore(ctx context.Context, a *Agent, label string) error {
+	actor, err := t.Client.Inspect(ctx, a.Name)
+	if err != nil {
+		return err
+	}
 	if _, err := t.Client.Suspend(ctx, a.Name); err != nil {
 		return err
+	}
+	// Its own worker keeps its data, and so is made the last choice. Only a drain can say that.
+	warm := []string{actor.GetNode()}
+	if err := t.Client.Drain(ctx, []string{subject}, nil, warm...); err != nil {
+		return err
+	}
+	if warm[0] != subject {
+		if err := t.Client.Uncordon(ctx, []string{subject}); err != nil {
+			return err
+		}
 	}
 	began := time.Now()
 	if _, err := t.Client.Resume(ctx, a.Name); err != nil {
@@ -182,5 +196,5 @@ func (t *trial) restore(ctx context.Context, a *Agent, label string) error {
 		return err
 	}
 	t.add(a.Pace, "cold restore to a check of all its data"+label+" (s)", time.Since(began).Seconds())
-	return nil
+	return t.Client.Uncordon(ctx, warm)
 }

@@ -75,6 +75,8 @@ func (t *trial) run(ctx context.Context, g Group) (err error) {
 		{"host death", t.Deaths, t.death},
 		{"drain", t.Drains, t.drain},
 		{"cold restore", t.Drains, t.coldRestore},
+		{"warm resume", t.Drains, t.wake},
+		{"fork", t.Drains, t.fork},
 		{"clean up", 1, t.remove},
 	}
 	for _, step := range steps {

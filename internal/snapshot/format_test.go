@@ -222,11 +222,12 @@ func TestAShelfSparesReadsAndIsNeverTrusted(t *testing.T) {
 	for i := range uint64(3) {
 		a.write("m", i*100, 3000>>i, 2*i+1)
 		h = a.save(t)
-		must(t, shelf.Stock(bg))
+		_, err := shelf.Stock(bg, Unlimited)
+		must(t, err)
 	}
+	store.SetFault(func(blobtest.Op, func() error) error { return blob.ErrNotFound })
 	g, err := repo.WithShelf(dir).Open(bg, h.Latest().Manifest)
 	must(t, err)
-	store.SetFault(func(blobtest.Op, func() error) error { return blob.ErrNotFound })
 	must(t, g.Space("m").Load(bg, page.All(), func([]byte, uint64) error { return nil }))
 
 	store.SetFault(nil)
@@ -234,6 +235,40 @@ func TestAShelfSparesReadsAndIsNeverTrusted(t *testing.T) {
 		must(t, os.WriteFile(shelfPath(dir, key), make([]byte, 2*packBytes), 0o600))
 	}
 	must(t, differs(repo.WithShelf(dir), h.Latest().Manifest, a.now))
+}
+
+func TestAShelfDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
+	_, repo, a := newActor(t)
+	dir := t.TempDir()
+	shelf := repo.NewShelf("a", dir)
+	for i := range uint64(4) {
+		a.write("m", 0, 500, 2*i+1)
+		g, err := repo.Open(bg, a.save(t).Latest().Manifest)
+		must(t, err)
+		size, err := shelf.Stock(bg, Unlimited)
+		must(t, err)
+		if files, _ := os.ReadDir(dir); len(files) != len(g.manifest.Packs) || len(files) > 2 {
+			t.Fatalf("after %d generations the shelf has %d packs", i+1, len(files))
+		}
+		if _, err := shelf.Stock(bg, size-1); err == nil {
+			t.Fatalf("%d bytes fit in fewer", size)
+		}
+	}
+}
+
+func TestRecentPagesComeNewestFirst(t *testing.T) {
+	_, repo, a := newActor(t)
+	var h Head
+	for i, first := range []uint64{0, 300, 100} {
+		a.write("m", first, 400>>(2*i), uint64(2*i+1))
+		h = a.save(t)
+	}
+	g, err := repo.Open(bg, h.Latest().Manifest)
+	must(t, err)
+	want := page.Ranges{{Start: 100 * page.Size, End: 125 * page.Size}, {Start: 300 * page.Size, End: 400 * page.Size}}
+	if got := g.Space("m").(page.Aged).Recent(200 * page.Size); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
 }
 
 func TestTogetherNamesTheLivePagesOfTheSameFrames(t *testing.T) {

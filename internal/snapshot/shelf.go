@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/page"
 )
 
 // WithShelf returns a repo that looks in the directory of a [Shelf] before it asks the store.
@@ -62,24 +65,46 @@ func (r *Repo) NewShelf(id, dir string) *Shelf {
 	return &Shelf{repo: r.WithShelf(dir), id: id, stocked: map[Ref]bool{}}
 }
 
-// Stock fetches what the shelf lacks of the actor's newest generation.
-func (s *Shelf) Stock(ctx context.Context) error {
+// Unlimited is a size that every generation fits.
+const Unlimited = math.MaxUint64
+
+// Stock fetches what the shelf lacks of the actor's newest generation, drops the packs that this
+// does not read, and returns the most that the shelf can then hold. It fetches no page if that is over limit.
+func (s *Shelf) Stock(ctx context.Context, limit uint64) (size uint64, _ error) {
 	h, err := s.repo.Head(ctx, s.id)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	g, err := s.repo.Open(ctx, h.Latest().Manifest)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return s.stock(ctx, slices.Collect(maps.Values(g.index))...)
+	live := map[string]bool{shelfPath(s.repo.shelf, h.Latest().Manifest.Key): true}
+	for key, pack := range g.manifest.Packs {
+		live[shelfPath(s.repo.shelf, key)], size = true, size+pack.Size
+	}
+	if size > limit {
+		return 0, fmt.Errorf("its %d bytes do not fit in %d", size, limit)
+	}
+	maps.DeleteFunc(s.stocked, func(ref Ref, _ bool) bool {
+		_, read := g.manifest.Packs[ref.Key]
+		return !read
+	})
+	entries, err := os.ReadDir(s.repo.shelf)
+	for _, entry := range entries {
+		if path := filepath.Join(s.repo.shelf, entry.Name()); !live[path] {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	return size, s.stock(ctx, slices.Collect(maps.Values(g.index))...)
 }
 
-// TopUp fetches what the shelf lacks of one space of g. The shelf has moved to the
-// directory from which g was opened.
+// TopUp fetches what the shelf lacks of one space of g.
 func (s *Shelf) TopUp(ctx context.Context, g *Generation, space string) error {
-	s.repo = g.repo
-	return s.stock(ctx, g.index[space])
+	return s.stock(ctx, g.index[space], g.index[patchPrefix+space])
 }
 
 func (s *Shelf) stock(ctx context.Context, spaces ...extents) error {
@@ -92,7 +117,7 @@ func (s *Shelf) stock(ctx context.Context, spaces ...extents) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelReads)
+	group.SetLimit(page.Width(ctx, parallelReads))
 	for batch := range spans(lacking) {
 		group.Go(func() error {
 			return s.repo.fetchSpan(ctx, batch, func(stored []byte) error {

@@ -61,6 +61,8 @@ type actor struct {
 
 	// at is the lease under which a worker reports it, in epoch.
 	at *tenure
+	// lastOn is the worker that last stopped reporting it.
+	lastOn *node
 	// epoch is the highest seen.
 	epoch  uint64
 	memory int64
@@ -164,6 +166,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 	}
 	if a.at != nil {
 		delete(a.at.running, a)
+		a.lastOn = a.at.node
 	}
 	a.at, a.head, a.reason, a.retryAt = t, nil, "", 0
 	if c := a.command; c != nil && c.Kind == Read && a.Phase != "" {

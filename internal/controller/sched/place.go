@@ -13,6 +13,8 @@ const (
 	// So many workers that fit are compared for one actor. Few scatter the actors of a dead worker, which then
 	// restore side by side. A move is in no hurry, and must find the few empty workers of an upgrade.
 	candidates, moveCandidates = 16, 256
+	// warmth is how much more load is worth it for a worker that has a suspended actor's data.
+	warmth = 0.5
 	// leastMemory is what an actor is taken to need until it reports more.
 	leastMemory = 64 << 20
 	// A new actor is refused unless some worker has one part in reserve of its memory left. So
@@ -44,7 +46,9 @@ type need struct {
 	// fresh says that it is a new actor, and may not have the reserve.
 	fresh bool
 	// not is the worker that it is leaving.
-	not   *node
+	not *node
+	// warm is the worker on which it was suspended, which may have kept its data.
+	warm  *node
 	avoid []*node
 }
 
@@ -55,6 +59,9 @@ func (a *actor) need() need {
 		n.features, n.not = a.at.node.features, a.at.node
 	} else if a.head != nil {
 		n.features, n.level = a.head.Needs, max(n.level, a.head.Spec.Level())
+		if a.head.Phase == Suspended {
+			n.warm = a.lastOn
+		}
 	}
 	return n
 }
@@ -125,6 +132,9 @@ func (s *Scheduler) place(need need) (*node, error) {
 	wanted, least := candidates, math.Inf(1)
 	if need.not != nil {
 		wanted = moveCandidates
+	}
+	if n := need.warm; n != nil && s.misfit(n, need) == "" {
+		best, least = n, s.cost(n, need)-warmth
 	}
 	for i := 0; i < len(s.nodeList) && wanted > 0; i++ {
 		j := i + s.rand.IntN(len(s.nodeList)-i)

@@ -82,6 +82,7 @@ func (l *Loader) take(r *restorer, tracked *space, content page.Space) (page.Ran
 			return nil, fmt.Errorf("load %#x on demand: %w", run.Start, err)
 		}
 	}
+	l.work.Go(s.loadRecent)
 	return s.mappings, nil
 }
 
@@ -174,29 +175,36 @@ func (t *Tracker) Adopt(l *Loader) error {
 				return fmt.Errorf("track %#x: %w", run.Start, err)
 			}
 		}
-		for _, run := range clean[i].Subtract(s.moved) {
-			if err := s.space.uffd.protect(run); err != nil {
-				return fmt.Errorf("protect %#x: %w", run.Start, err)
+		clean, pieces := clean[i].Subtract(s.moved), s.pieces()
+		return each(len(pieces), func(n int) error {
+			for _, run := range clean.Intersect(pieces[n : n+1]) {
+				if err := s.space.uffd.protect(run); err != nil {
+					return fmt.Errorf("protect %#x: %w", run.Start, err)
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// pieces cuts the mappings into ranges that are each worth a goroutine, or less.
+func (s *lazySpace) pieces() (pieces []page.Range) {
+	const most = 64 << 20
+	for _, run := range s.mappings {
+		for _, saved := range s.saved.Intersect(page.Ranges{run}) {
+			for saved.End > run.Start+most {
+				end := max(run.Start+most, saved.Start)
+				pieces, run.Start = append(pieces, page.Range{Start: run.Start, End: end}), end
 			}
 		}
-		return nil
-	})
+		pieces = append(pieces, run)
+	}
+	return pieces
 }
 
 // unwritten returns what is left of the mappings, and their pages that are as they were installed.
 func (s *lazySpace) unwritten() (registered, clean page.Ranges, _ error) {
-	const piece = 128 << 20
-	var pieces []page.Range
-	for _, run := range s.mappings {
-		for ; run.Start < run.End; run.Start = pieces[len(pieces)-1].End {
-			rest := s.saved.Intersect(page.Ranges{run})
-			end := run.End
-			if len(rest) > 0 {
-				end = min(end, rest[0].Start+piece)
-			}
-			pieces = append(pieces, page.Range{Start: run.Start, End: end})
-		}
-	}
+	pieces := s.pieces()
 	found := make([][]region, len(pieces))
 	err := each(len(pieces), func(i int) error {
 		return scan(s.space.pagemap, pieces[i], query{all: isTracked, report: isWritten | isPresent}, func(r region) { found[i] = append(found[i], r) })
