@@ -241,3 +241,32 @@ func TestForksOutliveTheirAncestorsAndThenFreeThem(t *testing.T) {
 		t.Fatalf("left behind: %v", left)
 	}
 }
+
+// A restore may read its generation for as long as it commits nothing, or holds that generation.
+func TestARestoreThatIsHeldOpenOutlastsCompactionAndCollection(t *testing.T) {
+	store, repo, a := newActor(t)
+	for i := range uint64(4) {
+		a.write("m", i*100, 400, 2*i+1)
+		a.save(t)
+	}
+	want, old := a.now.clone(), keys(t, store, "data/")
+	_, err := repo.Fork(bg, "a", 0, "b", spec.Actor{})
+	must(t, err)
+	h, err := repo.Takeover(bg, "b", Owner{}, second)
+	must(t, err)
+	b, from := resume(t, repo, h, want), h.Latest()
+	churn := func(in *instance, opts CommitOptions) {
+		for i := range uint64(30) {
+			in.write("m", i%7*100, 90, 2*i+11)
+			_, err := in.commit(bg, opts)
+			must(t, errors.Join(err, in.Sweep(bg), repo.Sweep(bg, "b")))
+			must(t, differs(repo, from.Manifest, want))
+		}
+	}
+	churn(a, CommitOptions{})
+	must(t, errors.Join(repo.Remove(bg, "a"), repo.Sweep(bg, "a")))
+	churn(b, CommitOptions{Hold: []uint64{from.Generation}})
+	if now := keys(t, store, "data/a/"); len(now) > len(old) {
+		t.Fatalf("nothing was collected: %d objects, and %d before", len(now), len(old))
+	}
+}
