@@ -67,12 +67,6 @@ type Bundled interface {
 	Together(want Ranges) Ranges
 }
 
-// Aged is implemented by a Space that knows when its pages were stored.
-type Aged interface {
-	// Recent returns the pages of the newest generations that have no more than limit bytes in all.
-	Recent(limit uint64) Ranges
-}
-
 // A Source holds the spaces of one generation.
 type Source interface {
 	// Space returns the named space. One that the generation lacks is empty.

@@ -256,21 +256,6 @@ func TestAShelfDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
 	}
 }
 
-func TestRecentPagesComeNewestFirst(t *testing.T) {
-	_, repo, a := newActor(t)
-	var h Head
-	for i, first := range []uint64{0, 300, 100} {
-		a.write("m", first, 400>>(2*i), uint64(2*i+1))
-		h = a.save(t)
-	}
-	g, err := repo.Open(bg, h.Latest().Manifest)
-	must(t, err)
-	want := page.Ranges{{Start: 100 * page.Size, End: 125 * page.Size}, {Start: 300 * page.Size, End: 400 * page.Size}}
-	if got := g.Space("m").(page.Aged).Recent(200 * page.Size); !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
-
 func TestTogetherNamesTheLivePagesOfTheSameFrames(t *testing.T) {
 	_, _, a := newActor(t)
 	a.write("m", 0, 2*framePages, 1)

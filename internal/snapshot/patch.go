@@ -69,7 +69,6 @@ func applyPatch(base, patch []byte) bool {
 type patchedSpace struct {
 	framedSpace
 	patches space
-	packs   map[string]packInfo
 }
 
 func (s patchedSpace) Read(ctx context.Context, p []byte, off uint64) error {

@@ -77,7 +77,7 @@ func (r *Repo) Open(ctx context.Context, ref Ref) (*Generation, error) {
 
 // Space implements [page.Source].
 func (g *Generation) Space(name string) page.Space {
-	return patchedSpace{newFramedSpace(space{g.repo, g.index[name]}), space{g.repo, g.index[patchPrefix+name]}, g.manifest.Packs}
+	return patchedSpace{newFramedSpace(space{g.repo, g.index[name]}), space{g.repo, g.index[patchPrefix+name]}}
 }
 
 // A space is pages as they are stored, with no patch applied.

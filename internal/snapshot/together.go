@@ -1,8 +1,6 @@
 package snapshot
 
 import (
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/stet-run/stet/internal/page"
@@ -36,27 +34,4 @@ func (s framedSpace) Together(want page.Ranges) page.Ranges {
 		}
 	}
 	return want.Union(all)
-}
-
-// Recent implements [page.Aged]. Pages that compaction has moved count as new.
-func (s patchedSpace) Recent(limit uint64) page.Ranges {
-	stored, sizes := map[uint64][]page.Range{}, map[uint64]uint64{}
-	for _, list := range []extents{s.extents, s.patches.extents} {
-		for _, e := range list {
-			if e.frame.stored() {
-				generation := s.packs[e.frame.Key].Generation
-				if sizes[generation] += e.Len(); sizes[generation] <= limit {
-					stored[generation] = append(stored[generation], e.Range)
-				}
-			}
-		}
-	}
-	var recent []page.Range
-	for _, generation := range slices.Backward(slices.Sorted(maps.Keys(sizes))) {
-		if sizes[generation] > limit {
-			break
-		}
-		recent, limit = append(recent, stored[generation]...), limit-sizes[generation]
-	}
-	return page.Normalize(recent)
 }

@@ -82,7 +82,6 @@ func (l *Loader) take(r *restorer, tracked *space, content page.Space) (page.Ran
 			return nil, fmt.Errorf("load %#x on demand: %w", run.Start, err)
 		}
 	}
-	l.work.Go(s.loadRecent)
 	return s.mappings, nil
 }
 

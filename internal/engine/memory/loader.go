@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -84,9 +83,6 @@ func (l *Loader) Close() {
 	}
 }
 
-// recentBytes bounds the pages that are loaded first.
-const recentBytes = 32 << 20
-
 // stripeSize is the span of addresses in which one goroutine at a time installs pages.
 const stripeSize = 2 << 20
 
@@ -154,13 +150,6 @@ func (s *lazySpace) need(ctx context.Context, r page.Range) bool {
 		}
 	}
 	return false
-}
-
-// loadRecent brings the pages that were written last, which are the likeliest to be touched first.
-func (s *lazySpace) loadRecent() {
-	if aged, ok := s.content.(page.Aged); ok && os.Getenv("NORECENT") == "" {
-		_ = s.content.Load(s.loader.ctx, aged.Recent(recentBytes).Intersect(s.saved), s.install) // What fails comes with the rest.
-	}
 }
 
 func (s *lazySpace) loadAll() {

@@ -213,6 +213,7 @@ func TestChainOfFiftyIncrementsEqualsAFullCopy(t *testing.T) {
 			}
 			a.Hold()
 			want := fullCopy(t, a)
+			a.Source = nil // The comparison reads memory that has not run.
 			check(t, a.TryRestore())
 			got := fullCopy(t, a)
 			for _, name := range slices.Sorted(maps.Keys(want)) {
