@@ -19,9 +19,8 @@ const (
 	// settle generations for its hot pages to die by themselves.
 	sparse = 3
 	settle = 4
-	// The limit is 1/verySparse when bandwidth is short, and for a pack so young that
-	// retention would keep it anyway.
-	verySparse = 8
+	// The limit is lower for a pack so young that retention would keep it anyway, and when bandwidth is short.
+	sparseIfYoung, sparseIfFrugal = 6, 8
 	// Each pack costs a restore one request, so only maxSmall may have under smallPack live bytes.
 	smallPack = 512 << 10
 	maxSmall  = 32
@@ -62,8 +61,10 @@ func pickVictims(base *Generation, livePages map[string]uint64, head Head, writt
 	budget := int64(min(max(written, minMove), maxMove))
 	for i, key := range settled {
 		info, limit := base.manifest.Packs[key], uint64(sparse)
-		if frugal || info.Generation >= young {
-			limit = verySparse
+		if frugal {
+			limit = sparseIfFrugal
+		} else if info.Generation >= young {
+			limit = sparseIfYoung
 		}
 		crowded := small > maxSmall && i < small-maxSmall/2
 		if budget > 0 && (crowded || info.Size > smallPack && live[key] < info.Size/limit) {
@@ -77,6 +78,12 @@ func pickVictims(base *Generation, livePages map[string]uint64, head Head, writt
 // compact stores again the pages of x that lie in victims, and returns where they now are.
 // Pages that it cannot read in time stay where they were.
 func (p *packer) compact(x index, victims map[string]bool) (index, error) {
+	// Pages that have lasted tend to last on, and would keep a pack of fresh ones from dying.
+	p.mu.Lock()
+	if len(p.open) >= smallPack {
+		p.flushLocked()
+	}
+	p.mu.Unlock()
 	ctx, cancel := context.WithTimeout(p.ctx, compactTime)
 	defer cancel()
 	var work errgroup.Group
