@@ -200,6 +200,7 @@ func TestAnOldWorkerNeverRunsAnActorThatHasAnImage(t *testing.T) {
 	fails(t, c, "too old", "move", "a", "--to", "worker-2")
 	c.Run("fault", "kill", "worker-1")
 	c.Await("a", func(a localtest.Actor) bool { return a.State == "pending" && strings.Contains(a.Reason, "too old") })
-	upgrade("worker-2")
+	c.Run("fault", "kill", "worker-2")
+	c.Run("fault", "start", "worker-2")
 	c.Run("exec", "a", "--", "test", "!", "-e", "/usr/bin/env")
 }

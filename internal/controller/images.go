@@ -14,6 +14,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/spec"
@@ -31,14 +32,21 @@ func (t *term) importer(ctx context.Context, seed uint64) (api.ImageServiceClien
 	}
 	var address string
 	var best uint64
-	t.look(func(now time.Duration) {
+	look := func(now time.Duration) {
 		for _, name := range t.sched.Nodes() {
 			n, _ := t.sched.Node(now, name)
 			if rank := xxh3.HashStringSeed(name, seed); n.State == "ready" && n.Level >= (spec.Actor{Image: "any"}).Level() && rank >= best {
 				address, best = n.Address, rank
 			}
 		}
-	})
+	}
+	t.look(look)
+	// A worker may be a moment from joining.
+	for began := time.Now(); address == "" && time.Since(began) < lease.TTL; t.look(look) {
+		if err := timers.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
 	if address == "" {
 		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "no worker that knows images is ready: start or upgrade one")
 	}
