@@ -110,5 +110,4 @@ That misses the target of 80%. Clients grew less than nodes did, and I did not c
 from one controller of 8 cores within 3 s, and then locked it up. A minute later it held 19,500 connections, was at its limit of 20,000
 descriptors and used 2.6 to 5 cores; 155 workers were listed as unreachable.
 
-The likely cause, from reading the code: a worker whose renewal is late dials again, and keeps the old connection for a minute, so that
-slowness feeds itself. That is not fixed. No actor was created, so nothing is known of 150,000 outside the simulator.
+[Control at scale](control-at-scale.md) has the causes and the cure.

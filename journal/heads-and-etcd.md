@@ -23,7 +23,7 @@ term, so no code handles a memory that differs from the index.
 
 ## Figures
 
-Simulated, with the real scheduler, 2,000 nodes and 150,000 actors, on a shared machine (`go test ./internal/controller/sim -bench Fleet`, two runs):
+Simulated, with the real scheduler, 2,000 nodes and 150,000 actors, on a shared machine (`go test ./internal/controller/sim -bench Fleet` at ddd961b, two runs):
 
 | | |
 |---|---|
@@ -31,7 +31,7 @@ Simulated, with the real scheduler, 2,000 nodes and 150,000 actors, on a shared 
 | Time to simulate one calm second, workers included | 30 and 48 ms |
 | Time to simulate a new leader's first 3 s | 0.5 and 1.6 s |
 
-Real etcd and real sockets have not been run at that size.
+[Another page](control-at-scale.md) has real etcd and real sockets at that size.
 
 ## What the simulation found
 

@@ -9,7 +9,7 @@ the seconds lost at a host's death. The same lease must hold through an outage o
 ## The design
 
 A worker renews each second with the leading controller. When its last grant is 1.5 s old, it also renews by a swap on
-`leases/NODE` in the store. Each grant lasts 5 s from its send. Attempts overlap, so one that hangs delays none.
+`leases/NODE` in the store. Each grant lasts 5 s from its send. Attempts overlap, so one that hangs delays none; [at scale](control-at-scale.md) they back off.
 
 **A renewal writes nothing to etcd.** The leader notes the time in memory, and answers after a quorum read has shown that it still leads;
 renewals that arrive together share that read. A new leader takes every lease to have been granted as its term began. Etcd has
