@@ -38,7 +38,7 @@ var Bugs = []Bug{
 		"internal/lease/lease.go", "wait = TTL + TTL/100", "wait = 13 * TTL",
 	}}},
 	{"wrong-origin", judge.Back, times(1, "death"), []Edit{{
-		"internal/worker/report.go", "RestoredFrom: s.RestoredFrom", "RestoredFrom: s.Generation",
+		"internal/worker/overview.go", "RestoredFrom: s.RestoredFrom", "RestoredFrom: s.Generation",
 	}}},
 	{"no-fence", judge.Fenced, times(1, "only-outside"), []Edit{{
 		"internal/worker/lease.go", "w.host.Extend(id, deadline)", "w.host.Extend(id, deadline+time.Hour)",
