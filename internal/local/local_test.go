@@ -83,10 +83,18 @@ func processState(pid int) string {
 func downLeavesNothing(t *testing.T, c *localtest.Cluster) {
 	t.Helper()
 	cgroup, pids := footprint(t, c)
-	c.Run("down")
+	handles := map[int]int{} // A busy host soon gives a pid to another process.
 	for _, pid := range pids {
-		if state := processState(pid); state != "" && state != "Z" && state != "X" {
-			t.Errorf("process %d is left, in state %s", pid, state)
+		if fd, err := unix.PidfdOpen(pid, 0); !errors.Is(err, unix.ESRCH) {
+			must(t, err)
+			defer unix.Close(fd)
+			handles[pid] = fd
+		}
+	}
+	c.Run("down")
+	for pid, fd := range handles {
+		if ended, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); ended != 1 {
+			t.Errorf("process %d is left, in state %s", pid, processState(pid))
 		}
 	}
 	_ = filepath.WalkDir("/sys/fs/cgroup", func(path string, _ fs.DirEntry, _ error) error {
