@@ -109,13 +109,6 @@ func (c *Client) SignalCommand(ctx context.Context, name, id string, signal int)
 
 // RemoveCommand kills a command if it runs, and frees its ID and output.
 func (c *Client) RemoveCommand(ctx context.Context, name, id string) error {
-	repeated := false
-	return c.retry(ctx, func() error {
-		_, err := c.commands.RemoveCommand(ctx, connect.NewRequest(&v1.CommandRequest{Name: name, Id: id}))
-		if repeated && connect.CodeOf(err) == connect.CodeNotFound {
-			return nil
-		}
-		repeated = true
-		return err
-	})
+	_, err := call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: name, Id: id})
+	return err
 }

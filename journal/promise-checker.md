@@ -21,7 +21,7 @@ All local figures come from a shared 32-core VM.
 | One flipped bit in the last record of Pebble's manifest made it drop a whole table, silently, and replay the later log. The node's stamp was current, so its peers vouched for it. | A store node panicked at every start (`missing log entry`), after 31 faults. Had the hole missed the Raft log, it could have served a catalog that lacked objects. | The stamp is a chain of keys, so a hole leaves a trace and the node rejoins as new. `TestFlippedBitLeavesNoHoleInMetadata` fails without it. |
 | A flipped bit in Pebble's `OPTIONS` file barred every start. | The test above. | The file is removed before opening. |
 | A leading controller that was cut off from the workers, but not from its peers, failed nothing over. The store had the same gap. | Two actors were still down after 3 minutes. The story came from reading the code. | The leader yields to a controller that keeps reaching what it does not. Actors were back in 22.4 s at most, in 6 rounds. |
-| One `move` moved its actor twice, the second time 0.5 s after the call had returned. Nothing was lost. | Once, with seed 72, as a controller that had been parted from its peers came back. Probably it delivered an attempt that the client had given up and repeated elsewhere; that is not proven. | Open. A move has no request ID, and other calls without one could arrive late likewise. |
+| One `move` moved its actor twice, the second time 0.5 s after the call had returned. Nothing was lost. | Once, with seed 72, as a controller that had been parted from its peers came back. Probably it delivered an attempt that the client had given up and repeated elsewhere; that is not proven. | Every call that changes something now has a [request id](request-ids.md). |
 | The docs said that `checkpoint` always takes a new cut. For a suspended actor it returns the last generation. | Repeated generations during `down`. | The docs. The behaviour is safe. |
 
 ## Wrong guesses in the checker

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -60,6 +61,18 @@ func TestCommandsAndFileCallsTakeEffectOnce(t *testing.T) {
 	}
 	if again, files := calls(), sh("cat count written removed missing"); again != first || files != "x\nsecond\nback\nhere\n" {
 		t.Fatalf("the repetitions gave %s, and left %q", again, files)
+	}
+
+	// Neither a signal nor a removal reaches a later command of the same name.
+	for range 2 {
+		_, err = c.StartCommand(ctx, &v1.StartCommandRequest{Name: "a", Id: "job", Args: []string{"sleep", "infinity"}})
+		check(t, err)
+		curl("CommandService/SignalCommand", "--json", `{"name": "a", "id": "job", "requestId": "signal"}`)
+		curl("CommandService/RemoveCommand", "--json", `{"name": "a", "id": "job", "requestId": "remove"}`)
+	}
+	check(t, c.SignalCommand(ctx, "a", "job", int(syscall.SIGTERM)))
+	if end, err := c.WaitCommand(ctx, "a", "job"); end.GetExitCode() != 128+int32(syscall.SIGTERM) {
+		t.Fatalf("the later command ended with %v, %v", end, err)
 	}
 
 	// A write that breaks off is repeated, through the link and with the file's mode, and leaves nothing else.

@@ -33,6 +33,7 @@ func printed(program string) (want string) {
 func TestPackagesAndTheirManuals(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, "--workers=1")
+	t.Run("busybox", func(t *testing.T) { t.Parallel(); testOnBusyBox(t, u) })
 	for name, args := range map[string][]string{
 		"python":            {"python3", "check.py"},
 		"typescript":        {"node", "check.mjs"},

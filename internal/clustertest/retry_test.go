@@ -3,10 +3,12 @@ package clustertest
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -145,4 +147,31 @@ func TestAMoveOutlivesItsLeaderOnce(t *testing.T) {
 	target.slow.Unlock()
 	check(t, move())
 	equal(t, c.where("a"), "running on w2 in epoch 2")
+}
+
+func TestEveryChangeTakesARequestID(t *testing.T) {
+	// These change nothing, or nothing more when they are repeated. The streams have the id in their first message.
+	harmless := []protoreflect.Name{
+		"List", "Inspect", "Logs", "Events", "History", "Check", "ListNodes", "ScrubNode", "ListTokens", "RevokeToken", "Overview",
+		"AttachCommand", "ListCommands", "WriteCommand", "PullImage", "ImportImage", "ListImages", "RunArchive", "Exec",
+	}
+	internal := []protoreflect.Name{"ControlService", "WorkerService", "RelayService"}
+	for _, m := range procedures() {
+		if !slices.Contains(internal, m.Parent().Name()) && !slices.Contains(harmless, m.Name()) && m.Input().Fields().ByName("request_id") == nil {
+			t.Errorf("%s needs a request_id, or a place in this test's list", m.FullName())
+		}
+	}
+}
+
+func TestADurableCallNeedsItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	c.run("a", "w1")
+	start := &v1.StartCommandRequest{Name: "a", Id: "job", Args: []string{"cat"}, Stdin: true, Durable: true, RequestId: "once"}
+	c.nodes["w1"].host.unsavable.Store(true)
+	refused(t, errOf(c.StartCommand(c.ctx, start)), connect.CodeAborted, "cannot be saved")
+	c.nodes["w1"].host.unsavable.Store(false)
+	must(c.StartCommand(c.ctx, start))(t)
+	c.kill("w1")
+	equal(t, len(must(c.Commands(c.ctx, "a"))(t)), 1)
 }

@@ -109,6 +109,19 @@ func (c *cluster) post(controller, secret, path string, streaming bool, body []b
 	return string(must(io.ReadAll(res.Body))(c.t))
 }
 
+// procedures returns every RPC of every service.
+func procedures() (all []protoreflect.MethodDescriptor) {
+	protoregistry.GlobalFiles.RangeFilesByPackage("stet.v1", func(file protoreflect.FileDescriptor) bool {
+		for i := range file.Services().Len() {
+			for j, methods := 0, file.Services().Get(i).Methods(); j < methods.Len(); j++ {
+				all = append(all, methods.Get(j))
+			}
+		}
+		return true
+	})
+	return all
+}
+
 // aim sets every actor's name in m, and reports whether there is one.
 func aim(m protoreflect.Message, name string) (aimed bool) {
 	for i, fields := 0, m.Descriptor().Fields(); i < fields.Len(); i++ {
@@ -134,42 +147,35 @@ func TestEveryCallKeepsToItsTenant(t *testing.T) {
 	c.run("hidden", "")
 	id := must(owner.Run(c.ctx, specOf("hidden", "agent"), "", nil))(t).Id
 	before, open, calls := c.summary(), 0, 0
-	protoregistry.GlobalFiles.RangeFilesByPackage("stet.v1", func(file protoreflect.FileDescriptor) bool {
-		for i := range file.Services().Len() {
-			for j := range file.Services().Get(i).Methods().Len() {
-				method := file.Services().Get(i).Methods().Get(j)
-				path := fmt.Sprint("/", method.Parent().FullName(), "/", method.Name())
-				for _, name := range []string{"hidden", "owner/hidden", "default/hidden", "../hidden", id} {
-					req := dynamicpb.NewMessage(method.Input())
-					aimed := aim(req, name)
-					if field := method.Input().Fields().ByName("path"); field != nil {
-						req.Set(field, protoreflect.ValueOfString("f"))
-					}
-					call := func(secret string) string {
-						calls++
-						return c.post(c.controllers[calls%3], secret, path, method.IsStreamingClient() || method.IsStreamingServer(), must(protojson.Marshal(req))(t))
-					}
-					if name == "hidden" {
-						contains(t, path+call(""), `"unauthenticated"`)
-						contains(t, path+call("stet_WRONG"), `"unauthenticated"`)
-					}
-					reply := call(secret)
-					switch {
-					case strings.Contains(reply, "token may not call"):
-						continue
-					case !aimed && slices.Contains(nameless, string(method.Name())) && !strings.Contains(reply, "hidden"):
-					case aimed && strings.Contains(name, "/") && strings.Contains(reply, "invalid name"):
-					case aimed && (strings.Contains(reply, "no actor is named other/") || strings.Contains(reply, "no command: give")):
-					case strings.Contains(reply, "404 page not found"): // It has no handler.
-					default:
-						t.Errorf("%s of %s: %s", path, name, reply)
-					}
-					open++
-				}
+	for _, method := range procedures() {
+		path := fmt.Sprint("/", method.Parent().FullName(), "/", method.Name())
+		for _, name := range []string{"hidden", "owner/hidden", "default/hidden", "../hidden", id} {
+			req := dynamicpb.NewMessage(method.Input())
+			aimed := aim(req, name)
+			if field := method.Input().Fields().ByName("path"); field != nil {
+				req.Set(field, protoreflect.ValueOfString("f"))
 			}
+			call := func(secret string) string {
+				calls++
+				return c.post(c.controllers[calls%3], secret, path, method.IsStreamingClient() || method.IsStreamingServer(), must(protojson.Marshal(req))(t))
+			}
+			if name == "hidden" {
+				contains(t, path+call(""), `"unauthenticated"`)
+				contains(t, path+call("stet_WRONG"), `"unauthenticated"`)
+			}
+			reply := call(secret)
+			switch {
+			case strings.Contains(reply, "token may not call"):
+				continue
+			case !aimed && slices.Contains(nameless, string(method.Name())) && !strings.Contains(reply, "hidden"):
+			case aimed && strings.Contains(name, "/") && strings.Contains(reply, "invalid name"):
+			case aimed && (strings.Contains(reply, "no actor is named other/") || strings.Contains(reply, "no command: give")):
+			default:
+				t.Errorf("%s of %s: %s", path, name, reply)
+			}
+			open++
 		}
-		return true
-	})
+	}
 	for _, path := range []string{"/nodes", "/nodes/w1/metrics", "/metrics", "/debug/pprof/", "/stet.v1.StetService/List/../Halt"} {
 		contains(t, c.post(c.controllers[0], secret, path, false, nil), "token may not call")
 	}

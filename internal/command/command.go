@@ -4,7 +4,7 @@
 // output and, between that, notes from which all that is known of the command can be
 // rebuilt. Readers take nothing from it, so they can come back for what they missed.
 //
-// Lock order: Set.starting, the engine's pause, Set.mu, Command.mu.
+// Lock order: Set.serving, Set.starting, the engine's pause, Set.mu, Command.mu.
 package command
 
 import (

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -11,13 +12,13 @@ import (
 	"github.com/stet-run/stet/internal/tape"
 )
 
-// The past is a tape of the requests whose commands have been dropped. It is saved with
+// The past is a tape of the requests whose commands have been dropped, and of those that [Set.Once] has served. It is saved with
 // each cut, so it forgets a request exactly when a failover undoes the command.
 const (
 	pastName  = "past"
 	pastSpace = "tape/past-commands"
-	// pastLimit holds over 4,000 records: a request's hash, then an exit code.
-	pastLimit   = 192 << 10
+	// pastLimit holds over 8,000 records: a request's hash, then an exit code.
+	pastLimit   = 256 << 10
 	requestSize = 16
 	// exitKilled stands for a command that was removed while it ran.
 	exitKilled = 137
@@ -85,17 +86,42 @@ func (s *Set) repeated(request []byte) (*Command, error) {
 	})
 }
 
+// Once calls do, unless it has succeeded for that request before. An empty request is always new.
+func (s *Set) Once(request string, do func() error) error {
+	if request == "" {
+		return do()
+	}
+	s.serving.Lock()
+	defer s.serving.Unlock()
+	hash := hashRequest("once " + request)
+	_, err := s.repeated(hash)
+	if _, done := errors.AsType[*RanError](err); done {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := do(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.recordLocked(hash, 0)
+}
+
 // rememberLocked adds a command that is being dropped to the past.
 func (s *Set) rememberLocked(c *Command) error {
 	if c.Request == nil {
 		return nil
 	}
+	if _, exit := c.Status(); exit != nil {
+		return s.recordLocked(c.Request, *exit)
+	}
+	return s.recordLocked(c.Request, exitKilled)
+}
+
+func (s *Set) recordLocked(request []byte, exit int) error {
 	if err := s.openPastLocked(); err != nil {
 		return err
 	}
-	code := exitKilled
-	if _, exit := c.Status(); exit != nil {
-		code = *exit
-	}
-	return s.past.Append(tape.System, append(bytes.Clone(c.Request), byte(code)))
+	return s.past.Append(tape.System, append(bytes.Clone(request), byte(exit)))
 }

@@ -57,8 +57,8 @@ type Set struct {
 	config Config
 	ctx    context.Context
 	// patience is how long a restored command may be silent while it has yet to write again what a reader has had.
-	patience time.Duration
-	starting sync.Mutex
+	patience          time.Duration
+	serving, starting sync.Mutex
 
 	mu       sync.Mutex // guards the rest
 	commands map[string]*Command

@@ -102,6 +102,7 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 
 // SignalCommand implements the API.
 func (c commands) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
+	req.Msg.RequestId = cmp.Or(req.Msg.RequestId, rand.Text()) // The relay repeats calls too.
 	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.SignalCommand)
 }
 

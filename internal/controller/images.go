@@ -14,6 +14,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/controller/ledger"
 	"github.com/stet-run/stet/internal/lease"
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -125,7 +126,17 @@ func (t *term) ListImages(ctx context.Context, _ *connect.Request[v1.ListImagesR
 
 // RemoveImage implements the API.
 func (t *term) RemoveImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
-	e, err := t.image(ctx, req.Msg.Id, t.repo.Image)
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.Image, error) { return t.removeImage(ctx, try, req.Msg.Id) })
+}
+
+func (t *term) removeImage(ctx context.Context, try *attempt, id string) (*v1.Image, error) {
+	e, err := t.image(ctx, id, t.repo.Image)
+	if try.earlier != nil && (connect.CodeOf(err) == connect.CodeNotFound || err == nil && e.Build != try.earlier.Build) {
+		return &v1.Image{Id: id}, nil
+	}
+	if err == nil {
+		err = try.mark(ctx, ledger.Mark{Build: e.Build})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +150,7 @@ func (t *term) RemoveImage(ctx context.Context, req *connect.Request[v1.ImageReq
 	if err = t.repo.RemoveImage(ctx, e); errors.Is(err, blob.ErrPrecondition) {
 		err = rpc.Errorf(connect.CodeAborted, "the image has just been used: try again")
 	}
-	return connect.NewResponse(wire.Image(e)), err
+	return wire.Image(e), err
 }
 
 // imageUsers names an actor for each build that has one. It leaves out none that was on record before the call.

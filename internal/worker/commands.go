@@ -256,22 +256,37 @@ func (w *worker) WriteCommand(ctx context.Context, req *connect.Request[v1.Write
 // SignalCommand implements the API.
 func (w *worker) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
 	signal := cmp.Or(req.Msg.Signal, int32(unix.SIGKILL))
-	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
-	if err = cmp.Or(checkSignal(signal), err); err != nil {
+	if err := checkSignal(signal); err != nil {
 		return nil, err
 	}
-	before := describeCommand(c)
-	if err := c.Signal(unix.Signal(signal)); err != nil {
-		return nil, r.commandError(err)
+	m := req.Msg
+	r, before, err := w.onCommand(m.Name, m.Id, m.RequestId, func(_ *running, c *command.Command) error { return c.Signal(unix.Signal(signal)) })
+	if err != nil {
+		return nil, err
 	}
-	return connect.NewResponse(before), r.secure(ctx, req.Msg.Durable)
+	return connect.NewResponse(before), r.secure(ctx, m.Durable)
 }
 
 // RemoveCommand implements the API.
 func (w *worker) RemoveCommand(_ context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
-	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
-	if err != nil {
-		return nil, err
+	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, func(r *running, c *command.Command) error { return r.Commands().Remove(c) })
+	return connect.NewResponse(before), err
+}
+
+// onCommand acts on a command once for each request, and describes it as it was before. A repetition gives only its ID.
+func (w *worker) onCommand(actor, id, request string, act func(*running, *command.Command) error) (*running, *v1.Command, error) {
+	r, before := w.find(actor), &v1.Command{Id: id}
+	if !r.live() {
+		return nil, nil, errGone
 	}
-	return connect.NewResponse(describeCommand(c)), r.commandError(r.Commands().Remove(c))
+	var refusal error
+	err := r.Commands().Once(request, func() error {
+		var c *command.Command
+		if _, c, refusal = w.findCommand(actor, id); refusal != nil {
+			return refusal
+		}
+		before = describeCommand(c)
+		return act(r, c)
+	})
+	return r, before, cmp.Or(refusal, r.commandError(err))
 }

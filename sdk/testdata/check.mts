@@ -29,9 +29,14 @@ await withSandbox("commands", async ({ commands, sandboxId }) => {
   await again.sendStdin("two");
   await again.closeStdin();
   assert.deepEqual([(await cat.wait()).stdout, (await again.wait()).stdout, await cat.kill()], ["one two", "one two", false]);
-  const sleeper = await commands.run("sleep 1000", { background: true });
+  let heard = (text: string): unknown => text;
+  const first = new Promise((resolve) => (heard = resolve));
+  const sleeper = await commands.run("echo up; sleep 1000", { background: true, onStdout: heard });
+  assert.equal(await first, "up\n");
+  sleeper.disconnect();
+  await assert.rejects(sleeper.wait(), { code: "canceled" });
   assert.ok(await commands.kill(sleeper.pid));
-  await assert.rejects(sleeper.wait(), { exitCode: 137 });
+  await assert.rejects(sleeper.wait(), { exitCode: 137, stdout: "up\n" });
 });
 
 await withSandbox("files", async ({ files }) => {

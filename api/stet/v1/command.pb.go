@@ -257,9 +257,11 @@ func (x *StartCommandRequest) GetDurable() bool {
 }
 
 type CommandRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// For RemoveCommand: a repetition spares a later command with the same ID.
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *CommandRequest) GetName() string {
 func (x *CommandRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *CommandRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -848,7 +857,9 @@ type SignalCommandRequest struct {
 	// 9, SIGKILL, by default.
 	Signal int32 `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
 	// The answer waits for a checkpoint.
-	Durable       bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
+	Durable bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
+	// Of the calls with one request_id, one sends the signal.
+	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +922,13 @@ func (x *SignalCommandRequest) GetDurable() bool {
 	return false
 }
 
+func (x *SignalCommandRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 var File_stet_v1_command_proto protoreflect.FileDescriptor
 
 const file_stet_v1_command_proto_rawDesc = "" +
@@ -939,10 +957,12 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"request_id\x18\t \x01(\tR\trequestId\x12\x16\n" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12\x18\n" +
-	"\adurable\x18\v \x01(\bR\adurable\"4\n" +
+	"\adurable\x18\v \x01(\bR\adurable\"S\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"l\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"l\n" +
 	"\x14AttachCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -978,12 +998,14 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\adurable\x18\a \x01(\bR\adurableB\t\n" +
 	"\a_offset\"9\n" +
 	"\x14WriteCommandResponse\x12!\n" +
-	"\fstdin_offset\x18\x01 \x01(\x04R\vstdinOffset\"l\n" +
+	"\fstdin_offset\x18\x01 \x01(\x04R\vstdinOffset\"\x8b\x01\n" +
 	"\x14SignalCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12\x18\n" +
-	"\adurable\x18\x04 \x01(\bR\adurable2\xbc\x04\n" +
+	"\adurable\x18\x04 \x01(\bR\adurable\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId2\xbc\x04\n" +
 	"\x0eCommandService\x12>\n" +
 	"\fStartCommand\x12\x1c.stet.v1.StartCommandRequest\x1a\x10.stet.v1.Command\x12C\n" +
 	"\n" +

@@ -29,6 +29,8 @@ type Mark struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// Manifest names the state that a rollback commits again.
 	Manifest string `json:"manifest,omitempty"`
+	// Build names the stored copy of an image that is being removed.
+	Build string `json:"build,omitempty"`
 }
 
 // An Answer is a call's encoded response or, if Code is not 0, its error's message.

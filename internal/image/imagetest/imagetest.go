@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 
 	oci "github.com/google/go-containerregistry/pkg/v1"
@@ -45,8 +46,10 @@ func Programs(t testing.TB, names ...string) (layer []Entry) {
 		path, err := exec.LookPath(name)
 		check(t, err)
 		add("bin/"+name, path)
-		libraries, err := exec.CommandContext(t.Context(), "ldd", path).Output()
-		check(t, err)
+		libraries, err := exec.CommandContext(t.Context(), "ldd", path).CombinedOutput()
+		if !strings.Contains(string(libraries), "not a dynamic executable") {
+			check(t, err)
+		}
 		for _, library := range regexp.MustCompile(`/\S+`).FindAllString(string(libraries), -1) {
 			add(library[1:], library)
 		}

@@ -69,8 +69,8 @@ class _Output:
 class CommandHandle:
     """A command that has been started."""
 
-    def __init__(self, commands: Commands, command: Message) -> None:
-        self._commands = commands
+    def __init__(self, commands: Commands, command: Message, on_stdout: OutputHandler | None = None, on_stderr: OutputHandler | None = None) -> None:
+        self._commands, self._on_stdout, self._on_stderr = commands, on_stdout, on_stderr
         self.id: str = command["id"]
         self.pid: int = command.get("pid", 0)
         self._input = int(command.get("stdinOffset", 0))
@@ -81,12 +81,12 @@ class CommandHandle:
         self, on_stdout: OutputHandler | None = None, on_stderr: OutputHandler | None = None, timeout: float | None = None
     ) -> CommandResult:
         """Returns once the command has ended, or raises CommandExitException. After a timeout it runs on."""
-        return _checked(self._follow("AttachCommand", {}, on_stdout, on_stderr, timeout))
+        return _checked(self._follow("AttachCommand", {}, on_stdout or self._on_stdout, on_stderr or self._on_stderr, timeout))
 
     def kill(self) -> bool:
         """Kills the command and its process group, and tells whether it was running."""
         try:
-            return "exitCode" not in self._call("SignalCommand", {})
+            return "exitCode" not in self._call("SignalCommand", {"requestId": new_id()})
         except NotFoundException:
             return False
 
@@ -172,6 +172,8 @@ class Commands:
         envs: Mapping[str, str] | None = None,
         cwd: str = "",
         user: str = "",
+        on_stdout: OutputHandler | None = None,
+        on_stderr: OutputHandler | None = None,
         stdin: bool = False,
     ) -> CommandHandle: ...
 
@@ -191,12 +193,12 @@ class Commands:
         """Runs a line of shell, or a list of arguments as it is.
 
         It returns the result, or raises CommandExitException; after `timeout` seconds it kills the
-        command and raises TimeoutException. With `background` it returns a handle at once.
+        command and raises TimeoutException. With `background` it returns a handle at once, whose `wait` calls the handlers.
         """
         id = new_id()
         start = {"id": id, "requestId": id, "args": arguments(cmd), "env": environment(envs), "dir": cwd, "user": user}
         if background:
-            return CommandHandle(self, self._call("StartCommand", {**start, "stdin": stdin}))
+            return CommandHandle(self, self._call("StartCommand", {**start, "stdin": stdin}), on_stdout, on_stderr)
         handle = CommandHandle(self, start)
         try:
             result = handle._follow("RunCommand", start, on_stdout, on_stderr, timeout)

@@ -64,6 +64,7 @@ class Sandbox:
         spec = {
             "name": sandbox.sandbox_id,
             "image": template,
+            "entrypoint": "",
             "args": arguments(cmd),
             "env": environment(envs),
             "ports": [*ports],

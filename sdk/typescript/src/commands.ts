@@ -95,6 +95,8 @@ export class CommandHandle {
   readonly pid: number;
   private input: number;
   private writing: Promise<unknown> = Promise.resolve();
+  private watching?: Promise<CommandResult>;
+  private stop = new AbortController();
   private cursor = "";
   private readonly stdout = new Output();
   private readonly stderr = new Output();
@@ -107,14 +109,20 @@ export class CommandHandle {
     [this.id, this.pid, this.input] = [command.id, command.pid, Number(command.stdinOffset ?? 0)];
   }
 
-  /** Resolves once the command has ended, or throws a CommandExitError. After a timeout it runs on. */
+  /** Resolves once the command has ended, or throws a CommandExitError. After a timeout it runs on. A second call joins the first. */
   async wait(options: WaitOptions = {}): Promise<CommandResult> {
-    return checked(await this.follow("AttachCommand", {}, options));
+    this.watching ??= this.follow("AttachCommand", {}, options).finally(() => (this.watching = undefined));
+    return checked(await this.watching);
+  }
+
+  /** Stops following the command, which runs on. A `wait` under way throws. */
+  disconnect(): void {
+    this.stop.abort(failure("canceled", "disconnected from the command"));
   }
 
   /** Kills the command and its process group, and tells whether it was running. */
   kill(): Promise<boolean> {
-    return call<Command>(this.target, "SignalCommand", { id: this.id }).then((c) => c.exitCode === undefined, falseIfMissing);
+    return call<Command>(this.target, "SignalCommand", { id: this.id, requestId: newId() }).then((c) => c.exitCode === undefined, falseIfMissing);
   }
 
   /** Gives input to a command that was started with `stdin`. */
@@ -140,11 +148,15 @@ export class CommandHandle {
   /** @internal */
   async follow(method: string, fields: object, { onStdout, onStderr, timeoutMs }: WaitOptions): Promise<CommandResult> {
     const { connection, name, durable } = this.target;
-    const signal = timeoutMs ? AbortSignal.timeout(timeoutMs) : undefined;
+    const stop = (this.stop = new AbortController());
+    const expire = (): void => {
+      stop.abort(failure("deadline_exceeded", "the command has run out of time"));
+    };
+    const timer = timeoutMs ? setTimeout(expire, timeoutMs) : undefined;
     let exitCode = -1;
     await retry(async () => {
       const request = { name, durable, id: this.id, cursor: this.cursor, ...fields };
-      for await (const event of connection.stream<Event>(`CommandService/${method}`, request, signal)) {
+      for await (const event of connection.stream<Event>(`CommandService/${method}`, request, stop.signal)) {
         [this.cursor, exitCode] = [event.cursor ?? this.cursor, event.exitCode ?? exitCode];
         if (event.stdout) await this.stdout.add(event.stdout, onStdout);
         if (event.stderr) await this.stderr.add(event.stderr, onStderr);
@@ -153,6 +165,8 @@ export class CommandHandle {
           this.stderr.seek(Number(event.stderrOffset ?? 0));
         }
       }
+    }).finally(() => {
+      clearTimeout(timer);
     });
     return { stdout: this.stdout.text(), stderr: this.stderr.text(), exitCode, truncated: this.stdout.start + this.stderr.start > 0 };
   }
@@ -173,8 +187,8 @@ export class Commands {
    * CommandExitError; after `timeoutMs` it kills the command and throws a TimeoutError.
    */
   run(cmd: string | string[], options?: CommandOptions & WaitOptions & { background?: false }): Promise<CommandResult>;
-  /** Starts a command, and gives its handle at once. */
-  run(cmd: string | string[], options: CommandOptions & { background: true; stdin?: boolean }): Promise<CommandHandle>;
+  /** Starts a command, and gives its handle at once. Handlers get its output from then on. */
+  run(cmd: string | string[], options: CommandOptions & Omit<WaitOptions, "timeoutMs"> & { background: true; stdin?: boolean }): Promise<CommandHandle>;
   async run(
     cmd: string | string[],
     options: CommandOptions & WaitOptions & { background?: boolean; stdin?: boolean } = {},
@@ -182,7 +196,9 @@ export class Commands {
     const id = newId();
     const start = { id, requestId: id, args: commandArguments(cmd), env: environment(options.envs), dir: options.cwd, user: options.user };
     if (options.background) {
-      return new CommandHandle(this.target, await call<Command>(this.target, "StartCommand", { ...start, stdin: options.stdin }));
+      const started = new CommandHandle(this.target, await call<Command>(this.target, "StartCommand", { ...start, stdin: options.stdin }));
+      if (options.onStdout ?? options.onStderr) void started.wait(options).catch(() => undefined); // The caller's own wait reports it.
+      return started;
     }
     const handle = new CommandHandle(this.target, { id, pid: 0 });
     const result = await handle.follow("RunCommand", start, options).catch(async (error: unknown) => {

@@ -109,7 +109,7 @@ export class Connection {
         yield piece as Buffer;
       }
     } catch (cause) {
-      if (signal?.aborted) throw failure("deadline_exceeded", "the command has run out of time");
+      if (signal?.aborted) throw signal.reason;
       if (cause instanceof SandboxError && cause.code !== "unavailable") throw cause;
       this.first = (index + 1) % this.addresses.length;
       throw cause instanceof SandboxError ? cause : failure("unavailable", `no answer from ${at.host}:${String(at.port)}: ${String(cause)}`);

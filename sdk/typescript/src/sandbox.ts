@@ -72,6 +72,7 @@ export class Sandbox {
     const spec = {
       name: sandbox.sandboxId,
       image,
+      entrypoint: "",
       args: commandArguments(options.cmd ?? ["sleep", "infinity"]),
       env: environment(options.envs),
       ports: options.ports,

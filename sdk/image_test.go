@@ -1,0 +1,45 @@
+package sdk
+
+import (
+	"archive/tar"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/google/go-containerregistry/pkg/name"
+	oci "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
+
+	"github.com/stet-run/stet/internal/image/imagetest"
+)
+
+const onBusyBox = `
+import sys, stet
+with stet.Sandbox.create(sys.argv[1]) as s:
+    s.files.write("d/-a b", "one")
+    s.commands.run("chmod 600 'd/-a b' && ln -s 'd/-a b' link")
+    s.files.write("link", "two")
+    s.files.make_dir("d/e")
+    s.files.rename("d", "moved")
+    print([(f.name, f.type) for f in s.files.list("moved")], oct(s.files.get_info("moved/-a b").mode), s.files.read("/work/moved/-a b"))
+    s.files.remove("moved")
+    s.files.make_dir("e")
+    print(s.files.exists("moved"), s.files.get_info("link").type, s.files.list("e"))
+`
+
+func testOnBusyBox(t *testing.T, u *user) {
+	layer := imagetest.Programs(t, "busybox")
+	for _, tool := range []string{"sh", "sleep", "cat", "mv", "rm", "mkdir", "stat", "find", "chmod", "readlink", "ln"} {
+		layer = append(layer, imagetest.Link(tar.TypeSymlink, "bin/"+tool, "busybox"))
+	}
+	source := imagetest.New(t, oci.Config{Entrypoint: []string{"/missing"}, WorkingDir: "/work"}, layer)
+	image, err := u.client(t).ImportImage(t.Context(), "busybox", func(w io.Writer) error {
+		return tarball.Write(name.MustParseReference("busybox"), source, w)
+	})
+	check(t, err)
+	out, err := u.run(t.Context(), "python3", "-c", onBusyBox, image.Id)
+	check(t, err)
+	if want := fmt.Sprintln("[('-a b', 'file'), ('e', 'dir')] 0o600 two\nFalse link []"); out != want {
+		t.Fatalf("got %s", out)
+	}
+}
