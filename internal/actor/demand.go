@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"github.com/stet-run/stet/internal/blob"
@@ -47,7 +48,11 @@ func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation)
 }
 
 // finishLoad gives the actor's memory time to come in before its worker stops.
+// It fails if no later worker could recover the actor.
 func (in *Instance) finishLoad() error {
+	if _, err := os.Stat(in.path(recordFile)); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), lastLoad)
 	defer cancel()
 	return in.tree.Loaded(ctx)

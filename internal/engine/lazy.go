@@ -10,10 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/sandbox"
 	"github.com/stet-run/stet/internal/timers"
 )
 
@@ -68,20 +71,32 @@ func beginLoad(loader *memory.Loader, d *Demand, p *pause) error {
 	return nil
 }
 
-// checkWhole returns an error if the actor of the init with that pid was left while its memory was loading.
-func checkWhole(init int) error {
-	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", init)) // The pattern is sound.
-	for _, link := range links {
-		if target, _ := os.Readlink(link); strings.HasSuffix(target, ":[userfaultfd]") {
-			return errors.New("its memory was still being loaded")
+// checkWhole returns an error if the actor was left while its memory was loading. It then kills
+// the programs, which must not outlive init's descriptors by an instant.
+func checkWhole(sb *sandbox.Sandbox) error {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", sb.Pid())) // The pattern is sound.
+	if !slices.ContainsFunc(links, func(link string) bool {
+		target, _ := os.Readlink(link) // One that has been closed is none.
+		return strings.HasSuffix(target, ":[userfaultfd]")
+	}) {
+		return nil
+	}
+	pids, err := sb.Cgroup().Procs()
+	for _, pid := range pids {
+		if pid != sb.Pid() {
+			_ = unix.Kill(pid, unix.SIGKILL) // It may have ended.
 		}
 	}
-	return nil
+	return errors.Join(errors.New("its memory was still being loaded"), err)
 }
 
+// end leaves the descriptors of a load that has failed to [Tree.Close]. When the sandbox
+// is killed, init may close its own a moment before the others have had their signal.
 func (l *load) end(err error) {
-	if l.Close(); err != nil {
+	if err != nil {
 		l.lost = fmt.Errorf("load memory: %w", err)
+	} else {
+		l.Close()
 	}
 	close(l.over)
 	l.ended(l.lost)
@@ -97,7 +112,7 @@ func (t *Tree) escort(p *pause) error {
 		err = l.Err()
 	}
 	if err != nil {
-		l.Close() // From here on nothing gets past a fault, a fork or a discard.
+		l.Stop() // From here on nothing gets past a fault, a fork or a discard.
 	}
 	if err := errors.Join(err, p.end(false)); err != nil {
 		return err

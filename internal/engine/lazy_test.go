@@ -103,6 +103,19 @@ func TestALoadWaitsThroughAnOutage(t *testing.T) {
 	finishLazy(out)
 }
 
+func TestALoadThatCannotEndFailsEveryCutAndShowsNoZeros(t *testing.T) {
+	a, out := startLazy(t, "forks", stuck)
+	out.Expect("forking\n")
+	a.Source.Damaged.Store(true)
+	a.Source.Stuck.Store(false)
+	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !errors.Is(err, enginetest.ErrDamaged) {
+		t.Fatalf("cut: %v", err)
+	}
+	if time.Sleep(settleTime); !strings.HasSuffix(out.String(), "forking\n") || out.Exited() {
+		t.Fatalf("the program has gone on: %s", out)
+	}
+}
+
 // A restoral is what the process that serves pages is told.
 type restoral struct {
 	Sandbox, Dir string
@@ -193,4 +206,15 @@ func unread(t *testing.T, pid int) (sum int) {
 		t.Fatal("no pipe is held")
 	}
 	return sum
+}
+
+func TestAnEscortShowsInNoCall(t *testing.T) {
+	for _, name := range []string{"waits", "transfers", "suspended"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			a.Source = &enginetest.Slow{Store: a.Store, Delay: 30 * time.Millisecond}
+			a.StartC("testdata/state/" + name + ".c").Serve()
+		})
+	}
 }

@@ -80,7 +80,7 @@ func Attach(c Config) (*Tree, error) {
 	if err != nil {
 		return nil, sandbox.ErrGone
 	}
-	if err := checkWhole(c.Sandbox.Pid()); err != nil {
+	if err := checkWhole(c.Sandbox); err != nil {
 		return nil, err
 	}
 	mem, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", c.Sandbox.Pid()), os.O_RDWR, 0)
@@ -111,7 +111,10 @@ func (t *Tree) Close() error {
 			p.load.end(ErrClosed)
 		}
 	}
-	_ = t.Loaded(context.Background()) // It fails now, if it has not ended.
+	if l := t.load.Load(); l != nil {
+		<-l.over // It fails now, if it has not ended.
+		l.Close()
+	}
 	t.tracing <- struct{}{}
 	defer func() { <-t.tracing }()
 	t.cancelAlarms()

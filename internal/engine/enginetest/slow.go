@@ -13,16 +13,19 @@ import (
 
 var onDemand = flag.Duration("on-demand", 0, "load every restore's memory on demand, and hold back the rest of it for this long")
 
-// ErrOutage is the error of a [Slow] that is down.
-var ErrOutage = errors.New("the store is down")
+// The errors of a [Slow] that is down or damaged. A restore waits out only the first.
+var (
+	ErrOutage  = errors.New("the store is down")
+	ErrDamaged = errors.New("the store is damaged")
+)
 
 // A Slow is a store from which the pages that nothing has asked for come late.
 type Slow struct {
 	*Store
 	// Delay holds back the load in the background, unless that is hurried. Each holds back every load.
 	Delay, Each time.Duration
-	// Stuck holds back even a hurried one. While Down is set, every load fails.
-	Stuck, Down atomic.Bool
+	// Stuck holds back even a hurried one. While Down or Damaged is set, every load fails.
+	Stuck, Down, Damaged atomic.Bool
 }
 
 // Space implements [page.Source].
@@ -44,6 +47,9 @@ func (s *slowSpace) Load(ctx context.Context, want page.Ranges, put func([]byte,
 	}
 	if s.store.Down.Load() {
 		return ErrOutage
+	}
+	if s.store.Damaged.Load() {
+		return ErrDamaged
 	}
 	if err := ctx.Err(); err != nil {
 		return err

@@ -74,10 +74,15 @@ func (l *Loader) Done() <-chan struct{} { return l.done }
 // Err returns why the load has failed, after Done.
 func (l *Loader) Err() error { return l.err }
 
-// Close stops serving faults. It returns once no page is on its way.
-func (l *Loader) Close() {
+// Stop ends the serving of faults. It returns once no page is on its way.
+func (l *Loader) Stop() {
 	l.fail(errors.New("the load was given up"))
 	l.work.Wait()
+}
+
+// Close is Stop, and closes the loader's descriptors.
+func (l *Loader) Close() {
+	l.Stop()
 	for _, s := range l.all {
 		s.close()
 	}
