@@ -16,11 +16,8 @@ The generator keeps its model in private memory and its subject in the kernel, s
 | Chromium, multiprocessing | On an overloaded host the stop's time limit was never enough, and checkpoints failed. | fixed |
 | make | A tracer thread of our own that was ending was taken for a debugger. | fixed |
 | All | The worker had no priority over actors. | [fixed](priority.md) |
-| AddressSanitizer | Its leak check attaches to its parent, and got `EPERM` from a cut. A loop of such attaches failed 52 times in 300 cuts. | narrowed to 14 by stopping children first and repeating a refused attach; documented |
-
-The last one needs all threads to stop, and to resume, as one. The cgroup freezer around the attach and the detach would do
-that, but the fence owns it and a worker's death would leave the actor frozen. A seccomp notifier in init could hold such calls
-back. I only reasoned about both.
+| AddressSanitizer | Its leak check attaches to its parent, and got `EPERM` from a cut. A loop of such attaches failed 52 times in 300 cuts. | [fixed](stopping-the-tree.md#the-programs-own-ptrace) |
+| Generator, under load | A process whose parent exited during the stop was left out of the cut. | [fixed](stopping-the-tree.md#an-orphan-that-no-list-showed) |
 
 ## False alarms
 

@@ -45,13 +45,24 @@ program built with AddressSanitizer, whose leak check attaches from a new child 
 
 | Option | Verdict |
 |---|---|
+| Make `ptrace` unavailable | Steady, but it ends debuggers and every program built with AddressSanitizer. Only reasoned about. |
 | Freeze the cgroup around seizing and detaching | Complete, but a dead worker leaves the actor frozen. Only reasoned about. |
-| A seccomp notifier in init, which holds attaches during a pause | Nearly complete, but the program could add no notifier of its own. Only reasoned about. |
-| Stop children before parents, release them after, and restart a call that is caught returning `EPERM` | Chosen. |
+| A seccomp notifier in init, which holds attaches during a pause | Chosen second. The program can add no notifier of its own, but one could not be saved anyway. |
+| Stop children before parents, release them after, and restart a call that is caught returning `EPERM` | Chosen first. It stays for sandboxes that an earlier release started. |
 
-`BenchmarkAttachRefusals` runs such a check every 2 ms. It counted 30 refusals in 500 cuts before, and none in 500 after. What
-remains is a parent that attaches to its child, or a child that is born as its parent is seized. The price is that seizing now
-falls inside the pause. A cut also waits 300 ms for a debugger to leave before it refuses.
+`BenchmarkAttachRefusals` runs such a check every 2 ms. It counted 30 refusals in 500 cuts before, and none in 500 after. That left
+a parent that attaches to its child, as `strace` and `gdb` do. Now the worker lets each attach through between pauses, and starts no pause until
+the caller is past its call. A cut also waits 300 ms for a debugger to leave before it refuses.
+
+Two first tries failed the new test. A caller that sleeps again is not always past its call: it may wait for a lock. And a `vfork` child that waits to
+be let through keeps its parent from stopping, so the stop now gives way at once.
+
+## An orphan that no list showed
+
+In 3 of 423 seeds under load, the generator's restored copy had lost its working process. A parent can exit, and its child move to an ancestor,
+between the readings of their lists of children. I had held a second sighting of the zombie to rule that out, but the first may have been of a
+leader whose threads still ran. A stop now ends by comparing the tree with its cgroup. A program that does nothing but hand over was missed in 1 of
+1,500 cuts before, and in none of 1,500 after.
 
 ## Cost
 

@@ -144,6 +144,29 @@ func TestCutsRefuseNoAttachByAChild(t *testing.T) {
 	out.Succeed()
 }
 
+func TestCutsRefuseNoAttachToAChild(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/debugger.c")
+	out.Expect("running\n")
+	for done := 0; done < *cuts && !out.Exited(); done++ {
+		time.Sleep(time.Duration(done%3) * time.Millisecond)
+		_, err := a.TryCut(engine.CutOptions{}, true)
+		if refusal, ok := errors.AsType[*tracee.UnsupportedError](err); ok && refusal.Brief {
+			continue
+		}
+		switch must(t, err); done % 20 {
+		case 9:
+			a.Failover()
+		case 19:
+			a.Detach()
+			a.Attach()
+		}
+	}
+	out.Send("\n")
+	out.Succeed()
+}
+
 func TestRestoreRefusesWhatItCannotRead(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)

@@ -110,6 +110,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"descriptors", func() error { return descriptors.Restore(tree.Procs) }},
 		{"directories", func() error { return tree.EnterRoots(opener) }},
 		{"shared memory", objects.Finish},
+		{"attaches", func() error { return t.returnTurnstile(init) }},
 		{"threads", tree.Finish},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
 	} {

@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/sandbox"
@@ -58,6 +59,8 @@ type Tree struct {
 	load    atomic.Pointer[load] // Of a restore on demand.
 	streams gate                 // Shut while the whole tree is stopped.
 
+	turnstile *os.File // Where the programs' own attaches wait for the token, or nil.
+
 	mu       sync.Mutex
 	held     *pause
 	sessions map[string]*Session
@@ -93,7 +96,7 @@ func Attach(c Config) (*Tree, error) {
 		sessions: map[string]*Session{}, alarms: map[int]*time.Timer{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	if err := t.openSessions(); err != nil {
+	if err := script.Steps(t.openTurnstile, t.openSessions); err != nil {
 		return nil, errors.Join(fmt.Errorf("attach to init: %w", err), t.Close())
 	}
 	return t, nil
@@ -124,6 +127,7 @@ func (t *Tree) Close() error {
 	t.memory.Close()
 	t.shared.Close()
 	t.initMem.Close()
+	t.turnstile.Close()
 	return err
 }
 

@@ -22,6 +22,9 @@ import (
 
 // A Tracker captures one actor's descriptors, cut after cut. It serves one cut at a time.
 type Tracker struct {
+	// LeaveOut is a descriptor of init's that is the engine's own, or -1.
+	LeaveOut int
+
 	sb       *sandbox.Sandbox
 	patience patience
 	shapes   map[watchKey]fileref.Shape
@@ -39,7 +42,7 @@ func Warm() {
 // NewTracker returns a tracker for the actor in sb.
 func NewTracker(sb *sandbox.Sandbox) *Tracker {
 	Warm()
-	return &Tracker{sb: sb}
+	return &Tracker{LeaveOut: -1, sb: sb}
 }
 
 // HoldForks keeps this process from forking until release is called, which may be done

@@ -87,6 +87,12 @@ func sleepingCall(tid int) (nr uint32, arg [4]uint64, ok bool) {
 	return nr, arg, err == nil
 }
 
+// AsleepOutside reports whether the thread sleeps in a system call other than nr.
+func AsleepOutside(tid int, nr uint32) bool {
+	call, _, ok := sleepingCall(tid)
+	return ok && call != nr
+}
+
 // identifyRestart finds out which call a thread in restart_syscall began with. Any wakeup
 // without a handler, such as a signal that another thread takes, drops the call's number
 // and its tag. The kernel function that the thread sleeps in still tells.

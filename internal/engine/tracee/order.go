@@ -13,7 +13,8 @@ import (
 // A thread has only one tracer, so a program's own attach fails if its target is held while
 // the caller still runs. The usual caller is a new child of its target, as in a sanitizer's
 // leak check. So children stop before their parents and go on after them, in waves, and a
-// call that is caught as it returns the refusal is made again.
+// call that is caught as it returns the refusal is made again. That matters in a sandbox whose
+// attaches do not wait for the end of a pause, as one from an earlier release.
 
 // waveAt returns the wave for a depth in the tree. Nothing attaches to an actor's init, so
 // the root needs no wave of its own.

@@ -217,6 +217,9 @@ func (s *stopper) unblock(late []*Thread) error {
 			// child is found again once the parent has stopped.
 			children, _ := Children(t.Tid)
 			for _, pid := range children {
+				if nr, _, _ := sleepingCall(pid); nr == unix.SYS_PTRACE { // That waits for the end of the pause.
+					return fmt.Errorf("pid %d is starting a child to trace: %w", status.NSTid, ErrBusy)
+				}
 				if child := s.threads[pid]; child != nil && child.state == stopped && Compare(AddressSpace, t.Tid, pid) == 0 {
 					borrowers = append(borrowers, child)
 				}

@@ -1,0 +1,135 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A thread has only one tracer, so a program's own ptrace attach would fail if a pause held its
+// target. A seccomp filter therefore has each attach wait for the worker, which lets it through between
+// pauses. Init keeps the filter's descriptor, so that attaches wait while the worker restarts.
+
+// attachFilter returns the filter, as the kernel takes it.
+func attachFilter() (code []byte, err error) {
+	const callNumber, firstArgument = 0, 16
+	raw, err := bpf.Assemble([]bpf.Instruction{
+		bpf.LoadAbsolute{Off: callNumber, Size: 4},
+		bpf.JumpIf{Val: unix.SYS_PTRACE, SkipFalse: 5},
+		bpf.LoadAbsolute{Off: firstArgument, Size: 4},
+		bpf.JumpIf{Val: unix.PTRACE_TRACEME, SkipTrue: 2},
+		bpf.JumpIf{Val: unix.PTRACE_ATTACH, SkipTrue: 1},
+		bpf.JumpIf{Val: unix.PTRACE_SEIZE, SkipFalse: 1},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
+	})
+	for _, r := range raw {
+		code = append(code, tracee.Words(uint64(r.Op)|uint64(r.Jt)<<16|uint64(r.Jf)<<24|uint64(r.K)<<32)...)
+	}
+	return code, err
+}
+
+// openTurnstile starts to let attaches through. A new sandbox gets the filter first. One that an
+// earlier release started goes without.
+func (t *Tree) openTurnstile() error {
+	pid, number := t.config.Sandbox.Pid(), noFD
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	for _, link := range links {
+		if target, _ := os.Readlink(link); target == "anon_inode:seccomp notify" {
+			number, _ = strconv.Atoi(filepath.Base(link))
+		}
+	}
+	if number == noFD {
+		if children, err := tracee.Children(pid); err != nil || len(children) > 0 {
+			return err
+		}
+		if err := t.inInit(t.ctx, func(init *tracee.Process) error {
+			code, err := attachFilter()
+			if err != nil {
+				return err
+			}
+			program := tracee.Struct{Data: tracee.Words(uint64(len(code)/8), 0), Pointers: map[int]any{8: code}}
+			fd, err := init.Call(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, program)
+			number = int(fd)
+			return err
+		}); err != nil {
+			return fmt.Errorf("filter attaches: %w", err)
+		}
+		t.filters++
+	}
+	init, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(init)
+	own, err := unix.PidfdGetfd(init, number, 0)
+	if err != nil {
+		return err
+	}
+	err = unix.SetNonblock(own, true)
+	t.turnstile, t.files.LeaveOut = os.NewFile(uintptr(own), "turnstile"), number
+	go t.admitAttaches()
+	return err
+}
+
+// returnTurnstile gives init the descriptor again, after a restore has replaced its table.
+func (t *Tree) returnTurnstile(init *tracee.Process) error {
+	return control(t.turnstile, func(fd int) error {
+		given, err := init.GiveFDs([]int{fd})
+		if err == nil {
+			t.files.LeaveOut = given[0]
+		}
+		return err
+	})
+}
+
+// admitAttaches lets one attach through at a time, until Close or the sandbox's end.
+func (t *Tree) admitAttaches() {
+	for err := error(nil); err == nil || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINTR); {
+		var id uint64
+		var tid int
+		awaitReadable(t.turnstile)
+		if err = control(t.turnstile, func(fd int) (err error) {
+			id, tid, err = nextCaller(fd)
+			return err
+		}); err != nil {
+			continue
+		}
+		select {
+		case t.tracing <- struct{}{}:
+		case <-t.ctx.Done():
+			return
+		}
+		// A caller that a pause has interrupted meanwhile is not found, and calls again.
+		if err = control(t.turnstile, func(fd int) error { return letThrough(fd, id) }); err == nil {
+			awaitProgress(tid)
+		}
+		<-t.tracing
+	}
+}
+
+// awaitProgress waits until a thread that has just been woken is surely past its call: it sleeps again, or has run for a while.
+func awaitProgress(tid int) {
+	const enough, patience = time.Millisecond, time.Second
+	ran := func() time.Duration {
+		thread, _ := procfs.NewProc(tid)
+		stat, _ := thread.Schedstat() // The status tells of one that has gone.
+		return time.Duration(stat.RunningNanoseconds)
+	}
+	for began, before := time.Now(), ran(); time.Since(began) < patience && ran()-before < enough; time.Sleep(50 * time.Microsecond) {
+		// On its way it may wait for a lock, in state D.
+		status, err := tracee.ReadStatus(tid)
+		if err != nil || status.State != 'R' && (status.State != 'D' || tracee.AsleepOutside(tid, unix.SYS_PTRACE)) {
+			return
+		}
+	}
+}
