@@ -3,9 +3,11 @@ package sockets
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -17,7 +19,7 @@ import (
 type tcpSocket struct {
 	*TCP
 	fd   int
-	info *unix.TCPInfo
+	info *timedInfo
 	// Of a waiting client: its connection is in the accept queue, and it has written bytes.
 	queued, wrote bool
 }
@@ -32,12 +34,38 @@ func (t *tcpSocket) age() int {
 	return int(t.info.Last_data_sent)
 }
 
-func tcpInfo(fd int) (*unix.TCPInfo, error) {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
-	if err != nil {
-		return nil, fmt.Errorf("get TCP_INFO: %w", err)
+// connectedAt is the same on the monotonic clock, for sockets that were read at different times.
+func (t *tcpSocket) connectedAt() time.Duration {
+	if t.age() < 0 {
+		return math.MaxInt64 / 2
 	}
-	return info, nil
+	return t.info.at - time.Duration(t.age())*time.Millisecond
+}
+
+// A timedInfo is what the kernel said of a socket, and when.
+type timedInfo struct {
+	*unix.TCPInfo
+	at time.Duration
+}
+
+// lastTick reads the clock by which the kernel counts ages.
+func lastTick() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &now) // It cannot fail.
+	return time.Duration(now.Nano())
+}
+
+func tcpInfo(fd int) (*timedInfo, error) {
+	for tries := 1; ; tries++ {
+		at := lastTick()
+		info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+		if err != nil {
+			return nil, fmt.Errorf("get TCP_INFO: %w", err)
+		}
+		if lastTick() == at || tries == 8 {
+			return &timedInfo{info, at}, nil
+		}
+	}
 }
 
 // wroteFIN reports whether a connection in the state was shut down for writing.
@@ -78,7 +106,7 @@ func (c *capture) linkTCP() error {
 	}
 	// Ages are all that tells the order of an accept queue.
 	slices.SortStableFunc(c.tcp, func(a, b *tcpSocket) int {
-		return cmp.Or(cmp.Compare(b.age(), a.age()), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare((a.connectedAt()-b.connectedAt()).Round(time.Millisecond), 0), cmp.Compare(a.ID, b.ID))
 	})
 	var todo []func() error
 	for _, t := range c.tcp {
@@ -299,7 +327,7 @@ func (c *capture) saveClosedClient(queued inetEntry) error {
 			Common: Common{ID: c.newID(), Family: familyOf(queued.local.Addr()), Type: unix.SOCK_STREAM, Protocol: unix.IPPROTO_TCP},
 			Phase:  Waiting, Closed: true, Local: queued.remote, Remote: queued.local,
 		},
-		fd: -1, info: &unix.TCPInfo{Bytes_sent: uint64(max(queued.in+client.out, 1))},
+		fd: -1, info: &timedInfo{&unix.TCPInfo{Bytes_sent: uint64(max(queued.in+client.out, 1))}, lastTick()},
 		queued: true, wrote: queued.state != closeWait || queued.in > 1,
 	}
 	c.tcp, c.state.TCP = append(c.tcp, t), append(c.state.TCP, t.TCP)
