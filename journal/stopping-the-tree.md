@@ -54,12 +54,13 @@ program built with AddressSanitizer, whose leak check attaches from a new child 
 a parent that attaches to its child, as `strace` and `gdb` do. Now the worker lets each attach through between pauses, and starts no pause until
 the caller is past its call. A cut also waits 300 ms for a debugger to leave before it refuses.
 
-Two first tries failed the new test. A caller that sleeps again is not always past its call: it may wait for a lock. And a `vfork` child that waits to
-be let through keeps its parent from stopping, so the stop now gives way at once.
+Three first tries failed the new test. A caller that sleeps again is not always past its call: it may wait for a lock. And a `vfork` child that waits to
+be let through keeps its parent from stopping, so the stop now gives way at once. The third was older: seccomp was suspended from the seize on, and so for a
+moment in a thread that still ran its program. It now is only from the first injected call.
 
 ## An orphan that no list showed
 
-In 3 of 423 seeds under load, the generator's restored copy had lost its working process. A parent can exit, and its child move to an ancestor,
+In 4 of about 1,100 seeds under load, the generator's restored copy had lost its working process. A parent can exit, and its child move to an ancestor,
 between the readings of their lists of children. I had held a second sighting of the zombie to rule that out, but the first may have been of a
 leader whose threads still ran. A stop now ends by comparing the tree with its cgroup. A program that does nothing but hand over was missed in 1 of
 1,500 cuts before, and in none of 1,500 after.

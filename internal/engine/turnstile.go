@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -85,41 +86,43 @@ func (t *Tree) openTurnstile() error {
 func (t *Tree) returnTurnstile(init *tracee.Process) error {
 	return control(t.turnstile, func(fd int) error {
 		given, err := init.GiveFDs([]int{fd})
-		if err == nil {
-			t.files.LeaveOut = given[0]
+		if err != nil {
+			return err
 		}
-		return err
+		lowest, err := init.Call(unix.SYS_DUP, given[0]) // Where it was, unless an earlier release saved the table.
+		t.files.LeaveOut = int(lowest)
+		return errors.Join(err, script.Close(init, given))
 	})
 }
 
 // admitAttaches lets one attach through at a time, until Close or the sandbox's end.
 func (t *Tree) admitAttaches() {
 	for err := error(nil); err == nil || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINTR); {
-		var id uint64
-		var tid int
 		awaitReadable(t.turnstile)
-		if err = control(t.turnstile, func(fd int) (err error) {
-			id, tid, err = nextCaller(fd)
-			return err
-		}); err != nil {
-			continue
-		}
 		select {
 		case t.tracing <- struct{}{}:
 		case <-t.ctx.Done():
 			return
 		}
-		// A caller that a pause has interrupted meanwhile is not found, and calls again.
-		if err = control(t.turnstile, func(fd int) error { return letThrough(fd, id) }); err == nil {
-			awaitProgress(tid)
-		}
+		// A caller that a pause has interrupted meanwhile is not found, and calls again. So
+		// does, after the next pause, one that a dying worker has taken and not answered.
+		err = control(t.turnstile, func(fd int) error {
+			id, tid, err := nextCaller(fd)
+			if err == nil {
+				err = letThrough(fd, id)
+			}
+			if err == nil {
+				awaitProgress(tid)
+			}
+			return err
+		})
 		<-t.tracing
 	}
 }
 
 // awaitProgress waits until a thread that has just been woken is surely past its call: it sleeps again, or has run for a while.
 func awaitProgress(tid int) {
-	const enough, patience = time.Millisecond, time.Second
+	const enough, patience = 100 * time.Millisecond, time.Second
 	ran := func() time.Duration {
 		thread, _ := procfs.NewProc(tid)
 		stat, _ := thread.Schedstat() // The status tells of one that has gone.

@@ -105,7 +105,7 @@ func (e *estate) serve(conn int) {
 	for _, w := range g.wards {
 		if w.state == stopped {
 			e.rescue(w.Thread)
-			_ = w.ptrace(unix.PTRACE_SETOPTIONS, baseOptions) // See tieToTracer.
+			_ = w.setOptions(baseOptions) // See tieToTracer.
 		}
 	}
 	e.mended.Done()

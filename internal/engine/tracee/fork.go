@@ -43,7 +43,7 @@ func (t *Thread) clone(flags uint64, call Call, keep bool) (child *Thread, err e
 	parent := t.Process
 	err = t.do(func() error {
 		if !parent.made {
-			if err := t.ptrace(unix.PTRACE_SETOPTIONS, cloneOptions); err != nil {
+			if err := t.setOptions(cloneOptions); err != nil {
 				return err
 			}
 		}
@@ -78,7 +78,7 @@ func (t *Thread) receive(cloned Result, flags uint64, keep bool) (*Thread, error
 	if _, err := child.await(); err != nil {
 		return child, err
 	}
-	return child, child.ptrace(unix.PTRACE_SETOPTIONS, madeOptions)
+	return child, child.setOptions(madeOptions)
 }
 
 // adopt makes a process of a new thread that p has cloned.

@@ -104,7 +104,7 @@ func (g *Group) tieToTracer() error {
 	if !slices.ContainsFunc(g.Procs, func(p *Process) bool { return slices.ContainsFunc(p.Threads, (*Thread).filtered) }) {
 		return nil
 	}
-	return root.do(func() error { return root.ptrace(unix.PTRACE_SETOPTIONS, baseOptions|unix.PTRACE_O_EXITKILL) })
+	return root.do(func() error { return root.setOptions(baseOptions | unix.PTRACE_O_EXITKILL) })
 }
 
 // Tidy removes the scratch memory, so that a later release need not run anything in the

@@ -316,7 +316,11 @@ func (p *Process) install(code *program) error {
 func (t *Thread) jumpTo(entry, end uint64) error {
 	regs := t.Regs
 	regs.Rip, regs.Orig_rax = entry, noSyscall
-	if err := t.ptraceBuffer(opDivert, uintptr(end), slices.Concat(regsBytes(&regs), regsBytes(&t.Regs), Words(t.Mask))); err != nil {
+	var options uintptr
+	if !t.unfiltered {
+		options, t.unfiltered = baseOptions, true
+	}
+	if _, err := t.ask(opDivert, uintptr(end), options, slices.Concat(regsBytes(&regs), regsBytes(&t.Regs), Words(t.Mask))); err != nil {
 		return err
 	}
 	return t.setMask(allSignals)

@@ -14,7 +14,7 @@ func (p *Process) ForkOrphan() (*Process, error) {
 	t := p.Threads[0]
 	var orphan *Thread
 	err := t.do(func() error {
-		if err := errors.Join(t.mapScratch(), t.ptrace(unix.PTRACE_SETOPTIONS, cloneOptions)); err != nil {
+		if err := errors.Join(t.mapScratch(), t.setOptions(cloneOptions)); err != nil {
 			return err
 		}
 		p.space.mu.Lock()

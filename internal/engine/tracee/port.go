@@ -27,6 +27,7 @@ const (
 	opWait = -1 - iota
 	// opDivert is PTRACE_SETREGS for the start of injected code, whose last system call returns to addr.
 	// The registers in the buffer are followed by those, and the signal mask, that the thread is to go on with.
+	// Any options in data are set first.
 	opDivert
 	// opBegin has the tree's clock offset in addr and its count of filters in data. It returns the tracer's id.
 	opBegin

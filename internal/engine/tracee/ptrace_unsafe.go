@@ -15,7 +15,11 @@ func (direct) exchange(r request, buf []byte) (result int, err error) {
 	var errno unix.Errno
 	op, tid := uintptr(r.op), uintptr(r.tid)
 	if r.op == opDivert {
-		op = unix.PTRACE_SETREGS
+		if op = unix.PTRACE_SETREGS; r.data != 0 {
+			if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_SETOPTIONS, tid, 0, r.data, 0, 0); errno != 0 {
+				return 0, errno
+			}
+		}
 	}
 	switch {
 	case r.op == opWait:

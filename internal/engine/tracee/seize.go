@@ -95,7 +95,7 @@ func (s *stopper) seizeOne(tr *tracer, tid int, descend bool) (bool, error) {
 			}
 		}
 	}
-	if err := t.ptrace(unix.PTRACE_SEIZE, baseOptions); err != nil {
+	if err := t.ptrace(unix.PTRACE_SEIZE, 0); err != nil {
 		return true, s.explainRefusal(tid, err)
 	}
 	if now := pidNamespace(tid); now != s.namespace && now != "" {

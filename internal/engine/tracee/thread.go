@@ -28,20 +28,21 @@ type Thread struct {
 	InVDSO bool
 
 	// The rest belongs to the tracer.
-	tracer   *tracer
-	state    threadState
-	round    int         // Tells the round of the stop in which it was seized.
-	depth    int         // How many ancestors its process has in the tree.
-	caughtAt uint64      // Its instruction pointer when it stopped.
-	jobStop  unix.Signal // The signal of the job control stop that it last reported.
-	waited   bool        // The stop has waited a round for it.
-	nudges   int         // How often it was let out of the vDSO.
-	nudged   time.Time   // When that last was, until it is interrupted again.
-	jobMoved bool        // That has changed since the tree stopped.
-	unseen   bool        // It is in restart_syscall, and was not seen asleep there.
-	cloned   int         // The host's id of its latest clone.
-	lost     bool        // It runs injected code, and nobody waits for it.
-	keep     bool        // It stays stopped after the group's release.
+	tracer     *tracer
+	state      threadState
+	round      int         // Tells the round of the stop in which it was seized.
+	depth      int         // How many ancestors its process has in the tree.
+	caughtAt   uint64      // Its instruction pointer when it stopped.
+	jobStop    unix.Signal // The signal of the job control stop that it last reported.
+	waited     bool        // The stop has waited a round for it.
+	nudges     int         // How often it was let out of the vDSO.
+	nudged     time.Time   // When that last was, until it is interrupted again.
+	jobMoved   bool        // That has changed since the tree stopped.
+	unseen     bool        // It is in restart_syscall, and was not seen asleep there.
+	cloned     int         // The host's id of its latest clone.
+	lost       bool        // It runs injected code, and nobody waits for it.
+	unfiltered bool        // Its seccomp filters are suspended.
+	keep       bool        // It stays stopped after the group's release.
 }
 
 type threadState int
@@ -136,6 +137,12 @@ func (t *Thread) eventMessage() (int, error) {
 	var tid [8]byte
 	err := t.ptraceBuffer(unix.PTRACE_GETEVENTMSG, 0, tid[:])
 	return int(le.Uint64(tid[:])), err
+}
+
+// setOptions takes options that suspend seccomp. The thread must not run its program again until it is detached.
+func (t *Thread) setOptions(options uintptr) error {
+	t.unfiltered = true
+	return t.ptrace(unix.PTRACE_SETOPTIONS, options)
 }
 
 func (t *Thread) setMask(mask uint64) error {
