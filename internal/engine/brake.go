@@ -37,7 +37,7 @@ func newBrake(ctx context.Context, t *Tree) *brake {
 func (b *brake) Set(level memory.Level) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.level == memory.Free && level > memory.Free {
+	if b.level < memory.Slowed && level >= memory.Slowed {
 		b.cycling.Go(b.cycle)
 	}
 	b.level = max(b.level, level)

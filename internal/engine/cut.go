@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -22,6 +24,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/priority"
 )
 
 // CutOptions let the caller take part in a cut. The zero value is a plain cut.
@@ -167,6 +170,12 @@ func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
 	return p, err
 }
 
+// rush puts the worker and the actor ahead of all other work, until relax.
+func (c *cutter) rush() (relax func()) {
+	done, release := priority.Rush(), c.config.Sandbox.Cgroup().Boost()
+	return sync.OnceFunc(func() { release(); done() })
+}
+
 func (c *cutter) count(pause time.Duration) {
 	c.paused += pause
 	c.longest = max(c.longest, pause)
@@ -178,6 +187,7 @@ type capture struct {
 	objects *shmem.Set
 	table   *fileref.Table
 	pages   *memory.Pending
+	splits  splits
 }
 
 func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
@@ -191,11 +201,14 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 
 	c.allowForks = fds.HoldForks()
 	defer c.allowForks()
+	relax := c.rush()
+	defer relax()
 	p, err := c.stopAll(ctx)
 	if err != nil {
 		return nil, err
 	}
 	at := time.Now()
+	k.splits.note("stopped")
 	err = c.capture(p, k)
 	if err == nil && c.Hold {
 		defer func() {
@@ -212,6 +225,8 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		err = errors.Join(err, p.end(false))
 	}
 	c.count(time.Since(p.Began))
+	relax()
+	k.splits.log(filepath.Base(c.config.Sandbox.Cgroup().UnifiedPath()), p.Began, err)
 	if err != nil {
 		if k.pages != nil {
 			k.pages.Abort()
@@ -277,19 +292,23 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	defer c.config.Stage.Hurry()()
 	var beside, parts errgroup.Group
 	beside.Go(func() (err error) {
+		defer k.splits.note("ipc")
 		k.IPC, err = sysv.Capture(c.config.Sandbox, p.Procs)
 		return err
 	})
 	var lastPid int
 	parts.Go(func() (err error) {
+		defer k.splits.note("threads")
 		k.Tasks, err = task.Capture(p.Group, k.table, c.config.Sandbox.HostID())
 		return err
 	})
 	parts.Go(func() (err error) {
+		defer k.splits.note("memory")
 		k.pages, err = c.memory.Capture(p.Procs[1:], k.table, k.objects)
 		return err
 	})
 	parts.Go(func() (err error) {
+		defer k.splits.note("descriptors")
 		k.Descriptors, err = c.files.Capture(p.Procs, k.table)
 		if c.allowForks(); err != nil {
 			return err
@@ -297,7 +316,10 @@ func (c *cutter) capture(p *pause, k *capture) error {
 		// Descriptors are the usual passing obstacle, so the attempt is now likely to succeed.
 		if c.Stopped != nil {
 			c.calledStopped = true
-			beside.Go(c.Stopped)
+			beside.Go(func() error {
+				defer k.splits.note("files")
+				return c.Stopped()
+			})
 		}
 		lastPid, err = task.LastPid(p.Procs[0])
 		return err
@@ -306,6 +328,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	if err = errors.Join(err, parts.Wait()); err == nil {
 		k.Tasks.LastPid = lastPid
 		err = errors.Join(k.Descriptors.TieMappings(k.pages.MappedFiles()), k.objects.Capture())
+		k.splits.note("shared")
 	}
 	err = errors.Join(err, beside.Wait())
 	if killed := p.Check(); killed != nil {

@@ -51,13 +51,16 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
 
 	var pace pacer
 	if last && t.Method == Auto {
+		if t.latest.callsForTwin() && t.givenUp == 0 {
+			return nil
+		}
 		pace = pacer{level: t.Level(), highest: Crawling}
 	}
 	for again := true; again; {
-		if brake.Set(pace.level); pace.level == Crawling {
+		if brake.Set(pace.level); pace.level >= Roomy {
 			held, _ := t.stage.Usage()
 			room, _ := t.stage.Room()
-			t.stage.SetLimit(held + room/2) // the rest is for the node's other actors
+			t.stage.SetLimit(held + room/2)
 		}
 		done, err := t.roundOfAll(ctx, spaces, brake)
 		if err != nil {
@@ -70,7 +73,7 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
 			t.stage.Reserve(int64(done.left)) // in case the next round gains nothing
 			t.stage.SetLimit(2 * share)       // the last rounds are quicker without the disk
 		}
-		again, t.outrun = t.Method != Twin && pace.next(done), done.long
+		again, t.latest = t.Method != Twin && pace.next(done), done
 	}
 	return nil
 }
@@ -107,8 +110,8 @@ type area struct {
 // round protects and stages the written pages of one space, and returns how many bytes it staged.
 func (t *Tracker) round(ctx context.Context, s *space, areas []area, brake Brake) (staged uint64, err error) {
 	if t.Method != Twin {
-		// Owed ranges may be whole reservations. Unprotected, their data turns up below.
-		s.owed = slices.DeleteFunc(s.owed, func(r page.Range) bool { return s.uffd.unprotect(r) == nil })
+		s.unprotectOwed()
+		defer s.unprotectOwed() // so that they count as left
 	}
 	for len(areas) > 0 && err == nil {
 		var pages page.Ranges
@@ -131,6 +134,11 @@ func (t *Tracker) round(ctx context.Context, s *space, areas []area, brake Brake
 		err = nil
 	}
 	return staged, err
+}
+
+// unprotectOwed has the data in owed ranges, which may be whole reservations, count as written.
+func (s *space) unprotectOwed() {
+	s.owed = slices.DeleteFunc(s.owed, func(r page.Range) bool { return s.uffd.unprotect(r) == nil })
 }
 
 // protectSlice protects the next written pages, and returns them and the areas that remain.

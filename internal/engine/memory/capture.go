@@ -302,7 +302,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		return nil, nil, err
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
-	t.givenUp, t.outrun = 0, false
+	t.givenUp, t.latest = 0, tally{}
 	var names []string
 	for _, pt := range c.parts {
 		// The kernel may empty droppable memory at any time, and a copy of a

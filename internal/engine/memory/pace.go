@@ -18,7 +18,7 @@ const (
 	twinlessLife = time.Minute
 
 	// After freeRounds, each round that leaves a long pause raises the level.
-	freeRounds, maxRounds = 12, 20
+	freeRounds, maxRounds = 12, 24
 	// A round that takes this long and gains nothing is not worth repeating as it is.
 	longRound = 500 * time.Millisecond
 	// This much is little enough to leave for the pause.
@@ -27,21 +27,24 @@ const (
 	worthRetrying = 128 << 20
 )
 
-// A Level says how much a [Brake] slows the actor.
+// A Level says what it takes for copying to catch up with the actor. Each includes those before it.
 type Level int
 
 // The levels.
 const (
-	Free   Level = iota
-	Slowed       // The actor runs for a quarter of the time, and pages spill as ever.
-	// Crawling has the actor run for a moment between stops, and pages stay in the node's
-	// memory. Writing and copying then both go by processors, and copying gets most of the time.
+	Free Level = iota
+	// Roomy gives each round half of the node's spare memory for pages, so that the disk does not set the pace.
+	Roomy
+	// Slowed lets the actor run for a quarter of the time.
+	Slowed
+	// Crawling lets it run for a moment between stops. Writing and copying both go by
+	// processors, and copying then gets most of their time.
 	Crawling
 )
 
 // A Brake holds back the running actor. Goroutines may share it.
 type Brake interface {
-	// Set slows the actor until Ahead has returned.
+	// Set slows the actor, if the level calls for that, until Ahead has returned.
 	Set(Level)
 	// AwaitTurn returns when copying will not delay the next stop of a crawling actor.
 	AwaitTurn()
@@ -55,6 +58,9 @@ type tally struct {
 	took         time.Duration
 	long         bool // A pause would be long now.
 }
+
+// callsForTwin reports whether more rounds after this final one would only keep the disk busy.
+func (t tally) callsForTwin() bool { return !t.long && t.left > worthRetrying && t.took > longRound }
 
 // A pacer decides how many rounds there are, and at which level. It does no I/O.
 type pacer struct {
@@ -74,7 +80,7 @@ func (p *pacer) next(t tally) bool {
 	}
 	if !t.long {
 		gaining := p.stalls == 0 || p.stalls == 1 && t.left <= worthRetrying
-		return gaining && t.left >= settled && p.level == Free && p.rounds < freeRounds
+		return gaining && t.left >= settled && p.level < Slowed && p.rounds < freeRounds
 	}
 	// One short stall may be a burst that passes.
 	if stalled && (p.stalls > 1 || t.took > longRound || p.level == Slowed) || p.rounds >= freeRounds && p.level < p.highest {
@@ -86,16 +92,13 @@ func (p *pacer) next(t tally) bool {
 	return p.rounds < maxRounds
 }
 
-// Level returns how much the actor must be slowed from the start of the last Ahead
-// before a pause, given how the earlier ones and the pauses since the last cut have ended.
+// Level returns the level at which the last Ahead before a pause begins, given how
+// the earlier ones and the pauses since the last cut have ended.
 func (t *Tracker) Level() Level {
-	if t.Method != Auto {
+	if t.Method != Auto || !t.latest.long && t.givenUp == 0 {
 		return Free
 	}
-	if t.outrun && t.givenUp == 0 {
-		return Slowed
-	}
-	return min(Level(t.givenUp), Crawling)
+	return min(Roomy+Level(t.givenUp), Crawling)
 }
 
 // copyTime estimates how long a pause would take to copy so many bytes.

@@ -1,11 +1,14 @@
 package memory
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/stage"
 )
 
 // However fast a program writes and however slow the disk is, the rounds end with a short
@@ -16,11 +19,11 @@ func TestRoundsConverge(t *testing.T) {
 		size := float64(rapid.IntRange(1, 16<<10).Draw(t, "MiB")) * mib
 		writing := float64(rapid.IntRange(0, 4000).Draw(t, "MiB written a second")) * mib
 		disk := float64(rapid.IntRange(10, 1000).Draw(t, "MiB spilled a second")) * mib
-		share := [...]float64{Free: 1, Slowed: 0.25, Crawling: 0.1}
+		share := [...]float64{Free: 1, Roomy: 1, Slowed: 0.25, Crawling: 0.1}
 		pace, left, spilled := pacer{highest: Crawling}, size, 0.0
 		for again := true; again; {
 			staged, seconds := left, left/intoMemory
-			if pace.level < Crawling {
+			if pace.level == Free {
 				seconds, spilled = left/disk, spilled+left
 			}
 			left = size * (1 - math.Exp(-writing*share[pace.level]*seconds/size))
@@ -30,4 +33,19 @@ func TestRoundsConverge(t *testing.T) {
 			t.Fatalf("%.0f MiB are left and %.0f spilled after %+v", left/mib, spilled/mib, pace)
 		}
 	})
+}
+
+func TestOnlyAnActorThatLeavesIsPausedForLong(t *testing.T) {
+	st, err := stage.Open(t.TempDir(), stage.NewBudget(1<<30))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer st.Close()
+	tracker := &Tracker{stage: st, givenUp: 1000}
+	if err := tracker.checkCopy(256 << 20); !errors.Is(err, ErrTooMuch) {
+		t.Errorf("a routine cut gives %v", err)
+	}
+	if tracker.Leaving = true; tracker.checkCopy(256<<20) != nil {
+		t.Error("a move is refused for ever")
+	}
 }

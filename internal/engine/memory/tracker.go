@@ -54,7 +54,7 @@ type Tracker struct {
 	stage   *stage.Stage
 	cgroup  *cgroup.Group
 	spaces  map[int]*space // by the host pid of one of its processes
-	outrun  bool           // the last Ahead left a long pause
+	latest  tally          // of the latest round since the last cut
 	givenUp int            // pauses, since the last cut
 	estate  estate         // from Preload to Restore
 }

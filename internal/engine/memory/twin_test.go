@@ -112,3 +112,20 @@ func TestWritersBeyondATwinLeaveLittleForThePause(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectIOKeepsNothingFromBeingCopiedAhead(t *testing.T) {
+	t.Parallel()
+	const size = 64 << 20
+	a, out := start(t, memory.CopyAhead, enginetest.CompileC(t, "testdata/writer.c"), "direct", "1", fmt.Sprint(size))
+	out.Expect("ready\n")
+	// It takes a stop, which a busy host can make fail.
+	for range 10 {
+		held := a.Hold().Memory
+		if compareWithStore(t, a); held.InPause < size/2 {
+			return
+		}
+		a.Detach()
+		a.Attach()
+	}
+	t.Error("each first cut copied the memory in its pause")
+}

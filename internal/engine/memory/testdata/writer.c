@@ -1,4 +1,4 @@
-// writer private|shared|unforked|adopter RATE SIZE fills SIZE bytes of memory, and then
+// writer private|shared|unforked|adopter|direct RATE SIZE fills SIZE bytes of memory, and then
 // computes without rest while it writes RATE MiB of random pages a second (0 is
 // flat out). It answers each line with its longest stall in ms and the work done.
 static double now(void) {
@@ -15,6 +15,7 @@ int main(int argc, char **argv) {
 	CHECK(p != MAP_FAILED && fcntl(0, F_SETFL, O_NONBLOCK) == 0);
 	if (!strcmp(argv[1], "unforked")) CHECK(madvise(p, pages * 4096, MADV_DONTFORK) == 0);
 	if (!strcmp(argv[1], "adopter")) CHECK(prctl(PR_SET_CHILD_SUBREAPER, 1) == 0 && (fork() == 0 || wait(0) < 0));
+	if (!strcmp(argv[1], "direct")) CHECK(open("/tmp/file", O_CREAT | O_RDWR | O_DIRECT, 0600) >= 0);
 	memset(p, 1, pages * 4096);
 	dprintf(1, "ready\n");
 	volatile uint64_t x = 1;
