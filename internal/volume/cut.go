@@ -30,6 +30,9 @@ func (v *Volume) CutContext(ctx context.Context) (*Cut, error) {
 	if v.cutOpen.Load() {
 		return nil, errCutOpen
 	}
+	if stop := v.stopFlushing.Load(); stop != nil {
+		(*stop)()
+	}
 	if err := v.flush(ctx); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // A flush this short or this small means that the next will fit into a pause.
@@ -16,32 +18,48 @@ const (
 	smallFlush = 256 << 10
 )
 
+// flushEvery is the rest between the flushes that follow Prepare.
+const flushEvery = 10 * time.Millisecond
+
 // Prepare makes the next cut quick, while the actor runs. It discards freed blocks
-// and flushes until little is left. An actor that writes about as fast as that is
-// slowed until release, which the caller runs after the cut.
+// and flushes until little is left, and keeps it so until that cut. An actor that writes
+// about as fast as that is slowed until release, which the caller runs after the cut.
 func (v *Volume) Prepare(ctx context.Context) (release func(), err error) {
 	if err := v.trim(ctx); err != nil {
 		return nil, err
 	}
-	var dirty int64
-	for last := int64(math.MaxInt64); ; last = dirty {
-		began := time.Now()
-		if dirty, err = v.countedFlush(ctx); err != nil {
-			return nil, err
-		}
-		if dirty <= smallFlush || time.Since(began) < quickFlush {
-			return func() {}, nil
-		}
-		if dirty > last/3*2 {
-			break
-		}
+	outrun, dirty, err := v.catchUp(ctx)
+	lift := func() {}
+	if outrun {
+		lift = func() { _ = v.limitDirty(0) } // fails only if the device is gone
+		err = v.squeeze(ctx, dirty)
 	}
-	release = sync.OnceFunc(func() { _ = v.limitDirty(0) }) // fails only if the device is gone
-	if err := v.squeeze(ctx, dirty); err != nil {
-		release()
+	if err != nil {
+		lift()
 		return nil, err
 	}
-	return release, nil
+	ctx, stop := context.WithCancel(ctx)
+	v.stopFlushing.Store(&stop)
+	go func() {
+		// The cut may be seconds away. It reports any failure.
+		for timers.Sleep(ctx, flushEvery) == nil && v.flush(ctx) == nil {
+			continue
+		}
+	}()
+	return sync.OnceFunc(func() { stop(); lift() }), nil
+}
+
+// catchUp flushes until little is left, or until the actor outruns that with so many dirty bytes.
+func (v *Volume) catchUp(ctx context.Context) (outrun bool, dirty int64, err error) {
+	for last := int64(math.MaxInt64); ; last = dirty {
+		began := time.Now()
+		if dirty, err = v.countedFlush(ctx); err != nil || dirty <= smallFlush || time.Since(began) < quickFlush {
+			return false, dirty, err
+		}
+		if dirty > last/3*2 {
+			return true, dirty, nil
+		}
+	}
 }
 
 // countedFlush flushes, and returns how many bytes that wrote.

@@ -61,14 +61,15 @@ type Config struct {
 // A Volume is a mounted file system and its block server. Goroutines may share it,
 // but it has one Prepare and one Cut at a time.
 type Volume struct {
-	dir     string
-	state   state
-	root    *os.File // opened before any write, so that syncfs reports every failed one
-	blocks  *blockFile
-	server  *rpc.Client
-	local   chan struct{} // closed, in the turn for asking, once the server needs its base no more
-	cutOpen atomic.Bool
-	atCut   atomic.Int64 // the bytes that the device had taken at the last cut
+	dir          string
+	state        state
+	root         *os.File // opened before any write, so that syncfs reports every failed one
+	blocks       *blockFile
+	server       *rpc.Client
+	local        chan struct{} // closed, in the turn for asking, once the server needs its base no more
+	cutOpen      atomic.Bool
+	atCut        atomic.Int64                       // the bytes that the device had taken at the last cut
+	stopFlushing atomic.Pointer[context.CancelFunc] // of the latest Prepare
 	// Turns for calls on the file system and on the server, which may have been abandoned.
 	syncing, asking chan struct{}
 
