@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stet-run/stet/internal/blob/blobtest"
 	"github.com/stet-run/stet/internal/page"
 )
 
@@ -159,4 +161,52 @@ func scribble(random *rand.Rand, data []byte, chunk uint64, n int) page.Ranges {
 		}
 	}
 	return page.Normalize(dirty)
+}
+
+// BenchmarkScattered loads 128 MiB in which each of 100 generations has changed a byte in a tenth of the
+// pages, as a database does. It reports what a generation sent, and what a load and one page's fault ask for.
+func BenchmarkScattered(b *testing.B) {
+	const size, generations = 128 << 20, 100
+	for _, patchable := range []uint64{0, size} {
+		data, random := sample(size, 8), rand.New(rand.NewPCG(1, 2))
+		store, _, a := newActor(b)
+		cut := whole(data)
+		cut.Patchable = func(string) uint64 { return patchable }
+		var sent uint64
+		for i := range generations {
+			cut.At = cut.At.Add(KeepFor / 12)
+			u, err := a.Upload(bg, cut)
+			must(b, err)
+			_, err = a.Commit(bg, u, CommitOptions{})
+			must(b, err)
+			if i >= generations/2 {
+				sent += u.StoredBytes
+			}
+			dirty := make([]page.Range, size/page.Size/10)
+			for j := range dirty {
+				off := random.Uint64N(size)
+				data[off]++
+				dirty[j] = page.Range{Start: page.Floor(off), End: page.Floor(off) + page.Size}
+			}
+			cut.Changes[0].Written = page.Normalize(dirty)
+		}
+		var requests atomic.Int64
+		store.SetFault(func(_ blobtest.Op, apply func() error) error { requests.Add(1); return apply() })
+		space := a.base.Space("m")
+		for name, want := range map[string]func() page.Ranges{
+			"all":   page.All,
+			"fault": func() page.Ranges { return space.(page.Bundled).Together(span(random.Uint64N(size/page.Size), 1)) },
+		} {
+			b.Run(fmt.Sprint("patches=", patchable > 0, "/", name), func(b *testing.B) {
+				requests.Store(0)
+				var loaded atomic.Int64
+				for b.Loop() {
+					must(b, space.Load(bg, want(), func(p []byte, _ uint64) error { loaded.Add(int64(len(p))); return nil }))
+				}
+				b.ReportMetric(float64(sent)/1e6/(generations/2), "MB-sent")
+				b.ReportMetric(float64(requests.Load())/float64(b.N), "requests/op")
+				b.ReportMetric(float64(loaded.Load())/page.Size/float64(b.N), "pages/op")
+			})
+		}
+	}
 }
