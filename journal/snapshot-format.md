@@ -35,6 +35,30 @@ restore's requests; it costs little in absolute bytes.
 Packs get four generations before they count. A hot actor rewrites about three quarters of its memory between cuts, so last
 generation's packs are always under a third live, and compacting them would download and send again pages that are about to die.
 
+### A hot actor's history
+
+After 2,000 generations 300 ms apart, a hot agent stored 3.6 times its live size, against a target of 3. Retention alone is about 1.4: the last minute's changes.
+Whatever compaction moves in that minute is kept twice. So we guessed that compacting young packs later would do, and it got worse: 3.9 on a cluster. A young pack has a ninth of
+file blocks among its memory pages. Those outlive the rest, and held it just above the limit of an eighth for a second minute.
+
+`BenchmarkHotHistory` at 300 ms, one run each, with the limits and the order of packing edited by hand. Memory fetched is what a restore reads for each live byte.
+
+| Limit, young / old packs | Packed apart | Generations | Stored at the peak, for each live byte | Sent (MB/s) | Memory fetched |
+|---|---|---|---|---|---|
+| 1/3, 1/3 | nothing | 2,000 | 3.35 | 14.2 | 2.5 |
+| 1/8, 1/3 | nothing | 900 | 3.44 | 11.4 | 3.3 |
+| 1/8, 1/3 | compacted pages | 900 | 3.04 | 11.5 | 3.1 |
+| 1/4, 1/3 | compacted pages | 2,000 | 3.17 | 13.0 | 2.3 |
+| **1/6, 1/3** | **compacted pages** | 2,000 | 3.07 | 11.9 | 2.7 |
+| 1/6, 1/2 | compacted pages | 2,000 | 2.98 | 12.6 | 2.7 |
+| 1/6, 1/2 | memory from files | 2,000 | 2.98 | 13.2 | 2.2 |
+
+The last four rows also waited for 1 MiB to move, which changed little and was dropped. A half for old packs would have typical actors send each byte twice, and
+packs by space would add a request to every commit, both for the sake of an interval that nobody needs at this pace.
+
+A worker that was short of bandwidth used to compact in one generation of eight, and at most 16 MiB, which by arithmetic cannot keep up with a full-size hot actor's files.
+It now always compacts, at an eighth: 1.14 bytes for each changed, and packs 42% full.
+
 The owner compacts, inside its commits. A separate compactor would need its own swap on the head and a way to tell the owner
 that pages have moved. The price is that a commit can take longer by a bounded read, which a handover skips.
 
