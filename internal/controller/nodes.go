@@ -148,6 +148,9 @@ func (t *term) storeNodes(ctx context.Context) (nodes []node) {
 				defer cancel()
 				if status, err := admin.Status(ctx, address); err == nil && status.Name == name {
 					n.State, n.Detail = string(status.State), status.Reason
+					if n.Detail == "" && status.Zone != "" {
+						n.Detail = "zone " + status.Zone
+					}
 					ask(status.Members)
 					if status.State == store.Ready {
 						mu.Lock()
