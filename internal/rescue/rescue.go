@@ -7,6 +7,7 @@ package rescue
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -70,7 +71,9 @@ func Fence(ctx context.Context, store blob.Store, inDoubt func(key string) bool,
 			return nil
 		}
 		h, err := repo.Head(ctx, id)
-		if err != nil || h.State == snapshot.Removed {
+		if errors.Is(err, snapshot.ErrCorrupt) || err == nil && h.State == snapshot.Removed {
+			return nil // Nobody can commit to it or start from it.
+		} else if err != nil {
 			return err
 		}
 		o := Outcome{Name: h.Spec.Name, Generation: h.Generation, Fenced: !running[id].matches(h)}
