@@ -16,6 +16,12 @@ The price is two copies while a node is down, even in a large store, until the n
 A put names the replicas that synced each blob, and the group refuses it unless two of them still belong. Without
 that, a group that moved during a slow upload could commit data that its old nodes had deleted.
 
+## Zones
+
+A group takes one node from each of three zones, and load is evened out only within that rule. With fewer zones it takes two from one, since a third
+copy in the same zone is worth more than none. We reasoned about holding a dead zone's replicas back until it returns; that would save copying
+everything once, but leave two copies for as long as the outage lasts. Founders each compute the first placement, so one without zones is still that of the first release.
+
 ## Once, however often it is proposed
 
 A node that hears nothing asks another replica. If both proposals applied, the second would answer 412 to a write
@@ -55,4 +61,4 @@ A tick of 80 ms gives elections after 0.48 to 0.88 s. Over 9 kills, the longest 
   collection stopped for over a minute. They now rest by the number of files.
 - Pebble's file interface may modify the buffer that it is given. The race detector caught us sharing it with the peers' uploads.
 - We expected the busiest node's cost for a request to fall to a third from 3 nodes to 9. It fell to 0.6 for writes
-  and 0.8 for reads. Forwarding and smaller batches are the likely causes; we did not profile it.
+  and 0.8 for reads. Forwarding was [the cause](store-scaling.md).

@@ -24,7 +24,8 @@ was 'ready' until the end. Otherwise, for what happened while it was away:
 
   - Checkpoints are lost, though they were acknowledged, and later ones that
     build on them are damaged. 'stet fsck' finds those.
-  - A run, fork, rollback, suspend or rm is undone.
+  - A run, fork, rollback, suspend or rm is undone, and so is a change to images
+    or API tokens. Revoke again any token that 'stet token ls' should not show.
 
 A running actor whose head agrees with it carries on. Any other whose head is in
 doubt is fenced, and goes on from its newest surviving generation, with its epoch

@@ -56,7 +56,10 @@ func (f File) Redeem(ctx context.Context, dir string, waiting func(error)) (File
 	if err != nil {
 		return File{}, errToken
 	}
-	path := filepath.Join(dir, "token-keys", fmt.Sprintf("%.16x", sha256.Sum256(sealed)))
+	path, err := filepath.Abs(filepath.Join(dir, "token-keys", fmt.Sprintf("%.16x", sha256.Sum256(sealed))))
+	if err != nil {
+		return File{}, err
+	}
 	key, err := os.ReadFile(path)
 	first := errors.Is(err, fs.ErrNotExist)
 	if first {

@@ -42,7 +42,7 @@ type Config struct {
 	// AccessKey and SecretKey sign every S3 request.
 	AccessKey, SecretKey string
 
-	// Groups is the number of Raft groups in a new store, fixed from then on. Zero means 24.
+	// Groups is the number of Raft groups in a new store, fixed from then on. Zero means 24, or one for each founder.
 	Groups int
 	// Log is where the node logs. Nil means [slog.Default].
 	Log *slog.Logger
@@ -55,9 +55,9 @@ const (
 
 func (c Config) withDefaults() Config {
 	c.PeerAdvertise = cmp.Or(c.PeerAdvertise, c.PeerListen)
-	c.Groups = cmp.Or(c.Groups, defaultGroups)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Peers = slices.Compact(slices.Sorted(slices.Values(c.Peers)))
+	c.Groups = cmp.Or(c.Groups, max(defaultGroups, len(c.Peers)))
 	return c
 }
 
