@@ -33,12 +33,14 @@ added 16 KiB each time, 36% rewrote 128 KiB and 4% 2 MiB. Each column is one run
 The bill is at $0.005 for a thousand puts or listings and $0.0004 for a thousand gets, without storage or the collection of bundles. Both designs pay up to $3.9M
 more for full packs, if every node sends 100 MB/s. The gets at 4.5 s are inflated: a swap that waits longer than 1.5 s is retried, and reads the head.
 
-The checker, with `--faults 100` on a shared machine:
+The checker, on a shared machine. A cluster of old and batching nodes together was not tried.
 
 | Design | Seed | Faults | Broken | Silence around a failover, median and longest |
 |---|---|---|---|---|
 | For each actor | 11 | 109 | None | 7.1 and 15.4 s |
 | Window of 250 ms | 11 | 109 | None | 6.9 and 8.6 s |
+| For each actor, a later build | 12 | 120 | None | 5.5 and 21.5 s |
+| Window of 1 s | 13 | 100 | None | 5.3 and 22.1 s |
 
 ## The choice
 
