@@ -51,6 +51,8 @@ func TestCapturerMayDieAtAnyInstant(t *testing.T) {
 	a := enginetest.New(t)
 	out := a.StartC("testdata/restless.c")
 	out.Expect("running\n")
+	touchy := a.StartC("tracee/testdata/touchy.c")
+	touchy.Expect("intact\n")
 	a.Detach()
 	random := rand.New(rand.NewPCG(1, 2))
 	for n := range *cuts / 2 {
@@ -67,6 +69,8 @@ func TestCapturerMayDieAtAnyInstant(t *testing.T) {
 	}
 	a.Attach()
 	a.Move()
+	touchy.Send("\n")
+	touchy.ExpectCount("intact\n", 2)
 	finishRestless(t, out)
 }
 
