@@ -17,6 +17,7 @@ The generator keeps its model in private memory and its subject in the kernel, s
 | make | A tracer thread of our own that was ending was taken for a debugger. | fixed |
 | All | The worker had no priority over actors. | [fixed](priority.md) |
 | AddressSanitizer | Its leak check attaches to its parent, and got `EPERM` from a cut. A loop of such attaches failed 52 times in 300 cuts. | [fixed](stopping-the-tree.md#the-programs-own-ptrace) |
+| The build, 10,000 cuts | Once, the compiler found no `stdio.h`. It drops an include directory with the device and inode number of another, and each new overlay numbers its directories from one. | a restore now takes other device numbers; a test showed the clash in 3 of 4 runs before, though I did not see it inside the compiler |
 | Generator, under load | A process whose parent exited during the stop was left out of the cut. | [fixed](stopping-the-tree.md#an-orphan-that-no-list-showed) |
 
 ## False alarms

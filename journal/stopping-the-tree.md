@@ -60,7 +60,7 @@ moment in a thread that still ran its program. It now is only from the first inj
 
 ## An orphan that no list showed
 
-In 4 of about 1,100 seeds under load, the generator's restored copy had lost its working process. A parent can exit, and its child move to an ancestor,
+In 4 of 1,170 seeds under load, the generator's restored copy had lost its working process. A parent can exit, and its child move to an ancestor,
 between the readings of their lists of children. I had held a second sighting of the zombie to rule that out, but the first may have been of a
 leader whose threads still ran. A stop now ends by comparing the tree with its cgroup. A program that does nothing but hand over was missed in 1 of
 1,500 cuts before, and in none of 1,500 after.

@@ -166,7 +166,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 	in.sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
 		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "",
-		Monotonic: needs.Monotonic, Boottime: needs.Boottime,
+		Monotonic: needs.Monotonic, Boottime: needs.Boottime, SpentDevices: needs.SpentDevices,
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...),
 	})
 	if err != nil {

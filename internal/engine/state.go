@@ -26,6 +26,7 @@ type state struct {
 	Version             int
 	Monotonic, Boottime time.Duration
 	CPU                 Features
+	Devices             []uint64 `cbor:",omitempty"`
 	Sessions            []slot
 
 	Tasks       *task.State
@@ -85,6 +86,8 @@ type Needs struct {
 	Revive    []uint64
 	HostFiles []fileref.HostFile
 	CPU       Features
+	// SpentDevices are the device numbers that the sandbox must not use again.
+	SpentDevices []uint64
 }
 
 // Describe returns what it takes to restore the state of a cut.
@@ -93,5 +96,5 @@ func Describe(state []byte) (Needs, error) {
 	if err != nil {
 		return Needs{}, err
 	}
-	return Needs{s.Monotonic, s.Boottime, s.Files.Revive(), s.Files.HostFiles(), s.CPU}, nil
+	return Needs{s.Monotonic, s.Boottime, s.Files.Revive(), s.Files.HostFiles(), s.CPU, s.Devices}, nil
 }

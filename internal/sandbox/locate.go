@@ -28,6 +28,8 @@ type mount struct {
 	ID   uint64
 	// Upper is the host's path of an overlay's upper layer, and "" for other mounts.
 	Upper string
+	// Device is that of an overlay's directories.
+	Device uint64
 	// HostDevice is the device of the files that began in an overlay's lower layer.
 	HostDevice uint64
 	// InnerID is the mount on which the kernel shows mappings of those files, if it is

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -92,20 +93,51 @@ func (a *assembly) mountSystemDir(root *os.Root, dir string) error {
 	}
 	// Without CAP_DAC_READ_SEARCH the overlay stores no handle of a host's file in the
 	// volume, and with xino off a file's device tells which layer it began in.
-	err = withFileCreds(a.HostID, a.HostID, ^uint64(1<<unix.CAP_DAC_READ_SEARCH|1<<unix.CAP_SYS_RESOURCE), func() error {
-		return mountAt("overlay", newRoot+dir, "overlay", unix.MS_NODEV|unix.MS_NOATIME, fmt.Sprintf(
-			"xino=off,index=off,metacopy=off,uuid=off,redirect_dir=on,lowerdir=%s,upperdir=%s,workdir=%s",
-			public, mappedDir+upper, mappedDir+work))
+	device, err := a.mountUnspent(newRoot+dir, func() error {
+		return withFileCreds(a.HostID, a.HostID, ^uint64(1<<unix.CAP_DAC_READ_SEARCH|1<<unix.CAP_SYS_RESOURCE), func() error {
+			return mountAt("overlay", newRoot+dir, "overlay", unix.MS_NODEV|unix.MS_NOATIME, fmt.Sprintf(
+				"xino=off,index=off,metacopy=off,uuid=off,redirect_dir=on,lowerdir=%s,upperdir=%s,workdir=%s",
+				public, mappedDir+upper, mappedDir+work))
+		})
 	})
 	if err != nil {
 		return err
 	}
-	m := mount{Path: dir, Upper: a.Root + privateDir + upper, Since: time.Now()}
+	m := mount{Path: dir, Upper: a.Root + privateDir + upper, Since: time.Now(), Device: device}
 	if err := m.examine(filepath.Join(newRoot, dir, probe)); err != nil {
 		return err
 	}
 	a.mounts = append(a.mounts, m)
 	return os.Remove(filepath.Join(masks, probe))
+}
+
+// mountUnspent mounts an overlay at path until it gets a device number that is not spent, and returns that.
+// Each overlay numbers its directories from one, so with the same device two of them could seem to be one.
+func (a *assembly) mountUnspent(path string, mount func() error) (uint64, error) {
+	for {
+		var st unix.Stat_t
+		if err := mount(); err != nil {
+			return 0, err
+		}
+		if err := unix.Stat(path, &st); err != nil || !slices.Contains(a.SpentDevices, st.Dev) {
+			return st.Dev, err
+		}
+		// The kernel hands out the lowest free number, so a file system on the workbench takes this one.
+		holder := filepath.Join(workbench, rand.Text())
+		if err := errors.Join(unix.Unmount(path, 0), os.Mkdir(holder, 0o700), mountAt("spent", holder, "tmpfs", 0, "")); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// Devices returns the device numbers of the overlays' directories, for [Config.SpentDevices].
+func (s *Sandbox) Devices() (devices []uint64) {
+	for _, m := range s.state.Mounts {
+		if m.Device != 0 {
+			devices = append(devices, m.Device)
+		}
+	}
+	return devices
 }
 
 // examine learns from a file in the overlay's lower layer how the kernel shows such

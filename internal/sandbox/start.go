@@ -46,6 +46,8 @@ type Config struct {
 	Pids   int
 	// Monotonic and Boottime are what the clocks read at the start. Zero is a new actor.
 	Monotonic, Boottime time.Duration
+	// SpentDevices are the [Sandbox.Devices] that a restored program may remember. The overlays get others.
+	SpentDevices []uint64
 	// ResolvConf is the content of /etc/resolv.conf.
 	ResolvConf []byte
 	// Hide lists host paths that the actor must not see even if others may read them,

@@ -133,7 +133,7 @@ func (a *Actor) boot(needs engine.Needs, base []byte) {
 	a.must(err)
 	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: a.id, Hostname: "test", Dir: a.SandboxDir(), Root: a.Volume.Path(), Init: stub.ELF(),
-		Memory: 8 << 30, Pids: 4096, Monotonic: needs.Monotonic, Boottime: needs.Boottime,
+		Memory: 8 << 30, Pids: 4096, Monotonic: needs.Monotonic, Boottime: needs.Boottime, SpentDevices: needs.SpentDevices,
 	})
 	a.must(err)
 	a.Attach()
