@@ -89,7 +89,7 @@ func saveAgain(ctx context.Context, u *uplink, size int) (sent int, oldest time.
 	for lastCut := time.Now(); ; {
 		s.aim(uint64(size))
 		select {
-		case <-s.ready():
+		case <-s.await(0):
 		case <-ctx.Done():
 			return sent, oldest
 		}
@@ -142,14 +142,14 @@ func TestHotActorsWaitBeforeTheirCutsAndKeepToTheBudget(t *testing.T) {
 func TestAnOverdraftIsLimitedAndPaidBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &savings{link: newUplink(1 << 20), ctx: t.Context()}
-		s.aim(1 << 30)
+		s.aim(2 << 20)
 		began := time.Now()
-		<-s.ready()
+		<-s.await(1 << 30)
 		if !s.withdraw(2*mostSaved<<20) || s.withdraw(1<<20) {
 			t.Errorf("the savings and the overdraft are not %d MiB each", mostSaved)
 		}
 		s.aim(0)
-		<-s.ready()
+		<-s.await(0)
 		if took := time.Since(began).Round(time.Second); took != (2*mostSaved-1)*time.Second || s.link.heavy(uint64(s.balance)) {
 			t.Errorf("it was paid for after %v, and the balance is %d", took, s.balance)
 		}

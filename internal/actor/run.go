@@ -70,8 +70,8 @@ func (in *Instance) run() {
 			funded, turn = nil, in.host.uplink.turn
 			continue
 		case <-due:
-			if in.host.uplink.heavy(routine.size) && in.stillHeavy() {
-				funded = in.savings.ready()
+			if guess := in.guessSize(routine.size); in.host.uplink.heavy(guess) {
+				funded = in.savings.await(guess)
 				continue
 			}
 		}
@@ -94,11 +94,17 @@ func (in *Instance) run() {
 	in.end(nil)
 }
 
-// stillHeavy tells a hot actor from one that had a burst. The second must not wait:
-// it would gather enough changes meanwhile to have to wait again.
-func (in *Instance) stillHeavy() bool {
+// guessSize returns about what a checkpoint would upload, given what the last did. It tells a hot actor
+// from one that had a burst. The second must not wait: it would gather enough changes to have to wait again.
+func (in *Instance) guessSize(last uint64) uint64 {
+	if !in.host.uplink.heavy(last) {
+		return last
+	}
 	files, err := in.volume.Dirty(in.ctx)
-	return err != nil || in.host.uplink.heavy((files+in.tree.Dirty())/2) // Most data shrinks to half.
+	if err != nil {
+		return last
+	}
+	return (files + in.tree.Dirty()) / 2 // Most data shrinks to half.
 }
 
 // waitingSaves takes all requests that the next cut can answer.

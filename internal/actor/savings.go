@@ -21,6 +21,8 @@ type savings struct {
 	mu sync.Mutex // guards the fields below
 	// The balance rises towards goal, and may be overdrawn by as much.
 	balance, goal int64
+	// spent says that an upload has drawn on them since the actor turned hot.
+	spent bool
 	// reached is nil unless the balance is rising, and is closed when that ends.
 	reached chan struct{}
 }
@@ -29,17 +31,22 @@ type savings struct {
 func (s *savings) aim(size uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.goal = 0; s.link.heavy(size) {
-		s.goal = min(int64(size), mostSaved*s.link.rate)
+	if s.goal = min(int64(size), mostSaved*s.link.rate); !s.link.heavy(size) {
+		s.goal, s.spent = 0, false
 	}
 	s.balance = min(s.balance, s.goal)
 	s.saveLocked()
 }
 
-// ready returns a channel that is closed once the goal is reached.
-func (s *savings) ready() <-chan struct{} {
+// await returns a channel that is closed once the goal is reached. The guess of the next upload's
+// size counts only at first: the wait makes that upload larger than the last, which had none.
+func (s *savings) await(guess uint64) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.spent {
+		s.goal = max(s.goal, min(int64(guess), mostSaved*s.link.rate))
+		s.saveLocked()
+	}
 	if s.reached != nil {
 		return s.reached
 	}
@@ -83,7 +90,7 @@ func (s *savings) withdraw(n int) bool {
 	if s.goal == 0 || s.balance-int64(n) < -s.goal {
 		return false
 	}
-	s.balance -= int64(n)
+	s.balance, s.spent = s.balance-int64(n), true
 	s.saveLocked()
 	return true
 }
