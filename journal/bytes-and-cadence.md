@@ -10,7 +10,7 @@ What they take must not raise anyone else's.
 | Option | Result |
 |---|---|
 | One token bucket, first come first served | Reasoned only. A typical actor's 7 MB would wait behind up to twelve 8 MiB packs, a second each time |
-| The upload that has sent least goes next, in slices of 256 KiB | Kept. It needs no guess of sizes, and no classes. Uploads past two seconds of the link count as equals: without that, newer hot ones starved a larger one for over ten minutes |
+| The upload that has sent least goes next, in slices of 256 KiB | Kept. It needs no guess of sizes, and no classes. Uploads past four seconds of the link count as equals: without that, newer hot ones starved a larger one for over ten minutes |
 
 The first version let an upload leave the queue between its slices, so it alternated with the hot ones: 1 MiB on a 10 MiB/s link took 200 ms in place of 100.
 `TestHotUploadsShareTheBudgetAndNeverDelayAQuietOne` found that. An upload now queues again and gives up the link in one step.
@@ -29,7 +29,7 @@ A hot actor's checkpoint is oldest just before the next commits: the time betwee
 
 Saving up makes the limit an average. We capped the savings at 20 s' worth and the pace at twice the limit, since a worker's link is meant to be ten times faster.
 
-Hot uploads used to keep the token bucket empty, so quiet ones went at the link's rate and queued behind each other. Bulk now leaves a second's worth in the bucket.
+Hot uploads used to keep the token bucket empty, so quiet ones went at the link's rate and queued behind each other. Heavy uploads now leave a second's worth in the bucket.
 A requested checkpoint also leaves compaction to routine ones.
 
 One guess went badly wrong. To spare a restored hot actor its first slow upload, we estimated every first checkpoint from the dirty bytes. On the reference worker

@@ -97,7 +97,12 @@ func (s *savings) withdraw(n int) bool {
 
 // throttle is [uplink.throttle] for an upload that spends the savings first.
 func (s *savings) throttle(exempt func() bool) snapshot.Throttle {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	queued := s.link.throttle(exempt)
+	if s.goal > 0 {
+		queued = s.link.pace(s.link.bulk, exempt) // A hot actor gets no head start on another's burst.
+	}
 	return func(ctx context.Context, n int) (err error) {
 		if exempt() || !s.withdraw(n) {
 			return queued(ctx, n)

@@ -17,7 +17,7 @@ import (
 const slice = 256 << 10
 
 // Uploads that have sent headStart seconds' worth are bulk. They are equals, so that newer ones starve none of them.
-const headStart = 2
+const headStart = 4
 
 // Savings are spent at up to spendFactor times the link's rate.
 const spendFactor = 2
@@ -25,11 +25,11 @@ const spendFactor = 2
 // lookUp is how often an upload that waits checks whether it still has to.
 const lookUp = 50 * time.Millisecond
 
-// yield is the longest that bulk holds the link without sending.
+// yield is the longest that an upload holds the link without sending.
 const yield = 10 * time.Millisecond
 
 // An uplink shares a node's checkpoint bandwidth. The upload that has sent least goes
-// first, and bulk leaves a second's worth in reserve, so a hot actor never delays a quiet one.
+// first, and a heavy one leaves a second's worth in reserve, so a hot actor never delays a quiet one.
 // Heavy checkpoints do their waiting before the cut, through [savings], and then take turns.
 type uplink struct {
 	// rate is in bytes a second, and bulk is the rank of bulk in the queue.
@@ -86,8 +86,8 @@ func (u *uplink) pace(already int64, exempt func() bool) snapshot.Throttle {
 		for ; n > 0 && err == nil && !exempt(); n -= slice {
 			size := min(n, slice)
 			rank := min(already+sent.Add(int64(size)), u.bulk)
-			// While bulk waits for the reserve to fill it lets others pass, but keeps its place among its equals.
-			for take(rank); holding && rank == u.bulk && u.shortfall(size) > 0 && !exempt() && ctx.Err() == nil; take(rank - 1) {
+			// While a heavy upload waits for the reserve to fill it lets others pass, but keeps its place among its equals.
+			for take(rank); holding && u.heavy(uint64(rank)) && u.shortfall(size) > 0 && !exempt() && ctx.Err() == nil; take(rank - 1) {
 				time.Sleep(min(u.shortfall(size), yield))
 			}
 			if err = ctx.Err(); holding && err == nil {
