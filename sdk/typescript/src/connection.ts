@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import type { IncomingMessage } from "node:http";
 import { Agent, request } from "node:https";
+import { Readable } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect, createSecureContext, type SecureContext, type TLSSocket } from "node:tls";
 
@@ -15,6 +16,7 @@ const patience = 30_000;
 /** Every controller's certificate has this name, whatever its address. */
 const servername = "controller.stet";
 const endOfStream = 2;
+const pieceSize = 1 << 20;
 
 /** Each defaults to a variable that `stet token create` prints. */
 export interface ConnectionOptions {
@@ -93,7 +95,7 @@ export class Connection {
   async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal): AsyncGenerator<Buffer> {
     const index = this.first;
     const at = this.addresses[index] as Address;
-    const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type };
+    const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, "Content-Length": body?.length ?? 0 };
     const sent = request({ ...at, agent: this.agent, method, path, headers, signal });
     const watch = setInterval(() => {
       const dead = (): void => void sent.destroy(new Error("it does not answer"));
@@ -102,7 +104,10 @@ export class Connection {
     }, silence);
     sent.on("error", () => undefined); // Once there is a reply, reading it fails too.
     try {
-      const [reply] = (await once(sent.end(body), "response")) as [IncomingMessage];
+      // In one write, all of a large body would be encrypted before any is sent.
+      if (body && body.length > pieceSize) Readable.from(slices(body)).pipe(sent);
+      else sent.end(body);
+      const [reply] = (await once(sent, "response")) as [IncomingMessage];
       if (reply.statusCode !== 200) throw refusal(reply.statusCode, await collect(reply));
       for await (const piece of reply) {
         watch.refresh();
@@ -157,6 +162,10 @@ export async function collect(reply: AsyncIterable<Buffer>): Promise<Buffer> {
   const pieces: Buffer[] = [];
   for await (const piece of reply) pieces.push(piece);
   return Buffer.concat(pieces);
+}
+
+function* slices(body: Uint8Array): Generator<Uint8Array> {
+  for (let at = 0; at < body.length; at += pieceSize) yield body.subarray(at, at + pieceSize);
 }
 
 function setting(given: string | undefined, variable: string): string {
