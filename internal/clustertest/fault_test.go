@@ -48,7 +48,8 @@ func TestCallsWaitThroughAFailover(t *testing.T) {
 	contains(t, underWay(), "502 stet: the actor gave no reply")
 	a := c.inspect("a")
 	equal(t, fmt.Sprint(a.Node, " ", a.RestoredFrom, c.nodes["w3"].host.delivered.Load()), fmt.Sprint("w3 ", saved, 0))
-	c.eventually("the logs go on", func() bool { return logs.String() == "1 2 3 2 " })
+	const notice = "rolled back: the last of the output above was undone, and may come again\n"
+	c.eventually("the logs go on", func() bool { return logs.String() == "1 2 3 "+notice+"2 " })
 
 	w1.isolated.Store(false)
 	c.eventually("the old instance is gone", func() bool { return len(w1.host.all()) == 0 })
