@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/sandbox"
 	"github.com/stet-run/stet/internal/stage"
 )
@@ -169,6 +170,7 @@ func TestTheDeathOfWhoeverServesPagesGivesNoWrongByte(t *testing.T) {
 			stdout, err := cmd.StdoutPipe()
 			must(t, errors.Join(err, cmd.Start()))
 			first, err := bufio.NewReader(stdout).ReadString('\n')
+			time.Sleep(settleTime)
 			if _ = errors.Join(cmd.Process.Kill(), cmd.Wait()); err != nil || !strings.HasSuffix(first, "ing\n") {
 				t.Fatalf("the story began with %q: %v", first, err)
 			}
@@ -177,6 +179,9 @@ func TestTheDeathOfWhoeverServesPagesGivesNoWrongByte(t *testing.T) {
 			time.Sleep(settleTime)
 			if said := unread(t, a.Sandbox.Pid()); said != 0 {
 				t.Errorf("the program has gone on, and written %d bytes", said)
+			}
+			if pids, _ := tracee.Walk(a.Sandbox.Pid()); len(pids) != 2 {
+				t.Errorf("init and the program have become %v", pids)
 			}
 			if _, err := engine.Attach(engine.Config{Sandbox: a.Sandbox}); !strings.Contains(fmt.Sprint(err), "still being loaded") {
 				t.Errorf("attach: %v", err)
