@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -9,16 +10,8 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-const (
-	// A handover saves the running actor and warms the target in rounds, each of which
-	// carries what changed during the one before. It stops the actor after one that is
-	// quick, or hardly quicker than the last.
-	maxRounds, quickRound = 6, 200 * time.Millisecond
-	// No round begins after roundsFor.
-	roundsFor = 20 * time.Second
-	// heldUpload bounds how long an actor stays stopped for a handover that the store does not take.
-	heldUpload = time.Minute
-)
+// heldUpload bounds how long an actor stays stopped for a handover that the store does not take.
+const heldUpload = time.Minute
 
 // A Handover says where an actor goes.
 type Handover struct {
@@ -63,17 +56,22 @@ func (in *Instance) warm(ctx context.Context, h *Handover) {
 
 func (in *Instance) handOver(ctx context.Context, h *Handover) saved {
 	// The rounds also prove that the store works before the actor stops.
-	for round, last, first := 0, time.Hour, time.Now(); round < maxRounds && time.Since(first) < roundsFor; round++ {
+	release := func() error { return nil }
+	defer func() {
+		if err := release(); err != nil {
+			in.cancel(fmt.Errorf("slow the actor: %w", err))
+		}
+	}()
+	for r, next := (rounds{began: time.Now()}), again; next != stop; {
 		began := time.Now()
 		if result := in.save(ctx, request{}); result.err != nil {
 			return result
 		}
+		saving := time.Since(began)
 		in.warm(ctx, h)
-		took := time.Since(began)
-		if took < quickRound || took > last*3/4 {
-			break
+		if next = r.next(time.Now(), saving, time.Since(began), h.To != snapshot.Owner{}); next == againSlowed {
+			release = in.tree.Slow()
 		}
-		last = took
 	}
 	ctx, cancel := context.WithTimeout(ctx, heldUpload)
 	defer cancel()
