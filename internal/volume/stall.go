@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// A reader is starved after starvedPeriods of stallPeriod in a row, in each of which it
-// began starvedMisses reads of missing blocks, and waited for more than half the time.
-const stallPeriod, starvedPeriods, starvedMisses = 200 * time.Millisecond, 2, 4
+// A reader is starved after starvedPeriods of stallPeriod in a row, in each of which it began
+// manyMisses reads of missing blocks, or began fewMisses and waited for more than half the time.
+const stallPeriod, starvedPeriods, manyMisses, fewMisses = 200 * time.Millisecond, 2, 40, 4
 
 // stalls measures how long reads wait for the base. The zero value is ready, and goroutines may share it.
 type stalls struct {
@@ -33,14 +33,14 @@ func (s *stalls) starved(now time.Time) bool {
 	s.count(now, 0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.periods++; s.misses < starvedMisses || s.waited <= stallPeriod/2 {
+	if s.periods++; s.misses < manyMisses && (s.misses < fewMisses || s.waited <= stallPeriod/2) {
 		s.periods = 0
 	}
 	s.misses, s.waited = 0, 0
 	return s.periods >= starvedPeriods
 }
 
-// hurryWhenStarved starts the load, at full speed, once the reader does little but wait.
+// hurryWhenStarved starts the load, at full speed, once the reader is starved.
 func (f *fetcher) hurryWhenStarved(load func()) {
 	for !f.done.Load() {
 		if time.Sleep(stallPeriod); f.stalls.starved(time.Now()) {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyAReaderThatMostlyWaitsIsStarved(t *testing.T) {
+func TestOnlyAReaderThatMissesOftenOrMostlyWaitsIsStarved(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		name        string
@@ -13,6 +13,7 @@ func TestOnlyAReaderThatMostlyWaitsIsStarved(t *testing.T) {
 		want        bool
 	}{
 		{"a few quick misses", 25 * ms, 2 * ms, false},
+		{"many quick misses", 2 * ms, ms / 2, true},
 		{"one miss after another", 2 * ms, 2 * ms, true},
 		{"the same on a slow link", 20 * ms, 19 * ms, true},
 		{"a store that hardly answers", stallPeriod, stallPeriod, false},

@@ -312,7 +312,7 @@ func (v *Volume) Fetching() bool {
 
 // Load fetches all the blocks that are still in the base, and returns once they are
 // local. The fetching goes on after ctx has ended. It is gentle, but a volume whose user
-// mostly waits for blocks loads at full speed, and without being asked.
+// misses many blocks loads at full speed, and without being asked.
 func (v *Volume) Load(ctx context.Context) error {
 	if _, err := v.request(ctx, requestLoad); err != nil {
 		return err
