@@ -177,3 +177,22 @@ func TestLargeOutputArrivesWholeThroughMoves(t *testing.T) {
 		t.Error("the output differs")
 	}
 }
+
+func TestAKilledWorkerLosesNoOutput(t *testing.T) {
+	c := localtest.Start(t, "--workers", "1")
+	// Each line is a write of its own, so that the worker is nearly always copying.
+	const count = `i=0; until [ -e stop ] || [ $i = 400000 ]; do echo $((i += 1)); done`
+	c.Run("run", "--name", "a", "--", "sh", "-c", count+"; exec sleep infinity")
+	c.Run("exec", "-d", "--session", "count", "a", "--", "sh", "-c", count)
+	for range 8 {
+		c.Run("fault", "restart", "worker-1")
+		c.Run("command", "ls", "a")
+	}
+	c.Run("exec", "a", "--", "touch", "stop")
+	for _, args := range [][]string{{"command", "logs", "a", "count"}, {"logs", "a"}} {
+		countsFromOne(t, c.Run(args...))
+	}
+	if epoch := c.Inspect("a").Epoch; epoch != 1 {
+		t.Errorf("it is in epoch %d", epoch)
+	}
+}

@@ -34,7 +34,12 @@ func TestOutputIsNeitherLostNorRepeatedByAMove(t *testing.T) {
 		c.Run("move", "a")
 	}
 	c.Run("suspend", "a")
-	lines := strings.Fields(c.Run("logs", "a"))
+	countsFromOne(t, c.Run("logs", "a"))
+}
+
+func countsFromOne(t *testing.T, output string) {
+	t.Helper()
+	lines := strings.Fields(output)
 	for i, line := range lines {
 		if line != strconv.Itoa(i+1) {
 			t.Fatalf("line %d is %q", i+1, line)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/stet-run/stet/internal/command"
 	"github.com/stet-run/stet/internal/page"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/spec"
@@ -122,10 +123,13 @@ func (in *Instance) waitingSaves() (waiters []chan<- saved) {
 // watchProgram keeps the program's output, and reports its exit once that is all kept.
 func (in *Instance) watchProgram(exited chan<- int) {
 	main := in.tree.Session(mainSession)
+	main.Through(command.Spooled(in.logs))
 	drained := make(chan struct{})
 	go func() {
 		defer close(drained)
-		_ = main.Copy(in.ctx, logWriter{in, tape.Stdout}, logWriter{in, tape.Stderr}) // It fails only as the instance ends.
+		if err := main.Copy(in.ctx, logWriter{in, tape.Stdout}, logWriter{in, tape.Stderr}); err != nil {
+			in.cancel(fmt.Errorf("take the output: %w", err))
+		}
 	}()
 	code, err := main.Wait(in.ctx)
 	if err != nil {

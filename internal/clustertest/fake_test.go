@@ -382,6 +382,8 @@ func (s *fakeSession) WriteInputNoting(ctx context.Context, p []byte, wrote func
 	return n, err
 }
 
+func (s *fakeSession) Through(engine.Conduit) {}
+
 func (s *fakeSession) ReadOutput(ctx context.Context, p []byte, deliver func(int, bool) error) error {
 	result := io.EOF
 	err := s.when(ctx, func() bool {

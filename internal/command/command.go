@@ -18,6 +18,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/tape"
 )
 
@@ -36,6 +37,8 @@ var (
 	ErrInputClosed = errors.New("the command's input is closed")
 	// ErrInputUndone means that a command lacks input which it had taken before a failover or rollback.
 	ErrInputUndone = errors.New("the command lacks earlier input")
+	// ErrInputInDoubt refuses input that might be doubled.
+	ErrInputInDoubt = errors.New("its worker was killed while it gave the command input, and how much arrived is not known: run the command again")
 )
 
 // A Process is a running command, as the engine has it. The functions that its
@@ -44,6 +47,7 @@ type Process interface {
 	ID() string
 	Pid() int
 	TTY() bool
+	Through(engine.Conduit)
 	ReadOutput(ctx context.Context, p []byte, deliver func(n int, stderr bool) error) error
 	WriteInputNoting(ctx context.Context, p []byte, wrote func(n int)) (int, error)
 	CloseInput() error
@@ -73,6 +77,8 @@ type note struct {
 	Epoch uint64
 	At    position
 	Input uint64
+	// InputInDoubt says that the command may have taken more than Input.
+	InputInDoubt bool `cbor:",omitempty"`
 	// Sent is the furthest that any reader has come, and SentTo the tape's offset there.
 	Sent   position
 	SentTo int64
@@ -197,10 +203,7 @@ func (c *Command) keep() {
 func (c *Command) copyOutput() (exit int, _ error) {
 	buf := make([]byte, 64<<10)
 	deliver := func(n int, stderr bool) error {
-		stream := tape.Stdout
-		if stderr {
-			stream = tape.Stderr
-		}
+		stream := streamOf(stderr)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.check(c.tape.Append(stream, buf[:n]))
@@ -236,13 +239,17 @@ func (c *Command) Write(ctx context.Context, at *uint64, p []byte) (start, end u
 		defer func() { <-c.writing }()
 	case <-ctx.Done():
 	}
-	input, exit := c.Status()
+	c.mu.Lock()
+	input, exit, inDoubt := c.now.Input, c.now.Exit, c.now.InputInDoubt
+	c.mu.Unlock()
 	if at != nil && *at <= input {
 		p = p[min(input-*at, uint64(len(p))):]
 	}
 	switch {
 	case ctx.Err() != nil:
 		return input, input, context.Cause(ctx)
+	case inDoubt && !c.TTY: // Keys are never sent again.
+		return input, input, ErrInputInDoubt
 	case at != nil && *at > input:
 		return input, input, fmt.Errorf("%w: it has taken %d bytes, not %d", ErrInputUndone, input, *at)
 	case len(p) == 0:
@@ -253,7 +260,7 @@ func (c *Command) Write(ctx context.Context, at *uint64, p []byte) (start, end u
 	n, err := c.process.WriteInputNoting(ctx, p, func(n int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.now.Input += uint64(n)
+		c.now.Input, c.now.InputInDoubt = c.now.Input+uint64(n), false
 		c.noteLocked()
 	})
 	if err != nil && ctx.Err() == nil {

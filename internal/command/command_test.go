@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/engine"
 )
 
 type write struct {
@@ -32,6 +34,7 @@ func (*script) CloseInput() error                 { return nil }
 func (*script) Resize(_, _ uint16) error          { return nil }
 func (*script) SignalGroup(syscall.Signal) error  { return nil }
 func (*script) Wait(context.Context) (int, error) { return 3, nil }
+func (*script) Through(engine.Conduit)            {}
 func (*script) Forget() error                     { return nil }
 
 func (s *script) WriteInputNoting(_ context.Context, p []byte, wrote func(int)) (int, error) {

@@ -98,7 +98,7 @@ func (s *Set) Recover() error {
 	for _, e := range entries {
 		if e.Name() == pastName {
 			err = errors.Join(err, s.loadPast(s.ctx, nil))
-		} else {
+		} else if !strings.HasSuffix(e.Name(), tape.SpoolSuffix) {
 			err = errors.Join(err, s.open(s.ctx, e.Name(), nil))
 		}
 	}
@@ -118,7 +118,7 @@ func (s *Set) open(ctx context.Context, name string, saved page.Space) error {
 	}
 	if err != nil || c.ID == "" { // A worker may die before the first note.
 		c.tape.Close()
-		return errors.Join(err, os.Remove(filepath.Join(s.config.Dir, name)))
+		return errors.Join(err, c.tape.Remove())
 	}
 	s.add(c)
 	return nil
@@ -185,6 +185,7 @@ func (c *Command) run() {
 		c.now.Epoch = epoch
 		c.noteLocked()
 	}
+	c.process.Through(c.conduit())
 	go c.keep()
 }
 
@@ -271,7 +272,7 @@ func (s *Set) drop(c *Command) {
 		return
 	}
 	delete(s.commands, c.ID)
-	if err := errors.Join(s.rememberLocked(c), os.Remove(filepath.Join(s.config.Dir, c.name()))); err != nil && s.ctx.Err() == nil {
+	if err := errors.Join(s.rememberLocked(c), c.tape.Remove()); err != nil && s.ctx.Err() == nil {
 		s.config.Fail(err)
 	}
 	if _, inCut := s.marks[c]; !inCut {

@@ -31,6 +31,8 @@ type Session struct {
 
 	stdin, stdout, stderr *os.File // The worker's copies of init's descriptors, or nil.
 
+	conduit Conduit
+
 	turn atomic.Uint32 // Which output to read first.
 	late atomic.Int64  // The bytes that ReadOutput has returned since the command ended.
 
@@ -87,7 +89,7 @@ func (t *Tree) openSession(index int, record slot) (*Session, error) {
 	s := &Session{
 		tree: t, id: record.id(), index: index, pid: int(record.Pid), tty: record.TTY,
 		stdin: take(record.Stdin), stdout: take(record.Stdout), stderr: take(record.Stderr),
-		done: make(chan struct{}),
+		done: make(chan struct{}), conduit: Direct{},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(t.ctx)
 	go func() {

@@ -13,6 +13,21 @@ import (
 // can hold, so only the output of processes that were left behind is cut short.
 const lateLimit = 2 << 20
 
+// A Conduit makes the single calls that move a session's bytes. None may block.
+type Conduit interface {
+	Read(fd int, stderr bool, p []byte) (int, error)
+	Write(fd int, p []byte) (int, error)
+}
+
+// Direct is the conduit that a session has at first.
+type Direct struct{}
+
+func (Direct) Read(fd int, _ bool, p []byte) (int, error) { return unix.Read(fd, p) }
+func (Direct) Write(fd int, p []byte) (int, error)        { return unix.Write(fd, p) }
+
+// Through sets the session's conduit, before its streams are first used.
+func (s *Session) Through(c Conduit) { s.conduit = c }
+
 // Copy copies both outputs until no process holds them any more. No cut falls between a
 // read and its write, so at a cut the writers hold exactly what the command has written
 // and the cut lacks. The writers must not block, because a cut waits for them.
@@ -75,7 +90,7 @@ func (s *Session) read(ctx context.Context, until <-chan struct{}, p []byte, del
 			var n int
 			var delivery error
 			err := s.outsidePause(ctx, f, func(fd int) (err error) {
-				if n, err = unix.Read(fd, p); n > 0 {
+				if n, err = s.conduit.Read(fd, f == s.stderr, p); n > 0 {
 					delivery = deliver(n, f == s.stderr)
 				}
 				return err
@@ -115,7 +130,7 @@ func (s *Session) WriteInputNoting(ctx context.Context, p []byte, wrote func(n i
 			return 0, io.ErrClosedPipe
 		}
 		err = s.outsidePause(ctx, f, func(fd int) error {
-			n, err := unix.Write(fd, p[done:])
+			n, err := s.conduit.Write(fd, p[done:])
 			if n > 0 {
 				done += n
 				wrote(n)

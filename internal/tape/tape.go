@@ -47,6 +47,10 @@ func Open(path string, limit int64) (*Tape, error) {
 	}
 	t := &Tape{file: file, limit: limit, end: end, grown: make(chan struct{})}
 	t.start = t.oldestKept()
+	if err := t.unspool(); err != nil {
+		file.Close()
+		return nil, err
+	}
 	return t, nil
 }
 
