@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"math/rand/v2"
 	"strings"
 	"syscall"
@@ -236,5 +237,23 @@ func TestWritesAreSafeToRepeat(t *testing.T) {
 	c, _ = instance(t, dir, 2, false)
 	if _, end, err := c.Write(t.Context(), new(uint64(5)), []byte("f")); !errors.Is(err, ErrInputUndone) || end != 4 || s.input.String() != "abcd" {
 		t.Fatalf("input %q, up to %d: %v", s.input.String(), end, err)
+	}
+}
+
+func TestInputThatAKilledWorkerWasWritingIsNotSentAgain(t *testing.T) {
+	dir := t.TempDir()
+	c, _ := instance(t, dir, 1, false)
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	defer w.Close()
+	if _, err := c.conduit().Write(int(w.Fd()), []byte("ab")); err != nil {
+		t.Fatal(err)
+	}
+	c, s := instance(t, dir, 2, false)
+	if _, _, err := c.Write(t.Context(), new(uint64(0)), []byte("ab")); !errors.Is(err, ErrInputInDoubt) || s.input.Len() > 0 {
+		t.Errorf("the command got %q, and the caller %v", s.input.String(), err)
 	}
 }
