@@ -1,7 +1,7 @@
 // Package cgroup gives each actor a control group below the caller's own.
 //
 // The unified hierarchy is required: it lists, freezes and kills the processes and
-// counts their processor time. The memory and pids controllers are used wherever
+// counts their processor time. The memory, pids and cpu controllers are used wherever
 // the host has them, in that hierarchy or in version 1 ones.
 package cgroup
 
@@ -41,6 +41,7 @@ func Create(p Paths, l Limits) (*Group, error) {
 	if err := p.delegate(l); err != nil {
 		return nil, fmt.Errorf("enable cgroup controllers: %w", err)
 	}
+	p.delegateCPU()
 	for _, dir := range p.all() {
 		if err := os.Remove(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("cgroup is in use: %w", err)
@@ -57,10 +58,11 @@ func Create(p Paths, l Limits) (*Group, error) {
 	return Open(p, l)
 }
 
-// Open returns the existing group at p, and takes back any headroom that an
+// Open returns the existing group at p, and takes back any headroom or boost that an
 // earlier process left it.
 func Open(p Paths, l Limits) (*Group, error) {
 	g := &Group{paths: p, limits: l}
+	p.weigh(ordinaryWeight)
 	if err := g.adjust(0); err != nil {
 		return nil, fmt.Errorf("limit memory: %w", err)
 	}

@@ -27,7 +27,7 @@ func TestPathsOnEachKindOfHost(t *testing.T) {
 	mounts := []*procfs.MountInfo{memory, unified}
 	for _, own := range []string{"/node", "/node/" + Leaf} {
 		p, err := below("a", []procfs.Cgroup{{Path: own}}, mounts)
-		if want := "/cg/node/a"; err != nil || p != (Paths{want, want, want}) || len(p.Legacy()) != 0 {
+		if want := "/cg/node/a"; err != nil || p != (Paths{want, want, want, want}) || len(p.Legacy()) != 0 {
 			t.Errorf("from %s: %v, %v", own, p, err)
 		}
 	}
@@ -115,9 +115,34 @@ func TestLifeOfAGroup(t *testing.T) {
 func TestVacate(t *testing.T) {
 	g, cmd := populate(t, Limits{})
 	leaf := filepath.Join(g.UnifiedPath(), Leaf)
-	t.Cleanup(func() { check(t, Remove(Paths{leaf, leaf, leaf})) })
+	t.Cleanup(func() { check(t, Remove(Paths{leaf, leaf, leaf, leaf})) })
 	check(t, vacate(g.UnifiedPath()))
 	if pids, err := procs(leaf); err != nil || !slices.Equal(pids, []int{cmd.Process.Pid}) {
 		t.Errorf("the leaf has %v, %v", pids, err)
+	}
+}
+
+func TestABoostEndsAtItsReleaseOrWithItsProcess(t *testing.T) {
+	g, _ := populate(t, Limits{})
+	file := "cpu.shares"
+	if g.paths.CPU == g.paths.Unified {
+		file = "cpu.weight"
+	}
+	weight := func() string {
+		b, err := os.ReadFile(filepath.Join(g.paths.CPU, file))
+		if err != nil {
+			t.Skip("no processor controller:", err)
+		}
+		return string(b)
+	}
+	ordinary := weight()
+	release := g.Boost()
+	boosted := weight()
+	release()
+	released := weight()
+	g.Boost()
+	_, err := Open(g.paths, Limits{})
+	if check(t, err); len(boosted) <= len(ordinary) || released != ordinary || weight() != ordinary {
+		t.Errorf("the weights are %q, %q, %q and %q", ordinary, boosted, released, weight())
 	}
 }

@@ -22,7 +22,12 @@ const Leaf = "stet-self"
 
 // Paths are a group's directories. Memory and Pids equal Unified unless those
 // controllers are in version 1 hierarchies. Paths encode as JSON.
-type Paths struct{ Unified, Memory, Pids string }
+type Paths struct {
+	Unified, Memory, Pids string
+	// CPU is the same for the processor controller. Without it, the group's processes
+	// compete for processors as if they were in none.
+	CPU string `json:",omitempty"`
+}
 
 // Below returns the paths of the group with that name below the caller's own.
 func Below(name string) (Paths, error) {
@@ -61,7 +66,7 @@ func below(name string, groups []procfs.Cgroup, mounts []*procfs.MountInfo) (Pat
 		}
 		return unified
 	}
-	return Paths{Unified: unified, Memory: dirOf("memory"), Pids: dirOf("pids")}, nil
+	return Paths{Unified: unified, Memory: dirOf("memory"), Pids: dirOf("pids"), CPU: dirOf("cpu")}, nil
 }
 
 // ownDir finds the caller's directory in the version 1 hierarchy of a controller,
@@ -91,8 +96,8 @@ func (p Paths) Legacy() []string { return p.all()[1:] }
 
 func (p Paths) all() []string {
 	dirs := []string{p.Unified}
-	for _, dir := range []string{p.Memory, p.Pids} {
-		if !slices.Contains(dirs, dir) {
+	for _, dir := range []string{p.Memory, p.Pids, p.CPU} {
+		if dir != "" && !slices.Contains(dirs, dir) {
 			dirs = append(dirs, dir)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,6 +24,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/priority"
 )
 
 // CutOptions let the caller take part in a cut. The zero value is a plain cut.
@@ -168,6 +170,12 @@ func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
 	return p, err
 }
 
+// rush puts the worker and the actor ahead of all other work, until relax.
+func (c *cutter) rush() (relax func()) {
+	done, release := priority.Rush(), c.config.Sandbox.Cgroup().Boost()
+	return sync.OnceFunc(func() { release(); done() })
+}
+
 func (c *cutter) count(pause time.Duration) {
 	c.paused += pause
 	c.longest = max(c.longest, pause)
@@ -193,6 +201,8 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 
 	c.allowForks = fds.HoldForks()
 	defer c.allowForks()
+	relax := c.rush()
+	defer relax()
 	p, err := c.stopAll(ctx)
 	if err != nil {
 		return nil, err
@@ -215,6 +225,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		err = errors.Join(err, p.end(false))
 	}
 	c.count(time.Since(p.Began))
+	relax()
 	k.splits.log(filepath.Base(c.config.Sandbox.Cgroup().UnifiedPath()), p.Began, err)
 	if err != nil {
 		if k.pages != nil {

@@ -21,21 +21,10 @@ const threadNice, sessionNice = -10, -15
 // Raise raises the priority of the calling process, which needs CAP_SYS_NICE. Its
 // children inherit that, unless they start a session and call [Reset].
 func Raise() error {
-	// A thread that starts meanwhile may have the old value, and hand it on.
-	for done, again := map[int]bool{}, true; again; {
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
-			return err
-		}
-		again = false
-		for _, thread := range threads {
-			if tid, _ := strconv.Atoi(thread.Name()); !done[tid] {
-				done[tid], again = true, true
-				if err := unix.Setpriority(unix.PRIO_PROCESS, tid, threadNice); err != nil && !errors.Is(err, unix.ESRCH) {
-					return fmt.Errorf("raise priority: %w", err)
-				}
-			}
-		}
+	if err := eachThread(func(tid int) error {
+		return unix.SchedSetAttr(tid, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: threadNice}, 0)
+	}); err != nil {
+		return fmt.Errorf("raise priority: %w", err)
 	}
 	// With autogroups (see sched(7)), a thread's nice value counts only within its
 	// session. One that the process does not lead is somebody's terminal.
@@ -52,11 +41,33 @@ func Raise() error {
 	return errors.Join(err, f.Close())
 }
 
+// eachThread calls set for every thread of the process.
+func eachThread(set func(tid int) error) error {
+	// A thread that starts meanwhile may have the old value, and hand it on.
+	for done, again := map[int]bool{}, true; again; {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		again = false
+		for _, thread := range threads {
+			if tid, _ := strconv.Atoi(thread.Name()); !done[tid] {
+				done[tid], again = true, true
+				if err := set(tid); err != nil && !errors.Is(err, unix.ESRCH) {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // Reset takes back from the calling thread any priority above the ordinary.
 func Reset() error {
 	// The system call gives 20 less the nice value.
-	if level, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err != nil || level <= 20 {
+	level, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	if err != nil {
 		return err
 	}
-	return unix.Setpriority(unix.PRIO_PROCESS, 0, 0)
+	return unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(max(0, 20-level))}, 0)
 }

@@ -17,8 +17,8 @@ func enter(p plan) error {
 		name string
 		run  func() error
 	}{
-		{"join cgroups", func() error { return joinCgroups(len(p.Paths.Legacy())) }},
 		{"reset priority", priority.Reset},
+		{"join cgroups", func() error { return joinCgroups(len(p.Paths.Legacy())) }},
 		{"become root", becomeRoot},
 		{"change root", changeRoot},
 		{"set host name", func() error { return unix.Sethostname([]byte(p.Hostname)) }},

@@ -1,0 +1,39 @@
+package cgroup
+
+import (
+	"path/filepath"
+	"strconv"
+)
+
+// Processor weights, in percent of an ordinary session's. The caller's own Leaf gets what
+// package priority gives its session.
+const ordinaryWeight, leafWeight, boostedWeight = 100, 2800, 10000
+
+// Boost gives the group the first call on processors until release. A stopped actor's threads
+// need them for moments, to take their stop and to answer. Calls must not overlap.
+// It does nothing to a group that has no processor controller.
+func (g *Group) Boost() (release func()) {
+	g.paths.weigh(boostedWeight)
+	return func() { g.paths.weigh(ordinaryWeight) }
+}
+
+// weigh only changes who waits, so a refusal is no error.
+func (p Paths) weigh(percent int) {
+	switch p.CPU {
+	case "":
+	case p.Unified:
+		_ = write(p.CPU, "cpu.weight", strconv.Itoa(percent))
+	default:
+		_ = write(p.CPU, "cpu.shares", strconv.Itoa(percent*1024/100))
+	}
+}
+
+// delegateCPU enables the processor controller if it is in the unified hierarchy.
+// It follows delegate, which has vacated the parent.
+func (p Paths) delegateCPU() {
+	parent := filepath.Dir(p.Unified)
+	if p.CPU == p.Unified && write(parent, "cgroup.subtree_control", "+cpu") == nil {
+		leaf := filepath.Join(parent, Leaf)
+		Paths{Unified: leaf, CPU: leaf}.weigh(leafWeight)
+	}
+}
