@@ -7,6 +7,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/priority"
 )
 
 // cycles says how long the brake holds the tree at each level, and how long it then lets it run.
@@ -44,6 +45,7 @@ func (b *brake) Set(level memory.Level) {
 }
 
 func (b *brake) AwaitTurn() {
+	priority.GiveWay()
 	b.mu.Lock()
 	turn := b.turn
 	b.mu.Unlock()

@@ -262,19 +262,25 @@ func (c *cutter) copyAhead(ctx context.Context, brake memory.Brake, last bool) e
 	pids, _ := tracee.Walk(c.config.Sandbox.Pid())
 	pids = pids[1:]
 	if privateBytes(c.memory.Unarmed(pids)) > armAbove {
-		// After a failure the pause copies that memory, which only costs time.
-		if p, err := c.stopAll(ctx); err == nil {
-			_ = c.memory.Arm(p.Procs[1:])
-			if err := p.end(false); err != nil {
-				return err
-			}
-			c.count(time.Since(p.Began))
+		if err := c.arm(ctx); err != nil {
+			return err
 		}
 	}
 	if err := c.shared.Ahead(ctx, pids); err != nil {
 		return err
 	}
 	return c.memory.Ahead(ctx, brake, last)
+}
+
+// arm starts tracking new processes. If it cannot, the pause copies their memory, which only costs time.
+func (c *cutter) arm(ctx context.Context) (err error) {
+	defer c.rush()()
+	if p, failure := c.stopAll(ctx); failure == nil {
+		_ = c.memory.Arm(p.Procs[1:])
+		err = p.end(false)
+		c.count(time.Since(p.Began))
+	}
+	return err
 }
 
 func privateBytes(pids []int) (sum uint64) {

@@ -26,6 +26,7 @@ func Raise() error {
 	}); err != nil {
 		return fmt.Errorf("raise priority: %w", err)
 	}
+	raised.Store(true)
 	// With autogroups (see sched(7)), a thread's nice value counts only within its
 	// session. One that the process does not lead is somebody's terminal.
 	if session, _ := unix.Getsid(0); session != os.Getpid() {

@@ -2,40 +2,96 @@ package priority
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+// A rush also favours whatever else the process is doing, which could keep every processor from
+// the very threads that it waits for. So after each spurt, ordinary threads get a breather.
+const spurt, breather = 40 * time.Millisecond, 8 * time.Millisecond
+
+var raised atomic.Bool
+
 var rush struct {
 	sync.Mutex
 	users int
+	over  chan struct{} // nil unless there are users
 }
 
-// Rush lets the threads of the calling process preempt every ordinary one until done, which
-// may be called again. Rushes may overlap. Without the privilege for it, nothing changes.
+// Rush lets the threads of the calling process preempt ordinary ones until done, which may be
+// called again. Rushes may overlap. They do nothing before [Raise], or if the host refuses.
+// A child that starts meanwhile inherits the favour, until it calls Raise or [Reset].
 //
-// A weight only gives a share of the processors: each time that a thread wakes, it may still
+// A weight gives only a share of the processors: each time that a thread wakes, it may still
 // wait for a tick or two, and a pause is dozens of such steps.
 func Rush() (done func()) {
+	if !raised.Load() {
+		return func() {}
+	}
 	rush.Lock()
 	defer rush.Unlock()
 	if rush.users++; rush.users == 1 {
-		_ = eachThread(func(tid int) error { return setPolicy(tid, unix.SCHED_RR, 1) })
+		rush.over = make(chan struct{})
+		Preempt()
+		go breathe(rush.over)
 	}
 	return sync.OnceFunc(func() {
 		rush.Lock()
 		defer rush.Unlock()
 		if rush.users--; rush.users == 0 {
-			_ = eachThread(func(tid int) error { return setPolicy(tid, unix.SCHED_NORMAL, 0) })
+			close(rush.over)
+			rush.over = nil
+			queue()
 		}
 	})
 }
 
-// setPolicy keeps the thread's nice value.
-func setPolicy(tid int, policy, priority uint32) error {
-	level, err := unix.Getpriority(unix.PRIO_PROCESS, tid)
-	if err != nil {
-		return err
+// breathe interrupts a rush now and then, until it is over.
+func breathe(over chan struct{}) {
+	after := func(d time.Duration, set func()) bool {
+		select {
+		case <-over:
+		case <-time.After(d):
+		}
+		rush.Lock()
+		defer rush.Unlock()
+		if rush.over == over {
+			set()
+		}
+		return rush.over == over
 	}
-	return unix.SchedSetAttr(tid, &unix.SchedAttr{Policy: policy, Priority: priority, Nice: int32(20 - level)}, 0)
+	for after(spurt, queue) && after(breather, Preempt) {
+		continue
+	}
+}
+
+// GiveWay waits a little for a rush to end. Work that could occupy every processor calls it between pieces.
+func GiveWay() {
+	rush.Lock()
+	over := rush.over
+	rush.Unlock()
+	if over != nil {
+		select {
+		case <-over:
+		case <-time.After(spurt / 2):
+		}
+	}
+}
+
+// Preempt is a rush without end or breather, for a process that only ever works for moments.
+func Preempt() { setPolicy(unix.SCHED_RR, 1) }
+
+func queue() { setPolicy(unix.SCHED_NORMAL, 0) }
+
+// setPolicy keeps each thread's nice value. It only changes who waits, so a refusal is no error.
+func setPolicy(policy, priority uint32) {
+	_ = eachThread(func(tid int) error {
+		level, err := unix.Getpriority(unix.PRIO_PROCESS, tid)
+		if err != nil {
+			return err
+		}
+		return unix.SchedSetAttr(tid, &unix.SchedAttr{Policy: policy, Priority: priority, Nice: int32(20 - level)}, 0)
+	})
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/priority"
 )
 
 // ErrStarting is returned until an aide is ready.
@@ -38,6 +40,7 @@ type start struct {
 func New(name string, serve func(conn *os.File)) *Aide {
 	reexec.Register(name, func() {
 		signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP)
+		_ = priority.Raise() // The worker has warned of a refusal.
 		if _, err := os.Stdin.Write([]byte{0}); err == nil {
 			serve(os.Stdin)
 		}

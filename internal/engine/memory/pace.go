@@ -21,6 +21,8 @@ const (
 	freeRounds, maxRounds = 12, 24
 	// A round that takes this long and gains nothing is not worth repeating as it is.
 	longRound = 500 * time.Millisecond
+	// For each time that it takes this long, a level is skipped.
+	veryLongRound = 4 * time.Second
 	// This much is little enough to leave for the pause.
 	settled = 1 << 20
 	// Up to this much is copied again after a stall, which may have been a hiccup of the host's.
@@ -46,7 +48,7 @@ const (
 type Brake interface {
 	// Set slows the actor, if the level calls for that, until Ahead has returned.
 	Set(Level)
-	// AwaitTurn returns when copying will not delay the next stop of a crawling actor.
+	// AwaitTurn returns when copying will delay neither a pause nor a crawling actor's next stop.
 	AwaitTurn()
 	// Settle returns once each thread has left the system call that it was in, or fails.
 	Settle() error
@@ -87,7 +89,7 @@ func (p *pacer) next(t tally) bool {
 		if p.level == p.highest {
 			return false
 		}
-		p.level, p.stalls, p.best = p.level+1, 0, t.left
+		p.level, p.stalls, p.best = min(p.level+1+Level(t.took/veryLongRound), p.highest), 0, t.left
 	}
 	return p.rounds < maxRounds
 }

@@ -28,10 +28,10 @@ func init() { deputy = aide.New(deputyName, serveDeputy) }
 func serveDeputy(conn *os.File) {
 	runtime.LockOSThread() // The main thread never ends, so it must not become a tracer.
 	muteStops()
+	priority.Preempt() // Every request is part of some actor's pause.
 	// While some are idle, Go leaves a thread its processor through a short wait.
 	runtime.GOMAXPROCS(runtime.NumCPU() + 4*maxTracers)
-	// Both only make a failure less likely, so a refusal is no error.
-	_ = priority.Raise()
+	// It only makes a failure less likely, so a refusal is no error.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-1000"), 0)
 	var all sync.WaitGroup
 	defer all.Wait()
