@@ -35,3 +35,7 @@ While the overlay fault was being fixed, one run of the generator found a shared
 model, and some ended with `SIGSEGV`. The `pthread_exit` race would fit the latter, but 285 runs of it without Stet gave only the other
 two endings. Neither came back in 70 seeds at the commit of that fix, or later in 120 seeds confined to a system directory
 (9,474 cuts, 2,400 restores) and 100 more with six times the mappings (1,500 restores).
+Nor did they in about 1,670 more seeds on overloaded virtual machines, over a quarter of them short of memory, which did find lost locks and a missed orphan.
+
+Two tests each failed once, and got a fix for a guessed cause. Stress runs did not confirm either guess: `closed_peers` passed 3,071 times with its fix
+taken out and 3,609 times with it, and `system_watches` passed 428 times.
