@@ -1,0 +1,60 @@
+# Loading memory on demand
+
+## Problem
+
+Filling 1 GiB took 190 to 300 ms on an 8-core machine that had just freed as much, and 730 ms on pages that its host had yet to back.
+Everything else in a restore took about 120. So a resume within 300 ms and a fork within 500 were out of reach, and filling was most of a move's blackout.
+
+## Keeping it right
+
+A missing page waits at a userfaultfd until the worker copies it in. The hard part is a program that changes its address space meanwhile.
+
+| Option | Verdict |
+|---|---|
+| Follow the userfaultfd's events for fork, `mremap` and discards | Reasoned only. A child gets its own copy of each missing page, so a pool of forks can outgrow its limit. No event tells of `MADV_WIPEONFORK` or guard pages. And a worker that dies just after reading a fork's event closes the child's only descriptor, which then reads zeros |
+| Map the snapshot as a private file | Reasoned only. A discard would bring the saved bytes back |
+| Fill a process on the target during a move's rounds, and fork the tree from it | Reasoned only. It helps no resume or fork, and a sandbox cannot exist before its volume |
+| **Stop each system call at its start, until the load is over** | Built |
+
+That leaves one rule: a saved page is installed once, before anything can unmap, move, discard or inherit it. A call that names a range has
+it loaded first. A call that is not on a list of harmless ones waits for the whole load, which makes that restore no slower than an eager one.
+
+Init holds a copy of each userfaultfd. If the worker dies, the actor then waits at its next fault, and the events that nobody reads stop its forks,
+`mremap`s and discards. The next worker kills it and restores the same generation, which is still the head's because a cut waits for the load.
+So a worker's crash in that second loses that second. Carrying the load on in another worker would need all of the first option, and was not built.
+
+The kernel cannot take the waiting off a mapping and keep its write protection. So the load ends with one stop, which moves the protection
+to the tracker's userfaultfd, and the first checkpoint is still incremental. That stop took 37 to 53 ms for 1 GiB, of which 20 to 28 were the kernel's closing of the old descriptor; the rest has since been spread over processors.
+
+## What went wrong
+
+The engine's tests ran with every restore on demand, and found two faults that the new tests had not.
+
+| Seen | Cause | Change |
+|---|---|---|
+| `semop` failed with `EINTR`, and a read of `/dev/zero` came short | A tracer's end marks a stopped thread as signalled, which interrupts a call that it is about to begin | Such a call is skipped, and the thread set back to before it |
+| A process in a job control stop ran | Its stop from before the escort was taken for a new one | Ignored |
+
+With those changes, 289 of the 293 tests from CRIU's suite pass with their memory held back for 300 ms; the other four are unavailable or refused without it too. We planted five faults, such as no copy in init or no load before a discard. The tests
+caught four, and the fifth once the server was killed later.
+
+## Result
+
+RESULTS
+
+## The newest pages first
+
+We loaded up to 32 MiB of the last generations' pages at full speed, before the rest (`0ee0602`). It saved no fault, and was removed. Faults in three warm resumes, 1 GiB each:
+
+| | C | Node | Java |
+|---|---|---|---|
+| With | 64, 56, 58 | 289, 333, 370 | 220, 239, 288 |
+| Without | 55, 81, 78 | 309, 329, 352 | 223, 248, 253 |
+
+These agents touch their memory at random, and the rest seems to be code and objects that are only read. Saving which pages a restore faulted on might do better, and was not tried.
+
+## A warm worker
+
+A fault took 1.5 to 3.4 ms from a store on the same machine, and 0.3 to 0.5 from a local copy. So a worker fetches a copy of each actor that is suspended
+on it, keeps it through later resumes so that only changes are fetched again, and is the controller's first choice for the resume.
+Leaving the actor frozen in memory would be quicker still, but freeing that memory is what a suspension is for.
