@@ -9,7 +9,7 @@ import (
 	"github.com/stet-run/stet/workloads"
 )
 
-// The agent is large enough to be loaded on demand, and each fault comes as soon as it runs.
+// The agent is large enough for a resume or a fork to load it on demand, and each fault comes as soon as it runs.
 func TestAnActorIsRightWhateverFailsWhileItsMemoryLoads(t *testing.T) {
 	c := localtest.Start(t, "--workers", "2")
 	language, err := workloads.Find("c")

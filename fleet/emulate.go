@@ -109,7 +109,7 @@ func (h hollowHost) Extend(_ string, deadline time.Duration) error {
 
 const lateRenewal = "a renewal was late"
 
-func (h hollowHost) Start(ctx context.Context, head snapshot.Head) (worker.Instance, error) {
+func (h hollowHost) Start(ctx context.Context, head snapshot.Head, _ actor.Occasion) (worker.Instance, error) {
 	writer, _, err := h.repo.NewWriter(ctx, head)
 	in := &hollow{host: h, head: head, writer: writer, saving: make(chan struct{}, 1)}
 	in.ctx, in.end = context.WithCancelCause(context.Background())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/stet-run/stet/internal/blob"
@@ -11,9 +12,28 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
+// An Occasion is why an actor starts.
+type Occasion int
+
+// The occasions.
 const (
-	// A process with less memory than leastOnDemand is loaded before it runs, which is as quick.
-	leastOnDemand = 64 << 20
+	Recovery Occasion = iota // its last instance was lost, or it is new
+	Move                     // its last owner has handed it over
+	Resume                   // it was suspended, or is a fork
+)
+
+// leastOnDemand returns the memory from which a process runs before it is loaded, or 0 if none does.
+func (o Occasion) leastOnDemand() uint64 {
+	switch o {
+	case Resume: // Less is loaded as quickly as it would be asked for.
+		return 64 << 20
+	case Move: // Less is loaded in about half a second, and the actor is then at full speed at once.
+		return uint64(runtime.GOMAXPROCS(0)) * 192 << 20
+	}
+	return 0 // What counts is its return to full speed, which faults only delay.
+}
+
+const (
 	// A node loads the memory of at most maxOnDemand actors on demand at once. In a
 	// crowd that would only make each of them slow for longer.
 	maxOnDemand = 2
@@ -22,16 +42,16 @@ const (
 )
 
 // restoreTree rebuilds the processes, and leaves their memory to be loaded on demand if it can.
-func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation) error {
+func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation, why Occasion) error {
 	h := in.host
 	// After a failure the next restore loads everything first, and so reports what is wrong.
-	if _, failed := h.failedLoads.LoadAndDelete(in.ID()); failed || !h.onDemand.TryAcquire(1) {
+	if _, failed := h.failedLoads.LoadAndDelete(in.ID()); failed || why.leastOnDemand() == 0 || !h.onDemand.TryAcquire(1) {
 		return in.tree.Restore(ctx, saved.State, saved)
 	}
 	in.loading.Add(1)
 	over := func() { h.onDemand.Release(1); in.loading.Done() }
 	err := in.tree.RestoreOnDemand(ctx, saved.State, saved, &engine.Demand{
-		Least:   leastOnDemand,
+		Least:   why.leastOnDemand(),
 		Passing: func(err error) bool { return !errors.Is(err, snapshot.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) },
 		Ended: func(err error) {
 			if err != nil && in.ctx.Err() == nil {

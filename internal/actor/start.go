@@ -42,7 +42,7 @@ func (e *StartError) Unwrap() error { return e.Err }
 
 // Start runs the actor that head gives to this node: from its newest generation, or
 // anew if it has none. It returns once the actor runs. ctx bounds only the start.
-func (h *Host) Start(ctx context.Context, head snapshot.Head) (*Instance, error) {
+func (h *Host) Start(ctx context.Context, head snapshot.Head, why Occasion) (*Instance, error) {
 	in := h.newInstance(record{ID: head.ID, Epoch: head.Epoch, Spec: head.Spec})
 	if err := h.claim(ctx, in); err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (h *Host) Start(ctx context.Context, head snapshot.Head) (*Instance, error)
 	defer cancel()
 	h.starting.Add(1)
 	defer h.starting.Add(-1)
-	if err := in.start(ctx, head); err != nil {
+	if err := in.start(ctx, head, why); err != nil {
 		in.end(err)
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (in *Instance) bound(ctx context.Context) (context.Context, context.CancelF
 	return ctx, func() { stop(); cancel(nil) }
 }
 
-func (in *Instance) start(ctx context.Context, head snapshot.Head) error {
+func (in *Instance) start(ctx context.Context, head snapshot.Head, why Occasion) error {
 	began := time.Now()
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
@@ -101,7 +101,7 @@ func (in *Instance) start(ctx context.Context, head snapshot.Head) error {
 		in.event("start", "started on %s, epoch %d", node, head.Epoch)
 		return in.writeRecord()
 	}
-	if err := in.restore(ctx, saved); err != nil {
+	if err := in.restore(ctx, saved, why); err != nil {
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}
 	note := fmt.Sprintf("restored generation %d on %s, epoch %d", from.Generation, node, head.Epoch)
@@ -242,12 +242,12 @@ func (in *Instance) blame(ctx context.Context, err error) error {
 	return &StartError{err}
 }
 
-func (in *Instance) restore(ctx context.Context, saved *snapshot.Generation) error {
+func (in *Instance) restore(ctx context.Context, saved *snapshot.Generation, why Occasion) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(tape.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(tape.EventSpace)) })
 	group.Go(func() error { return in.commands.Load(ctx, saved) })
-	group.Go(func() error { return in.restoreTree(ctx, saved) })
+	group.Go(func() error { return in.restoreTree(ctx, saved, why) })
 	return group.Wait()
 }
 

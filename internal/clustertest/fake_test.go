@@ -91,7 +91,7 @@ type fakeInstance struct {
 
 var errHandedOver = errors.New("handed over")
 
-func (h *fakeHost) Start(ctx context.Context, head snapshot.Head) (worker.Instance, error) {
+func (h *fakeHost) Start(ctx context.Context, head snapshot.Head, _ actor.Occasion) (worker.Instance, error) {
 	if head.Spec.Args[0] == "missing" {
 		return nil, &actor.StartError{Err: errors.New("missing: no such command")}
 	}

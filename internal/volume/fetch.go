@@ -30,6 +30,7 @@ type fetcher struct {
 	done atomic.Bool // nothing is missing any more
 	// hurried is set once the reader loses more by its misses than a load at full speed would cost it.
 	hurried atomic.Bool
+	began   atomic.Bool // the load
 	stalls  stalls
 
 	mu       sync.Mutex
@@ -96,6 +97,7 @@ func (f *fetcher) fetch(r page.Range) {
 // loadAll fetches everything that is missing. Until it is hurried it takes one unit at a
 // time and rests as long again, so that a reader's misses do not queue behind it.
 func (f *fetcher) loadAll() {
+	f.began.Store(true)
 	for off := uint64(0); off < f.disk.size; off += loadBatch {
 		for batch := (page.Range{Start: off, End: off + loadBatch}); len(f.eager(batch)) > 0; {
 			for unit := batch.Start; unit < batch.End && !f.hurried.Load(); unit += fetchUnit {

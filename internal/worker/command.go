@@ -101,13 +101,13 @@ func (w *worker) start(ctx context.Context, req *v1.StartRequest) error {
 	if t.lease != req.Lease || !t.live() {
 		return errStale
 	}
-	head, err := w.acquire(ctx, req, w.owner(t))
+	head, why, err := w.acquire(ctx, req, w.owner(t))
 	if err != nil {
 		return err
 	}
 	starting, cancel := context.WithTimeout(ctx, transferTimeout(head.Spec.Memory))
 	defer cancel()
-	in, err := w.host.Start(starting, head)
+	in, err := w.host.Start(starting, head, why)
 	if err != nil {
 		// If the head stays here, the leader asks again or closes the lease.
 		_ = w.release(ctx, req.Id, head.Epoch, w.owner(t))
@@ -118,23 +118,27 @@ func (w *worker) start(ctx context.Context, req *v1.StartRequest) error {
 }
 
 // acquire returns a head that names self, in an epoch that has never run.
-func (w *worker) acquire(ctx context.Context, req *v1.StartRequest, self snapshot.Owner) (snapshot.Head, error) {
+func (w *worker) acquire(ctx context.Context, req *v1.StartRequest, self snapshot.Owner) (_ snapshot.Head, why actor.Occasion, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	head, err := w.repo.Head(ctx, req.Id)
 	if err != nil {
-		return head, err
+		return head, why, err
 	}
 	if head.Token != req.HeadToken {
-		return head, errStale
+		return head, why, errStale
 	}
 	w.mu.Lock()
 	unused := head.Owner == self && head.Epoch > w.spent[req.Id]
 	w.mu.Unlock()
 	if unused {
-		return head, nil
+		return head, actor.Move, nil
 	}
-	return w.repo.Claim(ctx, head, self)
+	if head.State == snapshot.Suspended {
+		why = actor.Resume
+	}
+	head, err = w.repo.Claim(ctx, head, self)
+	return head, why, err
 }
 
 // release gives up a head that has no instance here.

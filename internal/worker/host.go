@@ -23,7 +23,7 @@ import (
 // A Host is what a worker needs of [actor.Host] and of the node's [fence.Fence].
 type Host interface {
 	Recover(ctx context.Context) ([]Instance, error)
-	Start(ctx context.Context, head snapshot.Head) (Instance, error)
+	Start(ctx context.Context, head snapshot.Head, why actor.Occasion) (Instance, error)
 	Warm(ctx context.Context, id string) error
 	Extend(lease string, deadline time.Duration) error
 	CPU() engine.Features
@@ -117,6 +117,6 @@ func (h *realHost) Recover(ctx context.Context) (instances []Instance, _ error) 
 	return instances, err
 }
 
-func (h *realHost) Start(ctx context.Context, head snapshot.Head) (Instance, error) {
-	return h.actors.Start(ctx, head)
+func (h *realHost) Start(ctx context.Context, head snapshot.Head, why actor.Occasion) (Instance, error) {
+	return h.actors.Start(ctx, head, why)
 }
