@@ -112,7 +112,8 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 
 	upload, err := in.upload(ctx, writer, c, req.routine)
 	if err == nil && hold {
-		err = in.admit(func() { in.leaving = true })
+		// From the first call on the fence holds it. Whatever it did before that must be in the cut.
+		err = errors.Join(in.admit(func() { in.leaving = true }), in.tree.CheckHeld())
 	}
 	if err != nil {
 		return saved{err: err}

@@ -136,9 +136,24 @@ func (t *Tree) Resume() error {
 	if p := t.takeHeld(); p != nil && p.load != nil {
 		go func() { p.load.end(t.escort(p)) }()
 	} else if p != nil {
-		return p.end(false)
+		// After a cut, a tracer that has died has let it go already.
+		if err := p.end(false); p.restored || !errors.Is(err, tracee.ErrBusy) {
+			return err
+		}
 	}
 	return context.Cause(t.ctx)
+}
+
+// CheckHeld returns an error unless the tree has stayed stopped since the cut that
+// holds it. The kernel lets it go if the process that traces it is killed.
+func (t *Tree) CheckHeld() error {
+	t.mu.Lock()
+	p := t.held
+	t.mu.Unlock()
+	if p == nil {
+		return errors.New("the tree is not held")
+	}
+	return p.Check()
 }
 
 func (t *Tree) hold(p *pause) {
