@@ -107,7 +107,7 @@ func (t *Tracker) Level() Level {
 func (t *Tracker) copyTime(bytes uint64) time.Duration {
 	room, ready := t.stage.Room()
 	n := int64(bytes)
-	return perGiB(copyPerGiB, n)/time.Duration(copiers()) + perGiB(faultPerGiB, n-ready) + perGiB(spillPerGiB, n-room)
+	return perGiB(copyPerGiB, n)/time.Duration(copiers()) + perGiB(faultPerGiB, min(n, room)-ready) + perGiB(spillPerGiB, n-room)
 }
 
 func forkTime(size uint64) time.Duration { return forkFixed + perGiB(forkPerGiB, int64(size)) }
