@@ -17,16 +17,13 @@ cuts and uploads, weighed as much as one PostgreSQL backend.
 | the same, and actors at -10 | 25, 35 | 68, 88 | 177, 168 |
 
 My guess was that stopped threads, which must run to take their stop and their injected calls, waited longest. Raising the
-actors gained nothing, so there is no boost for an actor during its pause.
+actors gained nothing then; [with a real-time worker it does](#weights-are-not-enough).
 
 **Decision.** Every role, the block servers and the watchdog set their threads to nice -10, and their session to -15 if they lead it.
 The first covers hosts where the worker has a processor cgroup of its own, the second hosts with autogroups. A sandbox's init
 goes back to 0. Controllers and stores are raised too, since on one machine a raised worker could otherwise starve its own lease.
 -15 and not -20 leaves other programs on a developer's machine more room. I chose those two values by reasoning, and the
 table does not measure them.
-
-A processor cgroup for each actor would also keep an actor with many sessions from crowding its neighbours. I only reasoned about
-it: this machine has that controller in a version 1 hierarchy, so the unified form could not have been tested.
 
 ## What it may cost
 
@@ -39,4 +36,44 @@ The raised priority is a suspect, since compression and the stores then run ahea
 | No raised priority | 7 / 11, 8 / 17, 8 / 29, 13 / 58 |
 | Twice the memory for the stage | 11 / 44, 13 / 40, 19 / 34 |
 
-The medians point that way and the worst values do not decide it, so nothing was changed. Raising only the threads that hold a pause or renew the lease is untried.
+The medians point that way and the worst values do not decide it, so nothing was changed. The cause turned out to be [the disk](one-disk.md).
+
+## Weights are not enough
+
+A weight gives a share, but a thread that wakes may still wait for a tick of 4 ms, and a pause is dozens of wakeups in a row.
+We cut small trees on 8 cores beside 24 spinning sessions. Median / worst of 60 pauses, in ms, before tracing moved to `stet-tracer`:
+
+| | 50 threads | 20 processes | 4 busy processes |
+|---|---|---|---|
+| No spinners | 4.9 / 6.4 | 7.2 / 9.7 | 3.9 / 8.1 |
+| Weights, as above | 31 / 56 | 40 / 68 | 44 / 87 |
+| Time slices of 100 µs for the worker | 31 / 64 | 36 / 76 | 41 / 72 |
+| and for the paused actor | 19 / 64 | 40 / 84 | 40 / 76 |
+| The paused actor's cgroup at 100 times its weight (boost) | 28 / 56 | 33 / 60 | 25 / 56 |
+| Both kinds of slice, the boost, and the worker's session at -20 | 49 / 92 | 68 / 140 | 42 / 124 |
+| The worker in `SCHED_RR` (rush) | 7.8 / 38 | 20 / 76 | 32 / 58 |
+| **Rush and boost** | 4.7 / 15 | 8.4 / 21 | 11 / 24 |
+| The spinners under `cpu.idle` | 5.2 / 12 | 8.2 / 14 | 8.0 / 20 |
+
+`cpu.idle` is as good, but helps only against actors, and lets any other program on the host starve them. Making the paused actor real-time too
+would leave it so after a worker's death; that was only reasoned about.
+
+Then seven real programs (`fidelity/programs`, a cut each second, three deaths) ran on 8 cores beside ten spinning sessions, at a load of 25 to 40.
+A run has 700 to 900 cuts. The range is over the programs' medians, and the counts are of pauses in the workers' logs:
+
+| | Medians, ms | 50 ms or more | 100 ms or more |
+|---|---|---|---|
+| Weights only (7749f25), two runs | 43 to 103 | 517, 602 | 201, 263 |
+| Boost, real-time tracers | 19 to 50 | 154 | 16 |
+| Boost, rush | | 150 | 18 |
+| All three | 12 to 36 | 29 | 4 |
+| All three, two cuts at a time | 10 to 45 | 54 | 6 |
+| **All three, with breathers (04a9aa5)** | FINMED | FIN50 | FIN100 |
+
+**Decision.** All three. Go does not let a pause choose its threads, so the whole worker is rushed, its compression too. That could take every processor from
+the actor whose answer it awaits. So copying ahead gives way to a pause, and after 40 ms a rush stops for 8. Both are by reasoning.
+
+The weights on a host with cgroup v2 alone have not been tried.
+
+**A wrong guess.** We first dropped rush and boost, because fifteen runs showed no difference between the variants. The switches were environment variables, which a local
+cluster does not pass to its nodes: every run had both on.

@@ -74,8 +74,8 @@ not trimmed. Reading the bitmaps in the server was only reasoned about: a mistak
   so nothing is copied, marking a cut takes constant time, and the worker reads the cut from the file.
   Copying before a write was only reasoned about; it puts a read from the disk into the write path.
 - The file is written through the page cache, since direct I/O would put the host disk's latency into the
-  pause (not measured). The cache is dropped after 512 MiB or 10 s: of a 300 MiB file, nothing was cached
-  24 s after its commit. The server's own memory falls from 51 to 14 MiB in that time.
+  pause (not measured). The cache is [dropped once the volume is calm](one-disk.md), and
+  the server's own memory then falls from 51 to 14 MiB.
 - Any error ends the server, so there is one kind of failure and a new worker sees it too.
 - The server has a mount namespace without its own volume. Otherwise, when a node is killed, its exit could
   be what unmounts the volume, and wait for itself. This was reasoned from the kernel's order of exit.
