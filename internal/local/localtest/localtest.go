@@ -39,6 +39,8 @@ type Cluster struct {
 
 	t      testing.TB
 	binary string
+	// token holds the variables of a tenant, or none for the admin.
+	token []string
 }
 
 // Start returns a new cluster that is up, with flags as for 'stet up'.
@@ -84,6 +86,23 @@ func (c *Cluster) With(binary string) *Cluster {
 	return &other
 }
 
+// Tenant returns the same cluster as the holder of a new token sees it.
+func (c *Cluster) Tenant(name string) *Cluster {
+	c.t.Helper()
+	var token struct{ Env map[string]string }
+	c.JSON(&token, "token", "create", "--tenant", name)
+	other := *c
+	for name, value := range token.Env {
+		other.token = append(other.token, name+"="+value)
+	}
+	return &other
+}
+
+// Env returns the environment in which stet acts on this cluster.
+func (c *Cluster) Env() []string {
+	return append(append(os.Environ(), "STET_DIR="+c.Dir, "STET_CONFIG=", "STET_API_KEY="), c.token...)
+}
+
 // Up runs 'stet up' with the given flags.
 func (c *Cluster) Up(flags ...string) {
 	c.t.Helper()
@@ -94,7 +113,7 @@ func (c *Cluster) Up(flags ...string) {
 // Command returns a stet command on this cluster that has not been started.
 func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.binary, args...)
-	cmd.Env = append(os.Environ(), "STET_DIR="+c.Dir, "STET_CONFIG=", "STET_API_KEY=")
+	cmd.Env = c.Env()
 	return cmd
 }
 
