@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -164,10 +165,7 @@ func (s *Set) Adopt(processes []Process) error {
 
 func (s *Set) create(p Process, spec Spec) (*Command, error) {
 	info := Info{ID: spec.ID, Pid: p.Pid(), TTY: p.TTY(), Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
-	for room, i := maxArgs, 0; room > 0 && i < len(spec.Args); i++ {
-		info.Args = append(info.Args, strings.ToValidUTF8(spec.Args[i][:min(len(spec.Args[i]), room)], ""))
-		room -= len(spec.Args[i]) + 1
-	}
+	info.Args = abridge(spec.Args)
 	c, err := s.newCommand(info.name())
 	if err != nil {
 		return nil, err
@@ -176,6 +174,15 @@ func (s *Set) create(p Process, spec Spec) (*Command, error) {
 	c.noteLocked()
 	s.add(c)
 	return c, nil
+}
+
+// abridge returns as much of a command line as a set keeps.
+func abridge(args []string) (kept []string) {
+	for room, i := maxArgs, 0; room > 0 && i < len(args); i++ {
+		kept = append(kept, strings.ToValidUTF8(args[i][:min(len(args[i]), room)], ""))
+		room -= len(args[i]) + 1
+	}
+	return kept
 }
 
 func (c *Command) run() {
@@ -189,11 +196,31 @@ func (c *Command) run() {
 	go c.keep()
 }
 
+// ErrTaken means that an ID belongs to a command that cannot stand for the one asked for.
+var ErrTaken = errors.New("the session is taken")
+
+// standsFor returns [ErrTaken] if spec's caller would mistake c's outcome for that of its own command.
+func (c *Command) standsFor(spec Spec) error {
+	request := hashRequest(spec.Request)
+	switch _, exit := c.Status(); {
+	case request != nil && bytes.Equal(request, c.Request):
+	case c.Args != nil && !slices.Equal(c.Args, abridge(spec.Args)):
+		return fmt.Errorf("%w: %s is another command", ErrTaken, c.ID)
+	case request != nil && c.Background && exit != nil:
+		return fmt.Errorf("%w: %s has ended with code %d", ErrTaken, c.ID, *exit)
+	}
+	return nil
+}
+
 // Start starts a command, unless the set has one with that ID or request. If it had one with that request, it returns a [*RanError].
+// It returns [ErrTaken] if the ID is that of other arguments or, for a new request, of a background command that has ended.
 func (s *Set) Start(spec Spec) (*Command, error) {
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	if c := s.Get(spec.ID); c != nil {
+		if err := c.standsFor(spec); err != nil {
+			return nil, err
+		}
 		return c, nil
 	}
 	if c, err := s.repeated(hashRequest(spec.Request)); c != nil || err != nil {

@@ -47,6 +47,9 @@ func (w *worker) startCommand(req *v1.StartCommandRequest, background bool) (*ru
 		refusal.Meta().Set(wire.ExitCode, strconv.Itoa(ran.Exit))
 		return r, nil, refusal
 	}
+	if errors.Is(err, command.ErrTaken) {
+		return nil, nil, rpc.Errorf(connect.CodeAlreadyExists, "%w; free the name with stet command rm, or choose another", err)
+	}
 	if errors.Is(err, unix.EAGAIN) {
 		err = fmt.Errorf("%w: the actor may have reached its limit of %d processes and threads", err, spec.MaxTasks)
 	}

@@ -126,6 +126,8 @@ type StartCommandRequest struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Names the command, by the rules for an actor's name; made up if empty. If the actor has
 	// a command with this ID, none is started. Set it, so that the call is safe to repeat.
+	// The call fails with already_exists if that command has other args or, for a new request_id,
+	// is one of StartCommand that has ended.
 	Id   string   `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Args []string `protobuf:"bytes,3,rep,name=args,proto3" json:"args,omitempty"`
 	// NAME=VALUE entries, added to the actor's environment.
