@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"unicode"
 
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
@@ -35,7 +36,7 @@ func FromEnv() (c Config, err error) {
 		return c, ErrNoEnv
 	}
 	for url := range strings.SplitSeq(os.Getenv("STET_API_URL"), ",") {
-		address, secure := strings.CutPrefix(strings.TrimRight(url, "/"), "https://")
+		address, secure := strings.CutPrefix(strings.TrimRight(strings.TrimSpace(url), "/"), "https://")
 		if _, _, err := net.SplitHostPort(address); err != nil || !secure {
 			return c, fmt.Errorf("invalid URL %.80q in STET_API_URL: write https://HOST:PORT", url)
 		}
@@ -71,6 +72,8 @@ func (c Config) transport() (t transport, err error) {
 	var credentials rpc.Credentials
 	if t.token = strings.TrimSpace(c.Token); t.token == "" {
 		credentials, err = pki.Parse(c.Identity)
+	} else if strings.ContainsFunc(t.token, unicode.IsControl) { // No request could carry it.
+		err = errors.New("the key holds a line break or control character: give only the key that 'stet token create' printed")
 	} else if roots := x509.NewCertPool(); roots.AppendCertsFromPEM(c.CA) {
 		credentials = anonymous{roots}
 	} else {

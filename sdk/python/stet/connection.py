@@ -79,7 +79,9 @@ class Connection:
 
     def __init__(self, api_key: str | None = None, api_url: str | None = None, ca: str | None = None) -> None:
         self._key = _setting(api_key, "STET_API_KEY")
-        self._addresses = [_address(url) for url in _setting(api_url, "STET_API_URL").split(",")]
+        if not (self._key.isascii() and self._key.isprintable()):
+            raise failure("unauthenticated", "the key holds a line break or odd character: give only the key that 'stet token create' printed")
+        self._addresses = [_address(url.strip()) for url in _setting(api_url, "STET_API_URL").split(",")]
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls.load_verify_locations(_setting(ca, "STET_CA"))
         self._tls.sslsocket_class = _Socket

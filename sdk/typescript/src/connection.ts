@@ -68,7 +68,8 @@ export class Connection {
 
   constructor(options: ConnectionOptions = {}) {
     this.key = setting(options.apiKey, "STET_API_KEY");
-    this.addresses = setting(options.apiUrl, "STET_API_URL").split(",").map(address);
+    if (/[^ -~]/.test(this.key)) throw failure("unauthenticated", "the key holds a line break or odd character: give only the key that 'stet token create' printed");
+    this.addresses = setting(options.apiUrl, "STET_API_URL").split(/\s*,\s*/).map(address);
     this.secureContext = createSecureContext({ ca: readFileSync(setting(options.ca, "STET_CA")) });
     this.agent = new Agent({ keepAlive: true, secureContext: this.secureContext, servername });
     this.first = randomInt(this.addresses.length);
