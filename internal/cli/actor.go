@@ -36,8 +36,10 @@ type actorView struct {
 	Disk     int64     `json:"disk_bytes"`
 	Usage    *usage    `json:"usage,omitempty"`
 
-	IdleAfter      int64 `json:"idle_after_ms"`
-	DurableReplies bool  `json:"durable_replies"`
+	// Image is an image's ID, or empty.
+	Image          string `json:"image"`
+	IdleAfter      int64  `json:"idle_after_ms"`
+	DurableReplies bool   `json:"durable_replies"`
 }
 
 type usage struct {
@@ -57,7 +59,7 @@ func newActor(m *v1.Actor) actorView {
 		LastError: m.GetLastError(), URLs: map[uint32]string{},
 		ID: m.GetId(), Reason: m.GetReason(), Created: m.GetCreated().AsTime(), Command: append([]string{}, spec.GetArgs()...),
 		Interval: max(0, spec.GetInterval().AsDuration().Milliseconds()), Memory: spec.GetMemoryBytes(), Disk: spec.GetDiskBytes(),
-		IdleAfter: spec.GetIdleAfter().AsDuration().Milliseconds(), DurableReplies: spec.GetDurableReplies(),
+		Image: spec.GetImage(), IdleAfter: spec.GetIdleAfter().AsDuration().Milliseconds(), DurableReplies: spec.GetDurableReplies(),
 	}
 	maps.Copy(a.URLs, m.GetUrls())
 	if m != nil {

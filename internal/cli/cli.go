@@ -50,7 +50,7 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if code, ok := errors.AsType[exitCode](err); ok || err == nil {
 		return int(code)
 	}
-	fmt.Fprintln(stderr, "stet:", printable(err.Error()))
+	fmt.Fprintln(stderr, "stet:", printable(strings.ReplaceAll(err.Error(), "\t", "  ")))
 	return 1
 }
 
@@ -81,6 +81,14 @@ Without it, STET_API_KEY, STET_API_URL and STET_CA, as 'stet token create' print
 	add("Clusters", append(a.roles(), a.init(), a.issue(), a.token(), a.node(), a.status(), a.s3())...)
 	root.AddCommand(a.doctor(), a.bench(), a.version())
 	return root
+}
+
+// group makes a verb whose only job is to hold others.
+func group(use, short string) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
 }
 
 func usageError(cmd *cobra.Command, err error) error {

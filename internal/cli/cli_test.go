@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"strings"
 	"testing"
 
@@ -25,6 +26,7 @@ func stet(args ...string) (code int, stdout, stderr string) {
 func TestMistakesNameTheirRemedy(t *testing.T) {
 	t.Setenv("STET_DIR", t.TempDir())
 	t.Setenv("STET_CONFIG", "")
+	t.Setenv("STET_API_KEY", "")
 	for command, want := range map[string]string{
 		"ls":                                    "stet up",
 		"ls extra":                              "Usage: stet ls",
@@ -32,6 +34,9 @@ func TestMistakesNameTheirRemedy(t *testing.T) {
 		"inspect":                               "Usage: stet inspect NAME",
 		"rnu":                                   "run",
 		"node lst":                              "stet node --help",
+		"image remove x":                        "stet image --help",
+		"command stop a b":                      "stet command --help",
+		"mvoe":                                  "\n  move",
 		"fault melt worker-1":                   "stet fault --help",
 		"fault kill worker-1":                   "stet up",
 		"run -- true":                           "--name",
@@ -55,6 +60,16 @@ func TestMistakesNameTheirRemedy(t *testing.T) {
 		if code, out, errs := stet(strings.Fields(command)...); code == 0 || out != "" || !strings.Contains(errs, want) {
 			t.Errorf("stet %s: code %d, output %q, error %q; want %q in the error", command, code, out, errs, want)
 		}
+	}
+}
+
+func TestAKeyOfTwoLinesIsRefusedAtOnce(t *testing.T) {
+	t.Setenv("STET_CONFIG", "")
+	t.Setenv("STET_API_KEY", "stet_A\nstet_B")
+	t.Setenv("STET_API_URL", "https://127.0.0.1:1, https://127.0.0.1:2/\r")
+	t.Setenv("STET_CA", os.DevNull)
+	if code, _, errs := stet("ls"); code == 0 || !strings.Contains(errs, "line break") {
+		t.Errorf("code %d, error %q", code, errs)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 func (a *app) command() *cobra.Command {
-	cmd := &cobra.Command{Use: "command", Short: "List, follow and end the commands that exec has started"}
+	cmd := group("command", "List, follow and end the commands that exec has started")
 	var signal string
 	kill := &cobra.Command{
 		Use: "kill NAME SESSION", Short: "Signal a command's process group", Args: arguments(2, 2), ValidArgsFunction: completeActor,
@@ -26,7 +26,10 @@ func (a *app) command() *cobra.Command {
 			if number = cmp.Or(number, int(unix.SignalNum("SIG"+strings.TrimPrefix(strings.ToUpper(signal), "SIG")))); number == 0 {
 				return fmt.Errorf("unknown signal %.80q: give a name such as TERM, or a number", signal)
 			}
-			return c.SignalCommand(ctx, args[0], args[1], number)
+			if err := c.SignalCommand(ctx, args[0], args[1], number); err != nil {
+				return err
+			}
+			return a.say(map[string]any{"session": args[1], "signal": number}, "%s", args[1])
 		}),
 	}
 	kill.Flags().StringVarP(&signal, "signal", "s", "KILL", "the signal's name or number")
@@ -48,7 +51,10 @@ func (a *app) command() *cobra.Command {
 	}, &cobra.Command{
 		Use: "rm NAME SESSION", Short: "Kill a command, and free its name and output", Args: arguments(2, 2), ValidArgsFunction: completeActor,
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
-			return c.RemoveCommand(ctx, args[0], args[1])
+			if err := c.RemoveCommand(ctx, args[0], args[1]); err != nil {
+				return err
+			}
+			return a.say(map[string]any{"removed": args[1:]}, "%s", args[1])
 		}),
 	})
 	return cmd

@@ -30,10 +30,13 @@ source that ends in /. stands for its contents. Paths in the actor start at its 
 Write a local path that holds a colon as ./a:b. The actor needs tar.`,
 		Args: arguments(2, 2),
 		PreRunE: func(_ *cobra.Command, args []string) error {
-			if from, to = parseLocation(args[0]), parseLocation(args[1]); (from.actor == "") == (to.actor == "") {
-				return errors.New("exactly one side must be in an actor: write it as NAME:PATH")
+			// TENANT/NAME:PATH could be a local path too, so that reading comes second.
+			for _, validate := range []func(string) error{spec.ValidateName, spec.ValidateQualified} {
+				if from, to = parseLocation(args[0], validate), parseLocation(args[1], validate); (from.actor == "") != (to.actor == "") {
+					return nil
+				}
 			}
-			return nil
+			return errors.New("exactly one side must be in an actor: write it as NAME:PATH")
 		},
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
 			if from.actor == "" {
@@ -47,9 +50,9 @@ Write a local path that holds a colon as ./a:b. The actor needs tar.`,
 // A location is a path, in an actor or, with no actor, on this machine.
 type location struct{ actor, path string }
 
-func parseLocation(arg string) location {
+func parseLocation(arg string, validateName func(string) error) location {
 	name, path, found := strings.Cut(arg, ":")
-	if !found || spec.ValidateName(name) != nil {
+	if !found || validateName(name) != nil {
 		return location{path: arg}
 	}
 	if !filepath.IsAbs(path) {

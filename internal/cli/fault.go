@@ -7,10 +7,7 @@ import (
 )
 
 func (a *app) fault() *cobra.Command {
-	parent := &cobra.Command{
-		Use: "fault ACTION NODE", Short: "Fail a node of the cluster on this machine", Args: arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
+	parent := group("fault ACTION NODE", "Fail a node of the cluster on this machine")
 	for _, kind := range []struct {
 		action     local.Action
 		done, help string

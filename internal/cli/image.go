@@ -32,7 +32,7 @@ func reportImage(m *v1.Image) imageReport {
 }
 
 func (a *app) image() *cobra.Command {
-	cmd := &cobra.Command{Use: "image", Short: "Add, list and remove the images in the store"}
+	cmd := group("image", "Add, list and remove the images in the store")
 	cmd.AddCommand(&cobra.Command{
 		Use: "add REFERENCE | LAYOUT | ARCHIVE", Short: "Store an image ahead of its first run, and print its id", Args: arguments(1, 1),
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
@@ -62,7 +62,12 @@ func (a *app) image() *cobra.Command {
 		}),
 	}, &cobra.Command{
 		Use: "rm ID", Short: "Free an image that no actor has", Args: arguments(1, 1),
-		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error { return c.RemoveImage(ctx, args[0]) }),
+		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
+			if err := c.RemoveImage(ctx, args[0]); err != nil {
+				return err
+			}
+			return a.say(map[string]any{"removed": args}, "%s", args[0])
+		}),
 	})
 	return cmd
 }

@@ -36,6 +36,9 @@ func (a actorView) writeDetails(w io.Writer) {
 	}
 	row(w, "Node:", cmp.Or(a.Node, "-"))
 	row(w, "Command:", fmt.Sprintf("%q", a.Command))
+	if a.Image != "" {
+		row(w, "Image:", a.Image)
+	}
 	row(w, "Created:", a.Created.Local().Format(time.DateTime))
 	row(w, "Limits:", fmt.Sprintf("%s of memory, %s of disk", config.Size(a.Memory), config.Size(a.Disk)))
 	row(w, "Epoch:", a.Epoch)
@@ -47,6 +50,12 @@ func (a actorView) writeDetails(w io.Writer) {
 		row(w, "Saved:", a.saved()+"; only on request")
 	} else {
 		row(w, "Saved:", fmt.Sprintf("%s; every %v", a.saved(), time.Duration(a.Interval)*time.Millisecond))
+	}
+	if a.IdleAfter != 0 {
+		row(w, "Sleeps:", fmt.Sprintf("after %v idle", time.Duration(a.IdleAfter)*time.Millisecond))
+	}
+	if a.DurableReplies {
+		row(w, "Replies:", "durable")
 	}
 	if u := a.Usage; u != nil {
 		row(w, "Memory in use:", humanize.IBytes(uint64(u.Memory)))

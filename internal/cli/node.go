@@ -13,10 +13,7 @@ import (
 )
 
 func (a *app) node() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "node", Short: "Show, drain, remove and monitor nodes", Args: arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
+	cmd := group("node", "Show, drain, remove and monitor nodes")
 	cmd.AddCommand(&cobra.Command{
 		Use: "ls", Aliases: []string{"list"}, Short: "List the nodes of every role", Args: arguments(0, 0),
 		RunE: calling(a.listNodes),

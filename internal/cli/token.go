@@ -33,10 +33,7 @@ func newToken(t *v1.Token) tokenView {
 }
 
 func (a *app) token() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "token", Short: "Create, list and revoke tenants' tokens", Args: arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
+	cmd := group("token", "Create, list and revoke tenants' tokens")
 	cmd.AddCommand(a.createToken(), a.listTokens(), &cobra.Command{
 		Use: "revoke ID", Aliases: []string{"rm"}, Short: "End a token; its tenant's actors stay", Args: arguments(1, 1),
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {

@@ -144,6 +144,9 @@ func (t *term) create(ctx context.Context, try *attempt, actor spec.Actor, node,
 	// An actor is always its creator's tenant's.
 	bare := actor
 	bare.Name = strings.TrimPrefix(actor.Name, spec.Qualify(tenantOf(ctx), ""))
+	if spec.Tenant(bare.Name) != "" {
+		return nil, rpc.Errorf(connect.CodeInvalidArgument, "invalid name %.80q: leave out the '/'; to create an actor in a tenant, use that tenant's token", bare.Name)
+	}
 	if err := bare.Validate(); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}

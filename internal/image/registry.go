@@ -28,7 +28,10 @@ func Pull(ctx context.Context, reference, username, password string, transport h
 	return pull(ctx, reference, remote.WithAuth(auth), remote.WithTransport(transport))
 }
 
-func pull(ctx context.Context, reference string, options ...remote.Option) (*Image, error) {
+func parseReference(reference string) (name.Reference, error) {
+	if strings.HasPrefix(reference, "sha256:") { // It would read as a tag of a public image named sha256.
+		return nil, fmt.Errorf("invalid image id %.80q: write sha256: and all 64 hexadecimal digits", reference)
+	}
 	var parsing []name.Option
 	reference, plain := strings.CutPrefix(reference, "http://")
 	if plain {
@@ -37,6 +40,14 @@ func pull(ctx context.Context, reference string, options ...remote.Option) (*Ima
 	ref, err := name.ParseReference(reference, parsing...)
 	if err != nil {
 		return nil, fmt.Errorf("invalid image reference %.200q: write [REGISTRY/]NAME[:TAG|@DIGEST]", reference)
+	}
+	return ref, nil
+}
+
+func pull(ctx context.Context, reference string, options ...remote.Option) (*Image, error) {
+	ref, err := parseReference(reference)
+	if err != nil {
+		return nil, err
 	}
 	found, err := remote.Image(ref, append(options, remote.WithContext(ctx), remote.WithPlatform(platform))...)
 	if err != nil {
