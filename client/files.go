@@ -10,7 +10,6 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/rpc"
-	"github.com/stet-run/stet/internal/wire"
 )
 
 // Files are those of one actor. Relative paths start in its working directory.
@@ -35,7 +34,7 @@ func (f Files) request(path, to string) *v1.FileRequest {
 func (f Files) content(path string) string {
 	id := identified(f.request(path, "")).RequestId
 	query := url.Values{"name": {f.actor}, "path": {path}, "request_id": {id}, "durable": {strconv.FormatBool(f.Durable)}}
-	return wire.ContentPath + "?" + query.Encode()
+	return rpc.ContentPath + "?" + query.Encode()
 }
 
 // Read returns a file's contents.

@@ -11,25 +11,24 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/stet-run/stet/internal/monitor"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
 )
 
 // Metrics returns a node's metrics in Prometheus's text format.
 func (c *Client) Metrics(ctx context.Context, node string) ([]byte, error) {
-	return c.fromNode(ctx, node, monitor.MetricsPath)
+	return c.fromNode(ctx, node, rpc.MetricsPath)
 }
 
 // Health returns nil if a node can do its job, and otherwise why not.
 func (c *Client) Health(ctx context.Context, node string) error {
-	_, err := c.fromNode(ctx, node, monitor.HealthPath)
+	_, err := c.fromNode(ctx, node, rpc.HealthPath)
 	return err
 }
 
 // Profile returns one of a node's Go profiles, with options as for net/http/pprof.
 func (c *Client) Profile(ctx context.Context, node, kind string, options url.Values) ([]byte, error) {
-	return c.fromNode(ctx, node, monitor.ProfilesPath+url.PathEscape(kind)+"?"+options.Encode())
+	return c.fromNode(ctx, node, rpc.ProfilesPath+url.PathEscape(kind)+"?"+options.Encode())
 }
 
 func (c *Client) fromNode(ctx context.Context, node, path string) ([]byte, error) {

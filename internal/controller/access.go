@@ -17,7 +17,6 @@ import (
 	"github.com/stet-run/stet/internal/rpc"
 	"github.com/stet-run/stet/internal/spec"
 	"github.com/stet-run/stet/internal/timers"
-	"github.com/stet-run/stet/internal/wire"
 )
 
 // tenantCalls lists all that a token may call. Their handlers see names only
@@ -34,7 +33,7 @@ var tenantCalls = []string{
 	api.CommandServiceSignalCommandProcedure, api.CommandServiceRemoveCommandProcedure,
 
 	api.FileServiceStatFileProcedure, api.FileServiceListFilesProcedure, api.FileServiceMakeDirectoryProcedure,
-	api.FileServiceRenameFileProcedure, api.FileServiceRemoveFileProcedure, wire.ContentPath,
+	api.FileServiceRenameFileProcedure, api.FileServiceRemoveFileProcedure, rpc.ContentPath,
 
 	// These name no actor, and keep to the images of [tenantOf].
 	api.ImageServicePullImageProcedure, api.ImageServiceImportImageProcedure, api.ImageServiceGetImageProcedure,

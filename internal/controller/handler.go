@@ -11,7 +11,6 @@ import (
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/pki"
 	"github.com/stet-run/stet/internal/rpc"
-	"github.com/stet-run/stet/internal/wire"
 )
 
 var handlerOptions = connect.WithHandlerOptions(
@@ -34,7 +33,7 @@ func (s *server) handler() http.Handler {
 	allow(api.RelayServiceRenewAllProcedure, leader, pki.Controller)
 	filePath, fileHandler := api.NewFileServiceHandler(files{commands{s}}, handlerOptions)
 	allow(filePath, fileHandler, pki.Admin)
-	allow(wire.ContentPath, http.HandlerFunc(files{commands{s}}.serveContent), pki.Admin)
+	allow(rpc.ContentPath, http.HandlerFunc(files{commands{s}}.serveContent), pki.Admin)
 	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)

@@ -40,10 +40,10 @@ func (s *server) monitor(mux *http.ServeMux, leader http.Handler) {
 		}
 		return nil
 	})
-	for _, path := range []string{targetsPath, nodePath + monitor.MetricsPath, nodePath + monitor.HealthPath} {
+	for _, path := range []string{targetsPath, nodePath + rpc.MetricsPath, nodePath + rpc.HealthPath} {
 		mux.Handle(path, only(leader, pki.Monitor, pki.Admin))
 	}
-	for _, path := range []string{nodePath + monitor.ProfilesPath + "{profile}", stetv1connect.OverviewServiceOverviewProcedure} {
+	for _, path := range []string{nodePath + rpc.ProfilesPath + "{profile}", stetv1connect.OverviewServiceOverviewProcedure} {
 		mux.Handle(path, only(leader, pki.Admin))
 	}
 }

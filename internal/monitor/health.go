@@ -8,12 +8,9 @@ import (
 	"github.com/stet-run/stet/internal/rpc"
 )
 
-// HealthPath answers 200 while a node can do its job, and otherwise 503 with the reason.
-const HealthPath = "/healthz"
-
-// RegisterHealth adds HealthPath to mux. Check returns nil for a healthy node.
+// RegisterHealth adds [rpc.HealthPath] to mux. Check returns nil for a healthy node.
 func RegisterHealth(mux *http.ServeMux, check func() error) {
-	mux.Handle(HealthPath, rpc.Only(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle(rpc.HealthPath, rpc.Only(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if err := check(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return

@@ -17,22 +17,16 @@ import (
 	"github.com/stet-run/stet/internal/rpc"
 )
 
-// The paths that every node serves.
-const (
-	MetricsPath  = "/metrics"
-	ProfilesPath = "/debug/pprof/"
-)
-
-// Register adds both paths to mux. The metrics are those of own and of the process.
+// Register adds [rpc.MetricsPath] and [rpc.ProfilesPath] to mux. The metrics are those of own and of the process.
 func Register(mux *http.ServeMux, own ...prometheus.Collector) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(own...)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	metrics := promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
-	mux.Handle(MetricsPath, rpc.Only(metrics, pki.Monitor, pki.Controller))
-	mux.Handle(ProfilesPath, rpc.Only(http.HandlerFunc(pprof.Index), pki.Controller))
-	mux.Handle(ProfilesPath+"profile", rpc.Only(http.HandlerFunc(pprof.Profile), pki.Controller))
-	mux.Handle(ProfilesPath+"trace", rpc.Only(http.HandlerFunc(pprof.Trace), pki.Controller))
+	mux.Handle(rpc.MetricsPath, rpc.Only(metrics, pki.Monitor, pki.Controller))
+	mux.Handle(rpc.ProfilesPath, rpc.Only(http.HandlerFunc(pprof.Index), pki.Controller))
+	mux.Handle(rpc.ProfilesPath+"profile", rpc.Only(http.HandlerFunc(pprof.Profile), pki.Controller))
+	mux.Handle(rpc.ProfilesPath+"trace", rpc.Only(http.HandlerFunc(pprof.Trace), pki.Controller))
 }
 
 // A Reading reports values as they are at each scrape. Scrapes may overlap.

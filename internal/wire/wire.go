@@ -24,12 +24,8 @@ func Image(e snapshot.ImageEntry) *v1.Image {
 	return &v1.Image{Id: e.ID, Source: e.Source, SizeBytes: e.Size, StoredBytes: e.Stored, LastUsed: timestamppb.New(e.Used)}
 }
 
-const (
-	// ExitCode is the header in which a worker that refuses to run a request's command again says how it ended.
-	ExitCode = "Stet-Exit-Code"
-	// ContentPath is where the API reads and writes files as HTTP bodies.
-	ContentPath = "/stet.v1.FileService/Content"
-)
+// ExitCode names the header in which a worker that refuses to run a request's command again says how it ended.
+const ExitCode = "Stet-Exit-Code"
 
 var streamNames = map[tape.Stream]string{tape.Stdout: "stdout", tape.Stderr: "stderr", tape.System: "stet"}
 

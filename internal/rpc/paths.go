@@ -1,0 +1,12 @@
+package rpc
+
+// The paths that nodes serve beside the API's procedures.
+const (
+	// MetricsPath gives a node's metrics, and ProfilesPath is the prefix of its Go profiles.
+	MetricsPath  = "/metrics"
+	ProfilesPath = "/debug/pprof/"
+	// HealthPath answers 200 while a node can do its job, and otherwise 503 with the reason.
+	HealthPath = "/healthz"
+	// ContentPath is where a controller reads and writes an actor's files as HTTP bodies.
+	ContentPath = "/stet.v1.FileService/Content"
+)
