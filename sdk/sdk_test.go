@@ -5,30 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/manual"
 )
-
-// examples returns the code blocks of a language in a page, as one program.
-func examples(t *testing.T, page, language string) (program string) {
-	text, err := os.ReadFile(page)
-	check(t, err)
-	for _, block := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
-		program += block[1]
-	}
-	return program
-}
-
-// printed returns what a program's comments say that it prints.
-func printed(program string) (want string) {
-	for _, line := range regexp.MustCompile(`(?m)(?:#|//) prints (.*)$`).FindAllStringSubmatch(program, -1) {
-		want += line[1] + "\n"
-	}
-	return want
-}
 
 func TestPackagesAndTheirManuals(t *testing.T) {
 	t.Parallel()
@@ -37,15 +20,15 @@ func TestPackagesAndTheirManuals(t *testing.T) {
 	for name, args := range map[string][]string{
 		"python":            {"python3", "check.py"},
 		"typescript":        {"node", "check.mjs"},
-		"curl manual":       {"bash", "-euo", "pipefail", "-c", examples(t, "../docs/api.md", "bash")},
-		"python manual":     {"python3", "-c", examples(t, "python/README.md", "python")},
-		"typescript manual": {"node", "--input-type=module", "-e", examples(t, "typescript/README.md", "ts")},
+		"curl manual":       {"bash", "-euo", "pipefail", "-c", manual.Examples(manual.Page(t, "../docs/api.md"), "bash")},
+		"python manual":     {"python3", "-c", manual.Examples(manual.Page(t, "python/README.md"), "python")},
+		"typescript manual": {"node", "--input-type=module", "-e", manual.Examples(manual.Page(t, "typescript/README.md"), "ts")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			out, err := u.run(t.Context(), args...)
 			check(t, err)
-			if want := printed(args[len(args)-1]); strings.HasSuffix(name, "manual") && (out != want || want == "") {
+			if want := manual.Printed(args[len(args)-1]); strings.HasSuffix(name, "manual") && (out != want || want == "") {
 				t.Fatalf("it printed:\n%s\nand its comments say:\n%s", out, want)
 			}
 		})
