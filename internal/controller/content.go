@@ -18,11 +18,12 @@ import (
 const (
 	readScript = `[ -e "$1" ] || exit 44; [ -f "$1" ] || { echo "not a regular file" >&2; exit 1; }; exec cat "$1"`
 	// writeScript fills a file beside the one that $1 leads to, and renames it at the end of its input.
-	writeScript = `f=$1; [ ! -L "$f" ] || f=$(readlink -f "$f") || exit
+	// The x keeps the line breaks with which a name may end. Only root can keep another's file theirs.
+	writeScript = `f=$1; [ ! -L "$f" ] || { f=$(readlink -f "$f" && echo x) && f=${f%?x}; } || exit
 [ -n "${f##*/}" ] && { [ ! -e "$f" ] || [ -f "$f" ]; } || { echo "not a regular file" >&2; exit 1; }
 d=${f%/*}/; t=$d.stet-write-$$; [ -d "$d" ] || mkdir -p "$d" || exit
 trap 'rm -f "$t"; exit 143' TERM
-if [ -e "$f" ]; then (umask 077; : >"$t") && chmod "$(stat -c %a "$f")" "$t"; fi && cat >"$t" && mv -f "$t" "$f" && exit
+if [ -e "$f" ]; then (umask 077; : >"$t") && { chown "$(stat -c %u:%g "$f")" "$t" 2>/dev/null || :; } && chmod "$(stat -c %a "$f")" "$t"; fi && cat >"$t" && mv -f "$t" "$f" && exit
 e=$?; rm -f "$t"; exit $e`
 	// exitAbandoned ends a write that was called off, and has changed nothing.
 	exitAbandoned = 128 + int(syscall.SIGTERM)

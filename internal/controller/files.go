@@ -29,11 +29,13 @@ import (
 const (
 	exitMissing = 44
 	mustExist   = `[ -e "$1" ] || [ -L "$1" ] || exit 44; `
+	// expandHome goes before each script, and lets either path start at the user's home.
+	expandHome = `case $1 in "./~"|"./~/"*) set -- "${HOME:?}${1#???}" "$2";; esac; case $2 in "./~"|"./~/"*) set -- "$1" "${HOME:?}${2#???}";; esac; `
 	// A name holds no slash, so one ends each record.
 	statFormat = `'%f %s %Y %n/'`
 
 	statScript   = mustExist + `exec stat -c '%f %s %Y .//' "$1"`
-	listScript   = mustExist + `cd "$1/" && exec find . -mindepth 1 -maxdepth 1 -exec stat -c ` + statFormat + ` {} +`
+	listScript   = mustExist + `[ -d "$1" ] || { echo "not a directory" >&2; exit 1; }; cd "$1/" && exec find . -mindepth 1 -maxdepth 1 -exec stat -c ` + statFormat + ` {} +`
 	mkdirScript  = `exec mkdir -p "$1"`
 	renameScript = mustExist + `exec mv -fT "$1" "$2"`
 	removeScript = mustExist + `exec rm -rf "$1"`
@@ -78,7 +80,7 @@ func (f files) script(req *v1.FileRequest, text string, changes bool) (*script, 
 	}
 	start := &v1.StartCommandRequest{
 		Name: req.Name, Id: "file-" + key, RequestId: key, Durable: changes && req.Durable,
-		Args: []string{"sh", "-c", text, "stet", plain(req.Path), plain(req.To)},
+		Args: []string{"sh", "-c", expandHome + text, "stet", plain(req.Path), plain(req.To)},
 	}
 	return &script{commands: f.commands, path: req.Path, changes: changes, start: start}, nil
 }
