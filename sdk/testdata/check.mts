@@ -69,6 +69,12 @@ await withSandbox("saved states", async (sandbox) => {
   assert.deepEqual([await get(sandbox), await get(copy), await copy.kill()], ["2", "1", true]);
   await sandbox.rollback(generation);
   assert.deepEqual([await sandbox.files.read("n"), await copy.kill(), await copy.isRunning()], ["1", false, false]);
+  await sandbox.files.write("n", "3");
+  const labelled = await sandbox.fork({ generation: "one" });
+  await sandbox.rollback("one");
+  assert.deepEqual([await sandbox.files.read("n"), await labelled.files.read("n"), await labelled.kill()], ["1", "1", true]);
+  await assert.rejects(sandbox.fork({ generation: "two" }), NotFoundError);
+  assert.throws(() => new Connection({ apiKey: "stet_A\nstet_B" }), AuthenticationError);
   await assert.rejects(copy.files.exists("n"), NotFoundError);
   await assert.rejects(sandbox.getUrl(1), NotFoundError);
   await assert.rejects(Sandbox.create({ connection: new Connection({ apiKey: "stet_WRONG" }) }), AuthenticationError);

@@ -50,6 +50,17 @@ class Package(unittest.TestCase):
         self.assertRaises(NotFoundException, files.read, "d/text")
         self.assertRaisesRegex(SandboxException, "not a regular file", files.write, "/tmp", data * 10)
 
+    def test_a_write_lands_where_a_shell_would_put_it(self) -> None:
+        files, run = self.sandbox.files, self.sandbox.commands.run
+        run("echo other >t; echo old >'t\n'; chown 5:6 't\n'; chmod 640 't\n'; ln -s 't\n' link")
+        files.write("link", "new")
+        self.assertEqual(run("cat t link; stat -Lc ' %a %u:%g' link").stdout, "other\nnew 640 5:6\n")
+        files.write("~/a", "home ")
+        files.rename("~/a", "~/b")
+        files.write("./~/b", "here")
+        self.assertEqual(run("cat ~/b ./~/b").stdout, "home here")
+        self.assertRaisesRegex(SandboxException, "not a directory", files.list, "t")
+
     def test_saved_states(self) -> None:
         sandbox = self.sandbox
         sandbox.commands.run("python3 -m http.server 8000", background=True)
@@ -64,6 +75,12 @@ class Package(unittest.TestCase):
             self.assertEqual((get(sandbox.get_url(8000) + "/n"), get(copy.get_url(8000) + "/n")), (b"2", b"1"))
         sandbox.rollback(generation)
         self.assertEqual((sandbox.files.read("n"), copy.kill(), copy.is_running()), ("1", False, False))
+        sandbox.files.write("n", "3")
+        with sandbox.fork(generation="one") as labelled:
+            sandbox.rollback("one")
+            self.assertEqual((sandbox.files.read("n"), labelled.files.read("n")), ("1", "1"))
+        self.assertRaises(NotFoundException, sandbox.fork, generation="two")
+        self.assertRaises(AuthenticationException, Connection, api_key="stet_A\nstet_B")
         self.assertRaises(NotFoundException, copy.files.exists, "n")
         self.assertRaises(NotFoundException, sandbox.get_url, 1)
         self.assertRaises(AuthenticationException, Sandbox.create, connection=Connection(api_key="stet_WRONG"))

@@ -116,9 +116,17 @@ class Sandbox:
         """Saves the sandbox now and returns the generation. A label keeps it."""
         return int(self._call("Checkpoint", label=label)["generation"])
 
-    def rollback(self, generation: int) -> None:
-        """Takes memory and files back to a kept generation."""
-        self._call("Rollback", generation=generation)
+    def _number(self, generation: int | str) -> int:
+        if isinstance(generation, int):
+            return generation
+        for kept in self._call("History").get("generations", []):
+            if kept.get("label") == generation:
+                return int(kept["generation"])
+        raise NotFoundException("not_found", f"{self.sandbox_id} keeps no generation with the label {generation!r}")
+
+    def rollback(self, generation: int | str) -> None:
+        """Takes memory and files back to a kept generation, given by number or label."""
+        self._call("Rollback", generation=self._number(generation))
 
     def pause(self) -> None:
         """Saves the sandbox and stops it, with its processes as they are."""
@@ -128,10 +136,10 @@ class Sandbox:
         """Returns once the sandbox runs."""
         self._call("Resume")
 
-    def fork(self, name: str = "", generation: int = 0) -> Sandbox:
+    def fork(self, name: str = "", generation: int | str = 0) -> Sandbox:
         """Starts a copy of the sandbox as it is now, or of a kept generation."""
         copy = Sandbox(name or f"sandbox-{new_id()}", self._connection, self._durable)
-        self._call("Fork", newName=copy.sandbox_id, generation=generation)
+        self._call("Fork", newName=copy.sandbox_id, generation=self._number(generation))
         return copy
 
     def kill(self) -> bool:

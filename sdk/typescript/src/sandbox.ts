@@ -129,9 +129,17 @@ export class Sandbox {
     return Number((await this.call<{ generation: string }>("Checkpoint", { label })).generation);
   }
 
-  /** Takes memory and files back to a kept generation. */
-  async rollback(generation: number): Promise<void> {
-    await this.call("Rollback", { generation });
+  private async numberOf(generation: number | string): Promise<number> {
+    if (typeof generation === "number") return generation;
+    const { generations = [] } = await this.call<{ generations?: { generation: string; label?: string }[] }>("History");
+    const kept = generations.find(({ label }) => label === generation);
+    if (!kept) throw failure("not_found", `${this.sandboxId} keeps no generation with the label "${generation}"`);
+    return Number(kept.generation);
+  }
+
+  /** Takes memory and files back to a kept generation, given by number or label. */
+  async rollback(generation: number | string): Promise<void> {
+    await this.call("Rollback", { generation: await this.numberOf(generation) });
   }
 
   /** Saves the sandbox and stops it, with its processes as they are. */
@@ -145,9 +153,9 @@ export class Sandbox {
   }
 
   /** Starts a copy of the sandbox as it is now, or of a kept generation. */
-  async fork({ name, generation }: { name?: string; generation?: number } = {}): Promise<Sandbox> {
+  async fork({ name, generation = 0 }: { name?: string; generation?: number | string } = {}): Promise<Sandbox> {
     const copy = new Sandbox(name, this.target);
-    await this.call("Fork", { newName: copy.sandboxId, generation });
+    await this.call("Fork", { newName: copy.sandboxId, generation: await this.numberOf(generation) });
     return copy;
   }
 
