@@ -37,7 +37,7 @@ func localCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			h, err := runLocal(cmd.Context(), binary, o.dir, record.Load{Actors: o.actors, Node: node, Seed: o.seed}, plan)
+			h, err := runLocal(cmd.Context(), binary, o.dir, o.load(cmd, node), plan)
 			return errors.Join(err, o.finish(h, ""))
 		},
 	}

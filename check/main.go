@@ -19,10 +19,11 @@ var errBroken = errors.New("a promise was broken")
 
 // options are the flags that all commands share.
 type options struct {
-	dir    string
-	actors int
-	seed   uint64
-	limits judge.Limits
+	dir     string
+	actors  int
+	special []string
+	seed    uint64
+	limits  judge.Limits
 }
 
 func main() {
@@ -31,7 +32,11 @@ func main() {
 	root.SilenceUsage, root.SilenceErrors, root.CompletionOptions.DisableDefaultCmd = true, true, true
 	flags := root.PersistentFlags()
 	flags.StringVar(&o.dir, "out", "", "a new `directory` for the history and logs (default: a temporary one)")
-	flags.IntVar(&o.actors, "actors", 8, "how many actors to run")
+	flags.IntVar(&o.actors, "actors", 8, "how many plain actors to run")
+	for _, kind := range history.Special {
+		o.special = append(o.special, string(kind))
+	}
+	flags.StringSliceVar(&o.special, "special", o.special, "the `kinds` of further actors, each of which tests a feature; none with --node")
 	flags.Uint64Var(&o.seed, "seed", 1, "the seed of the faults and moves")
 	flags.DurationVar(&o.limits.Pause, "pause-limit", judge.Promised.Pause, "the bound on pauses at p99, or 0 for none")
 	flags.DurationVar(&o.limits.Recovery, "recovery-limit", judge.Promised.Recovery, "the bound on an actor's absence, or 0 for none")

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stet-run/stet/check/chaos"
+	"github.com/stet-run/stet/check/history"
 	"github.com/stet-run/stet/check/judge"
 	"github.com/stet-run/stet/check/plant"
 	"github.com/stet-run/stet/check/record"
@@ -39,7 +40,11 @@ func plantCommand(o *options) *cobra.Command {
 					return err
 				}
 				plan := chaos.Plan{Seed: o.seed, Stories: bug.Stories, Log: slog.New(slog.DiscardHandler)}
-				h, err := runLocal(cmd.Context(), binary, dir, record.Load{Actors: o.actors, Seed: o.seed}, plan)
+				load := record.Load{Actors: o.actors, Seed: o.seed}
+				if bug.Kind != history.Plain {
+					load.Actors, load.Special = 0, slices.Repeat([]history.Kind{bug.Kind}, 4)
+				}
+				h, err := runLocal(cmd.Context(), binary, dir, load, plan)
 				if h == nil || cmd.Context().Err() != nil {
 					return fmt.Errorf("%s: %w", bug.Name, err)
 				}

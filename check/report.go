@@ -11,8 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/stet-run/stet/check/history"
 	"github.com/stet-run/stet/check/judge"
+	"github.com/stet-run/stet/check/record"
 )
 
 // shownViolations is how many are printed for each promise.
@@ -23,6 +26,11 @@ func (o *options) prepare() (err error) {
 	if o.actors < 1 || o.actors > 1000 {
 		return fmt.Errorf("cannot run %d actors: use 1 to 1000", o.actors)
 	}
+	for _, kind := range o.special {
+		if !slices.Contains(history.Special, history.Kind(kind)) {
+			return fmt.Errorf("no kind of actor %.80q: use any of %s", kind, history.Special)
+		}
+	}
 	if o.dir == "" {
 		o.dir, err = os.MkdirTemp("", "stet-check-")
 		return err
@@ -31,6 +39,17 @@ func (o *options) prepare() (err error) {
 		return err
 	}
 	return os.Mkdir(o.dir, 0o700)
+}
+
+// load says what to run. If all actors start on one node, the special ones must be asked for.
+func (o *options) load(cmd *cobra.Command, node string) record.Load {
+	load := record.Load{Actors: o.actors, Node: node, Seed: o.seed}
+	if node == "" || cmd.Flags().Changed("special") {
+		for _, kind := range o.special {
+			load.Special = append(load.Special, history.Kind(kind))
+		}
+	}
+	return load
 }
 
 // finish saves and judges a history, if there is one.
@@ -77,7 +96,7 @@ func report(w io.Writer, h *history.History, v *judge.Verdict) {
 		at := func(q float64) time.Duration { return judge.Quantile(row.sorted, q).Round(100 * time.Microsecond) }
 		fmt.Fprintf(w, "%d %s: median %v, p99 %v, longest %v\n", len(row.sorted), row.name, at(0.5), at(0.99), at(1))
 	}
-	for p := judge.Durable; p <= judge.Linearizable; p++ {
+	for p := judge.Durable; p < judge.Promises; p++ {
 		broken := slices.DeleteFunc(slices.Clone(v.Violations), func(x judge.Violation) bool { return x.Promise != p })
 		switch {
 		case len(broken) > 0:

@@ -28,8 +28,7 @@ func watchCommand(o *options) *cobra.Command {
 			if err := o.prepare(); err != nil {
 				return err
 			}
-			load := record.Load{Actors: o.actors, Node: node, Seed: o.seed}
-			h, err := record.Run(cmd.Context(), target, load, func(ctx context.Context, _ *record.Recorder) error {
+			h, err := record.Run(cmd.Context(), target, o.load(cmd, node), func(ctx context.Context, _ *record.Recorder) error {
 				slog.Info("recording: faults may begin", "until", time.Now().Add(duration).Format(time.TimeOnly))
 				record.Sleep(ctx, duration)
 				return context.Cause(ctx)

@@ -31,8 +31,11 @@ func (s *scene) crash(node, program string) {
 	}, func() error { return nil })
 }
 
-// leftovers complains unless the workers hold one instance for each actor.
-func (c *Cluster) leftovers(actors int) []string {
+// leftovers complains unless the workers hold one instance for each actor that is awake.
+func (c *Cluster) leftovers(actors int, err error) []string {
+	if err != nil {
+		return []string{err.Error()}
+	}
 	instances := 0
 	for i := range workers {
 		pids, err := c.find(fmt.Sprint("worker-", i+1), blockServer)

@@ -65,6 +65,7 @@ var stories = []story{
 	{"double-outage", onAll, 2, doubleOutage},
 	{"power-cut", onAll, 3, powerCut},
 	{"down-and-up", onAll, 2, downAndUp},
+	{"calm", onAll, 0, func(s *scene) { s.wait(8, 9) }},
 }
 
 // pastLease fails a busy worker until its actors run elsewhere. They must not need its return.

@@ -18,6 +18,9 @@ const (
 	Restart = "restart"
 )
 
+// Wipe is the kind of fault that empties a node's disk.
+const Wipe = "wipe"
+
 // A Fault lasts from just before it was injected until it had been undone.
 type Fault struct {
 	Span

@@ -32,6 +32,7 @@ type History struct {
 	Actors    map[string]*Actor
 	Handovers []Handover
 	Accesses  []Access
+	Probes    []Probe
 	Faults    []Fault
 	// Mended are the times at which the whole cluster was seen to work.
 	Mended []time.Duration
@@ -41,11 +42,13 @@ type History struct {
 
 // An Actor is all that was seen of one actor. Each list is in the order of its ends.
 type Actor struct {
+	Kind Kind
 	// Instances are by epoch.
 	Instances map[uint64]Instance
 	Replies   []Reply
 	// Denials are the requests for which the gateway said that there is no such actor.
 	Denials []Span
+	Misses  []Miss
 	Acks    []Ack
 	Views   []View
 	Heads   []Head
@@ -54,6 +57,12 @@ type Actor struct {
 	Beats   []Beat
 	// Damage is what fsck reported.
 	Damage []string
+
+	// Each of these is filled for one [Kind].
+	Claims   []Claim
+	Repeats  []Repeat
+	Forks    []Fork
+	Commands []Command
 }
 
 // An Instance is what the program noted when it found itself in a new epoch.
@@ -78,6 +87,10 @@ type Reply struct {
 	Gap time.Duration
 	// Bad is the first disagreement that it found among its memory, files and processes.
 	Bad string `json:",omitempty"`
+	// Request numbers the client's requests. Bit n of Took says that the program has had the nth before this one.
+	Request, Took uint64
+	// Twice is the last request that reached it a second time, or 0.
+	Twice uint64 `json:",omitempty"`
 }
 
 // An Ack is an acknowledged checkpoint.
@@ -102,6 +115,7 @@ type Head struct {
 	Span
 	Epoch, Generation uint64
 	Node              string
+	Suspended         bool `json:",omitempty"`
 }
 
 // A Commit is a generation in a head, with the epoch that uploaded its manifest.
@@ -120,10 +134,12 @@ type Beat struct {
 
 // A Handover is a call that may replace instances but must lose nothing: a move,
 // suspend or drain. It concerns one Actor, one Node, or with neither every actor.
+// A rollback is noted as one too, and loses what came after its Target.
 type Handover struct {
 	Span
 	Verb, Actor, Node string
 	Err               string `json:",omitempty"`
+	Target            *Mark  `json:",omitempty"`
 }
 
 // An Outcome is how a call on the store ended.

@@ -16,7 +16,7 @@ const (
 
 // handovers returns the calls that may have been replacing the actor on a node during the span.
 func (s *subject) handovers(node string, span history.Span) (calls []history.Handover) {
-	for _, h := range s.h.Handovers {
+	for _, h := range s.calls {
 		effect := h.Span
 		if h.Err != "" {
 			effect.End += afterlife
@@ -39,20 +39,32 @@ func (s *subject) forgets(next, old life) bool {
 
 // endsHaveCauses requires a call or a fault behind the end of each instance, and a fault behind any lost write.
 func (s *subject) endsHaveCauses() {
+	spent := map[history.Handover]bool{} // the moves that alone explain an end
 	for i := 1; i < len(s.lives); i++ {
 		old, next := s.lives[i-1], s.lives[i]
 		between := history.Span{Start: old.last.Start, End: next.first.End}
 		calls, blamed := s.handovers(old.Node, between), between
 		for _, call := range calls {
-			if call.Err == "" && call.Verb != "move" && call.End > old.last.Start {
+			if call.Err == "" && call.Verb != "move" && call.Verb != rollback && call.End > old.last.Start {
 				blamed.End = min(blamed.End, call.End) // The node may be switched off from then on.
 			}
 		}
-		switch excused, lost := s.mayEnd(old.Node, blamed), s.forgets(next, old); {
+		switch excused, lost := s.mayEnd(old.Node, blamed) || s.killedLoading(old, next), s.forgets(next, old); {
+		case slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb == rollback }):
+			s.Handovers++
 		case len(calls) > 0 && (!excused || !lost):
 			s.Handovers++
+			if c := calls[0]; len(calls) == 1 && c.Verb == "move" && !excused && s.Kind != history.Sleeper && !s.forgetful(c.Span) {
+				s.require(!spent[c], Once, between.End, "the move at %v also replaced epoch %d", c.Start, old.Epoch)
+				spent[c] = true
+			}
 			s.require(!lost, Lossless, between.End, "a %s from %s lost work: epoch %d answered write %d, and epoch %d began from write %d of epoch %d",
 				calls[0].Verb, old.Node, old.Epoch, old.last.Writes, next.Epoch, next.Writes, next.Parent)
+		case s.Kind == history.Sleeper && (!excused || !lost):
+			s.require(!lost, Sleeps, between.End, "epoch %d answered write %d, and epoch %d woke with write %d of epoch %d", old.Epoch, old.last.Writes, next.Epoch, next.Writes, next.Parent)
+			s.require(excused || between.Length() >= history.IdleAfter, Sleeps, between.End, "epoch %d was suspended while in use", old.Epoch)
+		case !excused && slices.ContainsFunc(s.Repeats, func(r history.Repeat) bool { return r.Overlaps(between) }):
+			s.require(false, Once, between.End, "epoch %d was replaced when a call was repeated", old.Epoch)
 		default:
 			s.Failovers++
 			s.Recoveries = append(s.Recoveries, next.first.End-old.last.End)
@@ -62,6 +74,14 @@ func (s *subject) endsHaveCauses() {
 	if i := slices.IndexFunc(s.Views, func(v history.View) bool { return v.State == "exited" }); i >= 0 {
 		s.require(false, Unharmed, s.Views[i].End, "its program was ended")
 	}
+}
+
+// killedLoading reports whether old's worker was killed while its memory may have been loading, and next took its place.
+func (s *subject) killedLoading(old, next life) bool {
+	loading := history.Span{Start: old.first.Start, End: old.first.End + fetching}
+	return s.Kind == history.Large && old.Generation != 0 && next.Generation == old.Generation && slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+		return f.Kind == history.Restart && f.Node == old.Node && f.Overlaps(loading)
+	})
 }
 
 // drainsFinish requires that no instance outlives a drain of its node.
@@ -77,6 +97,9 @@ func (s *subject) drainsFinish() {
 
 // outlastsOutages requires an actor to go on running while only controllers, or only stores, fail.
 func (s *subject) outlastsOutages() {
+	if s.Kind == history.Sleeper { // It needs both to wake.
+		return
+	}
 	for _, storm := range s.storms {
 		role := s.h.Roles[storm.faults[0].Node]
 		if role != store && role != controller || s.hits(storm, role) != len(storm.faults) {
@@ -90,7 +113,8 @@ func (s *subject) outlastsOutages() {
 		if needsStore || len(s.handovers(s.Instances[before.Epoch].Node, history.Span{Start: before.Start, End: storm.End})) > 0 {
 			continue
 		}
-		if late, ok := firstAfter(s.Replies, storm.Start+lease); storm.Length() > lease+blip {
+		held := role == store && s.Kind == history.DurableReplies
+		if late, ok := firstAfter(s.Replies, storm.Start+lease); storm.Length() > lease+blip && !held {
 			s.require(ok && late.End < storm.End, Unharmed, storm.End, "it fell silent in an outage of the %ss alone", role)
 		}
 		longest := s.longestGap(storm.Span)
@@ -111,6 +135,9 @@ func (s *subject) longestGap(span history.Span) (longest time.Duration) {
 
 // measurePauses takes the longest stop around each checkpoint that no fault or handover was near.
 func (s *subject) measurePauses() {
+	if s.Kind == history.Sleeper { // It reads its clock too seldom.
+		return
+	}
 	for _, ack := range s.Acks {
 		before, _ := lastBefore(s.Replies, ack.Start)
 		after, ok := firstAfter(s.Replies, ack.End)

@@ -31,14 +31,18 @@ func (s *subject) acksHold() {
 func (s *subject) rested(ack history.Ack) bool {
 	before, _ := lastBefore(s.Replies, ack.Start)
 	asleep := history.Span{Start: before.Start, End: ack.End}
-	return slices.ContainsFunc(s.handovers("", asleep), func(h history.Handover) bool { return h.Verb != "move" }) &&
-		slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch && in.Generation == ack.Generation })
+	next := slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch && in.Generation == ack.Generation })
+	if s.Kind == history.Sleeper { // It needs no telling, and may still be asleep when the run ends.
+		return next || before.Epoch == s.lives[len(s.lives)-1].Epoch &&
+			slices.ContainsFunc(s.Heads, func(h history.Head) bool { return h.Suspended && h.Generation == ack.Generation })
+	}
+	return next && slices.ContainsFunc(s.handovers("", asleep), func(h history.Handover) bool { return h.Verb != "move" })
 }
 
 // committers returns, for each acknowledgment, the epoch that made its generation, or 0 if that is not certain.
 func (s *subject) committers() []uint64 {
 	byGeneration := map[uint64]uint64{}
-	for _, c := range s.Commits {
+	for _, c := range s.commits {
 		byGeneration[c.Generation] = c.Epoch
 	}
 	epochs := make([]uint64, len(s.Acks))
@@ -83,7 +87,7 @@ func (s *subject) restoresAreLatest() {
 	for _, v := range s.Views {
 		reach(v.Epoch, v.Generation)
 	}
-	for _, c := range s.Commits {
+	for _, c := range s.commits {
 		reach(c.Epoch, c.Generation)
 	}
 	for _, in := range s.instances() {
@@ -106,12 +110,17 @@ func (s *subject) savedWorkSurvives() {
 			saved[epoch] = max(saved[epoch], before.Writes)
 		}
 	}
+	s.survive(saved, Durable)
+}
+
+// survive requires every later instance to remember so many writes of each epoch, but for a rollback.
+func (s *subject) survive(saved map[uint64]uint64, p Promise) {
 	epochs := slices.Sorted(maps.Keys(saved))
 	for _, in := range s.instances() {
 		// What came before its parent is the parent's to answer for.
 		for _, epoch := range epochs {
-			if in.Parent <= epoch && epoch < in.Epoch {
-				s.require(in.Parent == epoch && in.Writes >= saved[epoch], Durable, s.born(in.Epoch).End,
+			if in.Parent <= epoch && epoch < in.Epoch && !s.rewound(epoch, in.Epoch) {
+				s.require(in.Parent == epoch && in.Writes >= saved[epoch], p, s.born(in.Epoch).End,
 					"write %d of epoch %d was saved, but epoch %d began from write %d of epoch %d", saved[epoch], epoch, in.Epoch, in.Writes, in.Parent)
 			}
 		}

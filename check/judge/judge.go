@@ -13,7 +13,7 @@ import (
 	"github.com/stet-run/stet/check/history"
 )
 
-// A Promise is one of the eight, or that of the store beneath them.
+// A Promise is one of the eight, that of the store beneath them, or that of a feature.
 type Promise int
 
 // The promises.
@@ -27,12 +27,24 @@ const (
 	Lossless
 	Unharmed
 	Linearizable
+	Answered
+	SelfSaved
+	Sleeps
+	Once
+	Branches
+	Delivered
+	Output
+	Private
+	// Promises is one more than the last.
+	Promises
 )
 
 func (p Promise) String() string {
 	return [...]string{
 		"", "1 nothing acknowledged is lost", "2 no torn cut", "3 one committer", "4 short pauses", "5 back in time",
 		"6 old instances are silent", "7 drains lose nothing", "8 no needless stop", "the store is linearizable",
+		"durable replies stand", "checkpoints from inside stand", "sleep loses nothing", "calls take effect once",
+		"forks and rollbacks are exact", "requests arrive once", "commands' output is whole", "tenants stay apart",
 	}[p]
 }
 
@@ -95,6 +107,11 @@ type subject struct {
 	name string
 	// lives are the instances that answered, in the order of their epochs.
 	lives []life
+	// calls are the handovers, with the repetitions that could take effect again.
+	calls []history.Handover
+	// commits leaves out the generations that rollbacks made, and rewinds are the epochs that began from those.
+	commits []history.Commit
+	rewinds []uint64
 }
 
 // A life is an instance with its first and last reply.
@@ -109,6 +126,8 @@ func Judge(h *history.History, limits Limits) *Verdict {
 	for _, name := range slices.Sorted(maps.Keys(h.Actors)) {
 		s := &subject{trial: t, Actor: h.Actors[name], name: name, lives: livesOf(h.Actors[name])}
 		for _, rule := range []func(){
+			s.repeatsDoNothing, s.rollbacksAreExact, // These two fill in what the others use.
+			s.forksAreExact, s.repliesStand, s.claimsHold, s.requestsWake, s.requestsArriveOnce, s.outputIsWhole,
 			s.acksHold, s.restoresAreLatest, s.savedWorkSurvives, s.cutsAreWhole, s.headsRise, s.oneCommitter, s.oneInstance,
 			s.measurePauses, s.comesBack, s.reportsItsOrigin, s.oldOnesAreSilent, s.endsHaveCauses, s.drainsFinish, s.outlastsOutages,
 		} {
@@ -122,6 +141,7 @@ func Judge(h *history.History, limits Limits) *Verdict {
 		slices.Sort(list)
 	}
 	t.pausesAreShort()
+	t.tenantsStayApart()
 	t.storeIsLinearizable()
 	slices.SortStableFunc(t.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return t.Verdict

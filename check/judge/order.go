@@ -59,7 +59,7 @@ func (s *subject) headsRise() {
 // oneCommitter requires one manifest for each generation and one node for each
 // epoch, and that no epoch commits once a later one has the head.
 func (s *subject) oneCommitter() {
-	commits := slices.SortedStableFunc(slices.Values(s.Commits), func(a, b history.Commit) int { return cmp.Compare(a.Generation, b.Generation) })
+	commits := slices.SortedStableFunc(slices.Values(s.commits), func(a, b history.Commit) int { return cmp.Compare(a.Generation, b.Generation) })
 	heads := slices.Clone(s.Heads)
 	for _, in := range s.instances() { // Each has seen the head too.
 		heads = append(heads, history.Head{Span: s.born(in.Epoch).Span, Epoch: in.Epoch, Generation: in.Generation})

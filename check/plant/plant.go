@@ -11,15 +11,17 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/stet-run/stet/check/history"
 	"github.com/stet-run/stet/check/judge"
 )
 
 const module = "github.com/stet-run/stet"
 
-// A Bug is a patch, the promise that it breaks, and the stories that show it. The zero value changes nothing.
+// A Bug is a patch, the promise that it breaks, and the actors and stories that show it. The zero value changes nothing.
 type Bug struct {
 	Name    string
 	Breaks  judge.Promise
+	Kind    history.Kind
 	Stories []string
 	Edits   []Edit
 }

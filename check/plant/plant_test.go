@@ -9,7 +9,7 @@ import (
 )
 
 func TestEveryPromiseHasABugThatStillApplies(t *testing.T) {
-	for p := judge.Durable; p <= judge.Linearizable; p++ {
+	for p := judge.Durable; p < judge.Promises; p++ {
 		if !slices.ContainsFunc(Bugs, func(b Bug) bool { return b.Breaks == p }) {
 			t.Errorf("no bug breaks %q", p)
 		}

@@ -4,12 +4,11 @@ import (
 	"archive/tar"
 	"context"
 	"embed"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"net/http"
+	"path"
 	"strings"
 	"time"
 
@@ -30,52 +29,67 @@ var witness embed.FS
 
 // A temper is the size and pace of a witness.
 type temper struct {
-	pages, pagesPerTurn, turnMs int
-	interval                    time.Duration
+	pages, pagesPerTurn, turnMs, tickMs, askMs int
+	// interval is that of routine checkpoints.
+	interval time.Duration
 }
 
+const never = -time.Second
+
 var (
-	idle    = temper{64, 1, 200, 5 * time.Second}
-	typical = temper{256, 1, 25, 2 * time.Second}
-	hot     = temper{2048, 2, 5, 500 * time.Millisecond}
-	// mix is dealt out to the actors in turn.
+	idle    = temper{64, 1, 200, 5, 0, 5 * time.Second}
+	typical = temper{256, 1, 25, 5, 0, 2 * time.Second}
+	hot     = temper{2048, 2, 5, 5, 0, 500 * time.Millisecond}
+	// mix is dealt out to the plain actors in turn.
 	mix = []temper{hot, typical, idle, typical, idle, idle, typical, idle, idle, idle, typical, idle}
+	// No routine checkpoint covers for the feature that saves an actor.
+	tempers = map[history.Kind]temper{
+		history.DurableReplies: {256, 1, 25, 5, 0, never},
+		history.SelfSaving:     {256, 1, 10, 5, 300, never},
+		history.Sleeper:        {64, 1, 200, 200, 0, never},
+		history.Large:          {20 << 10, 5, 25, 5, 0, time.Second},
+		history.Branching:      typical,
+		history.Tenant:         typical,
+	}
 )
 
 // An actor is the clients of one witness.
 type actor struct {
 	*history.Actor
-	r             *Recorder
+	r *Recorder
+	// name is the one that an admin uses.
 	name, id, url string
 	temper        temper
+	// requests counts those sent. Only the writing client uses it.
+	requests uint64
+	// wanted cuts a sleeper's rest short.
+	wanted chan struct{}
 	// said is the last word of inspect, and listed the entries in Commits. Both are guarded by r.mu.
 	said   string
 	listed map[history.Commit]bool
 }
 
 func (r *Recorder) launch(ctx context.Context, load Load, outside net.PacketConn) error {
-	for i := range load.Actors {
+	for i, kind := range append(make([]history.Kind, load.Actors), load.Special...) {
 		a := &actor{
-			Actor: &history.Actor{Instances: map[uint64]history.Instance{}},
-			r:     r, name: fmt.Sprintf("%s-%d", r.prefix, i), temper: mix[i%len(mix)], listed: map[history.Commit]bool{},
+			Actor: &history.Actor{Kind: kind, Instances: map[uint64]history.Instance{}},
+			r:     r, name: fmt.Sprintf("%s-%d", r.prefix, i), temper: mix[i%len(mix)],
+			wanted: make(chan struct{}, 1), listed: map[history.Commit]bool{},
+		}
+		if kind != history.Plain {
+			a.name, a.temper = fmt.Sprint(a.name, "-", kind), tempers[kind]
+		}
+		if kind == history.Tenant {
+			a.name = r.prefix + "/" + a.name
 		}
 		r.actors, r.h.Actors[a.name] = append(r.actors, a), a.Actor
 	}
 	return r.each(ctx, func(ctx context.Context, a *actor) error {
-		t := a.temper
-		args := []string{
-			"sh", "-c", `cc -O2 -pthread -o run witness/witness.c && exec ./run "$@"`, "sh",
-			a.name, fmt.Sprint(t.pages), fmt.Sprint(t.pagesPerTurn), fmt.Sprint(t.turnMs),
+		api, node := r.api, load.Node
+		if a.Kind == history.Tenant {
+			api, node = r.tenants.owner, ""
 		}
-		if outside != nil {
-			host, port, _ := net.SplitHostPort(outside.LocalAddr().String())
-			args = append(args, host, port)
-		}
-		spec := &v1.Spec{
-			Name: a.name, Args: args, Ports: []uint32{witnessPort},
-			Interval: durationpb.New(t.interval), MemoryBytes: 256 << 20, DiskBytes: 256 << 20,
-		}
-		made, err := r.api.Run(ctx, spec, load.Node, func(w io.Writer) error {
+		made, err := api.Run(ctx, a.spec(outside), node, func(w io.Writer) error {
 			archive := tar.NewWriter(w)
 			return errors.Join(archive.AddFS(witness), archive.Close())
 		})
@@ -84,6 +98,67 @@ func (r *Recorder) launch(ctx context.Context, load Load, outside net.PacketConn
 		}
 		return err
 	})
+}
+
+func (a *actor) spec(outside net.PacketConn) *v1.Spec {
+	t := a.temper
+	spec := &v1.Spec{
+		Name: path.Base(a.name), Args: []string{"sh", "-c", `cc -O2 -pthread -o run witness/witness.c && exec ./run "$@"`, "sh", a.name},
+		Ports: []uint32{witnessPort}, Interval: durationpb.New(t.interval), MemoryBytes: 256 << 20, DiskBytes: 256 << 20,
+		DurableReplies: a.Kind == history.DurableReplies,
+	}
+	for _, n := range []int{t.pages, t.pagesPerTurn, t.turnMs, t.tickMs, t.askMs} {
+		spec.Args = append(spec.Args, fmt.Sprint(n))
+	}
+	switch {
+	case a.Kind == history.Sleeper: // Datagrams would keep it awake.
+		spec.IdleAfter = durationpb.New(history.IdleAfter)
+	case a.Kind == history.Branching: // Its forks would send them in its name.
+	case outside != nil:
+		host, port, _ := net.SplitHostPort(outside.LocalAddr().String())
+		spec.Args = append(spec.Args, host, port)
+	}
+	return spec
+}
+
+// clients returns the loops that use the nth actor until their context ends.
+func (a *actor) clients(n int) []func(context.Context) {
+	every := a.r.every
+	write, read := every(100*time.Millisecond, a.write), every(time.Second, a.readHead)
+	save := every(time.Duration(1+n%3)*time.Second, a.save)
+	switch a.Kind {
+	case history.DurableReplies, history.SelfSaving:
+		return loops(write, read)
+	case history.Sleeper:
+		return loops(a.disturb, read, every(8*time.Second, a.save))
+	case history.Branching:
+		return loops(write, read, save, every(time.Second, (&brancher{actor: a}).step))
+	case history.Tenant:
+		return loops(write, read, save, every(300*time.Millisecond, a.command), every(200*time.Millisecond, a.probe))
+	default:
+		return loops(write, read, save)
+	}
+}
+
+func loops(list ...func(context.Context)) []func(context.Context) { return list }
+
+// saved reports whether all that the actor did up to a time is known to be saved. Precondition: r.mu is held.
+func (a *actor) saved(since time.Duration) bool {
+	switch a.Kind {
+	case history.DurableReplies:
+		return last(a.Replies).Start > since
+	case history.SelfSaving:
+		return last(a.Claims).Start > since
+	default:
+		return last(a.Acks).Start > since
+	}
+}
+
+func last[T any](list []T) (item T) {
+	if len(list) > 0 {
+		item = list[len(list)-1]
+	}
+	return item
 }
 
 // node returns where the actor last answered from. Precondition: r.mu is held.
@@ -96,8 +171,20 @@ func (a *actor) node() string {
 
 func (r *Recorder) actor(n int) *actor { return r.actors[n%len(r.actors)] }
 
-// Actors counts the actors.
-func (r *Recorder) Actors() int { return len(r.actors) }
+// Awake counts the actors, forks included, that are not suspended.
+func (r *Recorder) Awake(ctx context.Context) (n int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for v, err := range r.api.List(ctx) {
+		if err != nil {
+			return 0, err
+		}
+		if strings.HasPrefix(v.Name, r.prefix) && v.State != "suspended" {
+			n++
+		}
+	}
+	return n, nil
+}
 
 // Node returns where the nth actor, counting in a circle, last answered from.
 func (r *Recorder) Node(n int) string {
@@ -106,65 +193,28 @@ func (r *Recorder) Node(n int) string {
 	return r.actor(n).node()
 }
 
-// write sends one request through the gateway.
-func (a *actor) write(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	start := a.r.Now()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, a.url, nil)
-	if err != nil {
-		return
-	}
-	res, err := a.r.web.Do(req)
-	if err != nil {
-		return
-	}
-	defer res.Body.Close()
-	data, err := io.ReadAll(res.Body)
-	if res.StatusCode == http.StatusNotFound {
-		a.r.note(start, func(s history.Span) { a.Denials = append(a.Denials, s) })
-	}
-	if err != nil || res.StatusCode != http.StatusOK {
-		return
-	}
-	var body struct {
-		history.Reply
-		Lineage []history.Instance
-	}
-	if err := json.Unmarshal(data, &body); err != nil {
-		body.Bad = "its reply is garbled: " + err.Error()
-	}
-	a.r.note(start, func(s history.Span) {
-		body.Span = s
-		a.Replies = append(a.Replies, body.Reply)
-		for _, in := range body.Lineage {
-			if _, known := a.Instances[in.Epoch]; !known {
-				a.Instances[in.Epoch] = in
-			}
-		}
-	})
-}
-
 // save asks for a checkpoint, and reads the head as soon as it is acknowledged.
 func (a *actor) save(ctx context.Context) {
-	if a.checkpoint(ctx) {
+	if a.checkpoint(ctx, "") != 0 {
 		a.readHead(ctx)
 	}
 }
 
-func (a *actor) checkpoint(ctx context.Context) bool {
+// checkpoint returns the generation that was acknowledged, or 0.
+func (a *actor) checkpoint(ctx context.Context, label string) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	start := a.r.Now()
-	generation, err := a.r.api.Checkpoint(ctx, a.name, "")
-	if err == nil {
-		a.r.note(start, func(s history.Span) { a.Acks = append(a.Acks, history.Ack{Span: s, Generation: generation}) })
+	generation, err := a.r.api.Checkpoint(ctx, a.name, label)
+	if err != nil {
+		return 0
 	}
-	return err == nil
+	a.r.note(start, func(s history.Span) { a.Acks = append(a.Acks, history.Ack{Span: s, Generation: generation}) })
+	return generation
 }
 
 // Checkpoint returns the moment that a checkpoint of the nth actor is acknowledged or fails.
-func (r *Recorder) Checkpoint(ctx context.Context, n int) { r.actor(n).checkpoint(ctx) }
+func (r *Recorder) Checkpoint(ctx context.Context, n int) { r.actor(n).checkpoint(ctx, "") }
 
 func (r *Recorder) inspect(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -41,7 +41,9 @@ type Target struct {
 
 // A Load says what to run.
 type Load struct {
-	Actors int
+	// Actors counts the plain ones. Each entry of Special adds one of that kind.
+	Actors  int
+	Special []history.Kind
 	// Node, if not empty, is where all actors start. They then move only when told to.
 	Node string
 	Seed uint64
@@ -52,11 +54,13 @@ type Source func(context.Context, *Recorder) error
 
 // A Recorder is a run in progress. Goroutines may share it.
 type Recorder struct {
-	api    *client.Client
-	web    *http.Client
-	repo   *snapshot.Repo // nil without a store
-	prefix string
-	actors []*actor
+	api     *client.Client
+	raw     *rawClient
+	tenants tenants
+	web     *http.Client
+	repo    *snapshot.Repo // nil without a store
+	prefix  string
+	actors  []*actor
 	// pace stretches the clients' rests, so that many actors do not swamp the checker.
 	pace time.Duration
 
@@ -73,7 +77,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	}
 	defer api.Close()
 	r := &Recorder{
-		api: api, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: load.Actors}},
+		api: api, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: load.Actors + len(load.Special)}},
 		prefix: "check-" + strings.ToLower(rand.Text()[:5]), pace: time.Duration(max(1, load.Actors/16)),
 		h: &history.History{Began: time.Now(), Roles: map[string]string{}, Actors: map[string]*history.Actor{}},
 	}
@@ -85,6 +89,16 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	if _, err := r.unready(ctx); err != nil {
 		return nil, err
 	}
+	if r.raw, err = newRawClient(target.API); err != nil {
+		return nil, err
+	}
+	defer r.raw.controllers.Close()
+	if slices.Contains(load.Special, history.Tenant) {
+		defer r.tenants.close()
+		if err := r.admitTenants(ctx, target.API); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.launch(ctx, load, target.Outside); err != nil {
 		return nil, errors.Join(err, r.remove(ctx))
 	}
@@ -92,9 +106,9 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	clients, stop := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	for i, a := range r.actors {
-		running.Go(func() { r.repeat(clients, 100*time.Millisecond, a.write) })
-		running.Go(func() { r.repeat(clients, time.Duration(1+i%3)*time.Second, a.save) })
-		running.Go(func() { r.repeat(clients, time.Second, a.readHead) })
+		for _, loop := range a.clients(i) {
+			running.Go(func() { loop(clients) })
+		}
 	}
 	for _, g := range registers {
 		running.Go(func() { r.repeat(clients, 150*time.Millisecond, g.step) })
@@ -106,7 +120,12 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	}
 	if random := mathrand.New(mathrand.NewPCG(load.Seed, 0)); load.Node == "" {
 		running.Go(func() {
-			r.repeat(clients, 4*time.Second, func(ctx context.Context) { r.Move(ctx, random.IntN(len(r.actors))) })
+			r.repeat(clients, 4*time.Second, func(ctx context.Context) {
+				// A move that a sleeping actor refuses would still explain its next minute.
+				if n := random.IntN(len(r.actors)); r.actors[n].Kind != history.Sleeper {
+					r.Move(ctx, n)
+				}
+			})
 		})
 	}
 	for _, step := range []Source{settle, source, settle, verify} {
@@ -156,6 +175,11 @@ func (r *Recorder) repeat(ctx context.Context, rest time.Duration, step func(con
 	}
 }
 
+// every returns a loop that repeats step.
+func (r *Recorder) every(rest time.Duration, step func(context.Context)) func(context.Context) {
+	return func(ctx context.Context) { r.repeat(ctx, rest, step) }
+}
+
 // Sleep waits for d, and reports whether ctx is still alive.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
@@ -198,7 +222,11 @@ func (r *Recorder) Replaced(ctx context.Context, nodes ...string) error {
 	since := r.Now()
 	return r.Await(ctx, func() []string {
 		return r.lagging("does not answer", func(a *actor) bool {
-			return len(a.Replies) > 0 && a.Replies[len(a.Replies)-1].Start > since && !slices.Contains(nodes, a.node())
+			answered := last(a.Replies).Start > since && !slices.Contains(nodes, a.node())
+			if !answered {
+				a.want()
+			}
+			return answered
 		})
 	})
 }
@@ -218,9 +246,9 @@ func (r *Recorder) Settle(ctx context.Context) error {
 	}
 	err = r.Await(ctx, func() []string {
 		var saves sync.WaitGroup
-		saved := func(a *actor) bool { return len(a.Acks) > 0 && a.Acks[len(a.Acks)-1].Start > since }
+		saved := func(a *actor) bool { return a.saved(since) }
 		r.lagging("", func(a *actor) bool {
-			if !saved(a) {
+			if !saved(a) && a.Kind != history.DurableReplies && a.Kind != history.SelfSaving {
 				saves.Go(func() { a.save(ctx) })
 			}
 			return true
@@ -285,7 +313,17 @@ func (r *Recorder) remove(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return nil
 	}
-	return r.each(ctx, func(ctx context.Context, a *actor) error { return r.api.Remove(ctx, a.name) })
+	errs := []error{r.each(ctx, func(ctx context.Context, a *actor) error { return r.api.Remove(ctx, a.name) })}
+	for fork, err := range r.api.List(ctx) {
+		if err == nil && strings.HasPrefix(fork.Name, r.prefix) {
+			err = r.removeFork(ctx, fork.Name)
+		}
+		errs = append(errs, err)
+	}
+	for _, id := range r.tenants.tokens {
+		errs = append(errs, r.api.RevokeToken(ctx, id))
+	}
+	return errors.Join(errs...)
 }
 
 // each calls f for a few actors at a time.

@@ -127,7 +127,7 @@ func (a *actor) owner(ctx context.Context) string {
 		return ""
 	}
 	a.r.note(start, func(s history.Span) {
-		a.Heads = append(a.Heads, history.Head{Span: s, Epoch: h.Epoch, Generation: h.Generation, Node: h.Owner.Node})
+		a.Heads = append(a.Heads, history.Head{Span: s, Epoch: h.Epoch, Generation: h.Generation, Node: h.Owner.Node, Suspended: h.State == snapshot.Suspended})
 		for _, k := range h.Kept {
 			c := history.Commit{Generation: k.Generation, Manifest: path.Base(k.Manifest.Key)}
 			epoch, _, _ := strings.Cut(c.Manifest, "-")

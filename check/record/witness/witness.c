@@ -1,8 +1,11 @@
 // The checker's actor. Turn after turn it changes its heap, its files and a child
 // process together, and checks first that they still agree. It counts requests on
 // port 8080, notes each new epoch, and sends datagrams to an outside service.
+// POST /N is the client's Nth request, and GET only looks.
 //
-// usage: witness NAME PAGES PAGES_PER_TURN TURN_MS [OUTSIDE_IP OUTSIDE_PORT]
+// usage: witness NAME PAGES PAGES_PER_TURN TURN_MS TICK_MS ASK_MS [OUTSIDE_IP OUTSIDE_PORT]
+//
+// It reads the clock every TICK_MS, and asks for a checkpoint every ASK_MS unless that is 0.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
@@ -17,16 +20,20 @@
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { PAGE = 4096, WORDS = PAGE / 8, LINEAGE = 8, CLIENTS = 64, TICK_US = 5000, BEAT_US = 50000, IDLE_US = 30000000 };
+enum { PAGE = 4096, WORDS = PAGE / 8, PARTS = 16, LINEAGE = 8, CLIENTS = 64, BEAT_US = 50000, IDLE_US = 30000000 };
+// A heap of over SMALL pages is compared that many at a time, so that it answers while its memory loads.
+// It mostly changes parts of its first BUSY pages, which are then stored as patches.
+enum { SMALL = 2048, BUSY = 256, REQUESTS = 1024 };
 
-static long pages, blocks, turn, writes, epoch, instances;
+static long pages, blocks, turn, writes, epoch, instances, unchecked, tick_us, requests[REQUESTS], twice;
 static unsigned long salt, nonce, (*heap)[WORDS];
-static long *page_turn, *block_turn, *shared;
+static long (*page_turn)[PARTS], (*block_turn)[PARTS], *shared;
 static int data, counter, journal, to_child[2], from_child[2];
-static char bad[200], status[256], lineage[LINEAGE][400];
+static char bad[200], status[256], lineage[LINEAGE][400], claim[128] = "null";
 static const char *mapped_epoch;
 static atomic_long gap;
 
@@ -45,21 +52,33 @@ static long now_us(void) {
   return t.tv_sec * 1000000 + t.tv_nsec / 1000;
 }
 
-// A page is its turn, then bytes that follow from that turn and its place.
-static void fill(unsigned long *page, long place, long at) {
-  unsigned long x = salt + place * 0x9e3779b97f4a7c15 + at;
-  page[0] = at;
-  for (int i = 1; i < WORDS; i++) page[i] = i % 4 ? page[i - 1] : (x = x * 6364136223846793005 + 1442695040888963407);
+// Each part of a page is its turn, then bytes that follow from that turn and its place.
+static void fill(unsigned long *page, long place, const long at[PARTS]) {
+  for (int part = 0; part < PARTS; part++, page += WORDS / PARTS) {
+    unsigned long x = salt + (place * PARTS + part) * 0x9e3779b97f4a7c15 + at[part];
+    page[0] = at[part];
+    for (int i = 1; i < WORDS / PARTS; i++) page[i] = i % 4 ? page[i - 1] : (x = x * 6364136223846793005 + 1442695040888963407);
+  }
 }
 
-static void compare(const unsigned long *page, long place, long at, const char *what) {
+static const long *touch(long at[PARTS]) {
+  if (pages > SMALL) at[random() % PARTS] = turn;
+  else for (int part = 0; part < PARTS; part++) at[part] = turn;
+  return at;
+}
+
+static void compare(const unsigned long *page, long place, const long at[PARTS], const char *what) {
   unsigned long want[WORDS];
   fill(want, place, at);
-  expect(page[0], at, what);
+  for (int part = 0; part < PARTS; part++) expect(page[part * WORDS / PARTS], at[part], what);
   expect(memcmp(page, want, PAGE) != 0, 0, "the damage in a page");
 }
 
 static void check_page(long i) { compare(heap[i], i, page_turn[i], "the turn of a heap page"); }
+
+static void check_more(void) {
+  for (int n = 0; n < SMALL && unchecked; n++) check_page(--unchecked);
+}
 
 static void check_block(long i) {
   unsigned long block[WORDS];
@@ -69,7 +88,7 @@ static void check_block(long i) {
 
 static void write_block(long i) {
   unsigned long block[WORDS];
-  fill(block, ~i, block_turn[i] = turn);
+  fill(block, ~i, touch(block_turn[i]));
   expect(pwrite(data, block, PAGE, i * PAGE), PAGE, "a write");
 }
 
@@ -85,9 +104,9 @@ static void take_turn(long rate) {
   expect(rename(from, to) ? errno : 0, 0, "the error of a rename");
   expect(write(to_child[1], "", 1), 1, "a write to the child");
   for (long n = 0; n < rate; n++) {
-    long i = random() % pages;
+    long i = random() % (pages > SMALL && n ? BUSY : pages);
     check_page(i);
-    fill(heap[i], i, page_turn[i] = turn);
+    fill(heap[i], i, touch(page_turn[i]));
     if (n % 4 == 0) check_block(i %= blocks), write_block(i);
   }
   expect(read(from_child[0], &seen, sizeof seen), sizeof seen, "a read from the child");
@@ -118,29 +137,59 @@ static void notice(void) {
   struct stat s;
   must(fstat(journal, &s), "journal");
   expect(s.st_size, writes, "the count of requests in a file");
-  for (long i = 0; i < pages; i++) check_page(i);
+  unchecked = pages, check_more();
   for (long i = 0; i < blocks; i++) check_block(i);
 }
 
 static void *watch_gaps(void *unused) {
   for (long last = now_us(), now;; last = now) {
-    usleep(TICK_US);
+    usleep(tick_us);
     if ((now = now_us()) < last) atomic_store(&gap, -1);
-    long old = gap, late = now - last - TICK_US;
+    long old = gap, late = now - last - tick_us;
     while (old >= 0 && late > old && !atomic_compare_exchange_weak(&gap, &old, late)) {}
   }
   return unused;
 }
 
+// ask takes one step in asking for a checkpoint. An acknowledgment becomes its claim that so many writes are saved.
+static void ask(long now, long rest_us) {
+  static const char request[] = "POST /checkpoint HTTP/1.0\r\n\r\n";
+  static char reply[1024];
+  static long fd = -1, got, next, asked_epoch, asked_writes;
+  if (fd < 0 && now >= next) {
+    asked_epoch = epoch, asked_writes = writes, got = 0;
+    fd = must(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket");
+    struct sockaddr_un at = {AF_UNIX, "/run/stet/socket"};
+    if (!connect(fd, (void *)&at, sizeof at)) send(fd, request, sizeof request - 1, 0); // The read shows any failure.
+  }
+  if (fd < 0) return;
+  long n, in, generation;
+  while ((n = read(fd, reply + got, sizeof reply - 1 - got)) > 0) got += n;
+  if (n < 0 && errno == EAGAIN) return;
+  reply[got] = 0;
+  char *body = strchr(reply, '{');
+  if (body && sscanf(body, "{\"epoch\":%ld,\"generation\":%ld", &in, &generation) == 2 && in == asked_epoch)
+    sprintf(claim, "{\"epoch\":%ld,\"generation\":%ld,\"writes\":%ld}", in, generation, asked_writes);
+  close(fd);
+  fd = -1, next = now + rest_us;
+}
+
 static int answer(int fd) {
-  char request[4096], body[4096];
-  if (read(fd, request, sizeof request) <= 0) return 0;
+  char request[4096] = "", body[4096];
+  if (read(fd, request, sizeof request - 1) <= 0) return 0;
   notice();
-  writes++;
-  expect(write(journal, "w", 1), 1, "a write");
+  long id = 0, took = 0;
+  if (sscanf(request, "POST /%ld", &id) == 1) {
+    if (requests[id % REQUESTS] == id) twice = id;
+    requests[id % REQUESTS] = id, writes++;
+    expect(write(journal, "w", 1), 1, "a write");
+  }
+  while (!id && unchecked) check_more();
+  for (long ago = 0; ago < 32 && ago < id; ago++) took |= (long)(requests[(id - ago) % REQUESTS] == id - ago) << ago;
   long longest = atomic_exchange(&gap, 0);
   expect(longest < 0, 0, "the count of backward steps of the clock");
-  int n = sprintf(body, "{\"epoch\":%ld,\"nonce\":%lu,\"writes\":%ld,\"gap\":%ld,\"bad\":\"%s\",\"lineage\":[", epoch, nonce, writes, longest * 1000, bad);
+  int n = sprintf(body, "{\"epoch\":%ld,\"nonce\":%lu,\"writes\":%ld,\"gap\":%ld,\"bad\":\"%s\",", epoch, nonce, writes, longest * 1000, bad);
+  n += sprintf(body + n, "\"took\":%ld,\"twice\":%ld,\"claim\":%s,\"lineage\":[", took, twice, claim);
   for (int i = 0; i < LINEAGE && i < instances; i++) n += sprintf(body + n, "%s{%s", i ? "," : "", lineage[i]);
   return dprintf(fd, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s]}", n + 2, body) > 0;
 }
@@ -170,7 +219,7 @@ static void prepare(void) {
   close(must(creat("turn-0", 0600), "marker"));
   journal = must(open("/tmp/journal", O_WRONLY | O_CREAT | O_APPEND, 0600), "journal");
   must(write(counter, &turn, sizeof turn), "counter");
-  for (long i = 0; i < pages; i++) fill(heap[i], i, 0);
+  for (long i = 0; i < pages; i++) fill(heap[i], i, page_turn[i]);
   for (long i = 0; i < blocks; i++) write_block(i);
   pthread_t thread;
   must(-pthread_create(&thread, 0, watch_gaps, 0), "thread");
@@ -178,21 +227,22 @@ static void prepare(void) {
 }
 
 int main(int argc, char **argv) {
-  if (argc != 5 && argc != 7) return 2;
-  pages = atol(argv[2]), blocks = pages / 2;
-  long rate = atol(argv[3]), turn_us = atol(argv[4]) * 1000, next_turn = 0, next_beat = 0, used[CLIENTS];
+  if (argc != 7 && argc != 9) return 2;
+  pages = atol(argv[2]), blocks = (pages < SMALL ? pages : SMALL) / 2, tick_us = atol(argv[5]) * 1000;
+  long rate = atol(argv[3]), turn_us = atol(argv[4]) * 1000, ask_us = atol(argv[6]) * 1000, next_turn = 0, next_beat = 0, used[CLIENTS];
   prepare();
   int outside = -1, open_fds = 1;
   struct sockaddr_in at = {.sin_family = AF_INET, .sin_port = htons(8080)};
   struct pollfd fds[CLIENTS] = {{.fd = must(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket"), .events = POLLIN}};
   must(bind(fds[0].fd, (void *)&at, sizeof at) | listen(fds[0].fd, CLIENTS), "listen");
-  if (argc == 7) {
-    at.sin_addr.s_addr = inet_addr(argv[5]), at.sin_port = htons(atoi(argv[6]));
+  if (argc == 9) {
+    at.sin_addr.s_addr = inet_addr(argv[7]), at.sin_port = htons(atoi(argv[8]));
     must(connect(outside = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), (void *)&at, sizeof at), "outside");
   }
   for (;;) {
     long now = now_us();
-    if (now >= next_turn) notice(), take_turn(rate), next_turn = now + turn_us;
+    if (now >= next_turn) notice(), check_more(), take_turn(rate), next_turn = now + turn_us;
+    if (ask_us) ask(now, ask_us);
     if (now >= next_beat) beat(outside, argv[1]), next_beat = now + BEAT_US;
     long ready = poll(fds, open_fds, ((next_turn < next_beat ? next_turn : next_beat) - now) / 1000 + 1);
     expect(ready < 0 ? errno : 0, 0, "the error of poll");

@@ -1,0 +1,93 @@
+package history
+
+import "time"
+
+// A Kind says which feature an actor and its clients put to the test.
+type Kind string
+
+// The kinds.
+const (
+	Plain Kind = ""
+	// DurableReplies is saved only by answering.
+	DurableReplies Kind = "durable"
+	// SelfSaving is saved only when it asks through its socket.
+	SelfSaving Kind = "self-saving"
+	// Sleeper is suspended after IdleAfter, and gets requests at about that moment.
+	Sleeper Kind = "sleeper"
+	// Large is restored on demand and stored in patches.
+	Large Kind = "large"
+	// Branching is moved, forked and rolled back by calls that are broken off and repeated.
+	Branching Kind = "branching"
+	// Tenant belongs to a tenant, who runs commands in it while others try to.
+	Tenant Kind = "tenant"
+)
+
+// Special lists every kind but the plain one.
+var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Branching, Tenant}
+
+// IdleAfter is the setting of a [Sleeper].
+const IdleAfter = time.Second
+
+// A Miss is a request through the gateway that the actor did not answer.
+type Miss struct {
+	Span
+	Request uint64
+	Why     string
+	// Abandoned says that the client gave up, and Undelivered that the gateway said the actor has not seen it.
+	Abandoned, Undelivered bool
+}
+
+// A Claim is a checkpoint that the program asked for when it had taken Writes, and had acknowledged.
+// Its span holds that exchange.
+type Claim struct {
+	Span
+	Epoch, Generation, Writes uint64
+}
+
+// A Mark is a generation whose cut is known to hold from Least to Most writes of an epoch.
+type Mark struct {
+	Generation, Epoch, Least, Most uint64
+	// Passed is a later generation that holds more.
+	Passed uint64
+}
+
+// A Repeat is a call made again, with its request id, some time after it had succeeded.
+type Repeat struct {
+	Span
+	Verb  string
+	First Span
+	// Want is the first answer, and Got the new one or "" if none came.
+	Want, Got string
+	// Revived says that a fork which had been removed was there again.
+	Revived bool
+}
+
+// A Fork is a copy that was made of the state Of.
+type Fork struct {
+	Span
+	// Of is nil if a new instance of the parent came in between.
+	Of *Mark
+	// SameIdentity says that it had its parent's id or URL.
+	SameIdentity bool
+	// Looks are its answers before and after a move. Nobody writes to it.
+	Looks []Reply
+	// Damage is what fsck reported.
+	Damage []string
+}
+
+// A Command is a durable command whose output follows from its arguments.
+type Command struct {
+	Span
+	// Streamed is all that arrived, and Result what the client made of it after the Gaps.
+	Want, Streamed, Result string
+	Gaps                   []string
+	ExitCode               int
+	Err                    string `json:",omitempty"`
+}
+
+// A Probe is a call that its token must not be able to make.
+type Probe struct {
+	Span
+	What    string
+	Refused bool
+}
