@@ -20,15 +20,17 @@ const blockServer = "stet-volume"
 
 // crash kills a node's processes that run one of Stet's inner programs.
 func (s *scene) crash(node, program string) {
-	s.inflict(history.Fault{Kind: "crash", Node: node}, func() error {
-		pids, err := s.c.find(node, program)
-		for _, pid := range pids {
-			if failed := unix.Kill(pid, unix.SIGKILL); !errors.Is(failed, unix.ESRCH) {
-				err = errors.Join(err, failed)
-			}
+	s.inflict(history.Fault{Kind: "crash", Node: node}, func() error { return s.c.kill(node, program) }, func() error { return nil })
+}
+
+func (c *Cluster) kill(node, program string) error {
+	pids, err := c.find(node, program)
+	for _, pid := range pids {
+		if failed := unix.Kill(pid, unix.SIGKILL); !errors.Is(failed, unix.ESRCH) {
+			err = errors.Join(err, failed)
 		}
-		return err
-	}, func() error { return nil })
+	}
+	return err
 }
 
 // leftovers complains unless the workers hold one instance for each actor that is awake.

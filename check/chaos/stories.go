@@ -37,6 +37,7 @@ var stories = []story{
 	{"stall-in-move", onWorkers, 2, stallInMove},
 	{"block-servers-die", onWorkers, 1, func(s *scene) { _, node := s.victim(); s.crash(node, blockServer); s.replaced() }},
 	{"watchdog-dies", onWorkers, 1, watchdogDies},
+	{"tracer-dies", onWorkers, 2, tracerDies},
 	{"suspend", onWorkers, 1, func(s *scene) { actor, _ := s.victim(); s.do(func() error { return s.r.Nap(s.ctx, actor) }) }},
 	{"worker-full", onWorkers, 1, fullDisk},
 
@@ -65,6 +66,7 @@ var stories = []story{
 	{"double-outage", onAll, 2, doubleOutage},
 	{"power-cut", onAll, 3, powerCut},
 	{"down-and-up", onAll, 2, downAndUp},
+	{"two-disks-lost", onAll, 0, twoDisksLost}, // Only on request: after other stories, the last copy may have flipped bits.
 	{"calm", onAll, 0, func(s *scene) { s.wait(8, 9) }},
 }
 
@@ -102,16 +104,50 @@ func onlyOutside(s *scene) {
 
 func deathInCommit(s *scene) {
 	actor, node := s.victim()
-	dying, dead := context.WithCancel(s.ctx)
-	defer beside(func() {
-		for dying.Err() == nil {
-			s.r.Checkpoint(dying, actor)
-		}
-	})()
+	stop, wait := s.keepSaving(actor)
+	defer wait()
 	s.wait(0.1, 0.3)
 	s.fail("kill", node)
-	dead()
+	stop()
 	s.replaced(node)
+}
+
+// keepSaving asks for one checkpoint after another.
+func (s *scene) keepSaving(actor int) (stop, wait func()) {
+	ctx, stop := context.WithCancel(s.ctx)
+	return stop, beside(func() {
+		for ctx.Err() == nil {
+			s.r.Checkpoint(ctx, actor)
+		}
+	})
+}
+
+// tracerDies kills a worker's tracer so often that some deaths fall in a pause.
+func tracerDies(s *scene) {
+	actor, node := s.victim()
+	stop, wait := s.keepSaving(actor)
+	defer wait()
+	defer stop()
+	s.inflict(history.Fault{Kind: history.Tracer, Node: node}, func() error { return nil }, func() error { return nil })
+	for range 12 {
+		s.wait(0.05, 0.25)
+		s.do(func() error { return s.c.kill(node, "stet-tracer") })
+	}
+}
+
+// twoDisksLost leaves one store, which was ready to the end and so must have every write.
+func twoDisksLost(s *scene) {
+	nodes := s.nodes(onStores)
+	s.fail("wipe", nodes[:2]...)
+	s.mend()
+	s.inflict(history.Fault{Kind: history.Recover, Node: nodes[2]}, func() error {
+		return s.r.Await(s.ctx, func() []string { // It refuses until both answer.
+			if err := s.c.stet(s.ctx, "node", "recover", "--accept-loss"); err != nil {
+				return []string{err.Error()}
+			}
+			return nil
+		})
+	}, func() error { return nil })
 }
 
 func deathAfterAck(s *scene) {

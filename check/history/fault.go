@@ -16,10 +16,15 @@ const (
 	Pause   = "pause"
 	Hang    = "hang"
 	Restart = "restart"
+	// Tracer kills the process that holds threads in a pause.
+	Tracer = "tracer"
 )
 
-// Wipe is the kind of fault that empties a node's disk.
-const Wipe = "wipe"
+// Wipe empties a node's disk, and Recover rebuilds the store from a node's last copy.
+const (
+	Wipe    = "wipe"
+	Recover = "recover"
+)
 
 // A Fault lasts from just before it was injected until it had been undone.
 type Fault struct {

@@ -91,6 +91,8 @@ type Reply struct {
 	Request, Took uint64
 	// Twice is the last request that reached it a second time, or 0.
 	Twice uint64 `json:",omitempty"`
+	// Interrupted counts its calls that failed with EINTR, though it handles no signal.
+	Interrupted uint64 `json:",omitempty"`
 }
 
 // An Ack is an acknowledged checkpoint.

@@ -102,7 +102,7 @@ func (s *subject) outlastsOutages() {
 	}
 	for _, storm := range s.storms {
 		role := s.h.Roles[storm.faults[0].Node]
-		if role != store && role != controller || s.hits(storm, role) != len(storm.faults) {
+		if role != store && role != controller || s.hits(storm, role) != len(storm.faults) || storm.has(history.Recover) {
 			continue
 		}
 		before, ok := lastBefore(s.Replies, storm.Start)

@@ -128,7 +128,16 @@ func (s *subject) survive(saved map[uint64]uint64, p Promise) {
 }
 
 // cutsAreWhole requires that the program, which compares all its state in each new epoch, never complains.
+// Only the death of a tracer may interrupt one of its calls.
 func (s *subject) cutsAreWhole() {
+	var before history.Reply
+	for _, r := range s.Replies {
+		if since := (history.Span{Start: before.Start - lease, End: r.End}); r.Interrupted > before.Interrupted {
+			s.require(slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool { return f.Kind == history.Tracer && f.Overlaps(since) }),
+				Whole, r.End, "poll failed with EINTR in epoch %d", r.Epoch)
+		}
+		before = r
+	}
 	for _, l := range s.lives {
 		if l.last.Bad != "" {
 			first := s.Replies[slices.IndexFunc(s.Replies, func(r history.Reply) bool { return r.Bad != "" })]

@@ -44,6 +44,10 @@ func stormsOf(h *history.History) (storms []storm) {
 	return storms
 }
 
+func (s storm) has(kind string) bool {
+	return slices.ContainsFunc(s.faults, func(f history.Fault) bool { return f.Kind == kind })
+}
+
 // hits counts the storm's faults on a role.
 func (t *trial) hits(s storm, role string) (n int) {
 	for _, f := range s.faults {
@@ -71,15 +75,15 @@ func (t *trial) mayEnd(node string, span history.Span) bool {
 		if !s.Overlaps(span) {
 			continue
 		}
-		if t.hits(s, store) > 0 && t.hits(s, controller) > 0 && !t.quorate(s.faults) {
+		if t.hits(s, store) > 0 && t.hits(s, controller) > 0 && !t.quorate(s.faults) || s.has(history.Recover) {
 			return true
 		}
 		for _, f := range s.faults {
 			if f.Node != node || !f.Overlaps(span) {
 				continue
 			}
-			passing := slices.Contains([]string{history.Clock, history.Isolate, history.Pause, history.Hang, history.Restart}, f.Kind)
-			bearable := f.Kind == history.Clock || f.Length() <= blip || !t.cuts(f, store) || !t.cuts(f, controller)
+			passing := slices.Contains([]string{history.Clock, history.Isolate, history.Pause, history.Hang, history.Restart, history.Tracer}, f.Kind)
+			bearable := f.Kind == history.Clock || f.Kind == history.Tracer || f.Length() <= blip || !t.cuts(f, store) || !t.cuts(f, controller)
 			if alone := len(s.faults)-t.hits(s, gateway) == 1; !passing || !bearable || !alone {
 				return true
 			}

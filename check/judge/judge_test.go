@@ -97,6 +97,38 @@ func (s *script) swap(old, value string, outcome history.Outcome) {
 	s.access(history.Access{Swap: true, Old: old, Value: value, Outcome: outcome})
 }
 
+// rollBack goes back to a mark, past an acknowledged checkpoint.
+func (s *script) rollBack() {
+	s.checkpoint()
+	m, marked := &history.Mark{Generation: s.generation, Epoch: s.in.Epoch, Least: s.writes, Most: s.writes}, s.saved
+	last(s.a.Commits).Manifest = "mark"
+	s.work(time.Second)
+	s.checkpoint()
+	m.Passed, s.saved = s.generation, marked
+	s.generation++
+	s.a.Commits = append(s.a.Commits, history.Commit{Generation: s.generation, Epoch: m.Epoch, Manifest: "mark"})
+	s.Handovers = append(s.Handovers, history.Handover{Span: s.span(ms), Verb: rollback, Actor: "a", Target: m})
+}
+
+func (s *script) repeat(got string) {
+	s.a.Repeats = append(s.a.Repeats, history.Repeat{Span: s.span(ms), Verb: "move", Want: "a", Got: got})
+}
+
+func (s *script) fork(writes uint64) {
+	s.a.Forks = append(s.a.Forks, history.Fork{Of: &history.Mark{Least: 3, Most: 4}, Looks: []history.Reply{{Writes: writes}}})
+}
+
+func (s *script) command(streamed, result string) {
+	s.a.Commands = append(s.a.Commands, history.Command{Span: s.span(ms), Want: "abc", Streamed: streamed, Result: result, ExitCode: exitCode})
+}
+
+func (s *script) claim() {
+	span := s.span(ms)
+	s.checkpoint()
+	s.a.Acks = s.a.Acks[:len(s.a.Acks)-1]
+	s.a.Claims = append(s.a.Claims, history.Claim{Span: span, Epoch: s.in.Epoch, Generation: s.generation, Writes: s.writes})
+}
+
 func last[T any](list []T) *T { return &list[len(list)-1] }
 
 func TestVerdicts(t *testing.T) {
@@ -190,6 +222,83 @@ func TestVerdicts(t *testing.T) {
 		{"two swaps win", Linearizable, func(s *script) { s.swap("", "a", history.Done); s.swap("", "b", history.Done) }},
 		{"a refused swap lands", Linearizable, func(s *script) { s.swap("", "a", history.Refused); s.read("a") }},
 		{"a swap is refused for nothing", Linearizable, func(s *script) { s.swap("", "a", history.Refused); s.read("") }},
+
+		{"a call is interrupted", Whole, func(s *script) { s.work(ms); last(s.a.Replies).Interrupted++ }},
+		{"the same as a tracer dies", kept, func(s *script) { s.fail(history.Tracer, "w1", ms); s.work(ms); last(s.a.Replies).Interrupted++ }},
+		{"a failover as a tracer dies", Unharmed, func(s *script) { s.fail(history.Tracer, "w1", lease); s.restore("w2") }},
+		{"a restart while memory loads", kept, func(s *script) {
+			s.a.Kind = history.Large
+			s.hand("move")
+			s.restore("w2")
+			s.a.Replies, s.a.Beats, s.Ended = s.a.Replies[:len(s.a.Replies)-30], nil, s.Ended-3*time.Second
+			s.fail(history.Restart, "w2", ms)
+			s.restore("w2")
+		}},
+		{"the same once it has loaded", Unharmed, func(s *script) {
+			s.a.Kind = history.Large
+			s.hand("move")
+			s.restore("w2")
+			s.fail(history.Restart, "w2", ms)
+			s.restore("w2")
+		}},
+
+		{"a durable reply stands", kept, func(s *script) { s.a.Kind = history.DurableReplies; s.fail("kill", "w1", ms); s.restore("w2") }},
+		{"one is undone", Answered, func(s *script) { s.a.Kind = history.DurableReplies; s.failover() }},
+
+		{"a checkpoint from inside", kept, func(s *script) { s.work(ms); s.claim(); s.failover() }},
+		{"it lacks a write", SelfSaved, func(s *script) { s.work(ms); s.claim(); s.saved.Writes--; s.failover() }},
+		{"it is an old generation", SelfSaved, func(s *script) { s.claim(); last(s.a.Claims).Generation-- }},
+		{"it is not in the head", SelfSaved, func(s *script) { s.claim(); last(s.a.Claims).Generation++ }},
+
+		{"a sleep", kept, func(s *script) { s.a.Kind = history.Sleeper; s.span(time.Second); s.restore("w1") }},
+		{"a sleep loses a write", Sleeps, func(s *script) { s.a.Kind = history.Sleeper; s.work(ms); s.span(time.Second); s.restore("w1") }},
+		{"a sleep while in use", Sleeps, func(s *script) { s.a.Kind = history.Sleeper; s.restore("w1") }},
+		{"a request to a sleeper fails", Sleeps, func(s *script) {
+			s.a.Kind = history.Sleeper
+			outage(s, "c", func() { s.a.Misses = append(s.a.Misses, history.Miss{Span: s.span(ms)}) })
+		}},
+
+		{"a repetition", kept, func(s *script) { s.repeat("a") }},
+		{"it gets another answer", Once, func(s *script) { s.repeat("b") }},
+		{"it moves the actor", Once, func(s *script) { s.repeat("a"); s.restore("w2") }},
+		{"the same once the ids are lost", kept, func(s *script) { s.fail(history.Wipe, "c", ms); s.repeat("b"); s.restore("w2") }},
+		{"one call moves it twice", Once, func(s *script) {
+			s.hand("move")
+			s.restore("w2")
+			s.checkpoint()
+			last(s.Handovers).End = s.Ended
+			s.restore("w1")
+		}},
+
+		{"a rollback", kept, func(s *script) { s.rollBack(); s.restore("w1"); s.checkpoint(); s.failover() }},
+		{"it goes nowhere", Branches, func(s *script) { s.rollBack(); s.work(ms) }},
+		{"it goes too far", Branches, func(s *script) { s.rollBack(); s.saved.Writes--; s.restore("w1") }},
+		{"it undoes a later checkpoint", Durable, func(s *script) {
+			s.rollBack()
+			marked := s.saved
+			s.restore("w1")
+			s.checkpoint()
+			s.saved = marked
+			s.failover()
+		}},
+		{"a fork", kept, func(s *script) { s.fork(4) }},
+		{"a fork of an older state", Branches, func(s *script) { s.fork(2) }},
+
+		{"a request arrives twice", Delivered, func(s *script) { last(s.a.Replies).Twice = 1 }},
+		{"an undelivered one arrives", Delivered, func(s *script) {
+			s.a.Misses = append(s.a.Misses, history.Miss{Span: s.span(ms), Request: 7, Undelivered: true})
+			s.work(ms)
+			last(s.a.Replies).Request, last(s.a.Replies).Took = 8, 0b11
+		}},
+
+		{"a command", kept, func(s *script) { s.command("abc", "abc") }},
+		{"its output repeats", Output, func(s *script) { s.command("abbc", "abc") }},
+		{"it lacks a piece", Output, func(s *script) { s.command("ac", "ac") }},
+		{"the same as its worker is killed", kept, func(s *script) {
+			s.during(history.Fault{Kind: history.Restart, Node: "w1"}, func() { s.command("ac", "ac") })
+		}},
+
+		{"a stranger gets through", Private, func(s *script) { s.Probes = []history.Probe{{}} }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScript()

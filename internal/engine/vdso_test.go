@@ -26,20 +26,24 @@ func TestACutLetsThreadsLeaveTheVDSO(t *testing.T) {
 	must(t, err)
 	maps, err := proc.ProcMaps()
 	must(t, err)
-	inside := 0
-	for range 40 {
-		cut := a.Cut()
-		at, found := savedRip(t, cut.State), false
+	inVDSO := func(state []byte) (found bool) {
+		at := savedRip(t, state)
 		for _, m := range maps {
 			found = found || m.Pathname == "[vdso]" && uint64(m.StartAddr) <= at && at < uint64(m.EndAddr)
 		}
+		return found
+	}
+	inside := 0
+	for range 40 {
+		cut := a.Cut()
+		found := inVDSO(cut.State)
 		if found {
 			inside++
 		}
 		if found && !cut.Needs.Inside {
 			t.Error("a cut inside the vDSO claims to fit any kernel")
 		}
-		if a.Hold().Needs.Inside {
+		if held := a.Hold(); held.Needs.Inside || inVDSO(held.State) {
 			t.Error("a held cut is inside the vDSO")
 		}
 		must(t, a.Tree.Resume())

@@ -29,7 +29,7 @@ enum { PAGE = 4096, WORDS = PAGE / 8, PARTS = 16, LINEAGE = 8, CLIENTS = 64, BEA
 // It mostly changes parts of its first BUSY pages, which are then stored as patches.
 enum { SMALL = 2048, BUSY = 256, REQUESTS = 1024 };
 
-static long pages, blocks, turn, writes, epoch, instances, unchecked, tick_us, requests[REQUESTS], twice;
+static long pages, blocks, turn, writes, epoch, instances, unchecked, tick_us, requests[REQUESTS], twice, interrupted;
 static unsigned long salt, nonce, (*heap)[WORDS];
 static long (*page_turn)[PARTS], (*block_turn)[PARTS], *shared;
 static int data, counter, journal, to_child[2], from_child[2];
@@ -189,7 +189,7 @@ static int answer(int fd) {
   long longest = atomic_exchange(&gap, 0);
   expect(longest < 0, 0, "the count of backward steps of the clock");
   int n = sprintf(body, "{\"epoch\":%ld,\"nonce\":%lu,\"writes\":%ld,\"gap\":%ld,\"bad\":\"%s\",", epoch, nonce, writes, longest * 1000, bad);
-  n += sprintf(body + n, "\"took\":%ld,\"twice\":%ld,\"claim\":%s,\"lineage\":[", took, twice, claim);
+  n += sprintf(body + n, "\"took\":%ld,\"twice\":%ld,\"interrupted\":%ld,\"claim\":%s,\"lineage\":[", took, twice, interrupted, claim);
   for (int i = 0; i < LINEAGE && i < instances; i++) n += sprintf(body + n, "%s{%s", i ? "," : "", lineage[i]);
   return dprintf(fd, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s]}", n + 2, body) > 0;
 }
@@ -245,7 +245,11 @@ int main(int argc, char **argv) {
     if (ask_us) ask(now, ask_us);
     if (now >= next_beat) beat(outside, argv[1]), next_beat = now + BEAT_US;
     long ready = poll(fds, open_fds, ((next_turn < next_beat ? next_turn : next_beat) - now) / 1000 + 1);
-    expect(ready < 0 ? errno : 0, 0, "the error of poll");
+    if (ready < 0) {
+      expect(errno, EINTR, "the error of poll");
+      interrupted++;
+      continue;
+    }
     for (int i = open_fds - 1; i > 0; i--) {
       if (fds[i].revents) used[i] = now;
       if (fds[i].revents ? answer(fds[i].fd) : now - used[i] < IDLE_US) continue;
