@@ -73,6 +73,7 @@ type Fork struct {
 	Looks []Reply
 	// Damage is what fsck reported.
 	Damage []string
+	Err    string `json:",omitempty"`
 }
 
 // A Command is a durable command whose output follows from its arguments.

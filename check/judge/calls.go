@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/stet-run/stet/check/history"
 )
@@ -33,6 +34,13 @@ func (s *subject) repeatsDoNothing() {
 	}
 }
 
+// mayFail reports whether a fault, a suspension or the end of the run explains the failure of a call.
+func (s *subject) mayFail(call history.Span) bool {
+	call.Start -= lease
+	stopped := slices.ContainsFunc(s.handovers("", call), func(h history.Handover) bool { return h.Verb != "move" && h.Verb != rollback })
+	return stopped || !s.calm(call) || !slices.ContainsFunc(s.h.Mended, func(at time.Duration) bool { return at > call.End })
+}
+
 func holds(m *history.Mark, writes uint64) bool { return m.Least <= writes && writes <= m.Most }
 
 // rollbacksAreExact requires that after a rollback only what began from its target answers, and that it commits once.
@@ -43,6 +51,7 @@ func (s *subject) rollbacksAreExact() {
 		if m == nil || call.Actor != s.name {
 			continue
 		}
+		s.require(call.Err == "" || s.mayFail(call.Span), Branches, call.End, "a rollback failed: %s", call.Err)
 		var began uint64
 		for _, in := range s.instances() {
 			again := began != 0 && !s.forgetful(history.Span{Start: call.Start, End: s.born(in.Epoch).End})
@@ -78,6 +87,7 @@ func (s *subject) rewound(from, to uint64) bool {
 // forksAreExact requires a copy to be whole, to hold the state that was asked for, and to be an actor of its own.
 func (s *subject) forksAreExact() {
 	for _, f := range s.Forks {
+		s.require(f.Err == "" || s.mayFail(f.Span), Branches, f.End, "a fork failed: %s", f.Err)
 		s.require(!f.SameIdentity && len(f.Damage) == 0, Branches, f.End, "a fork has its parent's identity (%t), or damage: %q", f.SameIdentity, f.Damage)
 		for _, look := range f.Looks {
 			s.require(look.Bad == "", Whole, f.End, "in a fork, %s", look.Bad)

@@ -244,6 +244,11 @@ func TestVerdicts(t *testing.T) {
 
 		{"a durable reply stands", kept, func(s *script) { s.a.Kind = history.DurableReplies; s.fail("kill", "w1", ms); s.restore("w2") }},
 		{"one is undone", Answered, func(s *script) { s.a.Kind = history.DurableReplies; s.failover() }},
+		{"one has no commit", Answered, func(s *script) {
+			s.a.Kind = history.DurableReplies
+			s.work(ms)
+			s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1, Generation: 1})
+		}},
 
 		{"a checkpoint from inside", kept, func(s *script) { s.work(ms); s.claim(); s.failover() }},
 		{"it lacks a write", SelfSaved, func(s *script) { s.work(ms); s.claim(); s.saved.Writes--; s.failover() }},
@@ -281,6 +286,7 @@ func TestVerdicts(t *testing.T) {
 			s.saved = marked
 			s.failover()
 		}},
+		{"it fails for no reason", Branches, func(s *script) { s.rollBack(); last(s.Handovers).Err = "no"; s.Mended = append(s.Mended, s.Ended+ms) }},
 		{"a fork", kept, func(s *script) { s.fork(4) }},
 		{"a fork of an older state", Branches, func(s *script) { s.fork(2) }},
 

@@ -15,10 +15,16 @@ const (
 	exitCode = 7
 )
 
-// repliesStand requires an actor with durable replies to remember every write that it answered.
+// repliesStand requires an actor with durable replies to commit before each, and to remember every write that it answered.
 func (s *subject) repliesStand() {
 	if s.Kind != history.DurableReplies {
 		return
+	}
+	for _, r := range s.Replies {
+		before, _ := lastBefore(s.Heads, r.Start)
+		if after, ok := firstAfter(s.Heads, r.End); ok {
+			s.require(after.Generation > before.Generation, Answered, r.End, "it answered write %d with no commit since generation %d", r.Writes, before.Generation)
+		}
 	}
 	answered := map[uint64]uint64{}
 	for _, l := range s.lives {
@@ -80,7 +86,7 @@ func (s *subject) requestsArriveOnce() {
 func (s *subject) outputIsWhole() {
 	for _, c := range s.Commands {
 		if c.Err != "" {
-			s.require(!s.calm(history.Span{Start: c.Start - lease, End: c.End}), Output, c.End, "a command failed: %s", c.Err)
+			s.require(s.mayFail(c.Span), Output, c.End, "a command failed: %s", c.Err)
 			continue
 		}
 		killed := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {

@@ -67,8 +67,8 @@ var Bugs = []Bug{
 		{"internal/snapshot/prints.go", "mask |= 1 << i", "mask |= 1 << i & 0x7fff"},
 		{"internal/snapshot/patch.go", "return uint32(xxh3.Hash(base))", "return true || uint32(xxh3.Hash(base))"}, // Otherwise the restore fails.
 	}},
-	{"fault-gets-zeros", judge.Whole, history.Large, times(2, "death"), []Edit{{
-		"internal/engine/memory/lazy.go", "if s.need(s.loader.ctx, r) {", "if r.Start/page.Size%8 == 0 || s.need(s.loader.ctx, r) {",
+	{"load-hides-writes", judge.Whole, history.Large, times(3, "calm", "death"), []Edit{{
+		"internal/engine/memory/lazy.go", "r.is == isPresent {", "r.is&isPresent != 0 {",
 	}}},
 	{"reply-before-commit", judge.Answered, history.DurableReplies, times(2, "death"), []Edit{{
 		"internal/worker/durable.go", "err := c.running.Save(ctx, p.at)", "go c.running.Save(c.ctx, p.at+1)\nerr := ctx.Err()",

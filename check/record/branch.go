@@ -176,6 +176,7 @@ func (b *brancher) fork(ctx context.Context, of *history.Mark) {
 	before, start := b.fresh(ctx), b.r.Now()
 	child, err := b.call(limited, "fork", req.NewName, attemptOf(b.r.raw.Fork, req))
 	if err != nil {
+		b.r.note(start, func(s history.Span) { b.Forks = append(b.Forks, history.Fork{Span: s, Err: err.Error()}) })
 		return
 	}
 	url := child.Urls[witnessPort]

@@ -81,7 +81,7 @@ func (a *actor) write(ctx context.Context) {
 		}
 		a.Replies = append(a.Replies, got.Reply)
 	})
-	if claimed {
+	if claimed || err == nil && a.Kind == history.DurableReplies {
 		a.readHead(ctx)
 	}
 }
