@@ -52,3 +52,17 @@ younger agent, took 54 s from its first answer to nearly 90% of its rate, agains
 
 It may have a cost. Run in turn with the baseline on the same machines, typical C, Java and Node agents took 6 to 7 s to get back to 90%, against 4 to 5. This change and
 the loading of volumes in turns came in together, and we did not separate them. In the same runs the hot C, Java, Node and Python agents went from 74 to 115 s down to 5 to 7.
+
+## A gentle load
+
+The cost was the load. A typical C agent on 8 cores made 92% of its turns from its first answer, while it fetched blocks on demand at about 2 ms each.
+Two seconds later its volume began to load with 16 requests at once, and it fell to 75% until that ended. The wait only put the dip later.
+
+Now the load begins at once, takes 512 KiB at a time, and rests as long as it worked. The same agent made 90% or more in every half second, and its 3 GiB took 15 s in place of 1.5.
+
+Between machines that failed. A miss took longer there, and a typical Node agent stayed at 80 to 90% of its rate for 20 s or more, of a load that took 53. So the block server
+now measures how long reads wait, and hurries a load under which they wait for a tenth of the time. HURRIED
+
+Only a volume whose turn has come is hurried so, or all of a dead worker's would be. One with 200 misses a second, or that mostly waits, needs no turn.
+
+Saving which blocks were cached was again not built. These agents read all their files at random, so it could show no gain on them.

@@ -40,7 +40,18 @@ caught four, and the fifth once the server was killed later.
 
 ## Result
 
-RESULTS
+Agents of 1 GiB on 8-core machines. Times are to the first answer, with each run listed.
+
+| | Eager | On demand | Kept |
+|---|---|---|---|
+| Resume, C, all on one machine | 0.41, 0.45 s | 0.12 to 0.17 s from a local copy; 0.24, 0.38 without | On demand |
+| Fork, C, the same | 1.07 s; runs after 1.01 | 0.34 to 0.45 s; runs after 0.19 to 0.25 | On demand |
+| Move, Node, between machines | 0.56, 0.44, 0.42, 0.50 s | 0.81, 0.41, 0.67, 0.42 s, and a slow second after each | Eager, unless it would take over about half a second |
+| Failover, Node, between machines, from the death | 6.7 s | 6.9 s | Eager |
+
+We had expected a gain everywhere. But Node and Java touch 220 to 400 frames before they answer, one after another, and from a store that
+takes about as long as loading everything. For the same reason their forks run after 0.28 to 0.52 s, and answer only after 0.7 to 1.6.
+The size from which a move loads on demand is by arithmetic; no larger actor was measured.
 
 ## The newest pages first
 

@@ -11,14 +11,14 @@ one for 9.0 s, against targets of 1 and 5. The typical one then ran slowly for f
 |---|---|
 | Send pages straight from the source to the target | Reasoned only. It saves one hop for the last cut, but that cut must be committed anyway before the handover, and it would be a second path for the same bytes |
 | Restore early on the target, and patch the stopped tree with each round | Reasoned only. It would take filling memory out of the blackout, but every kind of state would need a way to be patched |
-| Resume at once and load memory on demand | Reasoned only; see below |
+| Resume at once and load memory on demand | Built, and kept for large actors: see [its page](memory-on-demand.md) |
 | **Copy the actor's packs to the target's disk, and restore as usual** | Built |
 
 The copy is a set of sparse files with the live frames at their own offsets. A read tries the file first, and uses it only if the frames' checksums hold. So
 the copy needs no index, no lock and no trust: it can be partial, stale or deleted under a reader. The block server, another process, reads it in the same way.
 
 The source commits in rounds and has the target fetch each one. It stops the actor after a round that took under 200 ms, or over three quarters of the one
-before. Nothing slows a hot actor: its last cut is bounded by its memory, and a processor quota would have made pauses of its own.
+before.
 
 ## Result
 
@@ -38,15 +38,39 @@ Between real machines, over tunnels of 150 to 250 MB/s:
 | Typical, Node | 3.6 | 2.2, 1.5, 2.3 | 7 to 10 |
 | Hot, C (2 GiB of files before, 5 GiB after) | 9.0 | 5.4, 6.9 | 39 to 44 |
 
-**Both targets are still missed there, and our guess was wrong.** We took the 2.1 s of a cold restore on those machines for network time. With every frame on the
+**That missed both targets there, and our guess was wrong.** We took the 2.1 s of a cold restore on those machines for network time. With every frame on the
 local disk, the restores whose events we read still took 2.1 s, against about 0.5 s on a machine that had just freed as much memory. These virtual machines hand free pages back to their
 host, and filling such pages was up to thirty times slower in the stage's own measurements, so that is the likely cause; we did not profile it. For the hot agent, most of the rest is
 sending its last 500 MB to the store and back.
 
-## Why memory is still loaded eagerly
+## Fixed costs
 
-With the store on the same machine, restoring 1 GiB to a first answer takes 0.6 to 1.3 s, of 10 s lost at a death. Loading on demand could save at most that, and only
-for an agent that then touches little. It would need a page server that outlives the worker, follows forks and discards, and shares the userfaultfd that tracks writes. It was
-not built. The case for it is the blackout above, where filling memory is now most of what is left.
+In a drain of 75 agents of 24 MiB between two machines of 2 cores, a restore took 270 ms at the median, and only 44 of them filled memory.
+The block server and the sandbox's builder took 75 each, mostly to load and initialize the program.
 
-The same copy could be kept on a likely successor, for failovers. That doubles a node's inbound traffic and disk use for the 2 to 5 s that fetching now costs. It was not tried.
+| Change | |
+|---|---|
+| Both are launched when the target first hears of the move, or else beside the reading of the manifest | They touch nothing until they are given an actor |
+| The sandbox's helpers run from their package's `init` | The packages after it took three quarters of their start |
+| The local copy also holds the records and the last cut's blocks | The block server needs no store to mount. A new process knows of no dead store node, and would wait 2 s for one: our guess at the 2.8 s of the [large drain](fleet-drain.md) |
+
+A restore then took 132 ms, and 158 in a later run. The blackout's median and worst went from 0.32 and 0.70 s to 0.19 and 0.36, and 0.15 and 0.30, by two clocks that may differ by tens of milliseconds.
+Building the sandbox itself ahead was not tried: its root is the volume, which cannot be mounted before the last cut.
+
+## Slowing a hot actor
+
+At 300 MiB/s on tunnels, rounds never shrink, and the last cut took 4.2 to 4.4 s to upload. Now, if a round took over 3 s to save, one more follows under the engine's brake.
+That ends with the worker, which a limit on the cgroup would not.
+
+| C, 1 GiB of memory and 2 of files, between machines | Blackout (s) | The whole move (s) |
+|---|---|---|
+| Never slowed | 6.2, 5.5, 5.6 | 31 to 38 |
+| One slowed round | 2.0, 2.2, 2.6, 1.7, 1.8, 1.6 | 29 to 46 |
+
+This buys answers, not work: the agent crawls through a round of about 6 s to be silent for 4 s less. After either kind of move it did almost nothing for 7 to over 11 s,
+while its files were written to the target's disk at about 300 MB/s. We did not profile that; those writes take one lock.
+
+## A copy on a likely successor
+
+A typical agent's restore between machines took 1.7 s from the store and 0.33 to 0.45 from a local copy. A standing copy would save that 1.3 s of
+about 12 lost at a death, and the slow reads that follow. It would have each node fetch as much as it sends, and hold a second node's snapshots. It was not built.
