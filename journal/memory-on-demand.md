@@ -49,7 +49,7 @@ Agents of 1 GiB on 8-core machines. Times are to the first answer, with each run
 | Move, Node, between machines | 0.56, 0.44, 0.42, 0.50 s | 0.81, 0.41, 0.67, 0.42 s, and a slow second after each | Eager, unless it would take over about half a second |
 | Failover, Node, between machines, from the death | 6.7 s | 6.9 s | Eager |
 
-We had expected a gain everywhere. But Node and Java touch 220 to 400 frames before they answer, one after another, and from a store that
+We had expected a gain everywhere. But Node and Java touch about 220 to 400 frames before they answer, one after another, and from a store that
 takes about as long as loading everything. For the same reason their forks run after 0.28 to 0.52 s, and answer only after 0.7 to 1.6.
 The size from which a move loads on demand is by arithmetic; no larger actor was measured.
 

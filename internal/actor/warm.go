@@ -105,6 +105,7 @@ func (h *Host) expire(w *warmCopy) {
 	h.drop(w)
 }
 
+// drop forgets a warm copy, and removes it in the background.
 func (h *Host) drop(w *warmCopy) {
 	h.mu.Lock()
 	if w.cancel(); h.warm[w.id] == w {
@@ -113,12 +114,14 @@ func (h *Host) drop(w *warmCopy) {
 	standby := w.standby
 	w.standby = nil
 	h.mu.Unlock()
-	if standby != nil {
-		standby.dismiss()
-	}
-	w.stocking.Lock()
-	defer w.stocking.Unlock()
-	removeShelf(w.dir)
+	go func() {
+		if standby != nil {
+			standby.dismiss()
+		}
+		w.stocking.Lock()
+		defer w.stocking.Unlock()
+		removeShelf(w.dir)
+	}()
 }
 
 // takeWarm gives the instance its actor's warm copy, and returns the helpers for its start.
