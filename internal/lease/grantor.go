@@ -41,6 +41,9 @@ type Change struct {
 // out when it becomes Closing. Before it sends a grant or acts on an end, it must
 // have made those writes, and have confirmed since that it still leads.
 type Grantor struct {
+	// Spare, if not nil, names the leases that nothing depends on. Sealing those is not limited, and so delays no failover.
+	Spare func(Owner) bool
+
 	leases map[Owner]*grant
 	timers timers.Queue[*grant]
 	// sealCredit is the time from which credit for sealing has built up.
@@ -146,7 +149,7 @@ func (g *Grantor) Tick(now time.Duration) (checks []Check, changes []Change) {
 		if now < sealAt {
 			next = min(next, sealAt)
 		} else if !l.paid {
-			l.paid = g.paySeal(now)
+			l.paid = g.Spare != nil && g.Spare(l.owner) || g.paySeal(now)
 		}
 		g.checks = append(g.checks, Check{Owner: l.owner, Seal: l.paid, Seq: l.seq})
 		g.timers.Set(l, next)

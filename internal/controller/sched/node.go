@@ -151,6 +151,12 @@ func (s *Scheduler) tenure(o lease.Owner) *tenure {
 	return t
 }
 
+// drained reports whether a drain has left a lease nothing to run, so that its worker is expected to fall silent.
+func (s *Scheduler) drained(o lease.Owner) bool {
+	t := s.terms[o]
+	return t != nil && t.node.draining() && len(s.unseen)+len(t.running)+len(t.held)+len(t.involved) == 0
+}
+
 // answers reports whether the worker behind a lease should take a command.
 func (s *Scheduler) answers(t *tenure) bool {
 	return t != nil && t.state == lease.Listed && t.version > 0 && t == t.node.current && s.now-t.heard < reachable

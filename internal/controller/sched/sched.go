@@ -120,6 +120,7 @@ func New(now time.Duration, config Config) *Scheduler {
 		warmAt:  now + warmup,
 		noRoom:  map[kind]noRoom{},
 	}
+	s.grantor.Spare = s.drained
 	for _, r := range config.Index.Nodes {
 		s.node(r.Name).NodeRecord = r
 	}

@@ -155,3 +155,20 @@ func TestAFullFleetKeepsRoomForADeath(t *testing.T) {
 		t.Fatalf("only %d actors were taken", created)
 	}
 }
+
+func TestDrainedWorkersThatAreSwitchedOffDelayNoFailover(t *testing.T) {
+	s := cluster(1, 60, 120)
+	s.Do(func(sc *sched.Scheduler) {
+		for _, w := range s.Workers[:50] {
+			sc.Cordon(w.Name, true)
+		}
+	})
+	s.Run(10 * time.Second)
+	for _, w := range s.Workers[:50] {
+		w.Kill()
+	}
+	s.Run(2 * time.Second)
+	s.Workers[50].Kill()
+	s.Run(6 * time.Second)
+	checkSettled(t, s, 1)
+}
