@@ -84,6 +84,20 @@ Placement has since learned of [vDSOs](../docs/fidelity.md#another-host).
 
 Between the runs all workers were restarted with a newer build, and so was the controller, within two minutes. No actor changed its epoch.
 
+## Sixty workers against a cap
+
+The runs above had no cap during the drain. [A later one](../docs/operate.md#a-drain-of-60-workers-measured), at b4b36ed, had. In a rehearsal without a cap a target of two cores took two
+actors a second, so 50 would fetch about 550 MB/s, and the cap was a third of that. The agents had 4 MiB to rewrite where they had 8, to save machine time.
+
+The drain moved 13 to 23 actors a second, unevenly: 7 workers were empty when over half of the actors had yet to move. One of those was the worker that we destroyed, so
+that run says nothing of a death with actors aboard. The machines were given back when about 900 of the 4,500 acknowledged checkpoints had been restored.
+
+A rehearsal with three targets and a cap in proportion had blackouts of 0.43 s at the median and 3.6 s at worst. A move's fetches fill the link, and the round trips of
+another's last cut wait behind them. The others' pauses grew although no actor came to their workers; we do not know whether from the link or from neighbours on the same hosts.
+
+One worker's cut stayed in its stop for 60.2 s. Meanwhile that worker made no other cut, and two restores waited: a cut holds off forks, and a fork that waits holds off
+cuts. We did not find why the stop took so long.
+
 ## 4,662 checkpoints at once
 
 The large cluster uploaded about 320 MB/s when calm, and was capped at 850 Mbit/s. All 4,662 requests were committed, half of them within about 20 s and
@@ -102,7 +116,7 @@ Twenty machines of two cores stored packs of 64 KiB, each followed by a swap of 
 | 12 | 560 | 3,940 | 73% |
 | 23 | 1,000 | 6,990 | 67% |
 
-That misses the target of 80%. Clients grew less than nodes did, and I did not check which side was the limit.
+That missed the target of 80%, which [a later change](store-scaling.md) meets. Clients grew less than nodes did, and I did not check which side was the limit.
 
 ## 2,000 emulated workers
 

@@ -25,7 +25,7 @@ grant ends, and the actors are free 5.05 s after it: 1% is allowed for the rates
 If a seal hits a live worker, it opens a new lease and moves its heads over before the old deadline, so no actor stops. A restart takes the same path.
 So does the leader's remedy for a worker that has held a head for 10 s without running the actor: it seals that lease on purpose.
 
-**Many deaths at once.** A twentieth of the fleet, or three nodes, may be sealed at once, and as many again every 5 s.
+**Many deaths at once.** A twentieth of the fleet, or three nodes, may be sealed at once, and as many again every 5 s. Drained workers do not count.
 
 ## Options
 
