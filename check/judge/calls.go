@@ -7,7 +7,11 @@ import (
 	"github.com/stet-run/stet/check/history"
 )
 
-const rollback = "rollback"
+const (
+	rollback = "rollback"
+	// skipped is what the recovery of a store adds to a generation.
+	skipped = 1_000_000
+)
 
 // forgetful reports whether most controllers' disks were emptied during the span, which loses the request ids.
 func (t *trial) forgetful(span history.Span) bool {
@@ -45,7 +49,11 @@ func holds(m *history.Mark, writes uint64) bool { return m.Least <= writes && wr
 
 // rollbacksAreExact requires that after a rollback only what began from its target answers, and that it commits once.
 func (s *subject) rollbacksAreExact() {
-	s.commits = slices.Clone(s.Commits)
+	recovered := slices.ContainsFunc(s.storms, func(s storm) bool { return s.has(history.Recover) })
+	s.commits = slices.DeleteFunc(slices.Clone(s.Commits), func(c history.Commit) bool {
+		c.Generation -= skipped
+		return recovered && slices.Contains(s.Commits, c)
+	})
 	for _, call := range s.h.Handovers {
 		m := call.Target
 		if m == nil || call.Actor != s.name {

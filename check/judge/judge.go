@@ -109,7 +109,7 @@ type subject struct {
 	lives []life
 	// calls are the handovers, with the repetitions that could take effect again.
 	calls []history.Handover
-	// commits leaves out the generations that rollbacks made, and rewinds are the epochs that began from those.
+	// commits leaves out the generations that only repeat an older one, and rewinds are the epochs that rollbacks began.
 	commits []history.Commit
 	rewinds []uint64
 }

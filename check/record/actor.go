@@ -47,7 +47,7 @@ var (
 		history.DurableReplies: {256, 1, 25, 5, 0, never},
 		history.SelfSaving:     {256, 1, 10, 5, 300, never},
 		history.Sleeper:        {64, 1, 200, 200, 0, never},
-		history.Large:          {20 << 10, 5, 25, 5, 0, time.Second},
+		history.Large:          {20 << 10, 1, 10, 5, 0, time.Second},
 		history.Branching:      typical,
 		history.Tenant:         typical,
 	}

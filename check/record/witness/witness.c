@@ -25,7 +25,7 @@
 #include <unistd.h>
 
 enum { PAGE = 4096, WORDS = PAGE / 8, PARTS = 16, LINEAGE = 8, CLIENTS = 64, BEAT_US = 50000, IDLE_US = 30000000 };
-// A heap of over SMALL pages is compared that many at a time, so that it answers while its memory loads.
+// A heap of over SMALL pages is compared a piece at a time, so that it writes and answers while its memory loads.
 // It mostly changes parts of its first BUSY pages, which are then stored as patches.
 enum { SMALL = 2048, BUSY = 256, REQUESTS = 1024 };
 
@@ -76,20 +76,25 @@ static void compare(const unsigned long *page, long place, const long at[PARTS],
 
 static void check_page(long i) { compare(heap[i], i, page_turn[i], "the turn of a heap page"); }
 
-static void check_more(void) {
-  for (int n = 0; n < SMALL && unchecked; n++) check_page(--unchecked);
-}
-
 static void check_block(long i) {
   unsigned long block[WORDS];
   expect(pread(data, block, PAGE, i * PAGE), PAGE, "a read");
   compare(block, ~i, block_turn[i], "the turn of a file block");
 }
 
+static void check_more(long most) {
+  for (; most && unchecked; most--) --unchecked < blocks ? check_block(unchecked) : check_page(unchecked - blocks);
+}
+
 static void write_block(long i) {
   unsigned long block[WORDS];
   fill(block, ~i, touch(block_turn[i]));
   expect(pwrite(data, block, PAGE, i * PAGE), PAGE, "a write");
+}
+
+static void change_page(long i) {
+  check_page(i);
+  fill(heap[i], i, touch(page_turn[i]));
 }
 
 static void take_turn(long rate) {
@@ -104,9 +109,8 @@ static void take_turn(long rate) {
   expect(rename(from, to) ? errno : 0, 0, "the error of a rename");
   expect(write(to_child[1], "", 1), 1, "a write to the child");
   for (long n = 0; n < rate; n++) {
-    long i = random() % (pages > SMALL && n ? BUSY : pages);
-    check_page(i);
-    fill(heap[i], i, touch(page_turn[i]));
+    long i = random() % (pages > SMALL ? BUSY : pages);
+    change_page(i);
     if (n % 4 == 0) check_block(i %= blocks), write_block(i);
   }
   expect(read(from_child[0], &seen, sizeof seen), sizeof seen, "a read from the child");
@@ -137,8 +141,8 @@ static void notice(void) {
   struct stat s;
   must(fstat(journal, &s), "journal");
   expect(s.st_size, writes, "the count of requests in a file");
-  unchecked = pages, check_more();
-  for (long i = 0; i < blocks; i++) check_block(i);
+  unchecked = pages + blocks;
+  if (pages <= SMALL) check_more(unchecked);
 }
 
 static void *watch_gaps(void *unused) {
@@ -184,7 +188,7 @@ static int answer(int fd) {
     requests[id % REQUESTS] = id, writes++;
     expect(write(journal, "w", 1), 1, "a write");
   }
-  while (!id && unchecked) check_more();
+  if (!id) check_more(unchecked);
   for (long ago = 0; ago < 32 && ago < id; ago++) took |= (long)(requests[(id - ago) % REQUESTS] == id - ago) << ago;
   long longest = atomic_exchange(&gap, 0);
   expect(longest < 0, 0, "the count of backward steps of the clock");
@@ -241,7 +245,8 @@ int main(int argc, char **argv) {
   }
   for (;;) {
     long now = now_us();
-    if (now >= next_turn) notice(), check_more(), take_turn(rate), next_turn = now + turn_us;
+    if (pages > SMALL) change_page(random() % pages); // Before any file, which can take longer to come than all its memory.
+    if (now >= next_turn) notice(), take_turn(rate), check_more(SMALL / 4), next_turn = now + turn_us;
     if (ask_us) ask(now, ask_us);
     if (now >= next_beat) beat(outside, argv[1]), next_beat = now + BEAT_US;
     long ready = poll(fds, open_fds, ((next_turn < next_beat ? next_turn : next_beat) - now) / 1000 + 1);
