@@ -14,8 +14,13 @@ import (
 	"github.com/stet-run/stet/internal/tunnel"
 )
 
-// maxQuiet bounds how long a move waits for the requests that are under way.
-const maxQuiet = 250 * time.Millisecond
+const (
+	// maxQuiet bounds how long a move waits for the requests that are under way.
+	maxQuiet = 250 * time.Millisecond
+	// silence is how long open tunnels must carry nothing before that ends. A gateway
+	// can be held up between its last good probe and the request that follows it.
+	silence = 6 * tunnel.Fresh
+)
 
 // The phases of an instance's traffic.
 const (
@@ -48,13 +53,12 @@ func (t *traffic) use() (done func()) {
 func (t *traffic) quiet() {
 	t.phase.Store(closing)
 	defer t.phase.Store(cutting)
-	for deadline, writes := time.Now().Add(maxQuiet), int64(0); time.Now().Before(deadline); {
-		now := t.writes.Load()
-		if now == writes && t.unanswered.Load() == 0 {
-			return
+	began := time.Now()
+	for heard, writes := began, t.writes.Load(); t.users.Load() > 0 && time.Since(heard) < silence && time.Since(began) < maxQuiet; {
+		time.Sleep(tunnel.Fresh / 2)
+		if now := t.writes.Load(); now != writes || t.unanswered.Load() > 0 {
+			heard, writes = time.Now(), now
 		}
-		writes = now
-		time.Sleep(2 * tunnel.Fresh)
 	}
 }
 
@@ -80,6 +84,11 @@ func (w *worker) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 	if r == nil {
 		return
 	}
+	// Either quiet sees this tunnel, or this tunnel sees quiet.
+	defer r.use()()
+	if w.admit(rw, req) == nil {
+		return
+	}
 	port, err := strconv.Atoi(req.PathValue("port"))
 	if err != nil || !slices.Contains(r.Spec().Ports, port) {
 		rw.WriteHeader(http.StatusForbidden)
@@ -99,7 +108,6 @@ func (w *worker) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 		tunnel.Abort(actor)
 		return
 	}
-	defer r.use()()
 	conn := &actorConn{Conn: actor.(tunnel.Conn), running: r}
 	defer conn.owe(0)
 	if r.Spec().DurableReplies {
