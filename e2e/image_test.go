@@ -23,8 +23,6 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/image/imagetest"
 	"github.com/stet-run/stet/internal/local/localtest"
 	"github.com/stet-run/stet/internal/network/networktest"
@@ -138,7 +136,7 @@ func TestPrivateImagesNeedCredentialsAndStayWithTheirTenant(t *testing.T) {
 	c.Run("resume", "a")
 	c.Run("exec", "a", "--", "id")
 
-	ctx, other := t.Context(), tenantClient(t, c, "other")
+	ctx, other := t.Context(), c.Tenant("other").Client()
 	stored, err := c.Client().Images(ctx)
 	must(t, err)
 	refusal := func(want string, err error) {
@@ -160,21 +158,6 @@ func TestPrivateImagesNeedCredentialsAndStayWithTheirTenant(t *testing.T) {
 	pulled, err := other.PullImage(ctx, "http://registry.test:5000/private:v1", "ann", "secret")
 	must(t, err)
 	must(t, run(pulled.Id))
-}
-
-func tenantClient(t *testing.T, c *localtest.Cluster, tenant string) *client.Client {
-	_, secret, err := c.Client().CreateToken(t.Context(), tenant, "")
-	must(t, err)
-	bundle, err := config.Load(filepath.Join(c.Dir, config.AdminFile))
-	must(t, err)
-	admin, err := bundle.Client()
-	must(t, err)
-	ca, err := os.ReadFile(filepath.Join(c.Dir, "ca.pem"))
-	must(t, err)
-	api, err := client.New(client.Config{Controllers: admin.Controllers, Token: secret, CA: ca})
-	must(t, err)
-	t.Cleanup(api.Close)
-	return api
 }
 
 func TestAnOldWorkerNeverRunsAnActorThatHasAnImage(t *testing.T) {

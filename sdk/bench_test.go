@@ -44,7 +44,7 @@ func BenchmarkInterfaces(b *testing.B) {
 				var out string
 				var err error
 				if way.args == nil {
-					out = timeGo(b, u.client(b), inputs, way.name != "go")
+					out = timeGo(b, u.tenant.Client(), inputs, way.name != "go")
 				} else {
 					out, err = u.run(b.Context(), way.args...)
 				}

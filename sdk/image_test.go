@@ -33,7 +33,7 @@ func testOnBusyBox(t *testing.T, u *user) {
 		layer = append(layer, imagetest.Link(tar.TypeSymlink, "bin/"+tool, "busybox"))
 	}
 	source := imagetest.New(t, oci.Config{Entrypoint: []string{"/missing"}, WorkingDir: "/work"}, layer)
-	image, err := u.client(t).ImportImage(t.Context(), "busybox", func(w io.Writer) error {
+	image, err := u.tenant.Client().ImportImage(t.Context(), "busybox", func(w io.Writer) error {
 		return tarball.Write(name.MustParseReference("busybox"), source, w)
 	})
 	check(t, err)

@@ -7,11 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 
-	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/local/localtest"
 )
 
@@ -51,36 +49,20 @@ var install = sync.OnceValue(func() error {
 // A user has a tenant's token, and the packages.
 type user struct {
 	*localtest.Cluster
-	env   []string
-	token map[string]string
+	tenant *localtest.Cluster
+	env    []string
 }
 
 func newUser(t testing.TB, flags ...string) *user {
 	t.Helper()
 	go install() //nolint:errcheck // The call below gets its result.
 	u := &user{Cluster: localtest.Start(t, flags...)}
-	var token struct{ Env map[string]string }
-	u.JSON(&token, "token", "create", "--tenant", "acme")
-	u.token = token.Env
+	u.tenant = u.Tenant("acme")
 	bin := t.TempDir()
 	check(t, os.Symlink(localtest.Binary(t), filepath.Join(bin, "stet")))
-	u.env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "PYTHONPATH="+filepath.Join(home, "site"), "STET_CONFIG=", "STET_DIR="+bin)
-	for name, value := range token.Env {
-		u.env = append(u.env, name+"="+value)
-	}
+	u.env = append(u.tenant.Env(), "PATH="+bin+":"+os.Getenv("PATH"), "PYTHONPATH="+filepath.Join(home, "site"), "STET_DIR="+bin)
 	check(t, install())
 	return u
-}
-
-// client returns a Go client with the user's token.
-func (u *user) client(t testing.TB) *client.Client {
-	ca, err := os.ReadFile(u.token["STET_CA"])
-	check(t, err)
-	controllers := strings.Split(strings.ReplaceAll(u.token["STET_API_URL"], "https://", ""), ",")
-	c, err := client.New(client.Config{Controllers: controllers, Token: u.token["STET_API_KEY"], CA: ca})
-	check(t, err)
-	t.Cleanup(c.Close)
-	return c
 }
 
 // run returns the standard output of a program that it runs in home.

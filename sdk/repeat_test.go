@@ -30,7 +30,7 @@ func (f *brokenFile) ReadAt(p []byte, off int64) (int, error) {
 func TestCommandsAndFileCallsTakeEffectOnce(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, "--workers=2")
-	c, ctx := u.client(t), t.Context()
+	c, ctx := u.tenant.Client(), t.Context()
 	_, err := c.Run(ctx, &v1.Spec{Name: "a", Args: []string{"sleep", "infinity"}}, "", nil)
 	check(t, err)
 	sh := func(script string) string { return u.Run("exec", "acme/a", "--", "sh", "-c", script) }

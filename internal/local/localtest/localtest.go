@@ -39,8 +39,8 @@ type Cluster struct {
 
 	t      testing.TB
 	binary string
-	// token holds the variables of a tenant, or none for the admin.
-	token []string
+	// token holds the variables of a tenant, and is nil for the admin.
+	token map[string]string
 }
 
 // Start returns a new cluster that is up, with flags as for 'stet up'.
@@ -92,15 +92,17 @@ func (c *Cluster) Tenant(name string) *Cluster {
 	var token struct{ Env map[string]string }
 	c.JSON(&token, "token", "create", "--tenant", name)
 	other := *c
-	for name, value := range token.Env {
-		other.token = append(other.token, name+"="+value)
-	}
+	other.token = token.Env
 	return &other
 }
 
 // Env returns the environment in which stet acts on this cluster.
 func (c *Cluster) Env() []string {
-	return append(append(os.Environ(), "STET_DIR="+c.Dir, "STET_CONFIG=", "STET_API_KEY="), c.token...)
+	env := append(os.Environ(), "STET_DIR="+c.Dir, "STET_CONFIG=", "STET_API_KEY=")
+	for name, value := range c.token {
+		env = append(env, name+"="+value)
+	}
+	return env
 }
 
 // Up runs 'stet up' with the given flags.
@@ -215,6 +217,11 @@ func (c *Cluster) Client() *client.Client {
 	c.check(err)
 	conf, err := f.Client()
 	c.check(err)
+	if c.token != nil {
+		conf = client.Config{Controllers: conf.Controllers, Token: c.token["STET_API_KEY"]}
+		conf.CA, err = os.ReadFile(c.token["STET_CA"])
+		c.check(err)
+	}
 	api, err := client.New(conf)
 	c.check(err)
 	c.t.Cleanup(api.Close)
