@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/rpc"
 )
 
 // The input that may be unacknowledged is at most maxUnacked chunks, and inputWindow bytes.
@@ -130,6 +131,7 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 		Name: s.Actor, Session: s.Session, RequestId: s.requestID, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
 		User: s.User, Cursor: s.Cursor,
 	}}})
+	rpc.EndWith(ctx, stream)
 	first, err := stream.Receive()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -110,5 +111,31 @@ print(*throw())`)
 	}
 	if len(seen) != 8 {
 		t.Errorf("four forks drew only %v", seen)
+	}
+
+	// An interrupt ends exec, and leaves a silent command that ignores it running.
+	deaf := tenant.Command(t.Context(), "exec", "--session", "deaf", "dice", "--", "sh", "-c", "trap '' INT; echo; sleep 170")
+	out, err := deaf.StdoutPipe()
+	must(t, errors.Join(err, deaf.Start()))
+	_, err = out.Read(make([]byte, 1))
+	must(t, errors.Join(err, deaf.Process.Signal(os.Interrupt)))
+	_ = deaf.Wait() // It says that it was interrupted.
+	tenant.Run("command", "kill", "dice", "deaf")
+	if got := tenant.Run("command", "wait", "dice", "deaf"); got != "137\n" {
+		t.Errorf("the command ended with %s", got)
+	}
+
+	// A call that a revocation ends says so.
+	ended := make(chan error)
+	go func() {
+		_, err := tenant.Try("exec", "dice", "--", "sh", "-c", "touch begun; sleep infinity")
+		ended <- err
+	}()
+	c.Run("exec", "acme/dice", "--", "sh", "-c", "until [ -e begun ]; do sleep 0.02; done")
+	var tokens []struct{ ID string }
+	c.JSON(&tokens, "token", "ls")
+	c.Run("token", "revoke", tokens[0].ID)
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("the command ended with %v", err)
 	}
 }

@@ -73,8 +73,8 @@ func tenantOf(ctx context.Context) string {
 // identify finds out who calls, by token or else by certificate, before h serves them.
 func (s *server) identify(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithCancel(r.Context())
-		defer cancel()
+		ctx, cancel := context.WithCancelCause(r.Context())
+		defer cancel(nil)
 		var c caller
 		c.role, c.node = pki.Peer(r.TLS)
 		passed, authorization := r.Header.Get(callerHeader), r.Header.Get("Authorization")
@@ -127,13 +127,21 @@ func (s *server) authenticate(ctx context.Context, secret string) (tenant string
 	return res.GetTenant(), l, err
 }
 
-// awaitRevocation calls end if the token is revoked before ctx ends.
-func (s *server) awaitRevocation(ctx context.Context, secret string, end func()) {
+// awaitRevocation calls end with the refusal if the token is revoked before ctx ends.
+func (s *server) awaitRevocation(ctx context.Context, secret string, end context.CancelCauseFunc) {
 	for timers.Sleep(ctx, recheck) == nil {
 		if _, _, err := s.authenticate(ctx, secret); connect.CodeOf(err) == connect.CodeUnauthenticated {
-			end()
+			end(err)
 		}
 	}
+}
+
+// orRevoked replaces the failure of a call that has outlasted its token with that cause.
+func orRevoked(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); err != nil && connect.CodeOf(cause) == connect.CodeUnauthenticated {
+		return cause
+	}
+	return err
 }
 
 // qualify returns the cluster's name for the actor that a caller names.
@@ -210,7 +218,7 @@ func (s scope) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err == nil {
 			s.out(res.Any())
 		}
-		return res, err
+		return res, orRevoked(ctx, err)
 	}
 }
 
@@ -220,7 +228,7 @@ func (scope) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.Str
 		if callerOf(ctx).role == tenantRole {
 			conn = scopedConn{conn, ctx}
 		}
-		return next(ctx, conn)
+		return orRevoked(ctx, next(ctx, conn))
 	}
 }
 

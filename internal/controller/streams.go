@@ -162,6 +162,7 @@ func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, fi
 	worker := client.Exec(ctx)
 	defer func() { cancel(); _ = worker.CloseRequest(); _ = worker.CloseResponse() }()
 	_ = worker.Send(first) // If it fails, Receive says why.
+	rpc.EndWith(ctx, worker)
 	for {
 		res, err := worker.Receive()
 		if attached && errors.Is(err, io.EOF) {

@@ -91,3 +91,9 @@ func Message(err error) string {
 func Passing(err error) bool {
 	return err != nil && (!connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeUnavailable)
 }
+
+// EndWith makes a two-way stream's Receive return when ctx ends. Without it, a
+// Receive waits for the peer's next message for as long as the request is open.
+func EndWith[Req, Res any](ctx context.Context, stream *connect.BidiStreamForClient[Req, Res]) {
+	context.AfterFunc(ctx, func() { _ = stream.CloseRequest() })
+}
