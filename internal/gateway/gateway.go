@@ -51,7 +51,9 @@ type gateway struct {
 	// loaded says that every route has been received once.
 	loaded         atomic.Bool
 	held, requests atomic.Int64
-	failures       *prometheus.CounterVec
+	// asking counts the calls of leaderSeesRunning under way.
+	asking   atomic.Int64
+	failures *prometheus.CounterVec
 
 	mu     sync.RWMutex
 	routes map[string]*route // By the actor's ID.

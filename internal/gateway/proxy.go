@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,8 @@ const (
 	// listenHold is how long it waits for a running actor to listen.
 	listenHold = 5 * time.Second
 	// newsHold is how long it waits for the route of an actor that may be new, or newly resumed.
-	newsHold = 250 * time.Millisecond
+	// If the leader then says that the actor runs, it waits up to lateNewsHold.
+	newsHold, lateNewsHold = 250 * time.Millisecond, 10 * time.Second
 )
 
 // A refusal is a reply of the gateway's own. The actor has not seen the request.
@@ -142,19 +144,23 @@ func (s sender) RoundTrip(r *http.Request) (res *http.Response, err error) {
 func (g *gateway) hold(ctx context.Context, t target, try func(*place) (final bool, err error)) error {
 	began := time.Now()
 	var refusedAt time.Time
+	runs := sync.OnceValue(func() bool { return g.leaderSeesRunning(ctx, t.id) })
+	noNews := func(waited time.Duration) bool {
+		return waited > lateNewsHold || waited > newsHold && !runs()
+	}
 	for tries := 0; ; tries++ {
 		r, waited := g.route(t.id), time.Since(began)
 		var replaced chan struct{}
 		switch admitted := r.admits(t); {
 		case waited > maxHold:
 			return refusal{http.StatusServiceUnavailable, fmt.Sprintf("the actor has not run for %v: stet inspect says why", maxHold)}
-		case !admitted && (r != nil || g.loaded.Load() && waited > newsHold):
+		case !admitted && (r != nil || g.loaded.Load() && noNews(waited)):
 			return errNoRoute
 		case !admitted:
 		case r.asleep:
 			replaced = r.replaced
 			r.wake()
-		case r.rest != "" && waited > newsHold:
+		case r.rest != "" && noNews(waited):
 			return refusal{http.StatusServiceUnavailable, "the actor is not running: its state is " + r.rest}
 		default:
 			if replaced = r.replaced; !r.takesRequests(ctx) {

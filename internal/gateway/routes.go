@@ -43,6 +43,20 @@ func (g *gateway) waker(ctx context.Context, id string) func() {
 	}
 }
 
+// leaderSeesRunning reports whether the leader says at once that an actor runs.
+// Anyone can cause the question, so only a few are asked at a time.
+func (g *gateway) leaderSeesRunning(ctx context.Context, id string) bool {
+	const maxAsking, maxID, timeout = 16, 64, time.Second
+	defer g.asking.Add(-1)
+	if g.asking.Add(1) > maxAsking || id == "" || len(id) > maxID {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	res, err := g.control.Locate(ctx, connect.NewRequest(&v1.LocateRequest{Id: id, Pending: true}))
+	return err == nil && res.Msg.Rest == ""
+}
+
 func (g *gateway) route(id string) *route {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
