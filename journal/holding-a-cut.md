@@ -40,7 +40,7 @@ leaves most of its memory dirty after every round, and only the twin bounds that
 
 V8 marks its heap `MADV_DONTFORK`, and a subreaper would adopt a twin and hear of its end. There, copy-ahead first sits out a burst.
 If that fails it slows the actor, by stopping it for 8 to 32 ms at a time with ever shorter runs between. Such stops end with the
-worker, which a limit on the cgroup would not. A pause that would still copy for over 50 ms is given up, and each retry allows more.
+worker, which a limit on the cgroup would not. These figures are for that first brake:
 
 | Flat out on 1 GiB, 6 or 8 cuts | Load | Pause, ms | Longest gap that it saw, ms | Cut, s | Slowdown |
 |---|---|---|---|---|---|
@@ -54,6 +54,31 @@ they spill: at a load of 196, one cut took 35 s and the worst pause 152 ms. One 
 We only reasoned about lifting `MADV_DONTFORK` or the subreaper's flag for the fork. Both change the actor, and Node's 10,000 mappings
 make its fork slow.
 
+### A brake that converges
+
+On 2 cores that brake often never caught up, and its test ran out of its minute. Every round spilled, so the disk set the pace of copying while processors set
+that of writing, and no share of time is small enough for every disk. We also suspected that the copiers delayed the goroutine that begins the next stop.
+
+Now the steps are: keep pages in the node's memory; run for a quarter of the time; run for 0.5 ms between stops of 25, and copy only during the stops.
+In memory both sides go by processors, so a fixed share is enough. A property test runs the rules against writers of up to 4,000 MiB/s and disks down to 10.
+
+| On 2 cores | Disk | Result |
+|---|---|---|
+| The test, two cuts of two writers of 384 MiB, before | as it is | 21 and 23 s, in the one run that we repeated |
+| With two steps, slowing first (e517b6c) | as it is | 9 to 12 s in the six of ten passes that we read |
+| | 150 MiB/s | 18 to 27 s |
+| C, flat out on 1 GiB under `MADV_DONTFORK`, two steps | 150 MiB/s | Cut 17 s, pause 43/43 ms, longest gap 55 ms, slowdown 55%, 768 MiB extra |
+| The same, three steps | 150 MiB/s | Cut 11 s, pause 32/38 ms, longest gap 34 ms, slowdown 33%, 938 MiB extra |
+| Node, flat out on 2 GiB, two steps | 150 MiB/s | Cut 29 s, pause 48/57 ms, but turns of 561 ms while it crawls |
+| The same, three steps | 150 MiB/s | Rounds converge in 30 to 35 s. In each of four runs one cut outlasted the benchmark's minute; in the one that we traced, a pause had been given up |
+
+Memory comes first because a crawling program sees each of its own steps as a long pause. The last row is its price: the budget, 1 GiB there, is spent before the crawl, which then goes by the disk.
+
+A pause that would copy for over 50 ms is given up, and after that for over 75. The limit used to grow without end, which made every cut succeed and broke the promise.
+A move's last cut may still take what it needs, at its third attempt.
+
+Synchronous write protection would need no brake, but a mapping has only one userfaultfd, and changing it loses the tracking. We only reasoned about it.
+
 ## Wrong guesses
 
 - **`process_vm_readv` is the way to read.** It is quicker than `/proc/pid/mem` (175 against 252 ms a GiB, and twice as quick for
@@ -64,7 +89,7 @@ make its fork slow.
 - **Fresh memory is cheap.** This host takes free pages back. Filling 512 MiB of huge pages took 27 ms warm and 820 to 940 ms cold,
   and one pause spent 139 ms on 45 MiB. The stage now keeps freed blocks for a while, and readies some before each pause.
 - **A protected page has not changed.** `MADV_DONTNEED` on a file mapping leaves a marker that looks like protected swap.
-  And a direct read can land after its page was protected and copied, so a process with an `O_DIRECT` descriptor is copied only at the cut.
+  And a direct read can land after its page was protected and copied, so a process with an `O_DIRECT` descriptor is stopped for a moment in between.
   Taking that rule out failed its test at once.
 - **The twin's out-of-memory score protects the actor.** With the score but no higher limit, the actor was lost too. The limit is
   raised by the twin's whole size while it lives, and there is no twin if the host lacks that much.
