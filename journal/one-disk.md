@@ -32,6 +32,19 @@ shared the disk, gave 40 and 124 of 34, and logged flushes of up to 156 ms.
 
 The host's copy is clean page cache, which the kernel takes back when it needs to. On a host with no memory to spare, misses go to the disk again, and only the shorter queues help.
 
+## Result
+
+At 04a9aa5, on the same machines, 104 samples each. The two stores in memory took 18 of the 32 GiB, so the host could not keep the whole volume cached.
+
+| Agent | Median | p99 | Worst |
+|---|---|---|---|
+| C | 24 | 67 | 94 |
+| Python | PYRES |
+| Java | 28 | 101 | 148 |
+
+No checkpoint failed. Three quarters of the samples in long turns were still reads from the disk. The machines' hosts were busier than in the runs above: the C agent's control run
+had a median of 10 and a worst of 61, against 2.4 and 3.4 earlier.
+
 ## Only reasoned about
 
 - **I/O priorities.** They order the scheduler's queue, but the writes are already in the device's.

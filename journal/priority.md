@@ -65,10 +65,12 @@ A run has 700 to 900 cuts. The range is over the programs' medians, and the coun
 |---|---|---|---|
 | Weights only (7749f25), two runs | 43 to 103 | 517, 602 | 201, 263 |
 | Boost, real-time tracers | 19 to 50 | 154 | 16 |
-| Boost, rush | | 150 | 18 |
+| Boost, rush, read shortly before the run ended | | 150 | 18 |
 | All three | 12 to 36 | 29 | 4 |
 | All three, two cuts at a time | 10 to 45 | 54 | 6 |
-| **All three, with breathers (04a9aa5)** | FINMED | FIN50 | FIN100 |
+| **All three, with breathers (04a9aa5)** | 13 to 22 | 41 | 7 |
+
+In the last run six programs had a p99 of 50 to 78 ms and asyncio 122. Five of the seven long pauses came in the first seconds, as all the programs started.
 
 **Decision.** All three. Go does not let a pause choose its threads, so the whole worker is rushed, its compression too. That could take every processor from
 the actor whose answer it awaits. So copying ahead gives way to a pause, and after 40 ms a rush stops for 8. Both are by reasoning.
