@@ -39,7 +39,7 @@ At 04a9aa5, on the same machines, 104 samples each. The two stores in memory too
 | Agent | Median | p99 | Worst |
 |---|---|---|---|
 | C | 24 | 67 | 94 |
-| Python | PYRES |
+| Python | 27 | 82 | 83 |
 | Java | 28 | 101 | 148 |
 
 No checkpoint failed. Three quarters of the samples in long turns were still reads from the disk. The machines' hosts were busier than in the runs above: the C agent's control run

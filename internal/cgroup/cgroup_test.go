@@ -54,7 +54,7 @@ func TestPathsOnEachKindOfHost(t *testing.T) {
 
 // populate makes a group with one process in it.
 func populate(t *testing.T, l Limits) (*Group, *exec.Cmd) {
-	p, err := Below("stet-test-" + rand.Text())
+	p, err := ForActor("stet-test-" + rand.Text())
 	check(t, err)
 	t.Cleanup(func() { check(t, Remove(p)) })
 	g, err := Create(p, l)

@@ -30,7 +30,15 @@ type Paths struct {
 }
 
 // Below returns the paths of the group with that name below the caller's own.
+// They have no CPU.
 func Below(name string) (Paths, error) {
+	p, err := ForActor(name)
+	p.CPU = ""
+	return p, err
+}
+
+// ForActor is like Below, for a group that competes for processors as one.
+func ForActor(name string) (Paths, error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return Paths{}, err

@@ -40,7 +40,6 @@ func (c *cluster) group(name string) group {
 }
 
 func (g group) create() error {
-	g.CPU = "" // Nodes are weighed by their sessions.
 	_, err := cgroup.Create(g.Paths, unbounded)
 	return err
 }

@@ -123,7 +123,7 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 		return nil, err
 	}
 	st := state{Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
-	if st.Cgroup, err = cgroup.Below(c.Cgroup); err != nil {
+	if st.Cgroup, err = cgroup.ForActor(c.Cgroup); err != nil {
 		return nil, err
 	}
 	if st.Cgroup.Populated() { // by another sandbox, which a later Destroy must not kill
