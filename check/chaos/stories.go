@@ -34,6 +34,7 @@ var stories = []story{
 	{"blip", onWorkers, 4, func(s *scene) { interrupt(s, 0.2, 1.4) }},
 	{"restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("restart", node) }},
 	{"fault-in-move", onWorkers, 4, faultInMove},
+	{"fault-in-nap", onWorkers, 3, faultInNap},
 	{"stall-in-move", onWorkers, 2, stallInMove},
 	{"block-servers-die", onWorkers, 1, func(s *scene) { _, node := s.victim(); s.crash(node, blockServer); s.replaced() }},
 	{"watchdog-dies", onWorkers, 1, watchdogDies},
@@ -207,6 +208,16 @@ func faultInMove(s *scene) {
 	defer beside(func() { s.r.Move(s.ctx, actor) })()
 	s.wait(0, 0.15)
 	s.fail(s.pick("restart", "restart", "deaf", "pause", "kill"), s.pick(node, node, s.nodes(onWorkers)[0]))
+	s.wait(0.2, 1)
+	s.mend()
+}
+
+// faultInNap fails the large actor's worker while that is suspended, resumed or loaded.
+func faultInNap(s *scene) {
+	actor := s.r.Find(history.Large)
+	defer beside(func() { _ = s.r.Nap(s.ctx, actor) })() // The history says if it is stuck.
+	s.wait(0, 0.5)
+	s.fail(s.pick("restart", "restart", "restart", "pause", "kill"), s.r.Node(actor))
 	s.wait(0.2, 1)
 	s.mend()
 }

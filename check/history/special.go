@@ -14,7 +14,7 @@ const (
 	SelfSaving Kind = "self-saving"
 	// Sleeper is suspended after IdleAfter, and gets requests at about that moment.
 	Sleeper Kind = "sleeper"
-	// Large is restored on demand and stored in patches.
+	// Large is stored in patches. It is often suspended, and then restored on demand.
 	Large Kind = "large"
 	// Branching is moved, forked and rolled back by calls that are broken off and repeated.
 	Branching Kind = "branching"

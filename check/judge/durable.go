@@ -27,16 +27,16 @@ func (s *subject) acksHold() {
 }
 
 // rested reports whether the actor was suspended in the acknowledged generation, which
-// then is its present state: it was told to stop, and its next instance began from there.
+// then is its present state: it was told to stop or may sleep, and its next instance began from
+// there, or it is still suspended when the run ends.
 func (s *subject) rested(ack history.Ack) bool {
 	before, _ := lastBefore(s.Replies, ack.Start)
 	asleep := history.Span{Start: before.Start, End: ack.End}
 	next := slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch && in.Generation == ack.Generation })
-	if s.Kind == history.Sleeper { // It needs no telling, and may still be asleep when the run ends.
-		return next || before.Epoch == s.lives[len(s.lives)-1].Epoch &&
-			slices.ContainsFunc(s.Heads, func(h history.Head) bool { return h.Suspended && h.Generation == ack.Generation })
-	}
-	return next && slices.ContainsFunc(s.handovers("", asleep), func(h history.Handover) bool { return h.Verb != "move" })
+	still := !slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch }) &&
+		slices.ContainsFunc(s.Heads, func(h history.Head) bool { return h.Suspended && h.Generation == ack.Generation })
+	told := slices.ContainsFunc(s.handovers("", asleep), func(h history.Handover) bool { return h.Verb != "move" })
+	return (told || s.Kind == history.Sleeper) && (next || still)
 }
 
 // committers returns, for each acknowledgment, the epoch that made its generation, or 0 if that is not certain.

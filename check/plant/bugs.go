@@ -67,7 +67,7 @@ var Bugs = []Bug{
 		{"internal/snapshot/prints.go", "mask |= 1 << i", "mask |= 1 << i & 0x7fff"},
 		{"internal/snapshot/patch.go", "return uint32(xxh3.Hash(base))", "return true || uint32(xxh3.Hash(base))"}, // Otherwise the restore fails.
 	}},
-	{"load-hides-writes", judge.Whole, history.Large, times(3, "calm", "death"), []Edit{
+	{"load-hides-writes", judge.Whole, history.Large, times(3, "calm"), []Edit{
 		{"internal/engine/memory/lazy.go", "r.is == isPresent {", "r.is&isPresent != 0 {"},
 		// Many processors load it before it has run.
 		{"internal/engine/memory/loader.go", "s.loadAll()", "unix.Nanosleep(&unix.Timespec{Nsec: 2e8}, nil); s.loadAll()"},

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -131,6 +132,8 @@ func (a *actor) clients(n int) []func(context.Context) {
 		return loops(write, read)
 	case history.Sleeper:
 		return loops(a.disturb, read, every(8*time.Second, a.save))
+	case history.Large: // Only a resumption loads memory on demand. The history says if one is stuck.
+		return loops(write, read, save, every(6*time.Second, func(ctx context.Context) { _ = a.r.Nap(ctx, n) }))
 	case history.Branching:
 		return loops(write, read, save, every(time.Second, (&brancher{actor: a}).step))
 	case history.Tenant:
@@ -184,6 +187,11 @@ func (r *Recorder) Awake(ctx context.Context) (n int, err error) {
 		}
 	}
 	return n, nil
+}
+
+// Find returns the number of the first actor of a kind, or 0 if there is none.
+func (r *Recorder) Find(kind history.Kind) int {
+	return max(0, slices.IndexFunc(r.actors, func(a *actor) bool { return a.Kind == kind }))
 }
 
 // Node returns where the nth actor, counting in a circle, last answered from.

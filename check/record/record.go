@@ -135,6 +135,9 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	}
 	stop()
 	running.Wait()
+	if err == nil { // Some may have been suspended just now.
+		err = r.each(ctx, func(ctx context.Context, a *actor) error { a.readHead(ctx); return nil })
+	}
 	r.h.Ended = r.Now()
 	if errors.Is(err, ErrStuck) {
 		return r.h, nil
