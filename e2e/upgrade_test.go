@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,7 +18,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/stet-run/stet/internal/bench"
-	"github.com/stet-run/stet/internal/cgroup"
 	"github.com/stet-run/stet/internal/config"
 	"github.com/stet-run/stet/internal/local/localtest"
 	"github.com/stet-run/stet/internal/timers"
@@ -60,6 +60,29 @@ func awaitAllReady(c *localtest.Cluster) {
 	})
 }
 
+// groupsOf returns the directory of a process's cgroup in each hierarchy.
+func groupsOf(t *testing.T, pid int) (dirs []string) {
+	process, err := procfs.NewProc(pid)
+	must(t, err)
+	groups, err := process.Cgroups()
+	must(t, err)
+	mounts, err := procfs.GetMounts()
+	must(t, err)
+	for _, g := range groups {
+		i := slices.IndexFunc(mounts, func(m *procfs.MountInfo) bool {
+			if len(g.Controllers) == 0 {
+				return m.FSType == "cgroup2"
+			}
+			_, has := m.SuperOptions[g.Controllers[0]]
+			return m.FSType == "cgroup" && has
+		})
+		if i >= 0 {
+			dirs = append(dirs, filepath.Join(mounts[i].MountPoint, strings.TrimPrefix(g.Path, mounts[i].Root)))
+		}
+	}
+	return dirs
+}
+
 // swapWorker gives a worker's actors, block servers and watchdog, as they run, to a process of the present binary.
 func swapWorker(t *testing.T, c *localtest.Cluster, name string) {
 	node := c.Node(name)
@@ -67,15 +90,7 @@ func swapWorker(t *testing.T, c *localtest.Cluster, name string) {
 	must(t, err)
 	stat, err := old.Stat()
 	must(t, err)
-	cluster, err := cgroup.Below(filepath.Base(filepath.Dir(node.Cgroup)))
-	must(t, err)
-	groups := []string{node.Cgroup}
-	for _, dir := range cluster.Legacy() {
-		groups = append(groups, filepath.Join(dir, name))
-	}
-	if len(groups) == 1 {
-		groups[0] = filepath.Join(node.Cgroup, cgroup.Leaf)
-	}
+	groups := groupsOf(t, stat.PPID)
 	must(t, syscall.Kill(stat.PPID, syscall.SIGSTOP)) // Its keeper would start the old binary again.
 	must(t, syscall.Kill(node.Pid, syscall.SIGTERM))
 	c.Eventually(func() error {
