@@ -32,12 +32,17 @@ func TestAnActorIsRightWhateverFailsWhileItsMemoryLoads(t *testing.T) {
 	}
 	c.Run("rm", "b")
 
-	for _, fault := range [][]string{{"fault", "restart", "worker-1"}, {"move", "a"}} {
-		before := turnOf(t, a)
+	for _, restart := range []bool{true, false} {
+		// After the restart it may have been restored on either worker.
+		before, node := turnOf(t, a), c.Await("a", func(now localtest.Actor) bool { return now.State == "running" }).Node
 		c.Run("suspend", "a")
 		actor, err := c.Client().Resume(t.Context(), "a")
-		if must(t, err); actor.GetNode() != "worker-1" {
-			t.Errorf("it woke on %s, which lacks its data", actor.GetNode())
+		if must(t, err); actor.GetNode() != node {
+			t.Errorf("it was suspended on %s, and woke on %s", node, actor.GetNode())
+		}
+		fault := []string{"move", "a"}
+		if restart {
+			fault = []string{"fault", "restart", node}
 		}
 		c.Run(fault...)
 		if after := turnOf(t, a); after < before {
