@@ -61,8 +61,12 @@ Two seconds later its volume began to load with 16 requests at once, and it fell
 Now the load begins at once, takes 512 KiB at a time, and rests as long as it worked. The same agent made 90% or more in every half second, and its 3 GiB took 15 s in place of 1.5.
 
 Between machines that failed. A miss took longer there, and a typical Node agent stayed at 80 to 90% of its rate for 20 s or more, of a load that took 53. So the block server
-now measures how long reads wait, and hurries a load under which they wait for a tenth of the time. HURRIED
+now measures how long reads wait, and hurries a load under which they wait for a tenth of the time. In two deaths that agent, with 2 GiB of files, then did little for 3 s and was back at
+90% after 5 to 6.
 
 Only a volume whose turn has come is hurried so, or all of a dead worker's would be. One with 200 misses a second, or that mostly waits, needs no turn.
 
 Saving which blocks were cached was again not built. These agents read all their files at random, so it could show no gain on them.
+
+Full-size typical agents then took these seconds from their first answer to 90%, as the median and worst of three deaths on 8 cores: C 1.0 and 5.3, Go 2.0 and 2.0,
+Java 0 and 1.0, Node 0 and **11.2**. We did not find the cause of the two long ones.

@@ -40,7 +40,7 @@ caught four, and the fifth once the server was killed later.
 
 ## Result
 
-Agents of 1 GiB on 8-core machines. Times are to the first answer, with each run listed.
+Agents with 1 GiB of memory, and 0.1 to 3 of files, on 8-core machines. Times are to the first answer, with each run listed.
 
 | | Eager | On demand | Kept |
 |---|---|---|---|
@@ -68,4 +68,7 @@ These agents touch their memory at random, and the rest seems to be code and obj
 
 A fault took 1.5 to 3.4 ms from a store on the same machine, and 0.3 to 0.5 from a local copy. So a worker fetches a copy of each actor that is suspended
 on it, keeps it through later resumes so that only changes are fetched again, and is the controller's first choice for the resume.
+With 5 GiB of files, `stet bench` gave one warm resume each of 0.47 s for C, 0.51 for Go, 0.35 for Java and 0.38 for Node, which **misses 300 ms**. The index is
+decoded twice, one after the other, and the block server's turn took 38 and 72 ms in two traces. With its garbage collector eased for that, it took 18 to 25, and Node answered after 0.33, 0.29 and 0.28 s.
+
 Leaving the actor frozen in memory would be quicker still, but freeing that memory is what a suspension is for.

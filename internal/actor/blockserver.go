@@ -31,6 +31,8 @@ func init() {
 }
 
 func openBase(ctx context.Context, encoded []byte) (page.Space, error) {
+	// The actor waits for this, and the heap starts from nothing.
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	var base volumeBase
 	if err := json.Unmarshal(encoded, &base); err != nil {
 		return nil, err
