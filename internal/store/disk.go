@@ -67,7 +67,12 @@ func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 		},
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	return pebble.Open(dir, opts)
+	db, err := pebble.Open(dir, opts)
+	// Pebble does not count it as corruption when its manifest and its files disagree.
+	if err != nil && (errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")) {
+		err = fmt.Errorf("%w: %w", errOutdated, err)
+	}
+	return db, err
 }
 
 // removeOptions deletes Pebble's note of its settings, which it writes anew at each start.

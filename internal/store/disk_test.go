@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +58,31 @@ func TestFlippedBitLeavesNoHoleInMetadata(t *testing.T) {
 					t.Errorf("run %d, byte %d of %s: %v", run, at, name, err)
 				}
 			}
+		}
+	}
+}
+
+// A damaged last record of the manifest is dropped, and the rest then names tables that a compaction has replaced.
+func TestMetadataThatLacksATableIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	cfg := Config{Dir: "/node", Log: slog.New(slog.DiscardHandler)}
+	for name, damage := range map[string]func(*vfs.MemFS, string) error{
+		"missing": (*vfs.MemFS).Remove,
+		"empty":   func(disk *vfs.MemFS, path string) error { return must(disk.Create(path, "")).Close() },
+	} {
+		disk := vfs.NewMem()
+		db := must(openDB(cfg, disk, func(error) {}))
+		err := errors.Join(db.Set([]byte("x"), nil, nil), db.Flush(), db.Close())
+		for _, file := range must(disk.List("/node/meta")) {
+			if strings.HasSuffix(file, ".sst") {
+				err = errors.Join(err, damage(disk, "/node/meta/"+file))
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := openDB(cfg, disk, func(error) {}); !untrusted(err) {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
