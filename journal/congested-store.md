@@ -44,5 +44,8 @@ soon after a restart of the workers, when actors still owed a full checkpoint, s
 
 ## Limits
 
-The valve knows packs, not actors. A full-size typical actor's packs are large too, and share the paced rate with the hot ones', in turn.
+The measured valve paced every pack of 1 MiB or more, down to 128 KiB/s on a worker with no history. That was wrong for larger actors, whose typical packs are that large:
+after 75 moves onto the reference worker, typical checkpoints were up to 110 s old. Now only an actor whose last checkpoint was hot is paced, and no slower than that
+checkpoint's size in 30 s. For the agents above that is about the same rate, but the storm was not run again.
+
 A hot actor waits after its cut, so its age reaches twice the time of an upload. A move's fetches can fill the link's other direction, which lengthens blackouts.

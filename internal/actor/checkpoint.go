@@ -15,6 +15,9 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
+// longestStretch is about how long a congested store may stretch a hot actor's upload.
+const longestStretch = 30 * time.Second
+
 // A checkpoint that somebody waits for does not compact, unless none has had the chance for this long.
 const compactWithin = 10 * time.Second
 
@@ -139,7 +142,9 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 	in.updateStatus(func(s *Status) {
 		s.Generation, s.CutAt, s.LastError = upload.Generation, c.At, ""
 		s.LastPause, s.MaxPause = c.Pause, max(s.MaxPause, c.Pause)
-		s.Checkpoints++
+		if s.Checkpoints++; s.Checkpoints > 1 { // The first may be a full one.
+			in.lastSize = upload.StoredBytes
+		}
 		s.ChangedBytes += upload.ChangedBytes
 		s.StoredBytes += upload.StoredBytes
 	})
@@ -169,7 +174,11 @@ func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut,
 	if compact {
 		in.compacted = time.Now()
 	}
-	group, ctx := errgroup.WithContext(blob.Urgent(ctx, hurried))
+	// Only a hot actor gives way on a congested store: one whose last checkpoint was large for the link, or for its own size.
+	if in.host.uplink.heavy(in.lastSize) || in.lastSize > uint64(in.Status().Memory)/16 {
+		ctx = blob.Yielding(ctx, float64(in.lastSize)/longestStretch.Seconds(), func() bool { return !hurried() })
+	}
+	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.host.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
 		upload, err = writer.Upload(ctx, snapshot.Cut{

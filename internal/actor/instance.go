@@ -81,7 +81,9 @@ type Instance struct {
 	flushLimit time.Duration
 	// compacted is when a checkpoint last had the chance. Only the instance's goroutine uses it.
 	compacted time.Time
-	savings   savings
+	// lastSize is what the last checkpoint stored. Only that goroutine uses it too.
+	lastSize uint64
+	savings  savings
 
 	admission sync.Mutex // orders calls on the fence, and guards the two fields below
 	lease     string

@@ -14,7 +14,7 @@ const (
 	narrowest, widest = 2, 64
 	// largeCall is the size from which a call takes a lane, where it holds up no small one.
 	largeCall = 1 << 20
-	// lookUp is how often a call that waits checks whether it has become urgent.
+	// lookUp is how often a call that waits checks whether it still yields.
 	lookUp = 250 * time.Millisecond
 	// stuck is how long calls wait in a lane in which none succeeds.
 	stuck = 45 * time.Second
@@ -26,23 +26,23 @@ var ErrOverloaded = errors.New("the store is overloaded or down: try again in a 
 // A Gate keeps the transfers in one direction from swamping a slow store or link, where
 // all would time out and begin again. It lets fewer run at once when they are slow or
 // refused, gives each of those more time, and widens again when they are quick.
-// Large uploads also yield to small calls, through a valve, unless they are [Urgent].
+// Large uploads that are [Yielding] also give way to small calls, through a valve.
 // The zero Gate is ready for use, and goroutines may share it.
 type Gate struct {
-	small, large, urgent lane
-	valve                valve
+	small, large, bulk lane
+	valve              valve
 }
 
 // Retry is like the function [Retry], with each attempt waiting for its turn.
 func (g *Gate) Retry(ctx context.Context, size int, call func(context.Context) error) error {
-	l, asked := &g.large, time.Now()
+	l, asked := &g.bulk, time.Now()
 	if size < largeCall {
 		l = &g.small
 	}
 	return retry(ctx, func(scale time.Duration) (timedOut bool, err error) {
-		began, stretch, err := l.enter(ctx, asked, func() bool { return l != &g.urgent && isUrgent(ctx) })
+		began, stretch, err := l.enter(ctx, asked, func() bool { _, ok := yields(ctx); return l == &g.bulk && !ok })
 		if errors.Is(err, errLeft) {
-			l = &g.urgent
+			l = &g.large
 			began, stretch, err = l.enter(ctx, asked, func() bool { return false })
 		}
 		if err != nil {
@@ -50,7 +50,7 @@ func (g *Gate) Retry(ctx context.Context, size int, call func(context.Context) e
 		}
 		transfer := transferTime(size)
 		limit, held := max(scale, min(stretch, 4))*attemptTime+max(scale, min(stretch, 16))*transfer, time.Duration(0)
-		if l == &g.large {
+		if l == &g.bulk {
 			timedOut, held, err = g.attemptPaced(ctx, limit, call)
 		} else {
 			timedOut, err = attempt(ctx, limit, call)
@@ -65,7 +65,7 @@ func (g *Gate) Retry(ctx context.Context, size int, call func(context.Context) e
 		} else if took > (attemptTime+transfer)/2 || slowDown(err) {
 			keep = 1.0 / 2
 		}
-		g.large.confine(g.valve.width())
+		g.bulk.confine(g.valve.width())
 		l.leave(began, keep, definite(err))
 		return timedOut, err
 	})
@@ -79,10 +79,11 @@ func (g *Gate) attemptPaced(ctx context.Context, limit time.Duration, call func(
 	deadline, timer := time.Now().Add(limit), time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
 	err := call(context.WithValue(ctx, paceKey{}, func(n int) time.Duration {
-		if isUrgent(ctx) {
+		least, ok := yields(ctx)
+		if !ok {
 			return 0
 		}
-		wait := g.valve.take(n)
+		wait := g.valve.take(n, least)
 		if wait > 0 {
 			timer.Reset(time.Until(deadline) + time.Duration(waited.Add(int64(wait))))
 		}

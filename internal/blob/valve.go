@@ -20,7 +20,7 @@ const (
 	sip = 32 << 10
 )
 
-// A valve holds large uploads to a rate at which small calls stay quick. Fewer calls at once
+// A valve holds bulk uploads to a rate at which small calls stay quick. Fewer calls at once
 // are not enough: a single one fills a narrow link's queue, where the small ones' packets are then lost.
 // The zero valve is open.
 type valve struct {
@@ -83,7 +83,7 @@ func (v *valve) adjustLocked() {
 }
 
 // take counts n bytes, and returns how long to wait before sending them.
-func (v *valve) take(n int) time.Duration {
+func (v *valve) take(n int, least float64) time.Duration {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.adjustLocked()
@@ -92,7 +92,7 @@ func (v *valve) take(n int) time.Duration {
 	}
 	// A little credit makes up for sleeps that last too long.
 	wait := max(time.Until(v.paid), -20*time.Millisecond)
-	v.paid = time.Now().Add(wait + time.Duration(float64(n)/v.rate*float64(time.Second)))
+	v.paid = time.Now().Add(wait + time.Duration(float64(n)/max(v.rate, least)*float64(time.Second)))
 	return max(wait, 0)
 }
 
@@ -114,19 +114,24 @@ func (g *Gate) Congested() bool {
 }
 
 type (
-	paceKey   struct{}
-	urgentKey struct{}
+	paceKey  struct{}
+	yieldKey struct{}
 )
 
-// Urgent marks the calls made under the result. While now reports true, a [Gate] neither
-// paces them nor queues them behind routine ones, also if they began before that.
-func Urgent(ctx context.Context, now func() bool) context.Context {
-	return context.WithValue(ctx, urgentKey{}, now)
+type yielding struct {
+	least float64
+	now   func() bool
 }
 
-func isUrgent(ctx context.Context) bool {
-	now, ok := ctx.Value(urgentKey{}).(func() bool)
-	return ok && now()
+// Yielding marks the uploads made under the result as bulk, for as long as now reports true. On a congested
+// store a [Gate] slows the large ones among them, to no less than least bytes a second.
+func Yielding(ctx context.Context, least float64, now func() bool) context.Context {
+	return context.WithValue(ctx, yieldKey{}, yielding{least, now})
+}
+
+func yields(ctx context.Context) (least float64, ok bool) {
+	y, ok := ctx.Value(yieldKey{}).(yielding)
+	return y.least, ok && y.now()
 }
 
 // A pacedBody is an upload that asks before each sip how long to wait.

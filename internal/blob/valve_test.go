@@ -39,6 +39,8 @@ func (p *pipe) put(size int) func(context.Context) error {
 	}
 }
 
+func always() bool { return true }
+
 // mix sends 10 small objects a second beside as many large ones as three senders can, and
 // returns the median time of a small one and the large ones' bytes a second.
 func (p *pipe) mix(g *Gate, period time.Duration) (median time.Duration, bulk float64) {
@@ -54,7 +56,7 @@ func (p *pipe) mix(g *Gate, period time.Duration) (median time.Duration, bulk fl
 	for range 3 {
 		wg.Go(func() {
 			for ctx.Err() == nil {
-				if g.Retry(ctx, large, p.put(large)) == nil {
+				if g.Retry(Yielding(ctx, 0, always), large, p.put(large)) == nil {
 					sent.Add(large)
 				}
 			}
@@ -84,8 +86,8 @@ func TestBulkTakesWhatSmallCallsLeaveOfALink(t *testing.T) {
 			t.Errorf("with half of the link left: small calls take %v, and bulk gets %.0f bytes a second", median, bulk)
 		}
 		began := time.Now()
-		if err := g.Retry(Urgent(t.Context(), func() bool { return true }), 1<<20, p.put(1<<20)); err != nil || time.Since(began) > 1300*time.Millisecond {
-			t.Errorf("a second's urgent bytes took %v: %v", time.Since(began), err)
+		if err := g.Retry(t.Context(), 1<<20, p.put(1<<20)); err != nil || time.Since(began) > 1300*time.Millisecond {
+			t.Errorf("a second's bytes that do not yield took %v: %v", time.Since(began), err)
 		}
 		p.rate.Store(8 << 20)
 		p.mix(&g, 20*time.Second)
@@ -95,15 +97,15 @@ func TestBulkTakesWhatSmallCallsLeaveOfALink(t *testing.T) {
 	})
 }
 
-func TestACallThatBecomesUrgentStopsWaiting(t *testing.T) {
+func TestACallThatNoLongerYieldsStopsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var p pipe
 		var wg sync.WaitGroup
 		g := Gate{valve: valve{rate: trickle}}
-		g.large.confine(1)
+		g.bulk.confine(1)
 		p.rate.Store(1 << 30)
 		began := time.Now()
-		ctx := Urgent(t.Context(), func() bool { return time.Since(began) > time.Second })
+		ctx := Yielding(t.Context(), 0, func() bool { return time.Since(began) <= time.Second })
 		for range 3 { // One is paced, and two queue.
 			wg.Go(func() {
 				if err := g.Retry(ctx, 8<<20, p.put(8<<20)); err != nil || time.Since(began) < time.Second || time.Since(began) > 2*time.Second {
@@ -112,6 +114,17 @@ func TestACallThatBecomesUrgentStopsWaiting(t *testing.T) {
 			})
 		}
 		wg.Wait()
+	})
+}
+
+func TestBulkKeepsItsLeastRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pipe
+		g, began := Gate{valve: valve{rate: trickle}}, time.Now()
+		p.rate.Store(1 << 30)
+		if err := g.Retry(Yielding(t.Context(), 4<<20, always), 8<<20, p.put(8<<20)); err != nil || time.Since(began).Round(time.Second) != 2*time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
 	})
 }
 
