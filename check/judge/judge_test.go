@@ -300,9 +300,6 @@ func TestVerdicts(t *testing.T) {
 		{"a command", kept, func(s *script) { s.command("abc", "abc") }},
 		{"its output repeats", Output, func(s *script) { s.command("abbc", "abc") }},
 		{"it lacks a piece", Output, func(s *script) { s.command("ac", "ac") }},
-		{"the same as its worker is killed", kept, func(s *script) {
-			s.during(history.Fault{Kind: history.Restart, Node: "w1"}, func() { s.command("ac", "ac") })
-		}},
 
 		{"a stranger gets through", Private, func(s *script) { s.Probes = []history.Probe{{}} }},
 	} {

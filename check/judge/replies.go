@@ -2,7 +2,6 @@ package judge
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/stet-run/stet/check/history"
@@ -89,19 +88,8 @@ func (s *subject) outputIsWhole() {
 			s.require(s.mayFail(c.Span), Output, c.End, "a command failed: %s", c.Err)
 			continue
 		}
-		killed := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
-			return f.Kind == history.Restart && s.h.Roles[f.Node] == worker && f.Overlaps(c.Span)
-		})
-		s.require(c.ExitCode == exitCode && (c.Result == c.Want || killed && lacksOnePiece(c.Result, c.Want)), Output, c.End, "a command gave %q and exit code %d", c.Result, c.ExitCode)
-		warned := len(c.Gaps) > 0 && (killed || c.Length() > catchUp)
+		s.require(c.ExitCode == exitCode && c.Result == c.Want, Output, c.End, "a command gave %q and exit code %d", c.Result, c.ExitCode)
+		warned := len(c.Gaps) > 0 && c.Length() > catchUp
 		s.require(warned || len(c.Gaps) == 0 && c.Streamed == c.Result, Output, c.End, "a command's reader got %q, with the warnings %q", c.Streamed, c.Gaps)
 	}
-}
-
-func lacksOnePiece(got, want string) bool {
-	same := 0
-	for same < min(len(got), len(want)) && got[same] == want[same] {
-		same++
-	}
-	return len(got) < len(want) && strings.HasSuffix(want, got[same:])
 }
