@@ -28,15 +28,17 @@ func (s *subject) acksHold() {
 
 // rested reports whether the actor was suspended in the acknowledged generation, which
 // then is its present state: it was told to stop or may sleep, and its next instance began from
-// there, or it is still suspended when the run ends.
+// there, or its head says so and a rollback or the end of the run came next.
 func (s *subject) rested(ack history.Ack) bool {
 	before, _ := lastBefore(s.Replies, ack.Start)
 	asleep := history.Span{Start: before.Start, End: ack.End}
 	next := slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch && in.Generation == ack.Generation })
-	still := !slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch }) &&
-		slices.ContainsFunc(s.Heads, func(h history.Head) bool { return h.Suspended && h.Generation == ack.Generation })
-	told := slices.ContainsFunc(s.handovers("", asleep), func(h history.Handover) bool { return h.Verb != "move" })
-	return (told || s.Kind == history.Sleeper) && (next || still)
+	seen := slices.ContainsFunc(s.Heads, func(h history.Head) bool { return h.Suspended && h.Generation == ack.Generation })
+	last := !slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch })
+	calls := s.handovers("", asleep)
+	told := slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb != "move" })
+	undone := slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb == rollback })
+	return (told || s.Kind == history.Sleeper) && (next || seen && (last || undone))
 }
 
 // committers returns, for each acknowledgment, the epoch that made its generation, or 0 if that is not certain.
