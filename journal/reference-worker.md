@@ -38,6 +38,35 @@ while it waited for those two acknowledgments, so it has no death, and drains of
 The whole cluster shared one 32-core virtual machine (AMD EPYC, 125 GiB, Linux 6.18) and its one disk. The host had other tenants: its processors
 were withheld for 0.1 to 2 cores on average. The actors of the dead worker went to two others on that machine.
 
+## A settled worker
+
+A move leaves every checkpoint young, so the deaths above understate a hot actor's age. With `--settle` the worker is watched first.
+
+    stet bench --actors 75 --memory 200MiB --files 200MiB --windows 0 --settle 90s --deaths 1 --drains 0
+
+| Median / worst | `ddd961b` | `7908636` | `9ac2aa6` | `9ac2aa6`, valve off |
+|---|---|---|---|---|
+| Typical: seconds lost | 14.2 / 17.5 | 11.9 / 14.8 | 15.6 / 22.2 | 15.9 / 18.5 |
+| Typical: death to first answer (s) | 7.5 / 9.7 | 7.7 / 9.4 | 9.5 / 10.8 | 9.7 / 11.1 |
+| Typical: then to 90% of its rate (s) | 4.1 / 5.6 | 2.1 / 3.3 | 4.4 / 10.6 | 4.1 / 8.7 |
+| Typical: checkpoint age while watched (s) | 2.8 / 13.8 | 2.5 / 107 | 3.7 / 110 | 2.4 / 5.1 |
+| Typical: acknowledgment (ms) | 157 / 1,620 | 74 / 939 | 109 / 19,855 | 80 / 216 |
+| Hot: seconds lost | 154 / 160 | 156 / 190 | 173 / 179 | 56 / 67 |
+| Hot: checkpoint age while watched (s) | 92 / 136 | 88 / 168 | 110 / 157 | 53 / 105 |
+| Uploaded by idle, typical and hot actors (MB/s) | 0.7, 11.8, 8.7 | 0.3, 10.4, 0 | 0.8, 18.1, 3.3 | 0.4, 9.9, 7.9 |
+| Processor time withheld by the host (s) | 27 | 6 | 299 | 258 |
+
+Each column is one run. The first two shared a machine; `ddd961b` had the newer benchmark copied in. Another pair, on a host that withheld 1,000 to 2,000 s, reached no result in 330 s.
+
+- `7908636` had the [wrong guess at first checkpoints](bytes-and-cadence.md).
+- In `9ac2aa6`, the valve in `blob.Gate` paced every pack over 1 MiB, a typical actor's too. We think that the set-up's moves slowed the one disk and so closed it.
+  The last column is the same commit with the valve never closing.
+- The hot age of 105 s probably dates from the set-up: a moved hot actor's first upload has no savings. Had the worker died then, 117 s would have been lost.
+- The run of `9ac2aa6` also drained the worker, in 64 s. Blackouts were 1.8 / 3.3 s for idle actors, 2.1 / 3.0 for typical and 1.5 / 10.0 for hot ones.
+
+By arithmetic, a hot actor's 60 s is at the edge of this bandwidth and 30 is beyond it. Three checkpoints of about 190 MB take 60 s on the 9 MB/s that others leave,
+49 s if typical actors sent only their 7.4 MB/s of new data, and 25 s on the whole link. The upload and the restore come on top.
+
 ## What went wrong, in the order found
 
 These come from single runs with extra logging, on machines of the same kind.
@@ -60,10 +89,6 @@ first answer (10.0 s against 11.4), but the baseline's typical agents were at fu
 
 - **Typical.** The first restore begins 4.7 s after the death, and the rest is processor time for 20 GB of memory on one machine. In a profile,
   decompression had 16% of all cores, the store 15% and fetching 10%. More machines, or loading on demand, should shorten it; neither was tried.
-- **Hot.** One checkpoint was 100 MB for C and 236 MB for Go, and three actors take turns on what the others leave. By arithmetic, 60 s needs most of the link.
-- **Hot acknowledgments.** A requested checkpoint takes no turn, and the upload that has sent least goes first. So a run of newer hot uploads can starve
-  a larger one for ever. A test of the uplink alone shows this, and it is the likely cause of the two that never returned. Ranking all uploads
-  equally after two seconds' worth passes that test, and has not run on a worker.
 - **Pauses.** In a run with a worst of 60 ms, the medians were 2.8 ms to stop, 6.9 to read and 1.9 to release. Another had a worst of 97 ms.
   Nothing here was aimed at them.
 - **Memory.** The worker held 1.3 GB and the 75 block servers 0.9. Buffers for packs were 248 MB of the worker's 625 MB of heap.

@@ -56,6 +56,9 @@ file blocks among its memory pages. Those outlive the rest, and held it just abo
 The last four rows also waited for 1 MiB to move, which changed little and was dropped. A half for old packs would have typical actors send each byte twice, and
 packs by space would add a request to every commit, both for the sake of an interval that nobody needs at this pace.
 
+With the chosen limits, on a cluster with bandwidth to spare, the agent stored 3.45 times its nominal size at 300 ms and 3.26 at 1 s: still over the target.
+The last minute's uploads alone were 2.2 and 2.0. At the default 5 s we ran only the benchmark, which gave 2.26, and 2.52 when bandwidth is short.
+
 A worker that was short of bandwidth used to compact in one generation of eight, and at most 16 MiB, which by arithmetic cannot keep up with a full-size hot actor's files.
 It now always compacts, at an eighth: 1.14 bytes for each changed, and packs 42% full.
 
