@@ -187,17 +187,15 @@ func (c *capturer) thread(t *tracee.Thread) (tracee.Query, error) {
 
 // inspect reads what the kernel tells a tracer about a thread.
 func (c *capturer) inspect(t *tracee.Thread, saved *Thread) error {
-	var errs [7]error
-	var rseq tracee.Rseq
-	rseq, errs[0] = t.Rseq()
-	saved.Rseq, saved.RseqSize, saved.RseqSignature = rseq.Addr, rseq.Size, rseq.Signature
-	saved.Extended, errs[1] = captureExtended(t)
-	saved.RobustList, errs[2] = t.RobustList()
-	saved.Filters, errs[3] = captureFilters(t, c.init.Threads[0].Status.SeccompFilters)
-	saved.Pending, errs[4] = capturePending(t, false)
-	saved.Regs, errs[5] = t.Portable()
+	var errs [6]error
+	saved.Rseq, saved.RseqSize, saved.RseqSignature = t.Rseq.Addr, t.Rseq.Size, t.Rseq.Signature
+	saved.Extended, errs[0] = captureExtended(t)
+	saved.RobustList, errs[1] = t.RobustList()
+	saved.Filters, errs[2] = captureFilters(t, c.init.Threads[0].Status.SeccompFilters)
+	saved.Pending, errs[3] = capturePending(t, false)
+	saved.Regs, errs[4] = t.Portable()
 	if p := t.Process; t == p.Threads[0] {
-		c.procs[p.Tgid].Pending, errs[6] = capturePending(t, true)
+		c.procs[p.Tgid].Pending, errs[5] = capturePending(t, true)
 	}
 	return errors.Join(errs[:]...)
 }

@@ -2,7 +2,6 @@ package tracee
 
 import (
 	"context"
-	"errors"
 	"os"
 	"runtime"
 	"sync"
@@ -78,25 +77,24 @@ func (e *estate) serve(conn int) {
 	g := &guardian{wards: map[int]*ward{}, clones: map[int]bool{}}
 	g.tracer = tracer{group: e.Group, port: direct{}, tid: unix.Gettid(), holder: unix.Gettid()}
 	hurry(g.tid)
-	for room := make([]byte, headerSize+largestBuffer); receive(conn, room) != nil; {
-		word := func(i int) int { return int(le.Uint64(room[8*i:])) }
-		r, buf := request{word(0), word(1), uintptr(word(2)), uintptr(word(3))}, room[headerSize:][:word(4)]
-		result, errno := g.tid, unix.Errno(0)
-		switch r.op {
+	message, room := messages.Get().(*[largestMessage]byte), messages.Get().(*[largestMessage]byte)
+	defer messages.Put(message)
+	defer messages.Put(room)
+	var list []errand
+	for got := receive(conn, message[:]); got != nil; got = receive(conn, message[:]) {
+		switch list = parseRequests(list[:0], got, room[:]); list[0].op {
 		case opEnd:
 			e.parked.Done()
 			e.mended.Done()
 			return
 		case opBegin:
+			r := &list[0]
 			e.described.Do(func() { e.options = Options{ClockOffset: time.Duration(r.addr), Filters: int(r.data)} })
+			r.result = g.tid
 		default:
-			var err error
-			result, err = g.make(r, buf)
-			errors.As(err, &errno)
+			runErrands(list, g.make)
 		}
-		le.PutUint64(room, uint64(result))
-		le.PutUint64(room[8:], uint64(errno))
-		_ = send(conn, room[:headerSize+r.written(len(buf), result)]) // The next read tells of the worker's death.
+		_ = send(conn, appendReplies(message[:0], list)) // The next read tells of the worker's death.
 	}
 	// No thread goes on before all are parked, or it could rewrite code that runs with no filter.
 	g.park()
@@ -115,7 +113,7 @@ func (e *estate) serve(conn int) {
 // make makes a request, and notes what it changes.
 func (g *guardian) make(r request, buf []byte) (int, error) {
 	op, w := r.op, g.wards[r.tid]
-	result, err := g.port.exchange(r, buf)
+	result, err := makeRequest(r, buf)
 	switch {
 	case err != nil:
 	case op == unix.PTRACE_SEIZE:

@@ -76,7 +76,7 @@ func (e *escort) start(t *Thread) error {
 	case t.state != stopped:
 		return nil
 	case !t.Process.made:
-		return t.detach()
+		return t.tracer.detach(t)
 	case t.Regs.Rip == 0:
 		return fmt.Errorf("pid %d has no program", t.NSTid)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,7 +12,8 @@ import (
 // A Query is a batch for one thread, and what to do with its results.
 type Query struct {
 	Calls []Call
-	// Then may use the thread, as the function that [Group.Each] calls may.
+	// Then may use the thread, as the function that [Group.Each] calls may. The extended
+	// registers and own pending signals that it reads are those from just after the batch.
 	Then func([]Result) error
 }
 
@@ -58,13 +60,52 @@ func (f *flight) finish() (err error) {
 	case len(f.queries[0].Calls) > 0: // It may be larger than a lane.
 		results[0], err = first.Batch(f.queries[0].Calls)
 	}
-	for i := 0; err == nil && i < len(results); i++ {
-		err = f.queries[i].Then(results[i])
+	if err != nil {
+		return err
 	}
-	return err
+	return f.threads[0].tracer.readingAhead(f.threads, func(i int) error { return f.queries[i].Then(results[i]) })
 }
 
-func (f *flight) run(results [][]Result) (err error) {
+// A readAhead is what was read of a thread, with others, just after its query.
+type readAhead struct {
+	xstate    []byte
+	noSignals bool // None is pending for the thread itself.
+}
+
+// xstateSize is the size of the extended registers, which is fixed at boot, or 0 until they are first read.
+var xstateSize atomic.Int64
+
+// readingAhead calls use with the index of each thread, while that has a readAhead.
+func (tr *tracer) readingAhead(threads []*Thread, use func(int) error) error {
+	room := messages.Get().(*[largestMessage]byte)
+	defer messages.Put(room)
+	size := int(xstateSize.Load())
+	if size == 0 {
+		size = largestBuffer
+	}
+	done := 0
+	for some := range slices.Chunk(threads, max(largestMessage/(size+siginfoSize+2*headerSize), 1)) {
+		var list []errand
+		for i, t := range some {
+			list = append(list, t.errand(unix.PTRACE_GETREGSET, unix.NT_X86_XSTATE, room[i*size:][:size]),
+				t.errand(unix.PTRACE_PEEKSIGINFO, 0, peekArguments(0, 1, false)))
+		}
+		if err := tr.ask(list...); err != nil {
+			return err
+		}
+		xstateSize.Store(int64(list[0].result))
+		for i, t := range some {
+			t.ahead = readAhead{list[2*i].buf[:list[2*i].result], list[2*i+1].result == 0}
+			err := use(done)
+			if t.ahead, done = (readAhead{}), done+1; err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (f *flight) run(results [][]Result) error {
 	first := f.threads[0]
 	if err := first.mapScratch(); err != nil {
 		return err
@@ -82,25 +123,10 @@ func (f *flight) run(results [][]Result) (err error) {
 	if err := first.Process.install(&lane); err != nil {
 		return err
 	}
-	// Only a thread that has been killed fails to start, and it needs no putting back.
-	var started []*Thread
-	for i, t := range f.threads {
-		if err = t.do(func() error { return t.jumpTo(batches[i].entry, batches[i].code.end) }); err == nil {
-			err = t.ptrace(unix.PTRACE_CONT, 0)
-		}
-		if err != nil {
-			break
-		}
-		started = append(started, t)
+	if slices.ContainsFunc(f.threads, func(t *Thread) bool { return t.state != stopped }) {
+		return errGone
 	}
-	for _, t := range started {
-		failure := t.awaitDoorbell()
-		if failure == nil {
-			failure = t.putBack()
-		}
-		err = cmp.Or(err, failure)
-	}
-	if err != nil {
+	if err := tr.fly(f.threads, batches); err != nil {
 		return err
 	}
 	if _, err := first.Process.ReadAt(lane.text, int64(lane.base)); err != nil {
@@ -110,4 +136,54 @@ func (f *flight) run(results [][]Result) (err error) {
 		results[i] = batches[i].results(make([]Result, 0, batches[i].calls))
 	}
 	return nil
+}
+
+// fly runs installed batches, one in each of the threads, and puts the threads back.
+func (tr *tracer) fly(threads []*Thread, batches []batch) error {
+	answers, err := tr.askEach(threads, func(list []errand, t *Thread) []errand {
+		b := &batches[0]
+		batches = batches[1:]
+		return append(t.jumping(list, b.entry, b.code.end), t.order(unix.PTRACE_CONT, 0))
+	})
+	var flying []*Thread
+	for i, t := range threads {
+		if outcome(answers[i]) == nil { // Only a thread that has been killed fails to start, and it needs no putting back.
+			flying = append(flying, t)
+		}
+	}
+	// Nearly all soon stop at their doorbell. The others are then followed one by one.
+	var odd []*Thread
+	for b := newBackoff(); len(flying) > 0; {
+		answers, _ := tr.askEach(flying, func(list []errand, t *Thread) []errand { // One that runs refuses the second.
+			return append(list, waiting(t.Tid, unix.WNOWAIT), t.errand(unix.PTRACE_GETSIGINFO, 0, make([]byte, siginfoSize)))
+		})
+		var landed, rest []*Thread
+		for i, t := range flying {
+			switch e := eventIn(answers[i][0].buf); {
+			case outcome(answers[i]) == nil && e.signal() == doorbell && (*Siginfo)(answers[i][1].buf).isDoorbell():
+				landed = append(landed, t)
+			case answers[i][0].err != nil || e != event{} || b.elapsed() > astrayPatience:
+				odd = append(odd, t)
+			default:
+				rest = append(rest, t)
+			}
+		}
+		_, failure := tr.askEach(landed, landing)
+		if err, flying = cmp.Or(err, failure), rest; len(landed) == 0 && len(rest) > 0 {
+			b.wait()
+		}
+	}
+	for _, t := range odd {
+		err = cmp.Or(err, t.land())
+	}
+	return err
+}
+
+// landing appends the errands for a thread that has stopped at its doorbell.
+func landing(list []errand, t *Thread) []errand {
+	// Collecting the stop makes the kernel drop the signal even if the tracer dies now.
+	if list = append(list, waiting(t.Tid, 0)); t.Process.made {
+		return list
+	}
+	return t.puttingBack(list)
 }

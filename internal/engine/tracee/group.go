@@ -76,7 +76,7 @@ func (g *Group) Each(f func(*Thread) error) error {
 
 func (tr *tracer) each(f func(*Thread) error) error {
 	for _, t := range tr.threads {
-		if t.Process != nil && !t.keep && (t.state != ended || !t.Process.made) {
+		if t.isMember() {
 			if err := f(t); err != nil {
 				return err
 			}
@@ -85,16 +85,34 @@ func (tr *tracer) each(f func(*Thread) error) error {
 	return nil
 }
 
+func (t *Thread) isMember() bool {
+	return t.Process != nil && !t.keep && (t.state != ended || !t.Process.made)
+}
+
+// members returns the threads that each visits.
+func (tr *tracer) members() []*Thread {
+	return slices.DeleteFunc(slices.Clone(tr.threads), func(t *Thread) bool { return !t.isMember() })
+}
+
 // Check returns an error that wraps [ErrBusy] if a process has been killed since the
 // stop, or a call has let it take a stop or continuation that was on its way. Its parent
 // hears of those, so what was read of the group may not be of one instant.
 func (g *Group) Check() error {
-	return g.Each(func(t *Thread) error {
-		if t.jobMoved {
-			return fmt.Errorf("pid %d was being stopped or continued: %w", t.NSTid, ErrBusy)
+	return g.onTracers(func(tr *tracer) error {
+		threads := tr.members()
+		for _, t := range threads {
+			if t.jobMoved {
+				return fmt.Errorf("pid %d was being stopped or continued: %w", t.NSTid, ErrBusy)
+			} else if t.state != stopped {
+				return errGone
+			}
 		}
-		return t.do(func() error { return t.ptraceBuffer(unix.PTRACE_GETSIGMASK, 8, make([]byte, 8)) })
-	})
+		var mask [8]byte
+		_, err := tr.askEach(threads, func(list []errand, t *Thread) []errand {
+			return append(list, t.errand(unix.PTRACE_GETSIGMASK, 8, mask[:]))
+		})
+		return err
+	}, nil)
 }
 
 // tieToTracer has the root die if the deputy does, in a tree with seccomp filters of its own. Injected
@@ -137,7 +155,7 @@ func (g *Group) Release() ([]Alarm, error) {
 		for _, t := range tr.threads {
 			t.keep = t.keep && !g.astray.Load()
 			if t.state == stopped && !t.keep && !t.lost {
-				err = errors.Join(err, unlessGone(t.detach()))
+				err = errors.Join(err, tr.detach(t))
 			}
 			keeps = keeps || t.state == stopped && t.keep
 			clings = clings || t.state != ended
@@ -170,22 +188,25 @@ func unlessGone(err error) error {
 	return err
 }
 
-// detach lets a stopped thread go. It runs on t's tracer.
-func (t *Thread) detach() error {
-	if p := t.Process; p != nil {
-		if p.made {
-			if t.Regs.Rip == 0 || p.group.discard {
-				return nil // It has no program, so it ends with the tracer.
-			}
-			if err := t.putBack(); err != nil {
-				return err
+// detach lets stopped threads go, and passes over those that have been killed.
+func (tr *tracer) detach(threads ...*Thread) (err error) {
+	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool {
+		p := t.Process
+		return p != nil && p.made && (t.Regs.Rip == 0 || p.group.discard) // It has no program, so it ends with the tracer.
+	})
+	answers, _ := tr.askEach(threads, func(list []errand, t *Thread) []errand {
+		if t.Process != nil {
+			if t.noteAlarm(); t.Process.made {
+				list = t.puttingBack(list)
 			}
 		}
-		t.noteAlarm()
+		return append(list, t.order(unix.PTRACE_DETACH, 0))
+	})
+	for i, t := range threads {
+		failure := outcome(answers[i])
+		if err = errors.Join(err, unlessGone(failure)); failure == nil {
+			t.state = ended
+		}
 	}
-	if err := t.ptrace(unix.PTRACE_DETACH, 0); err != nil {
-		return err
-	}
-	t.state = ended
-	return nil
+	return err
 }

@@ -118,12 +118,10 @@ func callSize(c Call) int { return callCodeSize + 8 + bufferSize(c.Args...) }
 func (t *Thread) runBatch(base uint64, calls []Call, done []Result) ([]Result, error) {
 	b := t.layOut(base, t.tracer.buffer[:0], calls, done)
 	t.tracer.buffer = b.code.text
-	if err := t.divert(&b.code, b.entry, func() error {
-		if err := t.ptrace(unix.PTRACE_CONT, 0); err != nil {
-			return err
-		}
-		return t.awaitDoorbell()
-	}); err != nil {
+	if err := t.Process.install(&b.code); err != nil {
+		return nil, err
+	}
+	if err := t.tracer.fly([]*Thread{t}, []batch{b}); err != nil {
 		return nil, err
 	}
 	if _, err := t.Process.ReadAt(b.data, int64(base)); err != nil {
@@ -198,8 +196,8 @@ func (t *Thread) layOut(base uint64, buf []byte, calls []Call, done []Result) ba
 	return batch{a, p, entry, len(calls)}
 }
 
-// awaitDoorbell waits for the end of the batch that the thread is running.
-func (t *Thread) awaitDoorbell() error {
+// land waits for the end of the batch that the thread is running, and puts it back.
+func (t *Thread) land() error {
 	if _, err := t.follow(unix.PTRACE_CONT, func(e event) bool { return e.signal() == doorbell }); err != nil {
 		return err
 	}
@@ -208,9 +206,7 @@ func (t *Thread) awaitDoorbell() error {
 		return err
 	}
 	if info.isDoorbell() {
-		// Collecting the stop makes the kernel drop the signal even if the tracer dies now.
-		_, err := waitEvent(t.tracer.port, t.Tid, 0)
-		return err
+		return t.tracer.ask(landing(nil, t)...)
 	}
 	// The program's own signal was pending and absorbed the doorbell. The kernel
 	// queues a signal again if it is blocked when the tracer passes it on.
@@ -220,8 +216,10 @@ func (t *Thread) awaitDoorbell() error {
 	if err := t.ptrace(unix.PTRACE_INTERRUPT, 0); err != nil {
 		return err
 	}
-	_, err := t.advance(unix.PTRACE_CONT, doorbell, event.isTrap)
-	return err
+	if _, err := t.advance(unix.PTRACE_CONT, doorbell, event.isTrap); err != nil || t.Process.made {
+		return err
+	}
+	return t.putBack()
 }
 
 // step runs one call between two system call stops. It runs on t's tracer.
@@ -301,7 +299,7 @@ func (t *Thread) pointAt(p *program, entry uint64) error {
 	if err := t.Process.install(p); err != nil {
 		return err
 	}
-	return t.jumpTo(entry, p.end)
+	return t.tracer.ask(t.jumping(nil, entry, p.end)...)
 }
 
 func (p *Process) install(code *program) error {
@@ -312,26 +310,23 @@ func (p *Process) install(code *program) error {
 	return err
 }
 
-// jumpTo sends the thread to code whose last system call returns to end.
-func (t *Thread) jumpTo(entry, end uint64) error {
+// jumping appends the errands that send the thread to code whose last system call returns to end.
+func (t *Thread) jumping(list []errand, entry, end uint64) []errand {
 	regs := t.Regs
 	regs.Rip, regs.Orig_rax = entry, noSyscall
 	var options uintptr
 	if !t.unfiltered {
 		options, t.unfiltered = baseOptions, true
 	}
-	if _, err := t.ask(opDivert, uintptr(end), options, slices.Concat(regsBytes(&regs), regsBytes(&t.Regs), Words(t.Mask))); err != nil {
-		return err
-	}
-	return t.setMask(allSignals)
+	divert := errand{request: request{opDivert, t.Tid, uintptr(end), options}, buf: slices.Concat(regsBytes(&regs), regsBytes(&t.Regs), Words(t.Mask))}
+	return append(list, divert, t.masking(allSignals))
 }
 
 // putBack gives the thread the signal mask and registers that it is to go on with.
-func (t *Thread) putBack() error {
-	if err := t.setMask(t.Mask); err != nil {
-		return err
-	}
-	return t.setRegs(&t.Regs)
+func (t *Thread) putBack() error { return t.tracer.ask(t.puttingBack(nil)...) }
+
+func (t *Thread) puttingBack(list []errand) []errand {
+	return append(list, t.masking(t.Mask), t.errand(unix.PTRACE_SETREGS, 0, regsBytes(&t.Regs)))
 }
 
 // advance resumes the thread with sig, and follows it.

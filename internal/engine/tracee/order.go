@@ -2,7 +2,6 @@ package tracee
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -64,13 +63,8 @@ func (g *Group) detachAll() (err error) {
 		for _, t := range wave {
 			shares[t.tracer] = append(shares[t.tracer], t)
 		}
-		err = cmp.Or(err, onEach(slices.Collect(maps.Keys(shares)), func(tr *tracer) (err error) {
-			for _, t := range shares[tr] {
-				if t.state == stopped && !t.lost {
-					err = errors.Join(err, unlessGone(t.detach()))
-				}
-			}
-			return err
+		err = cmp.Or(err, onEach(slices.Collect(maps.Keys(shares)), func(tr *tracer) error {
+			return tr.detach(slices.DeleteFunc(shares[tr], func(t *Thread) bool { return t.state != stopped || t.lost })...)
 		}, nil))
 	}
 	return err

@@ -3,6 +3,7 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,8 +13,8 @@ import (
 
 // A port takes requests to the thread that the kernel knows as the tracer.
 type port interface {
-	// exchange makes a request, which may read and write buf. A refusal is a [unix.Errno].
-	exchange(r request, buf []byte) (result int, err error)
+	// exchange runs errands that fit one message, as [runErrands] does.
+	exchange(list []errand)
 }
 
 // A request is one of ptrace's, or one of those below. A buffer takes the place of its data.
@@ -35,8 +36,18 @@ const (
 	opEnd
 )
 
-// A message is five words, for a request and the size of its buffer or for a reply, and then the buffer.
-const headerSize, largestBuffer = 5 * 8, 32 << 10
+// A message is a list of requests or of their replies. Each has five words, for a request and
+// the size of its buffer or for a result and an error, and then what the other side needs of the buffer.
+const headerSize, largestBuffer, largestMessage = 5 * 8, 32 << 10, 64 << 10
+
+// read returns how much of a buffer of that size a request reads.
+func (r request) read(size int) int {
+	switch r.op {
+	case unix.PTRACE_GETREGS, unix.PTRACE_GETREGSET, unix.PTRACE_SECCOMP_GET_FILTER:
+		return 0
+	}
+	return size
+}
 
 // written returns how much of a buffer of that size a request with that result has written.
 func (r request) written(size, result int) int {
@@ -55,8 +66,10 @@ func (r request) written(size, result int) int {
 type relay struct {
 	conn    int
 	tid     int // Of that thread.
-	message []byte
+	message *[largestMessage]byte
 }
+
+var messages = sync.Pool{New: func() any { return new([largestMessage]byte) }}
 
 // errNoDeputy is the error of every request once the deputy has died, which frees the tracees.
 var errNoDeputy = fmt.Errorf("the process that traces actors has ended: %w", ErrBusy)
@@ -79,7 +92,7 @@ func dial(n int, o Options) (relays []*relay, err error) {
 	for len(relays) < n && err == nil {
 		var pair [2]int
 		if pair, err = unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0); err == nil {
-			relays, far = append(relays, &relay{conn: pair[0]}), append(far, pair[1])
+			relays, far = append(relays, &relay{conn: pair[0], message: messages.Get().(*[largestMessage]byte)}), append(far, pair[1])
 			err = unix.SetsockoptTimeval(pair[0], unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 1000})
 		}
 	}
@@ -91,7 +104,7 @@ func dial(n int, o Options) (relays []*relay, err error) {
 	}
 	for _, r := range relays {
 		if err == nil {
-			r.tid, err = r.exchange(request{op: opBegin, addr: uintptr(o.ClockOffset), data: uintptr(o.Filters)}, nil)
+			r.tid, err = askOne(r, request{op: opBegin, addr: uintptr(o.ClockOffset), data: uintptr(o.Filters)}, nil)
 		}
 	}
 	if err != nil {
@@ -103,41 +116,78 @@ func dial(n int, o Options) (relays []*relay, err error) {
 	return relays, nil
 }
 
-func (r *relay) send(q request, buf []byte) error {
-	r.message = r.message[:0]
-	for _, word := range [...]int{q.op, q.tid, int(q.addr), int(q.data), len(buf)} {
-		r.message = le.AppendUint64(r.message, uint64(word))
+func appendHeader(message []byte, words [5]int) []byte {
+	for _, word := range words {
+		message = le.AppendUint64(message, uint64(word))
 	}
-	r.message = append(r.message, buf...)
-	size := len(r.message)
-	if q.op == unix.PTRACE_GETREGSET || q.op == unix.PTRACE_SECCOMP_GET_FILTER {
-		size = headerSize // Their large buffers are only room.
-	}
-	return send(r.conn, r.message[:size])
+	return message
 }
 
-func (r *relay) exchange(q request, buf []byte) (int, error) {
-	if r.send(q, buf) != nil {
-		return 0, errNoDeputy
+func cutHeader(message []byte) (words [5]int, rest []byte) {
+	for i := range words {
+		words[i] = int(le.Uint64(message[8*i:]))
 	}
-	reply := receiveAtOnce(r.conn, r.message)
-	if reply == nil {
-		reply = receive(r.conn, r.message)
+	return words, message[headerSize:]
+}
+
+func appendRequests(message []byte, list []errand) []byte {
+	for _, e := range list {
+		message = appendHeader(message, [5]int{e.op, e.tid, int(e.addr), int(e.data), len(e.buf)})
+		message = append(message, e.buf[:e.read(len(e.buf))]...)
 	}
-	if reply == nil {
-		return 0, errNoDeputy
+	return message
+}
+
+// parseRequests appends the errands in a message to list. Their buffers are parts of room.
+func parseRequests(list []errand, message, room []byte) []errand {
+	for len(message) > 0 {
+		w, rest := cutHeader(message)
+		e := errand{request: request{w[0], w[1], uintptr(w[2]), uintptr(w[3])}, buf: room[:w[4]]}
+		n := copy(e.buf, rest[:e.read(w[4])])
+		list, message, room = append(list, e), rest[n:], room[w[4]:]
 	}
-	if errno := unix.Errno(le.Uint64(reply[8:])); errno != 0 {
-		return 0, errno
+	return list
+}
+
+func appendReplies(message []byte, list []errand) []byte {
+	for _, e := range list {
+		if errno, failed := errors.AsType[unix.Errno](e.err); failed {
+			message = appendHeader(message, [5]int{0, int(errno)})
+		} else {
+			message = append(appendHeader(message, [5]int{e.result}), e.buf[:e.written(len(e.buf), e.result)]...)
+		}
 	}
-	copy(buf, reply[headerSize:])
-	return int(le.Uint64(reply)), nil
+	return message
+}
+
+func (r *relay) exchange(list []errand) {
+	var reply []byte
+	if send(r.conn, appendRequests(r.message[:0], list)) == nil {
+		if reply = receiveAtOnce(r.conn, r.message[:]); reply == nil {
+			reply = receive(r.conn, r.message[:])
+		}
+	}
+	for i := range list {
+		e := &list[i]
+		if len(reply) == 0 {
+			e.err = errNoDeputy
+			continue
+		}
+		var w [5]int
+		if w, reply = cutHeader(reply); w[1] != 0 {
+			e.err = unix.Errno(w[1])
+		} else {
+			e.result = w[0]
+			reply = reply[copy(e.buf, reply[:e.written(len(e.buf), e.result)]):]
+		}
+	}
 }
 
 // end has the deputy's thread end, and so let go of whatever it still holds.
 func (r *relay) end() {
-	_ = r.send(request{op: opEnd}, nil) // It may be gone already.
+	_ = send(r.conn, appendHeader(r.message[:0], [5]int{opEnd})) // It may be gone already.
 	unix.Close(r.conn)
+	messages.Put(r.message)
 }
 
 // receive returns the next message, or nil at the end of the connection.
@@ -149,42 +199,4 @@ func receive(conn int, room []byte) []byte {
 			return nil
 		}
 	}
-}
-
-// afterRequest lets a test end the tracer at each step in turn.
-var afterRequest = func() {}
-
-// ask makes a ptrace request on t's tracer.
-func (t *Thread) ask(op int, addr, data uintptr, buf []byte) (int, error) {
-	result, err := t.tracer.port.exchange(request{op, t.Tid, addr, data}, buf)
-	if afterRequest(); errors.Is(err, errNoDeputy) {
-		t.tracer.group.astray.Store(true)
-	}
-	return result, gone(err)
-}
-
-func (t *Thread) ptrace(op int, data uintptr) error {
-	_, err := t.ask(op, 0, data, nil)
-	return err
-}
-
-func (t *Thread) ptraceBuffer(op int, addr uintptr, buf []byte) error {
-	_, err := t.ask(op, addr, 0, buf)
-	return err
-}
-
-// waitEvent returns the thread's latest stop or its end, if any, without blocking.
-func waitEvent(p port, tid, flags int) (event, error) {
-	var info Siginfo
-	_, err := p.exchange(request{op: opWait, tid: tid, data: uintptr(flags | unix.WEXITED | unix.WNOHANG | unix.WALL)}, info[:])
-	return event{code: int32(le.Uint32(info[8:])), status: int32(le.Uint32(info[24:]))}, err
-}
-
-// peek returns a thread's current stop, or reaps it if it has died.
-func peek(p port, tid int) (event, error) {
-	e, err := waitEvent(p, tid, unix.WNOWAIT)
-	if err == nil && e.isExit() {
-		_, err = waitEvent(p, tid, 0)
-	}
-	return e, err
 }

@@ -10,7 +10,9 @@ import (
 // direct is the port of a thread that is itself the tracees' tracer.
 type direct struct{}
 
-func (direct) exchange(r request, buf []byte) (result int, err error) {
+func (direct) exchange(list []errand) { runErrands(list, makeRequest) }
+
+func makeRequest(r request, buf []byte) (result int, err error) {
 	var n uintptr
 	var errno unix.Errno
 	op, tid := uintptr(r.op), uintptr(r.tid)
@@ -95,5 +97,5 @@ func waitAny() (tid int, _ event) {
 	var info Siginfo
 	const flags = unix.WEXITED | unix.WNOHANG | unix.WCLONE | unix.WNOTHREAD // Which leaves out its ordinary children.
 	_, _, _ = unix.RawSyscall6(unix.SYS_WAITID, unix.P_ALL, 0, uintptr(unsafe.Pointer(&info)), flags, 0, 0)
-	return int(le.Uint32(info[16:])), event{code: int32(le.Uint32(info[8:])), status: int32(le.Uint32(info[24:]))}
+	return int(le.Uint32(info[16:])), eventIn(info[:])
 }

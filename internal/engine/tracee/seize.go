@@ -151,42 +151,55 @@ func (s *stopper) explainRefusal(tid int, refusal error) error {
 
 // gather waits a round for the tracer's interrupted threads to stop.
 func (tr *tracer) gather() error {
-	var waiting []*Thread
+	var late []*Thread
 	for _, t := range tr.threads {
 		if t.state == running {
 			if t.waited { // An exec or a signal's delivery may have used up the interrupt.
 				_ = t.ptrace(unix.PTRACE_INTERRUPT, 0) // The poll notices one that is gone.
 			}
 			t.waited = true
-			waiting = append(waiting, t)
+			late = append(late, t)
 		}
 	}
-	for b := newBackoff(); len(waiting) > 0; b.wait() {
+	for b := newBackoff(); len(late) > 0; b.wait() {
 		last := b.elapsed() > roundTime
-		for _, t := range waiting {
-			if err := t.catch(); err != nil {
-				return err
-			}
+		if err := tr.catch(late); err != nil {
+			return err
 		}
-		if waiting = slices.DeleteFunc(waiting, func(t *Thread) bool { return t.state != running }); last {
+		if late = slices.DeleteFunc(late, func(t *Thread) bool { return t.state != running }); last {
 			break
 		}
 	}
 	return nil
 }
 
-// catch looks once at an interrupted thread, and takes it if it has stopped.
-func (t *Thread) catch() error {
-	e, err := t.poll()
+// catch looks once at interrupted threads, and takes those that have stopped.
+func (tr *tracer) catch(threads []*Thread) error {
+	answers, _ := tr.askEach(threads, func(list []errand, t *Thread) []errand { // One that runs refuses the second.
+		return append(list, waiting(t.Tid, unix.WNOWAIT), t.errand(unix.PTRACE_GETREGS, 0, make([]byte, regsSize)))
+	})
+	for i, t := range threads {
+		if err := t.caught(answers[i][0], answers[i][1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Thread) catch() error { return t.tracer.catch([]*Thread{t}) }
+
+func (t *Thread) caught(wait, regs errand) error {
+	e, err := t.polled(wait)
 	if err != nil || !e.isStop() {
 		if err == nil && !t.nudged.IsZero() && time.Since(t.nudged) > nudgeTime {
 			t.nudged, err = time.Time{}, t.ptrace(unix.PTRACE_INTERRUPT, 0)
 		}
 		return unlessGone(err)
 	}
-	if t.getRegs(&t.Regs) != nil {
+	if regs.err != nil || e != eventIn(wait.buf) {
 		return nil // It was killed just now, and the next poll reaps it.
 	}
+	copy(regsBytes(&t.Regs), regs.buf)
 	if (t.jobStop == 0 && undoInterruption(&t.Regs) || undoRefusal(&t.Regs)) && t.setRegs(&t.Regs) != nil {
 		return nil
 	}
@@ -230,7 +243,7 @@ func (s *stopper) unblock(late []*Thread) error {
 		tr.reap() // An exec waits for its killed siblings.
 		for _, t := range borrowers {
 			if t.tracer == tr && t.state == stopped {
-				if err := unlessGone(t.detach()); err != nil {
+				if err := tr.detach(t); err != nil {
 					return err
 				}
 			}

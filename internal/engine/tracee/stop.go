@@ -3,7 +3,6 @@ package tracee
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -87,7 +86,7 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 	}
 	if err == nil {
 		s.assemble()
-		err = s.Each(func(t *Thread) error { return t.settle(naps[t.Tid]) })
+		err = s.onTracers(func(tr *tracer) error { return tr.settle(tr.members(), naps) }, nil)
 	}
 	if err == nil && depths != nil {
 		err = s.tieToTracer()
@@ -342,17 +341,28 @@ func (s *stopper) assemble() {
 	}
 }
 
-// settle completes what is known of a stopped thread, and readies it for injected calls.
-func (t *Thread) settle(n nap) error {
-	// An exec by another thread may have replaced the one that was caught.
-	if err := t.getRegs(&t.Regs); err != nil {
-		return err
+// settle completes what is known of stopped threads, and readies them for injected calls.
+func (tr *tracer) settle(threads []*Thread, naps map[int]nap) error {
+	const dispatchSize, rseqSize = 32, 24
+	answers, err := tr.askEach(threads, func(list []errand, t *Thread) []errand {
+		return append(list,
+			t.errand(unix.PTRACE_GETREGS, 0, regsBytes(&t.Regs)), // An exec by another thread may have replaced the one that was caught.
+			t.errand(unix.PTRACE_GETSIGMASK, 8, make([]byte, 8)),
+			t.errand(unix.PTRACE_GET_RSEQ_CONFIGURATION, rseqSize, make([]byte, rseqSize)),
+			t.errand(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, dispatchSize, make([]byte, dispatchSize)))
+	})
+	for i := 0; err == nil && i < len(threads); i++ {
+		t, mask, rseq, dispatch := threads[i], answers[i][1].buf, answers[i][2].buf, answers[i][3].buf
+		t.Mask, t.Rseq = le.Uint64(mask), Rseq{le.Uint64(rseq), le.Uint32(rseq[8:]), le.Uint32(rseq[12:])}
+		if err = t.checkInjectable(dispatch); err == nil {
+			err = t.hideStop(naps[t.Tid])
+		}
 	}
-	var mask [8]byte
-	if err := errors.Join(t.checkInjectable(), t.ptraceBuffer(unix.PTRACE_GETSIGMASK, 8, mask[:])); err != nil {
-		return err
-	}
-	t.Mask = le.Uint64(mask[:])
+	return err
+}
+
+// hideStop sets the thread's registers so that the stop does not show in what it was doing.
+func (t *Thread) hideStop(n nap) error {
 	before := t.Regs
 	var err error
 	if t.unwind(); t.Regs.Orig_rax == noSyscall {
@@ -387,7 +397,7 @@ func (s *stopper) rescue(t *Thread) {
 			t.Process = nil
 		}()
 	}
-	_ = t.settle(nap{}) // After an error the thread is as after SIGSTOP.
+	_ = t.tracer.settle([]*Thread{t}, nil) // After an error the thread is as after SIGSTOP.
 }
 
 // giveUp lets go after a failed stop. The threads that are about to stop get time to do
@@ -405,7 +415,7 @@ func (s *stopper) giveUp() {
 					s.rescue(t)
 				}
 				if t.state == stopped && t.Process == nil && !t.lost {
-					_ = t.detach()
+					_ = tr.detach(t)
 				}
 			}
 			for _, t := range tr.threads {

@@ -26,10 +26,13 @@ type Thread struct {
 	Children []int
 	// InVDSO says that it stopped in the middle of one of the vDSO's functions.
 	InVDSO bool
+	// Rseq is its registration then.
+	Rseq Rseq
 
 	// The rest belongs to the tracer.
 	tracer     *tracer
 	state      threadState
+	ahead      readAhead   // Set only during a query's Then.
 	round      int         // Tells the round of the stop in which it was seized.
 	depth      int         // How many ancestors its process has in the tree.
 	caughtAt   uint64      // Its instruction pointer when it stopped.
@@ -95,7 +98,18 @@ func (e event) signal() unix.Signal {
 // poll returns the thread's current stop, or reaps it. It leaves a stop uncollected,
 // so that a signal which the thread is about to take survives the tracer's death.
 func (t *Thread) poll() (event, error) {
-	e, err := peek(t.tracer.port, t.Tid)
+	return t.note(peek(t.tracer.port, t.Tid))
+}
+
+// polled is like poll, but starts from the answer to a request by [waiting] with WNOWAIT.
+func (t *Thread) polled(answer errand) (event, error) {
+	if e := eventIn(answer.buf); answer.err == nil && !e.isExit() {
+		return t.note(e, nil)
+	}
+	return t.poll()
+}
+
+func (t *Thread) note(e event, err error) (event, error) {
 	switch {
 	case errors.Is(err, errNoDeputy):
 		t.state = ended
@@ -146,8 +160,10 @@ func (t *Thread) setOptions(options uintptr) error {
 }
 
 func (t *Thread) setMask(mask uint64) error {
-	return t.ptraceBuffer(unix.PTRACE_SETSIGMASK, 8, Words(mask))
+	return t.tracer.ask(t.masking(mask))
 }
+
+func (t *Thread) masking(mask uint64) errand { return t.errand(unix.PTRACE_SETSIGMASK, 8, Words(mask)) }
 
 // Path returns the path of an entry in the thread's directory under /proc.
 func (t *Thread) Path(name string) string {
@@ -159,9 +175,12 @@ func (t *Thread) Path(name string) string {
 func (t *Thread) XState(use func(area []byte) error) error {
 	const room = largestBuffer // Three times the largest so far.
 	return t.do(func() error {
+		if t.ahead.xstate != nil {
+			return use(t.ahead.xstate)
+		}
 		t.tracer.buffer = slices.Grow(t.tracer.buffer[:0], room)
 		area := t.tracer.buffer[:room]
-		n, err := t.ask(unix.PTRACE_GETREGSET, unix.NT_X86_XSTATE, 0, area)
+		n, err := t.ask(unix.PTRACE_GETREGSET, unix.NT_X86_XSTATE, area)
 		if err != nil {
 			return err
 		}
@@ -176,16 +195,13 @@ func (t *Thread) SetXState(buf []byte) error {
 
 // Pending returns the signals that wait for the thread itself or, if shared, for its process.
 func (t *Thread) Pending(shared bool) (infos []Siginfo, err error) {
-	var flags uint32
-	if shared {
-		flags = unix.PTRACE_PEEKSIGINFO_SHARED
-	}
 	err = t.do(func() error {
-		const most = 8
-		buf := make([]byte, most*siginfoSize)
-		for n := most; n > 0; {
-			copy(buf, Words(uint64(len(infos)), most<<32|uint64(flags))) // struct ptrace_peeksiginfo_args
-			if n, err = t.ask(unix.PTRACE_PEEKSIGINFO, 0, 0, buf); err != nil {
+		if t.ahead.noSignals && !shared {
+			return nil
+		}
+		for n := 1; n > 0; {
+			buf := peekArguments(len(infos), 8, shared)
+			if n, err = t.ask(unix.PTRACE_PEEKSIGINFO, 0, buf); err != nil {
 				return err
 			}
 			for info := range slices.Chunk(buf[:n*siginfoSize], siginfoSize) {
@@ -197,6 +213,17 @@ func (t *Thread) Pending(shared bool) (infos []Siginfo, err error) {
 	return infos, err
 }
 
+// peekArguments returns the buffer for reading n pending signals, after skipping some.
+func peekArguments(skip, n int, shared bool) []byte {
+	buf := make([]byte, n*siginfoSize) // It starts with struct ptrace_peeksiginfo_args.
+	le.PutUint64(buf, uint64(skip))
+	le.PutUint32(buf[12:], uint32(n))
+	if shared {
+		le.PutUint32(buf[8:], unix.PTRACE_PEEKSIGINFO_SHARED)
+	}
+	return buf
+}
+
 // RobustList returns the head of the thread's list of robust futexes, or 0.
 func (t *Thread) RobustList() (uint64, error) { return robustList(t.Tid) }
 
@@ -206,23 +233,12 @@ type Rseq struct {
 	Size, Signature uint32
 }
 
-// Rseq returns the thread's registration for restartable sequences.
-func (t *Thread) Rseq() (r Rseq, err error) {
-	err = t.do(func() error {
-		var b [24]byte
-		err := t.ptraceBuffer(unix.PTRACE_GET_RSEQ_CONFIGURATION, uintptr(len(b)), b[:])
-		r = Rseq{le.Uint64(b[:]), le.Uint32(b[8:]), le.Uint32(b[12:])}
-		return err
-	})
-	return r, err
-}
-
 // abortRseq sends a thread that stopped inside a restartable sequence to its abort
 // handler. The kernel would do so itself, but not after injected code has run.
 func (t *Thread) abortRseq() error {
-	r, err := t.Rseq()
-	if err != nil || r.Addr == 0 {
-		return err
+	r := t.Rseq
+	if r.Addr == 0 {
+		return nil
 	}
 	var b [32]byte
 	if _, err := t.Process.ReadAt(b[:8], int64(r.Addr+8)); err != nil || le.Uint64(b[:]) == 0 {
@@ -241,7 +257,7 @@ func (t *Thread) abortRseq() error {
 func (t *Thread) SeccompFilter(n int) (program []byte, flags uint64, err error) {
 	err = t.do(func() error {
 		program = make([]byte, 8*unix.BPF_MAXINSNS)
-		length, err := t.ask(unix.PTRACE_SECCOMP_GET_FILTER, uintptr(n), 0, program)
+		length, err := t.ask(unix.PTRACE_SECCOMP_GET_FILTER, uintptr(n), program)
 		if err != nil {
 			return err
 		}
@@ -258,18 +274,15 @@ func (t *Thread) SeccompFilter(n int) (program []byte, flags uint64, err error) 
 func (t *Thread) filtered() bool { return t.Status.SeccompFilters > t.tracer.group.options.Filters }
 
 // checkInjectable refuses a thread in which injected code would not run as written.
-func (t *Thread) checkInjectable() error {
+// dispatch is its setting for system call user dispatch.
+func (t *Thread) checkInjectable(dispatch []byte) error {
 	const userCS64, trapFlag = 0x33, 0x100
-	var dispatch [32]byte
-	if err := t.ptraceBuffer(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, uintptr(len(dispatch)), dispatch[:]); err != nil {
-		return err
-	}
 	switch {
 	case t.Regs.Cs != userCS64:
 		return Unsupported("32-bit code in pid %d", t.NSTid)
 	case t.Regs.Eflags&trapFlag != 0:
 		return Unsupported("single stepping in pid %d", t.NSTid)
-	case le.Uint64(dispatch[:]) != 0:
+	case le.Uint64(dispatch) != 0:
 		return Unsupported("system call user dispatch in pid %d", t.NSTid)
 	}
 	return nil

@@ -89,6 +89,14 @@ func exercise(pid int) error {
 	err = g.Each(func(t *tracee.Thread) error {
 		return t.Run(tracee.NewCall(unix.SYS_SIGALTSTACK, nil, make([]byte, 24)), tracee.NewCall(unix.SYS_GETTID))
 	})
+	err = errors.Join(err, g.QueryEach(func(t *tracee.Thread) (tracee.Query, error) {
+		return tracee.Query{Calls: []tracee.Call{tracee.NewCall(unix.SYS_GETTID)}, Then: func(r []tracee.Result) error {
+			if int(r[0].Value) != t.NSTid {
+				return fmt.Errorf("thread %d says that it is %d", t.NSTid, r[0].Value)
+			}
+			return nil
+		}}, nil
+	}))
 	twin, forkErr := p.Fork(0)
 	if err = errors.Join(err, forkErr); err == nil {
 		_, err = twin.Syscall(unix.SYS_GETPID)

@@ -34,7 +34,8 @@ type tracer struct {
 	// These belong to the tracer's own goroutine, or to Stop between jobs.
 	threads  []*Thread
 	released bool
-	buffer   []byte // For laying out batches.
+	buffer   []byte   // For laying out batches.
+	errands  []errand // For askEach.
 }
 
 func (g *Group) startTracers(n int) (err error) {

@@ -1,0 +1,139 @@
+package tracee
+
+import (
+	"cmp"
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// An exchange with the deputy costs several times as much as a request. So the steps for one
+// thread, and the same steps for many, go as one list. See journal/large-trees.md.
+
+// An errand is a request with its buffer and its outcome. A port's refusal is a [unix.Errno].
+type errand struct {
+	request
+	buf    []byte
+	result int
+	err    error
+}
+
+// runErrands makes requests in order. One that directly follows a failure for the
+// same thread is not made, and fails alike.
+func runErrands(list []errand, do func(request, []byte) (int, error)) {
+	for i := range list {
+		if e := &list[i]; i == 0 || !e.inherit(&list[i-1]) {
+			e.result, e.err = do(e.request, e.buf)
+		}
+	}
+}
+
+func (e *errand) inherit(previous *errand) (failed bool) {
+	if previous.tid == e.tid {
+		e.err = previous.err
+	}
+	return e.err != nil
+}
+
+// afterRequest, if set, lets a test end the tracer at each step in turn. Each request then goes alone.
+var afterRequest func()
+
+// ask runs any number of errands, as [runErrands] does, and returns the first error.
+// That of a thread which has died is errGone.
+func (tr *tracer) ask(list ...errand) (first error) {
+	for from, to := 0, 1; from < len(list); from, to = to, to+1 {
+		if from > 0 && list[from].inherit(&list[from-1]) {
+			continue
+		}
+		for size := headerSize + len(list[from].buf); to < len(list) && afterRequest == nil; to++ {
+			if size += headerSize + len(list[to].buf); size > largestMessage {
+				break
+			}
+		}
+		if tr.port.exchange(list[from:to]); afterRequest != nil {
+			afterRequest()
+		}
+	}
+	for i := range list {
+		if e := &list[i]; e.err != nil {
+			if e.err = gone(e.err); errors.Is(e.err, errNoDeputy) {
+				tr.group.astray.Store(true)
+			}
+			first = cmp.Or(first, e.err)
+		}
+	}
+	return first
+}
+
+// askEach runs the errands that add appends for each of the threads. It returns them by thread,
+// and the first error. They are valid until the next call.
+func (tr *tracer) askEach(threads []*Thread, add func([]errand, *Thread) []errand) ([][]errand, error) {
+	list, ends := tr.errands[:0], make([]int, len(threads)+1)
+	for i, t := range threads {
+		list = add(list, t)
+		ends[i+1] = len(list)
+	}
+	tr.errands = list
+	byThread := make([][]errand, len(threads))
+	for i := range threads {
+		byThread[i] = list[ends[i]:ends[i+1]]
+	}
+	return byThread, tr.ask(list...)
+}
+
+// outcome returns the error, if any, of errands that were run for one thread.
+func outcome(list []errand) error { return list[len(list)-1].err }
+
+func askOne(p port, r request, buf []byte) (int, error) {
+	list := []errand{{request: r, buf: buf}}
+	p.exchange(list)
+	return list[0].result, list[0].err
+}
+
+// errand returns a ptrace request with a buffer.
+func (t *Thread) errand(op int, addr uintptr, buf []byte) errand {
+	return errand{request: request{op: op, tid: t.Tid, addr: addr}, buf: buf}
+}
+
+// order returns a ptrace request without a buffer.
+func (t *Thread) order(op int, data uintptr) errand {
+	return errand{request: request{op: op, tid: t.Tid, data: data}}
+}
+
+// ask makes a ptrace request on t's tracer.
+func (t *Thread) ask(op int, addr uintptr, buf []byte) (int, error) {
+	list := []errand{t.errand(op, addr, buf)}
+	err := t.tracer.ask(list...)
+	return list[0].result, err
+}
+
+func (t *Thread) ptrace(op int, data uintptr) error { return t.tracer.ask(t.order(op, data)) }
+
+func (t *Thread) ptraceBuffer(op int, addr uintptr, buf []byte) error {
+	return t.tracer.ask(t.errand(op, addr, buf))
+}
+
+// waiting returns a request for the thread's latest stop or its end, if any, which does not block.
+func waiting(tid, flags int) errand {
+	return errand{request: request{op: opWait, tid: tid, data: uintptr(flags | unix.WEXITED | unix.WNOHANG | unix.WALL)}, buf: make([]byte, siginfoSize)}
+}
+
+func eventIn(info []byte) event {
+	return event{code: int32(le.Uint32(info[8:])), status: int32(le.Uint32(info[24:]))}
+}
+
+// waitEvent makes the request that [waiting] returns.
+func waitEvent(p port, tid, flags int) (event, error) {
+	e := waiting(tid, flags)
+	_, err := askOne(p, e.request, e.buf)
+	return eventIn(e.buf), err
+}
+
+// peek returns a thread's current stop, or reaps it if it has died.
+func peek(p port, tid int) (event, error) {
+	e, err := waitEvent(p, tid, unix.WNOWAIT)
+	if err == nil && e.isExit() {
+		_, err = waitEvent(p, tid, 0)
+	}
+	return e, err
+}
