@@ -28,6 +28,10 @@ type flight struct {
 // QueryEach is like [Group.Each] with a [Thread.Batch] in f, but much quicker for many
 // threads. ask must make no calls in the thread.
 func (g *Group) QueryEach(ask func(*Thread) (Query, error)) error {
+	// As a job of its own, this lets in the calls that others are waiting to make.
+	if err := g.onTracers(func(tr *tracer) error { return tr.setScratches(true) }, nil); err != nil {
+		return err
+	}
 	return g.onTracers(func(tr *tracer) error {
 		var f flight
 		err := tr.each(func(t *Thread) error {
@@ -186,4 +190,33 @@ func landing(list []errand, t *Thread) []errand {
 		return list
 	}
 	return t.puttingBack(list)
+}
+
+// stepEachLocked runs a call without buffers in each of some programs' threads, whose spaces must
+// differ, and passes its outcome to done. Their waits for a processor overlap.
+func stepEachLocked(threads []*Thread, call func(*Thread) Call, done func(*Thread, Result, error)) {
+	errs := make([]error, len(threads))
+	var regs unix.PtraceRegs
+	for i, t := range threads {
+		if _, errs[i] = t.pointAtCall(call(t)); errs[i] == nil {
+			errs[i] = t.ptrace(unix.PTRACE_SYSCALL, 0)
+		}
+	}
+	for i, t := range threads {
+		if errs[i] == nil {
+			_, errs[i] = t.follow(unix.PTRACE_SYSCALL, event.isSyscall)
+		}
+		if errs[i] == nil {
+			errs[i] = t.ptrace(unix.PTRACE_SYSCALL, 0)
+		}
+	}
+	for i, t := range threads {
+		if errs[i] == nil {
+			_, errs[i] = t.follow(unix.PTRACE_SYSCALL, event.isSyscall)
+		}
+		if regs.Rax = 0; errs[i] == nil {
+			errs[i] = t.tracer.ask(t.puttingBack([]errand{t.errand(unix.PTRACE_GETREGS, 0, regsBytes(&regs))})...)
+		}
+		done(t, resultOf(regs.Rax), errs[i])
+	}
 }

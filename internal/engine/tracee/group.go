@@ -131,12 +131,17 @@ func (g *Group) Tidy() error {
 	if g.astray.Load() {
 		return nil // That thread still needs its scratch memory.
 	}
-	return g.Each(func(t *Thread) error {
-		if t != t.Process.Threads[0] {
-			return nil
+	return g.onTracers(func(tr *tracer) error {
+		if err := tr.setScratches(false); err != nil {
+			return err
 		}
-		return unlessGone(t.do(t.unmapScratch))
-	})
+		return tr.each(func(t *Thread) error {
+			if t != t.Process.Threads[0] {
+				return nil
+			}
+			return unlessGone(t.do(t.unmapScratch))
+		})
+	}, nil)
 }
 
 // Release lets every thread go on, and returns the alarms that their waits need. The

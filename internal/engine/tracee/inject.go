@@ -235,15 +235,31 @@ func (t *Thread) step(c Call) (Result, error) {
 }
 
 func (t *Thread) stepLocked(c Call) (r Result, err error) {
+	a, err := t.pointAtCall(c)
+	if err == nil {
+		r, err = t.finishCall()
+	}
+	if err == nil && !t.Process.made {
+		err = t.putBack()
+	}
+	if err == nil && len(a.outputs) > 0 && c.Nr != unix.SYS_EXECVE {
+		_, err = t.Process.ReadAt(a.data, int64(a.base))
+		a.copyBack()
+	}
+	return r, err
+}
+
+// pointAtCall has the thread go on with c, and returns the call's buffers. The space must be locked.
+func (t *Thread) pointAtCall(c Call) (a arena, err error) {
 	// A program's thread runs from the niche when it can, because that outlasts the
 	// scratch. A new process avoids the niche, because a restore moves its vDSO.
-	a := arena{base: t.Process.space.scratch}
+	a.base = t.Process.space.scratch
 	switch size := bufferSize(c.Args...); {
 	case size > scratchSize-frameSize:
-		return r, unix.E2BIG
+		return a, unix.E2BIG
 	case a.base == 0 || size == 0 && !t.Process.made:
 		if a.base, err = t.Process.nicheLocked(); err != nil {
-			return r, err
+			return a, err
 		}
 	}
 	var values [6]uint64
@@ -257,16 +273,7 @@ func (t *Thread) stepLocked(c Call) (r Result, err error) {
 		p.exitIfChild()
 	}
 	p.epilogue(t.Regs, t.Mask)
-
-	err = t.divert(&p, entry, func() (err error) {
-		r, err = t.finishCall()
-		return err
-	})
-	if err == nil && len(a.outputs) > 0 && c.Nr != unix.SYS_EXECVE {
-		_, err = t.Process.ReadAt(a.data, int64(a.base))
-		a.copyBack()
-	}
-	return r, err
+	return a, t.pointAt(&p, entry)
 }
 
 // finishCall runs the thread to the end of its next system call.

@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,18 +19,24 @@ func (s *stopper) seize(tids, pids []int, descend bool) error {
 	s.round++
 	waves := byWave(tids, func(tid int) int { return waveAt(s.depths[tid]) })
 	for _, wave := range slices.Backward(waves) {
-		if err := s.spread(wave, func(tr *tracer, tid int) error {
-			_, err := s.seizeOne(tr, tid, descend)
+		if err := s.spread(wave, func(tr *tracer, tids []int) error {
+			_, err := s.seizeSome(tr, tids, descend)
 			return err
 		}); err != nil {
 			return err
 		}
 	}
-	return s.spread(pids, s.chase)
+	return s.spread(pids, func(tr *tracer, pids []int) (err error) {
+		for i := 0; err == nil && i < len(pids); i++ {
+			err = s.chase(tr, pids[i])
+		}
+		return err
+	})
 }
 
-// spread shares out ids among the tracers, which call f for each.
-func (s *stopper) spread(list []int, f func(*tracer, int) error) error {
+// spread shares out ids among the tracers, which call f for a few at a time.
+func (s *stopper) spread(list []int, f func(*tracer, []int) error) error {
+	const few = 16
 	shares := map[*tracer][]int{}
 	for _, id := range list {
 		tr := s.tracers[s.next%len(s.tracers)]
@@ -38,8 +45,8 @@ func (s *stopper) spread(list []int, f func(*tracer, int) error) error {
 	var done atomic.Int64
 	seen := int64(-1)
 	return onEach(slices.Collect(maps.Keys(shares)), func(tr *tracer) error {
-		for _, id := range shares[tr] {
-			if err := f(tr, id); err != nil {
+		for some := range slices.Chunk(shares[tr], few) {
+			if err := f(tr, some); err != nil {
 				return err
 			}
 			done.Add(1)
@@ -69,45 +76,62 @@ func (s *stopper) spread(list []int, f func(*tracer, int) error) error {
 	})
 }
 
-// seizeOne has tr attach to a thread and interrupt it, and reports whether that thread was new.
-func (s *stopper) seizeOne(tr *tracer, tid int, descend bool) (bool, error) {
-	s.threadsMu.Lock()
-	t := s.threads[tid]
-	if t != nil && (t.state != ended || t.round == s.round) {
-		s.threadsMu.Unlock()
+// seizeSome has tr attach to threads and interrupt them, and reports whether any was new.
+func (s *stopper) seizeSome(tr *tracer, tids []int, descend bool) (bool, error) {
+	threads := s.claim(tr, tids)
+	if len(threads) == 0 {
 		return false, nil
 	}
-	t = &Thread{Tid: tid, tracer: tr, state: ended, round: s.round}
-	s.threads[tid] = t
-	s.threadsMu.Unlock()
 	// On a busy host, an id that was listed a moment ago may be a stranger's by now.
 	// Seizing pins it, and does not disturb the thread.
-	if pidNamespace(tid) != s.namespace {
-		return true, nil
-	}
-	if descend {
-		children, _ := Children(tid) // A thread that has gone has none.
-		for _, child := range children {
-			if _, listed := s.depths[child]; !listed {
-				if _, err := s.seizeOne(tr, child, true); err != nil {
-					return true, err
-				}
-			}
+	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return pidNamespace(t.Tid) != s.namespace })
+	for i := 0; descend && i < len(threads); i++ {
+		children, _ := Children(threads[i].Tid) // A thread that has gone has none.
+		children = slices.DeleteFunc(children, func(child int) bool { _, listed := s.depths[child]; return listed })
+		if _, err := s.seizeSome(tr, children, true); err != nil {
+			return true, err
 		}
 	}
-	if err := t.ptrace(unix.PTRACE_SEIZE, 0); err != nil {
-		return true, s.explainRefusal(tid, err)
+	// They count as running already, because one seize may wait until an earlier thread is reaped: see spread.
+	s.setState(running, threads...)
+	answers, _ := tr.askEach(threads, func(list []errand, t *Thread) []errand { return append(list, t.order(unix.PTRACE_SEIZE, 0)) })
+	var interrupts []errand
+	var err error
+	for i, t := range threads {
+		if refusal := outcome(answers[i]); refusal != nil {
+			s.setState(ended, t)
+			err = cmp.Or(err, s.explainRefusal(t.Tid, refusal))
+		} else if now := pidNamespace(t.Tid); now != s.namespace && now != "" {
+			s.setState(ended, t)
+			tr.threads = append(tr.threads, &Thread{Tid: t.Tid, tracer: tr, state: undead}) // The tracer's end frees it.
+			err = cmp.Or(err, fmt.Errorf("a thread's id was reused: %w", ErrBusy))
+		} else {
+			tr.threads, interrupts = append(tr.threads, t), append(interrupts, t.order(unix.PTRACE_INTERRUPT, 0))
+		}
 	}
-	if now := pidNamespace(tid); now != s.namespace && now != "" {
-		tr.threads = append(tr.threads, &Thread{Tid: tid, tracer: tr, state: undead}) // The tracer's end frees it.
-		return true, fmt.Errorf("a thread's id was reused: %w", ErrBusy)
-	}
-	_ = t.ptrace(unix.PTRACE_INTERRUPT, 0) // The poll notices one that is gone.
+	_ = tr.ask(interrupts...) // The poll notices one that is gone.
+	return true, err
+}
+
+// claim returns a thread for each of tids that is not held, and has not been tried in this round.
+func (s *stopper) claim(tr *tracer, tids []int) (threads []*Thread) {
 	s.threadsMu.Lock()
-	t.state = running
-	s.threadsMu.Unlock()
-	tr.threads = append(tr.threads, t)
-	return true, nil
+	defer s.threadsMu.Unlock()
+	for _, tid := range tids {
+		if t := s.threads[tid]; t == nil || t.state == ended && t.round != s.round {
+			s.threads[tid] = &Thread{Tid: tid, tracer: tr, state: ended, round: s.round}
+			threads = append(threads, s.threads[tid])
+		}
+	}
+	return threads
+}
+
+func (s *stopper) setState(state threadState, threads ...*Thread) {
+	s.threadsMu.Lock()
+	defer s.threadsMu.Unlock()
+	for _, t := range threads {
+		t.state = state
+	}
 }
 
 // chase seizes a process's threads, the newest first, until no more appear. A thread
@@ -116,7 +140,7 @@ func (s *stopper) chase(tr *tracer, pid int) error {
 	for again := true; again && time.Since(s.Began) < s.options.Limit; {
 		again = false
 		for _, tid := range slices.Backward(listThreads(pid)) {
-			fresh, err := s.seizeOne(tr, tid, false)
+			fresh, err := s.seizeSome(tr, []int{tid}, false)
 			if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package tracee
 
 import (
 	"bytes"
+	"cmp"
 	"debug/elf"
 	"errors"
 	"fmt"
@@ -115,15 +116,22 @@ func (t *Thread) mapScratch() error {
 	if s.scratch != 0 {
 		return nil
 	}
-	r, err := t.stepLocked(NewCall(unix.SYS_MMAP, scratchHint, scratchSize, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC,
-		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE, -1, 0))
+	return t.mapped(t.stepLocked(t.mapping()))
+}
+
+func (*Thread) mapping() Call {
+	return NewCall(unix.SYS_MMAP, scratchHint, scratchSize, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE, -1, 0)
+}
+
+func (t *Thread) mapped(r Result, err error) error {
 	if err != nil {
 		return err
 	}
 	if r.Err != nil {
 		return Unsupported("pid %d, which may not map 1 MiB of executable memory (%v)", t.Process.NSPid, r.Err)
 	}
-	s.scratch = r.Value
+	t.Process.space.scratch = r.Value
 	return nil
 }
 
@@ -135,9 +143,40 @@ func (t *Thread) unmapScratch() error {
 	if s.scratch == 0 {
 		return nil
 	}
-	r, err := t.stepLocked(NewCall(unix.SYS_MUNMAP, s.scratch, scratchSize))
-	s.scratch = 0
+	return t.unmapped(t.stepLocked(t.unmapping()))
+}
+
+func (t *Thread) unmapping() Call {
+	return NewCall(unix.SYS_MUNMAP, t.Process.space.scratch, scratchSize)
+}
+
+func (t *Thread) unmapped(r Result, err error) error {
+	t.Process.space.scratch = 0
 	return errors.Join(err, r.Err)
+}
+
+// setScratches maps or unmaps the scratch memory of the programs that the tracer's threads lead, side
+// by side. It passes over spaces that are in use, because waiting with others locked could deadlock.
+func (tr *tracer) setScratches(wanted bool) (err error) {
+	call, done := (*Thread).unmapping, (*Thread).unmapped
+	if wanted {
+		call, done = (*Thread).mapping, (*Thread).mapped
+	}
+	var leaders []*Thread
+	for _, t := range tr.members() {
+		if p := t.Process; t == p.Threads[0] && !p.made && t.state == stopped && p.space.mu.TryLock() {
+			if (p.space.scratch != 0) == wanted {
+				p.space.mu.Unlock()
+			} else {
+				leaders = append(leaders, t)
+			}
+		}
+	}
+	stepEachLocked(leaders, call, func(t *Thread, r Result, failure error) {
+		err = cmp.Or(err, unlessGone(done(t, r, failure)))
+		t.Process.space.mu.Unlock()
+	})
+	return err
 }
 
 // VDSO returns this kernel's vDSO as a process first sees it. The caller must not change it.

@@ -74,7 +74,7 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 	if s.namespace == "" {
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
-	if err := s.startTracers(min(1+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0))); err != nil {
+	if err := s.startTracers(min(max(len(tids), 1), 2+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0))); err != nil {
 		return nil, err
 	}
 	naps, err := s.observe(tids)
