@@ -93,7 +93,9 @@ func dial(n int, o Options) (relays []*relay, err error) {
 		var pair [2]int
 		if pair, err = unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0); err == nil {
 			relays, far = append(relays, &relay{conn: pair[0], message: messages.Get().(*[largestMessage]byte)}), append(far, pair[1])
-			err = unix.SetsockoptTimeval(pair[0], unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 1000})
+			err = errors.Join(unix.SetsockoptTimeval(pair[0], unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 1000}),
+				unix.SetsockoptInt(pair[0], unix.SOL_SOCKET, unix.SO_SNDBUF, largestMessage), // The kernel doubles it.
+				unix.SetsockoptInt(pair[1], unix.SOL_SOCKET, unix.SO_SNDBUF, largestMessage))
 		}
 	}
 	if err == nil && aide.SendFDs(conn, far...) != nil {

@@ -110,10 +110,10 @@ func hurry(tid int) {
 
 // reap collects the threads that have died.
 func (tr *tracer) reap() {
-	for _, t := range tr.threads {
-		if t.state == stopped || t.state == undead {
-			_, _ = t.poll() // The thread's state has the outcome.
-		}
+	held := slices.DeleteFunc(slices.Clone(tr.threads), func(t *Thread) bool { return t.state != stopped && t.state != undead })
+	answers, _ := tr.askEach(held, func(list []errand, t *Thread) []errand { return append(list, waiting(t.Tid, unix.WNOWAIT)) })
+	for i, t := range held {
+		_, _ = t.polled(answers[i][0]) // The thread's state has the outcome.
 	}
 }
 
