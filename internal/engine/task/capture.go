@@ -296,7 +296,8 @@ func (c *capturer) signals(p *tracee.Process) error {
 	for _, t := range p.Threads {
 		saved.Stopped = max(saved.Stopped, int(t.JobStop))
 	}
-	armed := slices.ContainsFunc(saved.Timers, func(t Timer) bool { return !isZero(t.Setting) })
+	// A timer for one thread may have fired after that thread's signals were read, and so seem unarmed.
+	armed := slices.ContainsFunc(saved.Timers, func(t Timer) bool { return !isZero(t.Setting) || t.Thread != 0 })
 	for again := armed || len(saved.Intervals) > 0; again; {
 		var s script.Script
 		saved.queryTimers(&s)
