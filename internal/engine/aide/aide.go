@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/priority"
+	"github.com/stet-run/stet/internal/timers"
 )
 
 // ErrStarting is returned until an aide is ready.
@@ -40,7 +41,8 @@ type start struct {
 func New(name string, serve func(conn *os.File)) *Aide {
 	reexec.Register(name, func() {
 		signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP)
-		_ = priority.Raise() // The worker has warned of a refusal.
+		_ = priority.Raise()                // The worker has warned of a refusal.
+		timers.Pulse(20 * time.Millisecond) // Pauses wait for aides.
 		if _, err := os.Stdin.Write([]byte{0}); err == nil {
 			serve(os.Stdin)
 		}
