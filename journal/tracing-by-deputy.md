@@ -32,7 +32,7 @@ go on. When the worker's socket closes, it runs that code to its end, puts the t
 
 I expected the fourth row to gain, and it did not beyond the noise. The last was not taken because a fixed processor may be a busy one.
 So the pause is a quarter to a half longer, and twice as long for 500 threads. A program that exits on `EINTR` is a wrong answer, and that is only time.
-A thread costs about twenty requests; sending several at once was not built.
+A thread costs about twenty requests; they now [go in lists](large-trees.md#lists-of-requests), which wins most of that back.
 
 ## Evidence, and what is left
 
@@ -40,3 +40,22 @@ A test kills the worker after each ptrace request, over a program that dies of a
 
 The deputy can be killed too. The code in the threads then recovers as before, and the same test covers that. In a tree with filters of its
 own that is not enough, so its init is set to die with the deputy: the actor is restored whole, and does not run on without one of its processes.
+
+## A stall of one minute
+
+Once in 4,500 moves a stop took 60.2 s, and a run of the descriptor tests once stood still for 65 s. A cut holds off forks, so every other cut
+and restore of the worker waited too. No stack was taken in either, so the cause is inferred.
+
+In Go 1.26.8, `reentersyscall` looks whether the collector is stopping the world, and only then marks its goroutine as in a call. A stop that
+begins in between waits for that call. The runtime's monitor would step in, but during such a stop it sleeps until the next timer, or for 60 s.
+The deputy's threads wait in `read`, and it had no timer.
+
+| A small program with threads in `read` and a collection in a loop | Longest stall |
+|---|---|
+| As it is, three runs of 20 s | 35 ms: the race was not hit |
+| With a sleep of 200 µs added to that window in the runtime | 60.05 s |
+| The same, with a timer every 20 ms | 99 ms, on an overloaded host |
+
+So every aide keeps such a timer. Whatever the cause, a worker also kills a deputy that leaves an exchange unanswered for 3 s, and a test
+stops the deputy with `SIGSTOP` at six points of a cut. That is a last resort: it counts as the deputy's death for every tree that is held then.
+A seize that waits as long for an `exec` sets it off too.

@@ -31,9 +31,10 @@ type Aide struct {
 
 // A start is one attempt to run the aide. Its outcome is set once done is closed.
 type start struct {
-	done chan struct{}
-	conn *os.File
-	err  error
+	done    chan struct{}
+	conn    *os.File
+	process *os.Process
+	err     error
 }
 
 // New registers an aide, in which serve is given the other end of the connection, a Unix
@@ -75,6 +76,23 @@ func (a *Aide) Conn(patience time.Duration) (*os.File, error) {
 	return s.conn, nil
 }
 
+// Kill ends the aide behind a connection from Conn, if it still runs. The next Conn starts another.
+func (a *Aide) Kill(conn *os.File) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.last == nil {
+		return
+	}
+	select {
+	case <-a.last.done:
+		if a.last.conn == conn {
+			_ = a.last.process.Kill() // It may have ended by itself.
+			a.last = nil
+		}
+	default:
+	}
+}
+
 func (a *Aide) current() *start {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -83,7 +101,7 @@ func (a *Aide) current() *start {
 		a.last = s
 		go func() {
 			defer close(s.done)
-			s.conn, s.err = a.start()
+			s.conn, s.process, s.err = a.start()
 		}()
 	}
 	return a.last
@@ -105,10 +123,10 @@ func (s *start) ended() bool {
 
 // start returns once the aide is ready, so that it never begins a request long after
 // the caller has died and the actor has run on.
-func (a *Aide) start() (*os.File, error) {
+func (a *Aide) start() (*os.File, *os.Process, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ours, theirs := os.NewFile(uintptr(pair[0]), a.name), os.NewFile(uintptr(pair[1]), "worker")
 	cmd := reexec.Command(a.name)
@@ -122,9 +140,9 @@ func (a *Aide) start() (*os.File, error) {
 	}
 	if err != nil {
 		ours.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return ours, nil
+	return ours, cmd.Process, nil
 }
 
 // SendFDs sends one byte with copies of the descriptors.

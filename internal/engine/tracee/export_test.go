@@ -18,3 +18,10 @@ func (g *Group) Deputy() int { return g.tracers[0].holder }
 
 // SetShieldTime sets how long shielded threads sleep after their tracer's death.
 func SetShieldTime(d time.Duration) { shieldTime = d }
+
+// SetDeputyPatience sets how long the deputy may be silent, until undo.
+func SetDeputyPatience(d time.Duration) (undo func()) {
+	old := deputyPatience
+	deputyPatience = d
+	return func() { deputyPatience = old }
+}

@@ -3,6 +3,8 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -65,7 +67,8 @@ func (r request) written(size, result int) int {
 // A relay is the port to one of the deputy's threads. One goroutine at a time may use it.
 type relay struct {
 	conn    int
-	tid     int // Of that thread.
+	tid     int      // Of that thread.
+	deputy  *os.File // The connection that it was started through.
 	message *[largestMessage]byte
 }
 
@@ -92,7 +95,7 @@ func dial(n int, o Options) (relays []*relay, err error) {
 	for len(relays) < n && err == nil {
 		var pair [2]int
 		if pair, err = unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0); err == nil {
-			relays, far = append(relays, &relay{conn: pair[0], message: messages.Get().(*[largestMessage]byte)}), append(far, pair[1])
+			relays, far = append(relays, &relay{conn: pair[0], deputy: conn, message: messages.Get().(*[largestMessage]byte)}), append(far, pair[1])
 			err = errors.Join(unix.SetsockoptTimeval(pair[0], unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 1000}),
 				unix.SetsockoptInt(pair[0], unix.SOL_SOCKET, unix.SO_SNDBUF, largestMessage), // The kernel doubles it.
 				unix.SetsockoptInt(pair[1], unix.SOL_SOCKET, unix.SO_SNDBUF, largestMessage))
@@ -166,7 +169,7 @@ func (r *relay) exchange(list []errand) {
 	var reply []byte
 	if send(r.conn, appendRequests(r.message[:0], list)) == nil {
 		if reply = receiveAtOnce(r.conn, r.message[:]); reply == nil {
-			reply = receive(r.conn, r.message[:])
+			reply = r.await()
 		}
 	}
 	for i := range list {
@@ -185,6 +188,26 @@ func (r *relay) exchange(list []errand) {
 	}
 }
 
+// deputyPatience is how long the deputy may leave an exchange unanswered. Its death frees the
+// tracees, but may show in every program that is stopped just then, so this is a last resort.
+var deputyPatience = 3 * time.Second
+
+// await returns the reply, or nil at the end of the connection. It kills a deputy that takes too long.
+func (r *relay) await() []byte {
+	// A read times out within a few ticks. If it took longer, this process stood still, and the deputy may have too.
+	const longestRead = 50 * time.Millisecond
+	for left := deputyPatience; left > 0; {
+		began := time.Now()
+		if reply, again := tryReceive(r.conn, r.message[:]); !again {
+			return reply
+		}
+		left -= min(time.Since(began), longestRead)
+	}
+	slog.Error("killing the process that traces actors, because it does not answer", "waited", deputyPatience)
+	deputy.Kill(r.deputy)
+	return receive(r.conn, r.message[:])
+}
+
 // end has the deputy's thread end, and so let go of whatever it still holds.
 func (r *relay) end() {
 	_ = send(r.conn, appendHeader(r.message[:0], [5]int{opEnd})) // It may be gone already.
@@ -195,10 +218,17 @@ func (r *relay) end() {
 // receive returns the next message, or nil at the end of the connection.
 func receive(conn int, room []byte) []byte {
 	for {
-		if n, err := unix.Read(conn, room); n >= headerSize {
-			return room[:n]
-		} else if !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.EAGAIN) {
-			return nil
+		if message, again := tryReceive(conn, room); !again {
+			return message
 		}
 	}
+}
+
+// tryReceive is like receive, but reports a timeout or an interruption as again.
+func tryReceive(conn int, room []byte) (message []byte, again bool) {
+	n, err := unix.Read(conn, room)
+	if n >= headerSize {
+		return room[:n], false
+	}
+	return nil, errors.Is(err, unix.EINTR) || errors.Is(err, unix.EAGAIN)
 }

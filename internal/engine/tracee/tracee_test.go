@@ -195,6 +195,43 @@ func TestDeputysDeathFailsTheStopAndEndsOnlyAFilteredTree(t *testing.T) {
 	}
 }
 
+// Not parallel: other groups have the same deputy.
+func TestSilentDeputyKeepsNoProgramStopped(t *testing.T) {
+	v := startVictim(t, "testdata/victim.c")
+	// It falls silent before the stop, as threads are seized and caught, and in injected calls.
+	for _, last := range []int64{0, 2, 6, 12, 40, 60} {
+		g, err := tracee.Stop(t.Context(), v.pid, patient)
+		must(t, err)
+		status, err := tracee.ReadStatus(g.Deputy())
+		must(t, err)
+		_, err = g.Release()
+		must(t, err)
+
+		var requests atomic.Int64
+		silence := func() {
+			if requests.Add(1) != last+1 {
+				return
+			}
+			_ = unix.Kill(status.Tgid, unix.SIGSTOP) // The stop would otherwise succeed.
+			for s, err := tracee.ReadStatus(status.Tgid); err == nil && s.State != 'T' && s.State != 'Z'; {
+				s, err = tracee.ReadStatus(status.Tgid)
+			}
+		}
+		silence()
+		undo := tracee.SetDeputyPatience(300 * time.Millisecond)
+		tracee.SetAfterRequest(silence)
+		err = exercise(v.pid)
+		tracee.SetAfterRequest(nil)
+		if undo(); !errors.Is(err, tracee.ErrBusy) {
+			t.Fatalf("with silence after request %d, the cut gave %v", last, err)
+		}
+		v.check(fmt.Sprint("with silence after request ", last))
+		v.awaitUntraced()
+	}
+	must(t, exercise(v.pid))
+	v.check("with a new deputy")
+}
+
 func TestStopLeavesNoTrace(t *testing.T) {
 	v := startVictim(t, "testdata/victim.c")
 	v.check("before any stop")
