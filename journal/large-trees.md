@@ -42,6 +42,39 @@ suggests that the kernel's locks and wakeups set the pace.
 | 4 tracers; no spinning; yielding for 300 µs | 500 threads took 43, 36 and 38, against 39 and 38. Dropped. |
 | `GOGC=800` | 34. The benchmark's heap is small, so it collects often. |
 
+## Lists of requests
+
+The figures above predate [the deputy](tracing-by-deputy.md), which added an exchange of about 8 µs to each of a thread's twenty requests.
+Now one message carries the same step for all of a tracer's threads. A request is skipped if the one before it failed for the same thread,
+so a list passes through the same states as single requests do. The test that kills the tracer after each request still sends them singly.
+
+Median pause in ms, on one 8-core virtual machine, in runs of 100 cuts with old and new in turn. Its host was noisy.
+
+| Program | Before | After |
+|---|---|---|
+| 1 thread | 4.8, 4.6, 4.4 | 3.2, 2.8, 4.8 |
+| 50 threads | 17, 8.9, 9.9 | 8.3, 7.5, 12 |
+| 500 threads | 101, 53, 55 | 33, 37, 36 |
+| 50 processes | 26, 22, 24 | 20, 30, 21 |
+| Seven loops of forks and execs | 12, 10, 12; later 21, 13, 15, 13 | 12, 15, 15; later 12, 12, 13, 11 |
+| `make -j4` without end | 18, 15, 19 | 17, 16, 39 |
+| 5,000 mixed descriptors (30 cuts) | 39, 34, 47 | 42, 43, 64 |
+
+Nothing changed for descriptors. The steps, in two runs of 30 cuts each:
+
+| Variant | 1 thread | 50 threads | 500 threads | 50 processes |
+|---|---|---|---|---|
+| Lists for all but seizing | 4.5, 4.8 | 13, 12 | 40, 54 | 24, 39 |
+| Also for seizing; processes unmap their scratch side by side | 3.8, 5.4 | 7.6, 10 | 37, 37 | 23, 23 |
+| They map it side by side too, in the queries' job | 4.0, 4.3 | 8.8, 8.7 | 35, 39 | 18, 21 |
+| That in a job of its own, which lets the capture of memory in | 3.8, 4.2 | 7.0, 7.0 | 35, 32 | 22, 22 |
+| That, and one more tracer (chosen) | 3.0, 3.1 | 6.4, 7.3 | 31, 30 | 19, 18 |
+| The fourth with half as many tracers at most | 3.5, 3.8 | 7.6, 7.4 | 33, 38 | 19, 17 |
+| The fourth without sharing a processor with the deputy | 5.7, 4.6 | 7.9, 7.4 | 39, 30 | 28, 21 |
+
+I expected the collector to matter again, but `GOGC=800` changed only the figure for one thread. Of the 32 ms that are left for 500 threads, seizing
+takes 5, reading `/proc` 4, the queries 13 and detaching 3. Three tenths of the time in `ptrace` goes to checking that the thread is stopped.
+
 ## Only reasoned about
 
 - **Skip the queries of a thread whose call still has its tag.** The tag proves that the call never returned, but not that no
