@@ -60,7 +60,7 @@ Each column is one run. The first two shared a machine; `ddd961b` had the newer 
 
 - `7908636` had the [wrong guess at first checkpoints](bytes-and-cadence.md).
 - In `9ac2aa6`, the valve in `blob.Gate` paced every pack over 1 MiB, a typical actor's too. We think that the set-up's moves slowed the one disk and so closed it.
-  The last column is the same commit with the valve never closing.
+  The last column is the same commit with the valve never closing. Since `c4755e6` it paces only hot actors, which this table does not cover.
 - The hot age of 105 s probably dates from the set-up: a moved hot actor's first upload has no savings. Had the worker died then, 117 s would have been lost.
 - The run of `9ac2aa6` also drained the worker, in 64 s. Blackouts were 1.8 / 3.3 s for idle actors, 2.1 / 3.0 for typical and 1.5 / 10.0 for hot ones.
 
