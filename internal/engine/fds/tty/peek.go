@@ -21,16 +21,31 @@ func (p Pair) Peek(shield errand.Shield) (Queues, error) {
 		}
 		ends = append(ends, p.Slave)
 	}
-	seen, err := peekJob.Run(shield, p.flows(), ends...)
+	modes, err := p.modes()
+	if err != nil {
+		return Queues{}, err
+	}
+	input, err := p.settle()
+	if err != nil {
+		return Queues{}, err
+	}
+	var known hints
+	if input != nil {
+		known = hints{Flows: !input.stopped, Full: len(input.behind) > 0}
+	}
+	seen, err := peekJob.Run(shield, known, ends...)
 	switch {
 	case err != nil:
 	case seen.Unsettled:
 		err = ErrUnsettled
 	case seen.Full:
-		err = p.copyInput(&seen.Queues)
+		err = input.copyInput(&seen.Queues, canonical(modes))
 	}
 	return seen.Queues, err
 }
+
+// hints are what the kernel's memory has shown: that output Flows, and that input is Full.
+type hints struct{ Flows, Full bool }
 
 // A sight is what the keeper has seen of a terminal. It leaves input alone that is Full.
 type sight struct {
@@ -38,10 +53,11 @@ type sight struct {
 	Full, Unsettled bool
 }
 
-var peekJob = errand.NewJob("terminal", func(flows bool, ends []int) (s sight, err error) {
+var peekJob = errand.NewJob("terminal", func(known hints, ends []int) (s sight, err error) {
 	ends = append(ends, -1)
 	err = Pair{ends[0], ends[1]}.withSlave(func(p Pair) (err error) {
-		if _, s.Full, err = p.inspect(); s.Full && !flows {
+		_, s.Full, err = p.inspect()
+		if s.Full = s.Full || known.Full; s.Full && !known.Flows {
 			err = ErrUnsettled // Only a key restarts some output, and there is no room for one.
 		} else if err == nil {
 			s.Queues, err = p.takeAndReturn(s.Full)
@@ -54,8 +70,9 @@ var peekJob = errand.NewJob("terminal", func(flows bool, ends []int) (s sight, e
 	return s, err
 })
 
-// inspect reports whether nothing can be waiting, and whether the input may be more than the line
-// discipline holds. Reading that would have the rest processed. It may return ErrUnsettled.
+// inspect reports whether nothing can be waiting, and whether the input looks like more than the line
+// discipline holds. Reading that would have the rest processed. Only [Pair.settle] can rule it out.
+// It may return ErrUnsettled.
 func (p Pair) inspect() (idle, full bool, err error) {
 	modes, err := p.modes()
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -80,6 +81,7 @@ func (p Pair) takeAndReturn(leaveInput bool) (q Queues, err error) {
 	}
 	if !leaveInput {
 		err = p.takeInput(&q, modes)
+		q.retype(modes)
 	}
 	if q.Lines == nil && q.Input == nil && waiting(p.Master) == 0 && !p.blocked() {
 		return q, err
@@ -117,6 +119,46 @@ func (p Pair) takeInput(q *Queues, modes *unix.Termios) (err error) {
 	}
 	q.Input, err = drain(p.Slave, buf)
 	return err
+}
+
+// retype turns canonical input that was taken, and that the line discipline has no room for, back into keys.
+// There is such input where the host could not show that the terminal was full.
+func (q *Queues) retype(modes *unix.Termios) {
+	if !canonical(modes) {
+		return
+	}
+	is := func(c byte, keys ...int) bool {
+		return c != 0 && slices.ContainsFunc(keys, func(k int) bool { return modes.Cc[k] == c })
+	}
+	room, fit := disciplineRoom, 0
+	for ; fit < len(q.Lines); fit++ {
+		n := len(bytes.TrimSuffix(q.Lines[fit], []byte("\n"))) + 1
+		if n > room {
+			break
+		}
+		room -= n
+	}
+	var keys []byte
+	add := func(text []byte) {
+		for _, c := range text {
+			special := c == '\n' || c == '\r' || is(c, unix.VINTR, unix.VQUIT, unix.VSUSP, unix.VSTART, unix.VSTOP,
+				unix.VERASE, unix.VWERASE, unix.VKILL, unix.VREPRINT, unix.VLNEXT, unix.VEOF, unix.VEOL, unix.VEOL2)
+			if special && len(keys) >= room && modes.Lflag&unix.IEXTEN != 0 && modes.Cc[unix.VLNEXT] != 0 {
+				keys = append(keys, modes.Cc[unix.VLNEXT])
+			}
+			keys = append(keys, c)
+		}
+	}
+	for _, line := range q.Lines[fit:] {
+		end := modes.Cc[unix.VEOF]
+		if n := len(line) - 1; n >= 0 && (line[n] == '\n' || is(line[n], unix.VEOL, unix.VEOL2)) && len(keys)+n >= room {
+			line, end = line[:n], line[n]
+		}
+		add(line)
+		keys = append(keys, end)
+	}
+	add(q.Input)
+	q.Lines, q.Input = q.Lines[:fit], keys
 }
 
 func (p Pair) takeOutput(q *Queues) (err error) {
@@ -205,7 +247,7 @@ func (p Pair) fillInput(q Queues, canonical bool) error {
 	room, rest := disciplineRoom, q.Input
 	for i, line := range q.Lines {
 		text, newline := bytes.CutSuffix(line, []byte("\n"))
-		if len(text) >= room { // Only a very long line gets here. It may be echoed again.
+		if len(text) >= room { // Only an older snapshot has such a line. It may be echoed again.
 			rest = append(bytes.Join(q.Lines[i:], nil), q.Input...)
 			break
 		}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,6 +176,44 @@ func TestFullInputSurvives(t *testing.T) {
 			t.Fatalf("%d bytes became %d after a peek and %d after a restore", len(want), len(a), len(b))
 		}
 	})
+}
+
+// TIOCINQ counts neither the line being typed, nor the end-of-file key, nor bytes on their way in.
+func TestFullInputThatLooksSmallSurvives(t *testing.T) {
+	for name, keys := range map[string]string{
+		"long line":    "a\n" + strings.Repeat("b", 4093) + "c\x04d\x16\x7f\x16\ne\nf\x04",
+		"end of file":  strings.Repeat("\x04", 4200) + "a\x04b\n",
+		"just written": strings.Repeat(strings.Repeat("a", 51)+"\x04", 100),
+	} {
+		// Where the kernel's memory is hidden, input that looks small is taken, and may be echoed again.
+		for _, hidden := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " hidden=", hidden), func(t *testing.T) {
+				modes := func(m *unix.Termios) {
+					if hidden {
+						m.Lflag &^= unix.ECHO
+					}
+				}
+				untouched, peeked, restored := openPair(modes), openPair(modes), openPair(modes)
+				for _, p := range []Pair{untouched, peeked} {
+					check(inject(p.Slave, []byte(keys[:52])...))
+					check(Pair{Slave: p.Master}.write([]byte(keys[52:])))
+				}
+				if hidden {
+					check(restored.Fill(must(peeked.takeAndReturn(false))))
+				} else {
+					check(restored.Fill(must(peeked.Peek(unshielded))))
+				}
+				all := func(p Pair) []byte {
+					defer p.close()
+					input := bytes.Join(reads(p.Slave), []byte("|"))
+					return append(input, bytes.Join(reads(p.Master), nil)...)
+				}
+				if want, a, b := all(untouched), all(peeked), all(restored); !bytes.Equal(a, want) || !bytes.Equal(b, want) {
+					t.Fatalf("%d bytes became %d after a peek and %d after a restore", len(want), len(a), len(b))
+				}
+			})
+		}
+	}
 }
 
 func TestInputForASlaveThatWasNeverOpened(t *testing.T) {
