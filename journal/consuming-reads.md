@@ -36,14 +36,29 @@ lives. `TIOCSTI` does the refilling, since it takes effect at once, with no echo
 
 | Terminal | Time in the pause |
 |---|---|
-| canonical, empty | 0.03 ms |
-| one line of output | 0.1 ms |
-| output full | 6 ms |
+| canonical, empty | 0.2 ms |
+| one line of output | 0.3 ms |
+| output full | 9 ms |
+
+These are from `BenchmarkPeek` at a load average near 200.
 
 **What failed.** Past 4,095 bytes output waits in buffers, and the kernel limits the buffers, not the bytes.
 The first refill usually fitted, but in a run on two cores 3,361 bytes did not. The likely cause was a buffer
 that had been read and was still counted. The refill now uses the tightest packing that the kernel allows,
 and a property test tops the queue up between cuts.
+
+**Full input that looked small.** The first guess was that `FIONREAD` after a poll tells whether input is full.
+But a poll waits for the kernel's worker only while nothing can be read, and `FIONREAD` leaves out the line being typed
+and end-of-file keys. Such input was taken, and the refill dropped the end-of-file keys of the lines that did not fit:
+4,523 bytes read as 4,055, in the live terminal too. On two cores of a loaded machine the property test failed in 33 of 60 runs,
+4 times with this loss.
+
+A cut now reads the kernel's memory until nothing waits behind the line discipline, or the discipline has said that it has no room.
+A copy counts only if the port's lock is free afterwards and the read position has not moved. Input is taken only if nothing waits behind it.
+The test then passed 60 of 60 runs on one or two cores. It adds about 0.1 ms for each terminal that is canonical or holds something.
+
+Without BTF there is no such view. Lines that were taken and do not fit go back as the keys that make them, and are echoed again.
+Refusing every terminal with unread input there was only reasoned about: typing ahead would stop all checkpoints.
 
 **What is left.**
 
