@@ -60,7 +60,17 @@ Median pause in ms, on one 8-core virtual machine, in runs of 100 cuts with old 
 | `make -j4` without end | 18, 15, 19 | 17, 16, 39 |
 | 5,000 mixed descriptors (30 cuts) | 39, 34, 47 | 42, 43, 64 |
 
-Nothing changed for descriptors. The steps, in two runs of 30 cuts each:
+Nothing changed for descriptors. A second series, with the finished code, gave:
+
+| Program | Before | After |
+|---|---|---|
+| 1 thread | 4.3, 8.1, 13 | 3.1, 2.9, 4.0 |
+| 50 threads | 11, 18, 25 | 7.0, 6.8, 7.2 |
+| 500 threads | 60, 59, 68 | 36, 33, 36 |
+| 50 processes | 22, 24, 27 | 43, 25, 22 |
+| 50 processes, eight pairs of 40 cuts | 19 to 27 | 17 to 21, less in each pair |
+
+One of its cuts of 500 threads took 206 ms after the change, and one 133 before it. The steps, in two runs of 30 cuts each:
 
 | Variant | 1 thread | 50 threads | 500 threads | 50 processes |
 |---|---|---|---|---|
