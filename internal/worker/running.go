@@ -156,6 +156,9 @@ func (r *running) explain(code connect.Code, err error) error {
 	if !r.live() || r.Err() != nil || r.phase.Load() == cutting || errors.Is(err, snapshot.ErrFenced) {
 		return errGone
 	}
+	if err == context.DeadlineExceeded || err == context.Canceled { //nolint:errorlint // Only the caller's own is bare. It is no verdict on the call.
+		return err
+	}
 	return rpc.Errorf(code, "%s", text(err.Error()))
 }
 
