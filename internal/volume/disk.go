@@ -172,12 +172,10 @@ func (d *disk) leaveCutLocked(all page.Range) {
 	}
 }
 
-// slotsLocked returns the current slots of all, or the others, where they are worth freeing.
+// slotsLocked returns the current slots of all, or the others.
 func (d *disk) slotsLocked(all page.Range, others bool) (slots []page.Range) {
 	for r, second := range d.second.split(all) {
-		if r.Len() >= minFree {
-			slots = append(slots, d.slot(r, second != others))
-		}
+		slots = append(slots, d.slot(r, second != others))
 	}
 	return slots
 }
