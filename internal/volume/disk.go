@@ -172,10 +172,12 @@ func (d *disk) leaveCutLocked(all page.Range) {
 	}
 }
 
-// slotsLocked returns the current slots of all, or the others.
+// slotsLocked returns the current slots of all, or the others, where they are worth freeing.
 func (d *disk) slotsLocked(all page.Range, others bool) (slots []page.Range) {
 	for r, second := range d.second.split(all) {
-		slots = append(slots, d.slot(r, second != others))
+		if r.Len() >= minFree {
+			slots = append(slots, d.slot(r, second != others))
+		}
 	}
 	return slots
 }

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/stet-run/stet/internal/page"
 )
 
 const (
@@ -58,14 +56,6 @@ func (c *hostCache) write(p []byte, off uint64) error {
 		c.dirty[at] = struct{}{}
 	}
 	return err
-}
-
-// free makes a hole of a long run. A short one only leaves the cache, to make room for live blocks.
-func (c *hostCache) free(r page.Range) error {
-	if r.Len() >= minFree {
-		return c.blockFile.free(r)
-	}
-	return os.NewSyscallError("evict blocks", unix.Fadvise(int(c.file.Fd()), int64(r.Start), int64(r.Len()), unix.FADV_DONTNEED))
 }
 
 // tend writes pages back and evicts them, until that fails.
