@@ -172,7 +172,11 @@ func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
 
 // rush puts the worker and the actor ahead of all other work, until relax.
 func (c *cutter) rush() (relax func()) {
-	done, release := priority.Rush(), c.config.Sandbox.Cgroup().Boost()
+	done, granted := priority.Rush()
+	if !granted {
+		return done // A boosted actor would keep the processors from its own worker.
+	}
+	release := c.config.Sandbox.Cgroup().Boost()
 	return sync.OnceFunc(func() { release(); done() })
 }
 

@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,29 +13,33 @@ import (
 // the very threads that it waits for. So after each spurt, ordinary threads get a breather.
 const spurt, breather = 40 * time.Millisecond, 8 * time.Millisecond
 
+// With fewer processors than this, real-time threads soon hold them all.
+const fewestCPUs = 4
+
 var raised atomic.Bool
 
 var rush struct {
 	sync.Mutex
-	users int
-	over  chan struct{} // nil unless there are users
+	users   int
+	granted bool
+	over    chan struct{} // nil unless there are users
 }
 
 // Rush lets the threads of the calling process preempt ordinary ones until done, which may be
-// called again. Rushes may overlap. They do nothing before [Raise], or if the host refuses.
+// called again. Rushes may overlap. They are not granted before [Raise], on a small host, or if it refuses.
 // A child that starts meanwhile inherits the favour, until it calls Raise or [Reset].
 //
 // A weight gives only a share of the processors: each time that a thread wakes, it may still
 // wait for a tick or two, and a pause is dozens of such steps.
-func Rush() (done func()) {
-	if !raised.Load() {
-		return func() {}
+func Rush() (done func(), granted bool) {
+	if !raised.Load() || runtime.NumCPU() < fewestCPUs {
+		return func() {}, false
 	}
 	rush.Lock()
 	defer rush.Unlock()
 	if rush.users++; rush.users == 1 {
 		rush.over = make(chan struct{})
-		Preempt()
+		rush.granted = setPolicy(unix.SCHED_RR, 1) == nil
 		go breathe(rush.over)
 	}
 	return sync.OnceFunc(func() {
@@ -45,7 +50,7 @@ func Rush() (done func()) {
 			rush.over = nil
 			queue()
 		}
-	})
+	}), rush.granted
 }
 
 // breathe interrupts a rush now and then, until it is over.
@@ -81,13 +86,17 @@ func GiveWay() {
 }
 
 // Preempt is a rush without end or breather, for a process that only ever works for moments.
-func Preempt() { setPolicy(unix.SCHED_RR, 1) }
+func Preempt() {
+	if runtime.NumCPU() >= fewestCPUs {
+		_ = setPolicy(unix.SCHED_RR, 1) // A refusal only changes who waits.
+	}
+}
 
-func queue() { setPolicy(unix.SCHED_NORMAL, 0) }
+func queue() { _ = setPolicy(unix.SCHED_NORMAL, 0) } // Anyone may give up a favour.
 
-// setPolicy keeps each thread's nice value. It only changes who waits, so a refusal is no error.
-func setPolicy(policy, priority uint32) {
-	_ = eachThread(func(tid int) error {
+// setPolicy keeps each thread's nice value.
+func setPolicy(policy, priority uint32) error {
+	return eachThread(func(tid int) error {
 		level, err := unix.Getpriority(unix.PRIO_PROCESS, tid)
 		if err != nil {
 			return err

@@ -33,10 +33,14 @@ func TestARushTakesBreathersAndEndsWithItsLastUser(t *testing.T) {
 		t.Fatal(err)
 	}
 	before := *own()
-	first, second := priority.Rush(), priority.Rush()
+	first, _ := priority.Rush()
+	second, granted := priority.Rush()
 	defer second()
 	first()
 	first()
+	if !granted {
+		t.Skip("this host has too few processors")
+	}
 	await(unix.SCHED_NORMAL)
 	await(unix.SCHED_RR)
 	if second(); *own() != before || before.Policy != unix.SCHED_NORMAL {
