@@ -41,8 +41,10 @@ At 04a9aa5, on the same machines, 104 samples each. The two stores in memory too
 | C | 24 | 67 | 94 |
 | Python | 27 | 82 | 83 |
 | Java | 28 | 101 | 148 |
+| Java again, 100 samples, on another machine | 30 | 76 | 167 |
+| Java, 100 samples, with stale short runs dropped from the host's cache (not kept) | 33 | 87 | 90 |
 
-No checkpoint failed. Three quarters of the samples in long turns were still reads from the disk. The machines' hosts were busier than in the runs above: the C agent's control run
+No checkpoint failed in the first three. Three quarters of the samples in long turns were still reads from the disk. The machines' hosts were busier than in the runs above: the C agent's control run
 had a median of 10 and a worst of 61, against 2.4 and 3.4 earlier.
 
 ## Only reasoned about
