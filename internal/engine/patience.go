@@ -19,6 +19,6 @@ const brakedTries = 4
 // because it may have spent its time finding what that one needs, such as watched files.
 // A pause that was given up for its length has likewise made the next more likely to work.
 func WorthAnotherCut(err error, began time.Time, cuts int) bool {
-	return errors.Is(err, memory.ErrTooMuch) && cuts < brakedTries ||
+	return errors.Is(err, memory.ErrNotYet) || errors.Is(err, memory.ErrTooMuch) && cuts < brakedTries ||
 		errors.Is(err, tracee.ErrBusy) && (cuts < checkpointTries || time.Since(began) < checkpointTime)
 }

@@ -131,15 +131,19 @@ func (s *space) beyondTwin(pages page.Ranges) page.Ranges {
 
 // checkCopy gives up a pause that would have to copy too much. Ahead then tries harder.
 func (t *Tracker) checkCopy(bytes uint64) error {
-	limit := longCopy
-	if t.givenUp > 0 {
-		limit = longestCopy
+	limit, reason := longCopy*time.Duration(1+t.givenUp), ErrNotYet
+	if !t.Leaving {
+		limit, reason = min(limit, longestCopy), ErrTooMuch
 	}
-	if t.Method != Auto || t.Leaving && t.Level() == Crawling || t.copyTime(bytes) <= limit {
+	if t.Method != Auto || t.copyTime(bytes) <= limit {
 		return nil
 	}
-	return fmt.Errorf("%d MiB were written too recently to be copied ahead: %w", bytes>>20, ErrTooMuch)
+	return fmt.Errorf("%d MiB were written too recently to be copied ahead: %w", bytes>>20, reason)
 }
+
+// ErrNotYet is ErrTooMuch for an actor that is leaving. Each one lets the next pause copy
+// more, so cuts that follow one another end in success.
+var ErrNotYet = fmt.Errorf("%w", ErrTooMuch)
 
 // ErrTooMuch is why a pause was given up. The next cut slows the actor sooner and more.
 var ErrTooMuch = fmt.Errorf("the pause would be long: %w", tracee.ErrBusy)
