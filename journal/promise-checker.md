@@ -1,7 +1,7 @@
 # An independent checker for the promises
 
 Each package had its own fault tests, written by whoever wrote the package. Nothing held the whole system, under mixed faults, against
-what a client was told. The checker was written from the design and the docs by a model that had not written the system.
+what a client was told. The checker was written from the design and the docs by a model that had not written the system, and extended to the later features by another.
 All local figures come from a shared 32-core VM.
 
 ## Decisions
@@ -13,6 +13,9 @@ All local figures come from a shared 32-core VM.
 | Every end of an instance needs a cause, and every lost write a fault | One rule covers drains, blips, outages and false failovers | A rule for each story |
 | Datagrams take their epoch from a mapped file inside `sendmsg` | A cut between reading the epoch and sending would make a new instance look old | TCP, whose retransmissions hide a sender that gets no answers |
 | Bugs are planted with `go build -overlay` | The product has no switch that breaks it | Build tags |
+| Each feature has an actor of its own, and the durable, self-saving and sleeping ones have no routine checkpoints | A routine checkpoint would save the write that the feature had lost | Turning every option on for every actor |
+| A rollback's target is bracketed by two counted writes, and a later checkpoint is acknowledged before the call | An instance's own count then says whether it came from the target, with no trust in generation numbers | Reading the manifest |
+| A call's first attempt is cut off within 200 ms, and old calls are sent again later | Faults alone seldom make a client repeat a call | Lost replies injected in a proxy |
 
 ## Bugs found
 
@@ -22,6 +25,8 @@ All local figures come from a shared 32-core VM.
 | A flipped bit in Pebble's `OPTIONS` file barred every start. | The test above. | The file is removed before opening. |
 | A leading controller that was cut off from the workers, but not from its peers, failed nothing over. The store had the same gap. | Two actors were still down after 3 minutes. The story came from reading the code. | The leader yields to a controller that keeps reaching what it does not. Actors were back in 22.4 s at most, in 6 rounds. |
 | One `move` moved its actor twice, the second time 0.5 s after the call had returned. Nothing was lost. | Once, with seed 72, as a controller that had been parted from its peers came back. Probably it delivered an attempt that the client had given up and repeated elsewhere; that is not proven. | Every call that changes something now has a [request id](request-ids.md). |
+| Two flipped bits in a store's metadata left Pebble naming tables that did not exist, an error that it does not class as corruption. | The node failed every start, with seed 108. Nothing was lost. | A missing table, or one of the wrong size, makes the node rejoin. |
+| A worker reported its caller's expired deadline as `failed_precondition`, which is final for a request id. | One fork failed with no fault near, with seed 107. | Such a call now ends with its context's error. |
 | The docs said that `checkpoint` always takes a new cut. For a suspended actor it returns the last generation. | Repeated generations during `down`. | The docs. The behaviour is safe. |
 
 ## Wrong guesses in the checker
@@ -37,6 +42,27 @@ All local figures come from a shared 32-core VM.
   Every later read now counts. The clean histories below were judged again and stayed clean.
 - It missed `stale-reads` in one run of three. Probably each store client was waiting on a swap while its server was cut off. Each server now also has a client
   that only reads, and the bug gets more partitions; three seeds of three then caught it. Only one row below had those readers.
+- It did not catch a planted reply before its commit: the commit followed so soon that neither of two deaths fell between them. It now reads the head after each durable reply.
+- It did not catch a rollback to the wrong generation, because Stet noticed and failed the call. A fork, rollback or command that fails now needs a fault or a suspension.
+- It missed two planted bugs in loading on demand, in four runs. The first bug failed its own load, and was replaced. For the second the guess was that memory came in before the program had
+  written any. But failovers and small moves had meanwhile stopped loading on demand at all, as a build with print statements showed. The large actor is now suspended and resumed.
+- It took the generation that `node recover` commits again, a million higher, for a second rollback.
+- It took a checkpoint between a rollback's stop and its commit for a repeated generation, with seed 109. The head was suspended in that generation for the whole call, which the docs allow.
+  The rule now accepts that, and only with such a head.
+
+## Review of changed tests
+
+Every test that differs from ddd961b was read for a weaker assertion, limit, timing, workload or seed.
+
+| Test or rule | Finding |
+|---|---|
+| `TestACutLetsThreadsLeaveTheVDSO` | Weaker: for held cuts it had come to trust the engine's own flag. It reads the saved instruction pointer again. |
+| A suspended actor may repeat its generation | Sound. The writes before that checkpoint are still required of every later instance. |
+| Faults under a lease apart are one storm | Sound on one machine, where each episode ends with the cluster seen mended. `watch` sees no mending, so faults on the VMs now come over 6 s apart. |
+| `no-epoch-test` disables two checks | Sound. `Reclaim` can fence the instance before it tries to commit, so with one check gone the bug shows only by a race. |
+| `downLeavesNothing` with pidfds | As strict. Pid reuse is plausible for the one failure, with `pid_max` at 32,768, but not proven. A process that really stays in state D would fail the new test too. |
+| Promise 8's exception for a worker killed while memory loads | A real narrowing of the promise. The judge allows it only for the large actor, within 3 s of its first reply, and only back to the same generation. |
+| The API's port answers 401 to a stranger, in place of a TLS alert | Follows from tokens. The other ports are tested as before. |
 
 ## Counts
 
