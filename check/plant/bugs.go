@@ -50,6 +50,7 @@ var Bugs = []Bug{
 	{"runs-after-last-cut", judge.Lossless, history.Plain, times(2, "death-after-drain"), []Edit{
 		{"internal/actor/cut.go", "Hold: handover != nil,", ""},
 		{"internal/actor/cut.go", "handover.Quiet()", ""},
+		{"internal/actor/checkpoint.go", "in.tree.CheckHeld()", "nil"},
 		{"internal/actor/checkpoint.go", "captured := time.Now()", "captured := time.Now(); if hold { time.Sleep(200 * time.Millisecond) }"},
 	}},
 	{"lease-needs-controllers", judge.Unharmed, history.Plain, times(1, "controller-outage"), []Edit{{
