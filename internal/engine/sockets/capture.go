@@ -137,7 +137,7 @@ func (c *capture) identify(s Socket) (Common, error) {
 		UID:      c.innerID(st.Uid),
 		GID:      c.innerID(st.Gid),
 	}
-	if com.blind = st.Mtim == blindMark; com.blind && r.err == nil {
+	if com.blind = isBlind(&st); com.blind && r.err == nil {
 		r.err = com.forgetIfDrained(s.FD)
 	}
 	if _, ok := c.inFlight[s.Inode]; ok && r.err == nil {

@@ -18,7 +18,17 @@ import (
 
 // blindMark is the modification time of a socket whose queue may hide an empty datagram.
 // The errand that sees the datagram sets it, so every later worker knows.
+//
+// Linux gives a new socket the times of the closed one whose memory it takes. So the
+// access time says whose mark it is: the inode number, with the mark's nanoseconds.
 var blindMark = unix.Timespec{Sec: 1, Nsec: 0x57e7}
+
+// isBlind reports whether a socket bears a mark of its own. One that names no socket
+// counts, because the release before this one set such marks on actors that may still run.
+func isBlind(st *unix.Stat_t) bool {
+	inherited := st.Atim.Nsec == blindMark.Nsec && uint64(st.Atim.Sec) != st.Ino
+	return st.Mtim == blindMark && !inherited
+}
 
 const (
 	pieceSize      = 16 << 10
@@ -26,8 +36,8 @@ const (
 	scratchPerCall = pieceSize + controlSize + unix.SizeofSockaddrAny
 )
 
-func (e *socketErrand) markBlind() *errand.Call {
-	return e.Add(unix.SYS_UTIMENSAT, e.fd, 0, tracee.Words(0, unix.UTIME_OMIT, uint64(blindMark.Sec), uint64(blindMark.Nsec)), 0)
+func (e *socketErrand) markBlind(inode uint64) *errand.Call {
+	return e.Add(unix.SYS_UTIMENSAT, e.fd, 0, tracee.Words(inode, uint64(blindMark.Nsec), uint64(blindMark.Sec), uint64(blindMark.Nsec)), 0)
 }
 
 // forgetIfDrained takes the mark from a socket whose queue is empty.

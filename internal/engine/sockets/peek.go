@@ -74,7 +74,7 @@ func (c *capture) peekAt(fd int, com *Common, from int, headers ...*header) ([]p
 	peeks := make([]*errand.Call, len(headers))
 	for i, h := range headers {
 		if peeks[i] = e.peek(h); from >= 0 && com.Type != unix.SOCK_STREAM {
-			e.markBlind().IfZero(peeks[i])
+			e.markBlind(com.ID).IfZero(peeks[i])
 		}
 	}
 	e.set(unix.SOL_SOCKET, unix.SO_PEEK_OFF, com.peekOffset())

@@ -72,6 +72,7 @@ func TestHiddenBytes(t *testing.T) {
 	for _, c := range []struct{ program, scene, want string }{
 		{"unix", "unaccepted_bytes", "yet to accept"},
 		{"unix", "own_peeks", "SO_PEEK_OFF"},
+		{"unix", "released_mark", "empty datagram"},
 		{"unix", "last_rights", "descriptors in an empty packet"},
 		{"inet", "unaccepted_urgent", "urgent byte"},
 	} {
@@ -112,6 +113,17 @@ func TestEmptyDatagramIsNotLost(t *testing.T) {
 			checkBoth(a, out, nil)
 		})
 	}
+}
+
+// The mark of a closed socket does not hold up the cuts of a new one.
+func TestMarkIsNotInherited(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "unix", "inherited_mark")
+	out.Expect("ready")
+	a.Cut()
+	out.Send("\n")
+	out.ExpectCount("ready", 2)
+	checkBoth(a, out, nil)
 }
 
 func TestInsideLoadDoesNotStarveCuts(t *testing.T) {

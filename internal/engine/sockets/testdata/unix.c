@@ -213,6 +213,32 @@ static void empty_in_flight(void) {
 	hold();
 }
 
+// New sockets take the memory of closed ones that a cut has marked, and with it their times.
+static void inherited_mark(void) {
+	int s[2];
+	struct stat marked;
+	pair(SOCK_DGRAM, s);
+	put(s[0], "a"), put(s[0], "");
+	hold();
+	CHECK(!fstat(s[1], &marked) && marked.st_mtim.tv_sec);
+	close(s[0]), close(s[1]), pair(SOCK_DGRAM, s);
+	CHECK(!futimens(s[1], (struct timespec[]){marked.st_atim, marked.st_mtim})); // not left to chance
+	put(s[0], "c"), put(s[0], "d");
+	hold();
+	CHECK(got(s[1], "c") && got(s[1], "d"));
+}
+
+// A socket as the first release leaves it after a cut.
+static void released_mark(void) {
+	int s[2];
+	pair(SOCK_DGRAM, s);
+	put(s[0], "a"), put(s[0], "");
+	CHECK(!futimens(s[1], (struct timespec[]){{0, 0}, {1, 0x57e7}}));
+	hold();
+	CHECK(got(s[1], "a") && got(s[1], ""));
+	hold();
+}
+
 static void own_peeks(void) {
 	int s[2];
 	char c;
@@ -237,6 +263,6 @@ int main(int argc, char **argv) {
 	CHECK(!chdir("/tmp"));
 	SCENE(full_stream) SCENE(boundaries) SCENE(peek_offset) SCENE(names) SCENE(accept_queue)
 	SCENE(senders) SCENE(credentials) SCENE(in_flight) SCENE(closed_peers) SCENE(unaccepted_bytes) SCENE(empty_datagram)
-	SCENE(empty_in_flight) SCENE(own_peeks) SCENE(last_rights)
+	SCENE(empty_in_flight) SCENE(own_peeks) SCENE(last_rights) SCENE(inherited_mark) SCENE(released_mark)
 	return 2;
 }
