@@ -78,3 +78,7 @@ TCP table is made only for a listener whose queue is not empty.
   until its clients were made in one batch.
 - A peek does change something: it marks an empty datagram, which later peeks at an offset skip. The worker's memory was
   the wrong place to note that. The peek's own process now notes it in the socket's modification time.
+- A new socket does not start with blank times: it keeps those of the closed socket whose memory it takes (200 new ones did, after 200 were
+  stamped and closed). So the mark passed to other actors' sockets, and their cuts were refused until the queue was read. Nothing was lost.
+  The access time now names the marked inode. `TestEmptyDatagramIsNotLost`, 16 at once on two processors, failed 17 of 80 runs before, and 2 of 160 after.
+  One of those two was traced to a mark without an inode, left by the earlier code; the other was not traced. Such marks still count, since ignoring one after an upgrade could drop a datagram.
