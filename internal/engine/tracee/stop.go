@@ -39,7 +39,7 @@ const (
 	threadsPerTracer = 3
 	// fewThreads is the most for which a stop looks for new children just before each seize.
 	fewThreads = 128
-	// stragglerLimit bounds the wait for runnable threads after a stop has failed.
+	// stragglerLimit bounds the wait for interrupted threads after a stop has failed.
 	stragglerLimit = time.Second
 )
 
@@ -401,11 +401,10 @@ func (s *stopper) rescue(t *Thread) {
 }
 
 // giveUp lets go after a failed stop. The threads that are about to stop get time to do
-// so, because their interrupted calls would otherwise fail with EINTR.
+// so, because their interrupted calls would otherwise fail with EINTR or end short.
 func (s *stopper) giveUp() {
 	_ = s.onTracers(func(tr *tracer) error {
 		for b := newBackoff(); ; b.wait() {
-			expected := false
 			for _, t := range tr.threads {
 				if t.state == running {
 					_ = t.ptrace(unix.PTRACE_INTERRUPT, 0)
@@ -418,12 +417,7 @@ func (s *stopper) giveUp() {
 					_ = tr.detach(t)
 				}
 			}
-			for _, t := range tr.threads {
-				if t.state == running {
-					status, _ := ReadStatus(t.Tid)
-					expected = expected || status.State == 'R' || status.State == 't'
-				}
-			}
+			expected := slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state == running && worthWaiting(t.Tid) })
 			if !expected || b.elapsed() > stragglerLimit {
 				return nil
 			}

@@ -1,0 +1,37 @@
+package tracee
+
+import (
+	"bytes"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// worthWaiting reports whether a failed stop should wait for a thread that it has interrupted.
+// An interrupt cannot be taken back, and only a thread that stops can have it hidden.
+func worthWaiting(tid int) bool {
+	status, err := ReadStatus(tid)
+	if err != nil || status.State != 'D' {
+		// One that shows as asleep has yet to look for signals.
+		return err == nil && (status.State == 'R' || status.State == 'S' || status.State == 't')
+	}
+	// It may wait for no more than a lock, such as its pipe's, and notice the interrupt then.
+	nr, args, ok := sleepingCall(tid)
+	if !ok { // It has woken, or is in no call.
+		call, err := ReadFile(procPath(tid, "syscall"))
+		return err == nil && !bytes.HasPrefix(call, []byte("-1"))
+	}
+	if transfer, ok := transfers[nr]; ok {
+		return transfer.form == bare || transfer.form == fromFile || !isRegular(tid, int32(args[0]))
+	}
+	_, ok = waits[nr]
+	return ok
+}
+
+// isRegular reports whether a thread's descriptor is for a regular file, whose reads and writes
+// may take long and pass over an interrupt.
+func isRegular(tid int, fd int32) bool {
+	var st unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, procPath(tid, fmt.Sprint("fd/", fd)), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &st)
+	return err == nil && st.Mode&unix.S_IFMT == unix.S_IFREG
+}
