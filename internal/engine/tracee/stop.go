@@ -39,8 +39,9 @@ const (
 	threadsPerTracer = 3
 	// fewThreads is the most for which a stop looks for new children just before each seize.
 	fewThreads = 128
-	// stragglerLimit bounds the wait for interrupted threads after a stop has failed.
-	stragglerLimit = time.Second
+	// stragglerLimit bounds the wait for interrupted threads after a stop has failed, while
+	// the others run. Once the context has ended, stragglerPatience does.
+	stragglerLimit, stragglerPatience = 10 * time.Second, time.Second
 )
 
 // Stop stops root and all its descendants, with none of them in the middle of a fork, an
@@ -418,7 +419,7 @@ func (s *stopper) giveUp() {
 				}
 			}
 			expected := slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state == running && worthWaiting(t.Tid) })
-			if !expected || b.elapsed() > stragglerLimit {
+			if !expected || b.elapsed() > stragglerLimit || b.elapsed() > stragglerPatience && s.ctx.Err() != nil {
 				return nil
 			}
 		}
