@@ -61,3 +61,13 @@ needs more state than the registers hold:
 | A record beside the code, which the thread marks free as it leaves | Chosen. |
 
 A second stop rewrites the record, but the count is in a register, so a tracer that dies in between leaves a right, short count.
+
+## A stop that fails
+
+An interrupt cannot be taken back, so a stop that gives up must still wait for its threads, to mend their calls. It waited only for
+runnable ones, and for a second. A writer that wakes needs its pipe's lock, and sleeps uninterruptibly while a preempted reader
+holds that. It was let go, and its write ended short. This first showed after a restore on demand, and I suspected the escort.
+
+With three runs of that test at once on each pair of processors of a loaded machine, 27 of 107 failed. Waiting also for threads that
+are held up in a call which an interrupt would spoil left 3 of 57, at a load of 300 to 500 on 32 processors. I took those for the
+limit of a second, without proof, and made it ten. The other threads run meanwhile. Reads and writes of regular files are not waited for.
