@@ -91,3 +91,20 @@ func TestForksAndRollbacksStartFromTheStateThatTheyName(t *testing.T) {
 	holds("b", "second")
 	c.Run("fsck", "b")
 }
+
+func TestNoCheckpointVouchesForWorkThatASuspensionLost(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "sleep", "infinity")
+	saved := c.Checkpoint("a")
+	c.Run("exec", "a", "--", "touch", "unsaved")
+	c.Run("fault", "kill", "worker-1")
+	c.Run("suspend", "a")
+	if now := c.Inspect("a"); now.Generation == saved { // On a slow machine it may have been restored first.
+		fails(t, c, "lost its worker", "checkpoint", "a")
+	}
+	c.Run("resume", "a")
+	c.Run("suspend", "a")
+	if got := c.Checkpoint("a"); got <= saved {
+		t.Errorf("after a whole suspension it rests in generation %d", got)
+	}
+}

@@ -73,6 +73,10 @@ func (t *term) checkpoint(ctx context.Context, id, label string) (uint64, error)
 		}
 		if v.State == sched.StateSuspended && label == "" {
 			h, err := t.headOf(ctx, id)
+			if err == nil && h.Abandoned {
+				return 0, rpc.Errorf(connect.CodeFailedPrecondition,
+					"%s lost its worker before it was suspended, and perhaps work that came after generation %d: resume it to go on from there", v.Spec.Name, h.Generation)
+			}
 			return h.Generation, err
 		}
 		if v.State != sched.StateRunning {

@@ -51,6 +51,7 @@ func (r *Repo) takeover(ctx context.Context, id string, to Owner, expected func(
 		case !expected(h):
 			return ErrFenced
 		}
+		h.Abandoned = h.Abandoned || h.owned()
 		h.hand(to)
 		epoch = h.Epoch
 		return nil
