@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/check/history"
+	"github.com/stet-run/stet/check/record"
 	"github.com/stet-run/stet/internal/local"
 )
 
@@ -33,23 +35,27 @@ func (c *Cluster) kill(node, program string) error {
 	return err
 }
 
-// leftovers complains unless the workers hold one instance for each actor that is awake.
-func (c *Cluster) leftovers(actors int, err error) []string {
-	if err != nil {
-		return []string{err.Error()}
-	}
-	instances := 0
-	for i := range workers {
-		pids, err := c.find(fmt.Sprint("worker-", i+1), blockServer)
+// leftovers returns a check that complains until each worker has been seen to hold no more
+// instances than run on it. Moves and forks add some for a while, so they need not all be at once.
+func (c *Cluster) leftovers(ctx context.Context, r *record.Recorder) func() []string {
+	var clean [workers]bool
+	return func() (list []string) {
+		running, err := r.Running(ctx)
 		if err != nil {
 			return []string{err.Error()}
 		}
-		instances += len(pids)
+		for i := range workers {
+			node := fmt.Sprint("worker-", i+1)
+			pids, err := c.find(node, blockServer)
+			if err != nil {
+				return []string{err.Error()}
+			}
+			if clean[i] = clean[i] || len(pids) <= running[node]; !clean[i] {
+				list = append(list, fmt.Sprintf("%s holds %d instances, and runs %d actors", node, len(pids), running[node]))
+			}
+		}
+		return list
 	}
-	if instances != actors {
-		return []string{fmt.Sprintf("the workers hold %d instances of %d actors", instances, actors)}
-	}
-	return nil
 }
 
 // find lists the processes of a program in a node's cgroup and below. Those that end meanwhile are left out.

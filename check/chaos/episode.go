@@ -112,7 +112,7 @@ func (c *Cluster) Source(p Plan) record.Source {
 			if err := r.Settle(ctx); err != nil {
 				return err
 			}
-			if err := r.Await(ctx, func() []string { return c.leftovers(r.Awake(ctx)) }); err != nil {
+			if err := r.Await(ctx, c.leftovers(ctx, r)); err != nil {
 				return err
 			}
 		}

@@ -174,19 +174,20 @@ func (a *actor) node() string {
 
 func (r *Recorder) actor(n int) *actor { return r.actors[n%len(r.actors)] }
 
-// Awake counts the actors, forks included, that are not suspended.
-func (r *Recorder) Awake(ctx context.Context) (n int, err error) {
+// Running counts the actors that run on each worker, forks included.
+func (r *Recorder) Running(ctx context.Context) (map[string]int, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	running := map[string]int{}
 	for v, err := range r.api.List(ctx) {
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		if strings.HasPrefix(v.Name, r.prefix) && v.State != "suspended" {
-			n++
+		if v.State == "running" {
+			running[v.Node]++
 		}
 	}
-	return n, nil
+	return running, nil
 }
 
 // Find returns the number of the first actor of a kind, or 0 if there is none.
