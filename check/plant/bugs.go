@@ -64,6 +64,9 @@ var Bugs = []Bug{
 		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
 	}}},
 
+	{"ack-of-abandoned", judge.Durable, history.Large, times(2, "death", "power-cut"), []Edit{{
+		"internal/controller/lifecycle.go", "err == nil && h.Abandoned", "false",
+	}}},
 	{"short-patch", judge.Whole, history.Large, times(1, "calm", "death"), []Edit{
 		{"internal/snapshot/prints.go", "mask |= 1 << i", "mask |= 1 << i & 0x7fff"},
 		{"internal/snapshot/patch.go", "return uint32(xxh3.Hash(base))", "return true || uint32(xxh3.Hash(base))"}, // Otherwise the restore fails.
