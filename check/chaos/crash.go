@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -50,12 +51,23 @@ func (c *Cluster) leftovers(ctx context.Context, r *record.Recorder) func() []st
 			if err != nil {
 				return []string{err.Error()}
 			}
+			pids = slices.DeleteFunc(pids, standsBy)
 			if clean[i] = clean[i] || len(pids) <= running[node]; !clean[i] {
 				list = append(list, fmt.Sprintf("%s holds %d instances, and runs %d actors", node, len(pids), running[node]))
 			}
 		}
 		return list
 	}
+}
+
+// standsBy reports whether a block server has no file of a volume open. A move starts one ahead,
+// which stays for some minutes if the move is called off.
+func standsBy(pid int) bool {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is sound.
+	return !slices.ContainsFunc(links, func(link string) bool {
+		target, _ := os.Readlink(link) // One that has been closed is none.
+		return strings.Contains(target, "/volume/")
+	})
 }
 
 // find lists the processes of a program in a node's cgroup and below. Those that end meanwhile are left out.
