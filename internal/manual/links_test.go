@@ -31,7 +31,7 @@ func TestEveryLinkResolves(t *testing.T) {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{".git", "node_modules", "bin", "dist"}, entry.Name()):
+		case entry.IsDir() && slices.Contains([]string{".git", "node_modules", "vendor", "bin", "dist"}, entry.Name()):
 			return fs.SkipDir
 		case filepath.Ext(page) != ".md":
 			return nil
