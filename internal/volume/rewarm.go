@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/page"
 )
 
 const (
@@ -27,7 +29,7 @@ const (
 func (v *Volume) Rewarm(ctx context.Context, budget int64) error {
 	ctx, cancel := context.WithTimeout(ctx, rewarmFor)
 	defer cancel()
-	w := &rewarmer{volume: v, budget: budget, seen: map[string]bool{}}
+	w := &rewarmer{volume: v, budget: budget}
 	last, err := v.deviceStat()
 	for tick := time.Tick(watchPeriod); err == nil && w.budget > 0; {
 		select {
@@ -49,7 +51,6 @@ func (v *Volume) Rewarm(ctx context.Context, budget int64) error {
 type rewarmer struct {
 	volume *Volume
 	budget int64
-	seen   map[string]bool // by file handle
 }
 
 // follow fetches the files that are being read, until a period passes with no new one.
@@ -63,7 +64,8 @@ func (w *rewarmer) follow(ctx context.Context) error {
 	err = withFD(w.volume.root, func(root int) error {
 		return unix.FanotifyMark(group, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, unix.FAN_ACCESS, root, "")
 	})
-	events := make([]byte, 64<<10)
+	// Only for this time: the kernel may drop a file again, or skip some of the advice.
+	events, seen := make([]byte, 64<<10), map[string]bool{}
 	for found := time.Now(); err == nil && ctx.Err() == nil && w.budget > 0 && time.Since(found) < watchPeriod; {
 		n, readErr := unix.Read(group, events)
 		if errors.Is(readErr, unix.EAGAIN) {
@@ -73,8 +75,8 @@ func (w *rewarmer) follow(ctx context.Context) error {
 			return os.NewSyscallError("read fanotify events", readErr)
 		}
 		for _, handle := range handlesIn(events[:n]) {
-			if key := string(handle.Bytes()); !w.seen[key] {
-				w.seen[key] = true
+			if key := string(handle.Bytes()); !seen[key] {
+				seen[key] = true
 				w.fetch(ctx, handle)
 				found = time.Now()
 			}
@@ -114,7 +116,11 @@ func (w *rewarmer) fetch(ctx context.Context, handle unix.FileHandle) {
 		}
 		defer unix.Close(fd)
 		for off := int64(0); off < st.Size && w.budget > 0 && err == nil && ctx.Err() == nil; off += adviceStep {
-			err, w.budget = unix.Fadvise(fd, off, adviceStep, unix.FADV_WILLNEED), w.budget-adviceStep
+			var stat unix.Cachestat_t
+			_ = unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(off), Len: adviceStep}, &stat, 0) // Else all counts as missing.
+			if missing := min(adviceStep, st.Size-off) - int64(stat.Cache)*page.Size; missing > 0 {
+				err, w.budget = unix.Fadvise(fd, off, adviceStep, unix.FADV_WILLNEED), w.budget-missing
+			}
 		}
 		return err
 	})
