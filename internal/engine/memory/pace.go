@@ -131,9 +131,9 @@ func (s *space) beyondTwin(pages page.Ranges) page.Ranges {
 
 // checkCopy gives up a pause that would have to copy too much. Ahead then tries harder.
 func (t *Tracker) checkCopy(bytes uint64) error {
-	limit, reason := longCopy*time.Duration(1+t.givenUp), ErrNotYet
-	if !t.Leaving {
-		limit, reason = min(limit, longestCopy), ErrTooMuch
+	limit, reason := min(longCopy*time.Duration(1+t.givenUp), longestCopy), ErrTooMuch
+	if t.Leaving { // It may copy more only once the strongest brake has failed twice.
+		limit, reason = max(limit, longCopy*time.Duration(t.givenUp-int(Crawling-Roomy))), ErrNotYet
 	}
 	if t.Method != Auto || t.copyTime(bytes) <= limit {
 		return nil
@@ -141,7 +141,7 @@ func (t *Tracker) checkCopy(bytes uint64) error {
 	return fmt.Errorf("%d MiB were written too recently to be copied ahead: %w", bytes>>20, reason)
 }
 
-// ErrNotYet is ErrTooMuch for an actor that is leaving. Each one lets the next pause copy
+// ErrNotYet is ErrTooMuch for an actor that is leaving. In the end each one lets the next pause copy
 // more, so cuts that follow one another end in success.
 var ErrNotYet = fmt.Errorf("%w", ErrTooMuch)
 
