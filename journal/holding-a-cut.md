@@ -75,7 +75,7 @@ In memory both sides go by processors, so a fixed share is enough. A property te
 Memory comes first because a crawling program sees each of its own steps as a long pause. The last row is its price: the budget, 1 GiB there, is spent before the crawl, which then goes by the disk.
 
 A pause that would copy for over 50 ms is given up, and after that for over 75. The limit used to grow without end, which made every cut succeed and broke the promise.
-It still grows for a move's last cut. Lifting it there at the third attempt failed the test on a host at a load of 200.
+It still grows for a move's last cut. Lifting it there at the third attempt failed the test on a host at a load of 200. Growing from the first attempt let it copy 319 of 384 MiB once on two slow cores; it now grows only after the strongest brake has failed twice.
 
 Synchronous write protection would need no brake, but a mapping has only one userfaultfd, and changing it loses the tracking. We only reasoned about it.
 
