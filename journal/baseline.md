@@ -66,3 +66,28 @@ network is tunnels that carry about 150 to 250 MB/s. The machine that ran a full
 - Hot agents spent 40 to 80 s below 90% of their rate, long after their files were local: [cold-page-cache.md](cold-page-cache.md).
 - A move's blackout was a whole cold restore: [warm-moves.md](warm-moves.md).
 - Most of the extra memory was garbage and compression buffers in the worker, not the cut.
+
+## Later commits
+
+Ranges over the six languages, by the same method on other machines of the same kind, so not in turn. `9e80759` had 20 intervals in place of 12, and noisier hosts: its control runs show that.
+
+| | `6182858` | `ddd961b` | `9e80759` |
+|---|---|---|---|
+| Typical: seconds lost, median | 5.9 to 13.8 | 8.3 to 17.0 | 6.0 to 15.0 |
+| The worst of five | 11.2 to 14.7 | 10.4 to 20.0 | 10.7 to 20.3 |
+| Pause, median (ms) | 3.1 to 5.5 | 5.9 to 9.9 | 4.4 to 9.7 |
+| The worst | 4.4 to 19 | 9.1 to 14 | 10 to 102 |
+| The worst in the control run | 2.8 to 38 | 3.6 to 31 | 7.3 to 35 |
+| Cold restore (s) | 0.58 to 0.99 | 0.91 to 1.34 | 0.48 to 1.42 |
+| Drain blackout (s) | 0.79 to 1.33 | 0.74 to 1.13 | 0.51 to 1.02 |
+| Extra memory (%) | 17 to 49 | 14 to 30 | 15 to 32 |
+| Hot, half size: seconds lost, worst of five | 13 to 90 | 14 to 25 | 15 to 28 |
+| Pause, worst (ms) | 7.3 to 30 | 28 to 74 | 20 to 71 |
+| Slowdown (%) | -1 to 16 | 0 to 23 | -2 to 10 |
+| Acknowledgment, worst (s) | 4.9 to 12 | 3.9 to 10 | 2.3 to 7.2 |
+| Drain blackout (s) | 0.69 to 1.05 | 0.49 to 2.55 | 0.31 to 1.00 |
+| Extra memory (%) | 84 to 130 | 57 to 82 | 53 to 84 |
+| Hot, full size, C on 32 cores: pause, median / worst (ms) | | 38 / 164 of 16 | 7.3 / 57 of 50 |
+
+A lone typical agent is no better off than at the baseline, except in a drain. Its worst deaths are long because of the climb to 90% of its rate, which took up to 12 s against 5.
+That threshold is within these machines' noise, and we did not separate the two. The gains are for hot agents and for [a full worker](reference-worker.md)'s typical ones.

@@ -64,6 +64,10 @@ Each column is one run. The first two shared a machine; `ddd961b` had the newer 
 - The hot age of 105 s probably dates from the set-up: a moved hot actor's first upload has no savings. Had the worker died then, 117 s would have been lost.
 - The run of `9ac2aa6` also drained the worker, in 64 s. Blackouts were 1.8 / 3.3 s for idle actors, 2.1 / 3.0 for typical and 1.5 / 10.0 for hot ones.
 
+One run of `9e80759`, which has that change, lost 13.5 / 15.8 s for typical actors and 154 / 154 for hot ones, so **the hot actors' gain was gone**. The host withheld 27 s.
+Uploads were 0.4, 11.3 and 6.0 MB/s, which is under the limit of 19.5. The valve is the first suspect, but was not tested. Typical checkpoints were 2.4 / 25 s old, with a p99 of 5.0, and acknowledged in 78 / 156 ms.
+A run of `560c5bd` with `--windows 6 --deaths 0`, on a host that withheld 1,016 s, gave the pauses and the drain in [the manual](../docs/performance.md#the-reference-worker). Its worst ages were 5.1 s typical and 115 s hot.
+
 By arithmetic, a hot actor's 60 s is at the edge of this bandwidth and 30 is beyond it. Three checkpoints of about 190 MB take 60 s on the 9 MB/s that others leave,
 49 s if typical actors sent only their 7.4 MB/s of new data, and 25 s on the whole link. The upload and the restore come on top.
 
