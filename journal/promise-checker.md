@@ -27,6 +27,9 @@ All local figures come from a shared 32-core VM.
 | One `move` moved its actor twice, the second time 0.5 s after the call had returned. Nothing was lost. | Once, with seed 72, as a controller that had been parted from its peers came back. Probably it delivered an attempt that the client had given up and repeated elsewhere; that is not proven. | Every call that changes something now has a [request id](request-ids.md). |
 | Two flipped bits in a store's metadata left Pebble naming tables that did not exist, an error that it does not class as corruption. | The node failed every start, with seed 108. Nothing was lost. | A missing table, or one of the wrong size, makes the node rejoin. |
 | A worker reported its caller's expired deadline as `failed_precondition`, which is final for a request id. | One fork failed with no fault near, with seed 107. | Such a call now ends with its context's error. |
+| An actor whose host had died was suspended before it was restored. A checkpoint then returned its last generation, in the same epoch, though that lacked writes answered before the call. | Promise 1 on the large actor, soon after it began to be suspended often: 13 times in 406 faults. | The head says `abandoned`, and the call fails. The judge is unchanged, and `ack-of-abandoned` plants the bug. |
+| A repeated rollback named generation 59 where its first answer had 58. It took effect once. | Once, with seed 227. Probably the first answer was sent but not kept, as its deadline had just passed; that is not proven. | None yet. The docs state it. |
+| A leader died as it committed a rollback, and the next committed it again. The actor had not run in between. | Once, with seed 235. | None yet. The docs state it, and the judge still reports it. |
 | The docs said that `checkpoint` always takes a new cut. For a suspended actor it returns the last generation. | Repeated generations during `down`. | The docs. The behaviour is safe. |
 
 ## Wrong guesses in the checker
@@ -49,6 +52,9 @@ All local figures come from a shared 32-core VM.
 - It took the generation that `node recover` commits again, a million higher, for a second rollback.
 - It took a checkpoint between a rollback's stop and its commit for a repeated generation, with seed 109. The head was suspended in that generation for the whole call, which the docs allow.
   The rule now accepts that, and only with such a head.
+- It counted every block server as an instance. A move that is called off leaves one with no volume for up to four minutes, which ended seven runs as stuck. Such processes were seen in three
+  live clusters, and inferred for the runs that ended. Only a server with a volume open now counts, for each worker by itself.
+- The planted `runs-after-last-cut` had gone stale: a new guard failed all its handovers. It now removes that guard too.
 
 ## Review of changed tests
 
@@ -62,6 +68,7 @@ Every test that differs from ddd961b was read for a weaker assertion, limit, tim
 | `no-epoch-test` disables two checks | Sound. `Reclaim` can fence the instance before it tries to commit, so with one check gone the bug shows only by a race. |
 | `downLeavesNothing` with pidfds | As strict. Pid reuse is plausible for the one failure, with `pid_max` at 32,768, but not proven. A process that really stays in state D would fail the new test too. |
 | Promise 8's exception for a worker killed while memory loads | A real narrowing of the promise. The judge allows it only for the large actor, within 3 s of its first reply, and only back to the same generation. |
+| `TestARushTakesBreathersAndEndsWithItsLastUser` | Now skips on a small host, where no rush is granted. Its check of `Reset` is skipped with it. |
 | The API's port answers 401 to a stranger, in place of a TLS alert | Follows from tokens. The other ports are tested as before. |
 
 ## Counts
@@ -80,6 +87,12 @@ On one machine a fault is one node hit; an episode has one to eleven. On separat
 | f8641a0 | 3 local clusters, store faults, with the added readers | 105 | | | None | |
 | f8641a0 | The same VMs, 11 minutes | 79, of which 24 power losses | 64 | 127 | None | 24 ms |
 | 7807261 | 5 local clusters, seeds 71 to 75 | 205 | 76 | 130 | One of promise 8: the repeated move above | 11 to 25 ms |
+| Builds after 54650f4 | 9 local clusters, seeds 101 to 109, while the new actors were added | 1,114 | 720 | 1,391 | The store that could not start, the fork's deadline, and the wrong guess with seed 109 | 22 to 66 ms |
+| 9e80759 | 7 local clusters beside other test suites, load 300 to 520, stopped early | 248 | 126 | 504 | Eight wakes outlasted the client's 10 s. One actor answered too late while a controller was parted. | 58 to 84 ms |
+| 9e80759 | 8 local clusters on 8-core VMs, seeds 211 to 218, stopped early for the fix | 406 | | | The abandoned generation; pauses in one run | 189 ms in that run |
+| 9e80759 | 7 VMs of 2 cores, 23 minutes | 231, of which 34 power losses and 46 clock jumps | 113 | 650 | The abandoned generation, three times | 59 ms |
+| 1c220c8 | 12 local clusters on 8-core VMs, seeds 221 to 228, 241 and 247 to 249 | 1,177 | 857 | 3,045 | The changed answer; five ended by the count of block servers | 24 to 72 ms |
+| 1c220c8 | 6 local clusters, seeds 231 to 236 | 630 | 456 | 1,141 | The rollback committed twice; two ended by that count, and none of the four with the corrected one | 13 to 26 ms |
 
 - The long pauses with 40 actors came when all were asked for a checkpoint at once: a median of 104 ms, against 6 ms for the others.
   On acecdad, which limits concurrent cuts, 80 actors on one worker had a p99 of 99 ms. On f8641a0 three short runs of them gave 76, 110 and 244 ms,
@@ -89,3 +102,5 @@ On one machine a fault is one node hit; an episode has one to eleven. On separat
 - A worker with 80 actors was cut off three times. All 80 answered from elsewhere after at most 7.7 s; 6.9 s with the worker hung; and 7.5 s while it still
   reached the outside service, which heard no old instance late. On f8641a0: 7.6, 7.0 and 7.2 s.
 - All 14 planted bugs are caught on f8641a0, each under its own promise; two of them only after the last two changes above.
+- On 1c220c8, with the whole cluster on 8 cores, the 80 actors answered from elsewhere after at most 15.3, 14.3 and 14.7 s. Their pauses had a p99 of 129, 98 and 166 ms.
+  All 29 planted bugs are caught on it.
