@@ -91,3 +91,6 @@ Ranges over the six languages, by the same method on other machines of the same 
 
 A lone typical agent is no better off than at the baseline, except in a drain. Its worst deaths are long because of the climb to 90% of its rate, which took up to 12 s against 5.
 That threshold is within these machines' noise, and we did not separate the two. The gains are for hot agents and for [a full worker](reference-worker.md)'s typical ones.
+
+Over forty minutes of the typical Node agent, the worker took 165 to 238 MiB at `ddd961b`. At `f30f5b6` it took 158 to 440 with its block server, and neither had a trend.
+In the last minutes of that run each generation stored 12 to 25 MB, where a typical agent's new data is under 3. We take the rest for compaction, and did not confirm that.
