@@ -63,6 +63,17 @@ type node struct {
 	shuttingDown atomic.Bool
 }
 
+var (
+	// firstNet keeps processes apart, and nets the clusters of this one.
+	firstNet = rand.Uint32N(1 << 16)
+	nets     atomic.Uint32
+)
+
+func nextNet() string {
+	n := firstNet + nets.Add(1)
+	return fmt.Sprintf("127.%d.%d.", 1+n>>8%250, n%256)
+}
+
 // newCluster starts controllers c1..., workers w1... and the gateway g. With
 // endpoints of an etcd, the controllers embed none.
 func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster {
@@ -70,7 +81,7 @@ func newCluster(t testing.TB, controllers, workers int, etcd ...string) *cluster
 	t.Cleanup(cancel)
 	c := &cluster{
 		t: t, ctx: ctx, issue: pkitest.Issuer(t), store: blobtest.NewMemory(), nodes: map[string]*node{},
-		net:  fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256)),
+		net:  nextNet(),
 		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}},
 	}
 	peers := map[string]string{}
