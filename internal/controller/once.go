@@ -172,7 +172,7 @@ func once[T any, Res interface {
 		err = proto.Unmarshal(answer.Body, res)
 	default:
 		res, err = serve(a)
-		if a.entry.Answer = answerOf(res, err); a.entry.Key == "" || a.entry.Answer == nil || ctx.Err() != nil {
+		if a.entry.Answer = answerOf(res, err); a.entry.Key == "" || a.entry.Answer == nil || err != nil && ctx.Err() != nil {
 			return connect.NewResponse((*T)(res)), err
 		}
 		t.do(func(time.Duration) { a.saveLocked() })
