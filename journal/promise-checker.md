@@ -28,7 +28,7 @@ All local figures come from a shared 32-core VM.
 | Two flipped bits in a store's metadata left Pebble naming tables that did not exist, an error that it does not class as corruption. | The node failed every start, with seed 108. Nothing was lost. | A missing table, or one of the wrong size, makes the node rejoin. |
 | A worker reported its caller's expired deadline as `failed_precondition`, which is final for a request id. | One fork failed with no fault near, with seed 107. | Such a call now ends with its context's error. |
 | An actor whose host had died was suspended before it was restored. A checkpoint then returned its last generation, in the same epoch, though that lacked writes answered before the call. | Promise 1 on the large actor, soon after it began to be suspended often: 13 times in 406 faults. | The head says `abandoned`, and the call fails. The judge is unchanged, and `ack-of-abandoned` plants the bug. |
-| A repeated rollback named generation 59 where its first answer had 58. It took effect once. | Once, with seed 227. Probably the first answer was sent but not kept, as its deadline had just passed; that is not proven. | None yet. The docs state it. |
+| A repeated rollback named generation 59 where its first answer had 58. It took effect once. | Once, with seed 227. Probably the first answer was sent but not kept, as its deadline had just passed; that is not proven. | A success is kept even then. No run has been made since. |
 | A leader died as it committed a rollback, and the next committed it again. The actor had not run in between. | Once, with seed 235. | None yet. The docs state it, and the judge still reports it. |
 | The docs said that `checkpoint` always takes a new cut. For a suspended actor it returns the last generation. | Repeated generations during `down`. | The docs. The behaviour is safe. |
 
@@ -93,6 +93,8 @@ On one machine a fault is one node hit; an episode has one to eleven. On separat
 | 9e80759 | 7 VMs of 2 cores, 23 minutes | 231, of which 34 power losses and 46 clock jumps | 113 | 650 | The abandoned generation, three times | 59 ms |
 | 1c220c8 | 12 local clusters on 8-core VMs, seeds 221 to 228, 241 and 247 to 249 | 1,177 | 857 | 3,045 | The changed answer; five ended by the count of block servers | 24 to 72 ms |
 | 1c220c8 | 6 local clusters, seeds 231 to 236 | 630 | 456 | 1,141 | The rollback committed twice; two ended by that count, and none of the four with the corrected one | 13 to 26 ms |
+| fee2dca | 1 local cluster, seed 237 | 55 | 35 | 59 | None | 23 ms |
+| fee2dca | 7 VMs of 2 cores, 5 minutes | 49, of which 9 power losses | 21 | 128 | None | 48 ms |
 
 - The long pauses with 40 actors came when all were asked for a checkpoint at once: a median of 104 ms, against 6 ms for the others.
   On acecdad, which limits concurrent cuts, 80 actors on one worker had a p99 of 99 ms. On f8641a0 three short runs of them gave 76, 110 and 244 ms,
