@@ -50,7 +50,8 @@ int main(void) {
 		reap(pid);
 		enlist();
 	}
-	while (*count < 7) usleep(1000);
+	for (int i = 0; i < 7; i++)
+		while (!*(volatile pid_t *)&kin[i].pid) usleep(1000); // A child takes its place before it fills it.
 	for (int i = 0; i < 7; i++) kin[i].parent = parent_of(kin[i].pid), kin[i].session = getsid(kin[i].pid), kin[i].group = getpgid(kin[i].pid);
 	CHECK(prctl(PR_SET_CHILD_SUBREAPER, 1) == 0);
 	if (!(pid = fork())) _exit(0);
