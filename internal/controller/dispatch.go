@@ -101,7 +101,7 @@ func (t *term) commandStore(ctx context.Context, c sched.Command) (r sched.Resul
 	case sched.Suspend:
 		_, err = t.repo.Suspend(brief, c.ID)
 	case sched.Rollback:
-		_, err = t.repo.Rollback(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, c.Generation)
+		_, err = t.repo.Rollback(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}, c.Generation)
 	case sched.Bury:
 		err = t.repo.Remove(brief, c.ID)
 	case sched.Sweep:

@@ -51,6 +51,8 @@ type Head struct {
 	Spec       spec.Actor `json:"spec"`
 	// Abandoned says that an owner has left it since the newest generation, and may have done more than that holds.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// RollbackID is that of the rollback which made the newest generation, if one did.
+	RollbackID uint64 `json:"rollback_id,omitempty,string"`
 	// Needs is what the newest generation needs of a host's processor.
 	Needs json.RawMessage `json:"needs,omitempty"`
 	// Kept lists the generations that can be restored, oldest first. The last is Generation.
@@ -110,7 +112,7 @@ func (h Head) owned() bool { return h.Owner != Owner{} }
 // push adds k as the next generation. A name moves to it from an older one.
 func (h *Head) push(k Kept) {
 	h.Generation++
-	h.Abandoned = false
+	h.Abandoned, h.RollbackID = false, 0
 	k.Generation = h.Generation
 	for i := range h.Kept {
 		if h.Kept[i].Name == k.Name {

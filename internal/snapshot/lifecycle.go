@@ -90,10 +90,11 @@ func (r *Repo) Remove(ctx context.Context, id string) error {
 
 // Rollback commits a kept generation again as the newest, and leaves the actor
 // suspended. It returns [ErrFenced] if the actor has an owner, or a head other than seen.
+// If seen has a RollbackID, a repetition does nothing while that generation is the newest.
 func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head, error) {
 	var pushed Kept
 	return r.update(ctx, seen.ID, func(h *Head, again bool) error {
-		if again && h.has(pushed) {
+		if again && h.has(pushed) || seen.RollbackID != 0 && h.RollbackID == seen.RollbackID {
 			return errDone
 		}
 		if h.owned() || h.Token != seen.Token {
@@ -108,7 +109,7 @@ func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head
 			return err
 		}
 		h.push(Kept{CutAt: time.Now(), Manifest: target.Manifest})
-		h.State, h.ExitCode, h.Needs = Suspended, 0, m.Needs
+		h.State, h.ExitCode, h.Needs, h.RollbackID = Suspended, 0, m.Needs, seen.RollbackID
 		pushed = h.Latest()
 		return nil
 	})

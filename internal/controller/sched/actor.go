@@ -37,6 +37,8 @@ type Record struct {
 	// Rollback, if not 0, is the generation to commit again before it may run. It is
 	// stored because a swap that timed out can still land, and so must be repeated until it resolves.
 	Rollback uint64 `json:"rollback,omitempty"`
+	// RollbackID tells that wish from every other, so that a new leader does not grant it again.
+	RollbackID uint64 `json:"rollback_id,omitempty"`
 	// FirstNode, if set, is where it is to start. Started says that it has been seen to run.
 	FirstNode string `json:"first_node,omitempty"`
 	Started   bool   `json:"started,omitempty"`

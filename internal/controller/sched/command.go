@@ -51,6 +51,7 @@ type Command struct {
 	Epoch, Generation    uint64
 	From, To             lease.Owner
 	HeadToken, ToAddress string
+	RollbackID           uint64
 	// IfIdle makes a Stop fail if the actor is busy, which is no error of the actor's.
 	IfIdle bool
 

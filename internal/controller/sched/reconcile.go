@@ -131,7 +131,7 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		a.lastError = "its worker " + t.node.Name + " was lost"
 		s.send(a, Command{Kind: Release, From: h.Owner})
 	case a.Rollback != 0:
-		s.send(a, Command{Kind: Rollback, Generation: a.Rollback})
+		s.send(a, Command{Kind: Rollback, Generation: a.Rollback, RollbackID: a.RollbackID})
 	case h.Phase == Exited:
 		a.request.finish("it has exited")
 		s.rest(a, Exited)

@@ -117,7 +117,7 @@ func (s *Scheduler) Resume(id string) { s.begin(id, nil, Running) }
 func (s *Scheduler) Rollback(id string, generation uint64) *Request {
 	a := s.actors[id]
 	r := &Request{kind: rollback, before: a.Phase}
-	a.Rollback, a.Phase = generation, Running
+	a.Rollback, a.RollbackID, a.Phase = generation, max(a.RollbackID+1, uint64(s.now)), Running
 	s.save(a)
 	return s.begin(id, r, Running)
 }
