@@ -47,6 +47,10 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 	} else if err == nil {
 		err = f.write(r.Context(), req, r.Body)
 	}
+	// An answer that comes before the body's end resets the stream, which curl takes for a failure.
+	if r.ContentLength > 0 && (err == nil || r.ContentLength <= writeChunk) {
+		_, _ = io.Copy(io.Discard, r.Body) // If the caller has left, nobody hears the answer.
+	}
 	if err != nil {
 		r.Header.Set("Content-Type", "application/json") // Whatever the body was, this is the form of the refusal.
 		rpc.Refuse(w, r, err)
