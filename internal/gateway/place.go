@@ -20,8 +20,6 @@ const (
 	workerTimeout = 5 * time.Second
 	// idleTimeout is below that of common servers, so that none closes a tunnel just as a request enters it.
 	idleTimeout = 1500 * time.Millisecond
-	// lastReplies is how long replies that have left an instance may still arrive after news of its end.
-	lastReplies = time.Second
 )
 
 // A place is one instance of an actor, with the tunnels that are kept alive to it.
@@ -54,7 +52,7 @@ func (g *gateway) newPlace(ctx context.Context, at tunnel.Instance) *place {
 	return p
 }
 
-func (p *place) retire() { time.AfterFunc(lastReplies, p.end) }
+func (p *place) retire() { time.AfterFunc(tunnel.LastReplies, p.end) }
 
 // probe asks whether the instance takes requests. A tunnel to a dead host looks
 // like any idle one, and a request written to it could be neither answered nor sent again.

@@ -35,6 +35,9 @@ const Switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUp
 // Fresh is how long after a good probe a gateway may begin a request on a tunnel that is already open.
 const Fresh = 10 * time.Millisecond
 
+// LastReplies is how long replies may still pass through a tunnel after its instance has ended.
+const LastReplies = time.Second
+
 // ErrRefused means that the actor runs, and nothing listens on the port.
 var ErrRefused = errors.New("nothing listens on the port")
 

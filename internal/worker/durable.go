@@ -12,8 +12,6 @@ import (
 const (
 	// maxHold is how long a reply waits for its checkpoint before the connection is reset.
 	maxHold = 2 * time.Minute
-	// lastReplies is how long replies that are saved may still leave after their instance has ended.
-	lastReplies = time.Second
 	// A tunnel reads ahead up to maxPieces. All but one count against the sharedPieces of its instance.
 	maxPieces, sharedPieces = 512, 1024
 )
@@ -42,7 +40,7 @@ func joinDurably(gateway tunnel.Conn, conn *actorConn) {
 	r := conn.running
 	ctx, cancel := context.WithCancel(context.WithoutCancel(r.ctx))
 	defer cancel()
-	defer context.AfterFunc(r.ctx, func() { time.AfterFunc(lastReplies, cancel) })()
+	defer context.AfterFunc(r.ctx, func() { time.AfterFunc(tunnel.LastReplies, cancel) })()
 	c := &durableConn{actorConn: conn, ctx: ctx, pieces: make(chan *piece, maxPieces-1)}
 	go c.readAhead()
 	tunnel.Join(ctx, gateway, c)
