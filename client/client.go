@@ -15,8 +15,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/rpc"
-	"github.com/stet-run/stet/internal/timers"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // patience is how long calls may keep failing in passing. It outlasts an election.

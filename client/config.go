@@ -11,8 +11,8 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/stet-run/stet/internal/pki"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
 )
 
 // Config says how to reach a cluster: with a Token and the CA, or with an Identity.

@@ -14,7 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/base/rpc"
 )
 
 // The input that may be unacknowledged is at most maxUnacked chunks, and inputWindow bytes.

@@ -9,7 +9,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/base/rpc"
 )
 
 // Files are those of one actor. Relative paths start in its working directory.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/internal/timers"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 type tapeMethod func(context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)

@@ -11,8 +11,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/stet-run/stet/internal/pki"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
 )
 
 // Metrics returns a node's metrics in Prometheus's text format.

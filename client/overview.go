@@ -5,7 +5,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
-	"github.com/stet-run/stet/internal/rpc"
+	"github.com/stet-run/stet/internal/base/rpc"
 )
 
 // Overview describes the whole cluster. It needs an admin's credentials.

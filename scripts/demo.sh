@@ -15,7 +15,7 @@ field() { stet inspect agent -o json | jq -r "$1"; }
 ask() { curl --silent --fail --max-time "$2" --retry 120 --retry-delay 1 --retry-all-errors "$url/$1"; }
 
 show stet up
-show stet run --name agent --copy workloads/python --env MEMORY_MIB=256 --port 8080 -- python3 agent.py
+show stet run --name agent --copy test/workloads/python --env MEMORY_MIB=256 --port 8080 -- python3 agent.py
 url=$(field '.urls["8080"]')
 ask status 2 >/dev/null
 echo "The agent rewrites 5 MiB of its memory and files each second, and is saved every 5 s."

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/network/networktest"
+	"github.com/stet-run/stet/internal/node/network/networktest"
 )
 
 const transcript = `1. run_tests: FAILED (failures=3)

@@ -10,7 +10,7 @@ import (
 	oci "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 
-	"github.com/stet-run/stet/internal/image/imagetest"
+	"github.com/stet-run/stet/internal/host/image/imagetest"
 )
 
 const onBusyBox = `

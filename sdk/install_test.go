@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stet-run/stet/internal/local/localtest"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
 // home is a project outside the checkout, in which both packages get installed.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/manual"
+	"github.com/stet-run/stet/test/manual"
 )
 
 func TestPackagesAndTheirManuals(t *testing.T) {

@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/actor"
-	"github.com/stet-run/stet/internal/bench"
-	"github.com/stet-run/stet/internal/config"
-	"github.com/stet-run/stet/internal/local"
-	"github.com/stet-run/stet/internal/spec"
-	"github.com/stet-run/stet/workloads"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/cli/bench"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/test/workloads"
 )
 
 type benchFlags struct {

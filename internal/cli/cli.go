@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/config"
+	"github.com/stet-run/stet/internal/cli/config"
 )
 
 // An app is one run of the command.

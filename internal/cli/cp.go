@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/archive"
-	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/base/archive"
+	"github.com/stet-run/stet/internal/base/spec"
 )
 
 func (a *app) cp() *cobra.Command {

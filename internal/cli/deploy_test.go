@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stet-run/stet/internal/config"
-	"github.com/stet-run/stet/internal/local/localtest"
-	"github.com/stet-run/stet/internal/network"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/node/network"
 )
 
 // The steps of docs/deploy.md, with loopback addresses of a private namespace as machines.

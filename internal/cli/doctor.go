@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/doctor"
+	"github.com/stet-run/stet/internal/cli/doctor"
 )
 
 func (a *app) doctor() *cobra.Command {

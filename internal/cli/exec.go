@@ -16,7 +16,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/base/spec"
 )
 
 // signalGrace is how long a command has to end after a signal was passed on to it.

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/local"
+	"github.com/stet-run/stet/internal/cli/local"
 )
 
 func (a *app) fault() *cobra.Command {

@@ -15,8 +15,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/image"
-	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/host/image"
 )
 
 type imageReport struct {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/config"
-	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/cli/config"
 )
 
 func (a *app) init() *cobra.Command {

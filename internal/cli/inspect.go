@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/config"
+	"github.com/stet-run/stet/internal/cli/config"
 )
 
 func (a *app) inspect() *cobra.Command {

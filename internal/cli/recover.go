@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/config"
-	"github.com/stet-run/stet/internal/local"
-	"github.com/stet-run/stet/internal/pki"
-	"github.com/stet-run/stet/internal/rescue"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local"
+	"github.com/stet-run/stet/internal/control/rescue"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store"
 )
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stet-run/stet/internal/local/localtest"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 

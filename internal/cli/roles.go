@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/config"
-	"github.com/stet-run/stet/internal/controller"
-	"github.com/stet-run/stet/internal/gateway"
-	"github.com/stet-run/stet/internal/pki"
-	"github.com/stet-run/stet/internal/priority"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/control/controller"
+	"github.com/stet-run/stet/internal/control/gateway"
+	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/store"
-	"github.com/stet-run/stet/internal/worker"
 )
 
 func (a *app) roles() []*cobra.Command {

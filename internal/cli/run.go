@@ -14,9 +14,9 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/archive"
-	"github.com/stet-run/stet/internal/config"
-	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/base/archive"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/cli/config"
 )
 
 func (a *app) run() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stet-run/stet/internal/config"
-	"github.com/stet-run/stet/internal/local"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local"
 )
 
 func (a *app) s3() *cobra.Command {

@@ -16,8 +16,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/rpc"
-	"github.com/stet-run/stet/internal/status"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/status"
 )
 
 func (a *app) status() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
-	"github.com/stet-run/stet/internal/config"
-	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/cli/config"
 )
 
 // A tokenView is the JSON form of a token.

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/stet-run/stet/internal/config"
-	"github.com/stet-run/stet/internal/doctor"
-	"github.com/stet-run/stet/internal/local"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/doctor"
+	"github.com/stet-run/stet/internal/cli/local"
 )
 
 func (a *app) up() *cobra.Command {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/creack/pty"
 
-	"github.com/stet-run/stet/internal/local/localtest"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
 func exitCode(err error) int {

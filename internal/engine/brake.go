@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/priority"
 )
 
 // cycles says how long the brake holds the tree at each level, and how long it then lets it run.

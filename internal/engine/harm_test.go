@@ -21,8 +21,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 func init() { reexec.Register("capturer", capturer) }

@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
-	"github.com/stet-run/stet/internal/timers"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // Demand lets a restored tree run before its memory is loaded. Until that is done, the tree's

@@ -20,8 +20,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // settleTime is how long a test watches for what must not happen.

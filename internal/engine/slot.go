@@ -8,7 +8,7 @@ import (
 	"io"
 
 	"github.com/stet-run/stet/internal/engine/stub"
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // maxSessionID is the longest name of a session, in bytes.

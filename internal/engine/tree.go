@@ -25,8 +25,8 @@ import (
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // ErrClosed is returned by a tree, and by its sessions, after Close.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stet-run/stet/internal/blob/blobtest"
-	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 // sample returns memory of which half is random with so many bits a byte, like the workloads'.

@@ -11,9 +11,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/blob/blobtest"
-	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/base/spec"
 )
 
 // Retention limits.

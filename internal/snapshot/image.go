@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/page"
-	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // An image is stored as a build: one generation that no head names, and its description.

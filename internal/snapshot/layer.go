@@ -3,7 +3,7 @@ package snapshot
 import (
 	"fmt"
 
-	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // A layer is one stored part of an index.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/base/spec"
 )
 
 // Create writes the first head of an actor, at generation 0. Its first owner,

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stet-run/stet/internal/blob/blobtest"
-	"github.com/stet-run/stet/internal/page"
-	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 type failer interface {

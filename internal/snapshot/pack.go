@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // rewritten returns an actor whose n pages do not compress, and have their prints.

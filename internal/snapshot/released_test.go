@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/blob/blobtest"
-	"github.com/stet-run/stet/internal/spec"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 // releasedBucket returns a bucket that commit ddd961b wrote, and the model of each kept

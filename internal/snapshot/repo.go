@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 const headPrefix = "heads/"

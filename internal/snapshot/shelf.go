@@ -13,7 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // WithShelf returns a repo that looks in the directory of a [Shelf] before it asks the store.

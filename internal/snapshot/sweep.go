@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // abandonedFork is how long a pin waits for its fork's head before the fork is called off.

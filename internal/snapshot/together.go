@@ -3,7 +3,7 @@ package snapshot
 import (
 	"sync"
 
-	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // A framedSpace is a space that can say which pages share frames.

@@ -17,7 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 
-	"github.com/stet-run/stet/internal/store/custody"
+	"github.com/stet-run/stet/internal/store/replicator"
 )
 
 func (c *cluster) httpClient() *http.Client {
@@ -75,7 +75,7 @@ func TestS3(t *testing.T) {
 				t.Errorf("%s: wrong bytes", algorithm)
 			}
 		}
-		for _, size := range []int{0, 10, custody.MaxBlob + 10} {
+		for _, size := range []int{0, 10, replicator.MaxBlob + 10} {
 			in := put("bad", content(1, size))
 			in.ChecksumCRC32 = new("AAAAAQ==")
 			wantCode(t, "BadDigest")(client.PutObject(ctx, in))
@@ -84,7 +84,7 @@ func TestS3(t *testing.T) {
 	})
 
 	t.Run("ranges across blobs", func(t *testing.T) {
-		const edge = custody.MaxBlob
+		const edge = replicator.MaxBlob
 		data := content(2, edge+50_000)
 		must(client.PutObject(ctx, put("large", data)))
 		for span, want := range map[string][]byte{

@@ -24,9 +24,9 @@ import (
 	"github.com/moby/sys/reexec"
 	"github.com/prometheus/procfs"
 
-	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/pki"
-	"github.com/stet-run/stet/internal/timers"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 type childConfig struct {

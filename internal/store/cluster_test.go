@@ -17,9 +17,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/pki"
-	"github.com/stet-run/stet/internal/store/custody"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/replicator"
 )
 
 // patience bounds every wait for something that must happen.
@@ -108,7 +108,7 @@ func (c *cluster) add() int {
 		n.cfg.Dir = c.t.TempDir()
 	} else {
 		n.cfg.Groups = 8
-		n.env.pace = custody.Pace{Audit: time.Second, Orphan: time.Hour, Scrub: time.Hour}
+		n.env.pace = replicator.Pace{Audit: time.Second, Orphan: time.Hour, Scrub: time.Hour}
 		n.setDisk(vfs.NewCrashableMem())
 	}
 	n.env.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {

@@ -8,7 +8,7 @@ import (
 	"net"
 	"slices"
 
-	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/store/s3"
 )

@@ -19,9 +19,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
-	"github.com/stet-run/stet/internal/store/shelf"
 )
 
 // damage flips a bit in one block of a node's only blob, as a failing disk would.
@@ -30,7 +30,7 @@ func (c *cluster) damage(i, block int) {
 	c.waitBlobs(1, i)
 	f := must(c.nodes[i].disk.OpenReadWrite(c.blobs(i)[0], vfs.WriteCategoryUnspecified))
 	defer f.Close()
-	b, at := []byte{0}, int64(block*shelf.Frame+7)
+	b, at := []byte{0}, int64(block*blobdir.Frame+7)
 	must(f.ReadAt(b, at))
 	b[0] ^= 0x10
 	must(f.WriteAt(b, at))
@@ -91,8 +91,8 @@ func TestLostBlockIsAnErrorAndShows(t *testing.T) {
 		t.Errorf("get: %v", err)
 	}
 	p := make([]byte, 100_000)
-	c.eventually("read beside the damage", func() error { return c.nodes[1].s3.ReadAt(t.Context(), "pack", p, 31*shelf.Block) })
-	if !bytes.Equal(p, data[31*shelf.Block:][:len(p)]) {
+	c.eventually("read beside the damage", func() error { return c.nodes[1].s3.ReadAt(t.Context(), "pack", p, 31*blobdir.Block) })
+	if !bytes.Equal(p, data[31*blobdir.Block:][:len(p)]) {
 		t.Error("wrong bytes beside the damage")
 	}
 	c.eventually("report the loss", func() error {
@@ -210,7 +210,7 @@ type scarceFS struct {
 
 func (s scarceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if s.full.Load() {
-		return vfs.DiskUsage{AvailBytes: shelf.Reserve}, nil
+		return vfs.DiskUsage{AvailBytes: blobdir.Reserve}, nil
 	}
 	return s.FS.GetDiskUsage(path)
 }

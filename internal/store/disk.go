@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
-	"github.com/stet-run/stet/internal/store/shelf"
 )
 
 // The directories in a node's own.
@@ -48,7 +48,7 @@ func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(shelf.SyncDir(disk, cfg.Dir), shelf.SyncDir(disk, path.Dir(cfg.Dir))); err != nil {
+	if err := errors.Join(blobdir.SyncDir(disk, cfg.Dir), blobdir.SyncDir(disk, path.Dir(cfg.Dir))); err != nil {
 		return nil, err
 	}
 	if err := removeOptions(disk, dir); err != nil {
@@ -109,7 +109,7 @@ func setAside(disk vfs.FS, dir string) error {
 	if err := disk.RemoveAll(aside); err != nil {
 		return err
 	}
-	return errors.Join(disk.Rename(path.Join(dir, metaDir), aside), shelf.SyncDir(disk, dir))
+	return errors.Join(disk.Rename(path.Join(dir, metaDir), aside), blobdir.SyncDir(disk, dir))
 }
 
 func hasAside(disk vfs.FS, dir string) bool {

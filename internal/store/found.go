@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
-	"github.com/stet-run/stet/internal/timers"
 )
 
 const helloPath = "/hello"

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/timers"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // A privateFS creates files that only their owner can read.

@@ -19,8 +19,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/timers"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 type callKind int

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/stet-run/stet/internal/monitor"
+	"github.com/stet-run/stet/internal/base/monitor"
 )
 
 var (

@@ -15,15 +15,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/stet-run/stet/internal/pki"
-	"github.com/stet-run/stet/internal/rpc"
-	"github.com/stet-run/stet/internal/store/custody"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/replicator"
 	"github.com/stet-run/stet/internal/store/roster"
 	"github.com/stet-run/stet/internal/store/s3"
-	"github.com/stet-run/stet/internal/store/shelf"
 	"github.com/stet-run/stet/internal/store/sigv4"
 )
 
@@ -48,8 +48,8 @@ type node struct {
 	witness *peer.Witness
 	mesh    *peer.Mesh
 	host    *groups.Host
-	ledger  *custody.Ledger
-	keeper  *custody.Keeper
+	ledger  *replicator.Ledger
+	keeper  *replicator.Keeper
 	gossip  gossip
 	tickets *tickets
 	serving atomic.Bool
@@ -114,12 +114,12 @@ func (n *node) assemble() error {
 	if err != nil {
 		return err
 	}
-	blobs, err := shelf.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), n.groups())
+	blobs, err := blobdir.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), n.groups())
 	if err != nil {
 		return err
 	}
 	n.tickets = newTickets(n.me, n.groups())
-	n.witness, n.ledger = peer.NewWitness(seen), custody.NewLedger(n.groups())
+	n.witness, n.ledger = peer.NewWitness(seen), replicator.NewLedger(n.groups())
 	n.mesh = peer.NewMesh(peer.Config{
 		Client: n.client, Store: n.roster.Load().Store, Node: n.me.ID, Run: n.me.Run,
 		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping,
@@ -132,7 +132,7 @@ func (n *node) assemble() error {
 	if err != nil {
 		return err
 	}
-	n.keeper = custody.New(custody.Config{
+	n.keeper = replicator.New(replicator.Config{
 		Node: n.me.ID, Shelf: blobs, Ledger: n.ledger, Host: n.host, Mesh: n.mesh, Store: n, Pace: n.env.pace, Log: n.cfg.Log,
 	})
 	return nil

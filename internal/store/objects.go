@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/store/catalog"
-	"github.com/stet-run/stet/internal/store/custody"
+	"github.com/stet-run/stet/internal/store/replicator"
 )
 
 // This file makes a node an s3.Backend.
@@ -84,8 +84,8 @@ func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, 
 		_, err := io.ReadFull(body, o.Inline)
 		return err
 	}
-	for ; size > 0; size -= custody.MaxBlob {
-		e := catalog.Extent{Blob: n.tickets.blob(group), Size: min(size, custody.MaxBlob)}
+	for ; size > 0; size -= replicator.MaxBlob {
+		e := catalog.Extent{Blob: n.tickets.blob(group), Size: min(size, replicator.MaxBlob)}
 		holders, err := n.keeper.Write(ctx, group, e, body)
 		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
 		if err != nil {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // operator returns what an admin reaches a node's S3 address with.

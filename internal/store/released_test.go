@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stet-run/stet/internal/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // The archive holds three disks that commit ddd961b wrote, and must never be written again.

@@ -15,22 +15,22 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/stet-run/stet/internal/store/custody"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/replicator"
 )
 
 // An environment is the node's seams to the world.
 type environment struct {
 	fs   vfs.FS
 	dial peer.DialFunc
-	pace custody.Pace
+	pace replicator.Pace
 	// awayAfter is how long a member may be silent before others take over its replicas.
 	awayAfter time.Duration
 }
 
 func production() environment {
-	return environment{fs: privateFS{vfs.Default}, pace: custody.DefaultPace, awayAfter: 10 * time.Minute}
+	return environment{fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute}
 }
 
 // errOutdated ends a life whose disk no longer holds all that it has promised.

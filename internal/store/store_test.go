@@ -10,9 +10,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/stet-run/stet/internal/blob"
-	"github.com/stet-run/stet/internal/blob/blobtest"
-	"github.com/stet-run/stet/internal/pki"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/store/peer"
 )
 

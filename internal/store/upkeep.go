@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
-	"github.com/stet-run/stet/internal/timers"
 )
 
 // uploadLife is how long a multipart upload may stay open.

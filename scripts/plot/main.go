@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/stet-run/stet/internal/bench"
+	"github.com/stet-run/stet/internal/cli/bench"
 )
 
 const left, top, width, rowHeight = 140, 38, 480, 21

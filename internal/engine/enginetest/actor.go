@@ -25,9 +25,9 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/stub"
-	"github.com/stet-run/stet/internal/sandbox"
-	"github.com/stet-run/stet/internal/stage"
-	"github.com/stet-run/stet/internal/volume"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/stage"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // Timeout bounds every wait. Only a failing test comes near it.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/stet-run/stet/internal/page"
-	"github.com/stet-run/stet/internal/timers"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 var onDemand = flag.Duration("on-demand", 0, "load every restore's memory on demand, and hold back the rest of it for this long")

@@ -12,7 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A Restorer brings a State back in a new sandbox.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A Timerfd is the state of a timerfd.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // addGhost saves the inode behind fd, whose name was deleted, and returns its

@@ -14,7 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // An Opener opens the files of a State in a new sandbox. Goroutines may share it.

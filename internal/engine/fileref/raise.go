@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/script"
-	"github.com/stet-run/stet/internal/volume"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // raiseGhosts gives each ghost its old names for just long enough to take handles on them.

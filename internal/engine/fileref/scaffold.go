@@ -12,7 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A scaffold frees a path for a moment, and then puts the file system back as it was.

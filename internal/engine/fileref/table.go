@@ -15,7 +15,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 const (

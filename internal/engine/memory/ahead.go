@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/page"
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/page"
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // batchSize is how much one goroutine reads before it hands over to the stage.

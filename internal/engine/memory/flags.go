@@ -1,6 +1,6 @@
 package memory
 
-import "github.com/stet-run/stet/internal/page"
+import "github.com/stet-run/stet/internal/base/page"
 
 // Without an inspector only smaps shows a mapping's flags, and it visits every page to do so. Up to
 // these sizes that takes about 3 ms, and is done in the pause.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
-	"github.com/stet-run/stet/internal/page"
 )
 
 // rewrite changes one field of the last cut's state, as if another host had saved it.

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/page"
-	"github.com/stet-run/stet/internal/timers"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // A Loader brings in anonymous memory while its processes run: each page when it is first

@@ -17,11 +17,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/procfs"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/page"
 )
 
 func TestMain(m *testing.M) { enginetest.Main(m) }

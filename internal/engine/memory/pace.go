@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/page"
 )
 
 // Where no twin can hold a cut, the pause must copy whatever is left. These rules keep that short.

@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // However fast a program writes and however slow the disk is, the rounds end with a short

@@ -3,8 +3,8 @@ package memory
 import (
 	"sort"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/fileref"
-	"github.com/stet-run/stet/internal/page"
 )
 
 // State is the saved form of a tree's address spaces.

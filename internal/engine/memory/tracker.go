@@ -27,10 +27,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/cgroup"
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/page"
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/host/cgroup"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // A Method is a way to hold a cut.

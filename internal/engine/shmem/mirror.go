@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/page"
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // chunkSize is the unit in which hashes are kept and work is shared out.

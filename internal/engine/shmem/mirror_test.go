@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/page"
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // Whole trees are tested in package memory.

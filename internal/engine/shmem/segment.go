@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/page"
 )
 
 // Values from linux/shm.h.
@@ -23,7 +23,7 @@ const (
 
 // addSegments describes every segment of the namespace, attached or not.
 func (s *Set) addSegments() error {
-	err := errand.InNamespace(s.tracker.sandbox, "ipc", func() error {
+	err := nscall.InNamespace(s.tracker.sandbox, "ipc", func() error {
 		var desc unix.SysvShmDesc // larger than the struct shm_info that is written first
 		last, err := unix.SysvShmCtl(0, shmInfo, &desc)
 		if err != nil {
@@ -79,7 +79,7 @@ func mapLink(pid int, addr, size uint64) string {
 // createSegment makes a segment with its old id and creator, and attaches it to init.
 func (t *Tracker) createSegment(init *tracee.Process, o *Object) (addr uint64, err error) {
 	seg := o.Segment
-	err = errand.InNamespace(t.sandbox, "ipc", func() error {
+	err = nscall.InNamespace(t.sandbox, "ipc", func() error {
 		return os.WriteFile("/proc/sys/kernel/shm_next_id", fmt.Append(nil, seg.ID), 0)
 	})
 	if err != nil {
@@ -106,7 +106,7 @@ func (t *Tracker) createSegment(init *tracee.Process, o *Object) (addr uint64, e
 
 // finishSegment sets what would have been in the way of attaching.
 func (t *Tracker) finishSegment(o *Object) error {
-	return errand.InNamespace(t.sandbox, "ipc", func() error {
+	return nscall.InNamespace(t.sandbox, "ipc", func() error {
 		id, host := int(o.Segment.ID), uint32(t.sandbox.HostID())
 		desc := unix.SysvShmDesc{Perm: unix.SysvIpcPerm{Uid: host + o.UID, Gid: host + o.GID, Mode: o.Mode}}
 		_, err := unix.SysvShmCtl(id, unix.IPC_SET, &desc)

@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/sandbox"
-	"github.com/stet-run/stet/internal/stage"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/stage"
 )
 
 // An ID names one object of a cut. Zero names none.

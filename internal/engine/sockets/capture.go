@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A Tracker takes one actor's cuts, one at a time. The zero value is ready for use.
@@ -25,7 +25,7 @@ type capture struct {
 	diag   diagSocket
 	nsPids map[int]int // by host pid
 	passed func(fd int) (int, error)
-	shield errand.Shield
+	shield nscall.Shield
 
 	state    State
 	todo     []Socket
@@ -69,7 +69,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 			unix.Close(fd)
 		}
 	}()
-	if err := errand.InNamespace(sb, "net", c.run); err != nil {
+	if err := nscall.InNamespace(sb, "net", c.run); err != nil {
 		t.failingSince = cmp.Or(t.failingSince, time.Now())
 		return nil, fmt.Errorf("save sockets: %w", err)
 	}

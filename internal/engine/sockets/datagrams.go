@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -36,7 +36,7 @@ const (
 	scratchPerCall = pieceSize + controlSize + unix.SizeofSockaddrAny
 )
 
-func (e *socketErrand) markBlind(inode uint64) *errand.Call {
+func (e *socketErrand) markBlind(inode uint64) *nscall.Call {
 	return e.Add(unix.SYS_UTIMENSAT, e.fd, 0, tracee.Words(inode, uint64(blindMark.Nsec), uint64(blindMark.Sec), uint64(blindMark.Nsec)), 0)
 }
 

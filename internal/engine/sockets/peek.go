@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/nscall"
 )
 
 const (
@@ -54,15 +54,15 @@ func (c *Common) peekOffset() int {
 
 // A socketErrand is an errand on one socket.
 type socketErrand struct {
-	errand.Errand
+	nscall.Batch
 	fd int
 }
 
-func (e *socketErrand) set(level, name, value int) *errand.Call {
+func (e *socketErrand) set(level, name, value int) *nscall.Call {
 	return e.Add(unix.SYS_SETSOCKOPT, e.fd, level, name, native.AppendUint32(nil, uint32(value)), 4)
 }
 
-func (e *socketErrand) peek(h *header) *errand.Call {
+func (e *socketErrand) peek(h *header) *nscall.Call {
 	return e.Add(unix.SYS_RECVMSG, e.fd, &h.msg, peekFlags)
 }
 
@@ -71,7 +71,7 @@ func (e *socketErrand) peek(h *header) *errand.Call {
 func (c *capture) peekAt(fd int, com *Common, from int, headers ...*header) ([]piece, error) {
 	e := socketErrand{fd: fd}
 	set := e.set(unix.SOL_SOCKET, unix.SO_PEEK_OFF, from)
-	peeks := make([]*errand.Call, len(headers))
+	peeks := make([]*nscall.Call, len(headers))
 	for i, h := range headers {
 		if peeks[i] = e.peek(h); from >= 0 && com.Type != unix.SOCK_STREAM {
 			e.markBlind(com.ID).IfZero(peeks[i])

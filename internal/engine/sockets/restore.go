@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // patience bounds each wait for the kernel to move packets over loopback.
@@ -42,7 +42,7 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) (*Re
 	if st == nil {
 		r.state = &State{}
 	}
-	err := errand.InNamespace(sb, "net", func() error {
+	err := nscall.InNamespace(sb, "net", func() error {
 		for _, n := range r.state.Netlink {
 			if err := r.restoreNetlink(n); err != nil {
 				return fmt.Errorf("netlink: %w", err)

@@ -13,7 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/network"
+	"github.com/stet-run/stet/internal/node/network"
 )
 
 func TestMain(m *testing.M) { enginetest.Main(m) }

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/nscall"
 )
 
 // Linux shows nobody the bytes in a connection that is not yet accepted, nor those that a
@@ -69,7 +69,7 @@ func (c *capture) saveAcceptQueue(l *tcpSocket) error {
 		return err
 	}
 	// Only a client in the actor can be put back in the queue.
-	if !stale || !complete || int(now.Unacked) != len(queue) || len(queue) >= errand.MaxFDs {
+	if !stale || !complete || int(now.Unacked) != len(queue) || len(queue) >= nscall.MaxFDs {
 		return c.backlog(l.ID, "unread bytes in a connection that %v has yet to accept", l.Local)
 	}
 	if err := c.charge(hidden); err != nil {
@@ -123,7 +123,7 @@ type turn struct {
 // requeueJob takes a listener and every client in its queue, with a new socket for each
 // that is closed. It accepts and reads each connection, and has the same client socket
 // connect from the same port and write the same bytes again. So the queue ends as it began.
-var requeueJob = errand.NewJob("accept queue", func(sockets []*TCP, fds []int) (turns []turn, err error) {
+var requeueJob = nscall.NewJob("accept queue", func(sockets []*TCP, fds []int) (turns []turn, err error) {
 	// A client that has just arrived must not take the place of one that is on its way back.
 	if err := unix.Listen(fds[0], math.MaxInt32); err != nil {
 		return nil, err

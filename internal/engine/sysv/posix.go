@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -101,10 +101,10 @@ func (ns *namespace) savePOSIXQueue(q *POSIXQueue, fd int) error {
 }
 
 // saveMessages takes all messages out and puts them back, for there is no way to peek.
-func (q *POSIXQueue) saveMessages(fd, n int, shield errand.Shield) error {
-	var e errand.Errand
-	buffers, priorities := make([][]byte, n), make([]errand.Output, n)
-	receives, sends := make([]*errand.Call, n), make([]*errand.Call, n)
+func (q *POSIXQueue) saveMessages(fd, n int, shield nscall.Shield) error {
+	var e nscall.Batch
+	buffers, priorities := make([][]byte, n), make([]nscall.Output, n)
+	receives, sends := make([]*nscall.Call, n), make([]*nscall.Call, n)
 	for i := range n {
 		buffers[i] = make([]byte, q.MaxSize)
 		receives[i] = e.Add(unix.SYS_MQ_TIMEDRECEIVE, fd, buffers[i], len(buffers[i]), &priorities[i], 0)

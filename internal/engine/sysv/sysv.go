@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/sandbox"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // State is an IPC namespace at one cut, less its shared memory.
@@ -68,7 +68,7 @@ func Capture(sb *sandbox.Sandbox, procs []*tracee.Process) (*State, error) {
 	for _, p := range procs {
 		ns.procs[p.NSPid] = p
 	}
-	err := errand.InNamespace(sb, "ipc", func() error {
+	err := nscall.InNamespace(sb, "ipc", func() error {
 		if err := errors.Join(ns.saveQueues(st), ns.saveSemaphores(st, procs), ns.savePOSIXQueues(st)); err != nil || st.empty() {
 			return err
 		}
@@ -99,7 +99,7 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) erro
 		return nil
 	}
 	ns := &namespace{sb: sb, procs: procs}
-	err := errand.InNamespace(sb, "ipc", func() error {
+	err := nscall.InNamespace(sb, "ipc", func() error {
 		for _, name := range limits {
 			if err := ns.setLimit(name, st.Limits[name]); err != nil {
 				return err

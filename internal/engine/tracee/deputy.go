@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/aide"
-	"github.com/stet-run/stet/internal/priority"
+	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/engine/helper"
 )
 
 // The kernel lets go of a thread the moment that its tracer dies. A call that the stop has just
@@ -20,9 +20,9 @@ import (
 
 const deputyName = "stet-tracer"
 
-var deputy *aide.Aide
+var deputy *helper.Process
 
-func init() { deputy = aide.New(deputyName, serveDeputy) }
+func init() { deputy = helper.New(deputyName, serveDeputy) }
 
 func serveDeputy(conn *os.File) {
 	runtime.LockOSThread() // The main thread never ends, so it must not become a tracer.
@@ -35,7 +35,7 @@ func serveDeputy(conn *os.File) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	for {
-		conns := aide.ReceiveFDs(conn)
+		conns := helper.ReceiveFDs(conn)
 		if len(conns) == 0 {
 			return
 		}

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // One stop lets a thread run on, to leave the vDSO, up to maxNudges times and for about nudgeTime each.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/aide"
+	"github.com/stet-run/stet/internal/engine/helper"
 )
 
 // A port takes requests to the thread that the kernel knows as the tracer.
@@ -86,7 +86,7 @@ func Prepare() error {
 // dial has the deputy start n tracers for one group.
 func dial(n int, o Options) (relays []*relay, err error) {
 	conn, err := deputy.Conn(o.Limit)
-	if errors.Is(err, aide.ErrStarting) {
+	if errors.Is(err, helper.ErrStarting) {
 		return nil, fmt.Errorf("%w: %w", err, ErrBusy)
 	} else if err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func dial(n int, o Options) (relays []*relay, err error) {
 				unix.SetsockoptInt(pair[1], unix.SOL_SOCKET, unix.SO_SNDBUF, largestMessage))
 		}
 	}
-	if err == nil && aide.SendFDs(conn, far...) != nil {
+	if err == nil && helper.SendFDs(conn, far...) != nil {
 		err = errNoDeputy
 	}
 	for _, fd := range far {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/page"
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // shieldTime is how long shielded threads stay still after their tracer's death.

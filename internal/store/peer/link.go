@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/roster"
-	"github.com/stet-run/stet/internal/timers"
 )
 
 // A link is the way to one node.

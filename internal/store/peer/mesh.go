@@ -17,9 +17,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
-	"github.com/stet-run/stet/internal/timers"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/roster"
-	"github.com/stet-run/stet/internal/timers"
 )
 
 // RaftPath is where a node serves [Mesh.Receive]. The body of a call is any number of batches.

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/nscall"
 )
 
 // ErrUnsettled is returned while a terminal holds something that could not be put
@@ -13,7 +13,7 @@ import (
 var ErrUnsettled = errors.New("terminal has unread status, or full input that cannot be copied")
 
 // Peek returns what waits in the terminal, and leaves it there.
-func (p Pair) Peek(shield errand.Shield) (Queues, error) {
+func (p Pair) Peek(shield nscall.Shield) (Queues, error) {
 	ends := []int{p.Master}
 	if p.Slave >= 0 {
 		if idle, _, err := p.inspect(); idle || err != nil {
@@ -53,7 +53,7 @@ type sight struct {
 	Full, Unsettled bool
 }
 
-var peekJob = errand.NewJob("terminal", func(known hints, ends []int) (s sight, err error) {
+var peekJob = nscall.NewJob("terminal", func(known hints, ends []int) (s sight, err error) {
 	ends = append(ends, -1)
 	err = Pair{ends[0], ends[1]}.withSlave(func(p Pair) (err error) {
 		_, s.Full, err = p.inspect()

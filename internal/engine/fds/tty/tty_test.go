@@ -15,14 +15,14 @@ import (
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
-	"github.com/stet-run/stet/internal/engine/errand"
+	"github.com/stet-run/stet/internal/engine/nscall"
 )
 
 func TestMain(m *testing.M) {
 	if !reexec.Init() {
 		check(flag.Set("rapid.seed", "1"))
 		p := openPair(func(*unix.Termios) {})
-		for _, err := p.Peek(unshielded); errors.Is(err, errand.ErrStarting); _, err = p.Peek(unshielded) {
+		for _, err := p.Peek(unshielded); errors.Is(err, nscall.ErrStarting); _, err = p.Peek(unshielded) {
 			time.Sleep(time.Millisecond)
 		}
 		p.close()

@@ -1,0 +1,139 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/test/workloads"
+)
+
+// errWrong means that an agent found its own state wrong.
+var errWrong = errors.New("wrong state")
+
+var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+
+// An Agent is a workload that runs as an actor.
+type Agent struct {
+	Member
+	Name string
+	url  string
+	web  *http.Client
+	// oldest is the greatest checkpoint age that has been sampled.
+	oldest time.Duration
+}
+
+// StartAgent runs m under a name, on node if that is not empty, and returns once it has filled its state.
+// An interval of 0 is the default.
+func StartAgent(ctx context.Context, c *client.Client, name, node string, interval time.Duration, m Member) (*Agent, error) {
+	actor, err := c.Run(ctx, &v1.Spec{
+		Name: name, Args: m.Language.Command, Env: m.Load.Env(), Ports: []uint32{workloads.Port}, Interval: durationpb.New(interval),
+		MemoryBytes: int64(3*m.Load.MemoryMiB+1024) << 20, DiskBytes: int64(2*m.Load.FilesMiB+2048) << 20,
+	}, node, func(w io.Writer) error {
+		archive, err := m.Language.Archive()
+		if err == nil {
+			_, err = io.Copy(w, archive)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("run %s: %w", name, err)
+	}
+	a := &Agent{Member: m, Name: name, url: actor.GetUrls()[workloads.Port], web: web}
+	for {
+		if _, err = a.Status(ctx); err == nil {
+			return a, nil
+		}
+		if actor, err = c.Inspect(ctx, name); err != nil {
+			return nil, err
+		}
+		if actor.ExitCode != nil {
+			return nil, fmt.Errorf("%s exited with code %d: is %s installed under /usr?", name, actor.GetExitCode(), m.Language.Name)
+		}
+		if err := timers.Sleep(ctx, 200*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Status asks for the agent's report.
+func (a *Agent) Status(ctx context.Context) (workloads.Report, error) { return a.ask(ctx, "/status") }
+
+// Check has the agent compare all its memory and files.
+func (a *Agent) Check(ctx context.Context) error {
+	_, err := a.ask(ctx, "/check")
+	return err
+}
+
+func (a *Agent) ask(ctx context.Context, path string) (report workloads.Report, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.url+path, nil)
+	if err != nil {
+		return report, err
+	}
+	response, err := a.web.Do(request)
+	if err != nil {
+		return report, fmt.Errorf("ask %s: %w", a.Name, errors.Unwrap(err)) // The outer error holds the URL's secret.
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %.200s", response.Status, body)
+	}
+	if err == nil {
+		err = json.Unmarshal(body, &report)
+	}
+	if err == nil && report.Bad != "" {
+		err = fmt.Errorf("%w: %s", errWrong, report.Bad)
+	}
+	if err != nil {
+		return report, fmt.Errorf("ask %s: %w", a.Name, err)
+	}
+	return report, nil
+}
+
+// FirstAnswer returns as soon as the agent answers. Its requests overlap, as those of
+// several clients would, so that one lost to a dead host does not count against the rest.
+func (a *Agent) FirstAnswer(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	answered := errors.New("answered")
+	for ctx.Err() == nil {
+		go func() {
+			attempt, stop := context.WithTimeout(ctx, 2*time.Second)
+			defer stop()
+			if _, err := a.Status(attempt); err == nil {
+				cancel(answered)
+			} else if errors.Is(err, errWrong) {
+				cancel(err)
+			}
+		}()
+		_ = timers.Sleep(ctx, 400*time.Millisecond)
+	}
+	if err := context.Cause(ctx); !errors.Is(err, answered) {
+		return fmt.Errorf("wait for %s: %w", a.Name, err)
+	}
+	return nil
+}
+
+// rate returns the agent's turns a second over the coming period, and its longest gap in ms since it was last asked.
+func (a *Agent) rate(ctx context.Context, period time.Duration) (rate, gap float64, err error) {
+	first, err := a.Status(ctx)
+	began := time.Now()
+	if err == nil {
+		err = timers.Sleep(ctx, period)
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	last, err := a.Status(ctx)
+	return float64(last.Turn-first.Turn) / time.Since(began).Seconds(), max(first.GapMs, last.GapMs), err
+}

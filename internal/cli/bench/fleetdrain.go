@@ -1,0 +1,148 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
+)
+
+// askEvery is how often each agent is asked for its turn.
+const askEvery = 4 * time.Second
+
+// cutAge finds, in the event of a restore, how long before its end the actor was stopped.
+var cutAge = regexp.MustCompile(`from a cut (\S+) old`)
+
+// Drain watches the fleet for a calm period, drains the workers all at once with the other filled ones next in line,
+// and has every
+// agent check its state. The agents of a worker in doomed, which the caller kills meanwhile,
+// are counted apart. It is an error if any other agent is seen to lose a turn.
+func (f Fleet) Drain(ctx context.Context, workers, doomed []string, calm time.Duration) ([]Figure, error) {
+	leaving, others, err := f.agents(ctx, workers)
+	if err != nil {
+		return nil, err
+	}
+	var t tally
+	all := slices.Concat(leaving, others)
+	turns := followTurns(ctx, all)
+	defer turns.stop()
+	if err := f.during(ctx, others, &t, "others, calm", func() error { return timers.Sleep(ctx, calm) }); err != nil {
+		return nil, err
+	}
+	var next []string
+	for _, a := range others {
+		next = append(next, a.node)
+	}
+	began := time.Now()
+	slog.Info("draining", "workers", len(workers), "agents", len(leaving), "others", len(others))
+	err = f.during(ctx, others, &t, "others, drain", func() error {
+		return f.Client.Drain(ctx, workers, func(r *v1.DrainResponse) { slog.Info("drain", "remaining", r.Remaining, "reason", r.Reason) }, slices.Compact(slices.Sorted(slices.Values(next)))...)
+	})
+	ended := time.Now()
+	if err != nil {
+		return nil, err
+	}
+	t.add(anyPace, "drain (s)", ended.Sub(began).Seconds())
+	if err := timers.Sleep(ctx, askEvery); err != nil {
+		return nil, err
+	}
+	turns.stop()
+
+	for _, a := range others {
+		if before, after := turns.of[a].rate(began.Add(-calm), began), turns.of[a].rate(began, ended); before > 0 && after > 0 {
+			t.add(a.Pace, "others: slowdown (%)", 100*(1-after/before))
+		}
+	}
+	err = each(all, fleetWidth, func(a *fleetAgent) error {
+		label, lost := "blackout (s)", turns.of[a].lost()
+		if slices.Contains(doomed, a.node) {
+			label, lost = "killed worker: since the restored cut (s)", false
+		}
+		restores := 0
+		err := f.Client.Events(ctx, a.Name, false, func(r *v1.Record) error {
+			m := cutAge.FindSubmatch(r.Data)
+			if m == nil || r.Time.AsTime().Before(began) {
+				return nil
+			}
+			age, err := time.ParseDuration(string(m[1]))
+			t.add(a.Pace, label, age.Seconds())
+			restores++
+			return err
+		})
+		if slices.Contains(workers, a.node) {
+			t.add(anyPace, "restores of a drained agent", float64(restores))
+		}
+		if lost {
+			err = errors.Join(err, fmt.Errorf("%s was rolled back", a.Name))
+		}
+		return errors.Join(err, a.Check(ctx))
+	})
+	t.add(anyPace, "requests that failed", float64(turns.failed))
+	return t.figures("drain"), err
+}
+
+// A sighting is an agent's turn at some time.
+type sighting struct {
+	at   time.Time
+	turn uint64
+}
+
+type sightings []sighting
+
+// lost reports whether the turn ever went back.
+func (s sightings) lost() bool {
+	for i := 1; i < len(s); i++ {
+		if s[i].turn < s[i-1].turn {
+			return true
+		}
+	}
+	return false
+}
+
+// rate returns the turns a second within a period, or 0 if that is not known.
+func (s sightings) rate(from, to time.Time) float64 {
+	s = slices.DeleteFunc(slices.Clone(s), func(x sighting) bool { return x.at.Before(from) || x.at.After(to) })
+	if len(s) < 2 {
+		return 0
+	}
+	first, last := s[0], s[len(s)-1]
+	return (float64(last.turn) - float64(first.turn)) / last.at.Sub(first.at).Seconds()
+}
+
+// A turnLog is what agents have answered. Its fields may be read after stop.
+type turnLog struct {
+	stop   func()
+	of     map[*fleetAgent]sightings
+	failed int
+}
+
+func followTurns(ctx context.Context, agents []*fleetAgent) *turnLog {
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	var mu sync.Mutex
+	log := &turnLog{stop: func() { cancel(); wg.Wait() }, of: map[*fleetAgent]sightings{}}
+	for _, a := range agents {
+		wg.Go(func() {
+			for wait := rand.N(askEvery); timers.Sleep(ctx, wait) == nil; wait = askEvery {
+				report, err := a.Status(ctx)
+				mu.Lock()
+				if err == nil {
+					log.of[a] = append(log.of[a], sighting{time.Now(), report.Turn})
+				} else if ctx.Err() == nil {
+					slog.Warn("no answer", "error", err)
+					log.failed++
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	return log
+}

@@ -1,0 +1,94 @@
+// Package bench measures a local cluster with the agents of package workloads.
+// Every figure is taken from outside, as a client or the agent itself sees it,
+// and a run fails if any agent finds its state wrong.
+package bench
+
+import (
+	"fmt"
+
+	"github.com/stet-run/stet/test/workloads"
+)
+
+// A Pace is how fast an agent changes its state.
+type Pace string
+
+// The paces of the design.
+const (
+	Idle    Pace = "idle"
+	Typical Pace = "typical"
+	Hot     Pace = "hot"
+)
+
+// fullMemoryMiB is the size of agent for which the paces' rates and a node's bandwidth are stated.
+const fullMemoryMiB = 1024
+
+// A Member is one agent of a group.
+type Member struct {
+	Language workloads.Language
+	Pace     Pace
+	Load     workloads.Load
+}
+
+// A Group is agents that share one worker and are measured together.
+type Group struct {
+	Name    string
+	Members []Member
+}
+
+// Size is the memory and files of each agent, in MiB.
+type Size struct{ MemoryMiB, FilesMiB int }
+
+// Scale returns the factor that rates and bandwidth take for agents of this size.
+func (s Size) Scale() float64 { return min(1, float64(s.MemoryMiB)/fullMemoryMiB) }
+
+func member(language workloads.Language, pace Pace, size Size) (Member, error) {
+	load := workloads.Load{MemoryMiB: size.MemoryMiB, FilesMiB: size.FilesMiB}
+	switch pace {
+	case Idle:
+		load.SleepMs = 100
+	case Typical:
+		load.RateMiB = 5 * size.Scale()
+	case Hot:
+		load.RateMiB, load.Dense = 300*size.Scale(), true
+	default:
+		return Member{}, fmt.Errorf("no pace %q: use idle, typical or hot", pace)
+	}
+	return Member{language, pace, load}, nil
+}
+
+// Solo returns a group for each language at each pace. Its one agent never rests unless it is idle.
+func Solo(languages []workloads.Language, paces []string, size Size) (groups []Group, err error) {
+	for _, language := range languages {
+		for _, pace := range paces {
+			m, err := member(language, Pace(pace), size)
+			if err != nil {
+				return nil, err
+			}
+			groups = append(groups, Group{language.Name, []Member{m}})
+		}
+	}
+	return groups, nil
+}
+
+// Node returns a worker's worth of agents: 4% hot, 36% typical and the rest idle.
+// Typical ones rest between turns, so that the worker has cores for them all.
+func Node(languages []workloads.Language, count int, size Size) (Group, error) {
+	g := Group{Name: "worker"}
+	for i := range count {
+		pace := Idle
+		if i*100 < count*4 {
+			pace = Hot
+		} else if i*100 < count*40 {
+			pace = Typical
+		}
+		m, err := member(languages[i%len(languages)], pace, size)
+		if err != nil {
+			return Group{}, err
+		}
+		if pace == Typical {
+			m.Load.SleepMs = 2
+		}
+		g.Members = append(g.Members, m)
+	}
+	return g, nil
+}

@@ -1,0 +1,135 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/cli/local"
+)
+
+// subject is the worker that is measured, killed and drained.
+const subject = "worker-1"
+
+// A Bench measures groups on a local cluster that nobody else uses.
+type Bench struct {
+	Dir    string
+	Client *client.Client
+	// Windows is the number of checkpoint intervals that each steady phase lasts.
+	// With 0, those phases and the control run are left out.
+	Windows int
+	// Deaths and Drains are how often the group's worker dies and is drained.
+	Deaths, Drains int
+	// Settle is how long the group is watched before each death.
+	Settle time.Duration
+	// Generations, if not 0, replaces all the above with a history that long, saved at each Interval.
+	Generations int
+	Interval    time.Duration
+	// CRIU, if not empty, is the path of that program, under which a lone agent's pauses are measured too.
+	CRIU     string
+	Progress local.Reporter
+}
+
+// A trial is one group under measurement.
+type trial struct {
+	*Bench
+	tally
+	agents []*Agent
+}
+
+// Run measures one group. It returns the figures so far even with an error.
+func (b *Bench) Run(ctx context.Context, g Group) ([]Figure, error) {
+	t := &trial{Bench: b}
+	run := t.run
+	if b.Generations > 0 {
+		run = t.history
+	}
+	err := run(ctx, g)
+	return t.figures(g.Name), err
+}
+
+func (t *trial) run(ctx context.Context, g Group) (err error) {
+	label := g.Name
+	if len(g.Members) == 1 {
+		label += ", " + string(g.Members[0].Pace)
+	}
+	var control steady
+	peerRuns := 0
+	if t.CRIU != "" && len(g.Members) == 1 {
+		peerRuns = 1
+	}
+	steps := []struct {
+		name  string
+		times int
+		do    func(context.Context) error
+	}{
+		{"CRIU", peerRuns, func(ctx context.Context) error { return t.peer(ctx, g.Members[0]) }},
+		{"control run", min(t.Windows, 1), func(ctx context.Context) (err error) { control, err = t.control(ctx, g); return err }},
+		{"start", 1, func(ctx context.Context) error { return t.start(ctx, g, "worker-2", 0) }},
+		{"steady run", min(t.Windows, 1), func(ctx context.Context) error { return t.compare(ctx, control) }},
+		{"host death", t.Deaths, t.death},
+		{"drain", t.Drains, t.drain},
+		{"cold restore", t.Drains, t.coldRestore},
+		{"warm resume", t.Drains, t.wake},
+		{"fork", t.Drains, t.fork},
+		{"clean up", 1, t.remove},
+	}
+	for _, step := range steps {
+		for i := range step.times {
+			t.Progress.Step("%s: %s (%d of %d)", label, step.name, i+1, step.times)
+			if err := step.do(ctx); err != nil {
+				return fmt.Errorf("%s: %s: %w", label, step.name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// each calls do for all agents, at most limit at a time, or all at once for -1.
+func (t *trial) each(ctx context.Context, limit int, do func(context.Context, int, *Agent) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for i, a := range slices.Clone(t.agents) {
+		group.Go(func() error { return do(ctx, i, a) })
+	}
+	return group.Wait()
+}
+
+func (t *trial) start(ctx context.Context, g Group, node string, interval time.Duration) error {
+	t.agents = make([]*Agent, len(g.Members))
+	return t.each(ctx, 12, func(ctx context.Context, i int, _ *Agent) (err error) {
+		m := g.Members[i]
+		t.agents[i], err = StartAgent(ctx, t.Client, fmt.Sprintf("%s-%s-%d", m.Language.Name, m.Pace, i), node, interval, m)
+		return err
+	})
+}
+
+// gather brings every agent to the subject, with all its files. A move also gets an
+// agent's first, full checkpoint past the limit on routine bandwidth.
+func (t *trial) gather(ctx context.Context) error {
+	return t.each(ctx, 8, func(ctx context.Context, _ int, a *Agent) error {
+		actor, err := t.Client.Inspect(ctx, a.Name)
+		if err == nil && actor.GetNode() != subject {
+			_, err = t.Client.Move(ctx, a.Name, subject)
+		}
+		if err != nil {
+			return err
+		}
+		return a.Check(ctx)
+	})
+}
+
+func (t *trial) check(ctx context.Context) error {
+	return t.each(ctx, 8, func(ctx context.Context, _ int, a *Agent) error { return a.Check(ctx) })
+}
+
+func (t *trial) remove(ctx context.Context) error {
+	return t.each(ctx, 8, func(ctx context.Context, _ int, a *Agent) error { return t.Client.Remove(ctx, a.Name) })
+}
+
+const interval = spec.DefaultInterval

@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
+)
+
+// settle lets the group run after the moves that gathered it, which leave every checkpoint young.
+// Meanwhile it measures ages, uploads and the acknowledgments of typical agents.
+func (t *trial) settle(ctx context.Context) error {
+	before, err := t.actors(ctx)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	err = beside(ctx, t.sampleAges, func(ctx context.Context) error {
+		return beside(ctx, t.sampleAcknowledgment, func(ctx context.Context) error { return timers.Sleep(ctx, t.Settle) })
+	})
+	if err != nil {
+		return err
+	}
+	after, err := t.actors(ctx)
+	rates := map[Pace]float64{}
+	for _, a := range t.agents {
+		rate := megabytesPerSecond(before[a.Name], after[a.Name], time.Since(began))
+		rates[a.Pace] += rate
+		rates[anyPace] += rate
+	}
+	for pace, rate := range rates {
+		t.add(pace, "uploaded together (MB/s)", rate)
+	}
+	return err
+}
+
+func megabytesPerSecond(before, after *v1.Actor, period time.Duration) float64 {
+	return float64(after.GetUsage().GetUploadedBytes()-before.GetUsage().GetUploadedBytes()) / 1e6 / period.Seconds()
+}
+
+func (t *trial) actors(ctx context.Context) (map[string]*v1.Actor, error) {
+	actors := map[string]*v1.Actor{}
+	for actor, err := range t.Client.List(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		actors[actor.GetName()] = actor
+	}
+	return actors, nil
+}
+
+func (t *trial) sampleAges(ctx context.Context) error {
+	if err := timers.Sleep(ctx, rand.N(2*time.Second)); err != nil {
+		return err
+	}
+	actors, err := t.actors(ctx)
+	if err != nil {
+		return err
+	}
+	for _, a := range t.agents {
+		age := actors[a.Name].GetCheckpointAge().AsDuration()
+		a.oldest = max(a.oldest, age)
+		t.add(a.Pace, "checkpoint age (s)", age.Seconds())
+	}
+	return nil
+}
+
+// sampleAcknowledgment asks one typical agent for a checkpoint, seldom enough to leave its cadence much as it is.
+func (t *trial) sampleAcknowledgment(ctx context.Context) error {
+	typical := slices.DeleteFunc(slices.Clone(t.agents), func(a *Agent) bool { return a.Pace != Typical })
+	if err := timers.Sleep(ctx, rand.N(8*interval/time.Duration(len(typical)+1))); err != nil || len(typical) == 0 {
+		return err
+	}
+	return t.acknowledge(ctx, typical[rand.N(len(typical))])
+}

@@ -1,0 +1,153 @@
+package config
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/stet-run/stet/internal/base/pki"
+)
+
+// The files of a cluster's directory.
+const (
+	authorityFile = "authority.pem"
+	// SharedFile holds the settings that go into every bundle.
+	SharedFile = "cluster.yaml"
+	// AdminFile is the bundle that clients use.
+	AdminFile = "admin.yaml"
+	// CAFile is the authority's certificate, for other tools.
+	CAFile = "ca.pem"
+)
+
+// NodeName returns the usual name of a role's nth node, counting from 1.
+func NodeName(role pki.Role, n int) string { return fmt.Sprintf("%s-%d", role, n) }
+
+// BundlePath returns where a node's bundle is kept in a cluster's directory.
+func BundlePath(dir, node string) string { return filepath.Join(dir, "bundles", node+".yaml") }
+
+// A Cluster issues bundles.
+type Cluster struct {
+	// Shared goes into every bundle, as far as the role needs it.
+	Shared    File
+	authority *pki.Authority
+}
+
+// NewCluster makes the credentials of a cluster whose founding nodes run on the
+// given hosts, and are named by NodeName in that order. With no stores, Shared
+// must be given a bucket elsewhere.
+func NewCluster(controllers, stores []string) (*Cluster, error) {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{authority: authority}
+	s := &c.Shared
+	s.ControllerPeers, s.StorePeers, s.S3Region, s.S3Bucket = map[string]string{}, map[string]string{}, "us-east-1", "stet"
+	for i, host := range controllers {
+		s.Controllers = append(s.Controllers, hostPort(host, ControllerPort))
+		s.ControllerPeers[NodeName(pki.Controller, i+1)] = hostPort(host, ControllerPeerPort)
+	}
+	for i, host := range stores {
+		s.StorePeers[NodeName(pki.Store, i+1)] = hostPort(host, StorePeerPort)
+		s.S3Endpoints = append(s.S3Endpoints, "https://"+hostPort(host, StorePort))
+	}
+	if len(stores) > 0 {
+		s.S3AccessKey, s.S3SecretKey, s.S3CA = rand.Text()[:20], rand.Text()+rand.Text(), string(authority.CertPEM())
+	}
+	return c, nil
+}
+
+// Shield keeps actors from those hosts that are IPv4 addresses, whatever else they may reach.
+func (c *Cluster) Shield(hosts ...string) {
+	for _, host := range hosts {
+		if addr, _ := netip.ParseAddr(host); addr.Is4() && !slices.Contains(c.Shared.Deny, host) {
+			c.Shared.Deny = append(c.Shared.Deny, host)
+		}
+	}
+}
+
+// Exists reports whether dir holds a cluster's credentials.
+func Exists(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, SharedFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Save writes the cluster's credentials to dir.
+func (c *Cluster) Save(dir string) error {
+	if err := WritePrivate(filepath.Join(dir, authorityFile), c.authority.PEM()); err != nil {
+		return err
+	}
+	if err := WritePrivate(filepath.Join(dir, CAFile), c.authority.CertPEM()); err != nil {
+		return err
+	}
+	return WritePrivate(filepath.Join(dir, SharedFile), c.Shared.Encode())
+}
+
+// OpenCluster reads what Save wrote.
+func OpenCluster(dir string) (*Cluster, error) {
+	if !Exists(dir) {
+		return nil, fmt.Errorf("%s holds no cluster: run 'stet init' or 'stet up', or set STET_DIR", dir)
+	}
+	shared, err := Load(filepath.Join(dir, SharedFile))
+	if err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(filepath.Join(dir, authorityFile))
+	if err != nil {
+		return nil, err
+	}
+	authority, err := pki.ParseAuthority(data)
+	if err != nil {
+		return nil, err
+	}
+	return &Cluster{Shared: shared, authority: authority}, nil
+}
+
+// Issue returns the bundle of a node or user. Other nodes reach a node at the
+// first of its hosts; its certificate is valid for all of them.
+func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, error) {
+	id, err := c.authority.Issue(role, name, hosts...)
+	if err != nil {
+		return File{}, err
+	}
+	if role.IsNode() && len(hosts) == 0 {
+		return File{}, fmt.Errorf("a %s needs a host: give the address by which other nodes reach it", role)
+	}
+	s := c.Shared
+	f := File{Identity: string(id.PEM())}
+	if role.IsNode() && role != pki.Gateway {
+		f.S3Bucket, f.S3AccessKey, f.S3SecretKey = s.S3Bucket, s.S3AccessKey, s.S3SecretKey
+	}
+	if role == pki.Controller || role == pki.Worker {
+		f.S3Endpoints, f.S3Region, f.S3CA = s.S3Endpoints, s.S3Region, s.S3CA
+	}
+	switch role {
+	case pki.Admin, pki.Monitor:
+		f.Controllers = s.Controllers
+	case pki.Controller:
+		f.Advertise, f.Controllers = hostPort(hosts[0], ControllerPort), s.Controllers
+		f.ControllerPeers, f.StorePeers = map[string]string{}, s.StorePeers
+		maps.Copy(f.ControllerPeers, s.ControllerPeers)
+		f.ControllerPeers[name] = hostPort(hosts[0], ControllerPeerPort)
+		f.EtcdEndpoints, f.EtcdCert, f.EtcdKey, f.EtcdCA = s.EtcdEndpoints, s.EtcdCert, s.EtcdKey, s.EtcdCA
+	case pki.Store:
+		f.PeerAdvertise, f.StorePeers = hostPort(hosts[0], StorePeerPort), s.StorePeers
+	case pki.Worker:
+		f.Advertise, f.Controllers = hostPort(hosts[0], WorkerPort), s.Controllers
+		f.Allow, f.Deny, f.Resolvers, f.Hide = s.Allow, s.Deny, s.Resolvers, s.Hide
+		f.Memory, f.Bandwidth, f.StageMemory = s.Memory, s.Bandwidth, s.StageMemory
+	case pki.Gateway:
+		f.Controllers, f.URL, f.TLSCert, f.TLSKey = s.Controllers, s.URL, s.TLSCert, s.TLSKey
+		f.PeerAdvertise = hostPort(hosts[0], GatewayPeerPort)
+		if f.URL == "" {
+			f.URL = "http://" + hostPort(hosts[0], GatewayPort)
+		}
+	}
+	return f, nil
+}

@@ -1,0 +1,200 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/control/controller"
+	"github.com/stet-run/stet/internal/control/gateway"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/worker"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store"
+)
+
+// Client returns the settings of a user of the API.
+func (f File) Client() (client.Config, error) {
+	_, err := f.identity(pki.Admin, pki.Monitor)
+	return client.Config{Controllers: f.Controllers, Identity: []byte(f.Identity)}, cmp.Or(err, addresses("controllers", f.Controllers...))
+}
+
+// Controller returns a controller's settings.
+func (f File) Controller() (controller.Config, error) {
+	id, err := f.identity(pki.Controller)
+	if err != nil {
+		return controller.Config{}, err
+	}
+	c := controller.Config{
+		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.S3(), Controllers: f.Controllers, StorePeers: f.StorePeers,
+		Listen: cmp.Or(f.Listen, hostPort("", ControllerPort)), Advertise: f.Advertise,
+		Peers: f.ControllerPeers, PeerListen: cmp.Or(f.PeerListen, hostPort("0.0.0.0", ControllerPeerPort)),
+		Etcd: controller.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
+	}
+	if len(f.EtcdEndpoints) == 0 {
+		err = addresses("controller-peers", slices.Collect(maps.Values(c.Peers))...)
+	}
+	return c, errors.Join(err, addresses("advertise", c.Advertise), f.checkS3())
+}
+
+// Worker returns a worker's settings.
+func (f File) Worker() (worker.Config, error) {
+	id, err := f.identity(pki.Worker)
+	if err != nil {
+		return worker.Config{}, err
+	}
+	c := worker.Config{
+		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.S3(), Controllers: f.Controllers,
+		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise, ShuttingDown: worker.SystemStopping,
+		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory),
+	}
+	c.Network, err = f.Network()
+	return c, errors.Join(err, addresses("advertise", c.Advertise), addresses("controllers", c.Controllers...), f.checkS3())
+}
+
+// Store returns a store node's settings.
+func (f File) Store() (store.Config, error) {
+	id, err := f.identity(pki.Store)
+	if err != nil {
+		return store.Config{}, err
+	}
+	peers := slices.Sorted(maps.Values(f.StorePeers))
+	return store.Config{
+		Name: id.Node, Zone: f.Zone, Dir: f.dir(id), Listen: cmp.Or(f.Listen, hostPort("", StorePort)), Identity: id,
+		PeerListen: cmp.Or(f.PeerListen, hostPort("", StorePeerPort)), PeerAdvertise: f.PeerAdvertise, Peers: peers,
+		Bucket: f.S3Bucket, AccessKey: f.S3AccessKey, SecretKey: f.S3SecretKey,
+	}, errors.Join(addresses("peer-advertise", f.PeerAdvertise), addresses("store-peers", peers...), f.checkBucket())
+}
+
+// Gateway returns a gateway's settings.
+func (f File) Gateway() (gateway.Config, error) {
+	id, err := f.identity(pki.Gateway)
+	if err != nil {
+		return gateway.Config{}, err
+	}
+	if (f.TLSCert == "") != (f.TLSKey == "") {
+		err = errors.New("only one of tls-cert and tls-key is set: give both")
+	}
+	return gateway.Config{
+		Name: id.Node, Identity: id, Controllers: f.Controllers,
+		Listen: cmp.Or(f.Listen, hostPort("", GatewayPort)), URL: f.URL, Cert: f.TLSCert, Key: f.TLSKey,
+		PeerListen: cmp.Or(f.PeerListen, hostPort("", GatewayPeerPort)), PeerAdvertise: f.PeerAdvertise,
+	}, errors.Join(err, addresses("peer-advertise", f.PeerAdvertise), urls("url", f.URL), addresses("controllers", f.Controllers...))
+}
+
+// S3 returns how to reach the bucket.
+func (f File) S3() blob.Config {
+	return blob.Config{
+		Endpoints: f.S3Endpoints, Region: f.S3Region, Bucket: f.S3Bucket,
+		AccessKey: f.S3AccessKey, SecretKey: f.S3SecretKey, CA: f.S3CA,
+	}
+}
+
+// Network returns what actors may reach.
+func (f File) Network() (c network.Config, err error) {
+	if c.Allow, err = ranges("allow", f.Allow); err != nil {
+		return c, err
+	}
+	if c.Deny, err = ranges("deny", f.Deny); err != nil {
+		return c, err
+	}
+	for _, text := range f.Resolvers {
+		server, err := netip.ParseAddrPort(text)
+		if err != nil {
+			server, err = netip.ParseAddrPort(hostPort(text, 53))
+		}
+		if err != nil {
+			return c, fmt.Errorf("resolvers: invalid address %.80q: write it like 10.0.0.2 or 10.0.0.2:53", text)
+		}
+		c.Resolvers = append(c.Resolvers, server)
+	}
+	return c, c.Validate()
+}
+
+func ranges(key string, list []string) (out []netip.Prefix, err error) {
+	for _, text := range list {
+		p, err := netip.ParsePrefix(text)
+		if addr, single := netip.ParseAddr(text); single == nil {
+			p, err = addr.Prefix(addr.BitLen())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: invalid range %.80q: write it like 10.1.0.0/16 or 10.1.2.3", key, text)
+		}
+		out = append(out, p)
+	}
+	return out, nil
+}
+
+func (f File) identity(roles ...pki.Role) (*pki.Identity, error) {
+	remedy := fmt.Sprintf("use a bundle from 'stet issue %s'", roles[0])
+	if f.Identity == "" {
+		return nil, errors.New("the configuration holds no credentials: " + remedy)
+	}
+	id, err := pki.Parse([]byte(f.Identity))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, remedy)
+	}
+	if !slices.Contains(roles, id.Role) {
+		return nil, fmt.Errorf("the credentials are those of %s %s: %s", id.Role, id.Node, remedy)
+	}
+	return id, nil
+}
+
+func (f File) dir(id *pki.Identity) string {
+	dir := cmp.Or(f.Dir, filepath.Join(DefaultDir, "nodes", id.Node))
+	if abs, err := filepath.Abs(dir); err == nil {
+		return abs
+	}
+	return dir
+}
+
+func (f File) checkBucket() error {
+	if f.S3Bucket == "" || f.S3AccessKey == "" || f.S3SecretKey == "" {
+		return errors.New("the bucket or its keys are missing: set s3-bucket, s3-access-key and s3-secret-key")
+	}
+	return nil
+}
+
+func (f File) checkS3() error {
+	return errors.Join(f.checkBucket(), urls("s3-endpoints", f.S3Endpoints...))
+}
+
+// addresses checks that a key holds one host:port or more.
+func addresses(key string, list ...string) error {
+	return each(key, "host:port", list, func(text string) bool {
+		host, port, _ := net.SplitHostPort(text)
+		n, err := strconv.ParseUint(port, 10, 16)
+		return host != "" && n > 0 && err == nil
+	})
+}
+
+// urls checks that a key holds one URL or more.
+func urls(key string, list ...string) error {
+	return each(key, "https://host:port or http://host:port", list, func(text string) bool {
+		u, err := url.Parse(text)
+		return err == nil && u.Host != "" && (u.Scheme == "http" || u.Scheme == "https")
+	})
+}
+
+func each(key, form string, list []string, valid func(string) bool) error {
+	if len(list) == 0 || slices.Equal(list, []string{""}) {
+		return fmt.Errorf("%s is not set: give %s", key, form)
+	}
+	for _, text := range list {
+		if !valid(text) {
+			return fmt.Errorf("%s: invalid value %.80q: write %s", key, text, form)
+		}
+	}
+	return nil
+}
+
+func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -1,0 +1,73 @@
+// Package doctor finds out what a host lacks to run Stet. It tries each
+// facility where it can, and leaves the host as it was.
+package doctor
+
+import (
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/node/fence"
+)
+
+// A Result is the outcome of one check.
+type Result struct {
+	Name string `json:"name"`
+	OK   bool   `json:"ok"`
+	// Optional says that actors run without it, and some of their state is refused.
+	Optional bool `json:"optional,omitempty"`
+	// Problem and Remedy are set unless OK.
+	Problem string `json:"problem,omitempty"`
+	Remedy  string `json:"remedy,omitempty"`
+}
+
+type check struct {
+	name   string
+	try    func() error
+	remedy string
+}
+
+// kernelTypes names the one optional check.
+const kernelTypes = "kernel types"
+
+var checks = []check{
+	{"root", isRoot, "run workers and local clusters as root"},
+	{"capabilities", hasCapabilities, "run outside a container, or in a privileged one"},
+	{"namespaces", namespaces, "enable user, pid, network and time namespaces, with user.max_*_namespaces above 0"},
+	{"write tracking", writeTracking, "use Linux 6.7 or later, built with CONFIG_USERFAULTFD"},
+	{"checkpoint support", checkpointSupport, "use a kernel built with CONFIG_CHECKPOINT_RESTORE"},
+	{"ptrace", ptraceAllowed, "boot with kernel.yama.ptrace_scope at 2 or less"},
+	{"no seccomp filter", unfiltered, "run outside a container that filters system calls; under systemd, set no SystemCallFilter"},
+	{"vDSO", usableVDSO, "boot without vdso=0"},
+	{kernelTypes, fds.ExactLocks, "use a kernel built with CONFIG_DEBUG_INFO_BTF, without lockdown"},
+	{"socket diagnostics", socketDiagnostics, "modprobe unix_diag tcp_diag udp_diag"},
+	{"cgroups", cgroups, "mount cgroup2 with the memory and pids controllers; under systemd, set Delegate=yes"},
+	{"fuse", opens("/dev/fuse"), "modprobe fuse"},
+	{"loop devices", opens("/dev/loop-control"), "modprobe loop"},
+	{"file systems", fileSystems("ext4", "overlay"), "modprobe ext4 overlay"},
+	{"idmapped mounts", idmappedMounts("/usr", "/etc"), "keep /usr and /etc on ext4, XFS or Btrfs, not on an overlay"},
+	{"e2fsprogs", tools("mke2fs", "debugfs"), "install the e2fsprogs package"},
+	{"actor network", actorNetwork, "modprobe veth nf_tables nft_nat nft_masq nft_redir nft_reject_inet"},
+	{"fence", fence.Probe, "use a kernel built with CONFIG_BPF_SYSCALL and CONFIG_NET_CLS_BPF, without lockdown"},
+	{"local cluster", localNetwork, "modprobe tun bridge; only 'stet up' needs them"},
+}
+
+// Run makes every check.
+func Run() []Result {
+	results := make([]Result, len(checks))
+	var wg sync.WaitGroup
+	for i, c := range checks {
+		wg.Go(func() {
+			results[i] = Result{Name: c.name, OK: true}
+			if err := c.try(); errors.Is(err, os.ErrPermission) && os.Geteuid() != 0 {
+				results[i] = Result{Name: c.name, Problem: "cannot be checked without root", Remedy: "run this with sudo"}
+			} else if err != nil {
+				results[i] = Result{Name: c.name, Problem: err.Error(), Remedy: c.remedy}
+			}
+			results[i].Optional = c.name == kernelTypes
+		})
+	}
+	wg.Wait()
+	return results
+}

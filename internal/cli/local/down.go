@@ -1,0 +1,65 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/stet-run/stet/internal/base/pki"
+)
+
+// Down saves the actors if save is set, and then removes everything that the
+// cluster in dir has on the host, other than that directory. It stops the
+// cluster even if saving fails, but not if ctx ends first.
+func Down(ctx context.Context, dir string, save bool, r Reporter) error {
+	return exclusive(ctx, dir, func(c *cluster) error {
+		var unsaved error
+		if hub, err := c.hubNamespace(); err == nil {
+			defer hub.Close()
+			if save && c.exists {
+				unsaved = c.halt(ctx, hub, r)
+			}
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("%w; 'stet up' brings back the actors that were stopped", context.Cause(ctx))
+		}
+		r.Step("stopping the nodes")
+		if err := c.destroy(); err != nil || unsaved == nil {
+			return err
+		}
+		return fmt.Errorf("the cluster is down, but its actors will come back from their last checkpoints: %w", unsaved)
+	})
+}
+
+// halt saves and stops the actors, first mending whatever that depends on.
+func (c *cluster) halt(ctx context.Context, hub *os.File, r Reporter) error {
+	if !slices.ContainsFunc(nodesOf(pki.Worker, c.Workers), func(n node) bool { return c.group(n.name).Populated() }) {
+		return nil
+	}
+	if err := c.launch(ctx, hub, published(), nil, r); err != nil {
+		return err
+	}
+	api, err := c.client()
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	r.Step("saving the actors")
+	unsaved, err := api.Halt(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(unsaved)) {
+		r.Warn("%s was not saved, and will come back from its last checkpoint: %s", name, unsaved[name])
+	}
+	return nil
+}
+
+// destroy kills whatever runs, and removes the cluster's cgroups. Its namespaces,
+// and with them its mounts, devices and rules, end with their last process.
+func (c *cluster) destroy() error {
+	return errors.Join(each(c.nodes(), c.powerOff), group{c.Cgroup}.destroy())
+}

@@ -1,0 +1,199 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/node/network"
+)
+
+const (
+	hubName  = "stet-hub"
+	hubGroup = "hub"
+	// After hubFD the hub inherits a pipe that it writes to once it works, the
+	// egress namespace, and a listener for each published node.
+	readyFD, egressFD, firstListenerFD = hubFD + 1, hubFD + 2, hubFD + 3
+
+	forwardTimeout = 3 * time.Second
+	portSearch     = 200
+)
+
+// listen binds a port on the host for each published node, the one it had if that is free.
+func (c *cluster) listen() (files []*os.File, err error) {
+	nodes := published()
+	listeners := make([]*net.TCPListener, len(nodes))
+	try := func(i, port int) {
+		if listeners[i] == nil {
+			listeners[i], err = net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
+		}
+	}
+	for i, n := range nodes {
+		if port := c.Ports[n.name]; port != 0 {
+			try(i, port)
+		}
+	}
+	c.Ports = map[string]int{}
+	for i, n := range nodes {
+		for port := c.FirstPort; c.FirstPort != 0 && port < c.FirstPort+portSearch; port++ {
+			try(i, port)
+		}
+		if try(i, 0); listeners[i] == nil {
+			return files, err
+		}
+		defer listeners[i].Close()
+		c.Ports[n.name] = listeners[i].Addr().(*net.TCPAddr).Port
+		f, err := listeners[i].File()
+		if err != nil {
+			return files, err
+		}
+		files = append(files, f)
+	}
+	return files, nil
+}
+
+func (c *cluster) hubRuns() bool { return c.group(hubGroup).find(hubName) != 0 }
+
+// startHub starts the hub process unless it runs. That may change the ports.
+func (c *cluster) startHub(ns *os.File) error {
+	if c.hubRuns() {
+		return nil
+	}
+	// First, since a hub that is still dying holds its ports.
+	g := c.group(hubGroup)
+	if err := g.destroy(); err != nil {
+		return err
+	}
+	path := c.Egress
+	if path == "" {
+		path = "/proc/thread-self/ns/net"
+	}
+	egress, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("%w: give --egress-netns an existing network namespace, or an empty value", err)
+	}
+	defer egress.Close()
+	listeners, err := c.listen()
+	for _, f := range listeners {
+		defer f.Close()
+	}
+	if err != nil {
+		return fmt.Errorf("listen on loopback: %w", err)
+	}
+	if err := c.save(); err != nil {
+		return err
+	}
+	ready, signal, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer ready.Close()
+	err = g.start(launch{args: []string{hubName, c.dir, hubGroup}, log: c.logPath(hubGroup), files: append([]*os.File{ns, signal, egress}, listeners...)})
+	signal.Close()
+	if err != nil {
+		return fmt.Errorf("start the hub: %w", err)
+	}
+	if _, err := ready.Read([]byte{0}); err != nil {
+		return c.failure(hubGroup)
+	}
+	return nil
+}
+
+// policy returns what the hub lets out, and where it resolves names.
+func (s Settings) policy() (network.Config, error) {
+	return config.File{Allow: s.Allow, Deny: append([]string{subnet.String()}, s.Deny...), Resolvers: s.Resolvers}.Network()
+}
+
+// runHub is the hub process.
+func runHub(c *cluster) error {
+	ns, egress := os.NewFile(hubFD, "hub"), os.NewFile(egressFD, "egress")
+	policy, err := c.policy()
+	if err != nil {
+		return err
+	}
+	if _, err := network.ServeDNS(ns, netip.AddrPortFrom(hubAddr, 53), egress, policy.Resolvers); err != nil {
+		return err
+	}
+	if err := serveOutbound(ns, egress, policy); err != nil {
+		return fmt.Errorf("provide outbound connections: %w", err)
+	}
+	for i, n := range published() {
+		f := os.NewFile(uintptr(firstListenerFD+i), n.name)
+		l, err := net.FileListener(f)
+		if err := errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+		go forward(l, ns, n.service())
+	}
+	if _, err := os.NewFile(readyFD, "ready").Write([]byte{0}); err != nil {
+		return err
+	}
+	select {}
+}
+
+// forward carries each connection that l accepts to addr in ns.
+func forward(l net.Listener, ns *os.File, addr netip.AddrPort) {
+	for {
+		client, err := l.Accept()
+		if err != nil {
+			slog.Warn("cannot accept", "error", err)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
+			defer cancel()
+			server, err := network.DialFrom(ctx, ns, "tcp", addr)
+			if err != nil {
+				kernelStream(client).abort()
+				return
+			}
+			join(kernelStream(client), kernelStream(server))
+		}()
+	}
+}
+
+// A stream is one end of a TCP connection.
+type stream struct {
+	conn interface {
+		net.Conn
+		CloseWrite() error
+	}
+	// abort closes it with a reset.
+	abort func()
+}
+
+func kernelStream(conn net.Conn) stream {
+	tcp := conn.(*net.TCPConn)
+	return stream{tcp, func() { _ = errors.Join(tcp.SetLinger(0), tcp.Close()) }}
+}
+
+// join copies both ways until both have ended. It passes on a half close as
+// such, and a failure as a reset, so that a cut-off stream never looks whole.
+func join(a, b stream) {
+	results := make(chan error)
+	pump := func(to, from stream) {
+		_, err := io.Copy(to.conn, from.conn)
+		if err == nil {
+			_ = to.conn.CloseWrite() // if that end is gone, the other pump finds out
+		}
+		results <- err
+	}
+	go pump(a, b)
+	go pump(b, a)
+	for range 2 {
+		if <-results != nil {
+			a.abort()
+			b.abort()
+		}
+	}
+	a.conn.Close()
+	b.conn.Close()
+}

@@ -1,0 +1,148 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/network"
+)
+
+// startNode boots a node unless it runs.
+func (c *cluster) startNode(hub *os.File, n node) error {
+	g := c.group(n.name)
+	if g.find(keeperName) != 0 {
+		return nil
+	}
+	if err := c.boot(hub, n, g); err != nil {
+		return fmt.Errorf("start %s: %w", n.name, err)
+	}
+	return nil
+}
+
+func (c *cluster) boot(hub *os.File, n node, g group) error {
+	if err := errors.Join(unplug(hub, n), c.powerOff(n), c.writeBundle(n), c.forgetFailure(n)); err != nil {
+		return err
+	}
+	ns, err := network.NewNamespace()
+	if err != nil {
+		return err
+	}
+	defer ns.Close()
+	if err := errors.Join(plug(hub, ns, n), os.MkdirAll(c.diskPath(n), 0o700)); err != nil {
+		return err
+	}
+	return g.start(launch{args: []string{keeperName, c.dir, n.name}, log: c.logPath(n.name), netns: ns, files: []*os.File{hub}})
+}
+
+func (c *cluster) writeBundle(n node) error {
+	authority, err := config.OpenCluster(c.dir)
+	if err != nil {
+		return err
+	}
+	f, err := authority.Issue(n.role, n.name, n.addr.String(), "127.0.0.1", "localhost")
+	if err != nil {
+		return err
+	}
+	f.Dir = c.diskPath(n)
+	switch n.role {
+	case pki.Gateway:
+		f.URL = c.endpoints().Gateway
+	case pki.Worker:
+		f.Allow, f.Deny, f.Resolvers = c.Allow, append([]string{subnet.String()}, c.Deny...), []string{hubAddr.String()}
+		f.Bandwidth, f.StageMemory, f.Hide = c.Bandwidth, c.StageMemory, []string{c.dir}
+	}
+	return config.WritePrivate(config.BundlePath(c.dir, n.name), f.Encode())
+}
+
+// killNode is the death of a host. The link goes first: the kernel would
+// otherwise say goodbye on each of the node's connections.
+func (c *cluster) killNode(hub *os.File, n node) error {
+	return errors.Join(silence(hub, n), c.powerOff(n))
+}
+
+// powerOff kills a node's processes, and frees what its actors hold on the host
+// outside any namespace, as the reboot of a real machine would.
+func (c *cluster) powerOff(n node) error {
+	if err := c.group(n.name).destroy(); err != nil || n.role != pki.Worker {
+		return err
+	}
+	destroyers := map[string]func(dir string) error{"sandbox.json": sandbox.Destroy, "volume.json": volume.Destroy}
+	var g errgroup.Group
+	var found []func() error
+	// An unreadable directory holds nothing that could be freed.
+	_ = filepath.WalkDir(c.diskPath(n), func(path string, _ fs.DirEntry, _ error) error {
+		if destroy := destroyers[filepath.Base(path)]; destroy != nil {
+			found = append(found, func() error { return destroy(filepath.Dir(path)) })
+		}
+		return nil
+	})
+	for _, destroy := range found {
+		g.Go(destroy)
+	}
+	return g.Wait()
+}
+
+// resumeNode ends both kinds of pause.
+func (c *cluster) resumeNode(n node) error {
+	g := c.group(n.name)
+	if !g.Populated() {
+		return nil
+	}
+	if pid := c.process(n); pid != 0 {
+		_ = unix.Kill(pid, unix.SIGCONT) // it may have just ended
+	}
+	return g.write("cgroup.freeze", "0")
+}
+
+// process returns the pid of a node's role, or 0.
+func (c *cluster) process(n node) int { return c.group(n.name).find(binaryName, string(n.role)) }
+
+// each runs f for all the nodes at once.
+func each(nodes []node, f func(node) error) error {
+	var g errgroup.Group
+	for _, n := range nodes {
+		g.Go(func() error { return f(n) })
+	}
+	return g.Wait()
+}
+
+func (c *cluster) forgetFailure(n node) error {
+	if err := os.Remove(c.failurePath(n)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// checkStarted returns an error if a node has failed by itself since it was started.
+func (c *cluster) checkStarted(n node) error {
+	if _, err := os.Stat(c.failurePath(n)); err == nil || !c.group(n.name).Populated() {
+		return c.failure(n.name)
+	}
+	return nil
+}
+
+// failure explains a process's end by the last lines of its log.
+func (c *cluster) failure(name string) error {
+	const tailBytes, tailLines = 4096, 6
+	var tail []byte
+	if log, err := os.Open(c.logPath(name)); err == nil {
+		defer log.Close()
+		_, _ = log.Seek(-tailBytes, io.SeekEnd) // a shorter log is read whole
+		tail, _ = io.ReadAll(log)
+	}
+	lines := strings.Split(strings.TrimSpace(string(tail)), "\n")
+	lines = lines[max(0, len(lines)-tailLines):]
+	return fmt.Errorf("%s failed; 'stet doctor' checks this host, and %s ends with:\n  %s", name, c.logPath(name), strings.Join(lines, "\n  "))
+}

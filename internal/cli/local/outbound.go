@@ -1,0 +1,175 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/fdbased"
+	"gvisor.dev/gvisor/pkg/tcpip/link/tun"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+	"gvisor.dev/gvisor/pkg/waiter"
+
+	"github.com/stet-run/stet/internal/node/network"
+)
+
+const (
+	tunName = "outside"
+	tunMTU  = 1500
+	// tunQueue holds a whole TCP window; the kernel's default drops bursts.
+	tunQueue       = 8192
+	connectTimeout = 30 * time.Second
+	// idleTimeout ends a quiet UDP flow, and starts the probing of a quiet TCP one.
+	idleTimeout = time.Minute
+	// maxFlows bounds both TCP handshakes and UDP flows.
+	maxFlows = 4096
+)
+
+// An outbound ends the TCP and UDP that leave the hub's namespace, and repeats
+// them from ordinary sockets in the egress namespace.
+type outbound struct {
+	egress *os.File
+	policy network.Config
+	flows  chan struct{}
+}
+
+// serveOutbound becomes the default route of ns, for the life of the process.
+func serveOutbound(ns, egress *os.File, policy network.Config) error {
+	var fd int
+	err := network.Enter(ns, func() (err error) {
+		if fd, err = tun.Open(tunName); err != nil {
+			return fmt.Errorf("open /dev/net/tun: %w", err)
+		}
+		link, err := netlink.LinkByName(tunName)
+		if err != nil {
+			return err
+		}
+		return errors.Join(netlink.LinkSetTxQLen(link, tunQueue), netlink.LinkSetUp(link),
+			netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: network.IPNet(everywhere)}))
+	})
+	if err != nil {
+		return err
+	}
+	link, err := fdbased.New(&fdbased.Options{FDs: []int{fd}, MTU: tunMTU, ProcessorsPerChannel: 1})
+	if err != nil {
+		return err
+	}
+	s := stack.New(stack.Options{
+		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
+	})
+	o := &outbound{egress, policy, make(chan struct{}, maxFlows)}
+	s.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s, 0, maxFlows, o.carryTCP).HandlePacket)
+	s.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(s, o.carryUDP).HandlePacket)
+	const nic = 1
+	sack := tcpip.TCPSACKEnabled(true)
+	for _, err := range []tcpip.Error{
+		s.SetTransportProtocolOption(tcp.ProtocolNumber, &sack),
+		s.CreateNIC(nic, link), s.SetPromiscuousMode(nic, true), s.SetSpoofing(nic, true),
+	} {
+		if err != nil {
+			return errors.New(err.String())
+		}
+	}
+	s.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nic}})
+	return nil
+}
+
+// dial connects to a flow's destination, if actors may reach it. Workers apply
+// the same policy, but only the hub knows the host's addresses.
+func (o *outbound) dial(proto string, id stack.TransportEndpointID) (net.Conn, error) {
+	addr := netip.AddrFrom4(id.LocalAddress.As4())
+	if !o.policy.Permits(addr) {
+		return nil, os.ErrPermission
+	}
+	for _, ns := range []*os.File{nil, o.egress} {
+		err := network.Netlink(ns, func(h *netlink.Handle) error {
+			routes, err := h.RouteGet(addr.AsSlice())
+			if errors.Is(err, unix.ENETUNREACH) {
+				return nil
+			} else if err == nil && routes[0].Type != unix.RTN_UNICAST {
+				return os.ErrPermission
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
+	return network.DialFrom(ctx, o.egress, proto, netip.AddrPortFrom(addr, id.LocalPort))
+}
+
+// carryTCP answers the handshake only once the far end has, so that a refusal
+// is seen as one.
+func (o *outbound) carryTCP(r *tcp.ForwarderRequest) {
+	far, err := o.dial("tcp", r.ID())
+	if err != nil {
+		r.Complete(true)
+		return
+	}
+	var queue waiter.Queue
+	near, failed := r.CreateEndpoint(&queue)
+	r.Complete(failed != nil)
+	if failed != nil {
+		kernelStream(far).abort()
+		return
+	}
+	idle := tcpip.KeepaliveIdleOption(idleTimeout)
+	_ = near.SetSockOpt(&idle) // cannot fail
+	near.SocketOptions().SetKeepAlive(true)
+	join(stream{gonet.NewTCPConn(&queue, near), near.Abort}, kernelStream(far))
+}
+
+// carryUDP runs on the stack's own goroutine, and must not block.
+func (o *outbound) carryUDP(r *udp.ForwarderRequest) {
+	select {
+	case o.flows <- struct{}{}:
+	default:
+		return
+	}
+	var queue waiter.Queue
+	endpoint, failed := r.CreateEndpoint(&queue)
+	if failed != nil {
+		<-o.flows
+		return
+	}
+	near, id := gonet.NewUDPConn(&queue, endpoint), r.ID()
+	go func() {
+		defer func() { <-o.flows }()
+		defer near.Close()
+		far, err := o.dial("udp", id)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		idle := time.AfterFunc(idleTimeout, func() { near.Close() })
+		defer idle.Stop()
+		relay := func(to, from net.Conn) {
+			for buf := make([]byte, 1<<16); ; {
+				n, err := from.Read(buf)
+				if err != nil {
+					near.Close()
+					return
+				}
+				idle.Reset(idleTimeout)
+				_, _ = to.Write(buf[:n]) // a datagram may be lost
+			}
+		}
+		go relay(near, far)
+		relay(far, near)
+	}()
+}

@@ -1,0 +1,157 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/wire"
+)
+
+// commands passes the calls of the CommandService on to the actor's worker.
+type commands struct{ *server }
+
+// atWorker calls try with the address of an actor's worker, again whenever the actor
+// has left it. It replaces the actor's name with its ID.
+func (s *server) atWorker(ctx context.Context, name *string, try func(address string) error) error {
+	var retries retrier
+	for where := (&v1.LocateRequest{Name: *name}); ; {
+		at, err := s.locate(ctx, where)
+		if err != nil {
+			return err
+		}
+		if at.Rest != "" {
+			return errAtRest(where.Name, placement.State(at.Rest))
+		}
+		*name = at.Id
+		if err = try(at.Address); err == nil {
+			return nil
+		}
+		if err := retries.after(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+func (c commands) client(address string) api.CommandServiceClient {
+	return api.NewCommandServiceClient(c.workers, "https://"+address)
+}
+
+func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, req *Req,
+	method func(api.CommandServiceClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error),
+) (*connect.Response[Res], error) {
+	var msg *Res
+	err := c.atWorker(ctx, name, func(address string) error {
+		res, err := method(c.client(address), ctx, connect.NewRequest(req))
+		if err == nil {
+			msg = res.Msg
+		}
+		return err
+	})
+	return connect.NewResponse(msg), err
+}
+
+// StartCommand implements the API.
+func (c commands) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
+	req.Msg.Id = cmp.Or(req.Msg.Id, rand.Text()[:12])
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.StartCommand)
+}
+
+// WaitCommand implements the API.
+func (c commands) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.WaitCommand)
+}
+
+// ListCommands implements the API.
+func (c commands) ListCommands(ctx context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.ListCommands)
+}
+
+// WriteCommand implements the API.
+func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+	m := req.Msg
+	res := &v1.WriteCommandResponse{}
+	err := c.atWorker(ctx, &m.Name, func(address string) error {
+		reply, err := c.client(address).WriteCommand(ctx, connect.NewRequest(m))
+		if err == nil {
+			res = reply.Msg
+			return nil
+		}
+		if m.Offset != nil || len(m.Stdin) == 0 || !rpc.Passing(err) {
+			return err
+		}
+		// A worker that the actor has left says where the data began, so that the rest can follow.
+		if refusal, ok := errors.AsType[*connect.Error](err); ok && connect.IsWireError(err) {
+			if at, bad := strconv.ParseUint(refusal.Meta().Get(wire.InputOffset), 10, 64); bad == nil {
+				m.Offset = &at
+			}
+			return err
+		}
+		return connect.NewWireError(connect.CodeAborted, errors.New("lost the actor's worker, and the input may have arrived: set offset, so that the call can be repeated"))
+	})
+	return connect.NewResponse(res), err
+}
+
+// SignalCommand implements the API.
+func (c commands) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
+	req.Msg.RequestId = cmp.Or(req.Msg.RequestId, rand.Text()) // The relay repeats calls too.
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.SignalCommand)
+}
+
+// RemoveCommand implements the API.
+func (c commands) RemoveCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.RemoveCommand)
+}
+
+// RunCommand implements the API.
+func (c commands) RunCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest], user *connect.ServerStream[v1.CommandEvent]) error {
+	req.Msg.Id = cmp.Or(req.Msg.Id, rand.Text()[:12])
+	return c.follow(ctx, req.Msg, &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable}, user.Send)
+}
+
+// AttachCommand implements the API.
+func (c commands) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], user *connect.ServerStream[v1.CommandEvent]) error {
+	return c.follow(ctx, nil, req.Msg, user.Send)
+}
+
+// follow streams a command's events wherever the actor goes. If start is not nil it first starts the command.
+func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, send func(*v1.CommandEvent) error) error {
+	attached := false
+	return c.atWorker(ctx, &attach.Name, func(address string) (err error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var events *connect.ServerStreamForClient[v1.CommandEvent]
+		if start != nil && (!attached || start.RequestId != "") { // A failover may have undone the start.
+			start.Name, start.Cursor = attach.Name, attach.Cursor
+			events, err = c.client(address).RunCommand(ctx, connect.NewRequest(start))
+		} else {
+			events, err = c.client(address).AttachCommand(ctx, connect.NewRequest(attach))
+		}
+		if err != nil {
+			return err
+		}
+		defer func() { cancel(); events.Close() }()
+		for events.Receive() {
+			e := events.Msg()
+			if e.GetAttached() != nil && attached {
+				continue
+			}
+			attached, attach.Cursor = true, cmp.Or(e.Cursor, attach.Cursor)
+			if err := send(e); err != nil {
+				return err
+			}
+			if _, last := e.Kind.(*v1.CommandEvent_ExitCode); last {
+				return nil
+			}
+		}
+		return events.Err()
+	})
+}

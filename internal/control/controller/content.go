@@ -1,0 +1,169 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"syscall"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+)
+
+const (
+	readScript = `[ -e "$1" ] || exit 44; [ -f "$1" ] || { echo "not a regular file" >&2; exit 1; }; exec cat "$1"`
+	// writeScript fills a file beside the one that $1 leads to, and renames it at the end of its input.
+	// The x keeps the line breaks with which a name may end. Only root can keep another's file theirs.
+	writeScript = `f=$1; [ ! -L "$f" ] || { f=$(readlink -f "$f" && echo x) && f=${f%?x}; } || exit
+[ -n "${f##*/}" ] && { [ ! -e "$f" ] || [ -f "$f" ]; } || { echo "not a regular file" >&2; exit 1; }
+d=${f%/*}/; t=$d.stet-write-$$; [ -d "$d" ] || mkdir -p "$d" || exit
+trap 'rm -f "$t"; exit 143' TERM
+if [ -e "$f" ]; then (umask 077; : >"$t") && { chown "$(stat -c %u:%g "$f")" "$t" 2>/dev/null || :; } && chmod "$(stat -c %a "$f")" "$t"; fi && cat >"$t" && mv -f "$t" "$f" && exit
+e=$?; rm -f "$t"; exit $e`
+	// exitAbandoned ends a write that was called off, and has changed nothing.
+	exitAbandoned = 128 + int(syscall.SIGTERM)
+	// maxWrites bounds the attempts at one request that may be called off.
+	maxWrites  = 32
+	writeChunk = 1 << 20
+)
+
+// serveContent reads or writes a file as an HTTP body.
+func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
+	req := &v1.FileRequest{Name: query.Get("name"), Path: query.Get("path"), RequestId: query.Get("request_id")}
+	var err error
+	if query.Has("durable") {
+		req.Durable, err = strconv.ParseBool(query.Get("durable"))
+	}
+	if err != nil || r.Method != http.MethodGet && r.Method != http.MethodPut {
+		err = rpc.Errorf(connect.CodeInvalidArgument, "use GET or PUT, and true or false for durable")
+	} else if err = (scope{}).in(r.Context(), req); err == nil && r.Method == http.MethodGet {
+		err = f.read(r.Context(), req, w)
+	} else if err == nil {
+		err = f.write(r.Context(), req, r.Body)
+	}
+	// An answer that comes before the body's end resets the stream, which curl takes for a failure.
+	if r.ContentLength > 0 && (err == nil || r.ContentLength <= writeChunk) {
+		_, _ = io.Copy(io.Discard, r.Body) // If the caller has left, nobody hears the answer.
+	}
+	if err != nil {
+		r.Header.Set("Content-Type", "application/json") // Whatever the body was, this is the form of the refusal.
+		rpc.Refuse(w, r, err)
+	}
+}
+
+// read returns an error only if it has sent nothing.
+func (f files) read(ctx context.Context, req *v1.FileRequest, w http.ResponseWriter) error {
+	s, err := f.script(req, readScript, false)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	sent := false
+	err = s.run(ctx, func(p []byte) (err error) {
+		if len(p) > 0 {
+			sent = true
+			_, err = w.Write(p)
+		}
+		return err
+	})
+	if err != nil && sent {
+		panic(http.ErrAbortHandler) // A part must not look like the whole.
+	}
+	return err
+}
+
+// write serves one attempt. It joins the script of an earlier one, unless that was called off.
+func (f files) write(ctx context.Context, req *v1.FileRequest, body io.Reader) error {
+	s, err := f.script(req, writeScript, true)
+	if err != nil {
+		return err
+	}
+	id, durable := s.start.Id, s.start.Durable
+	s.start.Stdin, s.start.Durable = true, false
+	for n := range maxWrites {
+		s.start.Name, s.start.Id = req.Name, fmt.Sprint(id, "-", n)
+		s.start.RequestId = s.start.Id
+		started, err := s.StartCommand(ctx, connect.NewRequest(s.start))
+		if exit, ok := pastExit(err); ok && exit == exitAbandoned || err == nil && int(started.Msg.GetExitCode()) == exitAbandoned {
+			continue
+		}
+		if err != nil {
+			return s.outcome(0, err)
+		}
+		exit, err := s.feed(ctx, req.Name, body, durable)
+		if err == nil {
+			go s.free(req.Name)
+		} else {
+			go s.callOff(req.Name)
+		}
+		if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange || exit == exitAbandoned {
+			return connect.NewError(connect.CodeUnavailable, errUndone)
+		}
+		return s.outcome(exit, err)
+	}
+	return rpc.Errorf(connect.CodeAborted, "the write has broken off %d times: check the connection, and send a new request id", maxWrites)
+}
+
+func (s *script) callOff(name string) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	// If this fails, the script waits on, and the file stays as it is.
+	_, _ = s.SignalCommand(ctx, connect.NewRequest(&v1.SignalCommandRequest{Name: name, Id: s.start.Id, Signal: int32(syscall.SIGTERM)}))
+}
+
+// feed gives the script its input, which it ends only after all of body, and returns the exit code.
+func (s *script) feed(ctx context.Context, name string, body io.Reader, durable bool) (exit int, err error) {
+	buf := make([]byte, writeChunk)
+	write := &v1.WriteCommandRequest{Id: s.start.Id, Offset: new(uint64)}
+	taken := true // The script has all of write.
+	err = s.atWorker(ctx, &name, func(address string) error {
+		worker := s.client(address)
+		// A failover may open the input again, so the last write is repeated together with the wait.
+		for write.Name = name; ; {
+			if taken && !write.CloseStdin {
+				*write.Offset += uint64(len(write.Stdin))
+				n, last, err := fill(body, buf)
+				if err != nil {
+					return connect.NewWireError(connect.CodeCanceled, fmt.Errorf("the contents were cut off: %w", err))
+				}
+				write.Stdin, write.CloseStdin = buf[:n], last
+			}
+			_, err := worker.WriteCommand(ctx, connect.NewRequest(write))
+			if taken = err == nil; taken && write.CloseStdin || connect.CodeOf(err) == connect.CodeFailedPrecondition {
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+		events, err := worker.AttachCommand(ctx, connect.NewRequest(&v1.AttachCommandRequest{Name: name, Id: write.Id, Durable: durable}))
+		if err != nil {
+			return err
+		}
+		defer events.Close()
+		for s.complaint = nil; events.Receive(); exit = int(events.Msg().GetExitCode()) {
+			s.note(events.Msg())
+		}
+		return events.Err()
+	})
+	return exit, err
+}
+
+// fill is [io.ReadFull], but tells the end of r from its breaking off.
+func fill(r io.Reader, buf []byte) (n int, last bool, err error) {
+	for n < len(buf) && err == nil {
+		var more int
+		more, err = r.Read(buf[n:])
+		n += more
+	}
+	if errors.Is(err, io.EOF) {
+		return n, true, nil
+	}
+	return n, false, err
+}

@@ -1,0 +1,139 @@
+// Package controller serves Stet's API, and leads placement, failover and drains.
+//
+// The controllers elect a leader in etcd. For one term it grants leases and
+// drives package sched; the others pass calls on to it, and carry streams of
+// logs and commands to the workers themselves. A write to etcd that fails ends
+// the term, so what a leader remembers never differs from what it has stored.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// Config describes one controller.
+type Config struct {
+	// Name is the node's name, as in its Identity.
+	Name string
+	// Dir holds its private state.
+	Dir string
+	// Listen is the API's host:port, and Advertise the one that other controllers use.
+	Listen, Advertise string
+	// Controllers are the API addresses of all controllers. One that has lost its disk asks them to take it back.
+	Controllers []string
+	// Peers gives, by name, the host:port on which the embedded etcd of each
+	// controller, this one included, meets the others.
+	Peers map[string]string
+	// PeerListen is the host:port to bind for that. Empty means Peers[Name].
+	PeerListen string
+	// Etcd, if it has endpoints, is used in place of the embedded one.
+	Etcd  Etcd
+	Store blob.Config
+	// StorePeers gives, by name, the peer address of each node of Stet's own store, for listing nodes.
+	StorePeers map[string]string
+	Identity   *pki.Identity
+}
+
+// Etcd says how to reach the user's own etcd.
+type Etcd struct {
+	Endpoints []string
+	// Cert, Key and CA are paths of PEM files.
+	Cert, Key, CA string
+}
+
+type server struct {
+	Config
+	etcd *clientv3.Client
+	// ready is set once etcd and raft are.
+	ready atomic.Bool
+	// raft is the embedded etcd, or nil.
+	raft  *etcdserver.EtcdServer
+	store blob.Store
+	repo  *snapshot.Repo
+	// peers and workers are the clients of those roles.
+	peers, workers *http.Client
+	workerClients  sync.Map    // From an address to its WorkerServiceClient.
+	undialled      chan string // The addresses of workers that a dial has just failed for.
+	leader         atomic.Pointer[leader]
+	// term is set while this controller leads.
+	term atomic.Pointer[term]
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	store, err := blob.NewS3(config.Store)
+	if err != nil {
+		return err
+	}
+	return RunOn(ctx, config, store)
+}
+
+// RunOn is Run with a store in place of the one in config.
+func RunOn(ctx context.Context, config Config, store blob.Store) error {
+	if id := config.Identity; id == nil || id.Role != pki.Controller || id.Node != config.Name {
+		return fmt.Errorf("controller %q needs a certificate of role controller in that name", config.Name)
+	}
+	if config.Advertise == "" {
+		return errors.New("no advertised address: give the host:port at which other controllers reach this one")
+	}
+	s := &server{
+		Config: config, store: store, repo: snapshot.NewRepo(store),
+		peers: &http.Client{Transport: rpc.NewPool(config.Identity, pki.Controller)},
+	}
+	s.workers = &http.Client{Transport: s.workerTransport()}
+	defer s.peers.CloseIdleConnections()
+	defer s.workers.CloseIdleConnections()
+	s.setLeader("", nil)
+
+	l, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	group, running := errgroup.WithContext(running)
+	group.Go(func() error {
+		return rpc.Serve(running, l, config.Identity.PublicTLS(), s.admitJoiners(s.handler()))
+	})
+	stopEtcd, err := s.openEtcd(running, group)
+	if err != nil {
+		stop()
+		return unlessDone(ctx, cmp.Or(group.Wait(), err))
+	}
+	defer stopEtcd()
+	s.ready.Store(true)
+	group.Go(func() error { return s.campaign(running) })
+	group.Go(func() error { return s.announce(running) })
+	return unlessDone(ctx, group.Wait())
+}
+
+func unlessDone(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (s *server) worker(address string) stetv1connect.WorkerServiceClient {
+	c, ok := s.workerClients.Load(address)
+	if !ok {
+		c, _ = s.workerClients.LoadOrStore(address, stetv1connect.NewWorkerServiceClient(s.workers, "https://"+address))
+	}
+	return c.(stetv1connect.WorkerServiceClient)
+}

@@ -1,0 +1,229 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+const (
+	defaultPage, maxPage = 500, 1000
+	// describeTimeout bounds the wait for workers, and then for the store.
+	describeTimeout = 2 * time.Second
+)
+
+// List implements the API.
+func (t *term) List(ctx context.Context, req *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
+	size := int(cmp.Or(req.Msg.PageSize, defaultPage))
+	if size > maxPage {
+		return nil, rpc.Errorf(connect.CodeInvalidArgument, "a page of %d is too large: ask for at most %d", size, maxPage)
+	}
+	if err := cmp.Or(t.informed(ctx), t.sync(ctx)); err != nil {
+		return nil, err
+	}
+	var views []placement.View
+	t.look(func(now time.Duration) {
+		views = t.pageLocked(ctx, now, req.Msg.PageToken, size+1)
+	})
+	res := &v1.ListResponse{}
+	if len(views) > size {
+		views, res.NextPageToken = views[:size], strings.TrimPrefix(views[size-1].Spec.Name, spec.Qualify(tenantOf(ctx), ""))
+	}
+	res.Actors = t.describe(ctx, views...)
+	return connect.NewResponse(res), nil
+}
+
+// pageLocked returns up to limit of the actors that the caller may see, from the first whose name comes after the given one.
+func (t *term) pageLocked(ctx context.Context, now time.Duration, after string, limit int) (views []placement.View) {
+	tenant, all := tenantOf(ctx), callerOf(ctx).role != tenantRole
+	for after = spec.Qualify(tenant, after); len(views) < limit; {
+		ids := t.sched.Page(after, 1)
+		if len(ids) == 0 {
+			break
+		}
+		v, _ := t.sched.View(now, ids[0])
+		switch other := spec.Tenant(v.Spec.Name); {
+		case all || other == tenant:
+			views, after = append(views, v), v.Spec.Name
+		case tenant == "": // The default tenant's names lie between the others'.
+			after = spec.Qualify(other, "\xff")
+		default:
+			return views
+		}
+	}
+	return views
+}
+
+// Inspect implements the API.
+func (t *term) Inspect(ctx context.Context, req *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
+	v, err := t.lookup(ctx, req.Msg.Name)
+	if err != nil {
+		return nil, err
+	}
+	a, err := t.conclude(ctx, v)
+	return connect.NewResponse(&v1.InspectResponse{Actor: a}), err
+}
+
+// conclude describes an actor once what is known of it is in the index.
+func (t *term) conclude(ctx context.Context, v placement.View) (*v1.Actor, error) {
+	if err := t.sync(ctx); err != nil {
+		return nil, err
+	}
+	return t.describe(ctx, v)[0], nil
+}
+
+// describe adds to views what the actors' workers know, or else what their heads say.
+func (t *term) describe(ctx context.Context, views ...placement.View) []*v1.Actor {
+	actors := make([]*v1.Actor, len(views))
+	byWorker := map[string]map[string]*v1.Actor{}
+	base := t.gatewayURL()
+	for i, v := range views {
+		actors[i] = actorOf(v, base)
+		if v.Address != "" && v.State != placement.StateUnreachable {
+			if byWorker[v.Address] == nil {
+				byWorker[v.Address] = map[string]*v1.Actor{}
+			}
+			byWorker[v.Address][v.ID] = actors[i]
+		}
+	}
+	var group errgroup.Group
+	for address, actors := range byWorker {
+		group.Go(func() error { t.addStatus(ctx, address, actors); return nil })
+	}
+	_ = group.Wait()
+
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	group.SetLimit(64)
+	for i, a := range actors {
+		if a.Usage == nil && views[i].Phase != placement.Creating {
+			group.Go(func() error { t.addHead(ctx, a); return nil })
+		}
+	}
+	_ = group.Wait()
+	return actors
+}
+
+func actorOf(v placement.View, gateway string) *v1.Actor {
+	a := &v1.Actor{
+		Id: v.ID, Name: v.Spec.Name, State: string(v.State), Reason: v.Reason, Node: v.Node, Epoch: v.Epoch, LastError: v.LastError,
+		Urls: map[uint32]string{},
+		Spec: &v1.Spec{
+			Name: v.Spec.Name, Args: v.Spec.Args, Interval: durationpb.New(v.Spec.Interval),
+			MemoryBytes: v.Spec.Memory, DiskBytes: v.Spec.Disk, Image: v.Spec.ImageID(),
+			IdleAfter: durationpb.New(v.Spec.IdleAfter), DurableReplies: v.Spec.DurableReplies,
+		},
+	}
+	if !v.Created.IsZero() {
+		a.Created = timestamppb.New(v.Created)
+	}
+	for _, port := range v.Spec.Ports {
+		a.Spec.Ports = append(a.Spec.Ports, uint32(port))
+		if gateway != "" {
+			a.Urls[uint32(port)] = fmt.Sprintf("%s/%s/%d/%s", gateway, v.ID, port, portToken(v.Spec.URLSecret, port))
+		}
+	}
+	return a
+}
+
+// portToken is the secret in the URL of one port. It tells nothing of another's.
+func portToken(secret string, port int) string {
+	mac := hmac.New(sha256.New, []byte(secret))
+	fmt.Fprint(mac, port)
+	return hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+func (t *term) addStatus(ctx context.Context, address string, actors map[string]*v1.Actor) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	req := &v1.StatusRequest{}
+	for id := range actors {
+		req.Ids = append(req.Ids, id)
+	}
+	res, err := t.worker(address).Status(ctx, connect.NewRequest(req))
+	if err != nil {
+		for _, a := range actors {
+			a.State, a.Reason = string(placement.StateUnreachable), a.Node+" does not answer"
+		}
+		return
+	}
+	for _, live := range res.Msg.Actors {
+		if a := actors[live.Id]; a != nil {
+			a.Epoch, a.Generation, a.RestoredFrom, a.CheckpointAge = live.Epoch, live.Generation, live.RestoredFrom, live.CheckpointAge
+			a.LastError, a.Usage = live.LastError, live.Usage
+		}
+	}
+}
+
+func (t *term) addHead(ctx context.Context, a *v1.Actor) {
+	h, err := t.repo.Head(ctx, a.Id)
+	if err != nil {
+		a.LastError = "its generation is not known: " + err.Error()
+		return
+	}
+	a.Epoch, a.Generation = h.Epoch, h.Generation
+	if at := h.Latest().CutAt; !at.IsZero() {
+		a.CheckpointAge = durationpb.New(max(time.Since(at), 0))
+	}
+	if h.State == snapshot.Exited {
+		a.State, a.Node, a.ExitCode = string(placement.StateExited), "", new(int32(h.ExitCode))
+	} else if a.State == string(placement.StateRunning) {
+		a.State = string(placement.StateStarting) // Its worker has just said that it has no instance.
+	}
+}
+
+// head reads the head of a named actor.
+func (t *term) head(ctx context.Context, name string) (snapshot.Head, error) {
+	v, err := t.lookup(ctx, name)
+	if err != nil {
+		return snapshot.Head{}, err
+	}
+	return t.headOf(ctx, v.ID)
+}
+
+func (t *term) headOf(ctx context.Context, id string) (snapshot.Head, error) {
+	if _, err := t.watch(ctx, id, func(v placement.View) (bool, error) { return v.Phase != placement.Creating, nil }); err != nil {
+		return snapshot.Head{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return t.repo.Head(ctx, id)
+}
+
+// History implements the API.
+func (t *term) History(ctx context.Context, req *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error) {
+	h, err := t.head(ctx, req.Msg.Name)
+	res := &v1.HistoryResponse{}
+	for _, k := range h.Kept {
+		if !k.Final {
+			res.Generations = append(res.Generations, &v1.Generation{Generation: k.Generation, Time: timestamppb.New(k.CutAt), Label: k.Name})
+		}
+	}
+	return connect.NewResponse(res), err
+}
+
+// Check implements the API.
+func (t *term) Check(ctx context.Context, req *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
+	h, err := t.head(ctx, req.Msg.Name)
+	if err != nil {
+		return nil, err
+	}
+	r, err := t.repo.Check(ctx, h.ID)
+	return connect.NewResponse(&v1.CheckResponse{Generations: uint64(r.Generations), Bytes: int64(r.StoredBytes), Problems: r.Problems}), err
+}

@@ -1,0 +1,137 @@
+package controller
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// storeTimeout bounds a read or swap of a head, which would otherwise wait out an outage in silence.
+const storeTimeout = 10 * time.Second
+
+var (
+	stopModes = map[placement.Kind]v1.StopRequest_Mode{
+		placement.Stop: v1.StopRequest_MODE_SAVE, placement.ForceStop: v1.StopRequest_MODE_FORCE, placement.Kill: v1.StopRequest_MODE_KILL,
+	}
+	outcomes = map[v1.Outcome_Result]placement.Outcome{
+		v1.Outcome_RESULT_DONE: placement.Done, v1.Outcome_RESULT_STALE: placement.Stale,
+		v1.Outcome_RESULT_FAILED: placement.Failed, v1.Outcome_RESULT_BAD_COMMAND: placement.BadCommand,
+	}
+	phases = map[snapshot.State]placement.Phase{
+		snapshot.Active: placement.Running, snapshot.Suspended: placement.Suspended, snapshot.Exited: placement.Exited, snapshot.Removed: placement.Removed,
+	}
+)
+
+// command carries out one of the scheduler's commands.
+func (t *term) command(ctx context.Context, c placement.Command) {
+	var r placement.Result
+	began := time.Now()
+	if c.Address != "" {
+		if r = t.commandWorker(ctx, c); r.Outcome == placement.Unanswered {
+			r = t.commandWorker(ctx, c) // The first may have met a connection from before a reboot.
+		}
+	} else {
+		r = t.commandStore(ctx, c)
+	}
+	if ctx.Err() == nil && (c.Kind != placement.Read || r.Error != "") {
+		slog.Info(string(c.Kind), "actor", c.ID, "to", c.To.Node, "took", time.Since(began), "stale", r.Outcome == placement.Stale, "error", r.Error)
+	}
+	t.do(func(now time.Duration) {
+		t.endCommandLocked(c.Token)
+		if t.ctx.Err() == nil {
+			t.sched.Done(now, c.ID, c.Token, r)
+		}
+	})
+}
+
+func (t *term) commandWorker(ctx context.Context, c placement.Command) placement.Result {
+	var res *connect.Response[v1.Outcome]
+	var err error
+	if c.Kind == placement.Start {
+		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To}))
+	} else {
+		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
+		mode := stopModes[c.Kind]
+		if c.IfIdle {
+			mode = v1.StopRequest_MODE_IDLE
+		}
+		res, err = t.worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode}))
+	}
+	if err != nil {
+		return placement.Result{Outcome: placement.Unanswered, Error: rpc.Message(err)}
+	}
+	return placement.Result{Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, Report: reportOf(res.Msg.Report)}
+}
+
+func reportOf(r *v1.Report) *placement.Report {
+	if r == nil {
+		return nil
+	}
+	report := &placement.Report{Lease: r.Lease, Version: r.Version}
+	for _, in := range r.Instances {
+		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, CPU: float64(in.Cpu), Hot: in.Hot})
+	}
+	return report
+}
+
+func (t *term) commandStore(ctx context.Context, c placement.Command) (r placement.Result) {
+	brief, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	var err error
+	switch c.Kind {
+	case placement.Read:
+		var h snapshot.Head
+		if h, err = t.repo.Head(brief, c.ID); errors.Is(err, snapshot.ErrNotFound) {
+			err = nil
+		}
+		r.Head = &placement.Head{Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), Needs: string(h.Needs), Spec: h.Spec}
+	case placement.Release:
+		_, err = t.repo.Takeover(brief, c.ID, snapshot.Owner(c.From), snapshot.Owner{})
+	case placement.Suspend:
+		_, err = t.repo.Suspend(brief, c.ID)
+	case placement.Rollback:
+		_, err = t.repo.Rollback(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}, c.Generation)
+	case placement.Bury:
+		err = t.repo.Remove(brief, c.ID)
+	case placement.Sweep:
+		err = t.repo.Sweep(ctx, c.ID)
+	}
+	switch {
+	case errors.Is(err, snapshot.ErrFenced):
+		r.Outcome = placement.Stale
+	case errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt):
+		r.Outcome, r.Error = placement.Failed, err.Error()
+	case err != nil:
+		r.Outcome, r.Error = placement.Unanswered, err.Error()
+	}
+	return r
+}
+
+// missingFeatures returns a function that compares two CPUs' features, and remembers: a fleet has few kinds.
+func missingFeatures() func(needs, have string) []string {
+	known := map[[2]string][]string{}
+	return func(needs, have string) []string {
+		missing, ok := known[[2]string{needs, have}]
+		if !ok {
+			var n, h task.Features
+			if err := errors.Join(json.Unmarshal([]byte(needs), &n), json.Unmarshal([]byte(have), &h)); err != nil {
+				missing = []string{"(unreadable: " + err.Error() + ")"}
+			} else {
+				missing = n.Missing(h)
+			}
+			known[[2]string{needs, have}] = missing
+		}
+		return missing
+	}
+}

@@ -1,0 +1,228 @@
+package controller
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+	"unicode/utf8"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/wire"
+)
+
+// The scripts get a path as $1. They run inside the actor, so they have its rights and
+// see its links, a cut finds them as it does any process, and a failover undoes them whole.
+const (
+	exitMissing = 44
+	mustExist   = `[ -e "$1" ] || [ -L "$1" ] || exit 44; `
+	// expandHome goes before each script, and lets either path start at the user's home.
+	expandHome = `case $1 in "./~"|"./~/"*) set -- "${HOME:?}${1#???}" "$2";; esac; case $2 in "./~"|"./~/"*) set -- "$1" "${HOME:?}${2#???}";; esac; `
+	// A name holds no slash, so one ends each record.
+	statFormat = `'%f %s %Y %n/'`
+
+	statScript   = mustExist + `exec stat -c '%f %s %Y .//' "$1"`
+	listScript   = mustExist + `[ -d "$1" ] || { echo "not a directory" >&2; exit 1; }; cd "$1/" && exec find . -mindepth 1 -maxdepth 1 -exec stat -c ` + statFormat + ` {} +`
+	mkdirScript  = `exec mkdir -p "$1"`
+	renameScript = mustExist + `exec mv -fT "$1" "$2"`
+	removeScript = mustExist + `exec rm -rf "$1"`
+
+	// maxListing bounds the bytes of a script's output that are collected, and maxComplaint those of its errors.
+	maxListing, maxComplaint = 8 << 20, 1 << 10
+)
+
+// files serves the FileService with commands.
+type files struct{ commands }
+
+// A script is one run of a shell script for a FileRequest.
+type script struct {
+	commands
+	path      string
+	changes   bool
+	start     *v1.StartCommandRequest
+	complaint []byte
+}
+
+// script prepares text for req. If it changes the actor, equal requests with an id share one run.
+func (f files) script(req *v1.FileRequest, text string, changes bool) (*script, error) {
+	if err := spec.ValidateQualified(req.Name); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if req.Path == "" || !utf8.ValidString(req.Path+" "+req.RequestId) {
+		return nil, rpc.Errorf(connect.CodeInvalidArgument, "invalid path %.80q: give one, in UTF-8", req.Path)
+	}
+	key := rand.Text()
+	if changes && req.RequestId != "" {
+		var err error
+		if key, err = requestKey(text, req); err != nil {
+			return nil, err
+		}
+	}
+	// No tool takes such a path for an option.
+	plain := func(p string) string {
+		if path.IsAbs(p) {
+			return p
+		}
+		return "./" + p
+	}
+	start := &v1.StartCommandRequest{
+		Name: req.Name, Id: "file-" + key, RequestId: key, Durable: changes && req.Durable,
+		Args: []string{"sh", "-c", expandHome + text, "stet", plain(req.Path), plain(req.To)},
+	}
+	return &script{commands: f.commands, path: req.Path, changes: changes, start: start}, nil
+}
+
+// run passes the script's standard output to out, and returns its failure.
+func (s *script) run(ctx context.Context, out func([]byte) error) error {
+	exit, name := 0, s.start.Name
+	err := s.follow(ctx, s.start, &v1.AttachCommandRequest{Name: name, Id: s.start.Id}, func(e *v1.CommandEvent) error {
+		if exit = int(e.GetExitCode()); e.GetGap() != "" {
+			return connect.NewWireError(connect.CodeAborted, errUndone)
+		}
+		s.note(e)
+		return out(e.GetStdout())
+	})
+	if err == nil || !s.changes { // A change is left to finish, for its repetition.
+		go s.free(name)
+	}
+	if errors.Is(err, errUndone) {
+		return connect.NewError(connect.CodeUnavailable, errUndone)
+	}
+	return s.outcome(exit, err)
+}
+
+var errUndone = errors.New("the actor went back to an earlier state during the call: repeat it")
+
+func (s *script) note(e *v1.CommandEvent) {
+	s.complaint = append(s.complaint, e.GetStderr()...)
+	s.complaint = s.complaint[:min(len(s.complaint), maxComplaint)]
+}
+
+// free ends the script if it still runs, and drops its output. The actor remembers its exit code.
+func (s *script) free(name string) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_, _ = s.RemoveCommand(ctx, connect.NewRequest(&v1.CommandRequest{Name: name, Id: s.start.Id})) // Otherwise it is dropped when old.
+}
+
+// pastExit returns the exit code in a worker's refusal to run a command a second time.
+func pastExit(err error) (int, bool) {
+	refusal, ok := errors.AsType[*connect.Error](err)
+	if !ok || refusal.Code() != connect.CodeAlreadyExists {
+		return 0, false
+	}
+	exit, err := strconv.Atoi(refusal.Meta().Get(wire.ExitCode))
+	return exit, err == nil
+}
+
+func (s *script) outcome(exit int, err error) error {
+	if past, ok := pastExit(err); ok {
+		exit, err = past, nil
+	}
+	switch {
+	case err != nil || exit == 0:
+		return err
+	case exit == exitMissing:
+		return rpc.Errorf(connect.CodeNotFound, "%.200q: no such file or directory", s.path)
+	}
+	complaint := strings.ToValidUTF8(string(bytes.TrimSpace(s.complaint)), "")
+	return rpc.Errorf(connect.CodeFailedPrecondition, "%.200q: %s", s.path, cmp.Or(complaint, fmt.Sprint("failed with code ", exit)))
+}
+
+func (f files) change(ctx context.Context, req *v1.FileRequest, text string) (*connect.Response[v1.FileResponse], error) {
+	s, err := f.script(req, text, true)
+	if err == nil {
+		err = s.run(ctx, func([]byte) error { return nil })
+	}
+	return connect.NewResponse(&v1.FileResponse{}), err
+}
+
+// MakeDirectory implements the API.
+func (f files) MakeDirectory(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.FileResponse], error) {
+	return f.change(ctx, req.Msg, mkdirScript)
+}
+
+// RenameFile implements the API.
+func (f files) RenameFile(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.FileResponse], error) {
+	return f.change(ctx, req.Msg, renameScript)
+}
+
+// RemoveFile implements the API.
+func (f files) RemoveFile(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.FileResponse], error) {
+	return f.change(ctx, req.Msg, removeScript)
+}
+
+// StatFile implements the API.
+func (f files) StatFile(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.File], error) {
+	found, err := f.describe(ctx, req.Msg, statScript)
+	if err != nil || len(found) != 1 {
+		return nil, cmp.Or(err, errStat)
+	}
+	found[0].Name = path.Base(req.Msg.Path)
+	return connect.NewResponse(found[0]), nil
+}
+
+// ListFiles implements the API.
+func (f files) ListFiles(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.ListFilesResponse], error) {
+	found, err := f.describe(ctx, req.Msg, listScript)
+	slices.SortFunc(found, func(a, b *v1.File) int { return strings.Compare(a.Name, b.Name) })
+	return connect.NewResponse(&v1.ListFilesResponse{Files: found}), err
+}
+
+func (f files) describe(ctx context.Context, req *v1.FileRequest, text string) ([]*v1.File, error) {
+	s, err := f.script(req, text, false)
+	if err != nil {
+		return nil, err
+	}
+	var listing []byte
+	err = s.run(ctx, func(p []byte) error {
+		if listing = append(listing, p...); len(listing) > maxListing {
+			return connect.NewWireError(connect.CodeResourceExhausted, errors.New("the directory holds too many files: list it with a command"))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return parseStats(string(listing))
+}
+
+var (
+	errStat   = rpc.Errorf(connect.CodeFailedPrecondition, "the actor's stat is not that of GNU or BusyBox")
+	fileTypes = map[uint32]string{syscall.S_IFREG: "file", syscall.S_IFDIR: "dir", syscall.S_IFLNK: "link"}
+)
+
+// parseStats reads records in statFormat, whose names start with "./".
+func parseStats(listing string) (found []*v1.File, _ error) {
+	for listing != "" {
+		numbers, rest, _ := strings.Cut(listing, " ./")
+		name, rest, whole := strings.Cut(rest, "/\n")
+		var mode uint32
+		var size, seconds int64
+		if _, err := fmt.Sscanf(numbers, "%x %d %d", &mode, &size, &seconds); err != nil || !whole {
+			return nil, errStat
+		}
+		file := &v1.File{
+			Name: strings.ToValidUTF8(name, "\uFFFD"), Type: cmp.Or(fileTypes[mode&syscall.S_IFMT], "other"),
+			Size: size, Mode: mode &^ syscall.S_IFMT, Modified: timestamppb.New(time.Unix(seconds, 0)),
+		}
+		if !file.Modified.IsValid() {
+			file.Modified = nil
+		}
+		found, listing = append(found, file), rest
+	}
+	return found, nil
+}

@@ -1,0 +1,124 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httputil"
+
+	"connectrpc.com/connect"
+
+	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+)
+
+var handlerOptions = connect.WithHandlerOptions(
+	connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(scope{}),
+)
+
+// handler says who may call what, and which calls are the leader's.
+func (s *server) handler() http.Handler {
+	leader := http.HandlerFunc(s.toLeader)
+	mux := http.NewServeMux()
+	allow := func(path string, h http.Handler, roles ...pki.Role) { mux.Handle(path, only(h, roles...)) }
+	allow("/"+api.StetServiceName+"/", leader, pki.Admin)
+	allow("/"+api.ImageServiceName+"/", leader, pki.Admin)
+	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, s.Exec, handlerOptions), pki.Admin)
+	path, service := api.NewCommandServiceHandler(commands{s}, handlerOptions)
+	allow(path, service, pki.Admin)
+	allow(api.StetServiceLogsProcedure, connect.NewServerStreamHandler(api.StetServiceLogsProcedure, s.Logs, handlerOptions), pki.Admin)
+	allow(api.StetServiceEventsProcedure, connect.NewServerStreamHandler(api.StetServiceEventsProcedure, s.Events, handlerOptions), pki.Admin)
+	allow(api.ControlServiceRenewProcedure, s.renewals(), pki.Worker)
+	allow(api.RelayServiceRenewAllProcedure, leader, pki.Controller)
+	filePath, fileHandler := api.NewFileServiceHandler(files{commands{s}}, handlerOptions)
+	allow(filePath, fileHandler, pki.Admin)
+	allow(rpc.ContentPath, http.HandlerFunc(files{commands{s}}.serveContent), pki.Admin)
+	allow(api.ControlServiceWatchRoutesProcedure, leader, pki.Gateway)
+	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
+	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
+	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)
+	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)
+	allow(reachPath, http.HandlerFunc(s.serveReach), pki.Controller)
+	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
+	s.monitor(mux, leader)
+	return s.identify(mux)
+}
+
+// toLeader serves a call if this controller leads, and otherwise passes it on, once.
+func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
+	l, err := s.awaitLeader(r.Context())
+	voucher, _ := r.Context().Value(voucherKey{}).(*leader)
+	if err == nil && (l.local == nil && r.Header.Get(callerHeader) != "" || voucher != nil && voucher != l) {
+		err = errNotLeader
+	}
+	if err != nil {
+		rpc.Refuse(w, r, err)
+		return
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
+	if l.local != nil {
+		l.local.ServeHTTP(w, r.WithContext(ctx))
+		return
+	}
+	proxy := httputil.ReverseProxy{
+		Transport:     s.peers.Transport,
+		FlushInterval: -1,
+		ErrorLog:      rpc.DebugLog(),
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Scheme, p.Out.URL.Host = "https", l.address
+			p.Out.Header.Set(callerHeader, string(callerOf(ctx).role)+" "+callerOf(ctx).node)
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			rpc.Refuse(w, r, rpc.Errorf(connect.CodeUnavailable, "the leading controller does not answer: %w", err))
+		},
+	}
+	proxy.ServeHTTP(w, r.WithContext(ctx))
+}
+
+var errNotLeader = rpc.Errorf(connect.CodeUnavailable, "the controllers are changing their leader: try again")
+
+// handler answers the calls that are the leader's.
+func (t *term) handler() http.Handler {
+	options := connect.WithHandlerOptions(handlerOptions, connect.WithInterceptors(t))
+	mux := http.NewServeMux()
+	mux.Handle(api.NewStetServiceHandler(t, options))
+	mux.Handle(api.NewImageServiceHandler(t, options))
+	mux.Handle(api.NewControlServiceHandler(t, options))
+	mux.Handle(api.NewRelayServiceHandler(t, options))
+	t.monitor(mux, options)
+	return mux
+}
+
+// blame turns the failure of a call that its term did not outlast into one worth
+// repeating. A timeout without a code is the store's.
+func (t *term) blame(err error) error {
+	// At a shutdown the call's context may end before the term's.
+	if err != nil && t.ctx.Err() != nil || errors.Is(err, context.Canceled) {
+		return errNotLeader
+	}
+	if errors.Is(err, context.DeadlineExceeded) && connect.CodeOf(err) == connect.CodeUnknown {
+		return rpc.Errorf(connect.CodeDeadlineExceeded, "the store does not answer: check its nodes with stet node ls (%w)", err)
+	}
+	return err
+}
+
+// WrapUnary implements connect.Interceptor.
+func (t *term) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		res, err := next(ctx, req)
+		return res, t.blame(err)
+	}
+}
+
+// WrapStreamingHandler implements connect.Interceptor.
+func (t *term) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error { return t.blame(next(ctx, conn)) }
+}
+
+// WrapStreamingClient implements connect.Interceptor.
+func (t *term) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}

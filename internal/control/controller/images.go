@@ -1,0 +1,210 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/zeebo/xxh3"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// An image is collected once no actor has had it for keepImages, which is looked at every collectEvery.
+const keepImages, collectEvery = time.Hour, 10 * time.Minute
+
+// importer chooses the worker that unpacks an image. Equal seeds give the same worker, which does the work once.
+func (t *term) importer(ctx context.Context, seed uint64) (api.ImageServiceClient, error) {
+	if err := t.informed(ctx); err != nil {
+		return nil, err
+	}
+	var address string
+	var best uint64
+	look := func(now time.Duration) {
+		for _, name := range t.sched.Nodes() {
+			n, _ := t.sched.Node(now, name)
+			if rank := xxh3.HashStringSeed(name, seed); n.State == "ready" && n.Level >= (spec.Actor{Image: "any"}).Level() && rank >= best {
+				address, best = n.Address, rank
+			}
+		}
+	}
+	t.look(look)
+	// A worker may be a moment from joining.
+	for began := time.Now(); address == "" && time.Since(began) < lease.TTL; t.look(look) {
+		if err := timers.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+	if address == "" {
+		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "no worker that knows images is ready: start or upgrade one")
+	}
+	return api.NewImageServiceClient(t.workers, "https://"+address), nil
+}
+
+// imported passes on a worker's answer.
+func imported(res *connect.Response[v1.Image], err error) (*connect.Response[v1.Image], error) {
+	if rpc.Passing(err) {
+		return nil, rpc.Errorf(connect.CodeUnavailable, "lost the worker that unpacks the image: %s", rpc.Message(err))
+	} else if err != nil {
+		return nil, rpc.Errorf(connect.CodeOf(err), "%s", rpc.Message(err))
+	}
+	return connect.NewResponse(res.Msg), nil
+}
+
+// PullImage implements the API.
+func (t *term) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
+	worker, err := t.importer(ctx, xxh3.HashString(req.Msg.Reference))
+	if err != nil {
+		return nil, err
+	}
+	pull := connect.NewRequest(req.Msg)
+	pull.Header().Set(wire.Tenant, tenantOf(ctx))
+	return imported(worker.PullImage(ctx, pull))
+}
+
+// ImportImage implements the API.
+func (t *term) ImportImage(ctx context.Context, user *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
+	worker, err := t.importer(ctx, rand.Uint64())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream := worker.ImportImage(ctx)
+	stream.RequestHeader().Set(wire.Tenant, tenantOf(ctx))
+	for user.Receive() && stream.Send(user.Msg()) == nil { // If a send fails, the answer says why.
+	}
+	if err := user.Err(); err != nil {
+		cancel()
+		_, _ = stream.CloseAndReceive()
+		return nil, err
+	}
+	return imported(stream.CloseAndReceive())
+}
+
+// image reads the caller's entry for an image with find.
+func (t *term) image(ctx context.Context, id string, find func(ctx context.Context, tenant, id string) (snapshot.ImageEntry, error)) (e snapshot.ImageEntry, err error) {
+	if !spec.IsImageID(id) {
+		return e, rpc.Errorf(connect.CodeInvalidArgument, "invalid image id %.80q: write sha256: and 64 hexadecimal digits", id)
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if e, err = find(ctx, tenantOf(ctx), id); errors.Is(err, snapshot.ErrNotFound) {
+		return e, rpc.Errorf(connect.CodeNotFound, "no image has the id %s: pull or import it", id)
+	}
+	return e, err
+}
+
+// GetImage implements the API.
+func (t *term) GetImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
+	e, err := t.image(ctx, req.Msg.Id, t.repo.UseImage)
+	return connect.NewResponse(wire.Image(e)), err
+}
+
+// ListImages implements the API.
+func (t *term) ListImages(ctx context.Context, _ *connect.Request[v1.ListImagesRequest]) (*connect.Response[v1.ListImagesResponse], error) {
+	entries, err := t.repo.Images(ctx, tenantOf(ctx))
+	res := &v1.ListImagesResponse{}
+	for _, e := range entries {
+		res.Images = append(res.Images, wire.Image(e))
+	}
+	return connect.NewResponse(res), err
+}
+
+// RemoveImage implements the API.
+func (t *term) RemoveImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.Image, error) { return t.removeImage(ctx, try, req.Msg.Id) })
+}
+
+func (t *term) removeImage(ctx context.Context, try *attempt, id string) (*v1.Image, error) {
+	e, err := t.image(ctx, id, t.repo.Image)
+	if try.earlier != nil && (connect.CodeOf(err) == connect.CodeNotFound || err == nil && e.Build != try.earlier.Build) {
+		return &v1.Image{Id: id}, nil
+	}
+	if err == nil {
+		err = try.mark(ctx, ledger.Mark{Build: e.Build})
+	}
+	if err != nil {
+		return nil, err
+	}
+	users, err := t.imageUsers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if user := users[e.Build]; user != "" {
+		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s has the image: remove that actor first", spec.Bare(user))
+	}
+	if err = t.repo.RemoveImage(ctx, e); errors.Is(err, blob.ErrPrecondition) {
+		err = rpc.Errorf(connect.CodeAborted, "the image has just been used: try again")
+	}
+	return wire.Image(e), err
+}
+
+// imageUsers names an actor for each build that has one. It leaves out none that was on record before the call.
+func (t *term) imageUsers(ctx context.Context) (users map[string]string, err error) {
+	if err := cmp.Or(t.informed(ctx), t.sync(ctx)); err != nil {
+		return nil, err
+	}
+	t.look(func(time.Duration) {
+		if unread, _ := t.sched.Unindexed(); unread > 0 {
+			err = rpc.Errorf(connect.CodeFailedPrecondition, "%d actors cannot be read from the store, and may have the image", unread)
+		}
+		users = t.sched.ImageUsers()
+	})
+	return users, err
+}
+
+// chooseImage pins the image that a new actor asks for, and takes its command from it.
+func (t *term) chooseImage(ctx context.Context, actor *spec.Actor, entrypoint *string) error {
+	var config spec.ImageConfig
+	if id := actor.Image; id != "" {
+		if !spec.IsImageID(id) {
+			pulled, err := t.PullImage(ctx, connect.NewRequest(&v1.PullImageRequest{Reference: id}))
+			if err != nil {
+				return err
+			}
+			id = pulled.Msg.Id
+		}
+		e, err := t.image(ctx, id, t.repo.Image)
+		if err != nil {
+			return err
+		}
+		actor.Image, config = spec.PinImage(e.ID, e.Build), e.Config
+	}
+	actor.Args = config.Command(entrypoint, actor.Args)
+	return nil
+}
+
+// claimImage keeps the image of an actor that is on record from being collected.
+func (t *term) claimImage(ctx context.Context, actor spec.Actor) error {
+	if actor.Image == "" {
+		return nil
+	}
+	e, err := t.image(ctx, actor.ImageID(), t.repo.UseImage)
+	if err == nil && e.Build != actor.ImageBuild() {
+		return rpc.Errorf(connect.CodeAborted, "the image has just been replaced: try again")
+	}
+	return err
+}
+
+// collectImages runs until the term ends.
+func (t *term) collectImages() {
+	for timers.Sleep(t.ctx, collectEvery) == nil {
+		if err := t.repo.CollectImages(t.ctx, time.Now().Add(-keepImages), t.imageUsers); err != nil && t.ctx.Err() == nil {
+			slog.Warn("the collection of images is put off", "error", err)
+		}
+	}
+}

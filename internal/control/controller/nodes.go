@@ -1,0 +1,238 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/store"
+)
+
+// present is how long after its last announcement a member counts as ready.
+const present = 3 * time.Second
+
+type presence struct {
+	member
+	heard time.Time
+}
+
+// Announce implements the API.
+func (t *term) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
+	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress}
+	t.do(func(time.Duration) {
+		if old := t.members[m.Name]; old == nil || old.member != m {
+			t.next.entries = append(t.next.entries, entry{key: memberKeys + m.Name, value: m})
+		}
+		t.members[m.Name] = &presence{m, time.Now()}
+	})
+	return connect.NewResponse(&v1.AnnounceResponse{}), t.sync(ctx)
+}
+
+// gatewayURL returns the base of users' URLs, from the gateway whose name comes first, or "".
+func (t *term) gatewayURL() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(t.members)) {
+		if m := t.members[name]; m.Role == pki.Gateway {
+			return strings.TrimRight(m.Address, "/")
+		}
+	}
+	return ""
+}
+
+// ListNodes implements the API.
+func (t *term) ListNodes(ctx context.Context, _ *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error) {
+	nodes, err := t.nodes(ctx)
+	res := &v1.ListNodesResponse{}
+	for _, n := range nodes {
+		res.Nodes = append(res.Nodes, n.Node)
+	}
+	return connect.NewResponse(res), err
+}
+
+// A node is what users see of one, and the host:port at which it admits only certificates.
+type node struct {
+	*v1.Node
+	private string
+}
+
+func (t *term) nodes(ctx context.Context) ([]node, error) {
+	nodes, err := t.indexedNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes = append(nodes, t.storeNodes(ctx)...)
+	slices.SortFunc(nodes, func(a, b node) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	// A store node may be known by two addresses.
+	return slices.CompactFunc(nodes, func(a, b node) bool { return a.Role == b.Role && a.Name == b.Name }), nil
+}
+
+// node finds one by name. It waits for the store's nodes only if no other has the name.
+func (t *term) node(ctx context.Context, name string) (node, error) {
+	named := func(n node) bool { return n.Name == name }
+	nodes, err := t.indexedNodes(ctx)
+	if err != nil {
+		return node{}, err
+	}
+	if !slices.ContainsFunc(nodes, named) {
+		nodes = t.storeNodes(ctx)
+	}
+	if i := slices.IndexFunc(nodes, named); i >= 0 {
+		return nodes[i], nil
+	}
+	return node{}, rpc.Errorf(connect.CodeNotFound, "no node is named %.80q: stet node ls shows those there are", name)
+}
+
+// indexedNodes describes all nodes but the store's.
+func (t *term) indexedNodes(ctx context.Context) (nodes []node, _ error) {
+	if err := cmp.Or(await(ctx, t.warm), t.sync(ctx)); err != nil {
+		return nil, err
+	}
+	t.look(func(now time.Duration) {
+		for _, m := range t.members {
+			n := &v1.Node{Name: m.Name, Role: string(m.Role), State: "down", Address: m.Address}
+			if time.Since(m.heard) < present {
+				n.State = "ready"
+			}
+			if m.Name == t.Name {
+				n.Detail = "leader"
+			}
+			nodes = append(nodes, node{n, cmp.Or(m.Peer, m.Address)})
+		}
+		for _, name := range t.sched.Nodes() {
+			v, _ := t.sched.Node(now, name)
+			nodes = append(nodes, node{&v1.Node{
+				Name: name, Role: string(pki.Worker), State: v.State, Address: v.Address, Detail: v.Reason,
+				Actors: uint32(v.Actors), MemoryBytes: v.Memory, MemoryFreeBytes: v.MemoryFree,
+			}, v.Address})
+		}
+	})
+	return nodes, nil
+}
+
+// storeNodes asks each store node in the configuration, and each that those know of.
+func (t *term) storeNodes(ctx context.Context) (nodes []node) {
+	admin := store.NewAdmin(t.Identity.ClientTLS(pki.Store))
+	defer admin.Close()
+	var (
+		mu      sync.Mutex
+		wg      sync.WaitGroup
+		asked   = map[string]bool{}
+		members = map[string]string{}
+		ask     func(peers map[string]string)
+	)
+	ask = func(peers map[string]string) {
+		mu.Lock()
+		defer mu.Unlock()
+		for name, address := range peers {
+			if asked[name+" "+address] {
+				continue
+			}
+			n := &v1.Node{Name: name, Role: string(pki.Store), State: "down", Address: address}
+			asked[name+" "+address], nodes = true, append(nodes, node{n, address})
+			wg.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+				defer cancel()
+				if status, err := admin.Status(ctx, address); err == nil && status.Name == name {
+					n.State, n.Detail = string(status.State), status.Reason
+					if n.Detail == "" && status.Zone != "" {
+						n.Detail = "zone " + status.Zone
+					}
+					ask(status.Members)
+					if status.State == store.Ready {
+						mu.Lock()
+						defer mu.Unlock()
+						maps.Copy(members, status.Members)
+					}
+				}
+			})
+		}
+	}
+	ask(t.StorePeers)
+	wg.Wait()
+	// The configuration may name a founder that has since been removed, or has moved.
+	return slices.DeleteFunc(nodes, func(n node) bool {
+		return n.State == "down" && len(members) > 0 && members[n.Name] != n.Address
+	})
+}
+
+// cordon changes all the named workers and puts next in line, or does nothing.
+func (t *term) cordon(ctx context.Context, try *attempt, names, next []string, on bool) (err error) {
+	if len(names) == 0 {
+		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
+	}
+	if err := t.informed(ctx); err != nil {
+		return err
+	}
+	t.do(func(now time.Duration) {
+		if try.earlier != nil {
+			return
+		}
+		for _, name := range slices.Concat(names, next) {
+			if _, ok := t.sched.Node(now, name); !ok {
+				err = rpc.Errorf(connect.CodeNotFound, "no worker is named %.80q: stet node ls shows those there are", name)
+				return
+			}
+		}
+		try.markLocked(ledger.Mark{})
+		for _, name := range names {
+			t.sched.Cordon(name, on)
+		}
+		for _, name := range next {
+			t.sched.Line(name)
+		}
+	})
+	return cmp.Or(t.sync(ctx), err)
+}
+
+// Uncordon implements the API.
+func (t *term) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.UncordonResponse, error) {
+		return &v1.UncordonResponse{}, t.cordon(ctx, try, req.Msg.Nodes, nil, false)
+	})
+}
+
+// Drain implements the API.
+func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest], stream *connect.ServerStream[v1.DrainResponse]) error {
+	names := slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes)))
+	try, end, err := t.attempt(ctx, req.Msg)
+	if err != nil {
+		return err
+	}
+	err = t.cordon(ctx, try, names, req.Msg.Next, true)
+	end()
+	for last := (*v1.DrainResponse)(nil); err == nil; {
+		progress, empty := &v1.DrainResponse{}, true
+		t.look(func(now time.Duration) {
+			for _, name := range names {
+				v, _ := t.sched.Node(now, name)
+				if !v.Cordoned {
+					err = rpc.Errorf(connect.CodeAborted, "the drain of %s was ended by an uncordon", name)
+				}
+				progress.Remaining += uint32(v.Remaining)
+				progress.Reason, empty = cmp.Or(progress.Reason, v.Reason), empty && v.Empty
+			}
+		})
+		if err == nil && (last == nil || last.Remaining != progress.Remaining || last.Reason != progress.Reason) {
+			last, err = progress, stream.Send(progress)
+		}
+		if err == nil && empty {
+			return t.sync(ctx)
+		}
+		err = cmp.Or(err, timers.Sleep(ctx, again))
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package controller
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/status"
+)
+
+// overviewPerNode is how long an overview is used again for each node, which bounds the calls a second that it causes.
+const overviewPerNode = 2 * time.Millisecond
+
+// An overviews answers however many callers from one round of questions to the workers.
+type overviews struct {
+	*term
+	building sync.Mutex // Guards the rest.
+	last     *v1.OverviewResponse
+	until    time.Time
+}
+
+// Overview implements the API.
+func (o *overviews) Overview(ctx context.Context, _ *connect.Request[v1.OverviewRequest]) (*connect.Response[v1.OverviewResponse], error) {
+	asked := time.Now()
+	o.building.Lock()
+	defer o.building.Unlock()
+	if asked.After(o.until) {
+		res, err := o.overview(ctx)
+		if err != nil {
+			return nil, err
+		}
+		o.last, o.until = res, time.Now().Add(time.Duration(len(res.Nodes))*overviewPerNode)
+	}
+	return connect.NewResponse(o.last), nil
+}
+
+func (t *term) overview(ctx context.Context) (*v1.OverviewResponse, error) {
+	nodes, err := t.nodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	res := &v1.OverviewResponse{States: map[string]uint32{}, Risk: &v1.Risk{}}
+	t.look(func(now time.Duration) {
+		for state, count := range t.sched.Census(now) {
+			if count > 0 {
+				res.States[string(state)] = uint32(count)
+			}
+		}
+	})
+	res.Actors = t.describe(ctx, t.heldUp(res.States)...)
+	for _, a := range res.Actors {
+		a.Urls, a.Spec = nil, nil
+	}
+
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(128)
+	for _, n := range nodes {
+		entry := &v1.NodeOverview{Node: n.Node}
+		if res.Nodes = append(res.Nodes, entry); n.Role != string(pki.Worker) || n.State == "down" || n.State == "unreachable" {
+			continue
+		}
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+			defer cancel()
+			worker := stetv1connect.NewOverviewServiceClient(t.workers, "https://"+n.Address)
+			if part, err := worker.Overview(ctx, connect.NewRequest(&v1.OverviewRequest{})); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				entry.Risk, res.Risk = part.Msg.Risk, status.Add(res.Risk, part.Msg.Risk)
+				res.Actors = status.Worst(append(res.Actors, part.Msg.Actors...))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // A worker that does not answer is shown without figures.
+	return res, ctx.Err()
+}
+
+// heldUp returns some of the actors that wait to run or cannot be reached. It looks only if states counts any.
+func (t *term) heldUp(states map[string]uint32) (views []placement.View) {
+	want := min(int(states[string(placement.StatePending)]+states[string(placement.StateUnreachable)]), status.MaxActors)
+	// A page at a time, so that renewals of leases do not wait.
+	for after, more := "", true; more && len(views) < want; {
+		t.look(func(now time.Duration) {
+			page := t.sched.Page(after, maxPage)
+			for _, id := range page {
+				v, _ := t.sched.View(now, id)
+				if after = v.Spec.Name; len(views) < want && (v.State == placement.StatePending || v.State == placement.StateUnreachable) {
+					views = append(views, v)
+				}
+			}
+			more = len(page) == maxPage
+		})
+	}
+	return views
+}

@@ -1,0 +1,115 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/store"
+)
+
+// RemoveNode implements the API.
+func (t *term) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.RemoveNodeResponse, error) {
+		return &v1.RemoveNodeResponse{}, t.removeNode(ctx, try, req.Msg.Name)
+	})
+}
+
+func (t *term) removeNode(ctx context.Context, try *attempt, name string) error {
+	// Until then a new leader takes every controller and gateway for down.
+	if err := timers.Sleep(ctx, present-time.Since(t.start)); err != nil {
+		return err
+	}
+	n, err := t.node(ctx, name)
+	if err == nil {
+		err = try.mark(ctx, ledger.Mark{})
+	} else if try.earlier != nil && connect.CodeOf(err) == connect.CodeNotFound {
+		return nil
+	}
+	switch role := pki.Role(n.GetRole()); {
+	case err != nil:
+	case role == pki.Store:
+		err = t.removeStore(ctx, n.Name)
+	case n.State != "down":
+		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s: stop it, a worker after a drain, and remove it once it is down", n.Name, n.State)
+	case role == pki.Worker:
+		t.do(func(time.Duration) {
+			if !t.sched.Forget(n.Name) {
+				err = rpc.Errorf(connect.CodeUnavailable, "the lease of %s has not ended yet: try again", n.Name)
+			}
+		})
+	default:
+		err = t.removeMember(ctx, n.Name, role)
+	}
+	return cmp.Or(err, t.sync(ctx))
+}
+
+// removeMember forgets a gateway or a controller, which also loses its vote in the embedded etcd.
+func (t *term) removeMember(ctx context.Context, name string, role pki.Role) error {
+	if role == pki.Controller && t.raft != nil {
+		for _, m := range t.raft.Cluster().Members() {
+			if m.Name != name {
+				continue
+			}
+			if _, err := t.etcd.MemberRemove(ctx, uint64(m.ID)); err != nil {
+				return rpc.Errorf(connect.CodeUnavailable, "remove %s from etcd: %w", name, err)
+			}
+		}
+	}
+	t.do(func(time.Duration) {
+		delete(t.members, name)
+		t.next.entries = append(t.next.entries, entry{key: memberKeys + name})
+	})
+	return nil
+}
+
+// removeStore returns once a store node, dead or alive, has no replica left.
+func (t *term) removeStore(ctx context.Context, name string) error {
+	admin := store.NewAdmin(t.Identity.ClientTLS(pki.Store))
+	defer admin.Close()
+	for asked := false; ; asked = true {
+		nodes := t.storeNodes(ctx)
+		i := slices.IndexFunc(nodes, func(n node) bool { return n.Name == name })
+		witness := slices.IndexFunc(nodes, func(n node) bool { return n.Name != name && n.State == string(store.Ready) })
+		switch {
+		case i >= 0 && nodes[i].State == string(store.Left), i < 0 && witness >= 0:
+			return nil
+		case asked:
+		case witness < 0:
+			return rpc.Errorf(connect.CodeFailedPrecondition, "no other store node is ready: mend the store before you remove %s", name)
+		default:
+			if err := admin.Remove(ctx, nodes[witness].private, name); err != nil {
+				return connect.NewError(connect.CodeFailedPrecondition, err)
+			}
+		}
+		if err := timers.Sleep(ctx, 250*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// ScrubNode implements the API.
+func (t *term) ScrubNode(ctx context.Context, req *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {
+	n, err := t.node(ctx, req.Msg.Name)
+	if err != nil {
+		return nil, err
+	}
+	if n.Role != string(pki.Store) {
+		return nil, rpc.Errorf(connect.CodeInvalidArgument, "%s is a %s: name a store node", n.Name, n.Role)
+	}
+	admin := store.NewAdmin(t.Identity.ClientTLS(pki.Store))
+	defer admin.Close()
+	damaged, err := admin.Scrub(ctx, n.private)
+	if err != nil {
+		return nil, silent(n, err)
+	}
+	return connect.NewResponse(&v1.ScrubNodeResponse{Damaged: uint64(damaged)}), nil
+}

@@ -1,0 +1,98 @@
+package controller
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// routesPerMessage also bounds how long a watcher holds the lock.
+const routesPerMessage = 500
+
+// A routeWatcher is a gateway's stream. The term's lock guards changed.
+type routeWatcher struct {
+	changed map[string]bool
+	wake    chan struct{}
+}
+
+// WatchRoutes implements the API.
+func (t *term) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoutesRequest], stream *connect.ServerStream[v1.WatchRoutesResponse]) error {
+	if err := t.informed(ctx); err != nil {
+		return err
+	}
+	w := &routeWatcher{changed: map[string]bool{}, wake: make(chan struct{}, 1)}
+	var queue []string
+	t.look(func(time.Duration) { t.watchers[w], queue = true, t.sched.Page("", math.MaxInt32) })
+	defer t.look(func(time.Duration) { delete(t.watchers, w) })
+	for complete := false; ; {
+		n := min(len(queue), routesPerMessage)
+		res := &v1.WatchRoutesResponse{Complete: !complete && n == len(queue)}
+		var views []placement.View
+		t.look(func(now time.Duration) {
+			for _, id := range queue[:n] {
+				v, _ := t.sched.View(now, id)
+				v.ID = id
+				views = append(views, v)
+			}
+		})
+		for _, v := range views {
+			res.Routes = append(res.Routes, routeOf(v))
+		}
+		if err := stream.Send(res); err != nil {
+			return err
+		}
+		for queue, complete = queue[n:], complete || res.Complete; len(queue) == 0; {
+			if err := await(ctx, w.wake); err != nil {
+				return err
+			}
+			t.look(func(time.Duration) {
+				for id := range w.changed {
+					queue = append(queue, id)
+				}
+				w.changed = map[string]bool{}
+			})
+		}
+	}
+}
+
+func routeOf(v placement.View) *v1.Route {
+	r := &v1.Route{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: asleep(v)}
+	if v.Phase == placement.Suspended || v.Phase == placement.Exited {
+		r.Rest = string(v.Phase)
+	}
+	if v.State != placement.StateRemoving {
+		for _, port := range v.Spec.Ports {
+			r.Tokens[uint32(port)] = portToken(v.Spec.URLSecret, port)
+		}
+	}
+	return r
+}
+
+// Locate implements the API.
+func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
+	var v placement.View
+	err := t.informed(ctx)
+	if v.ID = req.Msg.Id; v.ID == "" && err == nil {
+		v, err = t.lookup(ctx, req.Msg.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	v, err = t.watch(ctx, v.ID, func(v placement.View) (bool, error) {
+		if req.Msg.Pending {
+			done, err := settled(v)
+			return done || v.State == placement.StatePending, err
+		}
+		return t.wakeLocked(v)
+	})
+	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch}
+	if v.State != placement.StateRunning {
+		res.Rest = string(v.State)
+	}
+	return connect.NewResponse(res), err
+}

@@ -1,0 +1,186 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// ask makes a call of the leader, and also returns who that was.
+func ask[Req, Res any](ctx context.Context, s *server, method func(stetv1connect.ControlServiceClient, context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (*Res, *leader, error) {
+	l, err := s.awaitLeader(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
+	res, err := method(l.control, ctx, connect.NewRequest(req))
+	if rpc.Passing(err) {
+		return nil, nil, rpc.Errorf(connect.CodeUnavailable, "ask the leading controller: %s", rpc.Message(err))
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return res.Msg, l, nil
+}
+
+// locate asks the leader where an actor is. From then on req holds its ID.
+func (s *server) locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateResponse, error) {
+	res, _, err := ask(ctx, s, stetv1connect.ControlServiceClient.Locate, req)
+	if err == nil {
+		req.Id = res.Id
+	}
+	return res, err
+}
+
+// Logs implements the API.
+func (s *server) Logs(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
+	return s.tape(ctx, req.Msg, stream, outlog.LogSpace, stetv1connect.WorkerServiceClient.Logs)
+}
+
+// Events implements the API.
+func (s *server) Events(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
+	return s.tape(ctx, req.Msg, stream, outlog.EventSpace, stetv1connect.WorkerServiceClient.Events)
+}
+
+type tapeMethod func(stetv1connect.WorkerServiceClient, context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)
+
+// tape streams one of an actor's tapes from its worker or, while it runs nowhere, from the store.
+func (s *server) tape(ctx context.Context, req *v1.LogsRequest, stream *connect.ServerStream[v1.Record], space string, method tapeMethod) error {
+	after := req.After
+	send := func(r *v1.Record) error {
+		r.Name, after = req.Name, r.Cursor
+		return stream.Send(r)
+	}
+	var retries retrier
+	var read *v1.LocateResponse // The rest in which the store was last read.
+	for where := (&v1.LocateRequest{Name: req.Name, Pending: true}); ; {
+		at, err := s.locate(ctx, where)
+		switch {
+		case where.Id != "" && connect.CodeOf(err) == connect.CodeNotFound:
+			return nil
+		case err != nil:
+			return err
+		case at.Rest == "":
+			err = relayTape(ctx, method, s.worker(at.Address), &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
+			if err != nil {
+				err = retries.after(ctx, err)
+			} else if !req.Follow {
+				return nil
+			} else {
+				err = timers.Sleep(ctx, again)
+			}
+		case at.Rest == read.GetRest() && at.Epoch == read.GetEpoch():
+			err = timers.Sleep(ctx, 200*time.Millisecond)
+		default:
+			read, err = at, s.replay(ctx, at.Id, space, wire.Records(space, after, send))
+			if !req.Follow || at.Rest == string(placement.StateExited) {
+				return err
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// replay passes on the records of a tape in an actor's newest generation.
+func (s *server) replay(ctx context.Context, id, space string, each func(outlog.Record) error) error {
+	brief, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	head, err := s.repo.Head(brief, id)
+	if err != nil {
+		return err
+	}
+	generation, err := s.repo.Open(brief, head.Latest().Manifest)
+	if err != nil {
+		return err
+	}
+	return outlog.Replay(ctx, generation.Space(space), 0, each)
+}
+
+func relayTape(ctx context.Context, method tapeMethod, worker stetv1connect.WorkerServiceClient, req *v1.LogsRequest, send func(*v1.Record) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	from, err := method(worker, ctx, connect.NewRequest(req))
+	if err != nil {
+		return err
+	}
+	defer func() { cancel(); from.Close() }()
+	for from.Receive() {
+		if err := send(from.Msg()); err != nil {
+			return err
+		}
+	}
+	return from.Err()
+}
+
+// Exec implements the API. It waits for the actor and then relays one attachment.
+func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) error {
+	first, err := user.Receive()
+	if err != nil {
+		return err
+	}
+	start := first.GetStart()
+	if start == nil {
+		return rpc.Errorf(connect.CodeInvalidArgument, "the first message has no start: send one")
+	}
+	if start.Session == "" {
+		start.Session = rand.Text()
+	}
+	name := start.Name
+	var ending error
+	err = s.atWorker(ctx, &start.Name, func(address string) error {
+		attached, err := relayExec(ctx, s.worker(address), first, user)
+		if !attached {
+			return err
+		}
+		if ending = err; rpc.Passing(err) {
+			ending = rpc.Errorf(connect.CodeUnavailable, "lost the worker of %s: %s", name, rpc.Message(err))
+		}
+		return nil
+	})
+	return cmp.Or(err, ending)
+}
+
+func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, first *v1.ExecRequest, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) (attached bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	worker := client.Exec(ctx)
+	defer func() { cancel(); _ = worker.CloseRequest(); _ = worker.CloseResponse() }()
+	_ = worker.Send(first) // If it fails, Receive says why.
+	rpc.EndWith(ctx, worker)
+	for {
+		res, err := worker.Receive()
+		if attached && errors.Is(err, io.EOF) {
+			return true, nil
+		}
+		if err != nil {
+			return attached, err
+		}
+		if !attached {
+			attached = true
+			go func() {
+				defer func() { _ = worker.CloseRequest() }()
+				for req, err := user.Receive(); err == nil && worker.Send(req) == nil; req, err = user.Receive() {
+				}
+			}()
+		}
+		if err := user.Send(res); err != nil {
+			return true, err
+		}
+	}
+}

@@ -1,0 +1,181 @@
+// Package token keeps the tokens with which tenants call the API.
+//
+// All are in one object in the store, so they outlast the controllers' disks.
+// The object holds the hashes of secrets, never a secret.
+package token
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+const (
+	key = "access/tokens"
+	// Max bounds the tokens of a cluster.
+	Max = 10_000
+	// maxSecrets bounds the repetitions of one Create.
+	maxSecrets = 16
+	// keepRevoked is how long a revoked token keeps a late repetition of its Create from reviving it.
+	keepRevoked = 24 * time.Hour
+)
+
+var (
+	// ErrUnknown means that no valid token has that secret or ID.
+	ErrUnknown = errors.New("no such token")
+	// ErrRefused means that the token cannot be created.
+	ErrRefused = errors.New("cannot create the token")
+)
+
+// A Token lets its holder act for a tenant.
+type Token struct {
+	ID      string    `json:"id"`
+	Tenant  string    `json:"tenant"`
+	Note    string    `json:"note,omitempty"`
+	Created time.Time `json:"created"`
+	Revoked time.Time `json:"revoked,omitzero"`
+	// Hashes has one entry for each secret that was handed out.
+	Hashes []string `json:"hashes,omitempty"`
+}
+
+func hash(secret string) string {
+	sum := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(sum[:])
+}
+
+// A Ring is the cluster's tokens. It sees the changes of another Ring only at
+// its first use, and at each Create, List and Revoke. Goroutines may share it.
+type Ring struct {
+	store blob.Store
+	// turn is held from a read of the object until tenants matches it.
+	turn    chan struct{}
+	tenants atomic.Pointer[map[string]string] // By hash.
+}
+
+// NewRing returns the tokens in store, without reading them.
+func NewRing(store blob.Store) *Ring { return &Ring{store: store, turn: make(chan struct{}, 1)} }
+
+// Tenant returns whom a secret acts for, or [ErrUnknown].
+func (r *Ring) Tenant(ctx context.Context, secret string) (string, error) {
+	if r.tenants.Load() == nil {
+		if _, err := r.List(ctx); err != nil {
+			return "", err
+		}
+	}
+	if tenant, ok := (*r.tenants.Load())[hash(secret)]; ok {
+		return tenant, nil
+	}
+	return "", ErrUnknown
+}
+
+// List returns the tokens that are valid, oldest first.
+func (r *Ring) List(ctx context.Context) ([]Token, error) {
+	tokens, err := r.update(ctx, nil)
+	return slices.DeleteFunc(tokens, func(t Token) bool { return !t.Revoked.IsZero() }), err
+}
+
+// Create adds a token and returns it with its secret. A repetition with the same
+// ID cannot know the first secret, so it gives the same token a further one.
+func (r *Ring) Create(ctx context.Context, t Token) (_ Token, secret string, _ error) {
+	secret = "stet_" + rand.Text() + rand.Text()[:14]
+	_, err := r.update(ctx, func(tokens []Token) ([]Token, error) {
+		i := slices.IndexFunc(tokens, func(o Token) bool { return o.ID == t.ID })
+		switch {
+		case i < 0 && len(tokens) >= Max:
+			return nil, fmt.Errorf("%w: there are %d, counting those revoked in the last day", ErrRefused, Max)
+		case i < 0:
+			i, tokens = len(tokens), append(tokens, t)
+		case !tokens[i].Revoked.IsZero() || len(tokens[i].Hashes) >= maxSecrets:
+			return nil, fmt.Errorf("%w: its request id is used up; send a new one", ErrRefused)
+		}
+		t = tokens[i]
+		tokens[i].Hashes = append(tokens[i].Hashes, hash(secret))
+		return tokens, nil
+	})
+	return t, secret, err
+}
+
+// Revoke ends a token, or returns [ErrUnknown]. It is safe to repeat.
+func (r *Ring) Revoke(ctx context.Context, id string) error {
+	_, err := r.update(ctx, func(tokens []Token) ([]Token, error) {
+		i := slices.IndexFunc(tokens, func(t Token) bool { return t.ID == id })
+		if i < 0 {
+			return nil, ErrUnknown
+		}
+		tokens[i].Revoked, tokens[i].Hashes = time.Now(), nil
+		return tokens, nil
+	})
+	return err
+}
+
+// update reads the tokens and, unless change is nil, swaps in what it makes of them.
+func (r *Ring) update(ctx context.Context, change func([]Token) ([]Token, error)) ([]Token, error) {
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	var tokens []Token
+	for {
+		var etag string
+		var err error
+		if tokens, etag, err = r.read(ctx); err != nil {
+			return nil, fmt.Errorf("read tokens: %w", err)
+		}
+		if change == nil {
+			break
+		}
+		tokens = slices.DeleteFunc(tokens, func(t Token) bool { return !t.Revoked.IsZero() && time.Since(t.Revoked) > keepRevoked })
+		if tokens, err = change(tokens); err != nil {
+			return nil, err
+		}
+		if err = r.write(ctx, tokens, etag); err == nil {
+			break
+		} else if !errors.Is(err, blob.ErrPrecondition) {
+			return nil, fmt.Errorf("write tokens: %w", err)
+		}
+	}
+	tenants := map[string]string{}
+	for _, t := range tokens {
+		for _, h := range t.Hashes {
+			tenants[h] = t.Tenant
+		}
+	}
+	r.tenants.Store(&tenants)
+	return tokens, nil
+}
+
+func (r *Ring) read(ctx context.Context) (tokens []Token, etag string, _ error) {
+	err := blob.Retry(ctx, 0, func(ctx context.Context) error {
+		data, tag, err := r.store.Get(ctx, key)
+		if etag = tag; err != nil {
+			return err
+		}
+		return json.Unmarshal(data, &tokens)
+	})
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil, "", nil
+	}
+	return tokens, etag, err
+}
+
+func (r *Ring) write(ctx context.Context, tokens []Token, etag string) error {
+	data, err := json.Marshal(tokens)
+	if err != nil {
+		return err
+	}
+	return blob.Retry(ctx, len(data), func(ctx context.Context) error {
+		_, err := r.store.Put(ctx, key, data, blob.Condition{Absent: etag == "", ETag: etag})
+		return err
+	})
+}

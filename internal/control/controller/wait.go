@@ -1,0 +1,123 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// patience is how long a call waits for an actor that is held up. It outlasts a failover.
+const patience = 75 * time.Second
+
+// informed returns once the leader knows the actors and where they run.
+func (t *term) informed(ctx context.Context) error {
+	if err := await(ctx, t.warm); err != nil || isClosed(t.indexed) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if await(ctx, t.indexed) != nil {
+		return rpc.Errorf(connect.CodeUnavailable, "the controllers are still listing the actors in the store: check that it is up")
+	}
+	return nil
+}
+
+// lookup returns the actor that has a name.
+func (t *term) lookup(ctx context.Context, name string) (v placement.View, err error) {
+	if err := spec.ValidateQualified(name); err != nil {
+		return v, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if err := t.informed(ctx); err != nil {
+		return v, err
+	}
+	found := false
+	t.look(func(now time.Duration) { v, found = t.sched.View(now, t.sched.Lookup(name)) })
+	if !found {
+		// A leader that has been replaced would not know of a new actor.
+		return v, cmp.Or(t.sync(ctx), rpc.Errorf(connect.CodeNotFound, "no actor is named %s: stet ls shows those there are", name))
+	}
+	return v, nil
+}
+
+// watch calls step, with the lock held, now and at each change of an actor,
+// until it returns true or an error. Step may call the scheduler. An actor that
+// is gone is shown as removed. If the actor is held up for long, watch fails with the reason.
+func (t *term) watch(ctx context.Context, id string, step func(placement.View) (bool, error)) (v placement.View, err error) {
+	for since := time.Now(); ; {
+		var done bool
+		var changed chan struct{}
+		t.do(func(now time.Duration) {
+			var ok bool
+			if v, ok = t.sched.View(now, id); !ok {
+				v.ID, v.Phase, v.State = id, placement.Removed, gone
+			}
+			if done, err = step(v); !done && err == nil {
+				changed = cmp.Or(t.changes[id], make(chan struct{}))
+				t.changes[id] = changed
+			}
+		})
+		if changed == nil {
+			return v, err
+		}
+		if v.Reason != "" && time.Since(since) > patience {
+			return v, rpc.Errorf(connect.CodeDeadlineExceeded, "%s is %s, and Stet keeps trying: %s", v.Spec.Name, v.State, v.Reason)
+		}
+		select {
+		case <-changed:
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return v, ctx.Err()
+		}
+	}
+}
+
+// gone is the state of an actor of which nothing is left.
+const gone placement.State = "gone"
+
+// settled reports whether an actor runs or is at rest, and fails if it was removed.
+func settled(v placement.View) (bool, error) {
+	switch v.State {
+	case gone, placement.StateRemoving:
+		return false, rpc.Errorf(connect.CodeNotFound, "the actor has been removed")
+	case placement.StateRunning, placement.StateSuspended, placement.StateExited:
+		return true, nil
+	}
+	return false, nil
+}
+
+// errAtRest explains that a call needs a running actor.
+func errAtRest(name string, state placement.State) error {
+	if state == placement.StateExited {
+		return rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited: see its logs, then roll it back or remove it", name)
+	}
+	return rpc.Errorf(connect.CodeFailedPrecondition, "%s is suspended: resume it first", name)
+}
+
+// request begins a request once the actor has no other, and waits for its end.
+// A nil request from begin has nothing to wait for.
+func (t *term) request(ctx context.Context, id string, begin func(placement.View) (*placement.Request, error)) error {
+	var r *placement.Request
+	_, err := t.watch(ctx, id, func(v placement.View) (done bool, err error) {
+		if _, err := settled(v); err != nil {
+			return false, err
+		}
+		if r == nil && !v.Busy {
+			r, err = begin(v)
+			return r == nil, err
+		}
+		if r != nil {
+			if done, err = r.Result(); err != nil {
+				err = rpc.Errorf(connect.CodeFailedPrecondition, "%s: %w", v.Spec.Name, err)
+			}
+		}
+		return done, err
+	})
+	t.do(func(time.Duration) { r.Withdraw(); t.notifyLocked(id) })
+	return err
+}

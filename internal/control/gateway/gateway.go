@@ -1,0 +1,107 @@
+// Package gateway routes HTTP, WebSocket and TCP to wherever an actor runs.
+//
+// It keeps every route in memory, so it needs the controllers only to learn of
+// changes. It sends a request only to a worker that has just said that it runs
+// the actor, and holds the request until one does. Once any of a request may have
+// been sent, it is never sent again.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+)
+
+// Config describes one gateway.
+type Config struct {
+	// Name is the node's name, as in its Identity.
+	Name string
+	// Listen is the host:port to bind.
+	Listen string
+	// PeerListen is the host:port to bind for metrics, and PeerAdvertise the one that others use.
+	PeerListen, PeerAdvertise string
+	// URL is the base of the URLs that users are given, such as http://127.0.0.1:7300.
+	URL string
+	// Cert and Key, if set, are the paths of PEM files with which to serve HTTPS.
+	Cert, Key string
+	// Controllers are host:port addresses.
+	Controllers []string
+	Identity    *pki.Identity
+}
+
+type gateway struct {
+	controllers *rpc.Controllers
+	control     stetv1connect.ControlServiceClient
+	probes      *http.Transport
+	tunnelTLS   *tls.Config
+	log         *log.Logger
+	// loaded says that every route has been received once.
+	loaded         atomic.Bool
+	held, requests atomic.Int64
+	// asking counts the calls of leaderSeesRunning under way.
+	asking   atomic.Int64
+	failures *prometheus.CounterVec
+
+	mu     sync.RWMutex
+	routes map[string]*route // By the actor's ID.
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if id := config.Identity; id == nil || id.Role != pki.Gateway || id.Node != config.Name {
+		return fmt.Errorf("gateway %q needs a certificate of role gateway in that name", config.Name)
+	}
+	if u, err := url.Parse(config.URL); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return fmt.Errorf("invalid gateway URL %q: write it like https://host:port", config.URL)
+	}
+	var public *tls.Config
+	if config.Cert != "" || config.Key != "" {
+		cert, err := tls.LoadX509KeyPair(config.Cert, config.Key)
+		if err != nil {
+			return fmt.Errorf("gateway certificate: %w", err)
+		}
+		public = &tls.Config{Certificates: []tls.Certificate{cert}}
+	}
+	controllers, err := rpc.NewControllers(config.Identity, config.Controllers)
+	if err != nil {
+		return err
+	}
+	defer controllers.Close()
+	g := &gateway{
+		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
+		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
+		routes: map[string]*route{}, log: rpc.DebugLog(), failures: newFailures(),
+	}
+	defer g.probes.CloseIdleConnections()
+	g.tunnelTLS.NextProtos = []string{"http/1.1"}
+	l, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	private, err := net.Listen("tcp", config.PeerListen)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { g.watch(ctx); return nil })
+	group.Go(func() error { g.announce(ctx, config); return nil })
+	group.Go(func() error { return rpc.Serve(ctx, l, public, g) })
+	group.Go(func() error {
+		return rpc.Serve(ctx, private, config.Identity.ServerTLS(pki.Controller, pki.Monitor), g.monitoring())
+	})
+	return group.Wait()
+}

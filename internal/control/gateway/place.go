@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+const (
+	workerTimeout = 5 * time.Second
+	// idleTimeout is below that of common servers, so that none closes a tunnel just as a request enters it.
+	idleTimeout = 1500 * time.Millisecond
+)
+
+// A place is one instance of an actor, with the tunnels that are kept alive to it.
+type place struct {
+	tunnel.Instance
+	gateway *gateway
+	// ctx ends, and with it every tunnel, when the instance is known to be gone.
+	ctx       context.Context
+	end       context.CancelFunc
+	transport func() *http.Transport
+
+	probing   singleflight.Group
+	confirmed atomic.Pointer[time.Time]
+}
+
+func (g *gateway) newPlace(ctx context.Context, at tunnel.Instance) *place {
+	p := &place{Instance: at, gateway: g}
+	p.ctx, p.end = context.WithCancel(ctx)
+	p.transport = sync.OnceValue(func() *http.Transport {
+		return &http.Transport{
+			Proxy: refuseReplay,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				_, port, _ := net.SplitHostPort(address)
+				return p.open(ctx, port)
+			},
+			DisableCompression: true, MaxIdleConnsPerHost: 1024, IdleConnTimeout: idleTimeout,
+			MaxResponseHeaderBytes: http.DefaultMaxHeaderBytes,
+		}
+	})
+	return p
+}
+
+func (p *place) retire() { time.AfterFunc(tunnel.LastReplies, p.end) }
+
+// probe asks whether the instance takes requests. A tunnel to a dead host looks
+// like any idle one, and a request written to it could be neither answered nor sent again.
+func (p *place) probe() <-chan singleflight.Result {
+	return p.probing.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(p.ctx, workerTimeout)
+		defer cancel()
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.ProbeURL(), nil)
+		if err != nil {
+			return nil, err
+		}
+		sent := time.Now()
+		res, err := p.gateway.probes.RoundTrip(req)
+		if err != nil {
+			return nil, err
+		}
+		res.Body.Close()
+		if res.StatusCode != http.StatusNoContent {
+			return nil, errors.New(res.Status)
+		}
+		p.confirmed.Store(&sent)
+		return nil, nil
+	})
+}
+
+// fresh reports whether a request may begin without a probe.
+func (p *place) fresh() bool {
+	at := p.confirmed.Load()
+	return at != nil && time.Since(*at) < tunnel.Fresh
+}
+
+// open returns a new tunnel, which lasts no longer than the place.
+func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+	defer cancel()
+	defer context.AfterFunc(p.ctx, cancel)()
+	conn, err := p.Open(ctx, p.gateway.tunnelTLS, port)
+	if err != nil {
+		return nil, err
+	}
+	return &placeConn{conn, context.AfterFunc(p.ctx, func() { tunnel.Abort(conn) })}, nil
+}
+
+type placeConn struct {
+	tunnel.Conn
+	forget func() bool
+}
+
+func (c *placeConn) Close() error {
+	c.forget()
+	return c.Conn.Close()
+}
+
+// NetConn is for tunnel.Abort, which does not call Close.
+func (c *placeConn) NetConn() net.Conn {
+	c.forget()
+	return c.Conn
+}
+
+type sentKey struct{}
+
+// trackSending returns a context for a request that sets sent before any of it leaves.
+func trackSending(ctx context.Context, sent *atomic.Bool) context.Context {
+	return httptrace.WithClientTrace(context.WithValue(ctx, sentKey{}, sent), &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { sent.Store(true) },
+	})
+}
+
+// refuseReplay is a transport's Proxy function, which it calls before each try.
+// Left alone, it would repeat a GET whose kept-alive connection broke.
+func refuseReplay(r *http.Request) (*url.URL, error) {
+	if r.Context().Value(sentKey{}).(*atomic.Bool).Load() {
+		return nil, errors.New("the connection broke")
+	}
+	return nil, nil
+}

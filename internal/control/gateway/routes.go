@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+// A route is what was last heard of an actor. It is replaced, never changed.
+type route struct {
+	tokens map[uint32]string
+	rest   string
+	// place is where it last ran, or nil.
+	place    *place
+	replaced chan struct{}
+	// asleep says that a request should wake it. However many call wake, one call is under way.
+	asleep bool
+	wake   func()
+}
+
+// waker returns a function that has the leader wake an actor. The news comes as a route.
+func (g *gateway) waker(ctx context.Context, id string) func() {
+	var asking atomic.Bool
+	return func() {
+		if asking.Swap(true) {
+			return
+		}
+		go func() {
+			defer asking.Store(false)
+			ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+			defer cancel()
+			if _, err := g.control.Locate(ctx, connect.NewRequest(&v1.LocateRequest{Id: id})); err != nil {
+				slog.Debug("wake an actor", "id", id, "error", err) // The requests that still wait ask again.
+			}
+		}()
+	}
+}
+
+// leaderSeesRunning reports whether the leader says at once that an actor runs.
+// Anyone can cause the question, so only a few are asked at a time.
+func (g *gateway) leaderSeesRunning(ctx context.Context, id string) bool {
+	const maxAsking, maxID, timeout = 16, 64, time.Second
+	defer g.asking.Add(-1)
+	if g.asking.Add(1) > maxAsking || id == "" || len(id) > maxID {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	res, err := g.control.Locate(ctx, connect.NewRequest(&v1.LocateRequest{Id: id, Pending: true}))
+	return err == nil && res.Msg.Rest == ""
+}
+
+func (g *gateway) route(id string) *route {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.routes[id]
+}
+
+// watch keeps the routes up to date.
+func (g *gateway) watch(ctx context.Context) {
+	for warned := false; ctx.Err() == nil; {
+		began := time.Now()
+		err := g.watchOnce(ctx)
+		if warned = warned && time.Since(began) < time.Minute; !warned && ctx.Err() == nil {
+			warned = true
+			slog.Warn("routing on what is known until a controller answers", "error", err)
+		}
+		g.controllers.Rotate()
+		_ = timers.Sleep(ctx, 100*time.Millisecond)
+	}
+}
+
+func (g *gateway) watchOnce(ctx context.Context) error {
+	stream, err := g.control.WatchRoutes(ctx, connect.NewRequest(&v1.WatchRoutesRequest{}))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for seen := map[string]bool{}; stream.Receive(); {
+		g.mu.Lock()
+		for _, r := range stream.Msg().Routes {
+			if g.applyLocked(ctx, r); seen != nil {
+				seen[r.Id] = true
+			}
+		}
+		if stream.Msg().Complete {
+			for id := range g.routes {
+				if !seen[id] {
+					g.applyLocked(ctx, &v1.Route{Id: id})
+				}
+			}
+			seen = nil
+			g.loaded.Store(true)
+		}
+		g.mu.Unlock()
+	}
+	return stream.Err()
+}
+
+func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
+	next := &route{tokens: r.Tokens, rest: r.Rest, replaced: make(chan struct{}), asleep: r.Asleep}
+	if r.Asleep {
+		next.wake = g.waker(ctx, r.Id)
+	}
+	at := tunnel.Instance{Address: r.Address, ID: r.Id, Epoch: r.Epoch}
+	if old := g.routes[r.Id]; old != nil {
+		close(old.replaced)
+		// With no address the last one is still the best guess: the leader may only be cut off from that worker.
+		if p := old.place; p != nil && len(r.Tokens) > 0 && r.Rest == "" && (r.Address == "" || p.Instance == at) {
+			next.place = p
+		} else if p != nil {
+			p.retire()
+		}
+	}
+	if len(r.Tokens) == 0 {
+		delete(g.routes, r.Id)
+		return
+	}
+	if next.place == nil && r.Address != "" {
+		next.place = g.newPlace(ctx, at)
+	}
+	g.routes[r.Id] = next
+}
+
+// announce keeps telling the leader that this gateway is ready.
+func (g *gateway) announce(ctx context.Context, config Config) {
+	for ctx.Err() == nil {
+		pause := 50 * time.Millisecond
+		if g.loaded.Load() {
+			call, cancel := context.WithTimeout(ctx, 2*time.Second)
+			_, err := g.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: config.URL, PeerAddress: config.PeerAdvertise}))
+			cancel()
+			if pause = time.Second; err != nil {
+				pause = 200 * time.Millisecond
+			}
+		}
+		_ = timers.Sleep(ctx, pause)
+	}
+}

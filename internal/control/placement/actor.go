@@ -1,0 +1,219 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+// A Phase is what is wished for an actor, or where it has come to rest.
+type Phase string
+
+// The phases. An actor with none was found without a record, and its head has yet to be read.
+const (
+	Creating   Phase = "creating"
+	Running    Phase = "running"
+	Suspending Phase = "suspending"
+	Suspended  Phase = "suspended"
+	Exited     Phase = "exited"
+	Removing   Phase = "removing"
+	// Removed actors have no name, and wait only for their storage to be freed.
+	Removed Phase = "removed"
+)
+
+// A Record is an actor's entry in the index.
+type Record struct {
+	ID string `json:"id"`
+	// Spec lacks the environment.
+	Spec      spec.Actor `json:"spec"`
+	Phase     Phase      `json:"phase"`
+	RequestID string     `json:"request_id,omitempty"`
+	Created   time.Time  `json:"created,omitzero"`
+	// Rollback, if not 0, is the generation to commit again before it may run. It is
+	// stored because a swap that timed out can still land, and so must be repeated until it resolves.
+	Rollback uint64 `json:"rollback,omitempty"`
+	// RollbackID tells that wish from every other, so that a new leader does not grant it again.
+	RollbackID uint64 `json:"rollback_id,omitempty"`
+	// FirstNode, if set, is where it is to start. Started says that it has been seen to run.
+	FirstNode string `json:"first_node,omitempty"`
+	Started   bool   `json:"started,omitempty"`
+}
+
+// A Head is what the scheduler needs of an actor's head.
+type Head struct {
+	// Token changes with every write.
+	Token string
+	// Phase is Running, Suspended, Exited or Removed, or empty if there is no head.
+	Phase Phase
+	Epoch uint64
+	Owner lease.Owner
+	Needs string
+	// Spec makes a lost record again.
+	Spec spec.Actor
+}
+
+type actor struct {
+	Record
+	dirty, queued bool
+
+	// at is the lease under which a worker reports it, in epoch.
+	at *tenure
+	// lastOn is the worker that last stopped reporting it.
+	lastOn *node
+	// epoch is the highest seen.
+	epoch  uint64
+	memory int64
+	hot    bool
+	// head is set if it was read since the actor last ran or was sent a command.
+	head *Head
+	// holder is the live lease that the head has named since heldAt, with no instance to show for it.
+	holder *tenure
+	heldAt time.Duration
+	// leaving is the draining node that it has left, until it runs again.
+	leaving *node
+	buried  bool // Its head is a tombstone.
+
+	counted tally
+
+	command *Command
+	request *Request
+
+	failures   int
+	failedOn   []*node
+	badCommand bool
+	startedAt  time.Duration
+	retryAt    time.Duration
+	// reason says why it waits, and lastError how the last command failed.
+	reason, lastError string
+}
+
+type actorSet map[*actor]struct{}
+
+// sorted gives the same order in every run.
+func (set actorSet) sorted() []*actor {
+	return slices.SortedFunc(maps.Keys(set), func(a, b *actor) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// find returns the actor with an ID. One that has no record is added, to be adopted from its head.
+func (s *Scheduler) find(id string) *actor {
+	a := s.actors[id]
+	if a == nil {
+		a = &actor{Record: Record{ID: id}}
+		s.actors[id], s.unknown[a] = a, struct{}{}
+		s.touch(a)
+	}
+	return a
+}
+
+// adopt makes the record of an actor from its head.
+func (s *Scheduler) adopt(a *actor, h *Head) {
+	delete(s.unknown, a)
+	if h.Phase == Removed {
+		a.Phase, a.buried = Removed, true
+		return
+	}
+	a.Spec, a.Started = h.Spec, true
+	if s.byName[a.Spec.Name] != nil {
+		a.Spec.Name = a.Spec.Name[:min(len(a.Spec.Name), 62-len(a.ID))] + "-" + a.ID
+	}
+	s.name(a)
+	if h.Phase == Suspended {
+		s.setPhase(a, Suspending) // A Start from before the index was lost may still be on its way.
+	} else {
+		s.setPhase(a, h.Phase)
+	}
+}
+
+func (s *Scheduler) name(a *actor) {
+	a.Spec.Env = nil
+	s.byName[a.Spec.Name] = a
+	s.names.ReplaceOrInsert(a.Spec.Name)
+}
+
+func (s *Scheduler) setPhase(a *actor, p Phase) {
+	s.touch(a)
+	if a.Phase == p {
+		return
+	}
+	a.Phase = p
+	if p == Removed && s.byName[a.Spec.Name] == a {
+		s.names.Delete(a.Spec.Name)
+		delete(s.byName, a.Spec.Name)
+	}
+	s.save(a)
+}
+
+func (s *Scheduler) save(a *actor) { s.write(Write{Actor: new(a.Record)}) }
+
+// forget drops an actor of which nothing is left.
+func (s *Scheduler) forget(a *actor) {
+	s.locate(a, nil)
+	s.hold(a, nil)
+	s.leave(a, nil)
+	s.timers.Set(a, timers.Never)
+	delete(s.actors, a.ID)
+	delete(s.unknown, a)
+	s.write(Write{Actor: &Record{ID: a.ID}, Delete: true})
+}
+
+// locate records where an actor runs, if anywhere.
+func (s *Scheduler) locate(a *actor, t *tenure) {
+	if a.at == t {
+		return
+	}
+	if a.at != nil {
+		delete(a.at.running, a)
+		a.lastOn = a.at.node
+	}
+	a.at, a.head, a.reason, a.retryAt = t, nil, "", 0
+	if c := a.command; c != nil && c.Kind == Read && a.Phase != "" {
+		s.abandon(a) // It may be from before this news.
+	}
+	if t != nil {
+		t.running[a] = struct{}{}
+		delete(s.unseen, a)
+		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
+		s.hold(a, nil)
+		s.leave(a, nil)
+		if !a.Started && a.Phase == Running {
+			a.Started = true
+			s.save(a)
+		}
+	}
+	s.touch(a)
+}
+
+func (s *Scheduler) hold(a *actor, t *tenure) {
+	if a.holder == t {
+		return
+	}
+	if a.holder != nil {
+		delete(a.holder.held, a)
+	}
+	if a.holder, a.heldAt = t, s.now; t != nil {
+		t.held[a] = struct{}{}
+	}
+}
+
+func (s *Scheduler) leave(a *actor, n *node) {
+	if a.leaving != nil {
+		delete(a.leaving.left, a)
+	}
+	if a.leaving = n; n != nil {
+		n.left[a] = struct{}{}
+	}
+}
+
+// backOff delays an actor's next step: not at all after one failure, and by up to limit after many.
+func (s *Scheduler) backOff(a *actor, limit time.Duration) {
+	if a.failures++; a.failures > 1 {
+		d := min(50*time.Millisecond<<min(a.failures, 10), limit)
+		a.retryAt = s.now + d/2 + time.Duration(s.rand.Int64N(int64(d/2)))
+	}
+	s.timers.Set(a, a.retryAt)
+}

@@ -1,0 +1,268 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+// maxReads bounds the heads that are read at once.
+const maxReads = 256
+
+// A Kind is a kind of command.
+type Kind string
+
+// Commands for the worker at Address.
+const (
+	// Start takes the head from From, if it still has HeadToken, for the lease To, and runs the actor.
+	Start Kind = "start"
+	// Stop saves the instance of Epoch and gives its head to To, which may be nobody.
+	// With no instance, it gives up a head that names the worker.
+	Stop Kind = "stop"
+	// ForceStop is Stop, and ends the instance even if it cannot be saved.
+	ForceStop Kind = "force-stop"
+	// Kill ends whatever the worker has of the actor.
+	Kill Kind = "kill"
+)
+
+// Commands for the store.
+const (
+	// Read returns the head.
+	Read Kind = "read"
+	// Release takes the head from the ended lease From, and leaves it to nobody.
+	Release Kind = "release"
+	// Suspend marks a head that nobody owns as suspended. It always writes,
+	// which makes any Start that is still on its way stale.
+	Suspend Kind = "suspend"
+	// Rollback commits Generation again, to a head that still has HeadToken.
+	Rollback Kind = "rollback"
+	// Bury makes the head a tombstone.
+	Bury Kind = "bury"
+	// Sweep frees the storage of a buried actor.
+	Sweep Kind = "sweep"
+)
+
+// A Command is one step for one actor. Each must end in Done, unless it is abandoned.
+type Command struct {
+	Token                uint64
+	Kind                 Kind
+	ID, Address          string
+	Epoch, Generation    uint64
+	From, To             lease.Owner
+	HeadToken, ToAddress string
+	RollbackID           uint64
+	// IfIdle makes a Stop fail if the actor is busy, which is no error of the actor's.
+	IfIdle bool
+
+	// worker carries it out, and target is to get memory bytes of actor.
+	worker, target *tenure
+	memory         int64
+	hot            bool
+}
+
+// An Outcome is how a command ended.
+type Outcome int
+
+const (
+	// Done means that it was carried out.
+	Done Outcome = iota
+	// Stale means that the head or the instance had changed, and nothing was done.
+	Stale
+	// Failed means that it was tried and did not work.
+	Failed
+	// BadCommand means that the actor's program cannot be run.
+	BadCommand
+	// Unanswered means that the outcome is not known.
+	Unanswered
+)
+
+// A Result is the end of a command.
+type Result struct {
+	Outcome Outcome
+	// Error is also set if a ForceStop is done without saving.
+	Error string
+	// Head answers a Read, and Report any command for a worker.
+	Head   *Head
+	Report *Report
+}
+
+func (s *Scheduler) send(a *actor, c Command) {
+	s.tokens++
+	c.Token, c.ID = s.tokens, a.ID
+	if c.worker != nil {
+		c.Address = c.worker.node.Address
+	}
+	if c.target != nil {
+		c.To, c.ToAddress, c.memory, c.hot = c.target.owner, c.target.node.Address, a.need().memory, a.hot
+	}
+	if a.head != nil {
+		c.HeadToken = a.head.Token
+	}
+	a.command, a.head = &c, nil
+	s.count(a, 1)
+	s.ready.Commands = append(s.ready.Commands, c)
+}
+
+// count adds an actor's command to the work in progress, or with -1 takes it away.
+func (s *Scheduler) count(a *actor, by int) {
+	c := a.command
+	for _, t := range [...]*tenure{c.worker, c.target} {
+		if t != nil && by > 0 {
+			t.involved[a] = struct{}{}
+		} else if t != nil {
+			delete(t.involved, a)
+		}
+	}
+	if c.Kind == Read {
+		s.reading += by
+	}
+	if c.target == nil {
+		return
+	}
+	c.target.node.incoming += by
+	c.target.node.incomingMemory += int64(by) * c.memory
+	if c.hot {
+		c.target.node.incomingHot += by
+	}
+	if c.Kind == Stop {
+		c.worker.node.outgoing += by
+		if by < 0 && c.worker.node.draining() {
+			s.touchAll(c.worker.running)
+		}
+	}
+}
+
+func (s *Scheduler) finish(a *actor) *Command {
+	c := a.command
+	s.count(a, -1)
+	a.command = nil
+	s.touch(a)
+	return c
+}
+
+func (s *Scheduler) abandon(a *actor) {
+	s.ready.Abandoned = append(s.ready.Abandoned, s.finish(a).Token)
+}
+
+func (s *Scheduler) read(a *actor) {
+	if !a.queued {
+		a.queued = true
+		s.toRead = append(s.toRead, a)
+	}
+}
+
+func (s *Scheduler) startReads() {
+	for len(s.toRead) > 0 && s.reading < maxReads {
+		a := s.toRead[0]
+		s.toRead, a.queued = s.toRead[1:], false
+		if s.actors[a.ID] == a && a.command == nil && a.head == nil && (a.at == nil || a.Phase == "") {
+			s.send(a, Command{Kind: Read})
+		}
+	}
+}
+
+// Done takes the result of a command.
+func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
+	s.now = now
+	a := s.actors[id]
+	if a == nil || a.command == nil || a.command.Token != token {
+		return
+	}
+	c := s.finish(a)
+	if r.Outcome != Unanswered {
+		delete(s.unseen, a)
+	}
+	if r.Report != nil && r.Report.Lease == c.worker.owner.Lease {
+		c.worker.node.shunUntil = 0
+		s.report(c.worker, r.Report)
+	}
+	switch r.Outcome {
+	case Done:
+		s.succeed(a, c, r)
+	case Stale:
+		s.backOff(a, time.Second)
+	default:
+		s.fail(a, c, r)
+	}
+}
+
+func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
+	switch c.Kind {
+	case Read:
+		a.head = r.Head
+		if r.Head.Phase != Removed {
+			a.epoch = max(a.epoch, r.Head.Epoch)
+		}
+	case Start:
+		a.lastError = ""
+		c.target.node.doubtUntil = 0
+		c.target.node.MemoryFree -= c.memory // Until its next renewal says more.
+		if a.at == nil {
+			s.backOff(a, time.Second)
+		}
+	case Stop, ForceStop, Kill:
+		a.lastError = r.Error
+		s.hold(a, nil)
+		if a.at == c.worker && a.epoch == c.Epoch {
+			s.locate(a, nil)
+		}
+	case Suspend:
+		if a.Phase == Suspending && a.at == nil {
+			a.request.finish("")
+			s.rest(a, Suspended)
+		}
+	case Rollback:
+		s.endRollback(a, "")
+	case Bury:
+		a.buried, a.failures = true, 0
+	case Sweep:
+		s.forget(a)
+	}
+}
+
+func (s *Scheduler) endRollback(a *actor, failure string) {
+	a.Rollback = 0
+	s.save(a)
+	a.request.finish(failure)
+}
+
+func (s *Scheduler) fail(a *actor, c *Command, r Result) {
+	a.reason, a.lastError = r.Error, r.Error
+	limit := 2 * time.Second
+	if c.worker != nil {
+		a.reason = string(c.Kind) + " on " + c.worker.node.Name + ": " + r.Error
+		a.lastError = a.reason
+		if r.Outcome == Unanswered {
+			c.worker.node.shunUntil = s.now + patience
+		}
+	}
+	switch {
+	case c.Kind == Start:
+		n := c.worker.node
+		a.failedOn = append(slices.DeleteFunc(a.failedOn, func(o *node) bool { return o == n }), n)
+		a.badCommand, limit = r.Outcome == BadCommand, 15*time.Second
+		if a.badCommand {
+			a.lastError = r.Error
+		} else {
+			n.doubtUntil = s.now + doubt
+		}
+	case c.Kind == Sweep:
+		limit = time.Minute
+	case r.Outcome == Unanswered:
+	case c.Kind == Stop && c.target == nil && a.Phase == Suspending:
+		s.setPhase(a, Running)
+		a.request.finish(r.Error)
+		if c.IfIdle {
+			a.reason, a.lastError = "", ""
+		}
+	case c.Kind == Stop && a.request.is(move):
+		a.request.finish(r.Error)
+	case c.Kind == Rollback:
+		if a.request != nil && a.request.before == Suspended {
+			s.setPhase(a, Suspending)
+		}
+		s.endRollback(a, r.Error)
+	}
+	s.backOff(a, limit)
+}

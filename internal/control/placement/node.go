@@ -1,0 +1,301 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+const (
+	// reachable is the age of a worker's last renewal up to which it gets commands.
+	reachable = 2500 * time.Millisecond
+	// remembered is how long a worker that is down stays listed, and cordoned if it is.
+	remembered = 24 * time.Hour
+)
+
+// A NodeRecord is a worker's entry in the index.
+type NodeRecord struct {
+	Name     string `json:"name"`
+	Address  string `json:"address"`
+	Cordoned bool   `json:"cordoned,omitempty"`
+	// Next says that it is next in line for a drain.
+	Next bool `json:"next,omitempty"`
+}
+
+type node struct {
+	NodeRecord
+	Capacity
+	features string
+	// current is the lease that it last renewed, and tenures all that have not ended.
+	current *tenure
+	tenures []*tenure
+
+	// The load that it reported, and what is on its way there.
+	memory, incomingMemory int64
+	cpu                    float64
+	hot, incomingHot       int
+	incoming, outgoing     int
+	// left holds the actors that a drain took from it and that do not run yet.
+	left actorSet
+	// shunUntil is set when it fails a command.
+	shunUntil time.Duration
+	// doubtUntil is set when a start fails there. A worker that can restore nothing stays empty, and would draw every move.
+	doubtUntil time.Duration
+	// restUntil is when its drain may look for a target again.
+	restUntil time.Duration
+	revokeAt  time.Duration
+	revokes   int
+}
+
+// A tenure is one lease of a node, with the actors that depend on it.
+type tenure struct {
+	owner         lease.Owner
+	node          *node
+	state         lease.State
+	heard         time.Duration
+	version       uint64
+	running, held actorSet
+	// involved holds the actors with a command that this lease carries out or receives.
+	involved actorSet
+}
+
+// Capacity is what a worker has to offer.
+type Capacity struct {
+	Memory, MemoryFree int64
+	CPUs               int
+	// StoreAway says that it cannot reach the store.
+	StoreAway bool
+	// Leaving says that its host is shutting down. Unlike a cordon, that ends with the worker's process.
+	Leaving bool
+	// Level is the highest level of actor that it can run. 0 means 1.
+	Level int
+}
+
+// A Renewal is a worker's request to extend its lease.
+type Renewal struct {
+	Owner    lease.Owner
+	Seq      uint64
+	Address  string
+	Capacity Capacity
+	// Report, and Features with it, is left out if the leader has the newest.
+	Report   *Report
+	Features string
+	// Floor is the highest [Scheduler.Floor] that the worker has been told of.
+	Floor int
+}
+
+// A Report lists all that runs under one lease. Versions start at 1.
+type Report struct {
+	Lease     string
+	Version   uint64
+	Instances []Instance
+}
+
+// An Instance is an actor that runs.
+type Instance struct {
+	ID     string
+	Epoch  uint64
+	Memory int64
+	CPU    float64
+	// Hot says whether it changes much more than a typical actor. It is nil until the instance knows.
+	Hot *bool
+}
+
+// draining reports whether the node's actors should move away.
+func (n *node) draining() bool { return n.Cordoned || n.Leaving }
+
+// busy reports whether as many actors are on their way to the node as a drain would send.
+func (n *node) busy() bool { return n.incoming >= max(1, n.CPUs/coresPerArrival) }
+
+func (s *Scheduler) node(name string) *node {
+	n := s.nodes[name]
+	if n == nil {
+		n = &node{NodeRecord: NodeRecord{Name: name}, left: actorSet{}}
+		s.nodes[name], s.nodeList = n, append(s.nodeList, n)
+		s.expiry.Set(n, s.now+remembered)
+	}
+	return n
+}
+
+// expireNodes forgets the workers that have long been down.
+func (s *Scheduler) expireNodes() {
+	for n, ok := s.expiry.Pop(s.now); ok; n, ok = s.expiry.Pop(s.now) {
+		if s.nodes[n.Name] == n {
+			s.Forget(n.Name)
+		}
+	}
+}
+
+// Forget drops a worker and its cordon, unless one of its leases has yet to end.
+// It reports whether the worker is gone. One that renews a lease later is listed again.
+func (s *Scheduler) Forget(name string) bool {
+	n := s.nodes[name]
+	if n != nil && len(n.tenures) == 0 {
+		delete(s.nodes, name)
+		s.nodeList = slices.DeleteFunc(s.nodeList, func(o *node) bool { return o == n })
+		s.write(Write{Node: &n.NodeRecord, Delete: true})
+	}
+	return s.nodes[name] == nil
+}
+
+func (s *Scheduler) tenure(o lease.Owner) *tenure {
+	t := s.terms[o]
+	if t == nil {
+		t = &tenure{owner: o, node: s.node(o.Node), state: s.grantor.State(s.now, o), running: actorSet{}, held: actorSet{}, involved: actorSet{}}
+		s.terms[o] = t
+		if t.state != lease.Ended {
+			t.node.tenures = append(t.node.tenures, t)
+		}
+	}
+	return t
+}
+
+// drained reports whether a drain has left a lease nothing to run, so that its worker is expected to fall silent.
+func (s *Scheduler) drained(o lease.Owner) bool {
+	t := s.terms[o]
+	return t != nil && t.node.draining() && len(s.unseen)+len(t.running)+len(t.held)+len(t.involved) == 0
+}
+
+// answers reports whether the worker behind a lease should take a command.
+func (s *Scheduler) answers(t *tenure) bool {
+	return t != nil && t.state == lease.Listed && t.version > 0 && t == t.node.current && s.now-t.heard < reachable
+}
+
+// Renew takes a renewal, which is granted if the state is Listed. For an
+// Unlisted lease, pass its record to Observe and ask again. Version is that of
+// the last report taken.
+func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, version uint64) {
+	s.now = now
+	if state = s.grantor.Renew(now, r.Owner, r.Seq); state != lease.Listed {
+		return state, 0
+	}
+	t := s.tenure(r.Owner)
+	n, answered, leaving := t.node, s.answers(t), t.node.Leaving
+	if n.current != t {
+		n.shunUntil = 0
+	}
+	t.heard, n.current, n.Capacity, n.revokes = now, t, r.Capacity, 0
+	if n.Address != r.Address {
+		n.Address = r.Address
+		s.write(Write{Node: new(n.NodeRecord)})
+	}
+	if r.Report != nil {
+		n.features = r.Features
+		s.report(t, r.Report)
+	}
+	s.raiseFloor(r.Floor)
+	if !answered && s.answers(t) || leaving != n.Leaving {
+		clear(s.noRoom)
+		for a := range t.held {
+			a.retryAt = 0
+		}
+		s.touchAll(t.running, t.held)
+	} else if n.draining() {
+		s.touchAll(t.running)
+	}
+	return state, t.version
+}
+
+// Observe takes a node's record from the store, read for the lease o.
+func (s *Scheduler) Observe(now time.Duration, o lease.Owner, r lease.Record) {
+	s.now = now
+	s.grantor.Observe(now, o, r)
+	if prior := (lease.Owner{Node: o.Node, Lease: r.Prior}); s.terms[prior] != nil {
+		s.grantor.Observe(now, prior, r)
+	}
+	s.tickLeases()
+}
+
+func (s *Scheduler) report(t *tenure, r *Report) {
+	if t.state != lease.Listed || r.Version < t.version {
+		return
+	}
+	t.version, t.node.memory, t.node.cpu, t.node.hot = r.Version, 0, 0, 0
+	if s.awaited[t.owner] {
+		delete(s.awaited, t.owner)
+		s.warmAt = min(max(s.warmAt, s.now+lull), s.began+lease.TTL)
+	}
+	gone := make(actorSet, len(t.running))
+	for a := range t.running {
+		gone[a] = struct{}{}
+	}
+	for _, in := range r.Instances {
+		t.node.memory += in.Memory
+		t.node.cpu += in.CPU
+		a := s.find(in.ID)
+		if in.Hot != nil {
+			a.hot = *in.Hot
+		}
+		if a.hot {
+			t.node.hot++
+		}
+		if in.Epoch < a.epoch && !a.buried {
+			continue
+		}
+		if in.Epoch != a.epoch {
+			s.touch(a)
+		}
+		delete(gone, a)
+		a.epoch, a.memory = in.Epoch, in.Memory
+		s.locate(a, t)
+	}
+	for _, a := range gone.sorted() {
+		s.locate(a, nil)
+	}
+}
+
+func (s *Scheduler) touchAll(sets ...actorSet) {
+	for _, set := range sets {
+		for _, a := range set.sorted() {
+			s.touch(a)
+		}
+	}
+}
+
+func (s *Scheduler) tickLeases() {
+	checks, changes := s.grantor.Tick(s.now)
+	s.ready.Checks = append(s.ready.Checks, checks...)
+	s.ready.Leases = append(s.ready.Leases, changes...)
+	for _, c := range changes {
+		t := s.tenure(c.Owner)
+		switch t.state = c.State; t.state {
+		case lease.Listed:
+			s.write(Write{Lease: &t.owner})
+		case lease.Closing:
+			s.write(Write{Lease: &t.owner, Delete: true})
+			delete(s.awaited, t.owner)
+		case lease.Ended:
+			s.end(t)
+		}
+	}
+}
+
+// end frees every actor that waited for a lease.
+func (s *Scheduler) end(t *tenure) {
+	t.node.tenures = slices.DeleteFunc(t.node.tenures, func(o *tenure) bool { return o == t })
+	s.expiry.Set(t.node, s.now+remembered)
+	for _, a := range t.involved.sorted() {
+		if a.command.worker == t {
+			s.abandon(a)
+		}
+	}
+	for _, a := range t.running.sorted() {
+		s.locate(a, nil)
+	}
+	for _, a := range t.held.sorted() {
+		s.hold(a, nil)
+		a.head, a.retryAt, a.failures, a.reason = nil, 0, 0, ""
+		s.touch(a)
+	}
+}
+
+// revoke frees an actor from a worker that keeps its lease alive and does
+// nothing for the actor, such as one that reaches only the store.
+func (s *Scheduler) revoke(t *tenure) {
+	if n := t.node; t.state < lease.Closing && s.now >= n.revokeAt {
+		n.revokeAt = s.now + patience<<min(n.revokes, 5)
+		n.revokes++
+		s.grantor.Revoke(t.owner)
+	}
+}

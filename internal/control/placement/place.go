@@ -1,0 +1,192 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// So many workers that fit are compared for one actor. Few scatter the actors of a dead worker, which then
+	// restore side by side. A move is in no hurry, and must find the few empty workers of an upgrade.
+	candidates, moveCandidates = 16, 256
+	// warmth is how much more load is worth it for a worker that has a suspended actor's data.
+	warmth = 0.5
+	// leastMemory is what an actor is taken to need until it reports more.
+	leastMemory = 64 << 20
+	// A new actor is refused unless some worker has one part in reserve of its memory left. So
+	// a full fleet still has room for the actors of that share of its workers, drained or dead.
+	reserve = 20
+	// doubt is how long after a failed start a worker is the last choice for a move.
+	doubt = 5 * time.Minute
+)
+
+// noRoom remembers for a moment that nothing of some size fits, so that a crowd
+// of pending actors does not make a search each.
+type noRoom struct {
+	memory int64
+	until  time.Duration
+	reason error
+}
+
+// A kind is what a worker must be, whatever its load.
+type kind struct {
+	features string
+	level    int
+}
+
+// A need is what an actor asks of a worker.
+type need struct {
+	kind
+	memory int64
+	hot    bool
+	// fresh says that it is a new actor, and may not have the reserve.
+	fresh bool
+	// not is the worker that it is leaving.
+	not *node
+	// warm is the worker on which it was suspended, which may have kept its data.
+	warm  *node
+	avoid []*node
+}
+
+func (a *actor) need() need {
+	n := need{memory: max(a.memory, leastMemory), hot: a.hot, avoid: a.failedOn}
+	n.level = a.Spec.Level()
+	if a.at != nil {
+		n.features, n.not = a.at.node.features, a.at.node
+	} else if a.head != nil {
+		n.features, n.level = a.head.Needs, max(n.level, a.head.Spec.Level())
+		if a.head.Phase == Suspended {
+			n.warm = a.lastOn
+		}
+	}
+	return n
+}
+
+// misfit says why a worker cannot take an actor, or returns "".
+func (s *Scheduler) misfit(n *node, need need) string {
+	switch {
+	case n == need.not && !n.draining():
+		return "already runs it"
+	case len(n.tenures) == 0:
+		return "is down"
+	case !s.answers(n.current):
+		return "does not answer"
+	case max(need.level, s.floor) > max(n.Level, 1):
+		return "runs a release that is too old for it"
+	case n.Cordoned:
+		return "is cordoned"
+	case n.Leaving:
+		return "is shutting down"
+	// An actor that runs has much to lose on a doubtful worker. One that does not may as well try.
+	case need.not != nil && n.StoreAway:
+		return "cannot reach the store"
+	case need.not != nil && s.now < n.shunUntil:
+		return "has left a command unanswered"
+	case n.MemoryFree-n.incomingMemory-n.Memory/50 < need.memory:
+		return "has too little free memory"
+	case need.fresh && n.MemoryFree-n.incomingMemory-n.Memory/50-n.Memory/reserve < need.memory:
+		return "has too little free memory, beyond what it keeps for failovers"
+	}
+	if need.features != "" && need.features != n.features {
+		if missing := s.missing(need.features, n.features); len(missing) > 0 {
+			return "lacks the features " + strings.Join(missing, ", ")
+		}
+	}
+	return ""
+}
+
+// cost ranks the workers that fit. Actors on their way count thrice, which scatters those of a dead node.
+// Hot actors share a worker's bandwidth, so to one of them each other weighs as much as a full memory.
+func (s *Scheduler) cost(n *node, need need) float64 {
+	cost := float64(n.memory+n.incomingMemory)/float64(max(n.Memory, 1)) + n.cpu/float64(max(n.CPUs, 1)) +
+		0.01*float64(len(n.current.running)+3*n.incoming)
+	if s.now < n.shunUntil || n.StoreAway || need.not != nil && s.now < n.doubtUntil {
+		cost += 1000
+	}
+	if need.not != nil && n.busy() {
+		cost += 0.2 // A drain would wait for it.
+	}
+	if need.hot {
+		cost += float64(n.hot + n.incomingHot)
+	}
+	if n.Next {
+		cost += 500
+	}
+	// The longer ago it failed there, the sooner it may try again.
+	return cost + 1000*float64(slices.Index(need.avoid, n)+1)
+}
+
+// place chooses a worker, or says why none fits.
+func (s *Scheduler) place(need need) (*node, error) {
+	if len(s.nodeList) == 0 {
+		return nil, errors.New("no worker has joined: start one")
+	}
+	if known := s.noRoom[need.kind]; need.not == nil && !need.fresh && s.now < known.until && need.memory >= known.memory {
+		return nil, known.reason
+	}
+	var best *node
+	wanted, least := candidates, math.Inf(1)
+	if need.not != nil {
+		wanted = moveCandidates
+	}
+	if n := need.warm; n != nil && s.misfit(n, need) == "" {
+		best, least = n, s.cost(n, need)-warmth
+	}
+	for i := 0; i < len(s.nodeList) && wanted > 0; i++ {
+		j := i + s.rand.IntN(len(s.nodeList)-i)
+		s.nodeList[i], s.nodeList[j] = s.nodeList[j], s.nodeList[i]
+		if n := s.nodeList[i]; s.misfit(n, need) == "" {
+			if !n.Next {
+				wanted--
+			}
+			if cost := s.cost(n, need); cost < least {
+				best, least = n, cost
+			}
+		}
+	}
+	if best != nil {
+		return best, nil
+	}
+	reason := s.explain(need)
+	if need.not == nil && !need.fresh {
+		s.noRoom[need.kind] = noRoom{need.memory, s.now + 200*time.Millisecond, reason}
+	}
+	return nil, reason
+}
+
+// explain names one worker for each reason not to fit.
+func (s *Scheduler) explain(need need) error {
+	names := map[string][]string{}
+	for _, n := range s.nodeList {
+		why := s.misfit(n, need)
+		names[why] = append(names[why], n.Name)
+	}
+	var parts []string
+	for why, nodes := range names {
+		part := slices.Min(nodes) + " " + why
+		if len(nodes) > 1 {
+			part += fmt.Sprintf(" (and %d more)", len(nodes)-1)
+		}
+		parts = append(parts, part)
+	}
+	slices.Sort(parts)
+	return fmt.Errorf("no worker fits: %s", strings.Join(parts, "; "))
+}
+
+// placeOn checks that the named worker fits, or chooses one if the name is empty.
+func (s *Scheduler) placeOn(name string, need need) (*node, error) {
+	if name == "" {
+		return s.place(need)
+	}
+	why := "is no worker of this cluster"
+	if n := s.nodes[name]; n != nil {
+		if why = s.misfit(n, need); why == "" {
+			return n, nil
+		}
+	}
+	return nil, fmt.Errorf("%.80s %s: choose another node", name, why)
+}

@@ -1,0 +1,210 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+const (
+	// patience is how long a live lease may hold an actor that it does not run.
+	patience = 10 * time.Second
+	// drainWidth is how many actors leave one node at once.
+	drainWidth = 8
+	// A drain sends a worker one actor at a time for each coresPerArrival. Restores that share
+	// processors lengthen each other's blackouts, and the pauses of the actors that are there.
+	coresPerArrival = 4
+	// drainRest is how long a drain waits after its best target was busy.
+	drainRest = 100 * time.Millisecond
+	// leastLife spaces the restarts of an actor that breaks as soon as it runs.
+	leastLife = 500 * time.Millisecond
+)
+
+// reconcile takes an actor one step towards what is wished for it.
+func (s *Scheduler) reconcile(a *actor) {
+	if a.command != nil || s.actors[a.ID] != a {
+		return
+	}
+	if a.request != nil && a.request.done {
+		a.request = nil
+	}
+	if s.now < a.retryAt {
+		s.timers.Set(a, a.retryAt)
+		return
+	}
+	if h := a.head; h != nil && h.Phase != "" && a.Phase == "" {
+		s.adopt(a, h)
+	} else if h != nil && h.Phase == Removed && a.Phase != Removed {
+		a.buried = true
+		s.setPhase(a, Removing)
+	}
+	switch {
+	case a.Phase == Creating:
+	case a.Phase == Removing || a.Phase == Removed:
+		s.remove(a)
+	case a.at != nil && a.Phase != "":
+		s.steer(a)
+	case a.Phase == Suspended || a.Phase == Exited:
+	case a.head == nil:
+		s.read(a)
+	case a.head.Phase == "" && a.Phase == "" && a.at == nil:
+		s.forget(a)
+	case a.head.Phase == "":
+		s.stall(a, "its head is missing from the store: check the store's address and bucket")
+	default:
+		s.follow(a, a.head)
+	}
+}
+
+// stall makes an actor wait with a reason, and look again later.
+func (s *Scheduler) stall(a *actor, reason string) {
+	a.reason, a.head = reason, nil
+	a.failures = max(a.failures, 1)
+	s.backOff(a, 2*time.Second)
+}
+
+// wantsRest reports whether an actor should be saved and owned by nobody.
+func (s *Scheduler) wantsRest(a *actor) bool {
+	return s.halted || a.Phase != Running || a.Rollback != 0
+}
+
+// steer stops or moves a running actor, if that is wished.
+func (s *Scheduler) steer(a *actor) {
+	t, n := a.at, a.at.node
+	if a.Phase == Suspended {
+		s.setPhase(a, Suspending)
+	}
+	if r := a.request; r.is(move) && (r.node == n.Name || r.sent && r.epoch != a.epoch) {
+		r.finish("")
+	}
+	moving := a.request.is(move)
+	switch {
+	case !s.wantsRest(a) && !moving && !n.draining():
+		a.reason, a.failures = "", 0
+	case !s.answers(t):
+		a.reason = n.Name + " does not answer" // A renewal or the lease's end brings the next step.
+	case s.halted || a.Rollback != 0:
+		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, worker: t})
+	case s.wantsRest(a):
+		s.send(a, Command{Kind: Stop, Epoch: a.epoch, IfIdle: a.request.is(suspend) && a.request.ifIdle, worker: t})
+	case moving:
+		to, err := s.placeOn(a.request.node, a.need())
+		if err != nil {
+			a.request.finish(err.Error())
+			s.timers.Set(a, s.now)
+			return
+		}
+		a.request.sent, a.request.epoch = true, a.epoch
+		s.handOver(a, to)
+	case n.outgoing < drainWidth && s.now >= n.restUntil:
+		switch to, err := s.place(a.need()); {
+		case err != nil:
+			s.stall(a, err.Error())
+		case to.busy():
+			// Its other actors are looked at again at the node's next handover or renewal.
+			n.restUntil = s.now + drainRest
+			s.timers.Set(a, n.restUntil)
+		default:
+			s.handOver(a, to)
+		}
+	}
+}
+
+func (s *Scheduler) handOver(a *actor, to *node) {
+	s.leave(a, a.at.node)
+	s.send(a, Command{Kind: Stop, Epoch: a.epoch, worker: a.at, target: to.current})
+}
+
+// follow acts on the head of an actor that no worker reports.
+func (s *Scheduler) follow(a *actor, h *Head) {
+	var t *tenure
+	if h.Owner != (lease.Owner{}) && h.Phase == Running {
+		t = s.tenure(h.Owner)
+	}
+	if t != nil && t.state != lease.Ended {
+		s.prompt(a, t, h)
+		return
+	}
+	s.hold(a, nil)
+	switch {
+	case t != nil && s.wantsRest(a):
+		a.lastError = "its worker " + t.node.Name + " was lost"
+		s.send(a, Command{Kind: Release, From: h.Owner})
+	case a.Rollback != 0:
+		s.send(a, Command{Kind: Rollback, Generation: a.Rollback, RollbackID: a.RollbackID})
+	case h.Phase == Exited:
+		a.request.finish("it has exited")
+		s.rest(a, Exited)
+	case a.Phase == Suspending:
+		s.send(a, Command{Kind: Suspend})
+	case s.halted:
+		a.request.finish("the cluster is halted")
+		s.rest(a, Running)
+	default:
+		to, err := s.placeOn(a.firstNode(), a.need())
+		if err != nil {
+			s.stall(a, err.Error())
+			a.head = h // A stale one is found out when it is used.
+			return
+		}
+		s.send(a, Command{Kind: Start, Epoch: h.Epoch, From: h.Owner, worker: to.current, target: to.current})
+	}
+}
+
+// FirstTries is how many steps of a new actor may fail in a row before its creator should give it up.
+const FirstTries = 6
+
+// firstNode returns the node that a new actor insists on, until it is plain that its creator has gone.
+func (a *actor) firstNode() string {
+	if a.Started || a.failures > FirstTries+2 {
+		return ""
+	}
+	return a.FirstNode
+}
+
+func (s *Scheduler) rest(a *actor, p Phase) {
+	a.reason, a.failures = "", 0
+	s.leave(a, nil)
+	s.setPhase(a, p)
+}
+
+// prompt has the live lease that a head names run the actor or give it up.
+func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
+	s.hold(a, t)
+	if s.now-a.heldAt > patience {
+		s.revoke(t)
+	}
+	switch {
+	case !s.answers(t):
+		s.stall(a, t.node.Name+" has it and does not answer")
+	case s.wantsRest(a):
+		s.send(a, Command{Kind: Stop, Epoch: h.Epoch, worker: t})
+	case s.now < a.startedAt+leastLife && a.leaving == nil:
+		s.timers.Set(a, a.startedAt+leastLife)
+	default:
+		s.send(a, Command{Kind: Start, Epoch: h.Epoch, From: h.Owner, worker: t, target: t})
+	}
+}
+
+// remove buries the head, ends the instance, frees the name, and last frees the storage.
+func (s *Scheduler) remove(a *actor) {
+	t := a.at
+	if t == nil {
+		t = a.holder
+	}
+	switch {
+	case !a.buried:
+		s.send(a, Command{Kind: Bury})
+	case t != nil && s.answers(t) && a.failures < 3:
+		s.send(a, Command{Kind: Kill, Epoch: a.epoch, worker: t})
+	case t != nil:
+		// Under a new lease the worker finds the tombstone by itself.
+		s.revoke(t)
+		s.stall(a, t.node.Name+" has it and does not answer")
+	case a.Phase == Removing:
+		s.rest(a, Removed)
+		fallthrough
+	default:
+		s.send(a, Command{Kind: Sweep})
+	}
+}

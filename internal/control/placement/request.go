@@ -1,0 +1,172 @@
+package placement
+
+import (
+	"errors"
+	"time"
+)
+
+type requestKind int
+
+const (
+	move requestKind = iota
+	suspend
+	rollback
+)
+
+// A Request is a user's wish that takes several steps. It is known for the term only.
+type Request struct {
+	kind   requestKind
+	node   string
+	before Phase
+	// ifIdle makes a suspension depend on the worker's finding the actor idle.
+	ifIdle bool
+	// sent says that the instance of epoch was told to move.
+	sent  bool
+	epoch uint64
+
+	done bool
+	err  error
+}
+
+// Result reports whether the request is over, and why if it failed.
+func (r *Request) Result() (done bool, err error) { return r.done, r.err }
+
+// Withdraw ends a move that nobody waits for, which could otherwise wait for ever. R may be nil.
+func (r *Request) Withdraw() {
+	if r.is(move) {
+		r.finish("it was withdrawn")
+	}
+}
+
+func (r *Request) is(kind requestKind) bool { return r != nil && !r.done && r.kind == kind }
+
+func (r *Request) finish(failure string) {
+	if r != nil && !r.done {
+		if r.done = true; failure != "" {
+			r.err = errors.New(failure)
+		}
+	}
+}
+
+// Room returns why a new actor could not start now, on node if that is not empty.
+func (s *Scheduler) Room(now time.Duration, node string) error {
+	s.now = now
+	if s.halted {
+		return errors.New("the cluster is halted: bring it up first")
+	}
+	_, err := s.placeOn(node, need{memory: leastMemory, fresh: true})
+	return err
+}
+
+// Create reserves a name, which must be free, for an actor whose head is yet to be written.
+func (s *Scheduler) Create(r Record) {
+	a := &actor{Record: r}
+	s.actors[a.ID], a.Phase = a, ""
+	s.name(a)
+	s.setPhase(a, Creating)
+}
+
+// Launch runs an actor whose head has been written.
+func (s *Scheduler) Launch(id string) {
+	if a := s.actors[id]; a != nil && a.Phase == Creating {
+		s.setPhase(a, Running)
+	}
+}
+
+// Discover adopts an actor that was found in the store, unless it is known.
+func (s *Scheduler) Discover(id string) { s.find(id) }
+
+// Remove ends an actor and frees its storage.
+func (s *Scheduler) Remove(id string) {
+	a := s.actors[id]
+	if a == nil || a.Phase == Removing || a.Phase == Removed {
+		return
+	}
+	if c := a.command; c != nil {
+		if a.at == nil && c.worker != nil {
+			s.hold(a, c.worker)
+		}
+		s.abandon(a)
+	}
+	a.request.finish("it was removed")
+	a.failures, a.retryAt, a.lastError = 0, 0, ""
+	s.setPhase(a, Removing)
+}
+
+// The calls below are for an actor whose View is not Busy.
+
+// Move hands an actor to the named worker, or to any other. The request is over when it runs again.
+func (s *Scheduler) Move(id, node string) *Request {
+	return s.begin(id, &Request{kind: move, node: node}, Running)
+}
+
+// Suspend saves an actor and stops it. If it cannot be saved, it keeps running.
+func (s *Scheduler) Suspend(id string) *Request {
+	return s.begin(id, &Request{kind: suspend}, Suspending)
+}
+
+// Doze is Suspend, unless the actor's worker finds that it is idle no longer.
+func (s *Scheduler) Doze(id string) *Request {
+	return s.begin(id, &Request{kind: suspend, ifIdle: true}, Suspending)
+}
+
+// Resume lets a suspended actor run.
+func (s *Scheduler) Resume(id string) { s.begin(id, nil, Running) }
+
+// Rollback stops an actor and commits a kept generation again, which then runs.
+func (s *Scheduler) Rollback(id string, generation uint64) *Request {
+	a := s.actors[id]
+	r := &Request{kind: rollback, before: a.Phase}
+	a.Rollback, a.RollbackID, a.Phase = generation, max(a.RollbackID+1, uint64(s.now)), Running
+	s.save(a)
+	return s.begin(id, r, Running)
+}
+
+func (s *Scheduler) begin(id string, r *Request, p Phase) *Request {
+	a := s.actors[id]
+	a.request, a.head, a.failures, a.retryAt = r, nil, 0, 0
+	s.setPhase(a, p)
+	return r
+}
+
+// Cordon starts or ends the drain of a worker, which must be known. It is then no longer next in line.
+func (s *Scheduler) Cordon(name string, on bool) {
+	n := s.nodes[name]
+	if n.Cordoned == on && !n.Next {
+		return
+	}
+	n.Cordoned, n.Next = on, false
+	s.write(Write{Node: new(n.NodeRecord)})
+	clear(s.noRoom)
+	for _, t := range n.tenures {
+		s.touchAll(t.running)
+	}
+}
+
+// Line puts a worker, which must be known, next in line for a drain: it gets an actor only if no other fits.
+func (s *Scheduler) Line(name string) {
+	if n := s.nodes[name]; !n.Cordoned && !n.Next {
+		n.Next = true
+		s.write(Write{Node: new(n.NodeRecord)})
+	}
+}
+
+// Halt starts or ends a halt, during which every actor is saved and none runs.
+// It returns the IDs of those that it concerns.
+func (s *Scheduler) Halt(on bool) []string {
+	changed := s.halted != on
+	if s.halted = on; changed {
+		s.write(Write{Halted: &on})
+	}
+	var ids []string
+	for _, id := range s.Page("", len(s.byName)) {
+		if a := s.actors[id]; a.Phase == Running || a.Phase == Suspending {
+			ids = append(ids, a.ID)
+			if changed {
+				a.failures, a.retryAt, a.lastError = 0, 0, ""
+				s.touch(a)
+			}
+		}
+	}
+	return ids
+}

@@ -1,0 +1,67 @@
+package rescue_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/rescue"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// The store has forgotten that node a was sealed and its actors taken over, so a's old writers hold the right tags.
+func TestOnlyAnInstanceThatIsKnownToRunMayCommitAfterwards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store, a := t.Context(), blobtest.NewMemory(), snapshot.Owner{Node: "a", Lease: "1"}
+		_, _, err := lease.Update(ctx, store, "a", lease.Attempt{Way: lease.Open, Lease: "1"}.Apply)
+		repo := must(snapshot.NewRepo(store), err)
+		commit := func(w *snapshot.Writer) error {
+			_, err := w.Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{})
+			return err
+		}
+		writers := map[string]*snapshot.Writer{}
+		for _, id := range []string{"agrees", "behind", "moved", "sound", "unseen"} {
+			w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, id, spec.Actor{Name: id}, a)))
+			writers[id] = must(w, errors.Join(err, commit(w)))
+		}
+		running := map[string]rescue.Instance{
+			"agrees": {Node: "a", Epoch: 1, Generation: 1},
+			"behind": {Node: "a", Epoch: 1, Generation: 2},
+			"moved":  {Node: "b", Epoch: 2, Generation: 1},
+		}
+		start := time.Now()
+		outcomes := must(rescue.Fence(ctx, store, func(key string) bool { return key != "heads/sound" }, running))
+		want := []rescue.Outcome{
+			{Name: "agrees", Generation: 1}, {Name: "behind", Fenced: true, Generation: 1},
+			{Name: "moved", Fenced: true, Generation: 1}, {Name: "unseen", Fenced: true, Generation: 1},
+		}
+		if !slices.Equal(outcomes, want) || time.Since(start) <= lease.TTL {
+			t.Errorf("got %v after %v", outcomes, time.Since(start))
+		}
+		if _, renewed, err := lease.Update(ctx, store, "a", lease.Attempt{Way: lease.Store, Lease: "1", Seq: 9}.Apply); renewed || err != nil {
+			t.Errorf("the lease was renewed: %v", err)
+		}
+		for id, w := range writers {
+			fenced, err := id != "agrees" && id != "sound", commit(w)
+			if h := must(repo.Head(ctx, id)); errors.Is(err, snapshot.ErrFenced) != fenced ||
+				fenced && (h.Epoch <= snapshot.Skipped || h.Generation <= snapshot.Skipped || h.Owner != a) {
+				t.Errorf("%s: its commit gave %v, and left %+v", id, err, h)
+			}
+			if r := must(repo.Check(ctx, id)); len(r.Problems) > 0 {
+				t.Errorf("%s: %v", id, r.Problems)
+			}
+		}
+	})
+}

@@ -1,0 +1,112 @@
+// Package image reads OCI images from registries, layouts and archives, and unpacks them.
+//
+// An image is named by the digest of its configuration, which lists the digest of
+// each layer's content. Nothing that an image holds is trusted.
+package image
+
+import (
+	"archive/tar"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+
+	oci "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/stet-run/stet/internal/base/spec"
+)
+
+const (
+	// maxJSON bounds an index, a manifest or a configuration.
+	maxJSON   = 4 << 20
+	maxLayers = 1024
+)
+
+var platform = oci.Platform{OS: "linux", Architecture: "amd64"}
+
+// An Image is one whose configuration has been read, and whose layers can be.
+type Image struct {
+	// ID is the digest of the configuration.
+	ID     string
+	Config spec.ImageConfig
+
+	rawConfig []byte
+	diffIDs   []oci.Hash
+	layers    []blob
+}
+
+// A blob is a file of an image as it is stored, perhaps compressed.
+type blob struct {
+	size int64
+	open func() (io.ReadCloser, error)
+}
+
+func (b blob) readJSON(v any) ([]byte, error) {
+	if b.size > maxJSON {
+		return nil, fmt.Errorf("a description of %d bytes is over the limit of %d", b.size, maxJSON)
+	}
+	r, err := b.open()
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	raw, err := io.ReadAll(io.LimitReader(r, maxJSON))
+	if err == nil {
+		err = json.Unmarshal(raw, v)
+	}
+	return raw, err
+}
+
+func newImage(config blob, layers []blob) (*Image, error) {
+	var file oci.ConfigFile
+	raw, err := config.readJSON(&file)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("read the configuration: %w", err)
+	case file.OS != "" && file.OS != platform.OS || file.Architecture != "" && file.Architecture != platform.Architecture:
+		return nil, fmt.Errorf("the image is for %.20s/%.20s: use one for %s", file.OS, file.Architecture, platform)
+	case len(layers) != len(file.RootFS.DiffIDs):
+		return nil, fmt.Errorf("the image has %d layers, and its configuration lists %d", len(layers), len(file.RootFS.DiffIDs))
+	case len(layers) > maxLayers:
+		return nil, fmt.Errorf("the image has %d layers: use at most %d", len(layers), maxLayers)
+	}
+	c := file.Config
+	usage := spec.ImageConfig{Entrypoint: c.Entrypoint, Cmd: c.Cmd, Env: c.Env, Dir: path.Join("/", c.WorkingDir), User: c.User}
+	if err := usage.Validate(); err != nil {
+		return nil, fmt.Errorf("the image's configuration: %w", err)
+	}
+	id, _, err := oci.SHA256(bytes.NewReader(raw))
+	return &Image{ID: id.String(), Config: usage, rawConfig: raw, diffIDs: file.RootFS.DiffIDs, layers: layers}, err
+}
+
+// WriteArchive writes the image as `docker save` would, with its layers compressed as they are.
+func (m *Image) WriteArchive(w io.Writer) error {
+	out := tar.NewWriter(w)
+	add := func(name string, b blob) error {
+		content, err := b.open()
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		if err := out.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: b.size}); err != nil {
+			return err
+		}
+		_, err = io.Copy(out, content)
+		return errors.Join(err, out.Flush())
+	}
+	entry := savedImage{Config: "config.json"}
+	for i, layer := range m.layers {
+		entry.Layers = append(entry.Layers, fmt.Sprint("layer", i))
+		if err := add(entry.Layers[i], layer); err != nil {
+			return fmt.Errorf("read layer %d: %w", i+1, err)
+		}
+	}
+	manifest, err := json.Marshal([]savedImage{entry})
+	return errors.Join(err, add(entry.Config, blobOf(m.rawConfig)), add(savedManifest, blobOf(manifest)), out.Close())
+}
+
+func blobOf(content []byte) blob {
+	return blob{int64(len(content)), func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil }}
+}

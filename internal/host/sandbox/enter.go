@@ -1,0 +1,137 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/priority"
+)
+
+// enter turns the builder's child into init. It returns only if it fails.
+func enter(p plan) error {
+	steps := []struct {
+		name string
+		run  func() error
+	}{
+		{"reset priority", priority.Reset},
+		{"join cgroups", func() error { return joinCgroups(len(p.Paths.Legacy())) }},
+		{"become root", becomeRoot},
+		{"change root", changeRoot},
+		{"set host name", func() error { return unix.Sethostname([]byte(p.Hostname)) }},
+		{"bring up loopback", loopbackUp},
+		// A connection that the worker opens then keeps its mark on the accepting side,
+		// which tells a cut that it leads outside.
+		{"inherit socket marks", func() error { return os.WriteFile("/proc/sys/net/ipv4/tcp_fwmark_accept", []byte("1"), 0) }},
+		{"set clocks", func() error { return unshareClocks(p.Offsets) }},
+		{"install filter", installFilter},
+		{"execute init", func() error { return execInit(p.Init) }},
+	}
+	for _, step := range steps {
+		if err := step.run(); err != nil {
+			return fmt.Errorf("%s: %w", step.name, err)
+		}
+	}
+	return nil
+}
+
+// joinCgroups moves this thread into n version 1 cgroups, whose task lists are open
+// from descriptor 3. Moving only oneself avoids a lock that waits for every processor.
+func joinCgroups(n int) error {
+	for i := range n {
+		if _, err := unix.Write(3+i, []byte("0")); err != nil {
+			return err
+		}
+	}
+	return unix.Unshare(unix.CLONE_NEWCGROUP)
+}
+
+func becomeRoot() error {
+	// These change only this thread, which is all that the exec keeps.
+	for _, nr := range []uintptr{unix.SYS_SETGROUPS, unix.SYS_SETRESGID, unix.SYS_SETRESUID} {
+		if _, _, errno := unix.RawSyscall(nr, 0, 0, 0); errno != 0 {
+			return errno
+		}
+	}
+	return changeCaps(func(c *caps) { c.inheritable = 0 }) // and with them the ambient ones
+}
+
+// changeRoot copies the builder's mounts, which locks them and their flags, adds
+// those that belong to this process's namespaces, and drops all others.
+func changeRoot() error {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return err
+	}
+	const inert = unix.MS_NOSUID | unix.MS_NOEXEC
+	for _, m := range []struct {
+		source, path, fstype string
+		flags                uintptr
+		options              string
+	}{
+		{newRoot, "", "", unix.MS_BIND | unix.MS_REC, ""}, // a locked mount cannot become the root
+		{"proc", "/proc", "proc", inert | unix.MS_NODEV, ""},
+		{"sysfs", "/sys", "sysfs", inert | unix.MS_NODEV | unix.MS_RDONLY, ""},
+		{"devpts", "/dev/pts", "devpts", inert, "newinstance,ptmxmode=0666,mode=0620,gid=5,max=1024"},
+		{"mqueue", "/dev/mqueue", "mqueue", inert | unix.MS_NODEV, ""},
+	} {
+		if err := mountAt(m.source, newRoot+m.path, m.fstype, m.flags, m.options); err != nil {
+			return err
+		}
+	}
+	if err := unix.Chdir(newRoot); err != nil {
+		return err
+	}
+	if err := unix.PivotRoot(".", "."); err != nil {
+		return err
+	}
+	return errors.Join(unix.Unmount(".", unix.MNT_DETACH), unix.Chdir("/"))
+}
+
+func loopbackUp() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	req, err := unix.NewIfreq("lo")
+	if err != nil {
+		return err
+	}
+	req.SetUint16(unix.IFF_UP)
+	return unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, req)
+}
+
+func execInit(program []byte) error {
+	exe, err := unix.MemfdCreate("init", unix.MFD_CLOEXEC|unix.MFD_EXEC)
+	if err != nil {
+		return err
+	}
+	file := os.NewFile(uintptr(exe), "init")
+	defer file.Close()
+	if _, err := file.Write(program); err != nil {
+		return err
+	}
+	null, err := unix.Open("/dev/null", unix.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	stderr, err := unix.Dup(2)
+	if err != nil {
+		return err
+	}
+	os.Stderr = os.NewFile(uintptr(stderr), "stderr")
+	if err := errors.Join(unix.Dup2(null, 0), unix.Dup2(null, 1), unix.Dup2(null, 2),
+		unix.CloseRange(3, ^uint(0), unix.CLOSE_RANGE_CLOEXEC)); err != nil {
+		return err
+	}
+	// An ignored signal stays ignored across exec; a handled one gets its default back.
+	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU, unix.SIGCONT)
+	if err := unix.PthreadSigmask(unix.SIG_SETMASK, new(unix.Sigset_t), nil); err != nil {
+		return err
+	}
+	unix.Umask(0o022)
+	return unix.Exec(fmt.Sprintf("/proc/self/fd/%d", exe), []string{"init"}, nil)
+}

@@ -1,0 +1,187 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/cgroup"
+)
+
+// ErrGone reports that a sandbox's init has ended, or never started.
+var ErrGone = errors.New("sandbox is gone")
+
+// A Sandbox is a running init and everything around it. Goroutines may share it.
+type Sandbox struct {
+	dir   string
+	state state
+	group *cgroup.Group
+	proc  *os.File // init's directory in /proc, which never comes to name another process
+	done  chan struct{}
+	close func() error
+}
+
+// Attach finds the sandbox that an earlier process started with dir.
+// After [ErrGone], call [Destroy].
+func Attach(dir string) (*Sandbox, error) {
+	st, err := loadState(dir)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && st.Pid == 0 {
+		return nil, ErrGone
+	}
+	if err != nil {
+		return nil, err
+	}
+	s, err := attach(dir, st)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+		return nil, ErrGone
+	}
+	return s, err
+}
+
+func attach(dir string, st state) (_ *Sandbox, err error) {
+	s := &Sandbox{dir: dir, state: st, done: make(chan struct{})}
+	if s.group, err = cgroup.Open(st.Cgroup, st.Limits); err != nil {
+		return nil, err
+	}
+	if s.proc, err = os.Open(fmt.Sprintf("/proc/%d", st.Pid)); err != nil {
+		return nil, err
+	}
+	fd, err := unix.PidfdOpen(st.Pid, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		s.proc.Close()
+		return nil, fmt.Errorf("open init: %w", err)
+	}
+	pidfd := os.NewFile(uintptr(fd), "init")
+	// The cgroup empties when init ends, so a pid that is in it has not been reused.
+	if pids, err := s.group.Procs(); !slices.Contains(pids, st.Pid) {
+		s.proc.Close()
+		pidfd.Close()
+		return nil, errors.Join(ErrGone, err)
+	}
+	go func() {
+		defer close(s.done)
+		awaitExit(pidfd)
+	}()
+	s.close = sync.OnceValue(func() error {
+		err := Destroy(dir)
+		pidfd.Close()
+		<-s.done
+		s.proc.Close()
+		return err
+	})
+	return s, nil
+}
+
+// awaitExit returns when the process has ended or pidfd is closed.
+func awaitExit(pidfd *os.File) {
+	conn, err := pidfd.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = conn.Read(func(fd uintptr) bool {
+		for {
+			n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			if !errors.Is(err, unix.EINTR) {
+				return n > 0
+			}
+		}
+	})
+}
+
+// Destroy kills and removes whatever is left of the sandbox that was started with
+// dir, at any stage. It removes its own files from dir, and nothing else.
+func Destroy(dir string) error {
+	st, err := loadState(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := cgroup.Remove(st.Cgroup); err != nil {
+		return err
+	}
+	if err := releaseIDs(); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(dir, stateFile))
+}
+
+// Kill sends SIGKILL to every process, frozen or not, and does not wait.
+func (s *Sandbox) Kill() error { return s.group.Kill() }
+
+// Close kills the actor and removes the sandbox. Root keeps its content.
+// It waits for Root's file system, so if that may be stuck, call Kill and abort the
+// volume first.
+func (s *Sandbox) Close() error { return s.close() }
+
+// Pid returns init's pid on the host.
+func (s *Sandbox) Pid() int { return s.state.Pid }
+
+// HostID returns the host's id for root inside. Id n inside is HostID()+n on the
+// host, for users and groups.
+func (s *Sandbox) HostID() int { return s.state.HostID }
+
+// Cgroup returns the actor's cgroup.
+func (s *Sandbox) Cgroup() *cgroup.Group { return s.group }
+
+// Done is closed when init has ended, and with it every process of the actor.
+func (s *Sandbox) Done() <-chan struct{} { return s.done }
+
+// Clocks returns what the sandbox's clocks read now.
+func (s *Sandbox) Clocks() (monotonic, boottime time.Duration) {
+	c := readClocks().add(s.state.Offsets).sub(s.state.OwnOffsets)
+	return c.Monotonic, c.Boottime
+}
+
+// NetNS opens the network namespace.
+func (s *Sandbox) NetNS() (*os.File, error) { return s.Namespace("net") }
+
+// Namespace opens one of init's namespaces by its name in /proc/pid/ns.
+func (s *Sandbox) Namespace(name string) (*os.File, error) {
+	return s.openInProc("ns/"+name, unix.O_RDONLY)
+}
+
+// ProcPath returns a path to init's directory in /proc, which no later process with its pid has.
+func (s *Sandbox) ProcPath() string { return fmt.Sprintf("/proc/self/fd/%d", s.proc.Fd()) }
+
+func (s *Sandbox) openInProc(name string, flags int) (*os.File, error) {
+	fd, err := unix.Openat(int(s.proc.Fd()), name, flags|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %s of init: %w", name, err)
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// Open opens path as the actor sees it, never leaving its root nor following a magic
+// link. It uses the caller's credentials, and the actor may have put a FIFO or a link
+// into /proc there: pass O_PATH, and check the result with [Sandbox.Locate].
+func (s *Sandbox) Open(path string, flags int) (*os.File, error) {
+	root, err := s.openInProc("root", unix.O_PATH)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	return openAt(root, path, flags, unix.RESOLVE_IN_ROOT)
+}
+
+func openAt(dir *os.File, path string, flags int, resolve uint64) (*os.File, error) {
+	how := unix.OpenHow{Flags: uint64(flags | unix.O_CLOEXEC), Resolve: resolve | unix.RESOLVE_NO_MAGICLINKS}
+	for tries := 0; ; tries++ {
+		fd, err := unix.Openat2(int(dir.Fd()), path, &how)
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		}
+		// Any rename or mount on the machine can spoil the walk over a "..".
+		if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) || tries == 1000 {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
+}

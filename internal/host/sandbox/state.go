@@ -1,0 +1,28 @@
+package sandbox
+
+import (
+	"path/filepath"
+
+	"github.com/stet-run/stet/internal/base/statefile"
+	"github.com/stet-run/stet/internal/host/cgroup"
+)
+
+const stateFile = "sandbox.json"
+
+// state is what Attach and Destroy need. It is saved before anything is made, and
+// again with a Pid once init runs. Nothing it names outlives a boot, so it is not synced.
+type state struct {
+	Cgroup cgroup.Paths
+	Limits cgroup.Limits
+	HostID int
+	Pid    int
+	// Offsets and OwnOffsets are those of the actor's and the starter's time namespaces.
+	Offsets, OwnOffsets clocks
+	Mounts              []mount
+}
+
+func (st state) save(dir string) error { return statefile.Save(filepath.Join(dir, stateFile), st) }
+
+func loadState(dir string) (state, error) {
+	return statefile.Load[state](filepath.Join(dir, stateFile))
+}

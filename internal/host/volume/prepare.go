@@ -1,0 +1,94 @@
+package volume
+
+import (
+	"context"
+	"math"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/timers"
+)
+
+// A flush this short or this small means that the next will fit into a pause.
+const (
+	quickFlush = 4 * time.Millisecond
+	smallFlush = 256 << 10
+)
+
+// flushEvery is the rest between the flushes that follow Prepare.
+const flushEvery = 10 * time.Millisecond
+
+// Prepare makes the next cut quick, while the actor runs. It discards freed blocks
+// and flushes until little is left, and keeps it so until that cut. An actor that writes
+// about as fast as that is slowed until release, which the caller runs after the cut.
+func (v *Volume) Prepare(ctx context.Context) (release func(), err error) {
+	if err := v.trim(ctx); err != nil {
+		return nil, err
+	}
+	outrun, dirty, err := v.catchUp(ctx)
+	lift := func() {}
+	if outrun {
+		lift = func() { _ = v.limitDirty(0) } // fails only if the device is gone
+		err = v.squeeze(ctx, dirty)
+	}
+	if err != nil {
+		lift()
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	v.stopFlushing.Store(&stop)
+	go func() {
+		// The cut may be seconds away. It reports any failure.
+		for timers.Sleep(ctx, flushEvery) == nil && v.flush(ctx) == nil {
+			continue
+		}
+	}()
+	return sync.OnceFunc(func() { stop(); lift() }), nil
+}
+
+// catchUp flushes until little is left, or until the actor outruns that with so many dirty bytes.
+func (v *Volume) catchUp(ctx context.Context) (outrun bool, dirty int64, err error) {
+	for last := int64(math.MaxInt64); ; last = dirty {
+		began := time.Now()
+		if dirty, err = v.countedFlush(ctx); err != nil || dirty <= smallFlush || time.Since(began) < quickFlush {
+			return false, dirty, err
+		}
+		if dirty > last/3*2 {
+			return true, dirty, nil
+		}
+	}
+}
+
+// countedFlush flushes, and returns how many bytes that wrote.
+func (v *Volume) countedFlush(ctx context.Context) (int64, error) {
+	before, err := v.written()
+	if err != nil {
+		return 0, err
+	}
+	if err := v.flush(ctx); err != nil {
+		return 0, err
+	}
+	after, err := v.written()
+	return after - before, err
+}
+
+// trim tells the server which blocks are free, so that they are not saved.
+func (v *Volume) trim(ctx context.Context) error {
+	return v.await(ctx, v.syncing, func() error {
+		return os.NewSyscallError("trim volume", withFD(v.root, func(fd int) error {
+			var st unix.Statfs_t
+			if err := unix.Fstatfs(fd, &st); err != nil {
+				return err
+			}
+			// A run cannot be allocated while it is being discarded. If that were all
+			// the free space, the actor would be told that the disk is full.
+			if int64(st.Bavail)*st.Bsize < 2*groupSize(v.state.Size) {
+				return nil
+			}
+			return fitrim(fd, minFree)
+		}))
+	})
+}

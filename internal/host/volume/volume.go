@@ -1,0 +1,392 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/rpc"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/statefile"
+)
+
+// Space names the volume's blocks in a generation.
+const Space = "volume"
+
+// The limits of [Config.Size].
+const (
+	MinSize = 64 << 20
+	MaxSize = 1 << 40
+)
+
+var (
+	// ErrGone reports that there is no working volume to attach to.
+	ErrGone = errors.New("volume is gone")
+	// ErrClosed is the failure of a volume that was aborted or closed.
+	ErrClosed = errors.New("volume is closed")
+)
+
+// Config describes a volume.
+type Config struct {
+	// ID is the actor's, and chooses the device number.
+	ID string
+	// Dir holds the blocks and the mount. It is made private.
+	Dir string
+	// Size is in bytes, and never changes for an actor.
+	Size int64
+	// Base is passed to the [Opener], and written nowhere. Nil makes a new file system.
+	Base []byte
+	// Grow says that the base is an [Image] alone, whose file system is to be extended to Size.
+	Grow bool
+	// Revive lists inodes that were deleted but in use at the base's cut. Files
+	// appear in [RevivedDir], and directories are freed.
+	Revive []uint64
+	// LoadAfter delays the fetching of blocks that nothing has asked for yet, unless
+	// [Volume.Load] comes first.
+	LoadAfter time.Duration
+	// Server, if not nil, has been launched for Dir.
+	Server *Server `json:"-"`
+}
+
+// A Volume is a mounted file system and its block server. Goroutines may share it,
+// but it has one Prepare and one Cut at a time.
+type Volume struct {
+	dir          string
+	state        state
+	root         *os.File // opened before any write, so that syncfs reports every failed one
+	blocks       *blockFile
+	server       *rpc.Client
+	local        chan struct{} // closed, in the turn for asking, once the server needs its base no more
+	cutOpen      atomic.Bool
+	atCut        atomic.Int64                       // the bytes that the device had taken at the last cut
+	stopFlushing atomic.Pointer[context.CancelFunc] // of the latest Prepare
+	// Turns for calls on the file system and on the server, which may have been abandoned.
+	syncing, asking chan struct{}
+
+	failed context.Context
+	cancel context.CancelCauseFunc
+	close  func() error
+}
+
+// Open mounts a new volume in place of any that is in c.Dir. With a base it waits
+// for the first blocks, for as long as ctx allows.
+func Open(ctx context.Context, c Config) (_ *Volume, err error) {
+	if c.Size < MinSize || c.Size > MaxSize {
+		return nil, fmt.Errorf("open volume: size of %d bytes is out of range: use 64MiB to 1TiB", c.Size)
+	}
+	c.Size = int64(page.Floor(uint64(c.Size)))
+	if err := errors.Join(os.MkdirAll(c.Dir, 0o700), os.Chmod(c.Dir, 0o700), Destroy(c.Dir)); err != nil {
+		return nil, fmt.Errorf("open volume: %w", err)
+	}
+	if c.Dir, err = Resolve(c.Dir); err != nil {
+		return nil, fmt.Errorf("open volume: %w", err)
+	}
+	v, err := open(ctx, c)
+	if err != nil {
+		if !errors.Is(err, ctx.Err()) {
+			err = errors.Join(ctx.Err(), err)
+		}
+		return nil, errors.Join(fmt.Errorf("open volume: %w", err), Destroy(c.Dir))
+	}
+	return v, nil
+}
+
+// Resolve returns the absolute path, with no links, by which a block server knows a directory.
+func Resolve(dir string) (string, error) {
+	abs, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(abs)
+}
+
+func open(ctx context.Context, c Config) (*Volume, error) {
+	mount := filepath.Join(c.Dir, mountDir)
+	if err := errors.Join(os.Mkdir(mount, 0o700), os.Mkdir(filepath.Join(c.Dir, fuseDir), 0o700)); err != nil {
+		return nil, err
+	}
+	st := state{Size: c.Size}
+	if err := startServer(ctx, c, &st); err != nil {
+		return nil, err
+	}
+	// Only the server's end wakes a call that waits for a block.
+	pid := st.Pid
+	stop := context.AfterFunc(ctx, func() { _ = killServer(pid, c.Dir) })
+	err := mountDevice(ctx, c, &st, mount)
+	if !stop() {
+		return nil, ctx.Err()
+	}
+	if err != nil {
+		return nil, explain(c.Dir, err)
+	}
+	st.Mounted = true
+	if err := st.save(c.Dir); err != nil {
+		return nil, err
+	}
+	return attach(c.Dir, st)
+}
+
+func mountDevice(ctx context.Context, c Config, st *state, mount string) error {
+	dev, err := attachLoop(ctx, c, st)
+	if err != nil {
+		return err
+	}
+	defer dev.Close()
+	if c.Base == nil {
+		if err := format(ctx, dev.Name(), c.Size); err != nil {
+			return err
+		}
+		if err := mountExt4(dev.Name(), mount); err != nil {
+			return err
+		}
+		root := filepath.Join(mount, rootDir)
+		return errors.Join(makeSpares(mount), os.Mkdir(root, 0o755), os.Chmod(root, 0o755))
+	}
+	if c.Grow {
+		if err := grow(ctx, dev.Name(), c.Size); err != nil {
+			return err
+		}
+	}
+	linked, err := relink(ctx, dev, c.Revive)
+	if err != nil {
+		return err
+	}
+	if err := mountExt4(dev.Name(), mount); err != nil {
+		return err
+	}
+	return revive(mount, linked)
+}
+
+// Attach takes over the volume that an earlier process opened in dir. The next cut
+// includes any that was left open. After [ErrGone], call [Destroy].
+func Attach(dir string) (*Volume, error) {
+	dir, err := Resolve(dir)
+	if err != nil {
+		return nil, errors.Join(ErrGone, err)
+	}
+	st, err := loadState(dir)
+	if err != nil {
+		return nil, err
+	}
+	if !st.Mounted {
+		return nil, ErrGone
+	}
+	v, err := attach(dir, st)
+	if err != nil {
+		return nil, errors.Join(ErrGone, err)
+	}
+	return v, nil
+}
+
+func attach(dir string, st state) (_ *Volume, err error) {
+	v := &Volume{dir: dir, state: st, local: make(chan struct{}), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1)}
+	v.failed, v.cancel = context.WithCancelCause(context.Background())
+	var conn net.Conn
+	if err := withSocketPath(dir, func(path string) (err error) {
+		conn, err = net.Dial("unix", path)
+		return err
+	}); err != nil {
+		return nil, explain(dir, err)
+	}
+	var rootErr, blocksErr error
+	v.root, rootErr = os.Open(v.Path())
+	v.blocks, blocksErr = openBlockFile(filepath.Join(dir, blocksFile), os.O_RDONLY)
+	v.server = rpc.NewClient(watchedConn{conn, func() { v.cancel(explain(dir, errServerEnded)) }})
+	release := func() {
+		v.server.Close()
+		v.root.Close()
+		v.blocks.file.Close()
+	}
+	if err := errors.Join(rootErr, blocksErr, ext4Errors(st.Loop), v.limitDirty(0), v.greet()); err != nil {
+		release()
+		return nil, err
+	}
+	v.close = sync.OnceValue(func() error {
+		v.Abort()
+		release()
+		return Destroy(dir)
+	})
+	go v.watchFetching()
+	return v, nil
+}
+
+// greet checks that the server answers, which one that is dying or stopped does not.
+func (v *Volume) greet() error {
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	_, err := v.request(ctx, requestStatus)
+	return err
+}
+
+// A watchedConn reports its end. The RPC client is always reading it.
+type watchedConn struct {
+	net.Conn
+	ended func()
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		c.ended()
+	}
+	return n, err
+}
+
+// Destroy removes whatever is left of the volume in dir, at any stage, from any mount
+// namespace. It removes its own files from dir, and nothing else. A sandbox that
+// still uses the volume sees errors, and leaves an unbound loop device when it ends.
+func Destroy(dir string) error {
+	dir, err := Resolve(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	st, err := loadState(dir)
+	if err != nil {
+		return err
+	}
+	if err := killServer(st.Pid, dir); err != nil {
+		return err
+	}
+	mount := filepath.Join(dir, mountDir)
+	if err := unix.Unmount(mount, unix.MNT_DETACH); err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOENT) {
+		return fmt.Errorf("unmount volume: %w", err)
+	}
+	remove := func(names ...string) (err error) {
+		for _, name := range names {
+			if e := os.Remove(filepath.Join(dir, name)); !errors.Is(e, fs.ErrNotExist) {
+				err = errors.Join(err, e)
+			}
+		}
+		return err
+	}
+	// Removing a mount point also detaches its copies in other namespaces.
+	err = remove(mountDir, fuseDir)
+	if err == nil && st.Loop != 0 {
+		err = removeLoop(st.Loop, st.Pid)
+	}
+	if err != nil {
+		return err
+	}
+	return remove(blocksFile, socketFile, logFile, stateFile+statefile.Draft, stateFile)
+}
+
+// Path returns the directory that holds the actor's files.
+func (v *Volume) Path() string { return filepath.Join(v.dir, mountDir, rootDir) }
+
+// Err returns why the volume has failed, or nil. It never goes back to nil.
+func (v *Volume) Err() error { return context.Cause(v.failed) }
+
+// Failed is closed once Err is not nil.
+func (v *Volume) Failed() <-chan struct{} { return v.failed.Done() }
+
+// fail makes err final, also for whoever attaches later, and returns the first failure.
+func (v *Volume) fail(err error) error {
+	if v.Err() == nil {
+		v.cancel(explain(v.dir, err))
+		_ = killServer(v.state.Pid, v.dir) // Destroy tries again, and reports
+	}
+	return v.Err()
+}
+
+// Fetching reports whether the volume may still need its base. It never blocks.
+func (v *Volume) Fetching() bool {
+	select {
+	case <-v.local:
+		return false
+	default:
+		return true
+	}
+}
+
+// Load fetches all the blocks that are still in the base, and returns once they are
+// local. The fetching goes on after ctx has ended. It is gentle, but a volume whose user
+// misses many blocks loads at full speed, and without being asked.
+func (v *Volume) Load(ctx context.Context) error {
+	if _, err := v.request(ctx, requestLoad); err != nil {
+		return err
+	}
+	select {
+	case <-v.local:
+		return nil
+	case <-v.Failed():
+		return v.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// watchFetching keeps Fetching up to date, as every request does.
+func (v *Volume) watchFetching() {
+	for v.Fetching() && v.Err() == nil {
+		_, _ = v.request(context.Background(), requestStatus)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (v *Volume) request(ctx context.Context, r Request) (*Reply, error) {
+	reply := new(Reply)
+	err := v.await(ctx, v.asking, func() error {
+		if err := v.server.Call("Volume.Do", r, reply); err != nil {
+			return fmt.Errorf("block server: %w", err)
+		}
+		if !reply.Fetching && v.Fetching() {
+			close(v.local)
+		}
+		return nil
+	})
+	return reply, err
+}
+
+// await makes a call that cannot be interrupted, after those that have the same turn,
+// and stops waiting for it when ctx ends. If the call fails, so does the volume.
+func (v *Volume) await(ctx context.Context, turn chan struct{}, call func() error) error {
+	if err := cmp.Or(v.Err(), ctx.Err()); err != nil {
+		return err
+	}
+	select {
+	case turn <- struct{}{}:
+	case <-v.Failed():
+		return v.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	done := make(chan struct{})
+	go func() {
+		if err := call(); err != nil {
+			_ = v.fail(err)
+		}
+		<-turn
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-v.Failed():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return v.Err()
+}
+
+// Abort fails the volume, drops its unwritten data, and wakes with an error whatever
+// waits for it. Kill the actor first, so that it never sees that error.
+func (v *Volume) Abort() {
+	_ = shutDown(v.root) // only saves time and kernel messages
+	v.cancel(ErrClosed)
+	_ = killServer(v.state.Pid, v.dir) // Destroy tries again, and reports
+}
+
+// Close aborts the volume and removes it, with all that was not committed.
+// Close its sandbox first, or at the same time.
+func (v *Volume) Close() error { return v.close() }

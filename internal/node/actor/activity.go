@@ -1,0 +1,43 @@
+package actor
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/node/network"
+)
+
+// Activity is what an actor has done of its own accord.
+type Activity struct {
+	CPUTime time.Duration
+	// Packets counts those that it has sent to the outside.
+	Packets uint64
+	// Connected says that it has a TCP connection to the outside, and so may be waiting for an answer.
+	Connected bool
+}
+
+// Activity costs the kernel a walk of the host's TCP table.
+func (in *Instance) Activity() (a Activity, err error) {
+	if a.CPUTime, err = in.sandbox.Cgroup().CPUTime(); err != nil {
+		return a, err
+	}
+	proc, err := procfs.NewFS(in.sandbox.ProcPath())
+	if err != nil {
+		return a, err
+	}
+	devices, devErr := proc.NetDev()
+	v4, v4Err := proc.NetTCP()
+	v6, v6Err := proc.NetTCP6()
+	a.Packets = devices.Total().TxPackets - devices["lo"].TxPackets
+	for _, s := range slices.Concat(v4, v6) {
+		inside := s.RemAddr.IsLoopback() || s.RemAddr.Equal(net.IP(network.Address.AsSlice()))
+		awaits := s.St == unix.BPF_TCP_ESTABLISHED || s.St == unix.BPF_TCP_SYN_SENT
+		a.Connected = a.Connected || awaits && !inside
+	}
+	return a, errors.Join(devErr, v4Err, v6Err)
+}

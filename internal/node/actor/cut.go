@@ -1,0 +1,121 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+const (
+	// A pause is given up when its flush takes longer than usualFlush. On a node where
+	// that keeps happening the limit grows towards longestFlush, so that actors are still saved.
+	usualFlush, longestFlush = 80 * time.Millisecond, 2 * time.Second
+	longCut                  = 250 * time.Millisecond
+)
+
+// A cut is the processes, files and tapes of an actor at one instant.
+type cut struct {
+	*engine.Cut
+	files        *volume.Cut
+	logs, events outlog.Mark
+	commands     *command.Set
+	moment       Moment
+}
+
+// takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
+func (in *Instance) takeCut(ctx context.Context, handover *Handover) (*cut, error) {
+	began := time.Now()
+	if handover != nil {
+		in.flushLimit = longestFlush // The actor has to stop anyway.
+	}
+	for cuts, wait := 1, 20*time.Millisecond; ; cuts, wait = cuts+1, min(2*wait, time.Second) {
+		limit := in.flushLimit
+		c, err := in.tryCut(ctx, handover)
+		// A cut that raised the limit on a flush has made the next more likely to work.
+		if !engine.WorthAnotherCut(err, began, cuts) && in.flushLimit <= limit || ctx.Err() != nil {
+			return c, err
+		}
+		_ = timers.Sleep(ctx, wait)
+	}
+}
+
+func (in *Instance) tryCut(ctx context.Context, handover *Handover) (_ *cut, err error) {
+	// Cuts that run together stretch one another's pauses. A long one gives up its place
+	// early, as it may be waiting for a disk or for the store.
+	if err := in.host.cutters.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	leave := sync.OnceFunc(func() { in.host.cutters.Release(1) })
+	defer leave()
+	defer time.AfterFunc(longCut, leave).Stop()
+
+	c := &cut{commands: in.commands}
+	release := func() {}
+	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
+		Hold: handover != nil,
+		Before: func(ctx context.Context) error {
+			release()
+			lift, err := in.volume.Prepare(ctx)
+			if release = func() {}; err == nil {
+				release = lift
+			}
+			if err == nil && handover != nil {
+				handover.Quiet()
+			}
+			return err
+		},
+		Stopped: func() (err error) {
+			c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.horizon.stop()
+			c.commands.Mark(handover != nil)
+			c.files, err = in.cutVolume(ctx)
+			return err
+		},
+	})
+	release()
+	if err != nil {
+		return nil, errors.Join(err, c.close(false))
+	}
+	return c, nil
+}
+
+func (in *Instance) cutVolume(ctx context.Context) (*volume.Cut, error) {
+	began := time.Now()
+	limited, cancel := context.WithTimeout(ctx, in.flushLimit)
+	defer cancel()
+	files, err := in.volume.CutContext(limited)
+	if err != nil && limited.Err() != nil && ctx.Err() == nil {
+		in.flushLimit = min(in.flushLimit*3/2, longestFlush)
+		return nil, fmt.Errorf("%w: files did not reach the disk in %v", tracee.ErrBusy, round(time.Since(began)))
+	}
+	in.flushLimit = min(max(usualFlush, 2*time.Since(began)), in.flushLimit)
+	return files, err
+}
+
+// changes lists every space of the cut.
+func (in *Instance) changes(c *cut) ([]page.Change, error) {
+	files, err := c.files.Change()
+	return append(append(in.stage.Changes(c.Spaces), c.commands.Changes()...), files, c.logs.Change(outlog.LogSpace), c.events.Change(outlog.EventSpace)), err
+}
+
+// close ends the cut. What it did not commit stays dirty for the next one.
+func (c *cut) close(committed bool) error {
+	c.commands.Settle(committed)
+	if committed {
+		c.logs.Committed()
+		c.events.Committed()
+	}
+	if c.files == nil {
+		return nil
+	}
+	return c.files.Close(committed)
+}

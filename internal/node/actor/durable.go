@@ -1,0 +1,91 @@
+package actor
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/stet-run/stet/internal/base/timers"
+)
+
+// A Moment is a point in an instance's life, as fine as its cuts can tell.
+type Moment uint64
+
+// last is saved by a commit after which the instance never runs again.
+const last Moment = math.MaxUint64
+
+// A horizon separates the moments that are saved from those that a failover would undo.
+// It counts cuts and reads no clock. The zero value is ready.
+type horizon struct {
+	mu sync.Mutex
+	// Every moment before saved is in a committed generation.
+	now, saved Moment
+	advanced   chan struct{}
+}
+
+// stop begins a new moment, and returns it. Precondition: the actor is stopped for a cut.
+func (h *horizon) stop() Moment {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.now++
+	return h.now
+}
+
+// commit says that all before m is saved.
+func (h *horizon) commit(m Moment) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.saved = m; h.advanced != nil {
+		close(h.advanced)
+		h.advanced = nil
+	}
+}
+
+// pending returns nil if m is saved, and otherwise a channel that the next commit closes.
+func (h *horizon) pending(m Moment) <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if m < h.saved {
+		return nil
+	}
+	if h.advanced == nil {
+		h.advanced = make(chan struct{})
+	}
+	return h.advanced
+}
+
+// Now returns the present moment. Whatever the actor was seen to do before the call belongs to it.
+func (in *Instance) Now() Moment {
+	in.horizon.mu.Lock()
+	defer in.horizon.mu.Unlock()
+	return in.horizon.now
+}
+
+// Save returns nil once a committed generation holds the moment m, taking a checkpoint unless
+// one under way does. It repeats a checkpoint that fails, until ctx or the instance ends.
+func (in *Instance) Save(ctx context.Context, m Moment) error {
+	for {
+		advanced := in.horizon.pending(m)
+		if advanced == nil {
+			return nil
+		}
+		reply := make(chan saved, 1)
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-in.ctx.Done():
+			if in.horizon.pending(m) != nil {
+				return context.Cause(in.ctx)
+			}
+		case in.saves <- reply:
+			select {
+			case result := <-reply:
+				if result.err != nil {
+					_ = timers.Sleep(ctx, retryAfter)
+				}
+			case <-ctx.Done():
+			}
+		}
+	}
+}

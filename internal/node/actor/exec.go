@@ -1,0 +1,96 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/network"
+)
+
+const (
+	workDir     = "/app"
+	usualPath   = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/local/go/bin"
+	mainSession = "main"
+	commandsDir = "commands"
+)
+
+// complete gives a command the actor's user, directory and environment, under its own.
+func (in *Instance) complete(s command.Spec) (engine.Command, error) {
+	image := in.record.Image
+	cmd := engine.Command{Args: s.Args, Dir: s.Dir, TTY: s.TTY, Rows: s.Rows, Cols: s.Cols, Stdin: s.Stdin}
+	if !path.IsAbs(cmd.Dir) {
+		cmd.Dir = strings.TrimSuffix(cmp.Or(image.Dir, workDir)+"/"+cmd.Dir, "/")
+	}
+	home := "/root"
+	if name := cmp.Or(s.User, image.User); name != "" {
+		u, err := in.sandbox.User(name)
+		if err != nil {
+			return cmd, err
+		}
+		cmd.User, home = task.User{UID: u.UID, GID: u.GID, Groups: u.Groups}, u.Home
+	}
+	defaults := []string{"PATH=" + usualPath, "HOME=" + home, "HOSTNAME=" + spec.Bare(in.record.Spec.Name)}
+	if cmd.TTY {
+		defaults = append(defaults, "TERM=xterm")
+	}
+	position := map[string]int{}
+	for _, entry := range slices.Concat(defaults, image.Env, in.record.Spec.Env, s.Env) {
+		name, _, _ := strings.Cut(entry, "=")
+		if i, set := position[name]; set {
+			cmd.Env[i] = entry
+		} else {
+			position[name], cmd.Env = len(cmd.Env), append(cmd.Env, entry)
+		}
+	}
+	return cmd, nil
+}
+
+// Commands returns the commands that users have started, here or before a move.
+func (in *Instance) Commands() *command.Set { return in.commands }
+
+func (in *Instance) openCommands() error {
+	in.commands = command.NewSet(in.ctx, command.Config{Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel})
+	return os.MkdirAll(in.path(commandsDir), 0o700)
+}
+
+func (in *Instance) spawn(ctx context.Context, s command.Spec) (command.Process, error) {
+	if s.ID == mainSession {
+		return nil, errors.New(`the session name "main" is taken: choose another`)
+	}
+	cmd, err := in.complete(s)
+	if err != nil {
+		return nil, err
+	}
+	return in.tree.Spawn(ctx, s.ID, cmd)
+}
+
+// adoptCommands joins the commands that were loaded or recovered to the engine's sessions.
+func (in *Instance) adoptCommands() error {
+	var processes []command.Process
+	for _, s := range in.tree.Sessions() {
+		if s.ID() != mainSession {
+			processes = append(processes, s)
+		}
+	}
+	return in.commands.Adopt(processes)
+}
+
+// Dial connects to a port inside the actor.
+func (in *Instance) Dial(ctx context.Context, port int) (net.Conn, error) {
+	netns, err := in.sandbox.NetNS()
+	if err != nil {
+		return nil, err
+	}
+	defer netns.Close()
+	return network.Dial(ctx, netns, port)
+}

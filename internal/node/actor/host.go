@@ -1,0 +1,214 @@
+// Package actor runs actors on one node. An [Instance] joins a volume, a sandbox,
+// the engine and a snapshot writer, and keeps its actor saved until it ends.
+//
+// The package makes no decision about where an actor runs. Each instance has one
+// goroutine that takes all its cuts and commits, so those never overlap.
+package actor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/host/stage"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// Defaults for a node.
+const (
+	DefaultBandwidth   = 100_000_000
+	DefaultStageMemory = 2 << 30
+)
+
+// gcPercent keeps the garbage of a worker and its block servers small. Their heaps are
+// mostly large buffers without pointers, so collecting often costs little.
+const gcPercent = 30
+
+// ballastBytes of heap are never touched, and so take no memory. Without them a small
+// heap would be collected during most pauses.
+const ballastBytes = 64 << 20
+
+// Config describes a node.
+type Config struct {
+	// Dir holds the private state of the node's actors.
+	Dir     string
+	Node    string
+	Store   blob.Config
+	Network *network.Node
+	Fence   *fence.Fence
+	// Hide lists host paths, besides Dir, that actors must not see.
+	Hide []string
+	// Bandwidth is the bytes a second that routine checkpoints share, and StageMemory
+	// the bytes that hold changed pages before they spill to disk. 0 means the default.
+	Bandwidth, StageMemory int64
+}
+
+// A Host is the actors of one node. Goroutines may share it.
+type Host struct {
+	// ctx ends at Close.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	config    Config
+	repo      *snapshot.Repo
+	hostFiles *fileref.Cache
+	images    *imageCache
+	budget    *stage.Budget
+	uplink    *uplink
+	patching  atomic.Bool
+	cutters   *semaphore.Weighted
+	// starting counts the starts under way, and loading holds a value during a volume's turn to load.
+	starting atomic.Int32
+	loading  chan struct{}
+	// onDemand has a place for each actor that runs while its memory loads, and failedLoads the IDs of those for which that failed.
+	onDemand    *semaphore.Weighted
+	failedLoads sync.Map
+	// keeping is held while a suspended actor's warm copy is fetched.
+	keeping *semaphore.Weighted
+	// needs is what every generation cut here needs of a processor.
+	needs   json.RawMessage
+	ballast []byte
+
+	mu        sync.Mutex // guards the fields below
+	instances map[string]*Instance
+	warm      map[string]*warmCopy
+	// savedFiles has, for the hash of a host file, a lock around whether the store is known to hold it.
+	savedFiles map[string]*savedFile
+}
+
+// OpenHost prepares a node, and tunes the process's garbage collector for it.
+// Call [Host.Recover] before the first Start.
+func OpenHost(config Config) (*Host, error) {
+	if config.Bandwidth == 0 {
+		config.Bandwidth = DefaultBandwidth
+	}
+	if config.StageMemory == 0 {
+		config.StageMemory = DefaultStageMemory
+	}
+	debug.SetGCPercent(gcPercent)
+	store, err := blob.NewS3(config.Store)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{
+		cutters: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store),
+		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth), loading: make(chan struct{}, 1),
+		onDemand: semaphore.NewWeighted(maxOnDemand), keeping: semaphore.NewWeighted(1),
+		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	if h.needs, err = json.Marshal(engine.LocalCPU()); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.MkdirAll(h.actorsDir(), 0o700), os.RemoveAll(h.warmDir())); err != nil {
+		return nil, err
+	}
+	if h.config.Dir, err = volume.Resolve(config.Dir); err != nil {
+		return nil, err
+	}
+	go engine.Prepare()
+	if h.images, err = openImageCache(filepath.Join(config.Dir, "images"), h.repo); err != nil {
+		return nil, err
+	}
+	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {
+		return h.repo.GetHostFile(ctx, f.Hash, w)
+	})
+	return h, err
+}
+
+func (h *Host) actorsDir() string { return filepath.Join(h.config.Dir, "actors") }
+
+// Recover returns the instances that outlived the last worker, and clears away the
+// remains of all others. Each needs [Instance.Rebind] before it commits again.
+func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
+	entries, err := os.ReadDir(h.actorsDir())
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	var alive []*Instance
+	var wg sync.WaitGroup
+	for _, entry := range entries {
+		wg.Go(func() {
+			in := h.newInstance(record{ID: entry.Name()})
+			if err := errors.Join(h.claim(ctx, in), in.attach()); err != nil {
+				slog.Info("actor did not outlive the last worker", "id", entry.Name(), "reason", err)
+				in.end(err)
+				return
+			}
+			go in.run()
+			mu.Lock()
+			defer mu.Unlock()
+			alive = append(alive, in)
+		})
+	}
+	wg.Wait()
+	return alive, ctx.Err()
+}
+
+// claim makes in the node's only instance of its actor, ending one from an earlier epoch.
+func (h *Host) claim(ctx context.Context, in *Instance) error {
+	for {
+		h.mu.Lock()
+		old := h.instances[in.ID()]
+		if old == nil {
+			h.instances[in.ID()] = in
+		}
+		h.mu.Unlock()
+		if old == nil {
+			return nil
+		}
+		if old.record.Epoch < in.record.Epoch {
+			old.cancel(snapshot.ErrFenced)
+		} else if old.ctx.Err() == nil {
+			return fmt.Errorf("epoch %d runs here already", old.record.Epoch)
+		}
+		select {
+		case <-old.done:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (h *Host) forget(in *Instance) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.instances, in.ID())
+}
+
+// ErrDetached is the error of an instance that [Host.Close] left running.
+var ErrDetached = errors.New("the worker has stopped")
+
+// Close lets go of every instance, which runs on for the next worker to recover.
+func (h *Host) Close() error {
+	h.cancel()
+	h.mu.Lock()
+	var all []*Instance
+	for _, in := range h.instances {
+		in.cancel(ErrDetached)
+		all = append(all, in)
+	}
+	h.mu.Unlock()
+	for _, in := range all {
+		<-in.done
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+const (
+	// A node keeps its copy of an image for keepImage after the last actor has left it.
+	keepImage = 10 * time.Minute
+	// stockedFile exists in a copy that is whole.
+	stockedFile = "stocked"
+)
+
+// An imageCache is the node's copies of images, each a shelf that all its actors read.
+type imageCache struct {
+	dir  string
+	repo *snapshot.Repo
+
+	mu     sync.Mutex
+	copies map[string]*imageCopy // by build
+}
+
+type imageCopy struct {
+	users  int
+	expiry *time.Timer
+	// stop ends the fetching, and is nil before that has begun.
+	stop func()
+}
+
+func openImageCache(dir string, repo *snapshot.Repo) (*imageCache, error) {
+	c := &imageCache{dir: dir, repo: repo, copies: map[string]*imageCopy{}}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	left, err := os.ReadDir(dir)
+	for _, entry := range left {
+		c.copyLocked(entry.Name())
+	}
+	return c, err
+}
+
+func (c *imageCache) shelf(build string) string { return filepath.Join(c.dir, filepath.Base(build)) }
+
+func (c *imageCache) copyLocked(build string) *imageCopy {
+	if c.copies[build] == nil {
+		m := &imageCopy{}
+		m.expiry = time.AfterFunc(keepImage, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if m.users == 0 && c.copies[build] == m {
+				if delete(c.copies, build); m.stop != nil {
+					m.stop()
+				}
+				removeShelf(c.shelf(build))
+			}
+		})
+		c.copies[build] = m
+	}
+	return c.copies[build]
+}
+
+// hold keeps a copy of a build until ctx ends, and fetches all of it in the background.
+func (c *imageCache) hold(ctx context.Context, build string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := c.copyLocked(build)
+	m.users++
+	context.AfterFunc(ctx, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		m.users--
+		m.expiry.Reset(keepImage)
+	})
+	if m.stop == nil {
+		var stocking context.Context
+		stocking, m.stop = context.WithCancel(context.Background())
+		go c.stock(stocking, build)
+	}
+	return os.MkdirAll(c.shelf(build), 0o700)
+}
+
+// stock makes the actors on a build independent of the store. It lets their first reads go ahead.
+func (c *imageCache) stock(ctx context.Context, build string) {
+	stocked := filepath.Join(c.shelf(build), stockedFile)
+	for wait := time.Second; timers.Sleep(ctx, wait) == nil; wait = min(2*wait, time.Minute) {
+		if _, err := os.Stat(stocked); err == nil {
+			return
+		}
+		m, err := c.repo.Build(ctx, build)
+		if err == nil {
+			err = c.repo.WithShelf(c.shelf(build)).StockBuild(ctx, m)
+		}
+		if err == nil {
+			err = os.WriteFile(stocked, nil, 0o600)
+		}
+		if err == nil {
+			return
+		}
+		slog.Warn("cannot fetch all of an image", "build", build, "error", err)
+	}
+}
+
+// holdImage keeps the actor's image, if it has one, on the node while the instance lasts.
+func (in *Instance) holdImage() error {
+	if in.record.Spec.Image == "" {
+		return nil
+	}
+	return in.host.images.hold(in.ctx, in.record.Spec.ImageBuild())
+}
+
+// useImage puts the actor's image under its volume, which grows to have the actor's disk free.
+func (in *Instance) useImage(ctx context.Context, disk *volume.Config, base *volumeBase) error {
+	actor := in.record.Spec
+	m, err := in.host.repo.Build(ctx, actor.ImageBuild())
+	if err = errors.Join(err, in.holdImage()); err != nil {
+		return fmt.Errorf("open image %s: %w", actor.ImageID(), err)
+	}
+	if in.record.Image = m.Config; actor.Seeded {
+		in.record.Image.Dir = workDir
+	}
+	base.Image, base.ImageShelf = m.Manifest, in.host.images.shelf(m.Build)
+	disk.Size = min(max(m.DiskSize, m.Size+actor.Disk), volume.MaxSize)
+	disk.Grow = base.Manifest == snapshot.Ref{}
+	return nil
+}

@@ -1,0 +1,230 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+const (
+	// warmFor is how long a warm copy waits for an actor that is neither here nor suspended.
+	warmFor = 2 * time.Minute
+	// The copies of suspended actors take at most keptBytes, and one part in keptShare of the disk's room.
+	keptBytes, keptShare = 32 << 30, 4
+	// They are fetched one at a time, with keptWidth requests at once.
+	keptWidth = 2
+)
+
+// A warmCopy is a shelf with the pages of an actor that is about to move here, is being
+// restored here, or was suspended here. It may be dropped under its readers.
+type warmCopy struct {
+	id, dir string
+	// ctx ends when it is dropped.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	stocking sync.Mutex // guards the two fields below, and is held while the directory is removed
+	shelf    *snapshot.Shelf
+	stocked  bool // by the last Warm
+
+	// Host.mu guards the rest.
+	used    time.Time
+	standby *helpers
+	// kept is its size, once its actor has been suspended here.
+	kept uint64
+	// stopKeeping ends the fetch that follows a suspension.
+	stopKeeping func()
+}
+
+func (h *Host) warmDir() string { return filepath.Join(h.config.Dir, "warm") }
+
+// Warm fetches the newest generation of an actor that runs elsewhere, so that a Start
+// soon after has only the changes to fetch. Each call fetches what the last one lacked.
+func (h *Host) Warm(ctx context.Context, id string) error {
+	w := h.warmCopyOf(id)
+	h.mu.Lock()
+	if w.standby == nil && w.ctx.Err() == nil {
+		w.standby = h.launchHelpers(id)
+	}
+	h.mu.Unlock()
+	defer h.warmCopyOf(id) // The wait for the actor begins again.
+	w.stocking.Lock()
+	defer w.stocking.Unlock()
+	_, err := w.shelf.Stock(ctx, snapshot.Unlimited)
+	w.stocked = err == nil
+	return err
+}
+
+// warmCopyOf returns an actor's warm copy, which may be new, for some use other than keeping it.
+func (h *Host) warmCopyOf(id string) *warmCopy {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w := h.warm[id]
+	if w == nil {
+		w = &warmCopy{id: id, dir: filepath.Join(h.warmDir(), snapshot.NewID()), stopKeeping: func() {}}
+		_ = os.MkdirAll(w.dir, 0o700) // Without it the store has every page.
+		w.ctx, w.cancel = context.WithCancel(h.ctx)
+		h.warm[id], w.shelf = w, h.repo.NewShelf(id, w.dir)
+		go h.expire(w)
+	}
+	w.used = time.Now()
+	w.stopKeeping()
+	return w
+}
+
+// expire drops a warm copy once nothing is likely to read it.
+func (h *Host) expire(w *warmCopy) {
+	for wanted := true; wanted; {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-time.After(warmFor):
+		}
+		h.mu.Lock()
+		wanted = h.instances[w.id] != nil || time.Since(w.used) < warmFor
+		kept := w.kept > 0
+		h.mu.Unlock()
+		if !wanted && kept {
+			head, err := h.repo.Head(w.ctx, w.id)
+			wanted = err != nil || head.State == snapshot.Suspended
+		}
+	}
+	h.drop(w)
+}
+
+// drop forgets a warm copy, and removes it in the background.
+func (h *Host) drop(w *warmCopy) {
+	h.mu.Lock()
+	if w.cancel(); h.warm[w.id] == w {
+		delete(h.warm, w.id)
+	}
+	standby := w.standby
+	w.standby = nil
+	h.mu.Unlock()
+	go func() {
+		if standby != nil {
+			standby.dismiss()
+		}
+		w.stocking.Lock()
+		defer w.stocking.Unlock()
+		removeShelf(w.dir)
+	}()
+}
+
+// takeWarm gives the instance its actor's warm copy, and returns the helpers for its start.
+func (in *Instance) takeWarm() *helpers {
+	h := in.host
+	in.warmCopy = h.warmCopyOf(in.ID())
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	standby := in.warmCopy.standby
+	if in.warmCopy.standby = nil; standby == nil {
+		standby = h.launchHelpers(in.ID())
+	}
+	return standby
+}
+
+// shelf returns the directory of the instance's warm copy, or "" for one that a worker has recovered.
+func (in *Instance) shelf() string {
+	if in.warmCopy == nil {
+		return ""
+	}
+	return in.warmCopy.dir
+}
+
+// dropWarm removes the instance's warm copy. With unlessKept, that of an actor
+// which has slept here stays, so that its next suspension fetches only what has changed.
+func (in *Instance) dropWarm(unlessKept bool) {
+	in.host.mu.Lock()
+	stays := in.warmCopy == nil || unlessKept && in.warmCopy.kept > 0
+	in.host.mu.Unlock()
+	if !stays {
+		in.host.drop(in.warmCopy)
+	}
+}
+
+// topUp fetches the blocks that a move's last cut has changed. The block server would first
+// have to connect to the store, and does not know which of its servers are down.
+func (w *warmCopy) topUp(ctx context.Context, saved *snapshot.Generation) {
+	if w.stocking.TryLock() {
+		defer w.stocking.Unlock()
+		if w.stocked {
+			w.stocked = false
+			_ = w.shelf.TopUp(ctx, saved, volume.Space) // The block server fetches what is left.
+		}
+	}
+}
+
+// keep fetches, in the background, the warm copy of an actor that has just been suspended here.
+func (h *Host) keep(id string) {
+	w := h.warmCopyOf(id)
+	ctx, cancel := context.WithCancel(page.WithWidth(w.ctx, keptWidth))
+	h.mu.Lock()
+	w.stopKeeping = cancel
+	h.mu.Unlock()
+	go func() {
+		defer cancel()
+		if h.keeping.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer h.keeping.Release(1)
+		room := h.roomToKeep()
+		w.stocking.Lock()
+		size, err := w.shelf.Stock(ctx, room)
+		w.stocking.Unlock()
+		if err != nil && !errors.Is(err, context.Canceled) {
+			slog.Info("a suspended actor stays cold", "id", id, "reason", err)
+			h.drop(w)
+			return
+		}
+		for _, old := range h.noteKept(w, size, room) {
+			h.drop(old)
+		}
+	}()
+}
+
+// roomToKeep returns the bytes that the copies of suspended actors may take in all.
+func (h *Host) roomToKeep() uint64 {
+	var disk unix.Statfs_t
+	_ = unix.Statfs(h.config.Dir, &disk) // A disk that cannot say has no room.
+	room := disk.Bavail * uint64(disk.Bsize)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, w := range h.warm {
+		room += w.kept
+	}
+	return min(room/keptShare, keptBytes)
+}
+
+// noteKept records the size of a copy, and returns the least recently used ones that no longer fit.
+func (h *Host) noteKept(w *warmCopy, size, room uint64) (surplus []*warmCopy) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w.kept = cmp.Or(size, w.kept)
+	var sum uint64
+	for _, w := range slices.SortedFunc(maps.Values(h.warm), func(a, b *warmCopy) int { return b.used.Compare(a.used) }) {
+		if sum += w.kept; sum > room && w.kept > 0 {
+			surplus = append(surplus, w)
+		}
+	}
+	return surplus
+}
+
+func removeShelf(dir string) {
+	if err := os.RemoveAll(dir); err != nil {
+		slog.Warn("remove a warm copy", "error", err)
+	}
+}

@@ -1,0 +1,294 @@
+// Package command keeps the commands that users run inside an actor, with their output.
+//
+// Each command has a tape, which is saved with the actor's cuts. It holds the newest
+// output and, between that, notes from which all that is known of the command can be
+// rebuilt. Readers take nothing from it, so they can come back for what they missed.
+//
+// Lock order: Set.serving, Set.starting, the engine's pause, Set.mu, Command.mu.
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+const (
+	// A tape keeps tapeLimit bytes. A command that waits for its reader gets at most
+	// maxAhead past it; the rest is for what was sent and may not have arrived.
+	tapeLimit, maxAhead = 22 << 20, 4 << 20
+	// A full note is written after this many bytes of tape.
+	noteEvery = 256 << 10
+)
+
+var (
+	// ErrRemoved ends the calls on a command that was removed.
+	ErrRemoved = errors.New("the command has been removed")
+	// ErrInputClosed means that a command takes no more input.
+	ErrInputClosed = errors.New("the command's input is closed")
+	// ErrInputUndone means that a command lacks input which it had taken before a failover or rollback.
+	ErrInputUndone = errors.New("the command lacks earlier input")
+	// ErrInputInDoubt refuses input that might be doubled.
+	ErrInputInDoubt = errors.New("its worker was killed while it gave the command input, and how much arrived is not known: run the command again")
+)
+
+// A Process is a running command, as the engine has it. The functions that its
+// methods take are called before any cut can fall.
+type Process interface {
+	ID() string
+	Pid() int
+	TTY() bool
+	Through(engine.Conduit)
+	ReadOutput(ctx context.Context, p []byte, deliver func(n int, stderr bool) error) error
+	WriteInputNoting(ctx context.Context, p []byte, wrote func(n int)) (int, error)
+	CloseInput() error
+	Resize(rows, cols uint16) error
+	SignalGroup(sig syscall.Signal) error
+	Wait(ctx context.Context) (int, error)
+	Forget() error
+}
+
+// Info is what never changes about a command.
+type Info struct {
+	ID string
+	// Args may be cut short.
+	Args            []string
+	Pid             int
+	TTY, Background bool
+	// Started is in Unix nanoseconds.
+	Started int64
+	// Request is the hash of the request id that started it, if one did.
+	Request []byte `cbor:",omitempty"`
+}
+
+// A note is a command's state at one place of its tape.
+type note struct {
+	// Info is left out of most notes.
+	Info  *Info `cbor:",omitempty"`
+	Epoch uint64
+	At    position
+	Input uint64
+	// InputInDoubt says that the command may have taken more than Input.
+	InputInDoubt bool `cbor:",omitempty"`
+	// Sent is the furthest that any reader has come, and SentTo the tape's offset there.
+	Sent   position
+	SentTo int64
+	Exit   *int `cbor:",omitempty"`
+}
+
+// A Command is one that runs or has ended. Goroutines may share it.
+type Command struct {
+	Info
+	set     *Set
+	tape    *outlog.Log
+	process Process // nil if it had ended before the set was opened
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	writing chan struct{} // holds a value during a write
+
+	mu       sync.Mutex // guards the rest, and orders appends to the tape
+	now      note
+	fullNote int64 // where the last note with Info was
+	unnoted  bool  // Sent has moved since the last note
+	held     bool  // the actor's last cut here has been taken
+	readers  int
+	changed  chan struct{} // closed and replaced at each change
+}
+
+// Status returns the bytes of input that the command has taken, and its exit code once it has ended.
+func (c *Command) Status() (input uint64, exit *int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.now.Input, c.now.Exit
+}
+
+// StartTime returns when the command was started.
+func (c *Command) StartTime() time.Time { return time.Unix(0, c.Started) }
+
+func (c *Command) wakeLocked() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// await returns with c.mu held once ready holds, or without it after an error.
+func (c *Command) await(ctx context.Context, ready func() bool) error {
+	for {
+		c.mu.Lock()
+		if ready() {
+			return nil
+		}
+		changed := c.changed
+		c.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// bound returns a context that also ends with the command's removal or its set.
+func (c *Command) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(c.ctx, func() { cancel(context.Cause(c.ctx)) })
+	return ctx, func() { stop(); cancel(nil) }
+}
+
+func (c *Command) noteLocked() {
+	n := c.now
+	if end := c.tape.End(); end == 0 || end-c.fullNote >= noteEvery {
+		n.Info, c.fullNote = &c.Info, end
+	}
+	data, err := cbor.Marshal(n)
+	if err == nil {
+		err = c.tape.Append(outlog.System, data)
+	}
+	c.unnoted = false
+	c.check(err)
+	c.wakeLocked()
+}
+
+// check fails the set if the tape has, so that no generation lacks output.
+func (c *Command) check(err error) {
+	if err != nil && c.ctx.Err() == nil {
+		c.set.config.Fail(fmt.Errorf("keep the output of command %s: %w", c.ID, err))
+	}
+}
+
+// recall rebuilds the command's state from its tape.
+func (c *Command) recall(ctx context.Context) error {
+	return c.tape.Follow(ctx, 0, false, func(r outlog.Record) error {
+		if r.Stream != outlog.System {
+			c.now.At[index(r.Stream)].add(r.Data)
+			return nil
+		}
+		n, err := decodeNote(r.Data)
+		if n.Info != nil {
+			c.Info, c.fullNote, n.Info = *n.Info, r.Offset, nil
+		}
+		c.now = n
+		return err
+	})
+}
+
+func decodeNote(data []byte) (n note, err error) {
+	err = cbor.Unmarshal(data, &n)
+	return n, err
+}
+
+// keep copies the output to the tape, and then records the exit code.
+func (c *Command) keep() {
+	code, err := c.copyOutput()
+	// A process that was ended with its instance lives on in the next.
+	if err != nil || c.ctx.Err() != nil {
+		c.check(err)
+		return
+	}
+	c.mu.Lock()
+	c.now.Exit = &code
+	c.noteLocked()
+	c.mu.Unlock()
+	c.set.retire(c)
+}
+
+func (c *Command) copyOutput() (exit int, _ error) {
+	buf := make([]byte, 64<<10)
+	deliver := func(n int, stderr bool) error {
+		stream := streamOf(stderr)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.check(c.tape.Append(stream, buf[:n]))
+		c.now.At[index(stream)].add(buf[:n])
+		if c.tape.End()-c.fullNote >= noteEvery {
+			c.noteLocked()
+		}
+		c.wakeLocked()
+		return nil
+	}
+	room := func() bool { return c.Background && c.readers == 0 || c.tape.End()-c.now.SentTo < maxAhead }
+	for {
+		if err := c.await(c.ctx, room); err != nil {
+			return 0, err
+		}
+		c.mu.Unlock()
+		if err := c.process.ReadOutput(c.ctx, buf, deliver); errors.Is(err, io.EOF) {
+			return c.process.Wait(c.ctx)
+		} else if err != nil {
+			return 0, err
+		}
+	}
+}
+
+// Write gives p to the command, and returns the part of the whole input that it has added, also
+// after an error. If at is not nil it is the place of p in the whole input, and what the
+// command has already is left out. Writes take turns.
+func (c *Command) Write(ctx context.Context, at *uint64, p []byte) (start, end uint64, err error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	select {
+	case c.writing <- struct{}{}:
+		defer func() { <-c.writing }()
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	input, exit, inDoubt := c.now.Input, c.now.Exit, c.now.InputInDoubt
+	c.mu.Unlock()
+	if at != nil && *at <= input {
+		p = p[min(input-*at, uint64(len(p))):]
+	}
+	switch {
+	case ctx.Err() != nil:
+		return input, input, context.Cause(ctx)
+	case inDoubt && !c.TTY: // Keys are never sent again.
+		return input, input, ErrInputInDoubt
+	case at != nil && *at > input:
+		return input, input, fmt.Errorf("%w: it has taken %d bytes, not %d", ErrInputUndone, input, *at)
+	case len(p) == 0:
+		return input, input, nil
+	case exit != nil:
+		return input, input, ErrInputClosed
+	}
+	n, err := c.process.WriteInputNoting(ctx, p, func(n int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.now.Input, c.now.InputInDoubt = c.now.Input+uint64(n), false
+		c.noteLocked()
+	})
+	if err != nil && ctx.Err() == nil {
+		err = ErrInputClosed
+	}
+	return input, input + uint64(n), err
+}
+
+// CloseInput ends the command's input.
+func (c *Command) CloseInput() error { return c.whileRunning(Process.CloseInput) }
+
+// Resize sets the size of the command's terminal, if it has one.
+func (c *Command) Resize(rows, cols uint16) error {
+	return c.whileRunning(func(p Process) error { return p.Resize(rows, cols) })
+}
+
+// Signal sends sig to the command's process group.
+func (c *Command) Signal(sig syscall.Signal) error {
+	return c.whileRunning(func(p Process) error { return p.SignalGroup(sig) })
+}
+
+// whileRunning does nothing, and does not fail, once the command has ended.
+func (c *Command) whileRunning(do func(Process) error) (err error) {
+	if _, exit := c.Status(); exit == nil {
+		err = do(c.process)
+	}
+	if _, exit := c.Status(); exit != nil {
+		return nil
+	}
+	return err
+}

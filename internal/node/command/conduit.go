@@ -1,0 +1,53 @@
+package command
+
+import (
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// Spooled returns a conduit for output that comes through pipes and goes to t. A killed worker loses none of it.
+func Spooled(t *outlog.Log) engine.Conduit { return spooled{tape: t} }
+
+type spooled struct {
+	engine.Direct
+	tape *outlog.Log
+}
+
+func (s spooled) Read(fd int, stderr bool, p []byte) (int, error) {
+	return s.tape.Take(fd, streamOf(stderr), p)
+}
+
+func streamOf(stderr bool) outlog.Stream {
+	if stderr {
+		return outlog.Stderr
+	}
+	return outlog.Stdout
+}
+
+// A conduit lets the next worker know what this one was copying for a command when it was killed.
+type conduit struct {
+	engine.Conduit
+	command *Command
+}
+
+func (c *Command) conduit() conduit {
+	if c.TTY {
+		return conduit{engine.Direct{}, c} // The kernel splices only from a pipe.
+	}
+	return conduit{Spooled(c.tape), c}
+}
+
+// Write leaves a note of doubt, which the note of what was written takes back.
+func (d conduit) Write(fd int, p []byte) (int, error) {
+	c := d.command
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.now.InputInDoubt = true
+	c.noteLocked()
+	n, err := d.Conduit.Write(fd, p)
+	if n <= 0 {
+		c.now.InputInDoubt = false
+		c.noteLocked()
+	}
+	return n, err
+}

@@ -1,0 +1,68 @@
+package command
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A prefix stands for the first bytes of one output.
+type prefix struct {
+	_   struct{} `cbor:",toarray"`
+	Len uint64
+	Sum uint32
+}
+
+func (p *prefix) add(data []byte) {
+	p.Len, p.Sum = p.Len+uint64(len(data)), crc32.Update(p.Sum, castagnoli, data)
+}
+
+// A position is a place in standard output and in standard error.
+type position [2]prefix
+
+func index(s outlog.Stream) int {
+	if s == outlog.Stderr {
+		return 1
+	}
+	return 0
+}
+
+// A Cursor is all the output that a reader has had. The zero value is none.
+type Cursor struct {
+	// epoch is the last in which the command is known to have written that output.
+	epoch uint64
+	at    position
+}
+
+// Offsets returns the bytes of each output that come before the cursor.
+func (c Cursor) Offsets() (stdout, stderr uint64) { return c.at[0].Len, c.at[1].Len }
+
+// cursorBytes is a cursor as it travels.
+type cursorBytes struct {
+	Epoch uint64
+	At    position
+}
+
+// String returns the text that [ParseCursor] takes.
+func (c Cursor) String() string {
+	raw, _ := binary.Append(nil, binary.LittleEndian, cursorBytes{c.epoch, c.at}) // The size is fixed.
+	return base64.RawURLEncoding.EncodeToString(raw)
+}
+
+// ParseCursor reads a cursor. The empty text gives the zero value.
+func ParseCursor(text string) (Cursor, error) {
+	var b cursorBytes
+	if text == "" {
+		return Cursor{}, nil
+	}
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	if n, _ := binary.Decode(raw, binary.LittleEndian, &b); err != nil || n == 0 || n != len(raw) {
+		return Cursor{}, errors.New("invalid cursor: pass one that came with the command's output")
+	}
+	return Cursor{b.Epoch, b.At}, nil
+}

@@ -1,0 +1,127 @@
+package command
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// The past is a tape of the requests whose commands have been dropped, and of those that [Set.Once] has served. It is saved with
+// each cut, so it forgets a request exactly when a failover undoes the command.
+const (
+	pastName  = "past"
+	pastSpace = "tape/past-commands"
+	// pastLimit holds over 8,000 records: a request's hash, then an exit code.
+	pastLimit   = 256 << 10
+	requestSize = 16
+	// exitKilled stands for a command that was removed while it ran.
+	exitKilled = 137
+)
+
+// A RanError says that the command of a request has run, and that its output is no longer kept.
+type RanError struct{ Exit int }
+
+func (e *RanError) Error() string {
+	return fmt.Sprintf("the command of this request id has ended with code %d, and its output is no longer kept", e.Exit)
+}
+
+// hashRequest returns nil for no request.
+func hashRequest(id string) []byte {
+	if id == "" {
+		return nil
+	}
+	sum := sha256.Sum256([]byte(id))
+	return sum[:requestSize]
+}
+
+func (s *Set) pastTape() *outlog.Log {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.past
+}
+
+func (s *Set) openPastLocked() (err error) {
+	if s.past == nil {
+		s.past, err = outlog.Open(filepath.Join(s.config.Dir, pastName), pastLimit)
+	}
+	return err
+}
+
+// loadPast opens the past, and fills it from saved if that is not nil.
+func (s *Set) loadPast(ctx context.Context, saved page.Space) error {
+	s.mu.Lock()
+	err := s.openPastLocked()
+	s.mu.Unlock()
+	if err != nil || saved == nil {
+		return err
+	}
+	return s.pastTape().Load(ctx, saved)
+}
+
+// repeated returns the command that a request has started, or a [*RanError], or neither.
+func (s *Set) repeated(request []byte) (*Command, error) {
+	if request == nil {
+		return nil, nil
+	}
+	for _, c := range s.List() {
+		if bytes.Equal(c.Request, request) {
+			return c, nil
+		}
+	}
+	past := s.pastTape()
+	if past == nil {
+		return nil, nil
+	}
+	return nil, past.Follow(context.Background(), 0, false, func(r outlog.Record) error {
+		if exit, ok := bytes.CutPrefix(r.Data, request); ok && len(exit) == 1 {
+			return &RanError{int(exit[0])}
+		}
+		return nil
+	})
+}
+
+// Once calls do, unless it has succeeded for that request before. An empty request is always new.
+func (s *Set) Once(request string, do func() error) error {
+	if request == "" {
+		return do()
+	}
+	s.serving.Lock()
+	defer s.serving.Unlock()
+	hash := hashRequest("once " + request)
+	_, err := s.repeated(hash)
+	if _, done := errors.AsType[*RanError](err); done {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := do(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.recordLocked(hash, 0)
+}
+
+// rememberLocked adds a command that is being dropped to the past.
+func (s *Set) rememberLocked(c *Command) error {
+	if c.Request == nil {
+		return nil
+	}
+	if _, exit := c.Status(); exit != nil {
+		return s.recordLocked(c.Request, *exit)
+	}
+	return s.recordLocked(c.Request, exitKilled)
+}
+
+func (s *Set) recordLocked(request []byte, exit int) error {
+	if err := s.openPastLocked(); err != nil {
+		return err
+	}
+	return s.past.Append(outlog.System, append(bytes.Clone(request), byte(exit)))
+}

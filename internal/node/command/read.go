@@ -1,0 +1,233 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+const maxEvent = 256 << 10
+
+// An Event is a piece of output, or else a gap.
+type Event struct {
+	// Data is valid only during the call that gets the event.
+	Data   []byte
+	Stderr bool
+	// Gap says why the output does not go on where it stopped.
+	Gap string
+	// Cursor is the place after the event.
+	Cursor Cursor
+}
+
+// Unsent returns the place up to which any reader has had the output.
+func (c *Command) Unsent() Cursor {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Cursor{c.now.Epoch, c.now.Sent}
+}
+
+// Read passes the output after a cursor to emit, and returns the exit code.
+//
+// A failover takes a command back to before output that the reader has had. As long as
+// the command writes the same again, the reader notices nothing. Otherwise it gets
+// a gap, and then all that the command has written since it was restored.
+func (c *Command) Read(ctx context.Context, from Cursor, emit func(Event) error) (exit int, err error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	c.countReader(1)
+	defer c.countReader(-1)
+	r := &reader{cursor: from}
+	r.emit = func(e Event) error {
+		if err := c.claim(ctx, r); err != nil {
+			return err
+		}
+		return emit(e)
+	}
+	for {
+		c.mu.Lock()
+		end, code := c.tape.End(), c.now.Exit
+		c.mu.Unlock()
+		err := c.tape.Follow(ctx, r.next, false, r.take)
+		if err == nil {
+			err = r.flush()
+		}
+		if err == nil {
+			err = c.claim(ctx, r)
+		}
+		switch {
+		case err != nil:
+		case r.ahead() && (code != nil || c.TTY): // A terminal's output follows input, which is undone too.
+			err = r.rewind()
+		case code != nil:
+			return *code, nil
+		default:
+			err = c.awaitOutput(ctx, r, end)
+		}
+		if ctx.Err() != nil {
+			return 0, context.Cause(ctx)
+		} else if err != nil && !errors.Is(err, errRewound) {
+			return 0, err
+		}
+	}
+}
+
+func (c *Command) countReader(change int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readers += change; c.unnoted && !c.held {
+		c.noteLocked()
+	}
+	c.wakeLocked()
+}
+
+// claim records that r has come this far, which nobody may after the actor's last cut here.
+func (c *Command) claim(ctx context.Context, r *reader) error {
+	if err := c.await(ctx, func() bool { return !c.held }); err != nil {
+		return err
+	}
+	defer c.mu.Unlock()
+	if r.next > c.now.SentTo && r.placed {
+		c.unnoted = c.unnoted || c.now.Sent != r.at
+		c.now.Sent, c.now.SentTo = r.at, r.next
+		c.wakeLocked()
+	}
+	return nil
+}
+
+// awaitOutput returns once the tape has grown past end.
+func (c *Command) awaitOutput(ctx context.Context, r *reader, end int64) error {
+	if r.ahead() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, c.set.patience, errRewound)
+		defer cancel()
+	}
+	err := c.await(ctx, func() bool { return c.tape.End() > end })
+	if err == nil {
+		c.mu.Unlock()
+	} else if errors.Is(err, errRewound) {
+		return r.rewind()
+	}
+	return err
+}
+
+// errRewound says that a reader starts again at the beginning of the tape.
+var errRewound = errors.New("rewound")
+
+// A reader turns the records of a tape into the events after a cursor.
+type reader struct {
+	cursor Cursor
+	emit   func(Event) error
+
+	next   int64    // on the tape
+	placed bool     // a note has told where next is in the outputs
+	at     position // there
+	epoch  uint64
+	// restored is where the first epoch after the cursor's began, if that has been seen.
+	restored *position
+	differs  [2]bool
+	pending  Event
+}
+
+// ahead reports whether the cursor covers output that the tape has not shown yet.
+func (r *reader) ahead() bool {
+	return r.cursor.at[0].Len > r.at[0].Len || r.cursor.at[1].Len > r.at[1].Len
+}
+
+func (r *reader) take(record outlog.Record) error {
+	if page.Floor(uint64(record.Offset)) > page.Ceil(uint64(r.next)) {
+		r.placed = false // The tape has dropped what lay between.
+	}
+	var err error
+	if record.Stream == outlog.System {
+		err = r.takeNote(record.Data)
+	} else if r.placed {
+		err = r.takeOutput(index(record.Stream), record.Data)
+	}
+	if err == nil {
+		r.next = record.Next
+	}
+	return err
+}
+
+func (r *reader) takeNote(data []byte) error {
+	n, err := decodeNote(data)
+	if err == nil && !r.placed {
+		err = r.flush()
+	}
+	if err != nil {
+		return err
+	}
+	if r.restored == nil && n.Epoch > r.cursor.epoch {
+		r.restored = &n.At
+	}
+	r.placed, r.at, r.epoch = true, n.At, n.Epoch
+	var lost uint64
+	for s, at := range r.at {
+		if had := &r.cursor.at[s]; had.Len < at.Len {
+			lost, *had = lost+at.Len-had.Len, at
+		}
+	}
+	if lost == 0 {
+		return nil
+	}
+	return r.emit(Event{Gap: fmt.Sprintf("skipped %d bytes of output that are no longer kept", lost), Cursor: r.cursor})
+}
+
+func (r *reader) takeOutput(s int, data []byte) error {
+	at, had := &r.at[s], &r.cursor.at[s]
+	if at.Len < had.Len {
+		seen := min(had.Len-at.Len, uint64(len(data)))
+		at.add(data[:seen])
+		if data = data[seen:]; at.Len == had.Len && at.Sum != had.Sum {
+			r.differs[s] = true
+			return r.rewind()
+		}
+	}
+	if len(data) == 0 {
+		return nil
+	}
+	if r.pending.Stderr != (s == 1) || len(r.pending.Data) >= maxEvent {
+		if err := r.flush(); err != nil {
+			return err
+		}
+	}
+	at.add(data)
+	*had = *at
+	if !r.ahead() {
+		r.cursor.epoch, r.restored = r.epoch, nil
+	}
+	r.pending = Event{Data: append(r.pending.Data, data...), Stderr: s == 1, Cursor: r.cursor}
+	return nil
+}
+
+func (r *reader) flush() error {
+	e := r.pending
+	if r.pending.Data = e.Data[:0]; len(e.Data) == 0 {
+		return nil
+	}
+	return r.emit(e)
+}
+
+// rewind takes back to the restore each output that has not matched the cursor, and returns errRewound.
+func (r *reader) rewind() error {
+	if err := r.flush(); err != nil {
+		return err
+	}
+	for s := range r.at {
+		if had := &r.cursor.at[s]; r.differs[s] || had.Len > r.at[s].Len {
+			if r.restored != nil && r.restored[s].Len < had.Len {
+				*had = r.restored[s]
+			} else {
+				*had = prefix{}
+			}
+		}
+	}
+	*r = reader{cursor: r.cursor, emit: r.emit}
+	if err := r.emit(Event{Gap: "the actor went back to an earlier state, and the command's output goes on from there", Cursor: r.cursor}); err != nil {
+		return err
+	}
+	return errRewound
+}

@@ -1,0 +1,373 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+const (
+	spacePrefix = "tape/command/"
+	maxArgs     = 1 << 10
+	// Of the commands that have ended, a set keeps the newest maxEnded, with up to endedBytes of tape.
+	maxEnded, endedBytes = 256, 64 << 20
+)
+
+// A Spec says what to run.
+type Spec struct {
+	ID        string
+	Args, Env []string
+	// Dir and User are the actor's if they are empty.
+	Dir, User string
+	// TTY gives it a terminal of Rows by Cols. Without that or Stdin, it reads /dev/null.
+	Stdin, TTY bool
+	Rows, Cols uint16
+	// Background lets it write on while nobody reads.
+	Background bool
+	// Request, if not empty, is a request id. Of the specs with the same, one is run.
+	Request string
+}
+
+// Config describes the commands of one instance of an actor.
+type Config struct {
+	// Dir exists, and holds the tapes.
+	Dir   string
+	Epoch uint64
+	Spawn func(context.Context, Spec) (Process, error)
+	// Fail is called if output cannot be kept. It must bar further commits, and not block.
+	Fail func(error)
+}
+
+// A Set is the commands of one instance. Goroutines may share it.
+type Set struct {
+	config Config
+	ctx    context.Context
+	// patience is how long a restored command may be silent while it has yet to write again what a reader has had.
+	patience          time.Duration
+	serving, starting sync.Mutex
+
+	mu       sync.Mutex // guards the rest
+	commands map[string]*Command
+	marks    map[*Command]outlog.Mark // of the open cut
+	past     *outlog.Log              // nil while it is empty
+	pastMark *outlog.Mark
+}
+
+// NewSet returns an empty set, which works until ctx ends.
+func NewSet(ctx context.Context, config Config) *Set {
+	return &Set{config: config, ctx: ctx, patience: 15 * time.Second, commands: map[string]*Command{}}
+}
+
+// Saved is a generation.
+type Saved interface {
+	page.Source
+	Spaces() []string
+}
+
+// Load takes in the commands of the generation that the actor is restored from. Call [Set.Adopt] next.
+func (s *Set) Load(ctx context.Context, saved Saved) error {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for _, space := range saved.Spaces() {
+		if name, ok := strings.CutPrefix(space, spacePrefix); ok {
+			group.Go(func() error { return s.open(ctx, filepath.Base(name), saved.Space(space)) })
+		} else if space == pastSpace {
+			group.Go(func() error { return s.loadPast(ctx, saved.Space(space)) })
+		}
+	}
+	return group.Wait()
+}
+
+// Recover takes in the commands that an earlier worker has left. Call [Set.Adopt] next.
+func (s *Set) Recover() error {
+	entries, err := os.ReadDir(s.config.Dir)
+	for _, e := range entries {
+		if e.Name() == pastName {
+			err = errors.Join(err, s.loadPast(s.ctx, nil))
+		} else if !strings.HasSuffix(e.Name(), outlog.SpoolSuffix) {
+			err = errors.Join(err, s.open(s.ctx, e.Name(), nil))
+		}
+	}
+	return err
+}
+
+func (s *Set) open(ctx context.Context, name string, saved page.Space) error {
+	c, err := s.newCommand(name)
+	if err != nil {
+		return err
+	}
+	if saved != nil {
+		err = c.tape.Load(ctx, saved)
+	}
+	if err == nil {
+		err = c.recall(ctx)
+	}
+	if err != nil || c.ID == "" { // A worker may die before the first note.
+		c.tape.Close()
+		return errors.Join(err, c.tape.Remove())
+	}
+	s.add(c)
+	return nil
+}
+
+// name is that of the command's tape, which no other command of the actor ever has.
+func (i Info) name() string { return fmt.Sprint(i.ID, "@", i.Started) }
+
+func (s *Set) newCommand(name string) (c *Command, err error) {
+	c = &Command{set: s, writing: make(chan struct{}, 1), changed: make(chan struct{})}
+	c.ctx, c.cancel = context.WithCancelCause(s.ctx)
+	c.tape, err = outlog.Open(filepath.Join(s.config.Dir, name), tapeLimit)
+	return c, err
+}
+
+func (s *Set) add(c *Command) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.commands[c.ID] = c
+}
+
+// Adopt joins the commands to their processes, and begins to keep their output.
+func (s *Set) Adopt(processes []Process) error {
+	for _, p := range processes {
+		if c := s.Get(p.ID()); c != nil {
+			c.process = p
+		} else if _, err := s.create(p, Spec{ID: p.ID()}); err != nil {
+			return err
+		}
+	}
+	for _, c := range s.List() {
+		switch {
+		case c.now.Exit == nil && c.process == nil: // It was being removed.
+			s.drop(c)
+		case c.now.Exit == nil:
+			c.run()
+		case c.process != nil:
+			go s.retire(c)
+		}
+	}
+	return nil
+}
+
+func (s *Set) create(p Process, spec Spec) (*Command, error) {
+	info := Info{ID: spec.ID, Pid: p.Pid(), TTY: p.TTY(), Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
+	info.Args = abridge(spec.Args)
+	c, err := s.newCommand(info.name())
+	if err != nil {
+		return nil, err
+	}
+	c.Info, c.process, c.now.Epoch = info, p, s.config.Epoch
+	c.noteLocked()
+	s.add(c)
+	return c, nil
+}
+
+// abridge returns as much of a command line as a set keeps.
+func abridge(args []string) (kept []string) {
+	for room, i := maxArgs, 0; room > 0 && i < len(args); i++ {
+		kept = append(kept, strings.ToValidUTF8(args[i][:min(len(args[i]), room)], ""))
+		room -= len(args[i]) + 1
+	}
+	return kept
+}
+
+func (c *Command) run() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if epoch := c.set.config.Epoch; c.now.Epoch != epoch {
+		c.now.Epoch = epoch
+		c.noteLocked()
+	}
+	c.process.Through(c.conduit())
+	go c.keep()
+}
+
+// ErrTaken means that an ID belongs to a command that cannot stand for the one asked for.
+var ErrTaken = errors.New("the session is taken")
+
+// standsFor returns [ErrTaken] if spec's caller would mistake c's outcome for that of its own command.
+func (c *Command) standsFor(spec Spec) error {
+	request := hashRequest(spec.Request)
+	switch _, exit := c.Status(); {
+	case request != nil && bytes.Equal(request, c.Request):
+	case c.Args != nil && !slices.Equal(c.Args, abridge(spec.Args)):
+		return fmt.Errorf("%w: %s is another command", ErrTaken, c.ID)
+	case request != nil && c.Background && exit != nil:
+		return fmt.Errorf("%w: %s has ended with code %d", ErrTaken, c.ID, *exit)
+	}
+	return nil
+}
+
+// Start starts a command, unless the set has one with that ID or request. If it had one with that request, it returns a [*RanError].
+// It returns [ErrTaken] if the ID is that of other arguments or, for a new request, of a background command that has ended.
+func (s *Set) Start(spec Spec) (*Command, error) {
+	s.starting.Lock()
+	defer s.starting.Unlock()
+	if c := s.Get(spec.ID); c != nil {
+		if err := c.standsFor(spec); err != nil {
+			return nil, err
+		}
+		return c, nil
+	}
+	if c, err := s.repeated(hashRequest(spec.Request)); c != nil || err != nil {
+		return c, err
+	}
+	p, err := s.config.Spawn(s.ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.create(p, spec)
+	if err != nil {
+		return nil, errors.Join(err, p.SignalGroup(syscall.SIGKILL), p.Forget())
+	}
+	c.run()
+	return c, nil
+}
+
+// Get returns the command with that ID, or nil.
+func (s *Set) Get(id string) *Command {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.commands[id]
+}
+
+// List returns the commands, oldest first.
+func (s *Set) List() []*Command {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.SortedFunc(maps.Values(s.commands), func(a, b *Command) int { return cmp.Compare(a.Started, b.Started) })
+}
+
+// Remove kills a command if it runs, and forgets it.
+func (s *Set) Remove(c *Command) error {
+	s.starting.Lock() // The ID is free in the set and in the engine at once.
+	defer s.starting.Unlock()
+	if err := c.Signal(syscall.SIGKILL); err != nil {
+		return err
+	}
+	c.cancel(ErrRemoved)
+	if c.process != nil {
+		if err := c.process.Forget(); err != nil {
+			return err
+		}
+	}
+	s.drop(c)
+	return nil
+}
+
+// retire frees the process of a command that has ended, and the oldest such commands beyond the limits.
+func (s *Set) retire(ended *Command) {
+	_ = ended.process.Forget() // It fails only as the instance ends, and the next one tries again.
+	var read, unread []*Command
+	var size int64
+	for _, c := range s.List() {
+		c.mu.Lock()
+		switch {
+		case c.now.Exit == nil || c.readers > 0 || c == ended:
+		case c.now.SentTo > 0 && c.now.Sent == c.now.At:
+			read, size = append(read, c), size+min(c.tape.End(), tapeLimit)
+		default:
+			unread, size = append(unread, c), size+min(c.tape.End(), tapeLimit)
+		}
+		c.mu.Unlock()
+	}
+	for old := append(read, unread...); len(old) >= maxEnded || size > endedBytes; old = old[1:] {
+		size -= min(old[0].tape.End(), tapeLimit)
+		_ = s.Remove(old[0]) // As above.
+	}
+}
+
+func (s *Set) drop(c *Command) {
+	c.cancel(ErrRemoved)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.commands[c.ID] != c {
+		return
+	}
+	delete(s.commands, c.ID)
+	if err := errors.Join(s.rememberLocked(c), c.tape.Remove()); err != nil && s.ctx.Err() == nil {
+		s.config.Fail(err)
+	}
+	if _, inCut := s.marks[c]; !inCut {
+		c.tape.Close()
+	}
+}
+
+// Mark opens a cut, while the actor is stopped. If it is the actor's last here, readers get nothing more.
+func (s *Set) Mark(last bool) {
+	s.Settle(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.marks = make(map[*Command]outlog.Mark, len(s.commands))
+	if s.past != nil {
+		s.pastMark = new(s.past.Mark())
+	}
+	for _, c := range s.commands {
+		c.mu.Lock()
+		if c.held = last; c.unnoted {
+			c.noteLocked()
+		}
+		s.marks[c] = c.tape.Mark()
+		c.mu.Unlock()
+	}
+}
+
+// Changes returns the spaces of the open cut.
+func (s *Set) Changes() (changes []page.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c, mark := range s.marks {
+		changes = append(changes, mark.Change(spacePrefix+c.name()))
+	}
+	if s.pastMark != nil {
+		changes = append(changes, s.pastMark.Change(pastSpace))
+	}
+	return changes
+}
+
+// Settle closes the open cut, if there is one.
+func (s *Set) Settle(committed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c, mark := range s.marks {
+		c.mu.Lock()
+		if committed {
+			mark.Committed()
+		} else if c.held {
+			c.held = false
+			c.wakeLocked()
+		}
+		c.mu.Unlock()
+		if s.commands[c.ID] != c {
+			c.tape.Close()
+		}
+	}
+	if committed && s.pastMark != nil {
+		s.pastMark.Committed()
+	}
+	s.marks, s.pastMark = nil, nil
+}
+
+// Close lets go of the tapes, after the set's context has ended.
+func (s *Set) Close() {
+	if past := s.pastTape(); past != nil {
+		past.Close()
+	}
+	for _, c := range s.List() {
+		c.tape.Close()
+	}
+}

@@ -1,0 +1,295 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/node/command"
+)
+
+const (
+	maxInputBytes = 1 << 20
+	// waitOutput is how much of each output WaitCommand returns.
+	waitOutput = 1 << 20
+	maxSignal  = 64
+	// saveFor is how long the checkpoints for a durable call may keep failing.
+	saveFor = 10 * time.Second
+)
+
+// startCommand starts a command, or finds the one with its ID. If its request has run before, it returns the instance with the error.
+func (w *worker) startCommand(req *v1.StartCommandRequest, background bool) (*running, *command.Command, error) {
+	r := w.find(req.Name)
+	if !r.live() {
+		return nil, nil, errGone
+	}
+	defer r.use()()
+	if err := cmp.Or(spec.ValidateName(req.Id), spec.ValidateCommand(req.Args, req.Env)); err != nil {
+		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
+	s.Rows, s.Cols = size(req.Terminal)
+	c, err := r.Commands().Start(s)
+	if ran, ok := errors.AsType[*command.RanError](err); ok {
+		refusal := connect.NewError(connect.CodeAlreadyExists, ran)
+		refusal.Meta().Set(wire.ExitCode, strconv.Itoa(ran.Exit))
+		return r, nil, refusal
+	}
+	if errors.Is(err, command.ErrTaken) {
+		return nil, nil, rpc.Errorf(connect.CodeAlreadyExists, "%w; free the name with stet command rm, or choose another", err)
+	}
+	if errors.Is(err, unix.EAGAIN) {
+		err = fmt.Errorf("%w: the actor may have reached its limit of %d processes and threads", err, spec.MaxTasks)
+	}
+	if err != nil {
+		return nil, nil, r.explain(connect.CodeInvalidArgument, err)
+	}
+	return r, c, nil
+}
+
+func (w *worker) findCommand(actor, id string) (*running, *command.Command, error) {
+	r := w.find(actor)
+	if !r.live() || r.Err() != nil {
+		return nil, nil, errGone
+	}
+	defer r.use()()
+	c := r.Commands().Get(id)
+	if c == nil {
+		return nil, nil, rpc.Errorf(connect.CodeNotFound, "the actor has no session %.80s: the command was removed, or began after the generation that the actor was restored from", id)
+	}
+	return r, c, nil
+}
+
+// commandError gives the failure of a call on a command its code.
+func (r *running) commandError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, command.ErrRemoved):
+		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, command.ErrInputUndone):
+		return connect.NewError(connect.CodeOutOfRange, err)
+	case errors.Is(err, command.ErrInputClosed):
+		return r.explain(connect.CodeFailedPrecondition, err)
+	}
+	return r.explain(connect.CodeInternal, err)
+}
+
+// secure returns, if durable is set, once a checkpoint holds all that the actor has done so far.
+func (r *running) secure(ctx context.Context, durable bool) error {
+	if !durable {
+		return nil
+	}
+	defer r.use()()
+	brief, cancel := context.WithTimeout(ctx, saveFor)
+	defer cancel()
+	if r.Save(brief, r.Now()) == nil {
+		return nil
+	}
+	if _, err := r.Checkpoint(ctx, ""); err != nil { // This waits for a slow upload, or tells the cause.
+		return r.explain(connect.CodeAborted, fmt.Errorf("the call has taken effect, but a failover would undo it, as the actor cannot be saved: %w", err))
+	}
+	return nil
+}
+
+func size(t *v1.TerminalSize) (rows, cols uint16) {
+	return uint16(min(t.GetRows(), math.MaxUint16)), uint16(min(t.GetCols(), math.MaxUint16))
+}
+
+func describeCommand(c *command.Command) *v1.Command {
+	input, exit := c.Status()
+	m := &v1.Command{Id: c.ID, Args: c.Args, Pid: int32(c.Pid), Terminal: c.TTY, Started: timestamppb.New(c.StartTime()), StdinOffset: input}
+	if exit != nil {
+		m.ExitCode = new(int32(*exit))
+	}
+	return m
+}
+
+func checkSignal(signal int32) error {
+	if signal < 1 || signal > maxSignal {
+		return rpc.Errorf(connect.CodeInvalidArgument, "invalid signal %d: use 1 to %d", signal, maxSignal)
+	}
+	return nil
+}
+
+// StartCommand implements the API.
+func (w *worker) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
+	r, c, err := w.startCommand(req.Msg, true)
+	if r != nil {
+		err = cmp.Or(r.secure(ctx, req.Msg.Durable), err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(describeCommand(c)), nil
+}
+
+// RunCommand implements the API.
+func (w *worker) RunCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest], stream *connect.ServerStream[v1.CommandEvent]) error {
+	from, err := command.ParseCursor(req.Msg.Cursor)
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	r, c, err := w.startCommand(req.Msg, false)
+	if err != nil && r != nil {
+		return cmp.Or(r.secure(ctx, req.Msg.Durable), err)
+	} else if err != nil {
+		return err
+	}
+	defer r.use()()
+	return r.streamCommand(ctx, c, from, req.Msg.Durable, stream)
+}
+
+// AttachCommand implements the API.
+func (w *worker) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], stream *connect.ServerStream[v1.CommandEvent]) error {
+	from, err := command.ParseCursor(req.Msg.Cursor)
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	if err != nil {
+		return err
+	}
+	defer r.use()()
+	return r.streamCommand(ctx, c, from, req.Msg.Durable, stream)
+}
+
+func (r *running) streamCommand(ctx context.Context, c *command.Command, from command.Cursor, durable bool, stream *connect.ServerStream[v1.CommandEvent]) error {
+	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c)}}); err != nil {
+		return err
+	}
+	code, err := c.Read(ctx, from, func(e command.Event) error {
+		m := &v1.CommandEvent{Kind: &v1.CommandEvent_Stdout{Stdout: e.Data}, Cursor: e.Cursor.String()}
+		if e.Gap != "" {
+			m.Kind = &v1.CommandEvent_Gap{Gap: e.Gap}
+			m.StdoutOffset, m.StderrOffset = e.Cursor.Offsets()
+		} else if e.Stderr {
+			m.Kind = &v1.CommandEvent_Stderr{Stderr: e.Data}
+		}
+		return stream.Send(m)
+	})
+	if err != nil {
+		return r.commandError(err)
+	}
+	if err := r.secure(ctx, durable); err != nil {
+		return err
+	}
+	return stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_ExitCode{ExitCode: int32(code)}})
+}
+
+// WaitCommand implements the API.
+func (w *worker) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	if err != nil {
+		return nil, err
+	}
+	defer r.use()()
+	res := &v1.WaitCommandResponse{}
+	code, err := c.Read(ctx, command.Cursor{}, func(e command.Event) error {
+		tail := &res.Stdout
+		if e.Stderr {
+			tail = &res.Stderr
+		}
+		*tail = append(*tail, e.Data...)
+		excess := max(0, len(*tail)-waitOutput)
+		*tail, res.Truncated = (*tail)[excess:], res.Truncated || excess > 0 || e.Gap != ""
+		return nil
+	})
+	res.ExitCode = int32(code)
+	return connect.NewResponse(res), r.commandError(err)
+}
+
+// ListCommands implements the API.
+func (w *worker) ListCommands(_ context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
+	r := w.find(req.Msg.Name)
+	if !r.live() {
+		return nil, errGone
+	}
+	res := &v1.ListCommandsResponse{}
+	for _, c := range r.Commands().List() {
+		res.Commands = append(res.Commands, describeCommand(c))
+	}
+	return connect.NewResponse(res), nil
+}
+
+// WriteCommand implements the API.
+func (w *worker) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+	m := req.Msg
+	if len(m.Stdin) > maxInputBytes {
+		return nil, rpc.Errorf(connect.CodeInvalidArgument, "%d bytes of input are too many for one call: send at most %d", len(m.Stdin), maxInputBytes)
+	}
+	r, c, err := w.findCommand(m.Name, m.Id)
+	if err != nil {
+		return nil, err
+	}
+	defer r.use()()
+	if m.Resize != nil {
+		err = c.Resize(size(m.Resize))
+	}
+	var start, end uint64
+	if err == nil {
+		start, end, err = c.Write(ctx, m.Offset, m.Stdin)
+	}
+	if err == nil && m.CloseStdin {
+		err = c.CloseInput()
+	}
+	if err = r.commandError(err); err == nil {
+		err = r.secure(ctx, m.Durable)
+	}
+	if err != nil && end > start {
+		refusal := connect.NewError(connect.CodeOf(err), errors.New(rpc.Message(err)))
+		refusal.Meta().Set(wire.InputOffset, strconv.FormatUint(start, 10))
+		return nil, refusal
+	}
+	return connect.NewResponse(&v1.WriteCommandResponse{StdinOffset: end}), err
+}
+
+// SignalCommand implements the API.
+func (w *worker) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
+	signal := cmp.Or(req.Msg.Signal, int32(unix.SIGKILL))
+	if err := checkSignal(signal); err != nil {
+		return nil, err
+	}
+	m := req.Msg
+	r, before, err := w.onCommand(m.Name, m.Id, m.RequestId, func(_ *running, c *command.Command) error { return c.Signal(unix.Signal(signal)) })
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(before), r.secure(ctx, m.Durable)
+}
+
+// RemoveCommand implements the API.
+func (w *worker) RemoveCommand(_ context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, func(r *running, c *command.Command) error { return r.Commands().Remove(c) })
+	return connect.NewResponse(before), err
+}
+
+// onCommand acts on a command once for each request, and describes it as it was before. A repetition gives only its ID.
+func (w *worker) onCommand(actor, id, request string, act func(*running, *command.Command) error) (*running, *v1.Command, error) {
+	r, before := w.find(actor), &v1.Command{Id: id}
+	if !r.live() {
+		return nil, nil, errGone
+	}
+	var refusal error
+	err := r.Commands().Once(request, func() error {
+		var c *command.Command
+		if _, c, refusal = w.findCommand(actor, id); refusal != nil {
+			return refusal
+		}
+		before = describeCommand(c)
+		return act(r, c)
+	})
+	return r, before, cmp.Or(refusal, r.commandError(err))
+}

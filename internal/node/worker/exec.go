@@ -1,0 +1,192 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/node/command"
+)
+
+// maxInputMessages bounds, with maxInputBytes, the input that may wait for the command.
+const maxInputMessages = 65
+
+var errDisplaced = rpc.Errorf(connect.CodeAborted, "someone else has attached to the session")
+
+type execStream = connect.BidiStream[v1.ExecRequest, v1.ExecResponse]
+
+// Exec implements the API.
+func (w *worker) Exec(ctx context.Context, stream *execStream) error {
+	first, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	start := first.GetStart()
+	from, err := command.ParseCursor(start.GetCursor())
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	a := &attachment{stream: stream, done: make(chan struct{})}
+	if len(start.GetArgs()) == 0 {
+		a.running, a.command, err = w.findCommand(start.GetName(), start.GetSession())
+	} else {
+		a.running, a.command, err = w.startCommand(&v1.StartCommandRequest{
+			Name: start.Name, Id: start.Session, Args: start.Args, Env: start.Env, Dir: start.Dir, Terminal: start.Terminal, Stdin: start.Stdin, User: start.User,
+			RequestId: start.RequestId,
+		}, false)
+	}
+	if err != nil {
+		return err
+	}
+	defer a.running.use()()
+	ctx, a.cancel = context.WithCancelCause(ctx)
+	defer a.cancel(nil)
+	if other, ok := a.running.attached.Swap(a.command, a); ok {
+		other.(*attachment).cancel(errDisplaced)
+	}
+	defer a.running.attached.CompareAndDelete(a.command, a)
+	if start.Terminal != nil {
+		_ = a.command.Resize(size(start.Terminal)) // What else fails with it is reported.
+	}
+	_, input, err := a.command.Write(ctx, nil, nil) // It waits for the last write of one who was displaced.
+	if err != nil {
+		return a.running.commandError(err)
+	}
+	if start.Cursor == "" {
+		from = a.command.Unsent()
+	}
+	if err := a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Attached{Attached: a.command.ID}, Cursor: from.String(), StdinOffset: &input}); err != nil {
+		return err
+	}
+	return a.serve(ctx, from)
+}
+
+// An attachment joins one Exec stream to a command.
+type attachment struct {
+	running *running
+	command *command.Command
+	cancel  context.CancelCauseFunc
+	// done is closed when the client confirms the exit code.
+	done chan struct{}
+
+	// queued counts the bytes of input that wait.
+	queued atomic.Int64
+
+	mu     sync.Mutex // Orders sends.
+	stream *execStream
+}
+
+func (a *attachment) send(res *v1.ExecResponse) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.stream.Send(res)
+}
+
+func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
+	copying, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(a.running.ctx, stop)()
+	input := make(chan *v1.ExecRequest, maxInputMessages)
+	go a.receive(input)
+	var wg sync.WaitGroup
+	wg.Go(func() { a.copyInput(copying, input) })
+	code, err := a.command.Read(copying, from, a.sendOutput)
+	stop()
+	wg.Wait() // All input that was written is acknowledged before the last message.
+
+	if err == nil {
+		if err := a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_ExitCode{ExitCode: int32(code)}}); err != nil {
+			return err
+		}
+		select {
+		case <-a.done:
+			_ = a.running.Commands().Remove(a.command) // If the actor has just left, the command is retired there.
+		case <-ctx.Done():
+		case <-time.After(time.Minute):
+		}
+		return nil
+	}
+	if a.running.phase.Load() == cutting && !errors.Is(err, command.ErrRemoved) {
+		select { // The command may learn of a handover first.
+		case <-a.running.ctx.Done():
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case a.running.handedOver.Load():
+		return a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_Moved{Moved: true}})
+	}
+	return a.running.commandError(err)
+}
+
+func (a *attachment) sendOutput(e command.Event) error {
+	m := &v1.ExecResponse{Kind: &v1.ExecResponse_Stdout{Stdout: e.Data}, Cursor: e.Cursor.String()}
+	if e.Gap != "" {
+		m.Kind = &v1.ExecResponse_Gap{Gap: e.Gap}
+	} else if e.Stderr {
+		m.Kind = &v1.ExecResponse_Stderr{Stderr: e.Data}
+	}
+	return a.send(m)
+}
+
+// receive handles the client's messages. Input is queued, so that a signal can overtake it.
+func (a *attachment) receive(input chan<- *v1.ExecRequest) {
+	for {
+		req, err := a.stream.Receive()
+		if err != nil {
+			return
+		}
+		// If a resize or a signal fails, the instance is ending, and the output says how.
+		switch kind := req.Kind.(type) {
+		case *v1.ExecRequest_Resize:
+			_ = a.command.Resize(size(kind.Resize))
+		case *v1.ExecRequest_Signal:
+			if err := checkSignal(kind.Signal); err != nil {
+				a.cancel(err)
+				return
+			}
+			_ = a.command.Signal(unix.Signal(kind.Signal))
+		case *v1.ExecRequest_Done:
+			close(a.done)
+			return
+		case *v1.ExecRequest_Stdin, *v1.ExecRequest_CloseStdin:
+			if a.queued.Add(int64(len(req.GetStdin()))) > maxInputBytes || len(input) == cap(input) {
+				a.cancel(rpc.Errorf(connect.CodeResourceExhausted, "too much input is unacknowledged: wait for stdin_written"))
+				return
+			}
+			input <- req
+		}
+	}
+}
+
+// copyInput stops when the command takes no more, which holds back the client as a pipe would.
+func (a *attachment) copyInput(ctx context.Context, input <-chan *v1.ExecRequest) {
+	for {
+		var req *v1.ExecRequest
+		select {
+		case req = <-input:
+		case <-ctx.Done():
+			return
+		}
+		if req.GetCloseStdin() {
+			_ = a.command.CloseInput() // It may have been closed before a move.
+			continue
+		}
+		start, end, err := a.command.Write(ctx, nil, req.GetStdin())
+		n := end - start
+		a.queued.Add(-int64(n))
+		if n > 0 && a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_StdinWritten{StdinWritten: uint32(n)}}) != nil || err != nil {
+			return
+		}
+	}
+}

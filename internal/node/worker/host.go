@@ -1,0 +1,122 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// A Host is what a worker needs of [actor.Host] and of the node's [fence.Fence].
+type Host interface {
+	Recover(ctx context.Context) ([]Instance, error)
+	Start(ctx context.Context, head snapshot.Head, why actor.Occasion) (Instance, error)
+	Warm(ctx context.Context, id string) error
+	Extend(lease string, deadline time.Duration) error
+	CPU() engine.Features
+	SetFloor(level int)
+}
+
+// An Instance is what a worker needs of [actor.Instance].
+type Instance interface {
+	ID() string
+	Spec() spec.Actor
+	Status() actor.Status
+	Checkpoint(ctx context.Context, name string) (uint64, error)
+	Now() actor.Moment
+	Save(ctx context.Context, m actor.Moment) error
+	Activity() (actor.Activity, error)
+	Handover(ctx context.Context, h actor.Handover) (snapshot.Head, error)
+	Rebind(ctx context.Context, to snapshot.Owner) error
+	Commands() *command.Set
+	Dial(ctx context.Context, port int) (net.Conn, error)
+	Logs() *outlog.Log
+	Events() *outlog.Log
+	Done() <-chan struct{}
+	Err() error
+	Kill() error
+}
+
+// A realHost is this machine.
+type realHost struct {
+	*fence.Fence
+	actors  *actor.Host
+	network *network.Node
+	lock    *os.File
+}
+
+func openHost(c Config) (_ *realHost, err error) {
+	h := &realHost{}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, h.close())
+		}
+	}()
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	if h.lock, err = os.Open(c.Dir); err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(h.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, &os.PathError{Op: "another worker uses the directory: lock", Path: c.Dir, Err: err}
+	}
+	if h.network, err = network.Open(c.Network); err != nil {
+		return nil, err
+	}
+	if h.Fence, err = fence.Open(filepath.Join(c.Dir, "fence")); err != nil {
+		return nil, err
+	}
+	h.actors, err = actor.OpenHost(actor.Config{
+		Dir: c.Dir, Node: c.Name, Store: c.Store, Network: h.network, Fence: h.Fence, Hide: c.Hide,
+		Bandwidth: c.Bandwidth, StageMemory: c.StageMemory,
+	})
+	return h, err
+}
+
+func (h *realHost) close() (err error) {
+	if h.actors != nil {
+		err = h.actors.Close()
+	}
+	if h.Fence != nil {
+		err = errors.Join(err, h.Close())
+	}
+	if h.network != nil {
+		err = errors.Join(err, h.network.Close())
+	}
+	if h.lock != nil {
+		h.lock.Close()
+	}
+	return err
+}
+
+func (h *realHost) SetFloor(level int) { h.actors.SetFloor(level) }
+
+func (h *realHost) CPU() engine.Features { return engine.LocalCPU() }
+
+func (h *realHost) Warm(ctx context.Context, id string) error { return h.actors.Warm(ctx, id) }
+
+func (h *realHost) Recover(ctx context.Context) (instances []Instance, _ error) {
+	found, err := h.actors.Recover(ctx)
+	for _, in := range found {
+		instances = append(instances, in)
+	}
+	return instances, err
+}
+
+func (h *realHost) Start(ctx context.Context, head snapshot.Head, why actor.Occasion) (Instance, error) {
+	return h.actors.Start(ctx, head, why)
+}

@@ -1,0 +1,90 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/actor"
+)
+
+const (
+	// An idle actor may use one part in idleShare of a core, and idleSlack besides:
+	// runtimes tick, and checkpoints run in its threads.
+	idleShare, idleSlack = 50, 20 * time.Millisecond
+	// idleLooks is how often an actor is looked at in its idle time.
+	idleLooks = 4
+)
+
+var errNotIdle = errors.New("the actor is not idle")
+
+// A sign is what an actor and its users have done so far.
+type sign struct {
+	actor.Activity
+	// writes counts the users' deeds, and used says that one is there now.
+	writes int64
+	used   bool
+}
+
+// An idleness measures for how long nothing has happened. The zero value is ready.
+type idleness struct {
+	mu    sync.Mutex
+	since time.Time
+	first sign
+}
+
+// observe reports whether, by s, the actor has been idle for at least d.
+func (i *idleness) observe(now time.Time, s sign, d time.Duration) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	idle, first := now.Sub(i.since), i.first
+	// Whatever was under way at the first sign may have ended only just now.
+	if i.since.IsZero() || s.used || s.Connected || first.used || first.Connected ||
+		s.writes != first.writes || s.Packets != first.Packets || s.CPUTime-first.CPUTime > max(idle, d)/idleShare+idleSlack {
+		i.since, i.first = now, s
+		return false
+	}
+	return idle >= d
+}
+
+func (r *running) idle() bool {
+	activity, err := r.Activity()
+	if err != nil && r.live() {
+		slog.Warn("cannot tell whether an actor is idle", "actor", r.ID(), "error", err)
+	}
+	s := sign{activity, r.writes.Load(), err != nil || r.users.Load() > 0 || !r.live()}
+	return r.idleness.observe(time.Now(), s, r.Spec().IdleAfter)
+}
+
+// doze asks the leader to suspend the instance whenever it has been idle for long enough.
+func (w *worker) doze(r *running) {
+	after := r.Spec().IdleAfter
+	for wait := time.Duration(0); after > 0 && timers.Sleep(r.ctx, wait) == nil; {
+		if wait = after / idleLooks; r.idle() {
+			ctx, cancel := context.WithTimeout(w.ctx, transferTimeout(r.Status().Memory))
+			_, err := w.control.Doze(ctx, connect.NewRequest(&v1.DozeRequest{Id: r.ID()}))
+			cancel()
+			if err != nil {
+				wait = max(after, 5*time.Second)
+			}
+		}
+	}
+}
+
+// quietIfIdle is quiet for a suspension that any activity calls off. It looks
+// again once no request can get in, so that none is cut short.
+func (r *running) quietIfIdle(callOff context.CancelCauseFunc) {
+	if r.idle() {
+		r.quiet()
+	}
+	if !r.idle() {
+		r.phase.Store(open)
+		callOff(errNotIdle)
+	}
+}

@@ -1,0 +1,176 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/host/image"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+const (
+	// A worker unpacks at most parallelImports images at once, each within importTimeout.
+	parallelImports, importTimeout = 2, time.Hour
+	maxSource                      = 512
+)
+
+// An importer turns images into file systems in the store, for the controllers.
+type importer struct {
+	stetv1connect.UnimplementedImageServiceHandler
+	dir       string
+	repo      *snapshot.Repo
+	transport http.RoundTripper
+	slots     chan struct{}
+	// building has a channel for each tenant and ID under way, which is closed at the end.
+	building sync.Map
+}
+
+func newImporter(dir string, repo *snapshot.Repo, node *network.Node) (*importer, error) {
+	m := &importer{
+		dir: filepath.Join(dir, "import"), repo: repo, slots: make(chan struct{}, parallelImports),
+		transport: &http.Transport{DialContext: node.DialOut, TLSHandshakeTimeout: 10 * time.Second, ResponseHeaderTimeout: time.Minute, IdleConnTimeout: time.Minute},
+	}
+	return m, errors.Join(os.RemoveAll(m.dir), os.Mkdir(m.dir, 0o700))
+}
+
+// PullImage implements the API.
+func (m *importer) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	found, err := image.Pull(ctx, req.Msg.Reference, req.Msg.Username, req.Msg.Password, m.transport)
+	if err != nil {
+		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "pull the image: %.1000s", text(err.Error()))
+	}
+	return m.keep(ctx, req.Header().Get(wire.Tenant), req.Msg.Reference, found)
+}
+
+// ImportImage implements the API.
+func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	file, err := os.CreateTemp(m.dir, "")
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, err
+	}
+	upload := &upload{stream: stream}
+	size, err := m.spool(file, upload)
+	if err != nil {
+		return nil, badImage(err)
+	}
+	found, err := image.OpenArchive(io.NewSectionReader(file, 0, size))
+	if err != nil {
+		return nil, badImage(err)
+	}
+	return m.keep(ctx, stream.RequestHeader().Get(wire.Tenant), upload.source, found)
+}
+
+func badImage(err error) error {
+	return rpc.Errorf(connect.CodeInvalidArgument, "read the image: %.1000s", text(err.Error()))
+}
+
+// An upload reads the data of a stream of requests.
+type upload struct {
+	stream *connect.ClientStream[v1.ImportImageRequest]
+	source string
+	data   []byte
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	for len(u.data) == 0 {
+		if !u.stream.Receive() {
+			return 0, cmp.Or(u.stream.Err(), io.EOF)
+		}
+		u.source, u.data = cmp.Or(u.source, u.stream.Msg().Source), u.stream.Msg().Data
+	}
+	n := copy(p, u.data)
+	u.data = u.data[n:]
+	return n, nil
+}
+
+// spool writes an archive to file, decompressed.
+func (m *importer) spool(file *os.File, archive io.Reader) (size int64, _ error) {
+	plain, err := image.Decompress(archive)
+	if err != nil {
+		return 0, err
+	}
+	defer plain.Close()
+	const step = 64 << 20
+	for size <= image.MaxBytes {
+		if err := image.CheckRoom(m.dir, step); err != nil {
+			return 0, err
+		}
+		n, err := io.CopyN(file, plain, step)
+		if size += n; errors.Is(err, io.EOF) {
+			return size, nil
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return 0, fmt.Errorf("the archive is over the limit of %d GiB", image.MaxBytes>>30)
+}
+
+// keep stores an image for a tenant, unless the tenant has it.
+func (m *importer) keep(ctx context.Context, tenant, source string, found *image.Image) (*connect.Response[v1.Image], error) {
+	mine, key := make(chan struct{}), tenant+"/"+found.ID
+	for other, busy := m.building.LoadOrStore(key, mine); busy; other, busy = m.building.LoadOrStore(key, mine) {
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	defer close(mine)
+	defer m.building.Delete(key)
+
+	entry, err := m.repo.UseImage(ctx, tenant, found.ID)
+	if errors.Is(err, snapshot.ErrNotFound) {
+		entry, err = m.build(ctx, tenant, strings.ToValidUTF8(source[:min(len(source), maxSource)], ""), found)
+	}
+	return connect.NewResponse(wire.Image(entry)), err
+}
+
+func (m *importer) build(ctx context.Context, tenant, source string, found *image.Image) (entry snapshot.ImageEntry, _ error) {
+	select {
+	case m.slots <- struct{}{}:
+	case <-ctx.Done():
+		return entry, ctx.Err()
+	}
+	dir := filepath.Join(m.dir, snapshot.NewID())
+	defer func() {
+		go func() { _ = os.RemoveAll(dir); <-m.slots }() // The next worker clears what is left.
+	}()
+	disk, err := volume.MakeImage(ctx, dir, func(root string) error {
+		if err := found.Unpack(ctx, root); err != nil {
+			return err
+		}
+		return sandbox.PrepareImage(root, found.Config.Dir)
+	}, func(bytes int64) error { return image.CheckRoom(dir, bytes) })
+	if err != nil {
+		return entry, badImage(err)
+	}
+	defer disk.Close()
+	description := snapshot.Image{ID: found.ID, Source: source, Config: found.Config, DiskSize: disk.Size, Size: int64(disk.Blocks.Written.Len())}
+	return m.repo.PutImage(ctx, tenant, description, disk.Blocks)
+}

@@ -1,0 +1,163 @@
+package worker
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/node/fence"
+)
+
+// A tenure is one lease of this worker. The lease "" stands for the time without one.
+type tenure struct {
+	lease    string
+	deadline atomic.Int64
+	// ctx ends when the worker has another tenure.
+	ctx context.Context
+	end context.CancelFunc
+}
+
+func newTenure(lease string) *tenure {
+	t := &tenure{lease: lease}
+	t.ctx, t.end = context.WithCancel(context.Background())
+	return t
+}
+
+// live reports whether actors may run under the lease at this instant. T may be nil.
+func (t *tenure) live() bool { return t != nil && int64(fence.Now()) < t.deadline.Load() }
+
+func (w *worker) currentTenure() *tenure {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.tenure
+}
+
+type verdict struct {
+	attempt lease.Attempt
+	verdict lease.Verdict
+	err     error
+}
+
+// holdLease drives the node's side of the lease. It waits for nothing but time.
+func (w *worker) holdLease() error {
+	holder, verdicts := lease.NewHolder(rand.Text()[:12]), make(chan verdict)
+	var failing [3]bool
+	for {
+		for _, a := range holder.Tick(fence.Now()) {
+			go func() {
+				v, err := w.attempt(a)
+				select {
+				case verdicts <- verdict{a, v, err}:
+				case <-w.ctx.Done():
+				}
+			}()
+		}
+		select {
+		case v := <-verdicts:
+			if v.verdict == lease.Superseded {
+				w.forAll((*running).kill)
+				return fmt.Errorf("another worker has taken the name %s: give each worker its own", w.Name)
+			}
+			if v.err != nil && !failing[v.attempt.Way] {
+				slog.Warn("cannot renew the lease", "way", v.attempt.Way, "error", v.err)
+			}
+			failing[v.attempt.Way] = v.err != nil
+			holder.Done(v.attempt, v.verdict)
+			if err := w.applyLease(holder.Lease()); err != nil {
+				return err
+			}
+		case <-w.news:
+			holder.Hurry()
+		case <-time.After(holder.Next() - fence.Now()):
+		case <-w.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (w *worker) applyLease(id string, deadline time.Duration) error {
+	t := w.currentTenure()
+	if t.lease != id {
+		t = newTenure(id)
+	}
+	if int64(deadline) > t.deadline.Load() {
+		if err := w.host.Extend(id, deadline); err != nil {
+			return fmt.Errorf("extend the fence: %w", err)
+		}
+		t.deadline.Store(int64(deadline))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if old := w.tenure; old != t {
+		slog.Info("lease", "closed", old.lease, "open", id)
+		w.tenure, w.known = t, 0
+		old.end()
+	}
+	return nil
+}
+
+func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
+	ctx, cancel := context.WithTimeout(w.ctx, lease.TTL)
+	defer cancel()
+	if a.Way != lease.Controller {
+		record, wrote, err := lease.Update(ctx, w.store, w.Name, a.Apply)
+		return a.Judge(record, wrote, err), err
+	}
+	if a.Again {
+		w.controllers.Rotate()
+	}
+	memory := w.memory.Load()
+	req := &v1.RenewRequest{
+		Owner: &v1.Owner{Node: w.Name, Lease: a.Lease}, StoreSeq: a.Seq, Address: w.Advertise,
+		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
+		Leaving: w.leaving.Load(), Level: spec.Level, Floor: w.floor.Load(),
+	}
+	w.mu.Lock()
+	if w.known != w.version && w.tenure.lease == a.Lease {
+		req.Report = w.reportLocked()
+	}
+	w.mu.Unlock()
+	if req.Report != nil {
+		var err error
+		if req.Features, err = json.Marshal(w.host.CPU()); err != nil {
+			return lease.Failed, err
+		}
+	}
+	res, err := w.control.Renew(ctx, connect.NewRequest(req))
+	switch {
+	case err != nil:
+		return lease.Failed, err
+	case res.Msg.Closed:
+		return lease.Closed, nil
+	}
+	w.drained.Store(res.Msg.Drained)
+	if res.Msg.Floor > w.floor.Load() {
+		w.floor.Store(res.Msg.Floor)
+		w.host.SetFloor(int(res.Msg.Floor))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.tenure.lease == a.Lease {
+		if w.known = res.Msg.ReportVersion; w.known == 0 {
+			w.hurry() // The leader is new.
+		}
+	}
+	return lease.Granted, nil
+}
+
+func (w *worker) hurry() {
+	select {
+	case w.news <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,52 @@
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"os/exec"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
+)
+
+const (
+	// leavePatience is how long a worker that is leaving waits, with no command under way, for its next actor to move.
+	leavePatience = 10 * time.Second
+	leaveStep     = 50 * time.Millisecond
+)
+
+// SystemStopping reports whether systemd is shutting this host down.
+func SystemStopping() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	state, _ := exec.CommandContext(ctx, "systemctl", "is-system-running").Output() // It fails in every state but one.
+	return strings.TrimSpace(string(state)) == "stopping"
+}
+
+// leave has the leader drain this worker. The actors that do not get moved, for want of
+// a leader or of room, are saved and given to nobody, so that they too lose nothing.
+func (w *worker) leave() {
+	fewest := len(w.all())
+	slog.Info("the host is shutting down: draining", "actors", fewest)
+	w.leaving.Store(true)
+	w.hurry()
+	for idle := time.Duration(0); idle < leavePatience && !w.drained.Load() && timers.Sleep(w.ctx, leaveStep) == nil; {
+		w.mu.Lock()
+		if len(w.running) < fewest {
+			fewest, idle = len(w.running), 0
+		} else if len(w.turns) == 0 {
+			idle += leaveStep
+		}
+		w.mu.Unlock()
+	}
+	w.forAll(func(r *running) {
+		res, err := w.Stop(w.ctx, connect.NewRequest(&v1.StopRequest{Id: r.ID(), Epoch: r.epoch}))
+		if err == nil && r.ctx.Err() == nil {
+			slog.Error("an actor could not be saved, and will go back to its last generation", "actor", r.ID(), "error", res.Msg.Error)
+		}
+	})
+}

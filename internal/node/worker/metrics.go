@@ -1,0 +1,85 @@
+package worker
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/monitor"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+)
+
+func actorMetric(name, help string) monitor.Metric {
+	return monitor.New("stet_actor_"+name, help, "actor", "id")
+}
+
+var (
+	ageMetric        = actorMetric("checkpoint_age_seconds", "Age of the last committed cut or, before the first, of the instance.")
+	intervalMetric   = actorMetric("checkpoint_interval_seconds", "Time wanted between checkpoints; 0 if only on request.")
+	blockedMetric    = actorMetric("checkpoint_blocked", "1 if the last checkpoint failed, or the present one is stalled.")
+	generationMetric = actorMetric("generation", "The last committed generation.")
+	epochMetric      = actorMetric("epoch", "Rises with each new instance.")
+	commitsMetric    = actorMetric("checkpoints_total", "Committed checkpoints.")
+	failuresMetric   = actorMetric("checkpoint_failures_total", "Failed checkpoints.")
+	lastPauseMetric  = actorMetric("last_pause_seconds", "Pause of the last committed checkpoint.")
+	maxPauseMetric   = actorMetric("max_pause_seconds", "Longest pause of a committed checkpoint.")
+	changedMetric    = actorMetric("changed_bytes_total", "Bytes committed, before compression.")
+	uploadedMetric   = actorMetric("uploaded_bytes_total", "Bytes committed, as stored.")
+	memoryMetric     = actorMetric("memory_bytes", "Memory charged to the actor.")
+	stagedMetric     = actorMetric("staged_bytes", "Memory of the worker that holds the actor's changed pages.")
+	cpuMetric        = actorMetric("cpu_seconds_total", "Processor time of the actor.")
+
+	storeAwayMetric = monitor.New("stet_worker_store_unreachable", "1 if the worker's last read of the store failed.")
+	freeMetric      = monitor.New("stet_worker_memory_free_bytes", "Memory left for further actors.")
+)
+
+func newPauses() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "stet_worker_pause_seconds", Help: "Pauses of committed checkpoints, at most one a second for each actor.",
+		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, 1, 5},
+	})
+}
+
+func (w *worker) readMetrics(report monitor.Report) {
+	report(storeAwayMetric, monitor.Bool(w.storeAway.Load()))
+	report(freeMetric, float64(w.memory.Load().free))
+	for _, r := range w.all() {
+		if r.ctx.Err() != nil {
+			continue
+		}
+		s, spec := r.Status(), r.Spec()
+		if s.CutAt.IsZero() {
+			s.CutAt = r.adopted
+		}
+		for metric, value := range map[monitor.Metric]float64{
+			ageMetric: max(0, time.Since(s.CutAt).Seconds()), intervalMetric: max(0, spec.Interval.Seconds()),
+			blockedMetric: monitor.Bool(s.LastError != ""), generationMetric: float64(s.Generation), epochMetric: float64(s.Epoch),
+			commitsMetric: float64(s.Checkpoints), failuresMetric: float64(s.Failed),
+			lastPauseMetric: s.LastPause.Seconds(), maxPauseMetric: s.MaxPause.Seconds(),
+			changedMetric: float64(s.ChangedBytes), uploadedMetric: float64(s.StoredBytes),
+			memoryMetric: float64(s.Memory), stagedMetric: float64(s.Staged), cpuMetric: s.CPUTime.Seconds(),
+		} {
+			report(metric, value, spec.Name, r.ID())
+		}
+	}
+}
+
+// monitor adds to mux all that tells how the worker and its actors are doing.
+func (w *worker) monitor(mux *http.ServeMux) {
+	monitor.Register(mux, w.pauses, monitor.Reading(w.readMetrics))
+	monitor.RegisterHealth(mux, func() error {
+		switch {
+		case !w.currentTenure().live():
+			return errors.New("it holds no lease")
+		case w.storeAway.Load():
+			return errors.New("it cannot reach the store")
+		}
+		return nil
+	})
+	path, overview := stetv1connect.NewOverviewServiceHandler(w)
+	mux.Handle(path, rpc.Only(overview, pki.Controller))
+}

@@ -1,0 +1,61 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/control/status"
+)
+
+// Status implements the API.
+func (w *worker) Status(_ context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
+	res := &v1.StatusResponse{}
+	for _, id := range req.Msg.Ids {
+		if r := w.find(id); r != nil && r.ctx.Err() == nil {
+			res.Actors = append(res.Actors, r.describe())
+		}
+	}
+	return connect.NewResponse(res), nil
+}
+
+// Overview implements the API, for the actors that run here.
+func (w *worker) Overview(context.Context, *connect.Request[v1.OverviewRequest]) (*connect.Response[v1.OverviewResponse], error) {
+	res := &v1.OverviewResponse{Risk: &v1.Risk{}}
+	for _, r := range w.all() {
+		if r.ctx.Err() != nil {
+			continue
+		}
+		a := r.describe()
+		a.Name, a.State, a.Node = r.Spec().Name, "running", w.Name
+		if a.CheckpointAge == nil { // All that it has done is at risk.
+			a.CheckpointAge = durationpb.New(time.Since(r.adopted))
+		}
+		risk := &v1.Risk{Unsaved: a.CheckpointAge, Oldest: a.CheckpointAge, Pause: a.Usage.LastPause}
+		if a.LastError != "" {
+			risk.Blocked = 1
+		}
+		res.Actors, res.Risk = append(res.Actors, a), status.Add(res.Risk, risk)
+	}
+	res.Actors = status.Worst(res.Actors)
+	return connect.NewResponse(res), nil
+}
+
+// describe returns the fields that the instance knows.
+func (r *running) describe() *v1.Actor {
+	s := r.Status()
+	a := &v1.Actor{
+		Id: r.ID(), Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(s.LastError),
+		Usage: &v1.Usage{
+			MemoryBytes: s.Memory, Checkpoints: s.Checkpoints, FailedCheckpoints: s.Failed,
+			LastPause: durationpb.New(s.LastPause), MaxPause: durationpb.New(s.MaxPause), UploadedBytes: int64(s.StoredBytes),
+		},
+	}
+	if !s.CutAt.IsZero() {
+		a.CheckpointAge = durationpb.New(max(time.Since(s.CutAt), 0))
+	}
+	return a
+}

@@ -1,0 +1,139 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/node/actor"
+)
+
+type memory struct{ total, free int64 }
+
+// A usage is an instance's load as last reported, and its CPU time and checkpoints as last sampled.
+type usage struct {
+	memory      int64
+	cpu         float64
+	cpuTime     time.Duration
+	checkpoints uint64
+	changed     uint64
+	hot         *bool
+	sampled     time.Time
+}
+
+// hotRate is the bytes a second from which an actor counts as hot: twice the most that a typical one changes.
+const hotRate = 10 << 20
+
+// heat judges an instance by the checkpoints since the last sample, of which the first of all may be a full one.
+// It takes each for one interval's work, as an actor that is saved less often for want of bandwidth is hot too.
+func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
+	if u.checkpoints == 0 || s.Checkpoints == u.checkpoints {
+		return false, false
+	}
+	return interval > 0 && float64(s.ChangedBytes-u.changed) > hotRate*interval.Seconds()*float64(s.Checkpoints-u.checkpoints), true
+}
+
+func (w *worker) reportLocked() *v1.Report {
+	report := &v1.Report{Lease: w.tenure.lease, Version: w.version}
+	for id, r := range w.running {
+		if (r.tenure.Load() == w.tenure || r.claimed.Load() == w.tenure) && r.ctx.Err() == nil {
+			report.Instances = append(report.Instances, &v1.Report_Instance{Id: id, Epoch: r.epoch, MemoryBytes: r.usage.memory, Cpu: float32(r.usage.cpu), Hot: r.usage.hot})
+		}
+	}
+	return report
+}
+
+// changed has the leader told at once that the set of instances has changed.
+func (w *worker) changed() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.version++
+	w.hurry()
+}
+
+func (w *worker) all() []*running {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Collect(maps.Values(w.running))
+}
+
+// watchUsage samples the load, and makes a new report only when it has changed much.
+func (w *worker) watchUsage() error {
+	for timers.Sleep(w.ctx, time.Second) == nil {
+		for _, r := range w.all() {
+			s, now := r.Status(), time.Now()
+			w.mu.Lock()
+			u := &r.usage
+			cpu := max(0, float64(s.CPUTime-u.cpuTime)/float64(now.Sub(u.sampled)))
+			if s.Checkpoints != u.checkpoints {
+				w.pauses.Observe(s.LastPause.Seconds())
+			}
+			if hot, known := u.heat(s, r.Spec().Interval); known && (u.hot == nil || *u.hot != hot) {
+				u.hot = &hot
+				w.version++
+			}
+			u.cpuTime, u.checkpoints, u.changed, u.sampled = s.CPUTime, s.Checkpoints, s.ChangedBytes, now
+			if math.Abs(float64(s.Memory-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
+				u.memory, u.cpu = s.Memory, cpu
+				w.version++
+			}
+			w.mu.Unlock()
+		}
+		if err := w.sampleMemory(); err != nil {
+			slog.Warn("cannot sample the load", "error", err)
+		}
+	}
+	return nil
+}
+
+// watchStore keeps the leader from sending actors to a worker that could not restore them.
+func (w *worker) watchStore() error {
+	for pause := lease.TTL; timers.Sleep(w.ctx, pause) == nil; {
+		ctx, cancel := context.WithTimeout(w.ctx, storeTimeout)
+		_, _, err := lease.Update(ctx, w.store, w.Name, lease.Check{}.Apply)
+		cancel()
+		if away := err != nil; w.storeAway.Swap(away) != away {
+			w.hurry()
+		}
+		if pause = lease.TTL; err != nil {
+			pause = 200 * time.Millisecond
+		}
+	}
+	return nil
+}
+
+func (w *worker) sampleMemory() error {
+	var info procfs.Meminfo
+	fs, err := procfs.NewDefaultFS()
+	if err == nil {
+		info, err = fs.Meminfo()
+	}
+	if err == nil && (info.MemTotalBytes == nil || info.MemAvailableBytes == nil) {
+		err = errors.New("/proc/meminfo lacks a total")
+	}
+	if err != nil {
+		return fmt.Errorf("read free memory: %w", err)
+	}
+	m := &memory{int64(*info.MemTotalBytes), int64(*info.MemAvailableBytes)}
+	if w.Memory > 0 {
+		w.mu.Lock()
+		free := w.Memory
+		for _, r := range w.running {
+			free -= r.usage.memory
+		}
+		w.mu.Unlock()
+		m.total, m.free = min(m.total, w.Memory), max(0, min(m.free, free))
+	}
+	w.memory.Store(m)
+	return nil
+}

@@ -1,0 +1,221 @@
+// Package worker runs actors on one node for the cluster.
+//
+// It holds the node's lease, reports what runs, carries out the leader's
+// commands, and joins gateways and users to actors. Only the worker that a head
+// names gives that head away while its lease lives, and it starts an epoch at most once.
+//
+// Lock order: an actor's turn, then worker.mu.
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// Config describes one worker.
+type Config struct {
+	// Name is the node's name, as in its Identity.
+	Name string
+	// Dir holds its private state and that of its actors.
+	Dir string
+	// Listen is the host:port to bind, and Advertise the one that controllers and gateways use.
+	Listen, Advertise string
+	// Controllers are host:port addresses.
+	Controllers []string
+	Store       blob.Config
+	Identity    *pki.Identity
+	Network     network.Config
+	// Hide lists host paths, besides Dir, that actors must not see, such as those of credentials.
+	Hide []string
+	// Memory, if not 0, bounds the bytes in use by actors up to which the node takes more.
+	Memory int64
+	// Bandwidth is the bytes a second for routine checkpoints, and StageMemory
+	// the bytes that hold changed pages before they spill to disk. 0 means the default.
+	Bandwidth, StageMemory int64
+	// ShuttingDown, if not nil, tells a worker that is asked to stop whether its whole host is going down.
+	ShuttingDown func() bool
+
+	images *importer // nil on a host that is not this machine
+}
+
+type worker struct {
+	Config
+	ctx         context.Context
+	host        Host
+	store       blob.Store
+	repo        *snapshot.Repo
+	controllers *rpc.Controllers
+	control     stetv1connect.ControlServiceClient
+	// news tells the lease's goroutine that the report has changed.
+	news chan struct{}
+	// coldStarts holds a value for each start under way that was not handed to this worker.
+	coldStarts chan struct{}
+	memory     atomic.Pointer[memory]
+	storeAway  atomic.Bool
+	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
+	leaving, drained atomic.Bool
+	// floor is the highest that a leader has told of.
+	floor  atomic.Uint32
+	pauses prometheus.Histogram
+
+	mu      sync.Mutex // Guards the rest.
+	tenure  *tenure
+	running map[string]*running
+	turns   map[string]*turn
+	// spent holds, for an actor whose head may still name this worker, the last epoch that must not start again.
+	spent map[string]uint64
+	// version counts the changes of the report, and known is the one that the leader has.
+	version, known uint64
+}
+
+// Run serves until ctx ends. The actors outlive it, for the next worker in Dir to find,
+// unless the host is shutting down: then it first hands them all over.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	store, err := blob.NewS3(config.Store)
+	if err != nil {
+		return err
+	}
+	host, err := openHost(config)
+	if err != nil {
+		return err
+	}
+	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(store), host.network); err == nil {
+		err = RunOn(ctx, config, host, store)
+	}
+	return errors.Join(err, host.close())
+}
+
+func (c Config) validate() error {
+	if id := c.Identity; id == nil || id.Role != pki.Worker || id.Node != c.Name {
+		return fmt.Errorf("worker %q needs a certificate of role worker in that name", c.Name)
+	}
+	if c.Advertise == "" {
+		return errors.New("no advertised address: give the host:port at which controllers and gateways reach this worker")
+	}
+	return nil
+}
+
+// RunOn is Run with a host and a store in place of those that config describes.
+func RunOn(parent context.Context, config Config, host Host, store blob.Store) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	controllers, err := rpc.NewControllers(config.Identity, config.Controllers)
+	if err != nil {
+		return err
+	}
+	defer controllers.Close()
+	l, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	ctx, stop := context.WithCancel(context.WithoutCancel(parent))
+	defer stop()
+	group, ctx := errgroup.WithContext(ctx)
+	w := &worker{
+		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store),
+		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
+		news: make(chan struct{}, 1), coldStarts: make(chan struct{}, max(8, runtime.GOMAXPROCS(0)/2)),
+		tenure: newTenure(""), version: 1, pauses: newPauses(),
+		running: map[string]*running{}, turns: map[string]*turn{}, spent: map[string]uint64{},
+	}
+	// Gateways hold new requests for the next worker, and those under way may finish.
+	defer context.AfterFunc(parent, func() {
+		if w.ShuttingDown != nil && w.ShuttingDown() {
+			w.leave()
+		}
+		w.forAll((*running).quiet)
+		stop()
+	})()
+	group.Go(func() error {
+		if err := w.prepare(); err != nil {
+			return err
+		}
+		group.Go(w.holdLease)
+		group.Go(w.watchUsage)
+		group.Go(w.watchStore)
+		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker, pki.Monitor), w.handler())
+	})
+	if err := group.Wait(); parent.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// prepare finds the actors of the last worker, and checks the store.
+func (w *worker) prepare() error {
+	instances, err := w.host.Recover(w.ctx)
+	if err != nil {
+		return fmt.Errorf("recover actors: %w", err)
+	}
+	for _, in := range instances {
+		w.adopt(in, nil)
+	}
+	if err := w.sampleMemory(); err != nil {
+		return err
+	}
+	for try := 0; ; try++ {
+		ctx, cancel := context.WithTimeout(w.ctx, storeTimeout)
+		err := blob.Probe(ctx, w.store)
+		cancel()
+		if err == nil || errors.Is(err, blob.ErrUnconditional) {
+			return err
+		}
+		if try%50 == 10 {
+			slog.Warn("waiting for the store", "error", err)
+		}
+		if err := timers.Sleep(w.ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+func (w *worker) handler() http.Handler {
+	mux := http.NewServeMux()
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil))
+	path, service := stetv1connect.NewCommandServiceHandler(w, options)
+	mux.Handle(path, rpc.Only(service, pki.Controller))
+	if w.images != nil {
+		path, service = stetv1connect.NewImageServiceHandler(w.images, options)
+		mux.Handle(path, rpc.Only(service, pki.Controller))
+	}
+	path, service = stetv1connect.NewWorkerServiceHandler(w, options)
+	mux.Handle(path, rpc.Only(service, pki.Controller))
+	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))
+	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(w.serveProbe), pki.Gateway))
+	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(w.serveTunnel), pki.Gateway))
+	w.monitor(mux)
+	return mux
+}
+
+func (w *worker) owner(t *tenure) snapshot.Owner { return snapshot.Owner{Node: w.Name, Lease: t.lease} }
+
+func ownerOf(o *v1.Owner) snapshot.Owner {
+	return snapshot.Owner{Node: o.GetNode(), Lease: o.GetLease()}
+}

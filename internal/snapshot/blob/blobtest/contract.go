@@ -1,0 +1,129 @@
+package blobtest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// Contract checks everything that Stet assumes of a store. It writes under "contract/".
+func Contract(t *testing.T, s blob.Store) {
+	for name, check := range map[string]func(*testing.T, blob.Store, string){
+		"reads": checkReads, "conditions": checkConditions, "create race": checkCreateRace, "list": checkList,
+	} {
+		t.Run(name, func(t *testing.T) { check(t, s, "contract/"+name) })
+	}
+	if err := blob.Probe(t.Context(), s); err != nil {
+		t.Errorf("probe: %v", err)
+	}
+}
+
+func noise(seed byte, n int) []byte {
+	p := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(p)
+	return p
+}
+
+func put(t *testing.T, s blob.Store, key string, data []byte, cond blob.Condition, want error) string {
+	t.Helper()
+	etag, err := s.Put(t.Context(), key, data, cond)
+	if !errors.Is(err, want) {
+		t.Fatalf("put %s with %+v: got %v, want %v", key, cond, err, want)
+	}
+	return etag
+}
+
+func holds(t *testing.T, s blob.Store, key string, want []byte, wantTag string) {
+	t.Helper()
+	got, etag, err := s.Get(t.Context(), key)
+	if err != nil || !bytes.Equal(got, want) || etag != wantTag {
+		t.Fatalf("get %s: %d bytes, tag %s, error %v; want %d bytes, tag %s", key, len(got), etag, err, len(want), wantTag)
+	}
+}
+
+func checkReads(t *testing.T, s blob.Store, key string) {
+	for _, size := range []int{0, 1, 5000, 3<<20 + 17} {
+		data := noise(1, size)
+		holds(t, s, key, data, put(t, s, key, data, blob.Condition{}, nil))
+		for _, r := range [][2]int{{0, size}, {size / 3, size / 2}, {size / 2, size}} {
+			p := make([]byte, r[1]-r[0])
+			if err := s.ReadAt(t.Context(), key, p, int64(r[0])); err != nil || !bytes.Equal(p, data[r[0]:r[1]]) {
+				t.Fatalf("read %v of %d bytes: wrong bytes or %v", r, size, err)
+			}
+		}
+		if s.ReadAt(t.Context(), key, make([]byte, size+1), 0) == nil {
+			t.Fatalf("a read past the end of %d bytes succeeded", size)
+		}
+	}
+	if err := s.ReadAt(t.Context(), key+"/missing", make([]byte, 1), 0); !errors.Is(err, blob.ErrNotFound) {
+		t.Fatalf("read of a missing key: %v", err)
+	}
+}
+
+func checkConditions(t *testing.T, s blob.Store, key string) {
+	first := put(t, s, key, []byte("1"), blob.Condition{Absent: true}, nil)
+	put(t, s, key, []byte("x"), blob.Condition{Absent: true}, blob.ErrPrecondition)
+	second := put(t, s, key, []byte("2"), blob.Condition{ETag: first}, nil)
+	put(t, s, key, []byte("x"), blob.Condition{ETag: first}, blob.ErrPrecondition)
+	holds(t, s, key, []byte("2"), second)
+	for range 2 {
+		if err := s.Delete(t.Context(), key); err != nil {
+			t.Fatal(err)
+		}
+	}
+	put(t, s, key, []byte("x"), blob.Condition{ETag: second}, blob.ErrPrecondition)
+	if _, _, err := s.Get(t.Context(), key); !errors.Is(err, blob.ErrNotFound) {
+		t.Fatalf("a swap brought a deleted key back: %v", err)
+	}
+}
+
+func checkCreateRace(t *testing.T, s blob.Store, key string) {
+	const size = 1 << 20
+	var tags [32]string
+	var errs [32]error
+	var wg sync.WaitGroup
+	for i := range tags {
+		wg.Go(func() { tags[i], errs[i] = s.Put(t.Context(), key, noise(byte(i), size), blob.Condition{Absent: true}) })
+	}
+	wg.Wait()
+	winner := slices.Index(errs[:], nil)
+	if winner < 0 || slices.Contains(errs[winner+1:], nil) {
+		t.Fatalf("want exactly one winner: %v", errs)
+	}
+	holds(t, s, key, noise(byte(winner), size), tags[winner])
+}
+
+func checkList(t *testing.T, s blob.Store, prefix string) {
+	want := make([]blob.Object, 1100) // More than S3 puts on one page.
+	errs := make([]error, len(want))
+	var wg sync.WaitGroup
+	for lane := range 20 {
+		wg.Go(func() {
+			for i := lane; i < len(want); i += 20 {
+				want[i] = blob.Object{Key: fmt.Sprintf("%s/%04d", prefix, i), Size: int64(i % 7)}
+				_, errs[i] = s.Put(t.Context(), want[i].Key, make([]byte, i%7), blob.Condition{})
+			}
+		})
+	}
+	wg.Wait()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+	put(t, s, prefix+"-neighbour", nil, blob.Condition{}, nil)
+	var got []blob.Object
+	for o, err := range s.List(t.Context(), prefix+"/") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, o)
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("listed %d objects, want the %d that were put, in order", len(got), len(want))
+	}
+}

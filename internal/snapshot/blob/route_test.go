@@ -1,0 +1,68 @@
+package blob_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+func bucketOn(t *testing.T, servers ...http.HandlerFunc) blob.Store {
+	cfg := blob.Config{Bucket: "b", AccessKey: "a", SecretKey: "s"}
+	for _, handler := range servers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		cfg.Endpoints = append(cfg.Endpoints, server.URL)
+	}
+	s, err := blob.NewS3(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestCallsGoToTheNodeThatHoldsTheKey(t *testing.T) {
+	var forwarded atomic.Int64
+	node := func(seats string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(blob.GroupsHeader, seats)
+			if seats[blob.GroupOf(strings.TrimPrefix(r.URL.Path, "/"), len(seats))] != blob.Leads {
+				forwarded.Add(1)
+			}
+		}
+	}
+	s := bucketOn(t, node("Lf-"), node("-Lf"), node("f-L"))
+	for i := range 100 {
+		if _, err := s.Put(t.Context(), fmt.Sprint("key", i), nil, blob.Condition{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if n := forwarded.Load(); n > 3 {
+		t.Errorf("%d calls missed their leader, and one to each node should tell", n)
+	}
+}
+
+// No read has a time limit here, so each ends only because it was sent again.
+func TestAReadOutrunsASilentServer(t *testing.T) {
+	var asked atomic.Int64
+	secondAnswers := func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1)%2 == 1 {
+			<-r.Context().Done()
+			return
+		}
+		_, _ = io.WriteString(w, "data")
+	}
+	s := bucketOn(t, secondAnswers, secondAnswers)
+	if data, _, err := s.Get(t.Context(), "key"); err != nil || string(data) != "data" {
+		t.Errorf("got %q, %v", data, err)
+	}
+	p := make([]byte, 4)
+	if err := s.ReadAt(t.Context(), "key", p, 0); err != nil || string(p) != "data" {
+		t.Errorf("read %q, %v", p, err)
+	}
+}

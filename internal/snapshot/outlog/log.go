@@ -1,0 +1,235 @@
+// Package outlog keeps an actor's output and events as bounded, append-only streams
+// of records that are saved with each cut, so that they move with the actor.
+package outlog
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+)
+
+const readSize = 1 << 20
+
+// buffers are for appending and reading, which would otherwise make garbage of every byte of output.
+var buffers = sync.Pool{New: func() any { return new([readSize]byte) }}
+
+// A Log is a stream in a local file that keeps its newest bytes. Goroutines may share it.
+type Log struct {
+	file  *os.File
+	limit int64
+
+	mu         sync.Mutex // guards the fields below
+	start, end int64
+	saved      int64 // where the last committed cut ended
+	marked     Mark  // the newest, until it is committed
+	closed     bool
+	readers    int
+	grown      chan struct{} // closed and replaced at each change
+}
+
+// Open opens or creates the tape at path, which keeps about limit bytes.
+func Open(path string, limit int64) (*Log, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	end, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	t := &Log{file: file, limit: limit, end: end, grown: make(chan struct{})}
+	t.start = t.oldestKept()
+	if err := t.unspool(); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// oldestKept moves in steps, so that trimming is rare.
+func (t *Log) oldestKept() int64 {
+	step := int64(page.Ceil(uint64(t.limit / 8)))
+	return max(t.end-t.limit, 0) / step * step
+}
+
+// Load fills a new tape from the last committed generation.
+func (t *Log) Load(ctx context.Context, saved page.Space) error {
+	present := saved.Present()
+	if len(present) == 0 {
+		return nil
+	}
+	err := saved.Load(ctx, present, func(p []byte, off uint64) error {
+		_, err := t.file.WriteAt(p, int64(off))
+		return err
+	})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.start, t.end = int64(present[0].Start), int64(present[len(present)-1].End)
+	t.saved = t.end
+	return err
+}
+
+// Append adds data. Up to [MaxData] bytes of the System stream stay in one record.
+func (t *Log) Append(stream Stream, data []byte) error {
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		return os.ErrClosed
+	}
+	buffer := buffers.Get().(*[readSize]byte)
+	defer buffers.Put(buffer)
+	p := buffer[:0]
+	for len(data) > 0 {
+		left := page.Size - int((t.end+int64(len(p)))%page.Size)
+		n := min(len(data), left-headerSize)
+		if n <= 0 || stream == System && n < min(len(data), MaxData) {
+			p = append(p, make([]byte, left)...)
+			continue
+		}
+		p, data = appendRecord(p, now, stream, data[:n]), data[n:]
+	}
+	if _, err := t.file.WriteAt(p, t.end); err != nil {
+		return errors.Join(err, t.file.Truncate(t.end))
+	}
+	t.end += int64(len(p))
+	close(t.grown)
+	t.grown = make(chan struct{})
+	if start := t.oldestKept(); start > t.start {
+		t.start = start
+		return t.trimLocked()
+	}
+	return nil
+}
+
+// trimLocked frees what is no longer kept, except what the newest mark has yet to save.
+func (t *Log) trimLocked() error {
+	for _, r := range (page.Ranges{{End: uint64(t.start)}}).Subtract(t.marked.unsaved()) {
+		if err := unix.Fallocate(int(t.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(r.Start), int64(r.Len())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// End returns the offset after the newest record.
+func (t *Log) End() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.end
+}
+
+// Follow passes on the kept records that start at or after from; an offset past the
+// end stands for the end. With follow it then waits for more, until the tape is closed.
+func (t *Log) Follow(ctx context.Context, from int64, follow bool, each func(Record) error) error {
+	t.mu.Lock()
+	if t.closed && t.readers == 0 {
+		t.mu.Unlock()
+		return os.ErrClosed
+	}
+	t.readers++
+	stop := t.end
+	t.mu.Unlock()
+	defer t.leave()
+
+	from = min(from, stop)
+	for ctx.Err() == nil {
+		t.mu.Lock()
+		from = max(from, t.start)
+		off := int64(page.Floor(uint64(from)))
+		buffer := buffers.Get().(*[readSize]byte)
+		pages := buffer[:min(t.end-off, readSize)]
+		_, err := t.file.ReadAt(pages, off)
+		atEnd, closed, grown := off+int64(len(pages)) == t.end, t.closed, t.grown
+		t.mu.Unlock()
+		if err == nil {
+			err = parse(pages, off, from, each)
+		}
+		buffers.Put(buffer)
+		from = off + int64(len(pages))
+		if err != nil || !follow && from >= stop || atEnd && closed {
+			return err
+		}
+		if atEnd {
+			select {
+			case <-grown:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (t *Log) leave() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.readers--; t.closed && t.readers == 0 {
+		t.file.Close()
+	}
+}
+
+// Close ends the tape. Those who follow it still get all that it holds.
+func (t *Log) Close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		return
+	}
+	t.closed = true
+	close(t.grown)
+	if t.readers == 0 {
+		t.file.Close()
+	}
+}
+
+// A Mark is a tape as it was at one instant.
+type Mark struct {
+	tape              *Log
+	start, saved, end int64
+}
+
+// Mark returns the present instant. An earlier mark is of no further use.
+func (t *Log) Mark() Mark {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.marked = Mark{t, t.start, t.saved, t.end}
+	return t.marked
+}
+
+func (m Mark) unsaved() page.Ranges {
+	return page.Ranges{}.Append(page.Range{Start: page.Floor(uint64(max(m.start, m.saved))), End: page.Ceil(uint64(m.end))})
+}
+
+// Change returns what was added between the last committed mark and m.
+func (m Mark) Change(space string) page.Change {
+	c := page.Change{Space: space, Written: m.unsaved(), Data: m}
+	c.Discarded = c.Discarded.Append(page.Range{End: uint64(m.start)})
+	return c
+}
+
+// ReadAt reads the tape without what came after m.
+func (m Mark) ReadAt(p []byte, off int64) (int, error) {
+	n := min(int64(len(p)), m.end-off)
+	clear(p[n:])
+	m.tape.mu.Lock()
+	defer m.tape.mu.Unlock()
+	if _, err := m.tape.file.ReadAt(p[:n], off); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// Committed records that m's change is saved.
+func (m Mark) Committed() {
+	m.tape.mu.Lock()
+	defer m.tape.mu.Unlock()
+	m.tape.saved, m.tape.marked = m.end, Mark{}
+}

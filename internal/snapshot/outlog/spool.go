@@ -1,0 +1,65 @@
+package outlog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// SpoolSuffix makes the name of a tape's spool, the file that holds what was last taken from a
+// pipe. The spool begins with where the tape ended then (8 bytes), and the stream (1).
+const SpoolSuffix = ".spool"
+
+const spoolHeader = 9
+
+// Take is a read from a pipe that does not block, after which the caller appends the bytes to the
+// tape. If the process is killed in between, the next [Open] does that. Calls must take turns.
+func (t *Log) Take(pipe int, stream Stream, p []byte) (n int, err error) {
+	spool, err := os.OpenFile(t.file.Name()+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	defer spool.Close()
+	if err := spool.Truncate(spoolHeader); err != nil {
+		return 0, err
+	}
+	if _, err := spool.Write(append(binary.LittleEndian.AppendUint64(nil, uint64(t.End())), byte(stream))); err != nil {
+		return 0, err
+	}
+	// The kernel takes from the pipe exactly what it has put in the file.
+	moved, err := unix.Splice(pipe, nil, int(spool.Fd()), nil, len(p), unix.SPLICE_F_NONBLOCK)
+	if err != nil {
+		return 0, err
+	}
+	return spool.ReadAt(p[:moved], spoolHeader)
+}
+
+// unspool appends what an earlier process had taken and not appended.
+func (t *Log) unspool() error {
+	data, err := os.ReadFile(t.file.Name() + SpoolSuffix)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) <= spoolHeader {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	end, stream, data := int64(binary.LittleEndian.Uint64(data)), Stream(data[spoolHeader-1]), data[spoolHeader:]
+	err = t.Follow(context.Background(), end, false, func(r Record) error {
+		if r.Stream == stream {
+			data = data[min(len(r.Data), len(data)):]
+		}
+		return nil
+	})
+	if err != nil || len(data) == 0 || end < t.start {
+		return err
+	}
+	return t.Append(stream, data)
+}
+
+// Remove deletes the tape's files. It can be read until it is closed.
+func (t *Log) Remove() error {
+	return errors.Join(os.Remove(t.file.Name()), os.RemoveAll(t.file.Name()+SpoolSuffix))
+}

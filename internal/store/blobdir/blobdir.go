@@ -1,0 +1,138 @@
+// Package blobdir keeps one node's blobs as files, checksummed by block, a directory for each group.
+//
+// A file under a blob's name is complete and synced: it gets the name only after that.
+package blobdir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+)
+
+// Reserve is the free space that blobs leave alone, so that metadata can still be written
+// and objects deleted.
+const Reserve = 256 << 20
+
+// A Dir is a node's blobs. Goroutines may share it.
+type Dir struct {
+	fs      vfs.FS
+	dir     string
+	serial  atomic.Uint64
+	writing atomic.Int64 // bytes promised to writes in progress
+}
+
+// Open prepares dir for so many groups, and removes what interrupted writes left there.
+func Open(disk vfs.FS, dir string, groups int) (*Dir, error) {
+	s := &Dir{fs: disk, dir: dir}
+	err := errors.Join(disk.RemoveAll(s.tmp()), disk.MkdirAll(s.tmp(), 0o700))
+	for g := range groups {
+		err = errors.Join(err, disk.MkdirAll(s.group(g), 0o700))
+	}
+	if err = errors.Join(err, SyncDir(disk, dir), SyncDir(disk, path.Dir(dir))); err != nil {
+		return nil, fmt.Errorf("open shelf: %w", err)
+	}
+	return s, nil
+}
+
+func (s *Dir) tmp() string        { return path.Join(s.dir, "tmp") }
+func (s *Dir) group(g int) string { return path.Join(s.dir, strconv.Itoa(g)) }
+func (s *Dir) file(g int, blob catalog.Ticket) string {
+	return path.Join(s.group(g), blob.String())
+}
+
+// SyncDir makes the names in a directory durable.
+func SyncDir(disk vfs.FS, dir string) error {
+	d, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// Write durably stores the frames that fill emits, in place of any earlier copy.
+// Like the disk, emit may modify its argument.
+// Without room for them it fails with [catalog.ErrFull].
+func (s *Dir) Write(group int, e catalog.Extent, fill func(emit func(frames []byte) error) error) error {
+	promised := s.writing.Add(Framed(e.Size))
+	defer s.writing.Add(-Framed(e.Size))
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	if err != nil {
+		return err
+	}
+	if usage.AvailBytes < uint64(Reserve+promised) {
+		return catalog.ErrFull
+	}
+	tmp := path.Join(s.tmp(), strconv.FormatUint(s.serial.Add(1), 10))
+	if err = s.create(tmp, fill); err == nil {
+		err = s.fs.Rename(tmp, s.file(group, e.Blob))
+	}
+	if err == nil {
+		err = SyncDir(s.fs, s.group(group))
+	} else {
+		_ = s.fs.Remove(tmp) // if this fails too, Open removes it
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return catalog.ErrFull
+	}
+	return err
+}
+
+func (s *Dir) create(name string, fill func(func([]byte) error) error) error {
+	f, err := s.fs.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	err = fill(func(frames []byte) error {
+		_, err := f.Write(frames)
+		return err
+	})
+	if err == nil {
+		err = f.SyncData()
+	}
+	return errors.Join(err, f.Close())
+}
+
+// Read emits a span's frames as [Span.Verify] does.
+func (s *Dir) Read(group int, span *Span, emit func(frames []byte) error) error {
+	f, err := s.fs.Open(s.file(group, span.Blob))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return span.Verify(io.NewSectionReader(f, span.First*Frame, span.Len()), emit)
+}
+
+// Has reports whether the shelf has a file of the right length for e.
+func (s *Dir) Has(group int, e catalog.Extent) bool {
+	info, err := s.fs.Stat(s.file(group, e.Blob))
+	return err == nil && info.Size() == Framed(e.Size)
+}
+
+// List returns a group's blobs.
+func (s *Dir) List(group int) ([]catalog.Ticket, error) {
+	names, err := s.fs.List(s.group(group))
+	var blobs []catalog.Ticket
+	for _, name := range names {
+		if blob, err := catalog.ParseTicket(name); err == nil {
+			blobs = append(blobs, blob)
+		}
+	}
+	return blobs, err
+}
+
+// Remove deletes a blob. A missing one is no error.
+func (s *Dir) Remove(group int, blob catalog.Ticket) error {
+	if err := s.fs.Remove(s.file(group, blob)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+// Package replicator moves and minds objects' data. A blob belongs on every node that holds
+// its object's group, so each node can tell by itself what it lacks and what it may delete.
+package replicator
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// A Store is what a keeper needs to know of the whole store.
+type Store interface {
+	// Seats returns the newest seats of a group that this node has heard of.
+	Seats(group int) groups.Seats
+	// Commit runs a command in a group.
+	Commit(ctx context.Context, group int, c catalog.Command) error
+	// Excused reports whether the placement, knowing this node, puts a group elsewhere.
+	Excused(group int) bool
+}
+
+// Pace says how eagerly a keeper looks after its shelf.
+type Pace struct {
+	// Audit is the least time between comparisons of a group's files with its catalog.
+	Audit time.Duration
+	// Orphan is how long a file that no object holds may wait for its commit.
+	Orphan time.Duration
+	// Scrub is the time between readings of all data.
+	Scrub time.Duration
+}
+
+// DefaultPace suits production.
+var DefaultPace = Pace{Audit: 30 * time.Second, Orphan: 15 * time.Minute, Scrub: 24 * time.Hour}
+
+// Config is what a [Keeper] needs.
+type Config struct {
+	Node   roster.NodeID
+	Shelf  *blobdir.Dir
+	Ledger *Ledger
+	Host   *groups.Host
+	Mesh   *peer.Mesh
+	Store  Store
+	Pace   Pace
+	Log    *slog.Logger
+}
+
+// A Keeper is one node's part in holding data. Goroutines may share it.
+type Keeper struct {
+	Config
+	wg       sync.WaitGroup
+	memory   *semaphore.Weighted // bytes of uploads in memory
+	receives *semaphore.Weighted
+	repairs  *semaphore.Weighted
+}
+
+// New returns a keeper.
+func New(cfg Config) *Keeper {
+	return &Keeper{
+		Config:   cfg,
+		memory:   semaphore.NewWeighted(uploadMemory),
+		receives: semaphore.NewWeighted(maxReceives),
+		repairs:  semaphore.NewWeighted(maxRepairs),
+	}
+}
+
+// Register adds the calls that other keepers make.
+func (k *Keeper) Register(mux *http.ServeMux) {
+	mux.Handle(writePath, peer.Stream(k.serveWrite))
+	mux.Handle(readPath, peer.Stream(k.serveRead))
+	mux.Handle(discardPath, peer.Handle(k.serveDiscard))
+}
+
+// Start repairs, scrubs and collects until ctx ends.
+func (k *Keeper) Start(ctx context.Context) {
+	for g := range k.Ledger.accounts {
+		k.wg.Go(func() { k.tend(ctx, g) })
+	}
+	k.wg.Go(func() {
+		for timers.Sleep(ctx, time.Second) == nil {
+			for _, d := range k.Ledger.due() {
+				k.remove(d.group, d.blob)
+			}
+		}
+	})
+	k.wg.Go(func() { k.scrubForever(ctx) })
+}
+
+// Wait waits for all work to end, once its contexts have.
+func (k *Keeper) Wait() { k.wg.Wait() }
+
+// remove leaves a file that it cannot delete to the next audit.
+func (k *Keeper) remove(group int, blob catalog.Ticket) {
+	if err := k.Shelf.Remove(group, blob); err != nil {
+		k.Log.Warn("cannot delete a blob", "err", err)
+	}
+}

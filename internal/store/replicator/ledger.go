@@ -1,0 +1,134 @@
+package replicator
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+)
+
+// linger is how long a dropped blob stays, for reads that looked it up just before.
+const linger = 3 * time.Second
+
+// A Ledger records where a node's shelf differs from its catalogs. It is a groups.Observer.
+// Goroutines may share it.
+type Ledger struct {
+	mu       sync.Mutex
+	accounts []account
+	dropped  []drop // oldest first
+}
+
+type account struct {
+	wanted  map[catalog.Ticket]want
+	epoch   int  // counts resets
+	audited bool // wanted is complete for this epoch
+	wake    chan struct{}
+}
+
+type want struct {
+	catalog.Extent
+	damaged bool // a file may be there, but is no good
+}
+
+type drop struct {
+	group int
+	blob  catalog.Ticket
+	at    time.Time
+}
+
+// NewLedger returns the ledger of a node that has checked nothing yet.
+func NewLedger(groups int) *Ledger {
+	l := &Ledger{accounts: make([]account, groups)}
+	for g := range l.accounts {
+		l.accounts[g] = account{wanted: map[catalog.Ticket]want{}, wake: make(chan struct{}, 1)}
+	}
+	return l
+}
+
+func (l *Ledger) with(group int, f func(*account)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f(&l.accounts[group])
+}
+
+func (a *account) add(w want) {
+	w.damaged = w.damaged || a.wanted[w.Blob].damaged
+	a.wanted[w.Blob] = w
+	a.alert()
+}
+
+func (a *account) alert() {
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Applied notes the blobs that a group has come to need, or ceased to.
+func (l *Ledger) Applied(group int, effects catalog.Effects) {
+	l.with(group, func(a *account) {
+		for _, e := range effects.Wanted {
+			a.add(want{Extent: e})
+		}
+		for _, blob := range effects.Dropped {
+			delete(a.wanted, blob)
+			l.dropped = append(l.dropped, drop{group, blob, time.Now()})
+		}
+	})
+}
+
+// Reset notes that a group's needs are unknown until its next audit.
+func (l *Ledger) Reset(group int) {
+	l.with(group, func(a *account) {
+		a.epoch++
+		a.audited = false
+		a.alert()
+	})
+}
+
+// Missing returns how many of a group's blobs the node lacks or holds damaged, and whether
+// that count is complete.
+func (l *Ledger) Missing(group int) (n int, audited bool) {
+	l.with(group, func(a *account) { n, audited = len(a.wanted), a.audited })
+	return n, audited
+}
+
+// report books a repair, and reports whether that is news.
+func (l *Ledger) report(group int, w want) (news bool) {
+	l.with(group, func(a *account) {
+		if old, known := a.wanted[w.Blob]; !known || w.damaged && !old.damaged {
+			news = true
+			a.add(w)
+		}
+	})
+	return news
+}
+
+func (l *Ledger) wants(group int) (all []want) {
+	l.with(group, func(a *account) { all = slices.Collect(maps.Values(a.wanted)) })
+	return all
+}
+
+// settle strikes off w, unless damage was found while it was being dealt with.
+func (l *Ledger) settle(group int, w want) {
+	l.with(group, func(a *account) {
+		if a.wanted[w.Blob] == w {
+			delete(a.wanted, w.Blob)
+		}
+	})
+}
+
+// due removes and returns the drops that have lingered enough.
+func (l *Ledger) due() []drop {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := 0
+	for n < len(l.dropped) && time.Since(l.dropped[n].at) >= linger {
+		n++
+	}
+	due := l.dropped[:n:n]
+	l.dropped = l.dropped[n:]
+	return due
+}

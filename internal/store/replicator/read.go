@@ -1,0 +1,128 @@
+package replicator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+const readPath = "/peer/blob/read"
+
+// Read writes n bytes of a blob, from off on, to w. It never writes a byte that it has not verified.
+func (k *Keeper) Read(ctx context.Context, group int, e catalog.Extent, off, n int64, w io.Writer) error {
+	skip := off % blobdir.Block
+	span := blobdir.Span{Extent: e, First: off / blobdir.Block, End: blobdir.Blocks(off + n)}
+	return k.gather(ctx, group, span, func(frames []byte) error {
+		for frame := range slices.Chunk(frames, blobdir.Frame) {
+			data := blobdir.Data(frame)[skip:]
+			data = data[:min(n, int64(len(data)))]
+			if _, err := w.Write(data); err != nil {
+				return err
+			}
+			skip, n = 0, n-int64(len(data))
+		}
+		return nil
+	})
+}
+
+// A sinkError is a failure of whoever takes the frames, and says nothing about the copy.
+type sinkError struct{ error }
+
+func blameSink(emit func([]byte) error) func([]byte) error {
+	return func(frames []byte) error {
+		if err := emit(frames); err != nil {
+			return sinkError{err}
+		}
+		return nil
+	}
+}
+
+// gather emits a span's frames, each from any node that has it undamaged.
+func (k *Keeper) gather(ctx context.Context, group int, span blobdir.Span, emit func([]byte) error) error {
+	emit = blameSink(emit)
+	for {
+		before := span.First
+		var failures []error
+		for _, node := range k.sources(group) {
+			err := k.readFrom(ctx, node, group, &span, emit)
+			if sink, ok := errors.AsType[sinkError](err); ok || err == nil {
+				return sink.error
+			}
+			failures = append(failures, err)
+		}
+		if span.First == before {
+			return unavailable(fmt.Sprintf("no good copy of block %d of blob %s", before, span.Blob), failures)
+		}
+	}
+}
+
+// sources returns a group's nodes: this one, then those that answer, then the rest.
+func (k *Keeper) sources(group int) []roster.NodeID {
+	replicas := k.Store.Seats(group).All()
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	var local, alive, silent []roster.NodeID
+	for _, replica := range replicas {
+		switch node := roster.NodeOf(replica); {
+		case node == k.Node:
+			local = append(local, node)
+		case k.silent(replica):
+			silent = append(silent, node)
+		default:
+			alive = append(alive, node)
+		}
+	}
+	return slices.Concat(local, alive, silent)
+}
+
+type readArgs struct {
+	Group      int
+	Extent     catalog.Extent
+	First, End int64
+}
+
+func (k *Keeper) readFrom(ctx context.Context, node roster.NodeID, group int, span *blobdir.Span, emit func([]byte) error) error {
+	if node == k.Node {
+		return k.readShelf(group, span, emit)
+	}
+	ctx, cancel := k.Mesh.Watch(ctx, node)
+	defer cancel()
+	body, err := k.Mesh.Open(ctx, node, readPath, readArgs{group, span.Extent, span.First, span.End}, nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err = span.Verify(body, emit); err == nil {
+		_, _ = io.Copy(io.Discard, body) // reaching the end keeps the connection
+	}
+	return err
+}
+
+func (k *Keeper) serveRead(_ *http.Request, args readArgs, w io.Writer) error {
+	span := blobdir.Span{Extent: args.Extent, First: args.First, End: args.End}
+	return k.readShelf(args.Group, &span, blameSink(func(frames []byte) error {
+		_, err := w.Write(frames)
+		return err
+	}))
+}
+
+// readShelf reads the local copy, and books its repair if it is at fault.
+func (k *Keeper) readShelf(group int, span *blobdir.Span, emit func([]byte) error) error {
+	err := k.Shelf.Read(group, span, emit)
+	if _, sink := errors.AsType[sinkError](err); err == nil || sink {
+		return err
+	}
+	damaged := !errors.Is(err, fs.ErrNotExist)
+	if k.Ledger.report(group, want{span.Extent, damaged}) && damaged {
+		k.Log.Warn("found a damaged copy", "group", group, "blob", span.Blob.String(), "block", span.First, "err", err)
+	}
+	return err
+}

@@ -1,0 +1,218 @@
+package replicator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+const (
+	maxRepairs = 16
+	// restPerFile keeps the audits of a large group to a small share of the time.
+	restPerFile = 10 * time.Millisecond
+	// scrubRate is how many bytes a second the routine scrub reads.
+	scrubRate = 32 << 20
+)
+
+// tend audits and repairs one group.
+func (k *Keeper) tend(ctx context.Context, group int) {
+	orphans := map[catalog.Ticket]time.Time{}
+	var nextAudit time.Time
+	retry := time.Second
+	// The pause lets copies arrive that were still on their way.
+	for timers.Sleep(ctx, 50*time.Millisecond) == nil {
+		if _, audited := k.Ledger.Missing(group); !audited || time.Now().After(nextAudit) {
+			files, err := k.audit(ctx, group, orphans)
+			if err != nil && ctx.Err() == nil {
+				k.Log.Warn("audit failed", "group", group, "err", err)
+			}
+			nextAudit = time.Now().Add(max(k.Pace.Audit, min(time.Duration(files)*restPerFile, time.Hour)))
+		}
+		wait := time.Until(nextAudit)
+		if k.repair(ctx, group) {
+			retry = time.Second
+		} else {
+			wait, retry = min(wait, retry), min(retry+retry/4, 10*time.Second)
+		}
+		select {
+		case <-ctx.Done():
+		case <-k.Ledger.accounts[group].wake:
+		case <-time.After(wait):
+		}
+	}
+}
+
+// audit books the blobs that a group's catalog has and its directory lacks, and deletes
+// those that the catalog will never have. It returns the number of files.
+// Orphans holds when each doubtful file was first seen.
+func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticket]time.Time) (int, error) {
+	var epoch int
+	k.Ledger.with(group, func(a *account) { epoch = a.epoch })
+	// Listing comes first: no file in the list can belong to a replica that is created later.
+	files, err := k.Shelf.List(group)
+	if err != nil {
+		return 0, err
+	}
+	if k.Host.Report(group).Replica == 0 {
+		k.Ledger.with(group, func(a *account) { clear(a.wanted) })
+		if k.Store.Excused(group) {
+			for _, blob := range files {
+				k.remove(group, blob)
+			}
+		}
+		return 0, nil
+	}
+	var void []catalog.Ticket
+	doubtful := map[catalog.Ticket]time.Time{}
+	err = k.Host.View(group, func(v catalog.View) error {
+		extents, err := v.Extents()
+		if err != nil {
+			return err
+		}
+		for _, blob := range files {
+			doubtful[blob] = cmp.Or(orphans[blob], time.Now())
+		}
+		for _, e := range extents {
+			if !k.Shelf.Has(group, e) {
+				k.Ledger.report(group, want{Extent: e})
+			}
+			delete(doubtful, e.Blob)
+		}
+		for blob, since := range doubtful {
+			if isVoid, err := v.Void(blob); err != nil {
+				return err
+			} else if isVoid && time.Since(since) > linger {
+				void = append(void, blob)
+				delete(doubtful, blob)
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, catalog.ErrUnavailable) {
+		return 0, nil // the replica has no state yet; getting one resets its account
+	} else if err != nil {
+		return 0, err
+	}
+	k.Ledger.with(group, func(a *account) { a.audited = a.epoch == epoch })
+	for _, blob := range void {
+		k.remove(group, blob)
+	}
+	clear(orphans)
+	maps.Copy(orphans, doubtful)
+	return len(files), k.fence(ctx, group, orphans)
+}
+
+// fence makes old orphans void, so that the next audit may delete them. Age only picks
+// them: an upload that is merely slow is then refused, not committed without its data.
+func (k *Keeper) fence(ctx context.Context, group int, orphans map[catalog.Ticket]time.Time) error {
+	newest := map[roster.NodeID]catalog.Ticket{}
+	for blob, since := range orphans {
+		if time.Since(since) > k.Pace.Orphan && blob.Compare(newest[blob.Node]) > 0 {
+			newest[blob.Node] = blob
+		}
+	}
+	for _, blob := range newest {
+		if err := k.Store.Commit(ctx, group, catalog.Command{Op: catalog.Fence, Blob: blob}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repair fetches the blobs that a group lacks, and reports whether it got them all.
+func (k *Keeper) repair(ctx context.Context, group int) bool {
+	var wg sync.WaitGroup
+	var failure atomic.Pointer[error]
+	for _, w := range k.Ledger.wants(group) {
+		if k.repairs.Acquire(ctx, 1) != nil {
+			break
+		}
+		wg.Go(func() {
+			defer k.repairs.Release(1)
+			if err := k.restore(ctx, group, w); err != nil {
+				failure.Store(&err)
+			} else {
+				k.Ledger.settle(group, w)
+			}
+		})
+	}
+	wg.Wait()
+	err := failure.Load()
+	if err != nil && ctx.Err() == nil {
+		missing, _ := k.Ledger.Missing(group)
+		k.Log.Warn("cannot repair yet", "group", group, "missing", missing, "err", *err)
+	}
+	return err == nil
+}
+
+// Lacks reports whether the node has no copy of a blob, or one that it knows to be damaged.
+func (k *Keeper) Lacks(group int, e catalog.Extent) (lacks bool) {
+	k.Ledger.with(group, func(a *account) { lacks = a.wanted[e.Blob].damaged })
+	return lacks || !k.Shelf.Has(group, e)
+}
+
+func (k *Keeper) restore(ctx context.Context, group int, w want) error {
+	if !w.damaged && k.Shelf.Has(group, w.Extent) {
+		return nil
+	}
+	var needed bool
+	err := k.Host.View(group, func(v catalog.View) (err error) {
+		needed, err = v.Needs(w.Blob)
+		return err
+	})
+	if errors.Is(err, catalog.ErrUnavailable) {
+		return nil // without a state it needs nothing, and with one it is audited
+	} else if !needed || err != nil {
+		return err
+	}
+	return k.Shelf.Write(group, w.Extent, func(emit func([]byte) error) error {
+		return k.gather(ctx, group, blobdir.Whole(w.Extent), emit)
+	})
+}
+
+func (k *Keeper) scrubForever(ctx context.Context) {
+	limit := rate.NewLimiter(scrubRate, MaxBlob)
+	// A node that restarts often must still scrub, so the first pass comes early.
+	for wait := min(time.Minute, k.Pace.Scrub); timers.Sleep(ctx, wait) == nil; wait = k.Pace.Scrub {
+		if _, err := k.Scrub(ctx, limit); err != nil && ctx.Err() == nil {
+			k.Log.Warn("scrub failed", "err", err)
+		}
+	}
+}
+
+// Scrub verifies every blob on the shelf that an object holds, books the repair of the
+// damaged ones and returns their number.
+func (k *Keeper) Scrub(ctx context.Context, limit *rate.Limiter) (damaged int, err error) {
+	for group := range k.Ledger.accounts {
+		var extents []catalog.Extent
+		err := k.Host.View(group, func(v catalog.View) (err error) {
+			extents, err = v.Extents()
+			return err
+		})
+		if err != nil && !errors.Is(err, catalog.ErrUnavailable) {
+			return damaged, err
+		}
+		for _, e := range extents {
+			if err := limit.WaitN(ctx, int(e.Size)); err != nil {
+				return damaged, err
+			}
+			span := blobdir.Whole(e)
+			if err := k.readShelf(group, &span, func([]byte) error { return nil }); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				damaged++
+			}
+		}
+	}
+	return damaged, nil
+}

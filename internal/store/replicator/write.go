@@ -1,0 +1,184 @@
+package replicator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// MaxBlob is the size of the largest blob. An object that is larger has several.
+const MaxBlob = 16 << 20
+
+const (
+	writePath   = "/peer/blob/write"
+	discardPath = "/peer/blob/discard"
+
+	uploadMemory = 512 << 20
+	maxReceives  = 1024
+	// queueTime is how long an upload may wait for memory.
+	queueTime = time.Second
+	// stragglerTime is how long an upload that has enough copies waits for the rest.
+	stragglerTime = 750 * time.Millisecond
+	writeTimeout  = time.Minute
+)
+
+// buffers[i] holds room for 2^i frames.
+var buffers [11]sync.Pool
+
+func (k *Keeper) borrow(ctx context.Context, size int64) (frames []byte, release func(), err error) {
+	class := bits.Len64(uint64(blobdir.Blocks(size) - 1))
+	room := int64(blobdir.Frame) << class
+	ctx, cancel := context.WithTimeout(ctx, queueTime)
+	defer cancel()
+	if k.memory.Acquire(ctx, room) != nil {
+		return nil, nil, catalog.ErrBusy
+	}
+	buf, ok := buffers[class].Get().(*[]byte)
+	if !ok {
+		buf = new(make([]byte, room))
+	}
+	return (*buf)[:blobdir.Framed(size)], func() {
+		buffers[class].Put(buf)
+		k.memory.Release(room)
+	}, nil
+}
+
+// Write passes on a new blob of 1 to [MaxBlob] bytes as it comes from body, and returns the replicas
+// that have synced it: all that answer, and unless it fails, [catalog.MinCopies] at least.
+func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io.Reader) (holders []uint64, err error) {
+	frames, release, err := k.borrow(ctx, e.Size)
+	if err != nil {
+		return nil, err
+	}
+	type outcome struct {
+		replica uint64
+		err     error
+	}
+	var targets []uint64
+	var outcomes chan outcome
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A hung local disk cannot be interrupted, so the copies may outlive this call.
+	var copies sync.WaitGroup
+	in := newInflow(frames)
+	err = in.fill(e.Blob, body, func() {
+		targets = k.targets(group)
+		outcomes = make(chan outcome, len(targets))
+		for _, replica := range targets {
+			copies.Go(func() { outcomes <- outcome{replica, k.copyTo(ctx, writeArgs{group, replica, e}, in.reader())} })
+		}
+	})
+	k.wg.Go(func() {
+		copies.Wait()
+		release()
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(writeTimeout, cancel).Stop()
+	var failures []error
+	var patience <-chan time.Time
+	for range targets {
+		select {
+		case o := <-outcomes:
+			if o.err != nil {
+				failures = append(failures, o.err)
+			} else if holders = append(holders, o.replica); len(holders) == catalog.MinCopies {
+				patience = time.After(stragglerTime)
+			}
+		case <-patience:
+			return holders, nil
+		case <-ctx.Done():
+			return holders, catalog.ErrUnavailable
+		}
+	}
+	if len(holders) >= catalog.MinCopies {
+		return holders, nil
+	}
+	for _, code := range []catalog.Code{catalog.ErrFull, catalog.ErrBusy} {
+		if errors.Is(errors.Join(failures...), code) {
+			return holders, code
+		}
+	}
+	return holders, unavailable("too few copies were written", failures)
+}
+
+// targets returns the replicas that answer, unless those are too few.
+func (k *Keeper) targets(group int) []uint64 {
+	all := k.Store.Seats(group).All()
+	if alive := slices.DeleteFunc(slices.Clone(all), k.silent); len(alive) >= catalog.MinCopies {
+		return alive
+	}
+	return all
+}
+
+func unavailable(what string, failures []error) error {
+	return fmt.Errorf("%w: %s: %q", catalog.ErrUnavailable, what, failures)
+}
+
+func (k *Keeper) silent(replica uint64) bool { return !k.Mesh.Alive(roster.NodeOf(replica)) }
+
+type writeArgs struct {
+	Group   int
+	Replica uint64
+	Extent  catalog.Extent
+}
+
+func (k *Keeper) copyTo(ctx context.Context, args writeArgs, frames *io.SectionReader) error {
+	node := roster.NodeOf(args.Replica)
+	if node == k.Node {
+		return k.keep(args, frames)
+	}
+	ctx, cancel := k.Mesh.Watch(ctx, node)
+	defer cancel()
+	return k.Mesh.Call(ctx, node, writePath, args, frames, nil)
+}
+
+func (k *Keeper) serveWrite(r *http.Request, args writeArgs, _ io.Writer) error {
+	return k.keep(args, r.Body)
+}
+
+func (k *Keeper) keep(args writeArgs, frames io.Reader) error {
+	if k.Host.Report(args.Group).Replica != args.Replica {
+		return fmt.Errorf("no such replica of group %d", args.Group)
+	}
+	if !k.receives.TryAcquire(1) {
+		return catalog.ErrBusy
+	}
+	defer k.receives.Release(1)
+	span := blobdir.Whole(args.Extent)
+	return k.Shelf.Write(args.Group, args.Extent, func(emit func([]byte) error) error { return span.Verify(frames, emit) })
+}
+
+// Discard deletes, where it can, the copies of a blob that was never proposed.
+// What it misses, an audit collects later.
+func (k *Keeper) Discard(ctx context.Context, group int, blob catalog.Ticket, holders []uint64) {
+	for _, replica := range holders {
+		if node := roster.NodeOf(replica); node == k.Node {
+			k.remove(group, blob)
+		} else {
+			ctx, cancel := k.Mesh.Watch(ctx, node)
+			_ = k.Mesh.Call(ctx, node, discardPath, discardArgs{group, blob}, nil, nil)
+			cancel()
+		}
+	}
+}
+
+type discardArgs struct {
+	Group int
+	Blob  catalog.Ticket
+}
+
+func (k *Keeper) serveDiscard(_ context.Context, args discardArgs) (struct{}, error) {
+	return struct{}{}, k.Shelf.Remove(args.Group, args.Blob)
+}

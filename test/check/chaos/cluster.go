@@ -1,0 +1,137 @@
+// Package chaos runs a cluster on this machine and fails it, in episodes drawn
+// from a seed. It drives the stet binary as a user would. The actors' outside is
+// a private network namespace, so nothing that they send leaves the run.
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/network/networktest"
+	"github.com/stet-run/stet/test/check/record"
+)
+
+const (
+	workers  = 4
+	replicas = 3
+)
+
+// sweep runs when its input closes, and so also if the checker is killed. It keeps the logs.
+const sweep = `read _; "$1" down --no-save; down=$?; cd "$STET_DIR" || exit
+for disk in nodes/*; do ! mountpoint -q "$disk" || umount -l "$disk" || exit; done
+[ $down = 0 ] && rm -rf nodes`
+
+// A Cluster is a local cluster with an outside service.
+type Cluster struct {
+	// Target is how clients reach it.
+	Target record.Target
+
+	binary, dir string
+	world       networktest.World
+	janitor     *exec.Cmd
+	line        io.Closer
+}
+
+// Start brings up a cluster of the stet binary in a new directory. Close removes it, all but its logs.
+func Start(ctx context.Context, binary, dir string) (_ *Cluster, err error) {
+	c := &Cluster{binary: binary, dir: dir}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	c.janitor = exec.Command("sh", "-c", sweep, "stet-janitor", binary)
+	c.janitor.Env, c.janitor.SysProcAttr = c.environment(), &syscall.SysProcAttr{Setsid: true}
+	if c.line, err = c.janitor.StdinPipe(); err != nil {
+		return nil, err
+	}
+	if err := c.janitor.Start(); err != nil {
+		return nil, err
+	}
+	for _, step := range []func(context.Context) error{c.buildOutside, c.mountDisks, c.up, c.readBundles} {
+		if err := step(ctx); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+	}
+	return c, nil
+}
+
+// Close ends every process of the cluster and frees its disks.
+func (c *Cluster) Close() error {
+	c.line.Close()
+	err := c.janitor.Wait()
+	if c.Target.Outside != nil {
+		c.Target.Outside.Close()
+	}
+	c.world.Host.Close()
+	c.world.Outside.Close()
+	if err != nil {
+		return fmt.Errorf("remove the cluster in %s: %w", c.dir, err)
+	}
+	return nil
+}
+
+func (c *Cluster) buildOutside(context.Context) (err error) {
+	for _, ns := range []**os.File{&c.world.Host, &c.world.Outside} {
+		if *ns, err = network.NewNamespace(); err != nil {
+			return fmt.Errorf("%w: a local cluster needs root", err)
+		}
+	}
+	if err := c.world.Join(); err != nil {
+		return err
+	}
+	return network.Enter(c.world.Outside, func() (err error) {
+		c.Target.Outside, err = net.ListenPacket("udp", netip.AddrPortFrom(networktest.Public, 0).String())
+		return err
+	})
+}
+
+func (c *Cluster) up(ctx context.Context) error {
+	return c.stet(ctx, "up", "--port=0", fmt.Sprint("--workers=", workers), "--resolvers="+networktest.NameServer.String(),
+		fmt.Sprintf("--egress-netns=/proc/%d/fd/%d", os.Getpid(), c.world.Host.Fd()))
+}
+
+func (c *Cluster) readBundles(context.Context) error {
+	admin, err := config.Load(filepath.Join(c.dir, config.AdminFile))
+	if err != nil {
+		return err
+	}
+	shared, err := config.Load(filepath.Join(c.dir, config.SharedFile))
+	if err != nil {
+		return err
+	}
+	endpoints, _ := local.Find(c.dir)
+	shared.S3Endpoints = endpoints.S3
+	c.Target.Store = shared.S3()
+	c.Target.API, err = admin.Client()
+	return err
+}
+
+func (c *Cluster) environment() []string {
+	return append(os.Environ(), "STET_DIR="+c.dir, "STET_CONFIG=")
+}
+
+func (c *Cluster) stet(ctx context.Context, args ...string) error {
+	return c.run(ctx, c.binary, args...)
+}
+
+func (c *Cluster) run(ctx context.Context, program string, args ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, record.Patience)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Env = c.environment()
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %q: %w: %s", filepath.Base(program), args, err, bytes.TrimSpace(out))
+	}
+	return nil
+}

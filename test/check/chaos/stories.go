@@ -1,0 +1,327 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/test/check/history"
+	"github.com/stet-run/stet/test/check/record"
+)
+
+var stories = []story{
+	{"death", onWorkers, 2, func(s *scene) { pastLease(s, s.pick("kill", "wipe")) }},
+	{"death-in-commit", onWorkers, 2, deathInCommit},
+	{"death-after-ack", onWorkers, 2, deathAfterAck},
+	{"death-in-restore", onWorkers, 2, func(s *scene) { inRestore(s, "kill") }},
+	{"stall-in-restore", onWorkers, 2, func(s *scene) { inRestore(s, s.pick("pause", "hang", "isolate")) }},
+	{"death-in-drain", onWorkers, 3, deathInDrain},
+	{"death-after-drain", onWorkers, 3, deathAfterDrain},
+	{"reboot", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("kill", node) }},
+	{"pause", onWorkers, 1, func(s *scene) { pastLease(s, "pause") }},
+	{"hang", onWorkers, 1, func(s *scene) { pastLease(s, "hang") }},
+	{"partition", onWorkers, 1, func(s *scene) { pastLease(s, "isolate") }},
+	{"hung-partition", onWorkers, 1, func(s *scene) { pastLease(s, "hang", "isolate") }},
+	{"one-way", onWorkers, 2, func(s *scene) { pastLease(s, s.pick("deaf", "mute")) }},
+	{"only-outside", onWorkers, 2, onlyOutside},
+	{"only-store", onWorkers, 1, func(s *scene) { cutOff(s, "both", 7, "controller", "gateway", "client") }},
+	{"only-controllers", onWorkers, 1, func(s *scene) { cutOff(s, "both", 7, "store", "gateway", "client") }},
+	{"lost-replies", onWorkers, 2, func(s *scene) { cutOff(s, "in", 2, s.pick("store", "controller", "store-1")) }},
+	{"near-lease", onWorkers, 3, func(s *scene) { interrupt(s, 3.5, 5.5) }},
+	{"blip", onWorkers, 4, func(s *scene) { interrupt(s, 0.2, 1.4) }},
+	{"restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("restart", node) }},
+	{"fault-in-move", onWorkers, 4, faultInMove},
+	{"fault-in-nap", onWorkers, 3, faultInNap},
+	{"stall-in-move", onWorkers, 2, stallInMove},
+	{"block-servers-die", onWorkers, 1, func(s *scene) { _, node := s.victim(); s.crash(node, blockServer); s.replaced() }},
+	{"watchdog-dies", onWorkers, 1, watchdogDies},
+	{"tracer-dies", onWorkers, 2, tracerDies},
+	{"suspend", onWorkers, 1, func(s *scene) { actor, _ := s.victim(); s.do(func() error { return s.r.Nap(s.ctx, actor) }) }},
+	{"worker-full", onWorkers, 1, fullDisk},
+
+	{"store-fault", onStores, 10, oneNode},
+	{"store-wipe", onStores, 2, wipe},
+	{"store-split", onStores, 2, split},
+	{"store-outage", onStores, 3, outage},
+	{"store-restart", onStores, 4, restartAll},
+	{"store-full", onStores, 1, fullDisk},
+	{"store-flipped-data", onStores, 1, flippedData},
+	{"store-flipped-metadata", onStores, 1, flippedMetadata},
+	{"store-old-disk", onStores, 1, oldDisk},
+
+	{"controller-fault", onControllers, 10, oneNode},
+	{"controller-wipe", onControllers, 2, wipe},
+	{"controller-split", onControllers, 2, split},
+	{"controller-outage", onControllers, 3, outage},
+	{"controller-restart", onControllers, 4, restartAll},
+	{"controller-full", onControllers, 1, fullDisk},
+	{"controllers-lost", onControllers, 2, func(s *scene) { s.fail("wipe", s.nodes(s.lane)...) }},
+
+	{"gateway-fault", onGateway, 6, oneNode},
+
+	{"death-in-takeover", onAll, 4, deathInTakeover},
+	{"leader-cut-off", onAll, 3, leaderCutOff},
+	{"double-outage", onAll, 2, doubleOutage},
+	{"power-cut", onAll, 3, powerCut},
+	{"down-and-up", onAll, 2, downAndUp},
+	{"two-disks-lost", onAll, 0, twoDisksLost}, // Only on request: after other stories, the last copy may have flipped bits.
+	{"calm", onAll, 0, func(s *scene) { s.wait(8, 9) }},
+}
+
+// pastLease fails a busy worker until its actors run elsewhere. They must not need its return.
+func pastLease(s *scene, kinds ...string) {
+	_, node := s.victim()
+	for _, kind := range kinds {
+		s.fail(kind, node)
+	}
+	s.replaced(node)
+}
+
+func interrupt(s *scene, low, high float64) {
+	_, node := s.victim()
+	s.fail(s.pick("isolate", "deaf", "mute", "pause", "hang"), node)
+	s.wait(low, high)
+}
+
+func cutOff(s *scene, direction string, seconds float64, peers ...string) {
+	_, node := s.victim()
+	s.cut(node, direction, peers...)
+	s.wait(seconds, seconds+1)
+}
+
+// onlyOutside leaves a worker its way to the outside service, so that only its fence can silence it.
+func onlyOutside(s *scene) {
+	_, node := s.victim()
+	if s.IntN(2) == 0 {
+		s.fail("hang", node)
+	}
+	s.cut(node, "both", "store", "controller", "gateway")
+	s.replaced(node)
+	s.wait(0.5, 1)
+}
+
+func deathInCommit(s *scene) {
+	actor, node := s.victim()
+	stop, wait := s.keepSaving(actor)
+	defer wait()
+	s.wait(0.1, 0.3)
+	s.fail("kill", node)
+	stop()
+	s.replaced(node)
+}
+
+// keepSaving asks for one checkpoint after another.
+func (s *scene) keepSaving(actor int) (stop, wait func()) {
+	ctx, stop := context.WithCancel(s.ctx)
+	return stop, beside(func() {
+		for ctx.Err() == nil {
+			s.r.Checkpoint(ctx, actor)
+		}
+	})
+}
+
+// tracerDies kills a worker's tracer so often that some deaths fall in a pause.
+func tracerDies(s *scene) {
+	actor, node := s.victim()
+	stop, wait := s.keepSaving(actor)
+	defer wait()
+	defer stop()
+	s.inflict(history.Fault{Kind: history.Tracer, Node: node}, func() error { return nil }, func() error { return nil })
+	for range 12 {
+		s.wait(0.05, 0.25)
+		s.do(func() error { return s.c.kill(node, "stet-tracer") })
+	}
+}
+
+// twoDisksLost leaves one store, which was ready to the end and so must have every write.
+func twoDisksLost(s *scene) {
+	nodes := s.nodes(onStores)
+	s.fail("wipe", nodes[:2]...)
+	s.mend()
+	s.inflict(history.Fault{Kind: history.Recover, Node: nodes[2]}, func() error {
+		return s.r.Await(s.ctx, func() []string { // It refuses until both answer.
+			if err := s.c.stet(s.ctx, "node", "recover", "--accept-loss"); err != nil {
+				return []string{err.Error()}
+			}
+			return nil
+		})
+	}, func() error { return nil })
+}
+
+func deathAfterAck(s *scene) {
+	actor, node := s.victim()
+	s.r.Checkpoint(s.ctx, actor)
+	s.fail("kill", node)
+	s.replaced(node)
+}
+
+// inRestore kills a worker, and fails the next owner as soon as the head names it.
+func inRestore(s *scene, kind string) {
+	actor, node := s.victim()
+	s.fail("kill", node)
+	heir := node
+	for giveUp := s.r.Now() + time.Minute; (heir == node || heir == "") && s.r.Now() < giveUp && record.Sleep(s.ctx, 10*time.Millisecond); {
+		heir = s.r.Owner(s.ctx, actor)
+	}
+	if heir != node && heir != "" {
+		s.fail(kind, heir)
+	}
+	s.replaced(node, heir)
+}
+
+func deathInTakeover(s *scene) {
+	_, node := s.victim()
+	s.fail("kill", node)
+	s.wait(3.8, 5)
+	s.fail("kill", s.nodes(onControllers)[0], s.nodes(onStores)[0])
+	s.replaced(node)
+}
+
+// deathInDrain kills the drained worker, or one that takes its actors.
+func deathInDrain(s *scene) {
+	_, node := s.victim()
+	drained := beside(func() { _ = s.r.Drain(s.ctx, node) }) // The history has its error.
+	s.wait(0, 0.3)
+	dead := s.pick(node, s.nodes(onWorkers)[0])
+	s.fail("kill", dead)
+	drained()
+	s.replaced(dead)
+	s.mend()
+	s.do(func() error { return s.r.Uncordon(s.ctx, node) })
+}
+
+func deathAfterDrain(s *scene) {
+	_, node := s.victim()
+	if s.r.Drain(s.ctx, node) == nil {
+		s.fail("wipe", node)
+		s.replaced(node)
+		s.mend()
+	}
+	s.do(func() error { return s.r.Uncordon(s.ctx, node) })
+}
+
+func faultInMove(s *scene) {
+	actor, node := s.victim()
+	defer beside(func() { s.r.Move(s.ctx, actor) })()
+	s.wait(0, 0.15)
+	s.fail(s.pick("restart", "restart", "deaf", "pause", "kill"), s.pick(node, node, s.nodes(onWorkers)[0]))
+	s.wait(0.2, 1)
+	s.mend()
+}
+
+// faultInNap fails the large actor's worker while that is suspended, resumed or loaded.
+func faultInNap(s *scene) {
+	actor := s.r.Find(history.Large)
+	defer beside(func() { _ = s.r.Nap(s.ctx, actor) })() // The history says if it is stuck.
+	s.wait(0, 0.5)
+	s.fail(s.pick("restart", "restart", "restart", "pause", "kill"), s.r.Node(actor))
+	s.wait(0.2, 1)
+	s.mend()
+}
+
+func stallInMove(s *scene) {
+	actor, node := s.victim()
+	defer beside(func() { s.r.Move(s.ctx, actor) })()
+	s.wait(0, 0.2)
+	node = s.pick(node, s.nodes(onWorkers)[0])
+	s.fail(s.pick("pause", "hang", "isolate"), node)
+	s.wait(6, 6)
+	s.replaced(node)
+	s.mend()
+}
+
+// watchdogDies leaves only the kernel to silence a hung worker's actors.
+func watchdogDies(s *scene) {
+	_, node := s.victim()
+	s.fail("hang", node)
+	s.crash(node, "stet-watchdog")
+	s.replaced(node)
+	s.wait(1.5, 2)
+}
+
+// leaderCutOff kills a worker while the leading controller still leads, but cannot do all of its job.
+func leaderCutOff(s *scene) {
+	_, node := s.victim()
+	if leader := s.r.Leader(s.ctx); leader != "" {
+		s.cut(leader, "both", s.pick("store", "worker", "gateway"))
+	}
+	s.fail("kill", node)
+	s.replaced(node)
+}
+
+func oneNode(s *scene) {
+	s.fail(s.pick("kill", "pause", "isolate", "deaf", "mute", "restart"), s.nodes(s.lane)[0])
+	s.wait(0.3, 4)
+}
+
+func wipe(s *scene) { s.fail("wipe", s.nodes(s.lane)[0]) }
+
+// split parts a node from one or both others of its role. Its clients still reach it.
+func split(s *scene) {
+	nodes := s.nodes(s.lane)
+	s.cut(nodes[0], s.pick("both", "in"), nodes[1:2+s.IntN(2)]...)
+	s.wait(2, 5)
+}
+
+// outage fails most or all nodes of a role for longer than a lease.
+func outage(s *scene) {
+	s.wait(2, 2.5) // Actors that have just been restored finish their fetches.
+	s.fail(s.pick("kill", "pause", "isolate"), s.nodes(s.lane)[s.IntN(2):]...)
+	s.wait(8.5, 9)
+}
+
+func restartAll(s *scene) { s.fail("kill", s.nodes(s.lane)...) }
+
+func doubleOutage(s *scene) {
+	s.fail(s.pick("kill", "pause", "isolate"), slices.Concat(s.nodes(onStores), s.nodes(onControllers))...)
+	s.wait(5, 7)
+}
+
+func powerCut(s *scene) {
+	all := slices.Concat(s.nodes(onWorkers), s.nodes(onStores), s.nodes(onControllers), s.nodes(onGateway))
+	s.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	s.fail("kill", all...)
+}
+
+// downAndUp stops the cluster in good order, which must lose nothing.
+func downAndUp(s *scene) {
+	s.do(func() error {
+		return s.r.Handover(s.ctx, history.Handover{Verb: "down"}, func(ctx context.Context) error { return s.c.stet(ctx, "down") })
+	})
+	s.inflict(history.Fault{Kind: "down", Node: "gateway-1"}, func() error { return nil }, func() error { return s.c.up(s.ctx) })
+}
+
+func fullDisk(s *scene) {
+	nodes := s.nodes(s.lane)
+	node := nodes[slices.IndexFunc(nodes, func(n string) bool { return slices.Contains(fillable, n) })]
+	s.inflict(history.Fault{Kind: "full", Node: node}, func() error { return s.c.fill(node) }, func() error { return s.c.resize(node, roomy) })
+	s.wait(3, 6)
+}
+
+// flippedData always damages the same store, since no store can survive the same flip in every copy.
+func flippedData(s *scene) {
+	const node = "store-2"
+	damage := func() error { return flip(s.Rand, filepath.Join(s.c.disk(node), "data"), 200) }
+	s.inflict(history.Fault{Kind: "flip", Node: node}, damage, func() error { return nil })
+}
+
+func flippedMetadata(s *scene) {
+	node := s.nodes(onStores)[0]
+	s.inflict(history.Fault{Kind: "flip", Node: node}, s.command("kill", node), s.command("start", node))
+	s.do(func() error { return flip(s.Rand, filepath.Join(s.c.disk(node), "meta"), 2) })
+}
+
+// oldDisk has a store come back with its disk as it was a few seconds ago.
+func oldDisk(s *scene) {
+	node := s.pick("store-1", "store-2")
+	disk := s.c.disk(node)
+	s.fail("kill", node)
+	s.do(func() error { return s.c.run(s.ctx, "cp", "-a", disk, disk+".old") })
+	s.mend()
+	s.wait(2, 4)
+	s.inflict(history.Fault{Kind: "old-disk", Node: node}, s.command("kill", node), s.command("start", node))
+	s.do(func() error { return errors.Join(os.RemoveAll(disk), os.Rename(disk+".old", disk)) })
+}

@@ -1,0 +1,151 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/stet-run/stet/test/check/history"
+)
+
+// acksHold requires an acknowledged generation to be new, and to stay in the store.
+func (s *subject) acksHold() {
+	highest := make([]uint64, len(s.Acks)+1) // among the first so many
+	for i, ack := range s.Acks {
+		highest[i+1] = max(highest[i], ack.Generation)
+	}
+	for _, h := range s.Heads {
+		acked := highest[len(endedBefore(s.Acks, h.Start))]
+		s.require(h.Generation >= acked, Durable, h.End, "generation %d was acknowledged, and the head then had %d", acked, h.Generation)
+	}
+	for _, ack := range s.Acks {
+		h, _ := lastBefore(s.Heads, ack.Start)
+		prior, _ := lastBefore(s.Acks, ack.Start)
+		known := max(h.Generation, prior.Generation)
+		s.require(ack.Generation > known || ack.Generation == known && s.rested(ack), OneCommitter, ack.End, "a checkpoint returned generation %d, but %d was committed before the call", ack.Generation, known)
+	}
+	s.require(len(s.Damage) == 0, Durable, s.h.Ended, "kept generations cannot be read: %q", s.Damage)
+}
+
+// rested reports whether the actor was suspended in the acknowledged generation, which
+// then is its present state: it was told to stop or may sleep, and its next instance began from
+// there, or its head says so and a rollback or the end of the run came next.
+func (s *subject) rested(ack history.Ack) bool {
+	before, _ := lastBefore(s.Replies, ack.Start)
+	asleep := history.Span{Start: before.Start, End: ack.End}
+	next := slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch && in.Generation == ack.Generation })
+	seen := slices.ContainsFunc(s.Heads, func(h history.Head) bool { return h.Suspended && h.Generation == ack.Generation })
+	last := !slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch })
+	calls := s.handovers("", asleep)
+	told := slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb != "move" })
+	undone := slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb == rollback })
+	return (told || s.Kind == history.Sleeper) && (next || seen && (last || undone))
+}
+
+// committers returns, for each acknowledgment, the epoch that made its generation, or 0 if that is not certain.
+func (s *subject) committers() []uint64 {
+	byGeneration := map[uint64]uint64{}
+	for _, c := range s.commits {
+		byGeneration[c.Generation] = c.Epoch
+	}
+	epochs := make([]uint64, len(s.Acks))
+	for i, ack := range s.Acks {
+		before, _ := lastBefore(s.Replies, ack.Start)
+		if after, ok := firstAfter(s.Replies, ack.End); ok && after.Epoch == before.Epoch {
+			epochs[i] = before.Epoch
+		} else {
+			epochs[i] = byGeneration[ack.Generation]
+		}
+	}
+	return epochs
+}
+
+func (s *subject) instances() (list []history.Instance) {
+	for _, epoch := range slices.Sorted(maps.Keys(s.Instances)) {
+		list = append(list, s.Instances[epoch])
+	}
+	return list
+}
+
+// born returns the first reply of an epoch or of any later one.
+func (s *subject) born(epoch uint64) (r history.Reply) {
+	if i := slices.IndexFunc(s.lives, func(l life) bool { return l.Epoch >= epoch }); i >= 0 {
+		r = s.lives[i].first
+	}
+	return r
+}
+
+// restoresAreLatest requires each instance to begin from no less than any earlier epoch committed.
+func (s *subject) restoresAreLatest() {
+	reached := map[uint64]uint64{} // the highest generation known to exist by each epoch
+	reach := func(epoch, generation uint64) { reached[epoch] = max(reached[epoch], generation) }
+	for i, epoch := range s.committers() {
+		if epoch != 0 {
+			reach(epoch, s.Acks[i].Generation)
+		}
+	}
+	for _, h := range s.Heads {
+		reach(h.Epoch, h.Generation)
+	}
+	for _, v := range s.Views {
+		reach(v.Epoch, v.Generation)
+	}
+	for _, c := range s.commits {
+		reach(c.Epoch, c.Generation)
+	}
+	for _, in := range s.instances() {
+		var latest uint64
+		for epoch, generation := range reached {
+			if epoch < in.Epoch {
+				latest = max(latest, generation)
+			}
+		}
+		s.require(in.Generation >= latest, Durable, s.born(in.Epoch).End, "epoch %d began from generation %d, though %d was committed", in.Epoch, in.Generation, latest)
+	}
+}
+
+// savedWorkSurvives requires every later instance to remember each write that was
+// answered before an acknowledged checkpoint of the same instance was asked for.
+func (s *subject) savedWorkSurvives() {
+	saved := map[uint64]uint64{} // writes, by epoch
+	for i, epoch := range s.committers() {
+		if before, ok := lastBefore(s.Replies, s.Acks[i].Start); ok && before.Epoch == epoch {
+			saved[epoch] = max(saved[epoch], before.Writes)
+		}
+	}
+	s.survive(saved, Durable)
+}
+
+// survive requires every later instance to remember so many writes of each epoch, but for a rollback.
+func (s *subject) survive(saved map[uint64]uint64, p Promise) {
+	epochs := slices.Sorted(maps.Keys(saved))
+	for _, in := range s.instances() {
+		// What came before its parent is the parent's to answer for.
+		for _, epoch := range epochs {
+			if in.Parent <= epoch && epoch < in.Epoch && !s.rewound(epoch, in.Epoch) {
+				s.require(in.Parent == epoch && in.Writes >= saved[epoch], p, s.born(in.Epoch).End,
+					"write %d of epoch %d was saved, but epoch %d began from write %d of epoch %d", saved[epoch], epoch, in.Epoch, in.Writes, in.Parent)
+			}
+		}
+	}
+}
+
+// cutsAreWhole requires that the program, which compares all its state in each new epoch, never complains.
+// Only the death of a tracer may interrupt one of its calls.
+func (s *subject) cutsAreWhole() {
+	var before history.Reply
+	for _, r := range s.Replies {
+		if since := (history.Span{Start: before.Start - lease, End: r.End}); r.Interrupted > before.Interrupted {
+			s.require(slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool { return f.Kind == history.Tracer && f.Overlaps(since) }),
+				Whole, r.End, "poll failed with EINTR in epoch %d", r.Epoch)
+		}
+		before = r
+	}
+	for _, l := range s.lives {
+		if l.last.Bad != "" {
+			first := s.Replies[slices.IndexFunc(s.Replies, func(r history.Reply) bool { return r.Bad != "" })]
+			s.require(false, Whole, first.End, "%s", first.Bad)
+			return // It repeats its complaint from then on.
+		}
+		s.Checked[Whole]++
+	}
+}

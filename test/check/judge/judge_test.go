@@ -1,0 +1,315 @@
+package judge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/test/check/history"
+)
+
+const ms = time.Millisecond
+
+// A script writes the history of one actor on a sound cluster, a step at a time.
+type script struct {
+	*history.History
+	a                  *history.Actor
+	in                 history.Instance
+	writes, generation uint64
+	saved              history.Instance // what the head holds, as Parent and Writes
+}
+
+func newScript() *script {
+	s := &script{a: &history.Actor{Instances: map[uint64]history.Instance{}}}
+	s.History = &history.History{Actors: map[string]*history.Actor{"a": s.a}, Roles: map[string]string{
+		"w1": worker, "w2": worker, "s": store, "c": controller, "g": gateway,
+	}}
+	s.restore("w1")
+	s.checkpoint()
+	return s
+}
+
+func (s *script) span(d time.Duration) history.Span {
+	s.Ended += d + ms
+	return history.Span{Start: s.Ended - d, End: s.Ended}
+}
+
+// work answers a request and reaches the outside ten times a second.
+func (s *script) work(d time.Duration) {
+	for end := s.Ended + d; s.Ended < end; {
+		s.writes++
+		s.a.Replies = append(s.a.Replies, history.Reply{Span: s.span(100 * ms), Epoch: s.in.Epoch, Writes: s.writes, Gap: ms})
+		s.a.Beats = append(s.a.Beats, history.Beat{At: s.Ended, Epoch: s.in.Epoch})
+	}
+}
+
+func (s *script) checkpoint() {
+	s.generation++
+	s.saved = history.Instance{Parent: s.in.Epoch, Writes: s.writes}
+	s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: s.generation})
+	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: s.in.Epoch, Generation: s.generation, Node: s.in.Node})
+	s.a.Commits = append(s.a.Commits, history.Commit{Generation: s.generation, Epoch: s.in.Epoch})
+}
+
+func (s *script) restore(node string) {
+	s.in = history.Instance{Epoch: s.in.Epoch + 1, Node: node, Generation: s.generation, Parent: s.saved.Parent, Writes: s.saved.Writes}
+	s.a.Instances[s.in.Epoch], s.writes = s.in, s.in.Writes
+	s.a.Views = append(s.a.Views, history.View{Span: s.span(ms), Epoch: s.in.Epoch, RestoredFrom: s.generation, Live: true})
+	s.work(4 * time.Second)
+}
+
+// during notes a fault that lasts as long as f.
+func (s *script) during(fault history.Fault, f func()) {
+	fault.Start = s.span(ms).Start
+	f()
+	fault.End = s.Ended
+	s.Faults = append(s.Faults, fault)
+}
+
+func (s *script) fail(kind, node string, d time.Duration, peers ...string) {
+	s.during(history.Fault{Kind: kind, Node: node, Peers: peers}, func() { s.span(d) })
+}
+
+// failover loses the work since the last checkpoint.
+func (s *script) failover() {
+	s.work(time.Second)
+	s.fail("kill", "w1", 5*time.Second)
+	s.restore("w2")
+}
+
+func (s *script) hand(verb string) {
+	s.Handovers = append(s.Handovers, history.Handover{Span: s.span(ms), Verb: verb, Node: map[string]string{"drain": "w1"}[verb]})
+}
+
+func (s *script) amend(change func(*history.Instance)) {
+	change(&s.in)
+	s.a.Instances[s.in.Epoch] = s.in
+}
+
+func (s *script) access(a history.Access) {
+	a.Span = s.span(ms)
+	s.Accesses = append(s.Accesses, a)
+}
+
+func (s *script) read(value string) { s.access(history.Access{Value: value, Outcome: history.Done}) }
+
+func (s *script) swap(old, value string, outcome history.Outcome) {
+	s.access(history.Access{Swap: true, Old: old, Value: value, Outcome: outcome})
+}
+
+// rollBack goes back to a mark, past an acknowledged checkpoint.
+func (s *script) rollBack() {
+	s.checkpoint()
+	m, marked := &history.Mark{Generation: s.generation, Epoch: s.in.Epoch, Least: s.writes, Most: s.writes}, s.saved
+	last(s.a.Commits).Manifest = "mark"
+	s.work(time.Second)
+	s.checkpoint()
+	m.Passed, s.saved = s.generation, marked
+	s.generation++
+	s.a.Commits = append(s.a.Commits, history.Commit{Generation: s.generation, Epoch: m.Epoch, Manifest: "mark"})
+	s.Handovers = append(s.Handovers, history.Handover{Span: s.span(ms), Verb: rollback, Actor: "a", Target: m})
+}
+
+func (s *script) repeat(got string) {
+	s.a.Repeats = append(s.a.Repeats, history.Repeat{Span: s.span(ms), Verb: "move", Want: "a", Got: got})
+}
+
+func (s *script) fork(writes uint64) {
+	s.a.Forks = append(s.a.Forks, history.Fork{Of: &history.Mark{Least: 3, Most: 4}, Looks: []history.Reply{{Writes: writes}}})
+}
+
+func (s *script) command(streamed, result string) {
+	s.a.Commands = append(s.a.Commands, history.Command{Span: s.span(ms), Want: "abc", Streamed: streamed, Result: result, ExitCode: exitCode})
+}
+
+func (s *script) claim() {
+	span := s.span(ms)
+	s.checkpoint()
+	s.a.Acks = s.a.Acks[:len(s.a.Acks)-1]
+	s.a.Claims = append(s.a.Claims, history.Claim{Span: span, Epoch: s.in.Epoch, Generation: s.generation, Writes: s.writes})
+}
+
+func last[T any](list []T) *T { return &list[len(list)-1] }
+
+func TestVerdicts(t *testing.T) {
+	const kept Promise = 0
+	outage := func(s *script, node string, f func()) { s.during(history.Fault{Kind: "kill", Node: node}, f) }
+	for _, c := range []struct {
+		name   string
+		broken Promise
+		play   func(*script)
+	}{
+		{"a failover", kept, (*script).failover},
+		{"the head lacks an acknowledged generation", Durable, func(s *script) { s.a.Heads[0].Generation = 0 }},
+		{"it loses one later", Durable, func(s *script) { s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1}) }},
+		{"an older generation is restored", Durable, func(s *script) { s.generation--; s.failover() }},
+		{"the same, seen without the store", Durable, func(s *script) { s.a.Heads, s.a.Commits = nil, nil; s.generation--; s.failover() }},
+		{"a saved write is forgotten", Durable, func(s *script) { s.saved.Writes--; s.failover() }},
+		{"the program starts afresh", Durable, func(s *script) { s.saved = history.Instance{}; s.failover() }},
+		{"fsck finds damage", Durable, func(s *script) { s.a.Damage = []string{"generation 1"} }},
+
+		{"the program complains", Whole, func(s *script) { s.failover(); last(s.a.Replies).Bad = "torn" }},
+
+		{"an old generation is acknowledged", OneCommitter, func(s *script) { s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: 1}) }},
+		{"the same while suspended", kept, func(s *script) {
+			s.hand("suspend")
+			s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: 1})
+			s.restore("w1")
+		}},
+		{"a head goes back", OneCommitter, func(s *script) { s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1}) }},
+		{"a generation is used twice", OneCommitter, func(s *script) {
+			s.a.Commits = append(s.a.Commits, history.Commit{Generation: 1, Epoch: 1, Manifest: "x"})
+		}},
+		{"a fenced owner commits", OneCommitter, func(s *script) {
+			s.failover()
+			s.checkpoint()
+			s.a.Commits = append(s.a.Commits, history.Commit{Generation: 3, Epoch: 1})
+		}},
+		{"an epoch has two nodes", OneCommitter, func(s *script) { s.amend(func(in *history.Instance) { in.Node = "w2" }) }},
+		{"an epoch runs twice", OneCommitter, func(s *script) { s.writes--; s.work(ms) }},
+
+		{"a long pause", ShortPauses, func(s *script) { s.work(ms); last(s.a.Replies).Gap = 100 * ms }},
+
+		{"a slow failover", Back, func(s *script) { s.fail("kill", "w1", 61*time.Second); s.restore("w2") }},
+		{"the same while the store is away", kept, func(s *script) {
+			outage(s, "w1", func() { s.fail("kill", "s", 61*time.Second); s.restore("w2") })
+		}},
+		{"it never returns", Back, func(s *script) { s.span(61 * time.Second) }},
+		{"the recorder gave up", Back, func(s *script) { s.Stuck = []string{"a"} }},
+		{"inspect names another origin", Back, func(s *script) { s.failover(); last(s.a.Views).RestoredFrom++ }},
+		{"its URL is denied", Back, func(s *script) { s.a.Denials = append(s.a.Denials, s.span(ms)) }},
+
+		{"an old datagram is a little late", kept, func(s *script) {
+			s.failover()
+			i := slices.IndexFunc(s.a.Beats, func(b history.Beat) bool { return b.Epoch == 2 })
+			s.a.Beats[i+1].Epoch = 1
+		}},
+		{"an old datagram was sent after the new", Fenced, func(s *script) {
+			s.failover()
+			i := slices.IndexFunc(s.a.Beats, func(b history.Beat) bool { return b.Epoch == 2 })
+			s.a.Beats[i+1].Epoch, s.a.Beats[i+1].After = 1, s.a.Beats[i].At
+		}},
+		{"an old datagram is very late", Fenced, func(s *script) { s.failover(); last(s.a.Beats).Epoch = 1 }},
+		{"an old instance answers", Fenced, func(s *script) { s.failover(); last(s.a.Replies).Epoch = 1 }},
+
+		{"a move", kept, func(s *script) { s.hand("move"); s.restore("w2") }},
+		{"a move loses a write", Lossless, func(s *script) { s.work(ms); s.hand("move"); s.restore("w2") }},
+		{"a death after a drain loses one", Lossless, func(s *script) { s.work(ms); s.hand("drain"); s.fail("kill", "w1", ms); s.restore("w2") }},
+		{"a death before its end does", kept, func(s *script) { s.work(ms); s.fail("kill", "w1", ms); s.hand("drain"); s.restore("w2") }},
+		{"an instance outlives its drain", Lossless, func(s *script) { s.hand("drain"); s.work(ms) }},
+
+		{"a failover without cause", Unharmed, func(s *script) { s.restore("w2") }},
+		{"a failover after a blip", Unharmed, func(s *script) { s.fail(history.Isolate, "w1", time.Second); s.restore("w2") }},
+		{"a failover after a partition", kept, func(s *script) { s.fail(history.Isolate, "w1", lease); s.restore("w2") }},
+		{"the same, from the store alone", Unharmed, func(s *script) { s.fail(history.Isolate, "w1", lease, store); s.restore("w2") }},
+		{"it works through an outage", kept, func(s *script) { outage(s, "s", func() { s.work(10 * time.Second) }) }},
+		{"it is silent in an outage", Unharmed, func(s *script) { s.fail("kill", "c", 10*time.Second); s.work(ms) }},
+		{"the same before the other role is back", kept, func(s *script) {
+			s.fail("wipe", "s", ms)
+			s.work(time.Second)
+			s.fail("kill", "c", 10*time.Second)
+		}},
+		{"the same once it is", Unharmed, func(s *script) {
+			s.fail("wipe", "s", ms)
+			s.work(time.Second)
+			s.Mended = append(s.Mended, s.Ended)
+			s.fail("kill", "c", 10*time.Second)
+		}},
+		{"it stands still in an outage", Unharmed, func(s *script) { outage(s, "s", func() { s.work(ms); last(s.a.Replies).Gap = 3 * time.Second }) }},
+
+		{"a write without a reply lands late", kept, func(s *script) { s.swap("", "a", history.Unknown); s.read(""); s.read("a") }},
+		{"a stale read", Linearizable, func(s *script) { s.swap("", "a", history.Done); s.read("") }},
+		{"two swaps win", Linearizable, func(s *script) { s.swap("", "a", history.Done); s.swap("", "b", history.Done) }},
+		{"a refused swap lands", Linearizable, func(s *script) { s.swap("", "a", history.Refused); s.read("a") }},
+		{"a swap is refused for nothing", Linearizable, func(s *script) { s.swap("", "a", history.Refused); s.read("") }},
+
+		{"a call is interrupted", Whole, func(s *script) { s.work(ms); last(s.a.Replies).Interrupted++ }},
+		{"the same as a tracer dies", kept, func(s *script) { s.fail(history.Tracer, "w1", ms); s.work(ms); last(s.a.Replies).Interrupted++ }},
+		{"a failover as a tracer dies", Unharmed, func(s *script) { s.fail(history.Tracer, "w1", lease); s.restore("w2") }},
+		{"a restart while memory loads", kept, func(s *script) {
+			s.a.Kind = history.Large
+			s.hand("move")
+			s.restore("w2")
+			s.a.Replies, s.a.Beats, s.Ended = s.a.Replies[:len(s.a.Replies)-30], nil, s.Ended-3*time.Second
+			s.fail(history.Restart, "w2", ms)
+			s.restore("w2")
+		}},
+		{"the same once it has loaded", Unharmed, func(s *script) {
+			s.a.Kind = history.Large
+			s.hand("move")
+			s.restore("w2")
+			s.fail(history.Restart, "w2", ms)
+			s.restore("w2")
+		}},
+
+		{"a durable reply stands", kept, func(s *script) { s.a.Kind = history.DurableReplies; s.fail("kill", "w1", ms); s.restore("w2") }},
+		{"one is undone", Answered, func(s *script) { s.a.Kind = history.DurableReplies; s.failover() }},
+		{"one has no commit", Answered, func(s *script) {
+			s.a.Kind = history.DurableReplies
+			s.work(ms)
+			s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1, Generation: 1})
+		}},
+
+		{"a checkpoint from inside", kept, func(s *script) { s.work(ms); s.claim(); s.failover() }},
+		{"it lacks a write", SelfSaved, func(s *script) { s.work(ms); s.claim(); s.saved.Writes--; s.failover() }},
+		{"it is an old generation", SelfSaved, func(s *script) { s.claim(); last(s.a.Claims).Generation-- }},
+		{"it is not in the head", SelfSaved, func(s *script) { s.claim(); last(s.a.Claims).Generation++ }},
+
+		{"a sleep", kept, func(s *script) { s.a.Kind = history.Sleeper; s.span(time.Second); s.restore("w1") }},
+		{"a sleep loses a write", Sleeps, func(s *script) { s.a.Kind = history.Sleeper; s.work(ms); s.span(time.Second); s.restore("w1") }},
+		{"a sleep while in use", Sleeps, func(s *script) { s.a.Kind = history.Sleeper; s.restore("w1") }},
+		{"a request to a sleeper fails", Sleeps, func(s *script) {
+			s.a.Kind = history.Sleeper
+			outage(s, "c", func() { s.a.Misses = append(s.a.Misses, history.Miss{Span: s.span(ms)}) })
+		}},
+
+		{"a repetition", kept, func(s *script) { s.repeat("a") }},
+		{"it gets another answer", Once, func(s *script) { s.repeat("b") }},
+		{"it moves the actor", Once, func(s *script) { s.repeat("a"); s.restore("w2") }},
+		{"the same once the ids are lost", kept, func(s *script) { s.fail(history.Wipe, "c", ms); s.repeat("b"); s.restore("w2") }},
+		{"one call moves it twice", Once, func(s *script) {
+			s.hand("move")
+			s.restore("w2")
+			s.checkpoint()
+			last(s.Handovers).End = s.Ended
+			s.restore("w1")
+		}},
+
+		{"a rollback", kept, func(s *script) { s.rollBack(); s.restore("w1"); s.checkpoint(); s.failover() }},
+		{"it goes nowhere", Branches, func(s *script) { s.rollBack(); s.work(ms) }},
+		{"it goes too far", Branches, func(s *script) { s.rollBack(); s.saved.Writes--; s.restore("w1") }},
+		{"it undoes a later checkpoint", Durable, func(s *script) {
+			s.rollBack()
+			marked := s.saved
+			s.restore("w1")
+			s.checkpoint()
+			s.saved = marked
+			s.failover()
+		}},
+		{"it fails for no reason", Branches, func(s *script) { s.rollBack(); last(s.Handovers).Err = "no"; s.Mended = append(s.Mended, s.Ended+ms) }},
+		{"a fork", kept, func(s *script) { s.fork(4) }},
+		{"a fork of an older state", Branches, func(s *script) { s.fork(2) }},
+
+		{"a request arrives twice", Delivered, func(s *script) { last(s.a.Replies).Twice = 1 }},
+		{"an undelivered one arrives", Delivered, func(s *script) {
+			s.a.Misses = append(s.a.Misses, history.Miss{Span: s.span(ms), Request: 7, Undelivered: true})
+			s.work(ms)
+			last(s.a.Replies).Request, last(s.a.Replies).Took = 8, 0b11
+		}},
+
+		{"a command", kept, func(s *script) { s.command("abc", "abc") }},
+		{"its output repeats", Output, func(s *script) { s.command("abbc", "abc") }},
+		{"it lacks a piece", Output, func(s *script) { s.command("ac", "ac") }},
+
+		{"a stranger gets through", Private, func(s *script) { s.Probes = []history.Probe{{}} }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newScript()
+			c.play(s)
+			v := Judge(s.History, Promised)
+			if c.broken == kept && len(v.Violations) > 0 || c.broken != kept && !v.Broken(c.broken) {
+				t.Errorf("want %q broken, got %v", c.broken, v.Violations)
+			}
+		})
+	}
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stet-run/stet/test/check/chaos"
+	"github.com/stet-run/stet/test/check/history"
+	"github.com/stet-run/stet/test/check/plant"
+	"github.com/stet-run/stet/test/check/record"
+)
+
+func localCommand(o *options) *cobra.Command {
+	var binary, node string
+	plan := chaos.Plan{Log: slog.Default()}
+	cmd := &cobra.Command{
+		Use: "check", Short: "Fail a new cluster on this machine, and hold it to its promises", Args: cobra.NoArgs,
+		Long: "Fail a new cluster on this machine, and hold it to its promises.\n\nStories: " + strings.Join(chaos.Stories(), ", "),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if plan.Seed = o.seed; len(plan.Stories) > 0 && !cmd.Flags().Changed("faults") {
+				plan.Faults = 0
+			}
+			if err := errors.Join(plan.Validate(), o.prepare()); err != nil {
+				return err
+			}
+			if binary == "" {
+				binary, err = plant.Build(cmd.Context(), o.dir, plant.Bug{})
+			} else if binary, err = filepath.Abs(binary); err == nil {
+				_, err = exec.LookPath(binary)
+			}
+			if err != nil {
+				return err
+			}
+			h, err := runLocal(cmd.Context(), binary, o.dir, o.load(cmd, node), plan)
+			return errors.Join(err, o.finish(h, ""))
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&binary, "stet", "", "the stet `binary` to check (default: one built from this source tree)")
+	flags.IntVar(&plan.Faults, "faults", 100, "how many faults to inject")
+	flags.StringSliceVar(&plan.Stories, "stories", nil, "play only these, one at a time")
+	flags.StringVar(&node, "node", "", "start all actors on this worker, and make no routine moves")
+	return cmd
+}
+
+// runLocal plays a plan on a new cluster below dir. It returns as record.Run does.
+func runLocal(ctx context.Context, binary, dir string, load record.Load, plan chaos.Plan) (*history.History, error) {
+	cluster, err := chaos.Start(ctx, binary, filepath.Join(dir, "cluster"))
+	if err != nil {
+		return nil, err
+	}
+	h, err := record.Run(ctx, cluster.Target, load, cluster.Source(plan))
+	return h, errors.Join(err, cluster.Close())
+}

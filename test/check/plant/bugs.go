@@ -1,0 +1,118 @@
+package plant
+
+import (
+	"slices"
+
+	"github.com/stet-run/stet/test/check/history"
+	"github.com/stet-run/stet/test/check/judge"
+)
+
+func times(n int, stories ...string) []string { return slices.Repeat(stories, n) }
+
+// Bugs has one or more for each promise.
+var Bugs = []Bug{
+	{"ack-before-commit", judge.Durable, history.Plain, times(1, "death-after-ack"), []Edit{{
+		"internal/node/actor/checkpoint.go", "case result := <-reply:",
+		"case <-time.After(time.Millisecond): return in.Status().Generation + 1, nil\ncase result := <-reply:",
+	}}},
+	{"ack-before-sync", judge.Durable, history.Plain, times(4, "store-restart"), []Edit{
+		{"internal/store/groups/stamp.go", "pebble.Sync", "pebble.NoSync"},
+		{"internal/store/groups/stamp.go", "s.Store(last + 1)", "s.Store(1)"}, // Otherwise its peers refuse its disk.
+		{"internal/store/groups/stamp.go", "last := s.Load()", "var last uint64"},
+	}},
+	{"restore-older", judge.Durable, history.Plain, times(2, "death-after-ack"), []Edit{{
+		"internal/snapshot/lifecycle.go", "epoch = h.Epoch",
+		"epoch = h.Epoch; if n := len(h.Kept); n > 1 { h.Kept = h.Kept[:n-1]; h.Generation = h.Latest().Generation }",
+	}}},
+	{"files-after-memory", judge.Whole, history.Plain, times(2, "death"), []Edit{
+		{"internal/node/actor/cut.go", "c.files, err = in.cutVolume(ctx)", ""},
+		{"internal/node/actor/cut.go", "return c, nil", "time.Sleep(20 * time.Millisecond); c.files, err = in.cutVolume(ctx); return c, err"},
+	}},
+	{"no-epoch-test", judge.OneCommitter, history.Plain, times(1, "pause", "partition"), []Edit{
+		{"internal/snapshot/writer.go", "h.Epoch != w.epoch || h.Generation+1 != mine.Generation", "false"},
+		{"internal/snapshot/writer.go", "!h.heldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch)", "false"},
+	}},
+	{"long-pause", judge.ShortPauses, history.Plain, times(2, "suspend"), []Edit{{
+		"internal/node/actor/cut.go", "Stopped: func() (err error) {", "Stopped: func() (err error) { time.Sleep(150 * time.Millisecond)",
+	}}},
+	{"slow-failover", judge.Back, history.Plain, times(1, "death"), []Edit{{
+		"internal/control/lease/lease.go", "wait = TTL + TTL/100", "wait = 13 * TTL",
+	}}},
+	{"wrong-origin", judge.Back, history.Plain, times(1, "death"), []Edit{{
+		"internal/node/worker/overview.go", "RestoredFrom: s.RestoredFrom", "RestoredFrom: s.Generation",
+	}}},
+	{"no-fence", judge.Fenced, history.Plain, times(1, "only-outside"), []Edit{{
+		"internal/node/worker/lease.go", "w.host.Extend(id, deadline)", "w.host.Extend(id, deadline+time.Hour)",
+	}}},
+	{"early-drain", judge.Lossless, history.Plain, times(3, "death-after-drain"), []Edit{{
+		"internal/control/controller/nodes.go", "empty && v.Empty", "empty",
+	}}},
+	{"runs-after-last-cut", judge.Lossless, history.Plain, times(2, "death-after-drain"), []Edit{
+		{"internal/node/actor/cut.go", "Hold: handover != nil,", ""},
+		{"internal/node/actor/cut.go", "handover.Quiet()", ""},
+		{"internal/node/actor/checkpoint.go", "in.tree.CheckHeld()", "nil"},
+		{"internal/node/actor/checkpoint.go", "captured := time.Now()", "captured := time.Now(); if hold { time.Sleep(200 * time.Millisecond) }"},
+	}},
+	{"lease-needs-controllers", judge.Unharmed, history.Plain, times(1, "controller-outage"), []Edit{{
+		"internal/control/lease/lease.go", "fallback = 1500 * time.Millisecond", "fallback = time.Hour",
+	}}},
+	{"hasty-failover", judge.Unharmed, history.Plain, times(8, "blip"), []Edit{
+		{"internal/control/lease/lease.go", "wait = TTL + TTL/100", "wait = 1200 * time.Millisecond"},
+		{"internal/control/lease/lease.go", "silence = 2 * time.Second", "silence = wait"},
+	}},
+	{"stale-reads", judge.Linearizable, history.Plain, times(8, "store-split"), []Edit{{
+		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
+	}}},
+
+	{"ack-of-abandoned", judge.Durable, history.Large, times(2, "death", "power-cut"), []Edit{{
+		"internal/control/controller/lifecycle.go", "err == nil && h.Abandoned", "false",
+	}}},
+	{"short-patch", judge.Whole, history.Large, times(1, "calm", "death"), []Edit{
+		{"internal/snapshot/prints.go", "mask |= 1 << i", "mask |= 1 << i & 0x7fff"},
+		{"internal/snapshot/patch.go", "return uint32(xxh3.Hash(base))", "return true || uint32(xxh3.Hash(base))"}, // Otherwise the restore fails.
+	}},
+	{"load-hides-writes", judge.Whole, history.Large, times(3, "calm"), []Edit{
+		{"internal/engine/memory/lazy.go", "r.is == isPresent {", "r.is&isPresent != 0 {"},
+		// Many processors load it before it has run.
+		{"internal/engine/memory/loader.go", "s.loadAll()", "unix.Nanosleep(&unix.Timespec{Nsec: 2e8}, nil); s.loadAll()"},
+	}},
+	{"reply-before-commit", judge.Answered, history.DurableReplies, times(2, "death"), []Edit{{
+		"internal/node/worker/durable.go", "err := c.running.Save(ctx, p.at)", "go c.running.Save(c.ctx, p.at+1)\nerr := ctx.Err()",
+	}}},
+	{"reply-rides-older-cut", judge.Answered, history.DurableReplies, times(2, "death"), []Edit{{
+		"internal/node/actor/durable.go", "if m < h.saved {", "if m <= h.saved && m > 0 {",
+	}}},
+	{"socket-before-commit", judge.SelfSaved, history.SelfSaving, times(1, "calm", "death"), []Edit{{
+		"internal/node/actor/socket.go", "generation, err := in.Checkpoint(r.Context(), label)",
+		"generation, err := in.Status().Generation+1, error(nil)\ngo in.Checkpoint(in.ctx, label)",
+	}}},
+	{"sleep-unsaved", judge.Sleeps, history.Sleeper, times(2, "calm"), []Edit{{
+		"internal/node/worker/command.go", "err := w.handOver(ctx, r, m)",
+		"if m.Mode == v1.StopRequest_MODE_IDLE { r.kill(); return \"\", w.release(ctx, m.Id, r.epoch, w.owner(r.tenure.Load())) }\nerr := w.handOver(ctx, r, m)",
+	}}},
+	{"wake-drops-request", judge.Sleeps, history.Sleeper, times(2, "calm"), []Edit{{
+		"internal/control/gateway/proxy.go", "r.wake()", "if r.wake(); true { return refusal{http.StatusServiceUnavailable, \"asleep\"} }",
+	}}},
+	{"ids-ignored", judge.Once, history.Branching, times(1, "calm"), []Edit{{
+		"internal/control/controller/once.go", `if req.GetRequestId() == "" {`, "if true {",
+	}}},
+	{"ids-die-with-leader", judge.Once, history.Branching, times(2, "calm", "controller-restart"), []Edit{{
+		"internal/control/controller/once.go", "dropped = append(dropped, l.Put(e)...)", "_ = e",
+	}}},
+	{"rollback-to-latest", judge.Branches, history.Branching, times(1, "calm"), []Edit{{
+		"internal/snapshot/lifecycle.go", "target, err := h.restorable(generation)", "target, err := h.restorable(0)",
+	}}},
+	{"fork-without-cut", judge.Branches, history.Branching, times(2, "calm"), []Edit{{
+		"internal/control/controller/create.go", `generation, err = t.checkpoint(ctx, parent.ID, "")`, "generation, err = parent.Generation, nil",
+	}}},
+	{"gateway-resends", judge.Delivered, history.DurableReplies, times(1, "calm"), []Edit{{
+		"internal/control/gateway/proxy.go", "return sent.Load(), err",
+		"if err == nil && time.Now().UnixMilli()%20 == 0 { res.Body.Close(); sent.Store(false) }\nreturn sent.Load(), err",
+	}}},
+	{"output-repeats", judge.Output, history.Tenant, times(3, "death"), []Edit{{
+		"internal/node/command/read.go", "if at.Len < had.Len {", "if false {",
+	}}},
+	{"list-shows-all", judge.Private, history.Tenant, times(1, "calm"), []Edit{{
+		"internal/control/controller/describe.go", "callerOf(ctx).role != tenantRole", "true",
+	}}},
+}

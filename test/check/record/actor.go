@@ -1,0 +1,248 @@
+package record
+
+import (
+	"archive/tar"
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/test/check/history"
+)
+
+const (
+	witnessPort = 8080
+	// A client gives up on a request or a read after requestTimeout, and on any other call after callTimeout.
+	requestTimeout, callTimeout = 2 * time.Second, 10 * time.Second
+)
+
+//go:embed witness/witness.c
+var witness embed.FS
+
+// A temper is the size and pace of a witness.
+type temper struct {
+	pages, pagesPerTurn, turnMs, tickMs, askMs int
+	// interval is that of routine checkpoints.
+	interval time.Duration
+}
+
+const never = -time.Second
+
+var (
+	idle    = temper{64, 1, 200, 5, 0, 5 * time.Second}
+	typical = temper{256, 1, 25, 5, 0, 2 * time.Second}
+	hot     = temper{2048, 2, 5, 5, 0, 500 * time.Millisecond}
+	// mix is dealt out to the plain actors in turn.
+	mix = []temper{hot, typical, idle, typical, idle, idle, typical, idle, idle, idle, typical, idle}
+	// No routine checkpoint covers for the feature that saves an actor.
+	tempers = map[history.Kind]temper{
+		history.DurableReplies: {256, 1, 25, 5, 0, never},
+		history.SelfSaving:     {256, 1, 10, 5, 300, never},
+		history.Sleeper:        {64, 1, 200, 200, 0, never},
+		history.Large:          {20 << 10, 1, 10, 5, 0, time.Second},
+		history.Branching:      typical,
+		history.Tenant:         typical,
+	}
+)
+
+// An actor is the clients of one witness.
+type actor struct {
+	*history.Actor
+	r *Recorder
+	// name is the one that an admin uses.
+	name, id, url string
+	temper        temper
+	// requests counts those sent. Only the writing client uses it.
+	requests uint64
+	// wanted cuts a sleeper's rest short.
+	wanted chan struct{}
+	// said is the last word of inspect, and listed the entries in Commits. Both are guarded by r.mu.
+	said   string
+	listed map[history.Commit]bool
+}
+
+func (r *Recorder) launch(ctx context.Context, load Load, outside net.PacketConn) error {
+	for i, kind := range append(make([]history.Kind, load.Actors), load.Special...) {
+		a := &actor{
+			Actor: &history.Actor{Kind: kind, Instances: map[uint64]history.Instance{}},
+			r:     r, name: fmt.Sprintf("%s-%d", r.prefix, i), temper: mix[i%len(mix)],
+			wanted: make(chan struct{}, 1), listed: map[history.Commit]bool{},
+		}
+		if kind != history.Plain {
+			a.name, a.temper = fmt.Sprint(a.name, "-", kind), tempers[kind]
+		}
+		if kind == history.Tenant {
+			a.name = r.prefix + "/" + a.name
+		}
+		r.actors, r.h.Actors[a.name] = append(r.actors, a), a.Actor
+	}
+	return r.each(ctx, func(ctx context.Context, a *actor) error {
+		api, node := r.api, load.Node
+		if a.Kind == history.Tenant {
+			api, node = r.tenants.owner, ""
+		}
+		made, err := api.Run(ctx, a.spec(outside), node, func(w io.Writer) error {
+			archive := tar.NewWriter(w)
+			return errors.Join(archive.AddFS(witness), archive.Close())
+		})
+		if a.id, a.url = made.GetId(), made.GetUrls()[witnessPort]; err == nil && a.url == "" {
+			return errors.New("it has no URL: start a gateway")
+		}
+		return err
+	})
+}
+
+func (a *actor) spec(outside net.PacketConn) *v1.Spec {
+	t := a.temper
+	spec := &v1.Spec{
+		Name: path.Base(a.name), Args: []string{"sh", "-c", `cc -O2 -pthread -o run witness/witness.c && exec ./run "$@"`, "sh", a.name},
+		Ports: []uint32{witnessPort}, Interval: durationpb.New(t.interval), MemoryBytes: 256 << 20, DiskBytes: 256 << 20,
+		DurableReplies: a.Kind == history.DurableReplies,
+	}
+	for _, n := range []int{t.pages, t.pagesPerTurn, t.turnMs, t.tickMs, t.askMs} {
+		spec.Args = append(spec.Args, fmt.Sprint(n))
+	}
+	switch {
+	case a.Kind == history.Sleeper: // Datagrams would keep it awake.
+		spec.IdleAfter = durationpb.New(history.IdleAfter)
+	case a.Kind == history.Branching: // Its forks would send them in its name.
+	case outside != nil:
+		host, port, _ := net.SplitHostPort(outside.LocalAddr().String())
+		spec.Args = append(spec.Args, host, port)
+	}
+	return spec
+}
+
+// clients returns the loops that use the nth actor until their context ends.
+func (a *actor) clients(n int) []func(context.Context) {
+	every := a.r.every
+	write, read := every(100*time.Millisecond, a.write), every(time.Second, a.readHead)
+	save := every(time.Duration(1+n%3)*time.Second, a.save)
+	switch a.Kind {
+	case history.DurableReplies, history.SelfSaving:
+		return loops(write, read)
+	case history.Sleeper:
+		return loops(a.disturb, read, every(8*time.Second, a.save))
+	case history.Large: // Only a resumption loads memory on demand. The history says if one is stuck.
+		return loops(write, read, save, every(6*time.Second, func(ctx context.Context) { _ = a.r.Nap(ctx, n) }))
+	case history.Branching:
+		return loops(write, read, save, every(time.Second, (&brancher{actor: a}).step))
+	case history.Tenant:
+		return loops(write, read, save, every(300*time.Millisecond, a.command), every(200*time.Millisecond, a.probe))
+	default:
+		return loops(write, read, save)
+	}
+}
+
+func loops(list ...func(context.Context)) []func(context.Context) { return list }
+
+// saved reports whether all that the actor did up to a time is known to be saved. Precondition: r.mu is held.
+func (a *actor) saved(since time.Duration) bool {
+	switch a.Kind {
+	case history.DurableReplies:
+		return last(a.Replies).Start > since
+	case history.SelfSaving:
+		return last(a.Claims).Start > since
+	default:
+		return last(a.Acks).Start > since
+	}
+}
+
+func last[T any](list []T) (item T) {
+	if len(list) > 0 {
+		item = list[len(list)-1]
+	}
+	return item
+}
+
+// node returns where the actor last answered from. Precondition: r.mu is held.
+func (a *actor) node() string {
+	if len(a.Replies) == 0 {
+		return ""
+	}
+	return a.Instances[a.Replies[len(a.Replies)-1].Epoch].Node
+}
+
+func (r *Recorder) actor(n int) *actor { return r.actors[n%len(r.actors)] }
+
+// Running counts the actors that run on each worker, forks included.
+func (r *Recorder) Running(ctx context.Context) (map[string]int, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	running := map[string]int{}
+	for v, err := range r.api.List(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if v.State == "running" {
+			running[v.Node]++
+		}
+	}
+	return running, nil
+}
+
+// Find returns the number of the first actor of a kind, or 0 if there is none.
+func (r *Recorder) Find(kind history.Kind) int {
+	return max(0, slices.IndexFunc(r.actors, func(a *actor) bool { return a.Kind == kind }))
+}
+
+// Node returns where the nth actor, counting in a circle, last answered from.
+func (r *Recorder) Node(n int) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.actor(n).node()
+}
+
+// save asks for a checkpoint, and reads the head as soon as it is acknowledged.
+func (a *actor) save(ctx context.Context) {
+	if a.checkpoint(ctx, "") != 0 {
+		a.readHead(ctx)
+	}
+}
+
+// checkpoint returns the generation that was acknowledged, or 0.
+func (a *actor) checkpoint(ctx context.Context, label string) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	start := a.r.Now()
+	generation, err := a.r.api.Checkpoint(ctx, a.name, label)
+	if err != nil {
+		return 0
+	}
+	a.r.note(start, func(s history.Span) { a.Acks = append(a.Acks, history.Ack{Span: s, Generation: generation}) })
+	return generation
+}
+
+// Checkpoint returns the moment that a checkpoint of the nth actor is acknowledged or fails.
+func (r *Recorder) Checkpoint(ctx context.Context, n int) { r.actor(n).checkpoint(ctx, "") }
+
+func (r *Recorder) inspect(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	start, seen := r.Now(), map[string]*v1.Actor{}
+	for v, err := range r.api.List(ctx) {
+		if err == nil {
+			seen[v.Name] = v
+		}
+	}
+	r.note(start, func(s history.Span) {
+		for _, a := range r.actors {
+			if v := seen[a.name]; v != nil {
+				a.said = strings.TrimSpace(fmt.Sprintf("%s on %q in epoch %d %s %s", v.State, v.Node, v.Epoch, v.Reason, v.LastError))
+				a.Views = append(a.Views, history.View{
+					Span: s, State: v.State, Epoch: v.Epoch, Generation: v.Generation, RestoredFrom: v.RestoredFrom,
+					Live: v.Usage != nil, Pause: v.Usage.GetLastPause().AsDuration(),
+				})
+			}
+		}
+	})
+}

@@ -1,0 +1,403 @@
+package clustertest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/worker"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// The ports of a fake actor. Nothing listens on any other.
+const (
+	httpPort = 80
+	echoPort = 7
+)
+
+// A fakeHost runs fake actors, which commit for real.
+type fakeHost struct {
+	dir  string
+	repo *snapshot.Repo
+	// broken makes every start fail, and unsavable every checkpoint.
+	broken, unsavable atomic.Bool
+	// delivered counts the requests that reached an actor and got no reply.
+	delivered atomic.Int32
+	// slow, while it is locked, holds up all that reads a generation, and reading counts those.
+	slow    sync.RWMutex
+	reading atomic.Int32
+
+	mu        sync.Mutex
+	instances map[string]*fakeInstance
+}
+
+func (h *fakeHost) SetFloor(int)                       {}
+func (h *fakeHost) CPU() (f engine.Features)           { return f }
+func (h *fakeHost) Extend(string, time.Duration) error { return nil }
+
+func (h *fakeHost) Recover(context.Context) (found []worker.Instance, _ error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, in := range h.instances {
+		found = append(found, in)
+	}
+	return found, nil
+}
+
+func (h *fakeHost) all() []worker.Instance {
+	found, _ := h.Recover(context.Background())
+	return found
+}
+
+// fakeState is all that a fake actor remembers.
+type fakeState struct {
+	Count    int
+	SeedSize int
+	Sessions map[string]*fakeSession
+}
+
+type fakeInstance struct {
+	host         *fakeHost
+	head         snapshot.Head
+	writer       *snapshot.Writer
+	logs, events *outlog.Log
+	commands     *command.Set
+	server       *portServer
+	ctx          context.Context
+	end          context.CancelCauseFunc
+	saving       sync.Mutex
+
+	mu    sync.Mutex // Held for all of the last cut.
+	state fakeState
+}
+
+var errHandedOver = errors.New("handed over")
+
+func (h *fakeHost) Start(ctx context.Context, head snapshot.Head, _ actor.Occasion) (worker.Instance, error) {
+	if head.Spec.Args[0] == "missing" {
+		return nil, &actor.StartError{Err: errors.New("missing: no such command")}
+	}
+	if h.broken.Load() {
+		return nil, errors.New("the disk is on fire")
+	}
+	h.read()
+	writer, saved, err := h.repo.NewWriter(ctx, head)
+	if err != nil {
+		return nil, err
+	}
+	in := &fakeInstance{host: h, head: head, writer: writer, state: fakeState{Sessions: map[string]*fakeSession{}}}
+	in.ctx, in.end = context.WithCancelCause(context.Background())
+	for space, t := range map[string]**outlog.Log{outlog.LogSpace: &in.logs, outlog.EventSpace: &in.events} {
+		if *t, err = outlog.Open(filepath.Join(h.dir, snapshot.NewID()), 1<<20); err != nil {
+			return nil, err
+		}
+		if err := (*t).Load(ctx, saved.Space(space)); err != nil {
+			return nil, err
+		}
+	}
+	if head.Generation > 0 {
+		err = json.Unmarshal(saved.State, &in.state)
+	} else if head.Spec.Seeded {
+		var seed bytes.Buffer
+		err = h.repo.GetSeed(ctx, head.ID, &seed)
+		in.state.SeedSize = seed.Len()
+	}
+	if err = errors.Join(err, in.events.AppendEvent(outlog.Event{Kind: "start", Message: fmt.Sprint("epoch ", head.Epoch)})); err != nil {
+		return nil, err
+	}
+	var processes []command.Process
+	for _, s := range in.state.Sessions {
+		s.in, processes = in, append(processes, s)
+	}
+	dir, err := os.MkdirTemp(h.dir, "")
+	in.commands = command.NewSet(in.ctx, command.Config{Dir: dir, Epoch: head.Epoch, Spawn: in.spawn, Fail: in.end})
+	if err := errors.Join(err, in.commands.Load(ctx, saved), in.commands.Adopt(processes)); err != nil {
+		return nil, err
+	}
+	in.server = newServer(in.ctx, in)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.instances[head.ID] = in
+	context.AfterFunc(in.ctx, func() {
+		in.logs.Close()
+		in.events.Close()
+		in.commands.Close()
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if h.instances[head.ID] == in {
+			delete(h.instances, head.ID)
+		}
+	})
+	return in, nil
+}
+
+func (in *fakeInstance) ID() string            { return in.head.ID }
+func (in *fakeInstance) Spec() spec.Actor      { return in.head.Spec }
+func (in *fakeInstance) Logs() *outlog.Log     { return in.logs }
+func (in *fakeInstance) Events() *outlog.Log   { return in.events }
+func (in *fakeInstance) Done() <-chan struct{} { return in.ctx.Done() }
+func (in *fakeInstance) Kill() error           { in.end(actor.ErrKilled); return nil }
+
+func (in *fakeInstance) Err() error {
+	if err := context.Cause(in.ctx); !errors.Is(err, errHandedOver) {
+		return err
+	}
+	return nil
+}
+
+func (in *fakeInstance) Status() actor.Status {
+	now := in.writer.Head()
+	return actor.Status{Epoch: in.head.Epoch, Generation: now.Generation, CutAt: now.Latest().CutAt, RestoredFrom: in.head.Generation, Memory: 1 << 20}
+}
+
+// save commits, and then ends the instance if last is not nil.
+func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions, last error) (snapshot.Head, error) {
+	if in.host.unsavable.Load() {
+		return snapshot.Head{}, errors.New("cannot save an io_uring")
+	}
+	in.saving.Lock()
+	defer in.saving.Unlock()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	state, err := json.Marshal(in.state)
+	if err = errors.Join(err, context.Cause(in.ctx)); err != nil {
+		return snapshot.Head{}, err
+	}
+	logs, events := in.logs.Mark(), in.events.Mark()
+	in.commands.Mark(last != nil)
+	defer in.commands.Settle(false)
+	upload, err := in.writer.Upload(ctx, snapshot.Cut{State: state, At: time.Now(), Changes: append(in.commands.Changes(), logs.Change(outlog.LogSpace), events.Change(outlog.EventSpace))})
+	if err != nil {
+		return snapshot.Head{}, err
+	}
+	head, err := in.writer.Commit(in.ctx, upload, opts)
+	if err != nil {
+		in.end(err)
+		return head, err
+	}
+	logs.Committed()
+	events.Committed()
+	in.commands.Settle(true)
+	if last != nil {
+		in.end(last)
+	}
+	return head, nil
+}
+
+func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, error) {
+	head, err := in.save(ctx, snapshot.CommitOptions{Name: name}, nil)
+	return head.Generation, err
+}
+
+func (in *fakeInstance) Handover(ctx context.Context, h actor.Handover) (snapshot.Head, error) {
+	h.Quiet()
+	return in.save(ctx, snapshot.CommitOptions{Handover: &h.To}, errHandedOver)
+}
+
+func (h *fakeHost) Warm(context.Context, string) error { return nil }
+
+func (in *fakeInstance) Rebind(ctx context.Context, to snapshot.Owner) error {
+	_, err := in.host.repo.Reclaim(ctx, in.ID(), in.head.Epoch, to)
+	if errors.Is(err, snapshot.ErrFenced) {
+		in.end(err)
+	}
+	in.host.read()
+	return err
+}
+
+func (h *fakeHost) read() {
+	h.reading.Add(1)
+	h.slow.RLock()
+	defer h.slow.RUnlock()
+	h.reading.Add(-1)
+}
+
+// A portServer serves an actor's ports on loopback until ctx ends.
+type portServer struct{ addresses map[int]string }
+
+func newServer(ctx context.Context, h http.Handler) *portServer {
+	s := &portServer{map[int]string{}}
+	listen := func(port int) net.Listener {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			panic(err)
+		}
+		context.AfterFunc(ctx, func() { l.Close() })
+		s.addresses[port] = l.Addr().String()
+		return l
+	}
+	server := &http.Server{Handler: h}
+	context.AfterFunc(ctx, func() { server.Close() })
+	go server.Serve(listen(httpPort)) //nolint:errcheck // It ends with the actor.
+	echo := listen(echoPort)
+	go func() {
+		for c, err := echo.Accept(); err == nil; c, err = echo.Accept() {
+			go func() {
+				defer c.Close()
+				io.WriteString(c, "hello ") //nolint:errcheck // The test sees what is missing.
+				io.Copy(c, c)               //nolint:errcheck // Likewise.
+			}()
+		}
+	}()
+	return s
+}
+
+func (in *fakeInstance) Now() actor.Moment                 { return 0 }
+func (in *fakeInstance) Activity() (actor.Activity, error) { return actor.Activity{}, nil }
+
+func (in *fakeInstance) Save(ctx context.Context, _ actor.Moment) error {
+	_, err := in.Checkpoint(ctx, "")
+	return err
+}
+
+func (in *fakeInstance) Dial(_ context.Context, port int) (net.Conn, error) {
+	if address := in.server.addresses[port]; address != "" {
+		return net.Dial("tcp", address)
+	}
+	return nil, syscall.ECONNREFUSED
+}
+
+func (in *fakeInstance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case "/add", "/count":
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		if r.URL.Path == "/add" {
+			in.state.Count++
+			_ = in.logs.Append(outlog.Stdout, []byte(strconv.Itoa(in.state.Count)+" "))
+		}
+		fmt.Fprint(w, in.state.Count)
+	case "/seed":
+		fmt.Fprint(w, in.state.SeedSize)
+	case "/exit":
+		_, _ = in.save(in.ctx, snapshot.CommitOptions{ExitCode: new(3)}, &actor.ExitError{Code: 3})
+	case "/drop":
+		in.host.delivered.Add(1)
+		panic(http.ErrAbortHandler)
+	case "/hang":
+		in.host.delivered.Add(1)
+		<-in.ctx.Done()
+		panic(http.ErrAbortHandler)
+	case "/duplex":
+		c := http.NewResponseController(w)
+		_ = c.EnableFullDuplex()
+		for buf := make([]byte, 64); c.Flush() == nil; {
+			n, err := r.Body.Read(buf)
+			if _, _ = w.Write(buf[:n]); err != nil {
+				return
+			}
+		}
+	case "/websocket":
+		c, rw, _ := http.NewResponseController(w).Hijack()
+		defer c.Close()
+		fmt.Fprint(c, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\nhello ")
+		_, _ = io.Copy(c, rw)
+	default:
+		fmt.Fprint(w, r.RequestURI)
+	}
+}
+
+// A fakeSession is cat, with a pipe of 4 KiB, which exits with 7.
+type fakeSession struct {
+	in     *fakeInstance
+	Name   string
+	Pipe   []byte
+	Closed bool
+	Note   string
+	Code   int
+}
+
+func (in *fakeInstance) Commands() *command.Set { return in.commands }
+
+func (in *fakeInstance) spawn(_ context.Context, cmd command.Spec) (command.Process, error) {
+	if cmd.Args[0] != "cat" {
+		return nil, errors.New(cmd.Args[0] + ": no such command")
+	}
+	s := &fakeSession{in: in, Name: cmd.ID, Closed: !cmd.Stdin, Code: 7}
+	return s, s.when(in.ctx, func() bool { in.state.Sessions[cmd.ID] = s; return true })
+}
+
+// when calls try, between cuts, until it succeeds.
+func (s *fakeSession) when(ctx context.Context, try func() bool) error {
+	for ; ; time.Sleep(200 * time.Microsecond) {
+		s.in.mu.Lock()
+		err := errors.Join(ctx.Err(), s.in.ctx.Err())
+		done := err != nil || try()
+		s.in.mu.Unlock()
+		if done {
+			return err
+		}
+	}
+}
+
+func (s *fakeSession) change(f func()) error {
+	return s.when(s.in.ctx, func() bool { f(); return true })
+}
+
+func (s *fakeSession) ID() string        { return s.Name }
+func (s *fakeSession) Pid() int          { return 2 }
+func (s *fakeSession) TTY() bool         { return false }
+func (s *fakeSession) CloseInput() error { return s.change(func() { s.Closed = true }) }
+func (s *fakeSession) Forget() error     { return s.change(func() { delete(s.in.state.Sessions, s.Name) }) }
+
+func (s *fakeSession) Resize(rows, cols uint16) error {
+	return s.change(func() { s.Note += fmt.Sprintf("%dx%d ", rows, cols) })
+}
+
+func (s *fakeSession) SignalGroup(sig syscall.Signal) error {
+	return s.change(func() { s.Closed, s.Code = true, 128+int(sig) })
+}
+
+func (s *fakeSession) Wait(ctx context.Context) (code int, err error) {
+	err = s.when(ctx, func() bool { code = s.Code; return s.Closed })
+	return code, err
+}
+
+func (s *fakeSession) WriteInputNoting(ctx context.Context, p []byte, wrote func(int)) (n int, err error) {
+	err = s.when(ctx, func() bool {
+		if step := min(len(p)-n, 4096-len(s.Pipe)); step > 0 {
+			s.Pipe, n = append(s.Pipe, p[n:n+step]...), n+step
+			wrote(step)
+		}
+		return n == len(p)
+	})
+	return n, err
+}
+
+func (s *fakeSession) Through(engine.Conduit) {}
+
+func (s *fakeSession) ReadOutput(ctx context.Context, p []byte, deliver func(int, bool) error) error {
+	result := io.EOF
+	err := s.when(ctx, func() bool {
+		n, stderr := 0, s.Note != ""
+		if stderr {
+			n, s.Note = copy(p, s.Note), ""
+		} else {
+			n = copy(p, s.Pipe)
+			s.Pipe = s.Pipe[n:]
+		}
+		if n > 0 {
+			result = deliver(n, stderr)
+		}
+		return n > 0 || s.Closed
+	})
+	return cmp.Or(err, result)
+}

@@ -1,0 +1,129 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+)
+
+// metric returns the value of the first series on a node that begins with prefix.
+func metric(t *testing.T, c *localtest.Cluster, node, prefix string) float64 {
+	t.Helper()
+	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(prefix) + `\S* (\S+)$`).FindStringSubmatch(c.Run("node", "metrics", node))
+	if match == nil {
+		t.Fatalf("%s has no metric %s", node, prefix)
+	}
+	value, err := strconv.ParseFloat(match[1], 64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return value
+}
+
+// The program holds an unlinked message queue, which cannot be saved, for as long as the file
+// called block exists. It counts in memory, and tells the count and its state in a file.
+const blocker = `
+import ctypes, os, time
+libc, queue, count = ctypes.CDLL(None), None, 0
+while True:
+    if queue is None and os.path.exists("block"):
+        queue = libc.mq_open(b"/q", os.O_CREAT | os.O_RDWR, 0o600, None)
+        assert queue >= 0 and libc.mq_unlink(b"/q") == 0
+    elif queue is not None and not os.path.exists("block"):
+        queue = os.close(queue)
+    count += 1
+    print(count)
+    with open("new", "w") as f:
+        f.write("free" if queue is None else "held")
+    os.rename("new", "state")
+    time.sleep(0.02)
+`
+
+func TestStateThatCannotBeSavedShowsEverywhereUntilItGoes(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "200ms", "--", "python3", "-u", "-c", blocker)
+	change := func(command, state string) {
+		c.Run("exec", "a", "--", "sh", "-c", command+" block; until grep -qs "+state+" state; do sleep 0.02; done")
+	}
+	of := func(name string) float64 { return metric(t, c, "worker-1", "stet_actor_"+name+`{actor="a"`) }
+	shows := func(want bool, args ...string) {
+		t.Helper()
+		if out := c.Run(args...); strings.Contains(out, "message queue") != want {
+			t.Errorf("%v says:\n%s", args, out)
+		}
+	}
+	c.Checkpoint("a")
+
+	change("touch", "held")
+	// A routine checkpoint finds it, with nobody asking for one.
+	before := c.Await("a", func(a localtest.Actor) bool { return a.LastError != "" })
+	shows(true, "ls")
+	shows(true, "inspect", "a")
+	shows(true, "events", "a")
+	age := of("checkpoint_age_seconds")
+	if of("checkpoint_blocked") != 1 || of("checkpoint_failures_total") < 1 {
+		t.Errorf("the metrics hide it:\n%s", c.Run("node", "metrics", "worker-1"))
+	}
+	for _, verb := range []string{"checkpoint", "move", "suspend"} {
+		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), "message queue") {
+			t.Errorf("%s: got %v, want a refusal that names the queue", verb, err)
+		}
+	}
+	if now := c.Inspect("a"); now.State != "running" || now.Epoch != before.Epoch || now.Generation != before.Generation || of("checkpoint_age_seconds") <= age {
+		t.Errorf("it went from %+v to %+v", before, now)
+	}
+
+	change("rm", "free")
+	c.Await("a", func(a localtest.Actor) bool { return a.LastError == "" && a.Generation > before.Generation })
+	shows(false, "ls")
+	shows(false, "inspect", "a")
+	if of("checkpoint_blocked") != 0 || of("generation") <= float64(before.Generation) {
+		t.Errorf("the metrics still show it:\n%s", c.Run("node", "metrics", "worker-1"))
+	}
+	c.Run("move", "a")
+	for i, line := range strings.Fields(c.Run("logs", "a")) {
+		if line != fmt.Sprint(i+1) {
+			t.Fatalf("line %d is %q", i+1, line)
+		}
+	}
+}
+
+func TestAMonitorReadsEveryRolesMetricsAndNothingElse(t *testing.T) {
+	c := localtest.Start(t, "--workers", "1")
+	bundle := filepath.Join(t.TempDir(), "monitor.yaml")
+	c.Run("issue", "monitor", "m", "--file", bundle)
+	says := func(want string, args ...string) {
+		t.Helper()
+		cmd := c.Command(t.Context(), args...)
+		cmd.Env = append(cmd.Env, "STET_CONFIG="+bundle)
+		if out, _ := cmd.CombinedOutput(); !strings.Contains(string(out), want) {
+			t.Errorf("%v: want %q in:\n%s", args, want, out)
+		}
+	}
+	for node, want := range map[string]string{
+		"controller-2": "stet_controller_has_leader 1", "store-1": "stet_store_missing_blobs 0",
+		"gateway-1": "stet_gateway_routes 0", "worker-1": "stet_worker_pause_seconds_count 0",
+	} {
+		says(want, "node", "metrics", node)
+		says("is healthy", "node", "health", node)
+		says("may not call", "node", "profile", node, "heap")
+		if profile := c.Run("node", "profile", node, "heap"); !strings.HasPrefix(profile, "\x1f\x8b") {
+			t.Errorf("the profile of %s is %.80q", node, profile)
+		}
+	}
+	c.Run("fault", "isolate", "worker-1", "--from", "store")
+	c.Eventually(func() error {
+		if _, err := c.Try("node", "health", "worker-1"); err == nil || !strings.Contains(err.Error(), "cannot reach the store") {
+			return fmt.Errorf("the worker's health: %v", err) //nolint:errorlint // It may be nil.
+		}
+		return nil
+	})
+	says("may not call", "ls")
+	says("may not call", "status")
+	says("may not call", "node", "rm", "store-1")
+}

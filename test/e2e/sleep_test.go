@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/node/network/networktest"
+)
+
+func suspended(a localtest.Actor) bool { return a.State == "suspended" }
+
+func TestAnIdleActorSleepsAndAnyRequestWakesIt(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	url := runCounter(c, "a", "--idle-after", "1s", "--interval", "0")
+	for n := 1; n <= 2; n++ {
+		expect(t, url+"/add", n)
+		epoch := c.Await("a", suspended).Epoch
+		c.Run("logs", "a")
+		if now := c.Inspect("a"); !suspended(now) || now.Epoch != epoch || now.LastError != "" {
+			t.Fatalf("after a look at its logs: %+v", now)
+		}
+	}
+	if got := c.Run("exec", "a", "--", "cat", "last"); got != "2" {
+		t.Errorf("its last unsynced write is %q", got)
+	}
+	c.Await("a", suspended)
+	c.Run("down")
+	c.Up()
+	expect(t, c.Inspect("a").URLs[8000]+"/add", 3)
+}
+
+func TestNoRequestIsLostToFallingAsleep(t *testing.T) {
+	c := localtest.Start(t, "--workers", "1")
+	runCounter(c, "a", "--idle-after", "1s")
+	c.Await("a", suspended)
+	// The pauses straddle the idle time. A command leaves no connection open behind it.
+	for n := range 8 {
+		if got := c.Run("exec", "a", "--", "sh", "-c", "echo >> lines; wc -l < lines"); got != strconv.Itoa(n+1)+"\n" {
+			t.Fatalf("command %d printed %q", n+1, got)
+		}
+		time.Sleep(time.Second + time.Duration(n)*50*time.Millisecond)
+	}
+}
+
+func TestAnActorThatWorksOrWaitsForAnAnswerStaysAwake(t *testing.T) {
+	c := localtest.Start(t, "--workers", "1")
+	networktest.Listen(t, c.World.Outside, ":9000")
+	run := func(name, program string) {
+		c.Run("run", "--name", name, "--idle-after", "1s", "--", "python3", "-c", "import socket, sys, time\n"+program, networktest.Public.String())
+	}
+	run("computes", "while True: sum(range(1000000)); time.sleep(0.02)")
+	run("waits", "socket.create_connection((sys.argv[1], 9000)).recv(1)")
+	run("polls", "while True: socket.socket(type=socket.SOCK_DGRAM).sendto(b'', (sys.argv[1], 9000)); time.sleep(0.2)")
+	run("rests", "time.sleep(3600)")
+	expect(t, runCounter(c, "answers", "--idle-after", "1s")+"/slow/4", 1)
+	for _, name := range []string{"answers", "computes", "waits", "polls"} {
+		if now := c.Inspect(name); now.State != "running" || now.Epoch != 1 {
+			t.Errorf("got %+v", now)
+		}
+	}
+	c.Await("rests", suspended)
+}

@@ -1,0 +1,137 @@
+// Fleet loads a cluster on many machines with self-checking agents, and measures
+// drains and storms of checkpoints. Faults and caps on bandwidth are the caller's to apply.
+//
+//	mkdir app && cc -O2 -o app/agent test/workloads/c/agent.c
+//	fleet --admin admin.yaml fill app WORKER...
+//	fleet --admin admin.yaml calm WORKER...
+//	fleet --admin admin.yaml storm acks.json WORKER...
+//	fleet --admin admin.yaml restore acks.json
+//	fleet --admin admin.yaml drain WORKER...
+//
+// To load only the controllers, emulate runs real workers whose actors have no process,
+// and crowd creates such actors. Emulate needs a copy of STET_DIR and this machine's name.
+//
+//	fleet --workers 250 emulate DIR HOST
+//	fleet --admin admin.yaml crowd 150000
+//
+// Scale does both on this machine's loopback, with real controllers, stores and gateways in the new
+// directory DIR, and measures joining, listing, deaths, a drain, a change of leader and a stall.
+//
+//	fleet --workers 2000 --actors 75 scale bin/stet DIR
+//
+// To load only the store, run this on several machines at once, and add up their rates.
+//
+//	fleet --clients 32 load DIR
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/cli/bench"
+	"github.com/stet-run/stet/internal/cli/config"
+)
+
+var (
+	admin    = pflag.String("admin", "", "the admin's `bundle`")
+	actors   = pflag.Int("actors", 75, "fill, scale: actors on each worker")
+	memory   = pflag.Int("memory", 16, "fill: `MiB` of memory that each agent rewrites, besides 16 that it only reads")
+	restless = pflag.Int("restless", 0, "fill: agents on each worker that use a whole core")
+	files    = pflag.Int("files", 4, "fill: `MiB` of files for each agent")
+	workers  = pflag.Int("workers", 100, "emulate, scale: how many")
+	cores    = pflag.Int("cores", 4, "scale: the processors that each controller may use")
+	port     = pflag.Int("port", 8000, "emulate: the first worker's port")
+	clients  = pflag.Int("clients", 32, "load: how many commit at once")
+	period   = pflag.Duration("period", 15*time.Second, "load: for how long")
+	label    = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
+	calm     = pflag.Duration("calm", 30*time.Second, "calm, drain, scale: how long to watch a fleet that is left alone")
+	doomed   = pflag.StringSlice("doomed", nil, "drain: the `workers` that you will kill")
+)
+
+func main() {
+	pflag.Parse()
+	figures, err := run(context.Background(), pflag.Args())
+	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	for i, f := range figures {
+		if i == 0 {
+			fmt.Fprintln(w, "PACE\tFIGURE\tSAMPLES\tP50\tP99\tMAX")
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d\t%.2f\t%.2f\t%.2f\n", f.Pace, f.Name, f.Samples, f.P50, f.P99, f.Max)
+	}
+	if err = errors.Join(err, w.Flush()); err != nil {
+		fmt.Fprintln(os.Stderr, "fleet:", err)
+		os.Exit(1)
+	}
+}
+
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load DIR")
+
+func connect(path string) (*client.Client, error) {
+	bundle, err := config.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	settings, err := bundle.Client()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(settings)
+}
+
+func run(ctx context.Context, args []string) ([]bench.Figure, error) {
+	if len(args) == 3 && args[0] == "emulate" {
+		return nil, emulate(ctx, args[1], args[2], *port, *workers)
+	}
+	if len(args) == 3 && args[0] == "scale" {
+		return nil, scale(ctx, args[1], args[2])
+	}
+	if len(args) == 2 && args[0] == "load" {
+		return nil, load(ctx, args[1], *clients, *period)
+	}
+	if len(args) < 2 || *admin == "" {
+		return nil, errUsage
+	}
+	c, err := connect(*admin)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	switch f, verb := (bench.Fleet{Client: c}), args[0]; {
+	case verb == "fill" && len(args) > 2:
+		return nil, f.Fill(ctx, args[2:], *actors, *restless, bench.Size{MemoryMiB: *memory, FilesMiB: *files}, args[1])
+	case verb == "crowd" && len(args) == 2:
+		count, err := strconv.Atoi(args[1])
+		if err != nil {
+			return nil, err
+		}
+		return nil, crowd(ctx, c, count)
+	case verb == "calm":
+		return f.Calm(ctx, args[1:], *calm)
+	case verb == "drain":
+		return f.Drain(ctx, args[1:], *doomed, *calm)
+	case verb == "storm":
+		acks, figures, err := f.Storm(ctx, args[2:], *label)
+		data, failed := json.Marshal(acks)
+		return figures, errors.Join(err, failed, os.WriteFile(args[1], data, 0o600))
+	case verb == "restore" && len(args) == 2:
+		var acks []bench.Ack
+		data, err := os.ReadFile(args[1])
+		if err == nil {
+			err = json.Unmarshal(data, &acks)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return f.Restore(ctx, acks)
+	}
+	return nil, errUsage
+}

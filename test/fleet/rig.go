@@ -1,0 +1,164 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+// A rig is a cluster of processes on a part of loopback of its own, and what their logs have told.
+type rig struct {
+	stet, dir, net string
+	processes      map[string]*exec.Cmd
+	readers        sync.WaitGroup
+
+	mu sync.Mutex // Guards the rest.
+	// ended holds when each node's lease ended, and started when the last start of an actor was answered.
+	ended   map[string]time.Time
+	started time.Time
+	// leastLeft is the least that was left of a lease at a late renewal.
+	leastLeft time.Duration
+}
+
+// The last bytes of the addresses of each role's first node, less one.
+var hostBase = map[pki.Role]int{pki.Controller: 0, pki.Store: 10, pki.Gateway: 20, pki.Worker: 30}
+
+func newRig(stet, dir string) (*rig, error) {
+	r := &rig{
+		stet: stet, dir: dir, net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256)),
+		processes: map[string]*exec.Cmd{}, ended: map[string]time.Time{}, leastLeft: lease.TTL,
+	}
+	args := []string{"init"}
+	for _, role := range []pki.Role{pki.Controller, pki.Store, pki.Gateway} {
+		args = append(args, fmt.Sprintf("--%ss=%s,%s,%s", role, r.host(role, 1), r.host(role, 2), r.host(role, 3)))
+	}
+	cmd := exec.Command(stet, args...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), "STET_DIR="+dir), os.Stderr
+	return r, cmd.Run()
+}
+
+func (r *rig) host(role pki.Role, n int) string { return fmt.Sprint(r.net, hostBase[role]+n) }
+
+// startNode starts the nth controller, store or gateway.
+func (r *rig) startNode(role pki.Role, n int) error {
+	name := config.NodeName(role, n)
+	ports := map[pki.Role][2]int{
+		pki.Controller: {config.ControllerPort, config.ControllerPeerPort}, pki.Store: {config.StorePort, config.StorePeerPort},
+		pki.Gateway: {config.GatewayPort, config.GatewayPeerPort},
+	}[role]
+	cmd := exec.Command(r.stet, string(role), "-o=json", "--config", config.BundlePath(r.dir, name),
+		fmt.Sprintf("--listen=%s:%d", r.host(role, n), ports[0]), fmt.Sprintf("--peer-listen=%s:%d", r.host(role, n), ports[1]))
+	if role != pki.Gateway {
+		cmd.Args = append(cmd.Args, "--dir", filepath.Join(r.dir, name))
+	}
+	if role == pki.Controller {
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *cores))
+	}
+	return r.start(name, cmd)
+}
+
+// startWorkers starts the nth process of emulated workers, which is known by the name of its first.
+func (r *rig) startWorkers(n, count int) (string, error) {
+	host := r.host(pki.Worker, n)
+	cmd := exec.Command("/proc/self/exe", fmt.Sprint("--workers=", count), fmt.Sprint("--port=", *port), "emulate", r.dir, host)
+	// Each worker reports the processors of its process as its own.
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=4")
+	return hollowName(host, *port), r.start(hollowName(host, *port), cmd)
+}
+
+func (r *rig) start(name string, cmd *exec.Cmd) error {
+	file, err := os.OpenFile(filepath.Join(r.dir, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	log, err := cmd.StderrPipe()
+	if err == nil {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		err = cmd.Start()
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	r.processes[name] = cmd
+	r.readers.Go(func() {
+		defer file.Close()
+		for lines := bufio.NewScanner(io.TeeReader(log, file)); lines.Scan(); {
+			r.note(lines.Bytes())
+		}
+		_ = cmd.Wait() // It was killed, or its log says why not.
+	})
+	return nil
+}
+
+func (r *rig) note(line []byte) {
+	var e struct {
+		Time             time.Time
+		Msg, Node, Error string
+		State            lease.State
+		Left             time.Duration
+	}
+	if json.Unmarshal(line, &e) != nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case e.Msg == "lease" && e.State == lease.Ended:
+		r.ended[e.Node] = e.Time
+	case e.Msg == "start" && e.Time.After(r.started):
+		r.started = e.Time
+	case e.Msg == lateRenewal:
+		r.leastLeft = min(r.leastLeft, e.Left)
+	}
+}
+
+// signal reaches every process whose name begins with prefix.
+func (r *rig) signal(prefix string, s syscall.Signal) {
+	for name, cmd := range r.processes {
+		if strings.HasPrefix(name, prefix) {
+			_ = cmd.Process.Signal(s) // It may have ended.
+		}
+	}
+}
+
+func (r *rig) close() {
+	r.signal("", syscall.SIGKILL)
+	r.readers.Wait()
+}
+
+// A use is what a process has taken so far.
+type use struct {
+	cpuSeconds    float64
+	memory, files int
+}
+
+// use is zero for a process that has ended.
+func (r *rig) use(name string) use {
+	cmd := r.processes[name]
+	if cmd == nil {
+		return use{}
+	}
+	p, err := procfs.NewProc(cmd.Process.Pid)
+	if err != nil {
+		return use{}
+	}
+	stat, _ := p.Stat()
+	files, _ := p.FileDescriptorsLen()
+	return use{stat.CPUTime(), stat.ResidentMemory(), files}
+}

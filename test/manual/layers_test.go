@@ -1,0 +1,67 @@
+package manual
+
+import (
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const internal = "github.com/stet-run/stet/internal/"
+
+var spanPattern = regexp.MustCompile("`[^`\n]*`")
+
+// folder returns the folder under internal that holds a package, or "".
+func folder(path string) string {
+	rest, ok := strings.CutPrefix(path, internal)
+	if top, _, _ := strings.Cut(rest, "/"); ok {
+		return top
+	}
+	return ""
+}
+
+// goList returns a line for each package that matches.
+func goList(t *testing.T, format, pattern string) []string {
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-f", format, pattern).Output()
+	must(t, err)
+	return strings.Split(strings.TrimSpace(string(out)), "\n")
+}
+
+func TestPackagesKeepToTheirLayers(t *testing.T) {
+	table, _, _ := strings.Cut(section(t, Page(t, root+"docs/architecture.md"), "Layers"), "| Outside")
+	layers := map[string]int{}
+	for depth, row := range strings.Split(table, "\n") {
+		if cells := strings.Split(row, "|"); len(cells) > 2 {
+			for _, name := range spanPattern.FindAllString(cells[1], -1) {
+				layers[folder(internal+strings.Trim(name, "`"))] = depth
+			}
+		}
+	}
+	var folders []string
+	for _, line := range goList(t, `{{.ImportPath}} {{join .Imports " "}}`, internal+"...") {
+		paths := strings.Fields(line)
+		user := folder(paths[0])
+		if folders = append(folders, user); layers[user] == 0 {
+			t.Errorf("the table lacks %s", paths[0])
+			continue
+		}
+		for _, path := range paths[1:] {
+			used := folder(path)
+			if layers[used] > layers[user] || (user == "engine" || user == "host") && used == "snapshot" {
+				t.Errorf("%s may not import %s", paths[0], path)
+			}
+		}
+	}
+	for name := range layers {
+		if !slices.Contains(folders, name) {
+			t.Errorf("the table names %s, which does not exist", name)
+		}
+	}
+	// Users' programs link all that the Go client imports.
+	for _, path := range goList(t, `{{join .Deps "\n"}}`, root+"client") {
+		if path == internal+"base/monitor" || layers[folder(path)] > layers["base"] {
+			t.Errorf("the client may not depend on %s", path)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+// Package sim runs the real lease and scheduling code in simulated time, against
+// models of the network, the store, etcd and a worker's commands. A seed fixes the whole run.
+//
+// It checks throughout that a head is never taken from an instance that may
+// still run, and that no instance runs once its head was taken.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// A Sim is one cluster. Its exported fields may be changed between calls of Run.
+type Sim struct {
+	// Trace, if not nil, gets a line for each command and each change of a lease.
+	Trace io.Writer
+	// Loss is the share of messages that are lost, and Late that of those held up for seconds.
+	Loss, Late float64
+	// Jitter is the most that is added to every message's millisecond.
+	Jitter time.Duration
+	// RestoreFailures is the share of starts that fail.
+	RestoreFailures float64
+	// WarmTime is how long a move takes before its actor stops, and FetchTime what a cold start adds to a warm one.
+	WarmTime, FetchTime time.Duration
+	// Hot, if not nil, says which actors are hot.
+	Hot func(id string) bool
+	// StoreDownUntil is the end of an outage of the store.
+	StoreDownUntil time.Duration
+
+	// Violations lists the broken invariants.
+	Violations []string
+	// Freezes counts the times that a lease with actors ran out and was then extended or replaced.
+	Freezes int
+	// Failovers counts the heads taken from a lease, and Writes the writes to etcd.
+	Failovers, Writes int
+	// LastFailover is the time of the last such swap.
+	LastFailover time.Duration
+
+	rand   *rand.Rand
+	now    time.Duration
+	events timers.Queue[*func()]
+
+	Workers []*Worker
+	byName  map[string]*Worker
+	// leader is the controller that etcd takes for the leader, or nil. Earlier ones may not know yet.
+	leader *leader
+	index  index
+
+	heads     map[string]*head
+	records   map[string]lease.Record
+	instances map[string][]*instance
+}
+
+// A head is the model of an actor's head. Version stands for its tag.
+type head struct {
+	placement.Head
+	version int
+}
+
+// New returns a cluster with a leader and no workers.
+func New(seed uint64) *Sim {
+	s := &Sim{
+		rand: rand.New(rand.NewPCG(seed, 1)), byName: map[string]*Worker{},
+		heads: map[string]*head{}, records: map[string]lease.Record{}, instances: map[string][]*instance{},
+	}
+	s.LoseIndex()
+	s.Elect(0)
+	return s
+}
+
+// Run lets time pass.
+func (s *Sim) Run(d time.Duration) {
+	end := s.now + d
+	for s.events.Next() <= end {
+		s.now = s.events.Next()
+		event, _ := s.events.Pop(s.now)
+		(*event)()
+	}
+	s.now = end
+}
+
+func (s *Sim) tracef(format string, args ...any) {
+	if s.Trace != nil {
+		fmt.Fprintf(s.Trace, "%6.2fs %s\n", s.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (s *Sim) violate(format string, args ...any) {
+	s.Violations = append(s.Violations, fmt.Sprintf("%v: %s", s.now, fmt.Sprintf(format, args...)))
+}
+
+// A process is something that can be paused or die.
+type process struct {
+	pausedUntil time.Duration
+	dead        bool
+	// alarm is when its state machine is next woken.
+	alarm time.Duration
+}
+
+// after runs f in p after d, or when p's pause is over. A nil p is always there.
+func (s *Sim) after(p *process, d time.Duration, f func()) {
+	event := func() {
+		switch {
+		case p != nil && p.dead:
+		case p != nil && p.pausedUntil > s.now:
+			s.after(p, p.pausedUntil-s.now, f)
+		default:
+			f()
+		}
+	}
+	s.events.Set(&event, s.now+max(d, 0))
+}
+
+// wake makes sure that f runs in p no later than after d.
+func (s *Sim) wake(p *process, d time.Duration, f func()) {
+	at := s.now + min(max(d, 0), time.Hour) + time.Microsecond
+	if p.alarm > s.now && p.alarm <= at {
+		return
+	}
+	p.alarm = at
+	s.after(p, at-s.now, func() {
+		if p.alarm == at {
+			f()
+		}
+	})
+}
+
+// send delivers a message, unless the link is cut until later or it is lost.
+func (s *Sim) send(to *process, cutUntil time.Duration, deliver func()) {
+	if s.now < cutUntil || s.rand.Float64() < s.Loss {
+		return
+	}
+	delay := time.Millisecond + time.Duration(s.rand.Float64()*float64(s.Jitter))
+	if s.rand.Float64() < s.Late {
+		delay += time.Duration(s.rand.Float64() * float64(15*time.Second))
+	}
+	s.after(to, delay, deliver)
+}
+
+// call makes a request, and calls done once: with the reply, or at the timeout.
+// The request may still arrive after that.
+func call[T any](s *Sim, from, to *process, cutUntil func() time.Duration, timeout time.Duration, serve func(reply func(T)), done func(reply T, ok bool)) {
+	finished := false
+	finish := func(reply T, ok bool) {
+		if !finished {
+			finished = true
+			done(reply, ok)
+		}
+	}
+	s.send(to, cutUntil(), func() {
+		serve(func(reply T) { s.send(from, cutUntil(), func() { finish(reply, true) }) })
+	})
+	s.after(from, timeout, func() { finish(*new(T), false) })
+}

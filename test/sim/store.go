@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+const storeTimeout = 5 * time.Second
+
+var errTimeout = errors.New("timeout")
+
+// A storeClient is one process's way to the store.
+type storeClient struct {
+	sim      *Sim
+	from     *process
+	cutUntil *time.Duration
+}
+
+func storeCall[T any](c storeClient, serve func() T, done func(T, bool)) {
+	cut := func() time.Duration { return max(c.sim.StoreDownUntil, *c.cutUntil) }
+	call(c.sim, c.from, nil, cut, storeTimeout, func(reply func(T)) { reply(serve()) }, done)
+}
+
+// update is lease.Update.
+func (c storeClient) update(node string, apply func(lease.Record) (lease.Record, bool), done func(lease.Record, bool, error)) {
+	records := c.sim.records
+	storeCall(c, func() lease.Record { return records[node] }, func(old lease.Record, ok bool) {
+		next, write := apply(old)
+		switch {
+		case !ok:
+			done(old, false, errTimeout)
+		case !write:
+			done(old, false, nil)
+		default:
+			storeCall(c, func() bool {
+				swap := records[node] == old
+				if swap {
+					records[node] = next
+				}
+				return swap
+			}, func(swapped, ok bool) {
+				switch {
+				case !ok:
+					done(old, false, errTimeout)
+				case swapped:
+					done(next, true, nil)
+				default:
+					c.update(node, apply, done)
+				}
+			})
+		}
+	})
+}
+
+func (c storeClient) read(id string, done func(head, bool)) {
+	storeCall(c, func() head {
+		if h := c.sim.heads[id]; h != nil {
+			return *h
+		}
+		return head{}
+	}, done)
+}
+
+// swap reads a head, and swaps in what change makes of it unless change refuses.
+func (c storeClient) swap(id string, change func(*placement.Head) bool, done func(placement.Head, placement.Outcome)) {
+	c.read(id, func(h head, ok bool) {
+		switch {
+		case !ok:
+			done(h.Head, placement.Failed)
+		case !change(&h.Head):
+			done(h.Head, placement.Stale)
+		default:
+			storeCall(c, func() bool { return c.sim.put(id, h) }, func(swapped, ok bool) {
+				switch {
+				case !ok:
+					done(h.Head, placement.Failed)
+				case swapped:
+					done(h.Head, placement.Done)
+				default:
+					c.swap(id, change, done)
+				}
+			})
+		}
+	})
+}
+
+// put replaces the head of h's version.
+func (s *Sim) put(id string, h head) bool {
+	old := s.heads[id]
+	if old == nil {
+		old = &head{}
+	}
+	if old.version != h.version {
+		return false
+	}
+	if h.Epoch != old.Epoch || h.Owner.Node != old.Owner.Node && h.Phase != placement.Removed {
+		for _, in := range s.instances[id] {
+			if in.live() {
+				s.violate("%s was taken from %s, where it may still run", id, in.worker.Name)
+			}
+		}
+		if old.Owner.Node != "" && h.Owner.Lease != old.Owner.Lease && !s.records[old.Owner.Node].Holds(old.Owner.Lease) {
+			s.Failovers, s.LastFailover = s.Failovers+1, s.now
+		}
+	}
+	h.version++
+	h.Token = strconv.Itoa(h.version)
+	s.heads[id] = &h
+	return true
+}
+
+// takeover is the change that snapshot's Takeover makes.
+func takeover(from, to lease.Owner) func(*placement.Head) bool {
+	return func(h *placement.Head) bool {
+		if h.Owner != from || h.Phase != placement.Running && h.Phase != placement.Suspended {
+			return false
+		}
+		hand(h, to)
+		return true
+	}
+}
+
+func hand(h *placement.Head, to lease.Owner) {
+	if h.Owner, h.Phase = to, placement.Running; to != (lease.Owner{}) {
+		h.Epoch++
+	}
+}
