@@ -69,21 +69,12 @@ type Instance struct {
 
 	// writer is nil in a recovered instance until its first Rebind.
 	writer atomic.Pointer[snapshot.Writer]
-	// saves and tasks carry work to the instance's goroutine.
-	saves   chan chan<- saved
+	// tasks carries work to the instance's goroutine.
 	tasks   chan func()
 	horizon horizon
 	// loading counts the load of memory on demand, while there is one.
 	loading sync.WaitGroup
-	// hurried counts the handovers that wait, and lifts the bandwidth limit for them.
-	hurried atomic.Int32
-	// flushLimit bounds the flush in a pause. Only the instance's goroutine uses it.
-	flushLimit time.Duration
-	// compacted is when a checkpoint last had the chance. Only the instance's goroutine uses it.
-	compacted time.Time
-	// lastSize is what the last checkpoint stored. Only that goroutine uses it too.
-	lastSize uint64
-	savings  savings
+	saving
 
 	admission sync.Mutex // orders calls on the fence, and guards the two fields below
 	lease     string
@@ -117,10 +108,10 @@ type Status struct {
 func (h *Host) newInstance(r record) *Instance {
 	in := &Instance{
 		host: h, record: r, dir: filepath.Join(h.actorsDir(), r.ID),
-		done: make(chan struct{}), saves: make(chan chan<- saved), tasks: make(chan func()), flushLimit: usualFlush, compacted: time.Now(),
+		done: make(chan struct{}), tasks: make(chan func()),
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
-	in.savings.link, in.savings.ctx = h.uplink, in.ctx
+	in.initSaving()
 	return in
 }
 

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -21,8 +18,6 @@ const (
 	retryAfter = 500 * time.Millisecond
 	// lastOutput is how long an exit waits for processes that still hold the program's output.
 	lastOutput = 300 * time.Millisecond
-	// Collection runs after this much time or this many uploaded bytes.
-	sweepEvery, sweepBytes = time.Minute, 64 << 20
 )
 
 // run is the instance's goroutine. It returns when the instance has ended.
@@ -30,13 +25,8 @@ func (in *Instance) run() {
 	exited := make(chan int, 1)
 	go in.watchProgram(exited)
 	go in.watchParts()
-	go in.loadFiles()
 
-	routine := newCadence(in.record.Spec.Interval, time.Now(), rand.Float64())
-	var collect collector
-	// A heavy routine checkpoint waits for its savings, and then for its turn.
-	var funded <-chan struct{}
-	var turn chan<- struct{}
+	defer in.beginSaving()()
 	for in.ctx.Err() == nil {
 		// On a slow store a routine checkpoint is always due, and would win half the draws below.
 		select {
@@ -48,76 +38,17 @@ func (in *Instance) run() {
 			continue
 		default:
 		}
-		var due <-chan time.Time
-		if in.record.Spec.Interval != spec.Never && funded == nil && turn == nil {
-			due = time.After(time.Until(routine.next))
-		}
-		var waiters []chan<- saved
-		release := func() {}
 		select {
 		case <-in.ctx.Done():
-			continue
 		case code := <-exited:
 			in.cancel(in.recordExit(code))
-			continue
 		case task := <-in.tasks:
 			task()
-			continue
-		case waiter := <-in.saves:
-			waiters = append(waiters, waiter)
-		case turn <- struct{}{}:
-			release = func() { <-in.host.uplink.turn }
-		case <-funded:
-			funded, turn = nil, in.host.uplink.turn
-			continue
-		case <-due:
-			if guess := in.guessSize(routine.size); in.host.uplink.heavy(guess) {
-				funded = in.savings.await(guess)
-				continue
-			}
-		}
-		funded, turn, waiters = nil, nil, append(waiters, in.waitingSaves()...)
-
-		began := time.Now()
-		result := in.save(in.ctx, request{routine: len(waiters) == 0})
-		release()
-		for _, waiter := range waiters {
-			waiter <- result
-		}
-		collect.after(in, result.size)
-		if result.generation == 1 {
-			result.size = 0 // The first has all the actor's data, and says nothing of the next.
-		}
-		if routine.observe(began, time.Now(), result.size, result.err); in.record.Spec.Interval != spec.Never {
-			in.savings.aim(routine.size)
+		case work := <-in.granted():
+			work()
 		}
 	}
 	in.end(nil)
-}
-
-// guessSize returns about what a checkpoint would upload, given what the last did. It tells a hot actor
-// from one that had a burst. The second must not wait: it would gather enough changes to have to wait again.
-func (in *Instance) guessSize(last uint64) uint64 {
-	if !in.host.uplink.heavy(last) {
-		return last
-	}
-	files, err := in.volume.Dirty(in.ctx)
-	if err != nil {
-		return last
-	}
-	return (files + in.tree.Dirty()) / 2 // Most data shrinks to half.
-}
-
-// waitingSaves takes all requests that the next cut can answer.
-func (in *Instance) waitingSaves() (waiters []chan<- saved) {
-	for {
-		select {
-		case waiter := <-in.saves:
-			waiters = append(waiters, waiter)
-		default:
-			return waiters
-		}
-	}
 }
 
 // watchProgram keeps the program's output, and reports its exit once that is all kept.
@@ -198,33 +129,4 @@ func (in *Instance) recordExit(code int) error {
 		return &ExitError{code}
 	}
 	return context.Cause(in.ctx)
-}
-
-// A collector sweeps an actor's objects now and then, beside its commits.
-type collector struct {
-	last     time.Time
-	uploaded uint64
-	finished chan struct{} // nil before the first sweep
-}
-
-func (c *collector) after(in *Instance, uploaded uint64) {
-	c.uploaded += uploaded
-	if uploaded == 0 || c.uploaded < sweepBytes && time.Since(c.last) < sweepEvery {
-		return
-	}
-	if c.finished != nil {
-		select {
-		case <-c.finished:
-		default:
-			return
-		}
-	}
-	finished := make(chan struct{})
-	*c = collector{last: time.Now(), finished: finished}
-	go func() {
-		defer close(finished)
-		if err := in.writer.Load().Sweep(in.ctx); err != nil && in.ctx.Err() == nil {
-			slog.Warn("collection put off", "actor", in.record.Spec.Name, "error", err)
-		}
-	}()
 }
