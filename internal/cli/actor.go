@@ -25,6 +25,7 @@ type actorView struct {
 	CheckpointAge int64             `json:"checkpoint_age_ms"`
 	LastError     string            `json:"last_error"`
 	URLs          map[uint32]string `json:"urls"`
+	Origins       map[uint32]string `json:"origins"`
 
 	ID       string    `json:"id"`
 	Reason   string    `json:"reason"`
@@ -56,12 +57,13 @@ func newActor(m *v1.Actor) actorView {
 	a := actorView{
 		Name: m.GetName(), State: m.GetState(), Node: m.GetNode(), Epoch: m.GetEpoch(), Generation: m.GetGeneration(),
 		RestoredFrom: m.GetRestoredFrom(), CheckpointAge: m.GetCheckpointAge().AsDuration().Milliseconds(),
-		LastError: m.GetLastError(), URLs: map[uint32]string{},
+		LastError: m.GetLastError(), URLs: map[uint32]string{}, Origins: map[uint32]string{},
 		ID: m.GetId(), Reason: m.GetReason(), Created: m.GetCreated().AsTime(), Command: append([]string{}, spec.GetArgs()...),
 		Interval: max(0, spec.GetInterval().AsDuration().Milliseconds()), Memory: spec.GetMemoryBytes(), Disk: spec.GetDiskBytes(),
 		Image: spec.GetImage(), IdleAfter: spec.GetIdleAfter().AsDuration().Milliseconds(), DurableReplies: spec.GetDurableReplies(),
 	}
 	maps.Copy(a.URLs, m.GetUrls())
+	maps.Copy(a.Origins, m.GetOrigins())
 	if m != nil {
 		a.ExitCode = m.ExitCode
 	}
@@ -91,6 +93,9 @@ func (a actorView) problem() string { return cmp.Or(a.LastError, a.Reason) }
 func (a actorView) writeURLs(w io.Writer) {
 	for _, port := range slices.Sorted(maps.Keys(a.URLs)) {
 		row(w, fmt.Sprintf("Port %d:", port), a.URLs[port])
+		if origin := a.Origins[port]; origin != "" {
+			row(w, "  in a browser:", origin)
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ func TestReports(t *testing.T) {
 	c.JSON(&got, "inspect", "a")
 	for key, want := range map[string]any{
 		"name": "", "state": "", "node": "", "epoch": 0.0, "generation": 0.0, "restored_from": 0.0,
-		"checkpoint_age_ms": 0.0, "last_error": "", "urls": map[string]any{},
+		"checkpoint_age_ms": 0.0, "last_error": "", "urls": map[string]any{}, "origins": map[string]any{},
 	} {
 		if fmt.Sprintf("%T", got[key]) != fmt.Sprintf("%T", want) {
 			t.Errorf("%s is %#v, want a %T", key, got[key], want)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,12 @@ func TestGatewayCarriesEveryKindOfTraffic(t *testing.T) {
 	}
 
 	gateway := c.address(1, 7300)
+	atOrigin := must(http.NewRequestWithContext(c.ctx, http.MethodGet, "http://"+gateway+"/a/b", nil))(t)
+	atOrigin.Host = strings.TrimPrefix(c.inspect("a").Origins[httpPort], "http://")
+	page := must(c.http.Do(atOrigin))(t)
+	defer page.Body.Close()
+	equal(t, string(must(io.ReadAll(page.Body))(t)), "/a/b")
+
 	echo := strings.TrimPrefix(urls[echoPort], "http://"+gateway)
 	parts := strings.Split(echo, "/")
 	for _, request := range []string{

@@ -937,7 +937,9 @@ type AnnounceRequest struct {
 	// For a gateway, the base of the URLs that users are given.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// For a gateway, the host:port of its metrics.
-	PeerAddress   string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	PeerAddress string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// For a gateway, the origins that browsers are given, with * for a port's label. Empty if it serves none.
+	Origins       string `protobuf:"bytes,3,opt,name=origins,proto3" json:"origins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,6 +984,13 @@ func (x *AnnounceRequest) GetAddress() string {
 func (x *AnnounceRequest) GetPeerAddress() string {
 	if x != nil {
 		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *AnnounceRequest) GetOrigins() string {
+	if x != nil {
+		return x.Origins
 	}
 	return ""
 }
@@ -1434,9 +1443,11 @@ type LocateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// As in Route.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Rest          string `protobuf:"bytes,4,opt,name=rest,proto3" json:"rest,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Epoch   uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Rest    string `protobuf:"bytes,4,opt,name=rest,proto3" json:"rest,omitempty"`
+	// Unset by earlier releases.
+	Route         *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1497,6 +1508,13 @@ func (x *LocateResponse) GetRest() string {
 		return x.Rest
 	}
 	return ""
+}
+
+func (x *LocateResponse) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
 }
 
 type Report_Instance struct {
@@ -1655,10 +1673,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x13AuthenticateRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\".\n" +
 	"\x14AuthenticateResponse\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"N\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"h\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x12\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
+	"\aorigins\x18\x03 \x01(\tR\aorigins\"\x12\n" +
 	"\x10AnnounceResponse\"*\n" +
 	"\rRejoinRequest\x12\x19\n" +
 	"\bpeer_url\x18\x01 \x01(\tR\apeerUrl\"*\n" +
@@ -1684,12 +1703,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\apending\x18\x03 \x01(\bR\apending\"\x1d\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
-	"\fDozeResponse\"d\n" +
+	"\fDozeResponse\"\x8a\x01\n" +
 	"\x0eLocateResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04rest\x18\x04 \x01(\tR\x04rest2\xcd\x03\n" +
+	"\x04rest\x18\x04 \x01(\tR\x04rest\x12$\n" +
+	"\x05route\x18\x05 \x01(\v2\x0e.stet.v1.RouteR\x05route2\xcd\x03\n" +
 	"\x0eControlService\x126\n" +
 	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12J\n" +
 	"\vWatchRoutes\x12\x1b.stet.v1.WatchRoutesRequest\x1a\x1c.stet.v1.WatchRoutesResponse0\x01\x129\n" +
@@ -1771,41 +1791,42 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	28, // 7: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
 	27, // 8: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
 	20, // 9: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	3,  // 10: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	19, // 11: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	22, // 12: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	23, // 13: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	13, // 14: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	15, // 15: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	17, // 16: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	6,  // 17: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	7,  // 18: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	8,  // 19: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	11, // 20: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	29, // 21: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	30, // 22: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	31, // 23: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	31, // 24: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 25: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	21, // 26: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	25, // 27: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	24, // 28: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	14, // 29: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	16, // 30: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	18, // 31: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	10, // 32: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	10, // 33: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	9,  // 34: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	12, // 35: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	32, // 36: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	33, // 37: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	34, // 38: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	34, // 39: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	25, // [25:40] is the sub-list for method output_type
-	10, // [10:25] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	20, // 10: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	3,  // 11: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	19, // 12: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	22, // 13: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	23, // 14: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	13, // 15: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	15, // 16: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	17, // 17: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	6,  // 18: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	7,  // 19: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	8,  // 20: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	11, // 21: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	29, // 22: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	30, // 23: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	31, // 24: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	31, // 25: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 26: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	21, // 27: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	25, // 28: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	24, // 29: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	14, // 30: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	16, // 31: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	18, // 32: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	10, // 33: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	10, // 34: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	9,  // 35: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	12, // 36: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	32, // 37: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	33, // 38: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	34, // 39: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	34, // 40: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	26, // [26:41] is the sub-list for method output_type
+	11, // [11:26] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }

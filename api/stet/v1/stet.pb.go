@@ -178,6 +178,8 @@ type Actor struct {
 	LastError string `protobuf:"bytes,10,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// The lasting URL of each published port.
 	Urls map[uint32]string `protobuf:"bytes,11,rep,name=urls,proto3" json:"urls,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The lasting origin of each published port, for browsers. Empty if the gateway has no domain.
+	Origins map[uint32]string `protobuf:"bytes,30,rep,name=origins,proto3" json:"origins,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Set once it has exited.
 	ExitCode *int32                 `protobuf:"varint,12,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
 	Spec     *Spec                  `protobuf:"bytes,13,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -291,6 +293,13 @@ func (x *Actor) GetLastError() string {
 func (x *Actor) GetUrls() map[uint32]string {
 	if x != nil {
 		return x.Urls
+	}
+	return nil
+}
+
+func (x *Actor) GetOrigins() map[uint32]string {
+	if x != nil {
+		return x.Origins
 	}
 	return nil
 }
@@ -3551,7 +3560,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"idle_after\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\tidleAfter\x12'\n" +
 	"\x0fdurable_replies\x18\x0f \x01(\bR\x0edurableRepliesB\r\n" +
-	"\v_entrypoint\"\xbf\x04\n" +
+	"\v_entrypoint\"\xb2\x05\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3567,12 +3576,16 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\n" +
 	" \x01(\tR\tlastError\x12,\n" +
-	"\x04urls\x18\v \x03(\v2\x18.stet.v1.Actor.UrlsEntryR\x04urls\x12 \n" +
+	"\x04urls\x18\v \x03(\v2\x18.stet.v1.Actor.UrlsEntryR\x04urls\x125\n" +
+	"\aorigins\x18\x1e \x03(\v2\x1b.stet.v1.Actor.OriginsEntryR\aorigins\x12 \n" +
 	"\texit_code\x18\f \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12!\n" +
 	"\x04spec\x18\r \x01(\v2\r.stet.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12$\n" +
 	"\x05usage\x18\x0f \x01(\v2\x0e.stet.v1.UsageR\x05usage\x1a7\n" +
 	"\tUrlsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fOriginsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
@@ -3842,7 +3855,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Actor)(nil),                 // 1: stet.v1.Actor
@@ -3903,102 +3916,104 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*RevokeTokenRequest)(nil),    // 56: stet.v1.RevokeTokenRequest
 	(*RevokeTokenResponse)(nil),   // 57: stet.v1.RevokeTokenResponse
 	nil,                           // 58: stet.v1.Actor.UrlsEntry
-	nil,                           // 59: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 60: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 61: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 62: google.protobuf.Timestamp
+	nil,                           // 59: stet.v1.Actor.OriginsEntry
+	nil,                           // 60: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 61: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 62: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 63: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	61, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	61, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	61, // 2: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	62, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	62, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	62, // 2: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
 	58, // 3: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	0,  // 4: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	62, // 5: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
-	2,  // 6: stet.v1.Actor.usage:type_name -> stet.v1.Usage
-	61, // 7: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	61, // 8: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	0,  // 9: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
-	3,  // 10: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
-	1,  // 11: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	1,  // 12: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
-	1,  // 13: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
-	12, // 14: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	13, // 15: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
-	12, // 16: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	17, // 17: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	62, // 18: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
-	17, // 19: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
-	1,  // 20: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
-	1,  // 21: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
-	1,  // 22: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	1,  // 23: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	1,  // 24: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	62, // 25: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	32, // 26: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	36, // 27: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	59, // 28: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	60, // 29: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	62, // 30: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	51, // 31: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	51, // 32: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	3,  // 33: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	4,  // 34: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	6,  // 35: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	8,  // 36: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	10, // 37: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	14, // 38: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	16, // 39: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	16, // 40: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	19, // 41: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	21, // 42: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	23, // 43: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	25, // 44: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	27, // 45: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	29, // 46: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	31, // 47: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	34, // 48: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	37, // 49: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	39, // 50: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	41, // 51: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	43, // 52: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	45, // 53: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	47, // 54: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	49, // 55: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	52, // 56: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	54, // 57: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	56, // 58: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	5,  // 59: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	5,  // 60: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	7,  // 61: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	9,  // 62: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	11, // 63: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	15, // 64: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	18, // 65: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	18, // 66: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	20, // 67: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	22, // 68: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	24, // 69: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	26, // 70: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	28, // 71: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	30, // 72: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	33, // 73: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	35, // 74: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	38, // 75: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	40, // 76: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	42, // 77: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	44, // 78: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	46, // 79: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	48, // 80: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	50, // 81: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	53, // 82: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	55, // 83: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	57, // 84: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	59, // [59:85] is the sub-list for method output_type
-	33, // [33:59] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	59, // 4: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	0,  // 5: stet.v1.Actor.spec:type_name -> stet.v1.Spec
+	63, // 6: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	2,  // 7: stet.v1.Actor.usage:type_name -> stet.v1.Usage
+	62, // 8: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	62, // 9: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	0,  // 10: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
+	3,  // 11: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
+	1,  // 12: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
+	1,  // 13: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
+	1,  // 14: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
+	12, // 15: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
+	13, // 16: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
+	12, // 17: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
+	17, // 18: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
+	63, // 19: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	17, // 20: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
+	1,  // 21: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
+	1,  // 22: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
+	1,  // 23: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
+	1,  // 24: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	1,  // 25: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	63, // 26: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	32, // 27: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	36, // 28: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	60, // 29: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	61, // 30: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	63, // 31: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	51, // 32: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	51, // 33: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	3,  // 34: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	4,  // 35: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	6,  // 36: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	8,  // 37: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	10, // 38: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	14, // 39: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	16, // 40: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	16, // 41: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	19, // 42: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	21, // 43: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	23, // 44: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	25, // 45: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	27, // 46: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	29, // 47: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	31, // 48: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	34, // 49: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	37, // 50: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	39, // 51: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	41, // 52: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	43, // 53: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	45, // 54: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	47, // 55: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	49, // 56: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	52, // 57: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	54, // 58: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	56, // 59: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	5,  // 60: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	5,  // 61: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	7,  // 62: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	9,  // 63: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	11, // 64: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	15, // 65: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	18, // 66: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	18, // 67: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	20, // 68: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	22, // 69: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	24, // 70: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	26, // 71: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	28, // 72: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	30, // 73: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	33, // 74: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	35, // 75: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	38, // 76: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	40, // 77: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	42, // 78: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	44, // 79: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	46, // 80: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	48, // 81: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	50, // 82: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	53, // 83: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	55, // 84: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	57, // 85: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	60, // [60:86] is the sub-list for method output_type
+	34, // [34:60] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -4031,7 +4046,7 @@ func file_stet_v1_stet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -144,6 +144,7 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 		f.Memory, f.Bandwidth, f.StageMemory = s.Memory, s.Bandwidth, s.StageMemory
 	case pki.Gateway:
 		f.Controllers, f.URL, f.TLSCert, f.TLSKey = s.Controllers, s.URL, s.TLSCert, s.TLSKey
+		f.Domain, f.DomainUnlisted = s.Domain, s.DomainUnlisted
 		f.PeerAdvertise = hostPort(hosts[0], GatewayPeerPort)
 		if f.URL == "" {
 			f.URL = "http://" + hostPort(hosts[0], GatewayPort)

@@ -25,6 +25,8 @@ func Flags(set *pflag.FlagSet, role pki.Role) (override func(*File)) {
 		switch value := given.Field(i).Addr().Interface().(type) {
 		case *string:
 			set.StringVar(value, name, "", help)
+		case *bool:
+			set.BoolVar(value, name, false, help)
 		case *[]string:
 			set.StringSliceVar(value, name, nil, help)
 		case *map[string]string:

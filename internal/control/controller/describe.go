@@ -19,6 +19,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -92,9 +93,9 @@ func (t *term) conclude(ctx context.Context, v placement.View) (*v1.Actor, error
 func (t *term) describe(ctx context.Context, views ...placement.View) []*v1.Actor {
 	actors := make([]*v1.Actor, len(views))
 	byWorker := map[string]map[string]*v1.Actor{}
-	base := t.gatewayURL()
+	gateway := t.gateway()
 	for i, v := range views {
-		actors[i] = actorOf(v, base)
+		actors[i] = actorOf(v, gateway)
 		if v.Address != "" && v.State != placement.StateUnreachable {
 			if byWorker[v.Address] == nil {
 				byWorker[v.Address] = map[string]*v1.Actor{}
@@ -120,10 +121,10 @@ func (t *term) describe(ctx context.Context, views ...placement.View) []*v1.Acto
 	return actors
 }
 
-func actorOf(v placement.View, gateway string) *v1.Actor {
+func actorOf(v placement.View, gateway member) *v1.Actor {
 	a := &v1.Actor{
 		Id: v.ID, Name: v.Spec.Name, State: string(v.State), Reason: v.Reason, Node: v.Node, Epoch: v.Epoch, LastError: v.LastError,
-		Urls: map[uint32]string{},
+		Urls: map[uint32]string{}, Origins: map[uint32]string{},
 		Spec: &v1.Spec{
 			Name: v.Spec.Name, Args: v.Spec.Args, Interval: durationpb.New(v.Spec.Interval),
 			MemoryBytes: v.Spec.Memory, DiskBytes: v.Spec.Disk, Image: v.Spec.ImageID(),
@@ -135,8 +136,12 @@ func actorOf(v placement.View, gateway string) *v1.Actor {
 	}
 	for _, port := range v.Spec.Ports {
 		a.Spec.Ports = append(a.Spec.Ports, uint32(port))
-		if gateway != "" {
-			a.Urls[uint32(port)] = fmt.Sprintf("%s/%s/%d/%s", gateway, v.ID, port, portToken(v.Spec.URLSecret, port))
+		at := wire.Port{Actor: v.ID, Number: uint32(port), Secret: portToken(v.Spec.URLSecret, port)}
+		if gateway.Address != "" {
+			a.Urls[at.Number] = at.URL(gateway.Address)
+		}
+		if gateway.Origins != "" {
+			a.Origins[at.Number] = at.Origin(gateway.Origins)
 		}
 	}
 	return a

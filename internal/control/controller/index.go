@@ -42,6 +42,8 @@ type member struct {
 	Address string   `json:"address"`
 	// Peer is where a gateway serves its metrics.
 	Peer string `json:"peer,omitempty"`
+	// Origins is the pattern of a gateway's origins.
+	Origins string `json:"origins,omitempty"`
 }
 
 type index struct {

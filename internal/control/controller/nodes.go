@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -29,7 +28,7 @@ type presence struct {
 
 // Announce implements the API.
 func (t *term) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
-	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress}
+	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress, Origins: req.Msg.Origins}
 	t.do(func(time.Duration) {
 		if old := t.members[m.Name]; old == nil || old.member != m {
 			t.next.entries = append(t.next.entries, entry{key: memberKeys + m.Name, value: m})
@@ -39,16 +38,16 @@ func (t *term) Announce(ctx context.Context, req *connect.Request[v1.AnnounceReq
 	return connect.NewResponse(&v1.AnnounceResponse{}), t.sync(ctx)
 }
 
-// gatewayURL returns the base of users' URLs, from the gateway whose name comes first, or "".
-func (t *term) gatewayURL() string {
+// gateway returns the one whose addresses users are given: that whose name comes first, if there is any.
+func (t *term) gateway() member {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(t.members)) {
 		if m := t.members[name]; m.Role == pki.Gateway {
-			return strings.TrimRight(m.Address, "/")
+			return m.member
 		}
 	}
-	return ""
+	return member{}
 }
 
 // ListNodes implements the API.

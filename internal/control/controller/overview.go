@@ -56,7 +56,7 @@ func (t *term) overview(ctx context.Context) (*v1.OverviewResponse, error) {
 	})
 	res.Actors = t.describe(ctx, t.heldUp(res.States)...)
 	for _, a := range res.Actors {
-		a.Urls, a.Spec = nil, nil
+		a.Urls, a.Origins, a.Spec = nil, nil, nil
 	}
 
 	var mu sync.Mutex

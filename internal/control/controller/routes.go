@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -90,7 +91,10 @@ func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest
 		}
 		return t.wakeLocked(v)
 	})
-	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch}
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, cmp.Or(t.sync(ctx), err) // A leader that has been replaced would not know of a new actor.
+	}
+	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: routeOf(v)}
 	if v.State != placement.StateRunning {
 		res.Rest = string(v.State)
 	}

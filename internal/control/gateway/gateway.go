@@ -35,6 +35,10 @@ type Config struct {
 	PeerListen, PeerAdvertise string
 	// URL is the base of the URLs that users are given, such as http://127.0.0.1:7300.
 	URL string
+	// Domain is the one under which each port has a host name. It is localhost by default if URL is on the loopback.
+	Domain string
+	// DomainUnlisted admits a Domain that is no known public suffix.
+	DomainUnlisted bool
 	// Cert and Key, if set, are the paths of PEM files with which to serve HTTPS.
 	Cert, Key string
 	// Controllers are host:port addresses.
@@ -48,10 +52,11 @@ type gateway struct {
 	probes      *http.Transport
 	tunnelTLS   *tls.Config
 	log         *log.Logger
+	origins     origins
 	// loaded says that every route has been received once.
 	loaded         atomic.Bool
 	held, requests atomic.Int64
-	// asking counts the calls of leaderSeesRunning under way.
+	// asking counts the calls of askLeader under way.
 	asking   atomic.Int64
 	failures *prometheus.CounterVec
 
@@ -64,8 +69,13 @@ func Run(ctx context.Context, config Config) error {
 	if id := config.Identity; id == nil || id.Role != pki.Gateway || id.Node != config.Name {
 		return fmt.Errorf("gateway %q needs a certificate of role gateway in that name", config.Name)
 	}
-	if u, err := url.Parse(config.URL); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+	base, err := url.Parse(config.URL)
+	if err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https" {
 		return fmt.Errorf("invalid gateway URL %q: write it like https://host:port", config.URL)
+	}
+	origins, err := newOrigins(base, config.Domain, config.DomainUnlisted)
+	if err != nil {
+		return err
 	}
 	var public *tls.Config
 	if config.Cert != "" || config.Key != "" {
@@ -83,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 	g := &gateway{
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
-		routes: map[string]*route{}, log: rpc.DebugLog(), failures: newFailures(),
+		routes: map[string]*route{}, log: rpc.DebugLog(), failures: newFailures(), origins: origins,
 	}
 	defer g.probes.CloseIdleConnections()
 	g.tunnelTLS.NextProtos = []string{"http/1.1"}

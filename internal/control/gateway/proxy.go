@@ -7,15 +7,17 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/http/httputil"
+	"net/textproto"
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/control/wire"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 	// listenHold is how long it waits for a running actor to listen.
 	listenHold = 5 * time.Second
 	// newsHold is how long it waits for the route of an actor that may be new, or newly resumed.
-	// If the leader then says that the actor runs, it waits up to lateNewsHold.
+	// Unless the leader then denies that the actor runs, it waits up to lateNewsHold.
 	newsHold, lateNewsHold = 250 * time.Millisecond, 10 * time.Second
 )
 
@@ -37,53 +39,85 @@ type refusal struct {
 
 func (r refusal) Error() string { return r.text }
 
-var errNoRoute = refusal{http.StatusNotFound, "no actor has this URL: stet inspect shows an actor's URLs"}
+var (
+	errNoRoute = refusal{http.StatusNotFound, "no actor has this URL: stet inspect shows an actor's URLs"}
+	errNoNews  = refusal{http.StatusServiceUnavailable, "the controllers have not told the gateway of this URL: try again"}
+)
 
-// A target is the part of a URL that names a port of an actor.
-type target struct{ id, port, token string }
-
-// parse splits a request's URL into a target and the escaped path that follows.
-func parse(r *http.Request) (t target, path string) {
-	if r.Method == http.MethodConnect && r.URL.Path == "" {
-		t.token, t.id, _ = strings.Cut(r.URL.Hostname(), ".")
-		t.port = r.URL.Port()
-		return t, ""
-	}
-	parts := append(strings.SplitN(r.URL.EscapedPath(), "/", 5), "", "", "", "")
-	return target{parts[1], parts[2], parts[3]}, "/" + parts[4]
+func errAtRest(state string) refusal {
+	return refusal{http.StatusServiceUnavailable, "the actor is not running: its state is " + state}
 }
 
-func (r *route) admits(t target) bool {
-	port, err := strconv.ParseUint(t.port, 10, 16)
-	return r != nil && err == nil && t.token != "" && subtle.ConstantTimeCompare([]byte(r.tokens[uint32(port)]), []byte(t.token)) == 1
+// parse splits a request's URL into a port and the escaped path that follows.
+func parse(r *http.Request) (t wire.Port, path string, ok bool) {
+	if r.Method == http.MethodConnect && r.URL.Path == "" {
+		secret, id, _ := strings.Cut(r.URL.Hostname(), ".")
+		t, ok = wire.ParsePort(id, r.URL.Port(), secret)
+		return t, "", ok
+	}
+	parts := append(strings.SplitN(r.URL.EscapedPath(), "/", 5), "", "", "", "")
+	t, ok = wire.ParsePort(parts[1], parts[2], parts[3])
+	return t, "/" + parts[4], ok
+}
+
+func (r *route) admits(t wire.Port) bool {
+	return r != nil && subtle.ConstantTimeCompare([]byte(r.tokens[t.Number]), []byte(t.Secret)) == 1
 }
 
 // ServeHTTP implements http.Handler.
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.requests.Add(1)
-	t, path := parse(r)
+	t, ownOrigin := g.origins.port(r.Host)
+	path, ok := r.URL.EscapedPath(), ownOrigin
+	if !ownOrigin {
+		t, path, ok = parse(r)
+	}
 	switch {
-	case t.token == "":
+	case !ok:
 		g.fail(w, r, errNoRoute)
 	case r.Method == http.MethodConnect:
 		g.serveTCP(w, r, t, "HTTP/1.1 200 OK\r\n\r\n")
 	case strings.EqualFold(r.Header.Get("Upgrade"), tunnel.Protocol):
 		g.serveTCP(w, r, t, tunnel.Switching)
 	default:
-		_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 is so already.
-		proxy := httputil.ReverseProxy{
-			Transport: sender{g, t}, BufferPool: tunnel.Buffers, FlushInterval: 5 * time.Millisecond,
-			ErrorHandler: g.fail, ErrorLog: g.log,
-			Rewrite: func(p *httputil.ProxyRequest) {
-				plain, _ := url.PathUnescape(path) // EscapedPath made it.
-				p.Out.URL = &url.URL{Scheme: "http", Host: "actor:" + t.port, Path: plain, RawPath: path, RawQuery: r.URL.RawQuery, ForceQuery: r.URL.ForceQuery}
-				p.SetXForwarded()
-				p.Out.Header.Set("X-Forwarded-Prefix", "/"+t.id+"/"+t.port+"/"+t.token)
-			},
-		}
-		proxy.ServeHTTP(w, r)
+		g.serveWeb(w, r, t, path, ownOrigin)
 	}
 }
+
+func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, path string, ownOrigin bool) {
+	confine := confineToSandbox
+	if ownOrigin {
+		confine = confineToHost
+	}
+	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 is so already.
+	proxy := httputil.ReverseProxy{
+		Transport: sender{g, t, confine}, BufferPool: tunnel.Buffers, FlushInterval: 5 * time.Millisecond,
+		ErrorHandler: g.fail, ErrorLog: g.log,
+		Rewrite: func(p *httputil.ProxyRequest) {
+			plain, _ := url.PathUnescape(path) // EscapedPath made it.
+			p.Out.URL = &url.URL{Scheme: "http", Host: "actor:" + portOf(t), Path: plain, RawPath: path, RawQuery: r.URL.RawQuery, ForceQuery: r.URL.ForceQuery}
+			if len(r.Trailer) > 0 { // Their values arrive in r's own map, and can only follow chunks.
+				p.Out.Trailer, p.Out.ContentLength = r.Trailer, -1
+			}
+			p.SetXForwarded()
+			p.Out.Header.Set("X-Forwarded-Proto", g.origins.schemeOf(r))
+			p.Out.Header.Del("X-Forwarded-Prefix")
+			if !ownOrigin {
+				p.Out.Header.Set("X-Forwarded-Prefix", t.URL(""))
+				p.Out.Header.Del("Cookie")
+			}
+		},
+		ModifyResponse: func(res *http.Response) error {
+			if res.Header["Content-Type"] == nil {
+				w.Header()["Content-Type"] = nil // The server would guess one.
+			}
+			return nil
+		},
+	}
+	proxy.ServeHTTP(w, r)
+}
+
+func portOf(t wire.Port) string { return strconv.Itoa(int(t.Number)) }
 
 func (g *gateway) fail(w http.ResponseWriter, _ *http.Request, err error) {
 	r, refused := errors.AsType[refusal](err)
@@ -95,7 +129,7 @@ func (g *gateway) fail(w http.ResponseWriter, _ *http.Request, err error) {
 	http.Error(w, "stet: "+r.text, r.status)
 }
 
-func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t target, reply string) {
+func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t wire.Port, reply string) {
 	if r.ProtoMajor != 1 {
 		g.fail(w, r, refusal{http.StatusHTTPVersionNotSupported, "raw TCP needs HTTP/1.1"})
 		return
@@ -105,7 +139,7 @@ func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t target, rep
 	var actor tunnel.Conn
 	var at *place
 	err := g.hold(ctx, t, func(p *place) (final bool, err error) {
-		actor, err = p.open(ctx, t.port)
+		actor, err = p.open(ctx, portOf(t))
 		at = p
 		return err == nil, err
 	})
@@ -124,12 +158,17 @@ func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t target, rep
 // A sender is the transport of one request.
 type sender struct {
 	gateway *gateway
-	target  target
+	target  wire.Port
+	// confine edits the header of each reply, also of interim ones.
+	confine func(http.Header)
 }
 
 func (s sender) RoundTrip(r *http.Request) (res *http.Response, err error) {
 	var sent atomic.Bool
-	r = r.WithContext(trackSending(r.Context(), &sent))
+	r = r.WithContext(httptrace.WithClientTrace(trackSending(r.Context(), &sent), &httptrace.ClientTrace{
+		// It runs before the proxy's own hook, which passes the reply on.
+		Got1xxResponse: func(_ int, h textproto.MIMEHeader) error { s.confine(http.Header(h)); return nil },
+	}))
 	if r.Body != nil {
 		r.Body = io.NopCloser(r.Body) // A try that sends nothing leaves it for the next.
 	}
@@ -137,31 +176,46 @@ func (s sender) RoundTrip(r *http.Request) (res *http.Response, err error) {
 		res, err = p.transport().RoundTrip(r) //nolint:bodyclose // The caller's to close.
 		return sent.Load(), err
 	})
+	if err == nil {
+		s.confine(res.Header)
+		res.Trailer.Del("Set-Cookie")
+		if res.StatusCode != http.StatusSwitchingProtocols {
+			res.Body = cookielessTrailer{res.Body, res}
+		}
+	}
 	return res, err
 }
 
 // hold calls try with a place that takes requests, as often as it takes for try's result to be final.
-func (g *gateway) hold(ctx context.Context, t target, try func(*place) (final bool, err error)) error {
+func (g *gateway) hold(ctx context.Context, t wire.Port, try func(*place) (final bool, err error)) error {
 	began := time.Now()
 	var refusedAt time.Time
-	runs := sync.OnceValue(func() bool { return g.leaderSeesRunning(ctx, t.id) })
-	noNews := func(waited time.Duration) bool {
-		return waited > lateNewsHold || waited > newsHold && !runs()
-	}
+	runs := false // The leader has said so.
 	for tries := 0; ; tries++ {
-		r, waited := g.route(t.id), time.Since(began)
+		r, waited := g.route(t.Actor), time.Since(began)
 		var replaced chan struct{}
 		switch admitted := r.admits(t); {
 		case waited > maxHold:
 			return refusal{http.StatusServiceUnavailable, fmt.Sprintf("the actor has not run for %v: stet inspect says why", maxHold)}
-		case !admitted && (r != nil || g.loaded.Load() && noNews(waited)):
+		case !admitted && r != nil && r.tokens[t.Number] != "": // A port's secret never changes.
 			return errNoRoute
-		case !admitted:
-		case r.asleep:
+		case !admitted && !g.loaded.Load():
+		case admitted && r.asleep:
 			replaced = r.replaced
 			r.wake()
-		case r.rest != "" && noNews(waited):
-			return refusal{http.StatusServiceUnavailable, "the actor is not running: its state is " + r.rest}
+		case !admitted || r.rest != "": // The routes may be behind, so only the leader can deny a URL.
+			if waited > newsHold && !runs {
+				err := g.askLeader(ctx, t)
+				if errors.Is(err, errNoRoute) {
+					return err
+				}
+				runs = err == nil
+			}
+			if admitted && (waited > lateNewsHold || waited > newsHold && !runs) {
+				return errAtRest(r.rest)
+			} else if waited > lateNewsHold {
+				return errNoNews
+			}
 		default:
 			if replaced = r.replaced; !r.takesRequests(ctx) {
 				break
@@ -175,7 +229,7 @@ func (g *gateway) hold(ctx context.Context, t target, try func(*place) (final bo
 			} else if refusedAt.IsZero() {
 				refusedAt = time.Now()
 			} else if time.Since(refusedAt) > listenHold {
-				return refusal{http.StatusBadGateway, "nothing listens on port " + t.port + " of the actor"}
+				return refusal{http.StatusBadGateway, "nothing listens on port " + portOf(t) + " of the actor"}
 			}
 		}
 		if tries == 0 {

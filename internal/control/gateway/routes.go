@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // A route is what was last heard of an actor. It is replaced, never changed.
@@ -43,18 +45,31 @@ func (g *gateway) waker(ctx context.Context, id string) func() {
 	}
 }
 
-// leaderSeesRunning reports whether the leader says at once that an actor runs.
+// askLeader returns what the leader says at once of a port: nil if its actor runs, errNoRoute if there is no such port, or else another error.
 // Anyone can cause the question, so only a few are asked at a time.
-func (g *gateway) leaderSeesRunning(ctx context.Context, id string) bool {
-	const maxAsking, maxID, timeout = 16, 64, time.Second
+func (g *gateway) askLeader(ctx context.Context, t wire.Port) error {
+	const maxAsking, timeout = 16, time.Second
 	defer g.asking.Add(-1)
-	if g.asking.Add(1) > maxAsking || id == "" || len(id) > maxID {
-		return false
+	if g.asking.Add(1) > maxAsking {
+		return errors.New("too many questions are under way")
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	res, err := g.control.Locate(ctx, connect.NewRequest(&v1.LocateRequest{Id: id, Pending: true}))
-	return err == nil && res.Msg.Rest == ""
+	res, err := g.control.Locate(call, connect.NewRequest(&v1.LocateRequest{Id: t.Actor, Pending: true}))
+	switch {
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		return errNoRoute
+	case err != nil:
+		if ctx.Err() == nil {
+			g.controllers.Rotate()
+		}
+		return err
+	case res.Msg.Route != nil && !(&route{tokens: res.Msg.Route.Tokens}).admits(t):
+		return errNoRoute
+	case res.Msg.Rest != "":
+		return errors.New("the actor is " + res.Msg.Rest) // Its route tells whether it wakes.
+	}
+	return nil
 }
 
 func (g *gateway) route(id string) *route {
@@ -135,7 +150,7 @@ func (g *gateway) announce(ctx context.Context, config Config) {
 		pause := 50 * time.Millisecond
 		if g.loaded.Load() {
 			call, cancel := context.WithTimeout(ctx, 2*time.Second)
-			_, err := g.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: config.URL, PeerAddress: config.PeerAdvertise}))
+			_, err := g.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: config.URL, PeerAddress: config.PeerAdvertise, Origins: g.origins.pattern()}))
 			cancel()
 			if pause = time.Second; err != nil {
 				pause = 200 * time.Millisecond
