@@ -27,8 +27,9 @@ func (a *app) init() *cobra.Command {
 bundle to its machine and run 'stet ROLE --config BUNDLE' there. Roles may share
 a machine. Add nodes later with 'stet issue'.
 
-With --s3-endpoints in place of --stores, the keys are read from
-AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
+With --s3-endpoints in place of --stores, lasting keys in AWS_ACCESS_KEY_ID and
+AWS_SECRET_ACCESS_KEY go into the bundles. Without such keys, each node finds its
+own credentials as AWS tools do, such as its machine's role.`,
 		Args: arguments(0, 0),
 		RunE: func(*cobra.Command, []string) error {
 			dir := clusterDir()
@@ -89,9 +90,12 @@ func newCluster(controllers, stores []string, given config.File) (*config.Cluste
 	s := &c.Shared
 	s.URL, s.S3Bucket, s.S3Region = given.URL, given.S3Bucket, given.S3Region
 	if external {
-		s.S3Endpoints, s.S3AccessKey, s.S3SecretKey = given.S3Endpoints, os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-		if s.S3AccessKey == "" || s.S3SecretKey == "" {
-			return nil, errors.New("no keys for the S3 service: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+		s.S3Endpoints = given.S3Endpoints
+	}
+	if external && os.Getenv("AWS_SESSION_TOKEN") == "" { // A session's keys would expire in the bundles.
+		s.S3AccessKey, s.S3SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+		if (s.S3AccessKey == "") != (s.S3SecretKey == "") {
+			return nil, errors.New("only one of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY is set: give both, or neither")
 		}
 	}
 	return c, nil

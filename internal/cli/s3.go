@@ -36,9 +36,9 @@ func (a *app) s3() *cobra.Command {
 			if len(s3.Endpoints) == 0 {
 				return fmt.Errorf("%s names no store: set s3-endpoints there", filepath.Join(dir, config.SharedFile))
 			}
-			env := map[string]string{
-				"AWS_ENDPOINT_URL": s3.Endpoints[0], "AWS_REGION": s3.Region, "STET_BUCKET": s3.Bucket,
-				"AWS_ACCESS_KEY_ID": s3.AccessKey, "AWS_SECRET_ACCESS_KEY": s3.SecretKey,
+			env := map[string]string{"AWS_ENDPOINT_URL": s3.Endpoints[0], "AWS_REGION": s3.Region, "STET_BUCKET": s3.Bucket}
+			if s3.AccessKey != "" {
+				env["AWS_ACCESS_KEY_ID"], env["AWS_SECRET_ACCESS_KEY"] = s3.AccessKey, s3.SecretKey
 			}
 			if s3.CA != "" {
 				env["AWS_CA_BUNDLE"] = filepath.Join(dir, config.CAFile)

@@ -166,7 +166,11 @@ func (f File) checkBucket() error {
 }
 
 func (f File) checkS3() error {
-	return errors.Join(f.checkBucket(), urls("s3-endpoints", f.S3Endpoints...))
+	var err error
+	if f.S3Bucket == "" || f.S3AccessKey != "" || f.S3SecretKey != "" { // Without keys, the machine has credentials of its own.
+		err = f.checkBucket()
+	}
+	return errors.Join(err, urls("s3-endpoints", f.S3Endpoints...))
 }
 
 // addresses checks that a key holds one host:port or more.

@@ -184,7 +184,7 @@ func (w *worker) prepare() error {
 		ctx, cancel := context.WithTimeout(w.ctx, storeTimeout)
 		err := blob.Probe(ctx, w.store)
 		cancel()
-		if err == nil || errors.Is(err, blob.ErrUnconditional) {
+		if err == nil || errors.Is(err, blob.ErrUnfit) {
 			return err
 		}
 		if try%50 == 10 {

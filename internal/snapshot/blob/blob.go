@@ -1,7 +1,7 @@
 // Package blob is the seam between Stet and an object store with conditional writes.
 //
-// Each call makes one attempt. An error other than [ErrNotFound] or
-// [ErrPrecondition] leaves a write's outcome unknown: it may still land later.
+// Each call makes one attempt. An error other than [ErrNotFound], [ErrPrecondition] or
+// [ErrFull] leaves a write's outcome unknown: it may still land later.
 package blob
 
 import (
@@ -16,6 +16,8 @@ var (
 	ErrNotFound = errors.New("object not found")
 	// ErrPrecondition means that this attempt's condition did not hold and it wrote nothing.
 	ErrPrecondition = errors.New("precondition failed")
+	// ErrFull means that this attempt wrote nothing, for lack of room.
+	ErrFull = errors.New("the store is full: remove actors or labels, or add store nodes")
 )
 
 // A Condition guards a write. The zero value lets it replace anything.
@@ -44,6 +46,8 @@ type Store interface {
 	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
 	// Delete removes an object. A missing one is no error.
 	Delete(ctx context.Context, key string) error
+	// Room says how full the store was at its last answer, and asks again if that was seconds ago.
+	Room(ctx context.Context) Room
 }
 
 // Config says how to reach an S3 bucket. It holds secrets.
@@ -52,8 +56,9 @@ type Config struct {
 	Endpoints []string `json:"endpoints"`
 	Region    string   `json:"region"`
 	Bucket    string   `json:"bucket"`
-	AccessKey string   `json:"access_key"`
-	SecretKey string   `json:"secret_key"`
+	// Without keys, credentials come from the AWS SDK's default chain.
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
 	// CA is the PEM certificate that signs the servers'. Empty means the system's roots.
 	CA string `json:"ca,omitempty"`
 	// Certificates are shown to a server that asks for one.

@@ -5,44 +5,125 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 )
 
-// ErrUnconditional means that a store ignores the conditions on writes.
-var ErrUnconditional = errors.New("the store ignores conditional writes, so it cannot fence a failed host: use one that honours If-Match and If-None-Match")
+var (
+	// ErrUnfit means that Stet cannot use a store as it is set up.
+	ErrUnfit = errors.New("the store is unfit")
+	// ErrUnconditional is the [ErrUnfit] of a store that does not keep to the conditions on writes.
+	ErrUnconditional = fmt.Errorf("%w: its conditional writes are ignored or not atomic, so it cannot fence a failed host: use one that honours If-Match and If-None-Match", ErrUnfit)
 
-// Probe checks that s refuses each kind of write that fencing needs it to refuse.
-// It returns [ErrUnconditional] if s does not; any other error leaves that open.
+	errVersioned = fmt.Errorf("%w: the bucket has versioning, so it would keep every head and deleted pack: suspend that, or add a lifecycle rule that expires all noncurrent versions and allow s3:GetLifecycleConfiguration", ErrUnfit)
+)
+
+// A probe has so many writers race for one condition, so many times.
+const racers, races = 8, 6
+
+// Probe checks that s refuses each kind of write that fencing needs it to refuse, also in a race, and
+// that it frees what is deleted. It returns [ErrUnfit] if s does not; any other error leaves that open.
 func Probe(ctx context.Context, s Store) error {
 	key := "probe/" + rand.Text()
-	put := func(body string, cond Condition) (etag string, err error) {
+	defer func() { _ = Retry(ctx, 0, func(ctx context.Context) error { return s.Delete(ctx, key) }) }()
+	err := probeConditions(ctx, s, key)
+	if b, ok := s.(*bucket); ok && err == nil {
+		err = b.probeVersions(ctx, key)
+	}
+	if err != nil && !errors.Is(err, ErrUnfit) {
+		return fmt.Errorf("probe the store: %w", err)
+	}
+	return err
+}
+
+func probeConditions(ctx context.Context, s Store, key string) error {
+	put := func(cond Condition) (etag string, err error) {
+		body := []byte(rand.Text())
 		err = Retry(ctx, 0, func(ctx context.Context) error {
-			etag, err = s.Put(ctx, key, []byte(body), cond)
+			etag, err = s.Put(ctx, key, body, cond)
 			return err
 		})
 		return etag, err
 	}
 	refused := func(cond Condition) error {
-		_, err := put("refused", cond)
+		_, err := put(cond)
 		if err == nil {
 			return ErrUnconditional
 		}
 		if errors.Is(err, ErrPrecondition) {
 			return nil
 		}
-		return fmt.Errorf("probe the store: %w", err)
+		return err
 	}
-	defer func() { _ = Retry(ctx, 0, func(ctx context.Context) error { return s.Delete(ctx, key) }) }()
-
 	if err := refused(Condition{ETag: `"00000000000000000000000000000000"`}); err != nil {
 		return err
 	}
-	// Conditional, so that an attempt that timed out cannot land later and make the stale tag valid again.
-	stale, err := put("first", Condition{Absent: true})
-	if err == nil {
-		_, err = put("second", Condition{ETag: stale})
+	var stale Condition
+	next := Condition{Absent: true}
+	for range races {
+		etag, err := race(func() (string, error) { return put(next) })
+		if err != nil {
+			return err
+		}
+		stale, next = next, Condition{ETag: etag}
 	}
+	return errors.Join(refused(stale), refused(Condition{Absent: true}))
+}
+
+// race makes one conditional write several times at once, and returns the winner's tag.
+func race(put func() (etag string, err error)) (string, error) {
+	var tags [racers]string
+	var errs [racers]error
+	var wg sync.WaitGroup
+	for i := range racers {
+		wg.Go(func() { tags[i], errs[i] = put() })
+	}
+	wg.Wait()
+	winner := slices.Index(errs[:], nil)
+	switch {
+	case winner < 0:
+		return "", fmt.Errorf("no write won a race: %w", errs[0])
+	case slices.Contains(errs[winner+1:], nil):
+		return "", ErrUnconditional
+	}
+	return tags[winner], nil
+}
+
+// probeVersions refuses a bucket that keeps old versions for ever.
+func (b *bucket) probeVersions(ctx context.Context, key string) error {
+	if b.groups() > 0 {
+		return nil
+	}
+	out, err := b.put(ctx, key, nil, Condition{})
 	if err != nil {
-		return fmt.Errorf("probe the store: %w", err)
+		return err
 	}
-	return errors.Join(refused(Condition{ETag: stale}), refused(Condition{Absent: true}))
+	if version := aws.ToString(out.VersionId); version == "" || version == "null" {
+		return nil
+	}
+	var lifecycle *s3.GetBucketLifecycleConfigurationOutput
+	err = b.call(ctx, "get", "the lifecycle rules", func(c *s3.Client) error {
+		lifecycle, err = c.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: b.name})
+		return err
+	})
+	if api, ok := errors.AsType[smithy.APIError](err); ok && slices.Contains([]string{"NoSuchLifecycleConfiguration", "AccessDenied", "NotImplemented"}, api.ErrorCode()) {
+		return errVersioned
+	}
+	if err == nil && !slices.ContainsFunc(lifecycle.Rules, expiresAllOldVersions) {
+		return errVersioned
+	}
+	return err
+}
+
+func expiresAllOldVersions(rule types.LifecycleRule) bool {
+	f, expiry := rule.Filter, rule.NoncurrentVersionExpiration
+	//nolint:staticcheck // Rules made before there were filters have their prefix here.
+	whole := aws.ToString(rule.Prefix) == "" &&
+		(f == nil || aws.ToString(f.Prefix) == "" && f.And == nil && f.Tag == nil && f.ObjectSizeGreaterThan == nil && f.ObjectSizeLessThan == nil)
+	return rule.Status == types.ExpirationStatusEnabled && whole && expiry != nil && aws.ToInt32(expiry.NewerNoncurrentVersions) == 0
 }

@@ -17,7 +17,7 @@ const (
 )
 
 func definite(err error) bool {
-	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPrecondition)
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPrecondition) || errors.Is(err, ErrFull)
 }
 
 // Retry repeats a call that moves about size bytes until the store gives a definite

@@ -28,6 +28,7 @@ func GroupOf(name string, groups int) int { return int(xxhash.Sum64String(name) 
 type router struct {
 	client http.Client
 	seats  atomic.Pointer[string]
+	room   *roomNews
 }
 
 func (r *router) Do(req *http.Request) (*http.Response, error) {
@@ -36,6 +37,7 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 		if seats, old := resp.Header.Get(GroupsHeader), r.seats.Load(); seats != "" && (old == nil || *old != seats) {
 			r.seats.Store(&seats)
 		}
+		r.room.hear(resp.Header.Get(RoomHeader))
 	}
 	return resp, err
 }
@@ -47,4 +49,14 @@ func (r *router) seat(name string) Seat {
 		return Leads
 	}
 	return (*seats)[GroupOf(name, len(*seats))]
+}
+
+// groups returns how many groups the store has, or 0 if it is not Stet's own or has not answered yet.
+func (b *bucket) groups() int {
+	for _, e := range b.endpoints {
+		if seats := e.router.seats.Load(); seats != nil {
+			return len(*seats)
+		}
+	}
+	return 0
 }

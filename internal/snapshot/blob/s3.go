@@ -3,30 +3,39 @@ package blob
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"iter"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"golang.org/x/time/rate"
 )
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 type bucket struct {
 	name      *string
 	endpoints []*endpoint
 	hedges    *rate.Limiter
 	usualWait atomic.Int64 // for a read's answer to begin, in nanoseconds
+	room      roomNews
 }
 
 // NewS3 returns the bucket that cfg names. It sends no request.
@@ -44,6 +53,10 @@ func NewS3(cfg Config) (Store, error) {
 	if cfg.Region == "" {
 		cfg.Region = "us-east-1"
 	}
+	keys, err := cfg.credentials()
+	if err != nil {
+		return nil, err
+	}
 	b := &bucket{name: &cfg.Bucket, hedges: rate.NewLimiter(hedgeRate, 4*hedgeRate)}
 	for _, url := range cfg.Endpoints {
 		transport := &http.Transport{
@@ -54,22 +67,33 @@ func NewS3(cfg Config) (Store, error) {
 			DisableCompression:  true,
 			WriteBufferSize:     32 << 10,
 		}
-		r := &router{client: http.Client{Transport: transport}}
+		r := &router{client: http.Client{Transport: transport}, room: &b.room}
 		b.endpoints = append(b.endpoints, &endpoint{transport: transport, router: r, client: s3.New(s3.Options{
 			BaseEndpoint: &url,
 			Region:       cfg.Region,
 			UsePathStyle: true,
-			Credentials:  credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""),
+			Credentials:  keys,
 			HTTPClient:   r,
 			// A hidden retry could turn a write that landed into a failed precondition.
 			Retryer: aws.NopRetryer{},
-			// Snapshots carry their own checksums from end to end.
+			// Put names its own checksum, and snapshots carry theirs from end to end.
 			RequestChecksumCalculation:   aws.RequestChecksumCalculationWhenRequired,
 			ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 			ContinueHeaderThresholdBytes: -1,
 		})})
 	}
 	return b, nil
+}
+
+func (cfg Config) credentials() (aws.CredentialsProvider, error) {
+	if cfg.AccessKey != "" {
+		return credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""), nil
+	}
+	chain, err := config.LoadDefaultConfig(context.Background(), config.WithRegion(cfg.Region))
+	if err != nil {
+		return nil, fmt.Errorf("find credentials for the store: %w", err)
+	}
+	return chain.Credentials, nil
 }
 
 // dial makes a connection that drops what it has not sent when it is closed. The kernel would otherwise
@@ -83,26 +107,42 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 }
 
 func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Condition) (etag string, err error) {
+	out, err := b.put(ctx, key, data, cond)
+	if err != nil {
+		return "", err
+	}
+	return aws.ToString(out.ETag), nil
+}
+
+func (b *bucket) put(ctx context.Context, key string, data []byte, cond Condition) (out *s3.PutObjectOutput, err error) {
 	body := &revocable{r: bytes.NewReader(data)}
 	defer body.revoke()
 	in := &s3.PutObjectInput{Bucket: b.name, Key: &key, Body: paced(ctx, body), ContentLength: aws.Int64(int64(len(data)))}
+	// MD5 is the one checksum that every S3 service verifies. Ours also takes one that costs a twentieth.
+	if b.groups() > 0 {
+		sum := binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, castagnoli))
+		in.ChecksumCRC32C = new(base64.StdEncoding.EncodeToString(sum))
+	} else {
+		sum := md5.Sum(data)
+		in.ContentMD5 = new(base64.StdEncoding.EncodeToString(sum[:]))
+	}
 	if cond.Absent {
 		in.IfNoneMatch = aws.String("*")
 	}
 	if cond.ETag != "" {
-		in.IfMatch = &cond.ETag
+		in.IfMatch = new(strings.Trim(cond.ETag, `"`)) // Ceph's gateway takes the quotes for part of the tag.
 	}
 	err = b.call(ctx, "put", key, func(c *s3.Client) error {
-		out, err := c.PutObject(ctx, in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
-		if err == nil {
-			etag = aws.ToString(out.ETag)
-		}
+		out, err = c.PutObject(ctx, in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 		return err
 	})
-	if errors.Is(err, ErrNotFound) { // S3 answers If-Match on a missing key with 404.
+	switch {
+	case errors.Is(err, ErrNotFound): // S3 answers If-Match on a missing key with 404.
 		err = fmt.Errorf("put %s: %w", key, ErrPrecondition)
+	case errors.Is(err, ErrFull):
+		b.room.refused()
 	}
-	return etag, err
+	return out, err
 }
 
 func (b *bucket) Get(ctx context.Context, key string) (data []byte, etag string, err error) {
@@ -178,6 +218,8 @@ func classify(err error) error {
 			return ErrNotFound
 		case "PreconditionFailed":
 			return ErrPrecondition
+		case "InsufficientStorage", "QuotaExceeded", "XMinioStorageFull":
+			return ErrFull
 		}
 		return api
 	}

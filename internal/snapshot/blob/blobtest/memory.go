@@ -28,6 +28,7 @@ type Memory struct {
 	mu      sync.Mutex
 	objects map[string][]byte
 	fault   Fault
+	room    blob.Room
 }
 
 // NewMemory returns an empty store.
@@ -38,6 +39,20 @@ func (m *Memory) SetFault(f Fault) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.fault = f
+}
+
+// SetRoom sets what the store says of its room. It refuses no write for that.
+func (m *Memory) SetRoom(room blob.Room) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.room = room
+}
+
+// Room implements [blob.Store].
+func (m *Memory) Room(context.Context) blob.Room {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.room
 }
 
 func (m *Memory) do(ctx context.Context, verb, key string, step func() error) error {

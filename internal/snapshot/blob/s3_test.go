@@ -1,0 +1,151 @@
+package blob_test
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+// A foreignS3 holds one object, and like Ceph's gateway compares If-Match with its tag as it stands.
+type foreignS3 struct {
+	version, lifecycle string
+	flip               bool
+
+	mu  sync.Mutex
+	tag string
+}
+
+func (s *foreignS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	refuse := func(status int, code string) {
+		w.WriteHeader(status)
+		fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+	}
+	body, _ := io.ReadAll(r.Body)
+	if s.flip {
+		body[0] ^= 1
+	}
+	sum, match, claimed := md5.Sum(body), r.Header.Get("If-Match"), r.Header.Get("Content-MD5")
+	switch {
+	case r.URL.Query().Has("lifecycle") && s.lifecycle == "":
+		refuse(http.StatusNotFound, "NoSuchLifecycleConfiguration")
+	case r.URL.Query().Has("lifecycle"):
+		fmt.Fprintf(w, "<LifecycleConfiguration><Rule>%s</Rule></LifecycleConfiguration>", s.lifecycle)
+	case r.Method == http.MethodDelete:
+		s.tag = ""
+	case claimed != "" && claimed != base64.StdEncoding.EncodeToString(sum[:]):
+		refuse(http.StatusBadRequest, "BadDigest")
+	case match != "" && match != s.tag, r.Header.Get("If-None-Match") != "" && s.tag != "":
+		refuse(http.StatusPreconditionFailed, "PreconditionFailed")
+	default:
+		s.tag = fmt.Sprintf("%x", sum)
+		w.Header().Set("ETag", `"`+s.tag+`"`)
+		w.Header().Set("X-Amz-Version-Id", s.version)
+	}
+}
+
+func TestAFlippedBitIsNotAcknowledged(t *testing.T) {
+	s := bucketOn(t, (&foreignS3{flip: true}).ServeHTTP)
+	if _, err := s.Put(t.Context(), "key", []byte("data"), blob.Condition{}); err == nil || !strings.Contains(err.Error(), "BadDigest") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestProbeRefusesABucketThatKeepsOldVersions(t *testing.T) {
+	const expiry = "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>"
+	for _, c := range []struct {
+		version, lifecycle string
+		want               error
+	}{
+		{"", "", nil},
+		{"null", "", nil},
+		{"v1", "", blob.ErrUnfit},
+		{"v1", "<Status>Enabled</Status><Filter></Filter>" + expiry, nil},
+		{"v1", "<Status>Disabled</Status>" + expiry, blob.ErrUnfit},
+		{"v1", "<Status>Enabled</Status><Filter><Prefix>logs/</Prefix></Filter>" + expiry, blob.ErrUnfit},
+	} {
+		s := bucketOn(t, (&foreignS3{version: c.version, lifecycle: c.lifecycle}).ServeHTTP)
+		if err := blob.Probe(t.Context(), s); !errors.Is(err, c.want) {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
+// A twoStep store tests a condition, and writes a moment later.
+type twoStep struct{ blob.Store }
+
+func (s twoStep) Put(ctx context.Context, key string, data []byte, c blob.Condition) (string, error) {
+	if c.Absent {
+		return s.Store.Put(ctx, key, data, c)
+	}
+	if _, etag, _ := s.Get(ctx, key); etag != c.ETag {
+		return "", blob.ErrPrecondition
+	}
+	time.Sleep(20 * time.Millisecond)
+	return s.Store.Put(ctx, key, data, blob.Condition{})
+}
+
+func TestProbeRefusesAStoreWhoseSwapsAreNotAtomic(t *testing.T) {
+	if err := blob.Probe(t.Context(), twoStep{blobtest.NewMemory()}); !errors.Is(err, blob.ErrUnconditional) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestCredentialsComeFromTheChain(t *testing.T) {
+	metadata := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodPut:
+			w.Header().Set("X-Aws-Ec2-Metadata-Token-Ttl-Seconds", "600")
+			fmt.Fprint(w, "token")
+		case strings.HasSuffix(r.URL.Path, "/security-credentials/"):
+			fmt.Fprint(w, "worker")
+		default:
+			fmt.Fprint(w, `{"Code":"Success","AccessKeyId":"role","SecretAccessKey":"s","Token":"role-token","Expiration":"2100-01-01T00:00:00Z"}`)
+		}
+	}))
+	defer metadata.Close()
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, key, _ := strings.Cut(r.Header.Get("Authorization"), "Credential=")
+		key, _, _ = strings.Cut(key, "/")
+		fmt.Fprint(w, key, " ", r.Header.Get("X-Amz-Security-Token"))
+	}))
+	defer service.Close()
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	t.Setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", metadata.URL)
+	signs := func(key, want string) {
+		t.Helper()
+		s, err := blob.NewS3(blob.Config{Endpoints: []string{service.URL}, Bucket: "b", AccessKey: key, SecretKey: key})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _, err := s.Get(t.Context(), "key"); string(got) != want {
+			t.Errorf("signed as %q, %v; want %q", got, err, want)
+		}
+	}
+	signs("", "role role-token")
+	t.Setenv("AWS_ACCESS_KEY_ID", "session")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "s")
+	t.Setenv("AWS_SESSION_TOKEN", "session-token")
+	signs("", "session session-token")
+	signs("fixed", "fixed ")
+}
