@@ -107,10 +107,17 @@ func identified[Req any](req *Req) *Req {
 	return req
 }
 
+// attempt makes one try at a call that began at that time.
+func attempt[Req any](req *Req, began time.Time) *connect.Request[Req] {
+	r := connect.NewRequest(req)
+	rpc.SetBegan(r.Header(), began)
+	return r
+}
+
 func call[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (res *Res, err error) {
-	req = identified(req)
+	req, began := identified(req), time.Now()
 	err = c.retry(ctx, func() error {
-		r, err := method(ctx, connect.NewRequest(req))
+		r, err := method(ctx, attempt(req, began))
 		if err == nil {
 			res = r.Msg
 		}
@@ -128,8 +135,13 @@ func (c *Client) Inspect(ctx context.Context, name string) (*v1.Actor, error) {
 // Checkpoint commits a cut that begins after the call and returns its
 // generation, which is kept under label if that is not empty.
 func (c *Client) Checkpoint(ctx context.Context, name, label string) (uint64, error) {
-	res, err := call(ctx, c, c.api.Checkpoint, &v1.CheckpointRequest{Name: name, Label: label})
+	res, err := c.Save(ctx, name, label)
 	return res.GetGeneration(), err
+}
+
+// Save is [Client.Checkpoint], and also returns the epoch. It fails with [connect.CodeAborted] if the actor was rolled back meanwhile.
+func (c *Client) Save(ctx context.Context, name, label string) (*v1.CheckpointResponse, error) {
+	return call(ctx, c, c.api.Checkpoint, &v1.CheckpointRequest{Name: name, Label: label})
 }
 
 // Remove ends an actor and frees its storage.
@@ -179,13 +191,18 @@ func (c *Client) Nodes(ctx context.Context) ([]*v1.Node, error) {
 	return res.GetNodes(), err
 }
 
-// Drain empties workers, and returns nil only when they may be switched off.
+// Drain empties workers, and returns nil only when they may be switched off and no work was lost.
 // It calls progress, if not nil, at each change. The drain outlives ctx; Uncordon ends it.
 // The workers in next are to be drained later, and from now on get actors only if no other fits.
 func (c *Client) Drain(ctx context.Context, nodes []string, progress func(*v1.DrainResponse), next ...string) error {
-	req := identified(&v1.DrainRequest{Nodes: nodes, Next: next})
+	return c.DrainWith(ctx, &v1.DrainRequest{Nodes: nodes, Next: next}, progress)
+}
+
+// DrainWith is [Client.Drain] with all the options. The last message to progress names what was lost.
+func (c *Client) DrainWith(ctx context.Context, req *v1.DrainRequest, progress func(*v1.DrainResponse)) error {
+	req, began := identified(proto.CloneOf(req)), time.Now()
 	return c.retry(ctx, func() error {
-		stream, err := c.api.Drain(ctx, connect.NewRequest(req))
+		stream, err := c.api.Drain(ctx, attempt(req, began))
 		if err != nil {
 			return err
 		}

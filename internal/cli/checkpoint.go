@@ -14,11 +14,11 @@ func (a *app) checkpoint() *cobra.Command {
 		Use: "checkpoint NAME", Short: "Save an actor now, and return once that is durable", Args: arguments(1, 1), ValidArgsFunction: completeActor,
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
 			a.Step("saving %s", args[0])
-			generation, err := c.Checkpoint(ctx, args[0], label)
+			saved, err := c.Save(ctx, args[0], label)
 			if err != nil {
 				return err
 			}
-			return a.say(map[string]any{"name": args[0], "generation": generation}, "%s is saved as generation %d", args[0], generation)
+			return a.say(map[string]any{"name": args[0], "generation": saved.Generation, "epoch": saved.Epoch}, "%s is saved as generation %d", args[0], saved.Generation)
 		}),
 	}
 	cmd.Flags().StringVar(&label, "label", "", "name the generation, which keeps it")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
 )
 
@@ -26,31 +25,6 @@ func (a *app) node() *cobra.Command {
 			return a.say(map[string]any{"uncordoned": nodes}, "uncordoned %s", strings.Join(nodes, ", "))
 		}),
 	}, a.removeNode(), a.scrub(), a.recoverStore(), a.metrics(), a.health(), a.profile())
-	return cmd
-}
-
-func (a *app) drain() *cobra.Command {
-	var next []string
-	cmd := &cobra.Command{
-		Use: "drain NODE...", Short: "Move workers' actors away, and return once they may be switched off", Args: arguments(1, many),
-		RunE: calling(func(ctx context.Context, c *client.Client, nodes []string) error {
-			reason := ""
-			err := c.Drain(ctx, nodes, func(r *v1.DrainResponse) {
-				if a.Step("draining: %d actors to go", r.Remaining); r.Reason != "" && r.Reason != reason {
-					reason = r.Reason
-					a.Warn("the drain waits: %s", reason)
-				}
-			}, next...)
-			if ctx.Err() != nil {
-				a.Warn("the drain goes on; end it with 'stet node uncordon %s'", strings.Join(nodes, " "))
-			}
-			if err != nil {
-				return err
-			}
-			return a.say(map[string]any{"drained": nodes}, "drained %s", strings.Join(nodes, ", "))
-		}),
-	}
-	cmd.Flags().StringSliceVar(&next, "next", nil, "`workers` to be drained later, which get actors only if no other fits")
 	return cmd
 }
 

@@ -53,6 +53,10 @@ type Head struct {
 	Abandoned bool `json:"abandoned,omitempty"`
 	// RollbackID is that of the rollback which made the newest generation, if one did.
 	RollbackID uint64 `json:"rollback_id,omitempty,string"`
+	// Losses are the last few times that it went back, oldest first.
+	Losses []Loss `json:"losses,omitempty"`
+	// Undo is set during a rollback, and for a while after it.
+	Undo *Undo `json:"undo,omitempty"`
 	// Needs is what the newest generation needs of a host's processor.
 	Needs json.RawMessage `json:"needs,omitempty"`
 	// Kept lists the generations that can be restored, oldest first. The last is Generation.
@@ -129,7 +133,7 @@ func (h *Head) retire(hold []uint64) {
 	for i, k := range h.Kept {
 		later := h.Kept[i+1:]
 		recent := len(later) == 0 || len(later) < MaxRecent && later[0].CutAt.After(horizon)
-		if recent || k.Name != "" || slices.Contains(hold, k.Generation) {
+		if recent || k.Name != "" || slices.Contains(hold, k.Generation) || h.Undo.keeps(k.Generation, h.Latest().CutAt) {
 			kept = append(kept, k)
 		}
 	}

@@ -51,7 +51,10 @@ func (r *Repo) takeover(ctx context.Context, id string, to Owner, expected func(
 		case !expected(h):
 			return ErrFenced
 		}
-		h.Abandoned = h.Abandoned || h.owned()
+		if h.owned() {
+			h.Abandoned = true
+			h.lose(h.Latest())
+		}
 		h.hand(to)
 		epoch = h.Epoch
 		return nil
@@ -108,6 +111,8 @@ func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head
 		if err != nil {
 			return err
 		}
+		h.lose(target)
+		h.Undo = &Undo{Through: h.Generation, At: time.Now()}
 		h.push(Kept{CutAt: time.Now(), Manifest: target.Manifest})
 		h.State, h.ExitCode, h.Needs, h.RollbackID = Suspended, 0, m.Needs, seen.RollbackID
 		pushed = h.Latest()

@@ -43,7 +43,7 @@ func TestCallsWaitThroughAFailover(t *testing.T) {
 	request := background(func() string { return c.get(url + "/add") })
 	checkpoint := background(func() error { return errOf(c.Checkpoint(c.ctx, "a", "")) })
 	equal(t, must(c.Exec(c.ctx, client.Exec{Actor: "a", Args: []string{"cat"}}))(t), 7)
-	check(t, checkpoint())
+	refused(t, checkpoint(), connect.CodeAborted, fmt.Sprint("a lost its instance on w1 and was rolled back to generation ", saved))
 	equal(t, request(), "2")
 	contains(t, underWay(), "502 stet: the actor gave no reply")
 	a := c.inspect("a")

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	v1 "github.com/stet-run/stet/api/stet/v1"
 )
 
@@ -36,7 +38,11 @@ func TestADrainEndsWithOneInstanceOfEachWhoeverDies(t *testing.T) {
 				target.slow.Unlock()
 			}
 			c.addWorker(3)
-			check(t, wait())
+			if victim == "w1" {
+				refused(t, wait(), connect.CodeAborted, "lost its instance on w1")
+			} else {
+				check(t, wait())
+			}
 			equal(t, len(c.nodes["w1"].host.all()), 0)
 			c.kill("w1")
 			for _, url := range urls {

@@ -841,8 +841,10 @@ func (x *CheckpointRequest) GetRequestId() string {
 }
 
 type CheckpointResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The epoch that committed it. It rises with each move, failover and resumption.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +882,13 @@ func (*CheckpointResponse) Descriptor() ([]byte, []int) {
 func (x *CheckpointResponse) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *CheckpointResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -2633,8 +2642,12 @@ type DrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Workers to be drained later. Until then, or until Uncordon, they get an actor only if no other worker fits.
-	Next          []string `protobuf:"bytes,2,rep,name=next,proto3" json:"next,omitempty"`
-	RequestId     string   `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Next      []string `protobuf:"bytes,2,rep,name=next,proto3" json:"next,omitempty"`
+	RequestId string   `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// 15 minutes by default. Connections that are still forwarded then are reset, and if actors remain the call fails.
+	Timeout *durationpb.Duration `protobuf:"bytes,4,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// At the timeout, end the actors that remain, which then go on elsewhere from their last generations.
+	Force         bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2690,12 +2703,34 @@ func (x *DrainRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *DrainRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+func (x *DrainRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type DrainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many actors have yet to run elsewhere.
 	Remaining uint32 `protobuf:"varint,1,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// What holds one of them up, if anything.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// What holds each actor up, by name, for up to 100 of them.
+	Waiting map[string]string `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Set in the last message: how far each actor that lost work went back, by name.
+	Lost map[string]string `protobuf:"bytes,4,rep,name=lost,proto3" json:"lost,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// How many connections of actors that have left are still forwarded.
+	Forwarded uint32 `protobuf:"varint,5,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	// Set in the last message: each connection that had to be ended, and why.
+	Ended         []string `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2742,6 +2777,34 @@ func (x *DrainResponse) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *DrainResponse) GetWaiting() map[string]string {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *DrainResponse) GetLost() map[string]string {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *DrainResponse) GetForwarded() uint32 {
+	if x != nil {
+		return x.Forwarded
+	}
+	return 0
+}
+
+func (x *DrainResponse) GetEnded() []string {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
 }
 
 type UncordonRequest struct {
@@ -3625,11 +3688,12 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"4\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"J\n" +
 	"\x12CheckpointResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"6\n" +
+	"generation\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"6\n" +
 	"\fTerminalSize\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x12\n" +
 	"\x04cols\x18\x02 \x01(\rR\x04cols\"\x85\x02\n" +
@@ -3752,15 +3816,27 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x11memory_free_bytes\x18\b \x01(\x03R\x0fmemoryFreeBytes\"\x12\n" +
 	"\x10ListNodesRequest\"8\n" +
 	"\x11ListNodesResponse\x12#\n" +
-	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\"W\n" +
+	"\x05nodes\x18\x01 \x03(\v2\r.stet.v1.NodeR\x05nodes\"\xa2\x01\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x12\n" +
 	"\x04next\x18\x02 \x03(\tR\x04next\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"E\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x123\n" +
+	"\atimeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x14\n" +
+	"\x05force\x18\x05 \x01(\bR\x05force\"\xe3\x02\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\rR\tremaining\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12=\n" +
+	"\awaiting\x18\x03 \x03(\v2#.stet.v1.DrainResponse.WaitingEntryR\awaiting\x124\n" +
+	"\x04lost\x18\x04 \x03(\v2 .stet.v1.DrainResponse.LostEntryR\x04lost\x12\x1c\n" +
+	"\tforwarded\x18\x05 \x01(\rR\tforwarded\x12\x14\n" +
+	"\x05ended\x18\x06 \x03(\tR\x05ended\x1a:\n" +
+	"\fWaitingEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
+	"\tLostEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"F\n" +
 	"\x0fUncordonRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x1d\n" +
 	"\n" +
@@ -3855,7 +3931,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Actor)(nil),                 // 1: stet.v1.Actor
@@ -3917,22 +3993,24 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*RevokeTokenResponse)(nil),   // 57: stet.v1.RevokeTokenResponse
 	nil,                           // 58: stet.v1.Actor.UrlsEntry
 	nil,                           // 59: stet.v1.Actor.OriginsEntry
-	nil,                           // 60: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 61: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 62: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 63: google.protobuf.Timestamp
+	nil,                           // 60: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 61: stet.v1.DrainResponse.LostEntry
+	nil,                           // 62: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 63: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 64: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 65: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	62, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	62, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	62, // 2: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	64, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	64, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	64, // 2: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
 	58, // 3: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
 	59, // 4: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
 	0,  // 5: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	63, // 6: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	65, // 6: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
 	2,  // 7: stet.v1.Actor.usage:type_name -> stet.v1.Usage
-	62, // 8: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	62, // 9: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	64, // 8: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	64, // 9: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
 	0,  // 10: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
 	3,  // 11: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
 	1,  // 12: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
@@ -3942,78 +4020,81 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	13, // 16: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
 	12, // 17: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
 	17, // 18: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	63, // 19: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	65, // 19: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
 	17, // 20: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
 	1,  // 21: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
 	1,  // 22: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
 	1,  // 23: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
 	1,  // 24: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
 	1,  // 25: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	63, // 26: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	65, // 26: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
 	32, // 27: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
 	36, // 28: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	60, // 29: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	61, // 30: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	63, // 31: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	51, // 32: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	51, // 33: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	3,  // 34: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	4,  // 35: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	6,  // 36: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	8,  // 37: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	10, // 38: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	14, // 39: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	16, // 40: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	16, // 41: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	19, // 42: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	21, // 43: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	23, // 44: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	25, // 45: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	27, // 46: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	29, // 47: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	31, // 48: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	34, // 49: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	37, // 50: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	39, // 51: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	41, // 52: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	43, // 53: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	45, // 54: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	47, // 55: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	49, // 56: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	52, // 57: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	54, // 58: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	56, // 59: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	5,  // 60: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	5,  // 61: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	7,  // 62: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	9,  // 63: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	11, // 64: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	15, // 65: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	18, // 66: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	18, // 67: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	20, // 68: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	22, // 69: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	24, // 70: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	26, // 71: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	28, // 72: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	30, // 73: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	33, // 74: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	35, // 75: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	38, // 76: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	40, // 77: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	42, // 78: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	44, // 79: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	46, // 80: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	48, // 81: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	50, // 82: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	53, // 83: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	55, // 84: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	57, // 85: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	60, // [60:86] is the sub-list for method output_type
-	34, // [34:60] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	64, // 29: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	60, // 30: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	61, // 31: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	62, // 32: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	63, // 33: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	65, // 34: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	51, // 35: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	51, // 36: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	3,  // 37: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	4,  // 38: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	6,  // 39: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	8,  // 40: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	10, // 41: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	14, // 42: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	16, // 43: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	16, // 44: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	19, // 45: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	21, // 46: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	23, // 47: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	25, // 48: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	27, // 49: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	29, // 50: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	31, // 51: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	34, // 52: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	37, // 53: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	39, // 54: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	41, // 55: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	43, // 56: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	45, // 57: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	47, // 58: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	49, // 59: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	52, // 60: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	54, // 61: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	56, // 62: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	5,  // 63: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	5,  // 64: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	7,  // 65: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	9,  // 66: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	11, // 67: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	15, // 68: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	18, // 69: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	18, // 70: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	20, // 71: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	22, // 72: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	24, // 73: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	26, // 74: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	28, // 75: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	30, // 76: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	33, // 77: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	35, // 78: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	38, // 79: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	40, // 80: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	42, // 81: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	44, // 82: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	46, // 83: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	48, // 84: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	50, // 85: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	53, // 86: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	55, // 87: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	57, // 88: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	63, // [63:89] is the sub-list for method output_type
+	37, // [37:63] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -4046,7 +4127,7 @@ func file_stet_v1_stet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

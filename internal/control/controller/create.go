@@ -129,9 +129,11 @@ func (t *term) forkOnce(ctx context.Context, try *attempt, req *connect.Request[
 	actor.Name = req.Msg.NewName
 	return t.create(ctx, try, actor, "", req.Msg.RequestId, func(id string, actor spec.Actor) (err error) {
 		if generation == 0 {
-			if generation, err = t.checkpoint(ctx, parent.ID, ""); err != nil {
+			saved, err := t.checkpoint(ctx, parent.ID, "")
+			if err != nil {
 				return err
 			}
+			generation = saved.Generation
 		}
 		_, err = t.repo.Fork(ctx, parent.ID, generation, id, actor)
 		return err

@@ -47,6 +47,7 @@ func (s *server) handler() http.Handler {
 
 // toLeader serves a call if this controller leads, and otherwise passes it on, once.
 func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
+	r = r.WithContext(rpc.WithBegan(r))
 	l, err := s.awaitLeader(r.Context())
 	voucher, _ := r.Context().Value(voucherKey{}).(*leader)
 	if err == nil && (l.local == nil && r.Header.Get(callerHeader) != "" || voucher != nil && voucher != l) {
@@ -70,6 +71,7 @@ func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Host = "https", l.address
 			p.Out.Header.Set(callerHeader, string(callerOf(ctx).role)+" "+callerOf(ctx).node)
+			rpc.SetBegan(p.Out.Header, rpc.Began(ctx))
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			rpc.Refuse(w, r, rpc.Errorf(connect.CodeUnavailable, "the leading controller does not answer: %w", err))

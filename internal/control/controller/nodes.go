@@ -13,8 +13,6 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/store"
 )
 
@@ -166,72 +164,4 @@ func (t *term) storeNodes(ctx context.Context) (nodes []node) {
 	return slices.DeleteFunc(nodes, func(n node) bool {
 		return n.State == "down" && len(members) > 0 && members[n.Name] != n.Address
 	})
-}
-
-// cordon changes all the named workers and puts next in line, or does nothing.
-func (t *term) cordon(ctx context.Context, try *attempt, names, next []string, on bool) (err error) {
-	if len(names) == 0 {
-		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
-	}
-	if err := t.informed(ctx); err != nil {
-		return err
-	}
-	t.do(func(now time.Duration) {
-		if try.earlier != nil {
-			return
-		}
-		for _, name := range slices.Concat(names, next) {
-			if _, ok := t.sched.Node(now, name); !ok {
-				err = rpc.Errorf(connect.CodeNotFound, "no worker is named %.80q: stet node ls shows those there are", name)
-				return
-			}
-		}
-		try.markLocked(ledger.Mark{})
-		for _, name := range names {
-			t.sched.Cordon(name, on)
-		}
-		for _, name := range next {
-			t.sched.Line(name)
-		}
-	})
-	return cmp.Or(t.sync(ctx), err)
-}
-
-// Uncordon implements the API.
-func (t *term) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.UncordonResponse, error) {
-		return &v1.UncordonResponse{}, t.cordon(ctx, try, req.Msg.Nodes, nil, false)
-	})
-}
-
-// Drain implements the API.
-func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest], stream *connect.ServerStream[v1.DrainResponse]) error {
-	names := slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes)))
-	try, end, err := t.attempt(ctx, req.Msg)
-	if err != nil {
-		return err
-	}
-	err = t.cordon(ctx, try, names, req.Msg.Next, true)
-	end()
-	for last := (*v1.DrainResponse)(nil); err == nil; {
-		progress, empty := &v1.DrainResponse{}, true
-		t.look(func(now time.Duration) {
-			for _, name := range names {
-				v, _ := t.sched.Node(now, name)
-				if !v.Cordoned {
-					err = rpc.Errorf(connect.CodeAborted, "the drain of %s was ended by an uncordon", name)
-				}
-				progress.Remaining += uint32(v.Remaining)
-				progress.Reason, empty = cmp.Or(progress.Reason, v.Reason), empty && v.Empty
-			}
-		})
-		if err == nil && (last == nil || last.Remaining != progress.Remaining || last.Reason != progress.Reason) {
-			last, err = progress, stream.Send(progress)
-		}
-		if err == nil && empty {
-			return t.sync(ctx)
-		}
-		err = cmp.Or(err, timers.Sleep(ctx, again))
-	}
-	return err
 }

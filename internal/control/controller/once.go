@@ -115,6 +115,18 @@ func (a *attempt) saveLocked() {
 	}
 }
 
+// partLocked returns the attempt at one part of a call, which has a mark of its own.
+func (a *attempt) partLocked(name string) *attempt {
+	part := &attempt{term: a.term, entry: ledger.Entry{Tenant: a.entry.Tenant}}
+	if a.entry.Key != "" {
+		part.entry.Key = a.entry.Key + "/" + name
+		if e, ok := a.term.requests.ledger.Get(part.entry.Key); ok {
+			part.entry, part.earlier = e, e.Mark
+		}
+	}
+	return part
+}
+
 // subject returns the ID of the actor that the call is about, which after a mark is not whichever has the name now.
 func (a *attempt) subject(ctx context.Context, name string) (string, error) {
 	if a.earlier != nil {

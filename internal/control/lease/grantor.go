@@ -50,8 +50,9 @@ type Grantor struct {
 	sealCredit time.Duration
 	open       int
 
-	checks  []Check
-	changes []Change
+	checks   []Check
+	changes  []Change
+	silences []Silence
 }
 
 type grant struct {
@@ -62,7 +63,7 @@ type grant struct {
 	heard time.Duration
 	seq   uint64
 	// paid says that sealing it has been counted against the limit.
-	paid bool
+	paid, silent bool
 }
 
 // NewGrantor starts a term at now, which is after the election was won, with the leases in the index.
@@ -101,6 +102,7 @@ func (g *Grantor) Renew(now time.Duration, o Owner, seq uint64) State {
 
 func (g *Grantor) hear(now time.Duration, l *grant, seq uint64) {
 	l.heard, l.seq, l.paid = now, max(l.seq, seq), false
+	g.setSilent(l, false)
 	g.timers.Set(l, now+silence)
 }
 
@@ -114,6 +116,7 @@ func (g *Grantor) Observe(now time.Duration, o Owner, r Record) {
 		g.hear(now, l, seq)
 		g.timers.Set(l, now+retry)
 	}
+	g.setSilent(l, now-l.heard >= silence)
 	switch {
 	case !r.Holds(o.Lease):
 		g.open--

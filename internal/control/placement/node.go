@@ -44,8 +44,10 @@ type node struct {
 	doubtUntil time.Duration
 	// restUntil is when its drain may look for a target again.
 	restUntil time.Duration
-	revokeAt  time.Duration
-	revokes   int
+	// evict is how a forced drain ends its instances.
+	evict    Kind
+	revokeAt time.Duration
+	revokes  int
 }
 
 // A tenure is one lease of a node, with the actors that depend on it.

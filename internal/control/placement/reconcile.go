@@ -83,6 +83,8 @@ func (s *Scheduler) steer(a *actor) {
 		a.reason, a.failures = "", 0
 	case !s.answers(t):
 		a.reason = n.Name + " does not answer" // A renewal or the lease's end brings the next step.
+	case n.evicting():
+		s.send(a, Command{Kind: n.evict, Epoch: a.epoch, worker: t})
 	case s.halted || a.Rollback != 0:
 		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, worker: t})
 	case s.wantsRest(a):
@@ -177,7 +179,7 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	switch {
 	case !s.answers(t):
 		s.stall(a, t.node.Name+" has it and does not answer")
-	case s.wantsRest(a):
+	case s.wantsRest(a) || t.node.evicting():
 		s.send(a, Command{Kind: Stop, Epoch: h.Epoch, worker: t})
 	case s.now < a.startedAt+leastLife && a.leaving == nil:
 		s.timers.Set(a, a.startedAt+leastLife)

@@ -175,7 +175,7 @@ func (w *worker) Checkpoint(ctx context.Context, req *connect.Request[v1.Checkpo
 	if err != nil {
 		return nil, r.explain(connect.CodeFailedPrecondition, err)
 	}
-	return connect.NewResponse(&v1.CheckpointResponse{Generation: generation}), nil
+	return connect.NewResponse(&v1.CheckpointResponse{Generation: generation, Epoch: r.epoch}), nil
 }
 
 // Logs implements the API.

@@ -45,7 +45,7 @@ var Bugs = []Bug{
 		"internal/node/worker/lease.go", "w.host.Extend(id, deadline)", "w.host.Extend(id, deadline+time.Hour)",
 	}}},
 	{"early-drain", judge.Lossless, history.Plain, times(3, "death-after-drain"), []Edit{{
-		"internal/control/controller/nodes.go", "empty && v.Empty", "empty",
+		"internal/control/controller/drain.go", "empty && v.Empty", "empty",
 	}}},
 	{"runs-after-last-cut", judge.Lossless, history.Plain, times(2, "death-after-drain"), []Edit{
 		{"internal/node/actor/cut.go", "Hold: handover != nil,", ""},
@@ -65,7 +65,7 @@ var Bugs = []Bug{
 	}}},
 
 	{"ack-of-abandoned", judge.Durable, history.Large, times(2, "death", "power-cut"), []Edit{{
-		"internal/control/controller/lifecycle.go", "err == nil && h.Abandoned", "false",
+		"internal/control/controller/checkpoint.go", "err == nil && h.Abandoned", "false",
 	}}},
 	{"short-patch", judge.Whole, history.Large, times(1, "calm", "death"), []Edit{
 		{"internal/snapshot/prints.go", "mask |= 1 << i", "mask |= 1 << i & 0x7fff"},
@@ -103,7 +103,7 @@ var Bugs = []Bug{
 		"internal/snapshot/lifecycle.go", "target, err := h.restorable(generation)", "target, err := h.restorable(0)",
 	}}},
 	{"fork-without-cut", judge.Branches, history.Branching, times(2, "calm"), []Edit{{
-		"internal/control/controller/create.go", `generation, err = t.checkpoint(ctx, parent.ID, "")`, "generation, err = parent.Generation, nil",
+		"internal/control/controller/create.go", `saved, err := t.checkpoint(ctx, parent.ID, "")`, "saved, err := parent, error(nil)",
 	}}},
 	{"gateway-resends", judge.Delivered, history.DurableReplies, times(1, "calm"), []Edit{{
 		"internal/control/gateway/proxy.go", "return sent.Load(), err",

@@ -100,6 +100,7 @@ type StetServiceClient interface {
 	// Inspect describes an actor as it is now, without waiting.
 	Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error)
 	// Checkpoint takes a cut that begins after the call, and returns once it is committed.
+	// It, Move, Suspend and Drain fail with `aborted` if an actor was rolled back meanwhile.
 	Checkpoint(context.Context, *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error)
 	// Exec runs a command inside an actor, or attaches to one. It needs HTTP/2.
 	Exec(context.Context) *connect.BidiStreamForClient[v1.ExecRequest, v1.ExecResponse]
@@ -488,6 +489,7 @@ type StetServiceHandler interface {
 	// Inspect describes an actor as it is now, without waiting.
 	Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error)
 	// Checkpoint takes a cut that begins after the call, and returns once it is committed.
+	// It, Move, Suspend and Drain fail with `aborted` if an actor was rolled back meanwhile.
 	Checkpoint(context.Context, *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error)
 	// Exec runs a command inside an actor, or attaches to one. It needs HTTP/2.
 	Exec(context.Context, *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) error

@@ -27,6 +27,9 @@ type Mark struct {
 	Actor      string `json:"actor,omitempty"`
 	Epoch      uint64 `json:"epoch,omitempty"`
 	Generation uint64 `json:"generation,omitempty"`
+	// Since is the first epoch whose loss falls within the call, and Residents has that for each actor of a drained worker.
+	Since     uint64            `json:"since,omitempty"`
+	Residents map[string]uint64 `json:"residents,omitempty"`
 	// Manifest names the state that a rollback commits again.
 	Manifest string `json:"manifest,omitempty"`
 	// Build names the stored copy of an image that is being removed.

@@ -1,0 +1,129 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// again is the pause before asking once more after a worker said that an actor has left.
+const again = 25 * time.Millisecond
+
+// Checkpoint implements the API.
+func (t *term) Checkpoint(ctx context.Context, req *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error) {
+	if err := spec.ValidateLabel(req.Msg.Label); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if req.Msg.Label == "" {
+		req.Msg.RequestId = "" // One more cut does no harm, and recording the call would slow it.
+	}
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.CheckpointResponse, error) {
+		id, err := try.subject(ctx, req.Msg.Name)
+		if err != nil {
+			return nil, err
+		}
+		since, err := try.baseline(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if req.Msg.RequestId != "" {
+			if res, err := t.labelled(ctx, try, id, req.Msg.Label, since); res != nil || err != nil {
+				return res, err
+			}
+		}
+		return t.checkpointSince(ctx, id, req.Msg.Label, since)
+	})
+}
+
+// labelled returns the generation that has taken a label since a call's first attempt, or nil.
+func (t *term) labelled(ctx context.Context, try *attempt, id, label string, since baseline) (*v1.CheckpointResponse, error) {
+	h, err := t.headOf(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if try.earlier == nil {
+		return nil, try.mark(ctx, ledger.Mark{Actor: id, Generation: h.Generation, Since: since.epoch})
+	}
+	for _, k := range h.Kept {
+		if k.Name == label && k.Generation > try.earlier.Generation && k.CutAt.After(try.entry.At) {
+			return &v1.CheckpointResponse{Generation: k.Generation, Epoch: since.epoch}, nil
+		}
+	}
+	return nil, nil
+}
+
+// checkpoint returns a committed generation that holds all that the actor did before the call.
+func (t *term) checkpoint(ctx context.Context, id, label string) (*v1.CheckpointResponse, error) {
+	since, err := t.baselineOf(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return t.checkpointSince(ctx, id, label, since)
+}
+
+func (t *term) checkpointSince(ctx context.Context, id, label string, since baseline) (*v1.CheckpointResponse, error) {
+	var retries retrier
+	for {
+		step := settled
+		if label != "" { // Only a running actor can commit a name.
+			step = t.wakeLocked
+		}
+		v, err := t.watch(ctx, id, step)
+		if err != nil {
+			return nil, err
+		}
+		if v.State == placement.StateSuspended && label == "" {
+			h, err := t.headOf(ctx, id)
+			if err == nil && h.Abandoned {
+				return nil, rpc.Errorf(connect.CodeFailedPrecondition,
+					"%s lost its worker before it was suspended, and perhaps work that came after generation %d: resume it to go on from there", v.Spec.Name, h.Generation)
+			}
+			return &v1.CheckpointResponse{Generation: h.Generation, Epoch: h.Epoch}, cmp.Or(err, since.check(h))
+		}
+		if v.State != placement.StateRunning {
+			return nil, errAtRest(v.Spec.Name, v.State)
+		}
+		// A label must not be taken from a whole state for one that lacks the caller's work.
+		if v.Epoch != since.epoch || since.delayed() {
+			if err := t.intact(ctx, id, since); err != nil {
+				return nil, err
+			}
+		}
+		res, err := t.worker(v.Address).Checkpoint(ctx, connect.NewRequest(&v1.CheckpointRequest{Name: id, Label: label}))
+		if err == nil {
+			if res.Msg.Epoch != v.Epoch {
+				err = t.intact(ctx, id, since)
+			}
+			return &v1.CheckpointResponse{Generation: res.Msg.Generation, Epoch: cmp.Or(res.Msg.Epoch, v.Epoch)}, err
+		}
+		if err := retries.after(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// A retrier paces the calls to an actor's worker while the actor moves. The zero value is ready.
+type retrier struct{ since, last time.Time }
+
+// after returns nil when a call that failed with err should be made again.
+func (r *retrier) after(ctx context.Context, err error) error {
+	if time.Since(r.last) > patience/4 {
+		r.since = time.Now()
+	}
+	if r.last = time.Now(); !rpc.Passing(err) {
+		return err
+	}
+	if time.Since(r.since) > patience {
+		return rpc.Errorf(connect.CodeDeadlineExceeded, "the actor's worker does not answer: %s", rpc.Message(err))
+	}
+	return timers.Sleep(ctx, min(again+time.Since(r.since)/20, time.Second))
+}

@@ -1,0 +1,55 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// cordon changes all the named workers and puts next in line, or does nothing.
+// In the first case it calls before, if that is not nil, with the lock held.
+func (t *term) cordon(ctx context.Context, try *attempt, names, next []string, on bool, before func(time.Duration) []placement.View) (err error) {
+	if len(names) == 0 {
+		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
+	}
+	if err := t.informed(ctx); err != nil {
+		return err
+	}
+	t.do(func(now time.Duration) {
+		if try.earlier != nil {
+			return
+		}
+		for _, name := range slices.Concat(names, next) {
+			if _, ok := t.sched.Node(now, name); !ok {
+				err = rpc.Errorf(connect.CodeNotFound, "no worker is named %.80q: stet node ls shows those there are", name)
+				return
+			}
+		}
+		if before != nil {
+			before(now)
+		}
+		try.markLocked(ledger.Mark{})
+		for _, name := range names {
+			t.sched.Cordon(name, on)
+		}
+		for _, name := range next {
+			t.sched.Line(name)
+		}
+	})
+	return cmp.Or(t.sync(ctx), err)
+}
+
+// Uncordon implements the API.
+func (t *term) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.UncordonResponse, error) {
+		return &v1.UncordonResponse{}, t.cordon(ctx, try, req.Msg.Nodes, nil, false, nil)
+	})
+}

@@ -1,0 +1,215 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+const (
+	defaultDrainTimeout = 15 * time.Minute
+	// A forced drain gives each actor lastChance for one more save, and the workers evictTime to end the rest.
+	lastChance, evictTime = 5 * time.Second, 30 * time.Second
+	// maxWaiting bounds the actors that one message of progress explains.
+	maxWaiting = 100
+)
+
+// A drain is one attempt at a call that empties workers.
+type drain struct {
+	*attempt
+	nodes  []string
+	stream *connect.ServerStream[v1.DrainResponse]
+	sent   *v1.DrainResponse
+	// residents has, by worker and actor, the first epoch in which the call has seen that actor there.
+	// It is kept with the call's mark, as a later leader cannot tell who has left.
+	residents map[string]map[string]uint64
+	// remaining holds the names of the actors that have not left, and why.
+	remaining map[string]string
+}
+
+// Drain implements the API.
+func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest], stream *connect.ServerStream[v1.DrainResponse]) error {
+	timeout := defaultDrainTimeout
+	if req.Msg.Timeout != nil {
+		timeout = req.Msg.Timeout.AsDuration()
+	}
+	if timeout < 0 {
+		return rpc.Errorf(connect.CodeInvalidArgument, "the timeout is negative: give a time such as 15m")
+	}
+	try, end, err := t.attempt(ctx, req.Msg)
+	if err != nil {
+		return err
+	}
+	d := &drain{attempt: try, nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
+	err = t.cordon(ctx, try, d.nodes, req.Msg.Next, true, d.enlistLocked)
+	end()
+	if err != nil {
+		return err
+	}
+	empty, err := d.await(ctx, rpc.Began(ctx).Add(timeout))
+	if err == nil && !empty && req.Msg.Force {
+		empty, err = d.force(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return d.conclude(ctx, empty)
+}
+
+// enlistLocked notes the actors that are on the workers now, and returns them.
+func (d *drain) enlistLocked(now time.Duration) (all []placement.View) {
+	for _, node := range d.nodes {
+		part := d.partLocked(node)
+		known := d.residents[node]
+		if known == nil {
+			known = map[string]uint64{}
+			if part.earlier != nil {
+				maps.Copy(known, part.earlier.Residents)
+			}
+			d.residents[node] = known
+		}
+		before := len(known)
+		for _, v := range d.term.sched.Residents(now, node) {
+			if _, ok := known[v.ID]; !ok {
+				known[v.ID] = v.Epoch
+			}
+			all = append(all, v)
+		}
+		if len(known) > before {
+			part.entry.Mark = &ledger.Mark{Residents: maps.Clone(known)}
+			part.saveLocked()
+		}
+	}
+	return all
+}
+
+// await reports progress until the workers are empty, or until the deadline.
+func (d *drain) await(ctx context.Context, deadline time.Time) (empty bool, err error) {
+	for {
+		progress := &v1.DrainResponse{Waiting: map[string]string{}}
+		d.term.do(func(now time.Duration) { empty, err = d.surveyLocked(now, progress) })
+		if err == nil {
+			err = d.send(progress)
+		}
+		if err != nil || empty || time.Now().After(deadline) {
+			return empty, err
+		}
+		// A survey holds the lock for a time in proportion to the actors.
+		if err := timers.Sleep(ctx, again+time.Duration(progress.Remaining)*100*time.Microsecond); err != nil {
+			return false, err
+		}
+	}
+}
+
+func (d *drain) surveyLocked(now time.Duration, progress *v1.DrainResponse) (empty bool, err error) {
+	empty = true
+	for _, name := range d.nodes {
+		v, _ := d.term.sched.Node(now, name)
+		if !v.Cordoned {
+			return false, rpc.Errorf(connect.CodeAborted, "the drain of %s was ended by an uncordon", name)
+		}
+		progress.Remaining += uint32(v.Remaining)
+		progress.Reason, empty = cmp.Or(progress.Reason, v.Reason), empty && v.Empty
+	}
+	d.remaining = map[string]string{}
+	for _, v := range d.enlistLocked(now) {
+		d.remaining[v.Spec.Name] = cmp.Or(v.Reason, "it is "+string(v.State))
+		if v.Reason != "" && len(progress.Waiting) < maxWaiting {
+			progress.Waiting[v.Spec.Name] = v.Reason
+		}
+	}
+	return empty, nil
+}
+
+func (d *drain) send(progress *v1.DrainResponse) error {
+	if d.sent != nil && proto.Equal(d.sent, progress) {
+		return nil
+	}
+	d.sent = progress
+	return d.stream.Send(progress)
+}
+
+// force stops the actors that remain, saved if that is quick.
+func (d *drain) force(ctx context.Context) (empty bool, err error) {
+	evict := func(how placement.Kind) {
+		d.term.do(func(time.Duration) {
+			for _, node := range d.nodes {
+				d.term.sched.Evict(node, how)
+			}
+		})
+	}
+	defer evict("")
+	evict(placement.ForceStop)
+	if empty, err = d.await(ctx, time.Now().Add(lastChance)); empty || err != nil {
+		return empty, err
+	}
+	evict(placement.Kill)
+	return d.await(ctx, time.Now().Add(evictTime))
+}
+
+// conclude sends the last message, and fails if work was lost or actors remain.
+func (d *drain) conclude(ctx context.Context, empty bool) error {
+	last := proto.CloneOf(d.sent)
+	lost, unread := d.losses(ctx)
+	last.Lost = lost
+	if err := cmp.Or(d.term.sync(ctx), d.send(last)); err != nil {
+		return err
+	}
+	var problems []string
+	for _, name := range slices.Sorted(maps.Keys(lost)) {
+		problems = append(problems, lost[name])
+	}
+	nodes := strings.Join(d.nodes, ", ")
+	switch {
+	case !empty:
+		for _, name := range slices.Sorted(maps.Keys(d.remaining)) {
+			problems = append(problems, fmt.Sprintf("%s has not left (%s)", name, d.remaining[name]))
+		}
+		return rpc.Errorf(connect.CodeDeadlineExceeded, "the drain of %s ran out of time, and goes on; do not switch off: %s", nodes, cmp.Or(strings.Join(problems, "; "), last.Reason))
+	case len(lost) > 0:
+		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but work was lost: %s", nodes, strings.Join(problems, "; "))
+	}
+	return unread
+}
+
+// losses reads the head of each resident, and returns by name how far those went back that lost an instance on a drained worker.
+func (d *drain) losses(ctx context.Context) (map[string]string, error) {
+	var mu sync.Mutex
+	lost := map[string]string{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(64)
+	for node, residents := range d.residents {
+		for id, epoch := range residents {
+			group.Go(func() error {
+				h, err := d.term.headOf(ctx, id)
+				if errors.Is(err, snapshot.ErrNotFound) { // It was being created.
+					return nil
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if i := slices.IndexFunc(h.Losses, func(l snapshot.Loss) bool { return l.Node == node && l.Epoch >= epoch }); i >= 0 {
+					lost[h.Spec.Name] = describeLoss(h.Spec.Name, h.Losses[i])
+				}
+				return err
+			})
+		}
+	}
+	return lost, group.Wait()
+}

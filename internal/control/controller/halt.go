@@ -1,0 +1,81 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// Halt implements the API.
+func (t *term) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.HaltResponse, error) {
+		unsaved, err := t.halt(ctx, try, true, func(v placement.View) (bool, string) {
+			return v.State == placement.StateSuspended, v.LastError
+		})
+		return &v1.HaltResponse{Unsaved: unsaved}, err
+	})
+}
+
+// Wake implements the API.
+func (t *term) Wake(ctx context.Context, req *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.WakeResponse, error) {
+		pending, err := t.halt(ctx, try, false, func(v placement.View) (bool, string) {
+			if v.State == placement.StatePending {
+				return v.Failures >= placement.FirstTries, v.Reason
+			}
+			return v.State == placement.StateRunning || v.State == placement.StateSuspended, ""
+		})
+		return &v1.WakeResponse{Pending: pending}, err
+	})
+}
+
+// halt starts or ends a halt, waits until judge is done with each actor that
+// it concerns, and returns the problems by name. It stops waiting when no actor has finished for long.
+func (t *term) halt(ctx context.Context, try *attempt, on bool, judge func(placement.View) (done bool, problem string)) (map[string]string, error) {
+	err := t.informed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var ids []string
+	t.do(func(time.Duration) {
+		if try.earlier != nil && t.sched.Halted() != on {
+			err = rpc.Errorf(connect.CodeAborted, "a later call has undone this one")
+			return
+		}
+		try.markLocked(ledger.Mark{})
+		ids = t.sched.Halt(on)
+	})
+	if err != nil {
+		return nil, err
+	}
+	problems, deadline := map[string]string{}, time.Now().Add(patience)
+	for _, id := range ids {
+		var problem string
+		wait, cancel := context.WithDeadline(ctx, deadline)
+		v, err := t.watch(wait, id, func(v placement.View) (done bool, _ error) {
+			if _, err := settled(v); err != nil || v.State == placement.StateExited {
+				problem = ""
+				return true, nil
+			}
+			done, problem = judge(v)
+			return done, nil
+		})
+		cancel()
+		if err != nil {
+			problem = cmp.Or(v.Reason, "it is still "+string(v.State))
+		} else if time.Now().Before(deadline) {
+			deadline = time.Now().Add(patience)
+		}
+		if problem != "" {
+			problems[v.Spec.Name] = problem
+		}
+	}
+	return problems, t.sync(ctx)
+}

@@ -1,0 +1,76 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// Rollback implements the API.
+func (t *term) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
+	name, generation := req.Msg.Name, req.Msg.Generation
+	return once(ctx, t, req.Msg, func(try *attempt) (*v1.RollbackResponse, error) {
+		if try.earlier != nil {
+			a, err := t.endRollback(ctx, try)
+			return &v1.RollbackResponse{Actor: a}, err
+		}
+		h, err := t.head(ctx, name)
+		if err == nil {
+			err = checkKept(name, h, generation)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// Stopping the actor commits once more, which would retire old generations.
+		prepare, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		h, target, err := t.repo.PrepareRollback(prepare, h.ID, generation)
+		if errors.Is(err, snapshot.ErrNotFound) {
+			err = cmp.Or(checkKept(name, h, generation), err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		a, err := t.change(ctx, h.ID, try, func(v placement.View) (*placement.Request, error) {
+			try.markLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
+			return t.sched.Rollback(v.ID, generation), nil
+		})
+		return &v1.RollbackResponse{Actor: a}, err
+	})
+}
+
+// endRollback waits for the rollback that an earlier attempt began. Only the head still tells how it went.
+func (t *term) endRollback(ctx context.Context, try *attempt) (*v1.Actor, error) {
+	id, err := try.subject(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	a, err := t.change(ctx, id, try, func(placement.View) (*placement.Request, error) { return nil, nil })
+	if err != nil {
+		return nil, err
+	}
+	h, err := t.headOf(ctx, a.Id)
+	if err == nil && !slices.ContainsFunc(h.Kept, func(k snapshot.Kept) bool {
+		return k.Generation > try.earlier.Generation && fmt.Sprint(k.Manifest) == try.earlier.Manifest
+	}) {
+		err = rpc.Errorf(connect.CodeAborted, "the rollback of %s failed, or is too long ago to tell: see its events", a.Name)
+	}
+	return a, err
+}
+
+func checkKept(name string, h snapshot.Head, generation uint64) error {
+	if !slices.ContainsFunc(h.Kept, func(k snapshot.Kept) bool { return k.Generation == generation && !k.Final }) {
+		return rpc.Errorf(connect.CodeNotFound, "%s keeps no generation %d: stet history shows those that it keeps", name, generation)
+	}
+	return nil
+}

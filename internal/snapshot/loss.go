@@ -1,0 +1,39 @@
+package snapshot
+
+import (
+	"slices"
+	"time"
+)
+
+// maxLosses bounds the losses that a head remembers.
+const maxLosses = 4
+
+// A Loss records that an epoch ended, and the actor went on from an earlier state than it may have reached.
+type Loss struct {
+	Epoch uint64 `json:"epoch"`
+	// Node ran that epoch. It is empty if a user's rollback is the cause.
+	Node string `json:"node,omitempty"`
+	// Generation is what the actor went back to, and CutAt the instant that it holds. Both are zero if it was never saved.
+	Generation uint64    `json:"generation"`
+	CutAt      time.Time `json:"cut_at,omitzero"`
+	// At is when that was decided.
+	At time.Time `json:"at"`
+}
+
+// Requested reports whether a user's rollback is the cause.
+func (l Loss) Requested() bool { return l.Node == "" }
+
+// lose records that the present epoch ends and the actor goes back to k.
+// An owner that finds the actor abandoned and never commits adds nothing to what was lost,
+// so its record is the first to make room.
+func (h *Head) lose(k Kept) {
+	losses := append(slices.Clone(h.Losses), Loss{Epoch: h.Epoch, Node: h.Owner.Node, Generation: k.Generation, CutAt: k.CutAt, At: time.Now()})
+	if len(losses) > maxLosses {
+		drop := 0
+		if last := len(losses) - 1; losses[last-1].Generation == losses[last-2].Generation {
+			drop = last - 1
+		}
+		losses = slices.Delete(losses, drop, drop+1)
+	}
+	h.Losses = losses
+}

@@ -1,0 +1,48 @@
+package snapshot
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestARollbackKeepsItsTargetAndTheHistoryAroundIt(t *testing.T) {
+	start := time.Now()
+	var h Head
+	commit := func(after time.Duration) string {
+		h.push(Kept{CutAt: start.Add(after)})
+		h.retire(nil)
+		var kept []uint64
+		for _, k := range h.Kept {
+			kept = append(kept, k.Generation)
+		}
+		return fmt.Sprint(kept)
+	}
+	for range 3 {
+		commit(-time.Hour)
+	}
+	h.Undo = &Undo{Target: 1, Through: 3, At: start}
+	for _, step := range []struct {
+		after time.Duration
+		want  string
+	}{
+		{time.Second, "[1 2 3 4]"},
+		{KeepFor - time.Second, "[1 2 3 4 5]"},
+		{10 * KeepFor, "[1 5 6]"},
+		{2 * rollbackPatience, "[6 7]"},
+	} {
+		if got := commit(step.after); got != step.want {
+			t.Errorf("after %v the head keeps %s, want %s", step.after, got, step.want)
+		}
+	}
+}
+
+func TestFailedRestoresDoNotCrowdOutTheLossBeforeThem(t *testing.T) {
+	h := Head{Owner: Owner{Node: "w"}}
+	for h.Epoch = 1; h.Epoch <= 20; h.Epoch++ {
+		h.lose(Kept{Generation: 7})
+	}
+	if n := len(h.Losses); n != maxLosses || h.Losses[0].Epoch != 1 || h.Losses[n-1].Epoch != 20 {
+		t.Errorf("the head remembers %+v", h.Losses)
+	}
+}

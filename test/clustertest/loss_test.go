@@ -1,0 +1,92 @@
+package clustertest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+)
+
+// Each call waits for a worker that never answers again, in one term and across the leader's death.
+func TestACallFailsIfItsActorWasRolledBackMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, leaderDies := range []bool{false, true} {
+		t.Run(fmt.Sprint("leader dies: ", leaderDies), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 2)
+			calls := map[string]func(name string) error{
+				"move":       func(name string) error { return errOf(c.Move(c.ctx, name, "")) },
+				"suspend":    func(name string) error { return errOf(c.Suspend(c.ctx, name)) },
+				"checkpoint": func(name string) error { return errOf(c.Checkpoint(c.ctx, name, "")) },
+				"label":      func(name string) error { return errOf(c.Checkpoint(c.ctx, name, "kept")) },
+				"fork":       func(name string) error { return errOf(c.Fork(c.ctx, name, "child", 0)) },
+				"drain":      func(string) error { return c.Drain(c.ctx, []string{"w1"}, nil) },
+			}
+			for name := range calls {
+				url := c.run(name, "w1")
+				must(c.Checkpoint(c.ctx, name, "kept"))(t)
+				c.get(url + "/add")
+			}
+			_, leader := c.states()
+			c.nodes["w1"].isolated.Store(true)
+			time.Sleep(50 * time.Millisecond)
+			results := map[string]func() error{}
+			for name, call := range calls {
+				results[name] = background(func() error { return call(name) })
+			}
+			if leaderDies {
+				time.Sleep(100 * time.Millisecond)
+				c.kill(leader)
+			}
+			for name, result := range results {
+				refused(t, result(), connect.CodeAborted, name+" lost its instance on w1 and was rolled back to generation 1")
+			}
+			equal(t, must(c.History(c.ctx, "label"))(t)[0].Label, "kept")
+
+			// The loss is told once. Later calls have lost nothing.
+			equal(t, must(c.Save(c.ctx, "checkpoint", ""))(t).Epoch, 2)
+			must(c.Suspend(c.ctx, "suspend"))(t)
+			must(c.Suspend(c.ctx, "move"))(t)
+			check(t, c.Drain(c.ctx, []string{"w1"}, nil))
+		})
+	}
+}
+
+func TestADrainAlwaysEnds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls := c.counting("w1", 2)
+	for name, url := range urls {
+		must(c.Checkpoint(c.ctx, name, ""))(t)
+		equal(t, c.get(url+"/add"), "2")
+	}
+	c.nodes["w1"].host.unsavable.Store(true)
+	var last *v1.DrainResponse
+	drain := func(force bool) error {
+		req := &v1.DrainRequest{Nodes: []string{"w1"}, Timeout: durationpb.New(time.Second), Force: force}
+		return c.DrainWith(c.ctx, req, func(r *v1.DrainResponse) { last = r })
+	}
+	refused(t, drain(false), connect.CodeDeadlineExceeded, "w1-1 has not left")
+	equal(t, c.get(urls["w1-1"]+"/count"), "2")
+
+	refused(t, drain(true), connect.CodeAborted, "w1 may be switched off, but work was lost")
+	equal(t, fmt.Sprint(slices.Sorted(maps.Keys(last.Lost))), "[w1-0 w1-1]")
+	c.expect(urls, "w2")
+}
+
+func TestAForcedDrainSavesWhatItCan(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	urls := c.counting("w1", 2)
+	req := &v1.DrainRequest{Nodes: []string{"w1"}, Timeout: durationpb.New(100 * time.Millisecond), Force: true}
+	check(t, c.DrainWith(c.ctx, req, nil)) // There is nowhere to go.
+	c.kill("w1")
+	c.addWorker(2)
+	c.expect(urls, "w2")
+}
