@@ -42,6 +42,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} lacks replicas; 'stet node ls' says which."
+      - alert: StetStoreShortOfRoom
+        expr: stet_store_fill_ratio > 0.65
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has used 65% of its room; history gives way at 75%, and new actors are refused at 85%. Add store nodes."
       - alert: StetStoreDiskFilling
         expr: stet_store_disk_free_bytes < 0.15 * stet_store_disk_bytes
         for: 5m

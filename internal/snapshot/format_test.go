@@ -51,6 +51,8 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 			"drop":             func(t *rapid.T) { delete(a.now, name.Draw(t, "space")) },
 			"abandon":          func(t *rapid.T) { _, err := a.upload(bg); must(t, err) },
 			"sweep":            func(t *rapid.T) { must(t, errors.Join(a.Sweep(bg), repo.Sweep(bg, "a"))) },
+			"collect":          func(t *rapid.T) { must(t, a.collector().collect(bg)) },
+			"shed":             func(t *rapid.T) { must(t, a.shed(bg, nil)) },
 			"fail over":        func(*rapid.T) { restart(a.Head().Owner) },
 			"roll back": func(t *rapid.T) {
 				if a.Head().Generation == 0 {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,83 +18,104 @@ import (
 const abandonedFork = time.Hour
 
 // Sweep deletes the objects of an actor that nothing needs any more. It leaves those
-// of a running epoch to [Writer.Sweep]. Anyone may call it at any time.
+// of a running epoch to its writer. Anyone may call it at any time.
 func (r *Repo) Sweep(ctx context.Context, id string) error {
-	_, err := r.sweep(ctx, id, nil, func(Head, string) bool { return true })
-	return err
-}
-
-// Sweep is [Repo.Sweep], and also collects what this epoch has finished with.
-func (w *Writer) Sweep(ctx context.Context) (err error) {
-	w.sweeping.Lock()
-	defer w.sweeping.Unlock()
-	w.mu.Lock()
-	settled := w.settled
-	w.mu.Unlock()
-	w.manifests, err = w.repo.sweep(ctx, w.id, w.manifests, func(h Head, key string) bool {
-		if h.Epoch != w.epoch || settled == 0 {
-			return true
-		}
-		// A commit of this writer has fenced any other writer of its epoch.
-		serial, mine := strings.CutPrefix(key, w.prefix)
-		n, _ := strconv.ParseUint(serial, 10, 64)
-		return mine && n > settled
-	})
-	return err
-}
-
-// sweep deletes the objects that the head does not reach, except those of its running
-// epoch that inFlight claims. It takes and returns the keys that each manifest reaches.
-func (r *Repo) sweep(ctx context.Context, id string, known map[Ref][]string, inFlight func(Head, string) bool) (map[Ref][]string, error) {
-	// The listing comes first, so that the head is at least as new as anything listed.
-	var keys []string
-	for o, err := range r.store.List(ctx, dataPrefix(id)) {
-		if err != nil {
-			return known, err
-		}
-		keys = append(keys, o.Key)
+	keys, err := r.keys(ctx, id)
+	if err != nil {
+		return err
 	}
 	h, err := r.Head(ctx, id)
 	if err != nil {
-		return known, err
+		return err
 	}
-	reached, err := r.reached(ctx, h, known)
+	return r.sweep(ctx, keys, h, h.manifests(), nil, h.running)
+}
+
+// Sweep is [Repo.Sweep], and also collects what this epoch has finished with.
+// [Writer.Collect] calls it when there is cause.
+func (w *Writer) Sweep(ctx context.Context) (err error) {
+	w.mu.Lock()
+	committed := w.wrote(w.head.Latest().Manifest.Key)
+	w.ledger.untidy = w.ledger.untidy && !committed
+	w.mu.Unlock()
+	defer func() {
+		if err != nil {
+			w.markUntidy()
+		}
+	}()
+	if err := errors.Join(w.findGarbage(ctx), w.deleteGarbage(ctx)); err != nil {
+		return err
+	}
+	keys, err := w.repo.keys(ctx, w.id)
 	if err != nil {
-		return known, err
+		return err
+	}
+	followed := w.followed()
+	h, err := w.repo.Head(ctx, w.id)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(h.manifests(), func(ref Ref) bool { return w.wrote(ref.Key) })
+	return w.repo.sweep(ctx, keys, h, others, followed, func(key string) bool {
+		// A commit of this writer has fenced any other writer of its epoch.
+		return h.running(key) && (h.Epoch != w.epoch || !committed && !w.wrote(key))
+	})
+}
+
+// running reports whether a key is of the epoch that may still commit.
+func (h Head) running(key string) bool {
+	return h.owned() && strings.HasPrefix(key, fmt.Sprint(dataPrefix(h.ID), h.Epoch, "-"))
+}
+
+func (r *Repo) keys(ctx context.Context, id string) (keys []string, _ error) {
+	for o, err := range r.store.List(ctx, dataPrefix(id)) {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, o.Key)
+	}
+	return keys, nil
+}
+
+// sweep deletes those keys that are not reached from manifests, spared or in flight.
+// The keys must have been listed before h was read, so that h is at least as new as any of them.
+func (r *Repo) sweep(ctx context.Context, keys []string, h Head, manifests []Ref, spared []string, inFlight func(key string) bool) error {
+	reached, err := r.reached(ctx, manifests, nil)
+	if err != nil {
+		return err
 	}
 	needed, shares := map[string]bool{}, false
-	for _, list := range reached {
+	for _, list := range append(slices.Collect(maps.Values(reached)), spared) {
 		for _, key := range list {
 			needed[key] = true
-			shares = shares || !strings.HasPrefix(key, dataPrefix(id))
+			shares = shares || !strings.HasPrefix(key, dataPrefix(h.ID))
 		}
 	}
-
-	running := fmt.Sprint(dataPrefix(id), h.Epoch, "-")
-	var deletes errgroup.Group
-	deletes.SetLimit(8)
-	for _, key := range keys {
-		switch {
-		case needed[key]:
-		case strings.HasPrefix(key, seedPrefix(id)) && h.Generation == 0 && h.State != Removed:
-		case strings.HasPrefix(key, running) && h.owned() && inFlight(h, key):
-		default:
-			deletes.Go(func() error {
-				return blob.Retry(ctx, 0, func(ctx context.Context) error { return r.store.Delete(ctx, key) })
-			})
-		}
-	}
-	err = deletes.Wait()
+	unborn := h.Generation == 0 && h.State != Removed
+	err = r.delete(ctx, slices.DeleteFunc(keys, func(key string) bool {
+		return needed[key] || inFlight(key) || unborn && strings.HasPrefix(key, seedPrefix(h.ID))
+	}))
 	if h.Parent != "" && !shares {
 		err = errors.Join(err, r.leaveParent(ctx, h))
 	}
-	return reached, errors.Join(err, r.dropAbandonedPins(ctx, h))
+	return errors.Join(err, r.dropAbandonedPins(ctx, h))
 }
 
-// reached returns the keys that each manifest of h reaches, reading those that known lacks.
-func (r *Repo) reached(ctx context.Context, h Head, known map[Ref][]string) (map[Ref][]string, error) {
+func (r *Repo) delete(ctx context.Context, keys []string) error {
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(8)
+	for _, key := range keys {
+		deletes.Go(func() error {
+			return blob.Retry(ctx, 0, func(ctx context.Context) error { return r.store.Delete(ctx, key) })
+		})
+	}
+	return deletes.Wait()
+}
+
+// reached returns the keys that each manifest reaches, reading those that known lacks.
+func (r *Repo) reached(ctx context.Context, manifests []Ref, known map[Ref][]string) (map[Ref][]string, error) {
 	reached := map[Ref][]string{}
-	for _, ref := range h.manifests() {
+	for _, ref := range manifests {
 		if reached[ref] = known[ref]; reached[ref] != nil {
 			continue
 		}

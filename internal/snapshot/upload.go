@@ -72,6 +72,7 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (*Upload, error) {
 		err = p.finish()
 	}
 	if err != nil {
+		w.abandon(p)
 		return nil, fmt.Errorf("upload generation %d: %w", generation, err)
 	}
 	return u, nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A Writer commits the generations of one instance of an actor. Upload and Commit
@@ -18,20 +19,21 @@ type Writer struct {
 	epoch  uint64
 	prefix string // of this writer's keys
 	serial atomic.Uint64
+	// short is the last that Collect has heard of the store's room.
+	short atomic.Bool
 
 	// Only Upload uses these two.
 	prints map[string]*prints
 	// earned is what has been stored since the last chance to compact.
 	earned uint64
 
-	mu   sync.Mutex // guards the fields below
-	head tagged
-	base *Generation
-	// settled is the last serial at the last commit: later packs may still be committed.
-	settled uint64
+	mu     sync.Mutex // guards the fields below
+	head   tagged
+	base   *Generation
+	ledger packLedger
 
-	sweeping  sync.Mutex
-	manifests map[Ref][]string // guarded by sweeping
+	sweeping sync.Mutex
+	pinned   map[Ref][]string // the keys that each pin reaches; guarded by sweeping
 }
 
 // NewWriter starts committing for the owner and epoch in h. It also returns the
@@ -52,7 +54,8 @@ func (r *Repo) NewWriter(ctx context.Context, h Head) (*Writer, *Generation, err
 	base := *g
 	base.State = nil
 	prefix := fmt.Sprintf("%s%d-%s-", dataPrefix(h.ID), h.Epoch, NewID()[:12])
-	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, head: cur, base: &base}, g, nil
+	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
+	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, head: cur, base: &base, ledger: ledger}, g, nil
 }
 
 // Reclaim swaps the head of an instance that is still alive on node to.Node over to
@@ -72,7 +75,13 @@ func (h Head) heldBy(owner Owner, epoch uint64) bool {
 	return h.State == Active && h.Owner == owner && h.Epoch == epoch
 }
 
-func (w *Writer) newKey() string { return fmt.Sprint(w.prefix, w.serial.Add(1)) }
+func (w *Writer) newKey() string {
+	key := fmt.Sprint(w.prefix, w.serial.Add(1))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ledger.issued[key] = true
+	return key
+}
 
 // Head returns the head as the writer last saw it.
 func (w *Writer) Head() Head {
@@ -103,6 +112,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 	w.mu.Lock()
 	cur := w.head
 	w.mu.Unlock()
+	short := w.short.Load()
 	cur, err := w.repo.swap(ctx, cur, w.Stalled, func(h *Head, _ bool) error {
 		if h.has(mine) {
 			return errDone
@@ -113,6 +123,9 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 		}
 		h.push(mine)
 		h.retire(opts.Hold)
+		if short {
+			h.shed(time.Now(), opts.Hold)
+		}
 		h.Needs = m.Needs
 		switch {
 		case opts.ExitCode != nil:
@@ -129,6 +142,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.head, w.base, w.settled = cur, u.next, w.serial.Load()
+	w.supersedeLocked(u)
+	w.head, w.base = cur, u.next
 	return cur.Head, nil
 }

@@ -210,7 +210,7 @@ type scarceFS struct {
 
 func (s scarceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if s.full.Load() {
-		return vfs.DiskUsage{AvailBytes: blobdir.Reserve}, nil
+		return vfs.DiskUsage{AvailBytes: blobdir.Reserve / 2}, nil
 	}
 	return s.FS.GetDiskUsage(path)
 }
@@ -232,12 +232,21 @@ func TestFullDisks(t *testing.T) {
 		_, err := c.nodes[0].s3.Put(t.Context(), "big", content(1, 4<<20), blob.Condition{})
 		if err == nil {
 			t.Fatal("one copy was enough")
-		} else if strings.Contains(err.Error(), "InsufficientStorage") {
+		} else if errors.Is(err, blob.ErrFull) {
 			return nil
 		}
 		return err
 	})
-	c.put(0, "head", []byte("leases and heads go on"))
+	c.eventually("refuse small data, and say so", func() error {
+		_, err := c.nodes[0].s3.Put(t.Context(), "small", nil, blob.Condition{})
+		if room := c.nodes[2].s3.Room(t.Context()); !errors.Is(err, blob.ErrFull) || room != blob.Scarce {
+			_, _, _ = c.nodes[2].s3.Get(t.Context(), "small")
+			return fmt.Errorf("room %d: %w", room, err)
+		}
+		return nil
+	})
+	etag := must(c.nodes[0].s3.Put(t.Context(), "head", []byte("leases and heads go on"), blob.Condition{Absent: true}))
+	must(c.nodes[0].s3.Put(t.Context(), "head", content(2, 200_000), blob.Condition{ETag: etag}))
 	c.expect(0, objects)
 	c.eventually("delete", func() error { return c.nodes[0].s3.Delete(t.Context(), "key1") })
 	full[0].Store(false)

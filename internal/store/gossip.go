@@ -31,12 +31,14 @@ type exchange struct {
 	Version  uint64
 	Roster   *roster.Roster
 	Holdings []holding // by group; only in the answer
+	Fill     fill      `cbor:",omitzero"` // only in the answer
 }
 
 // gossip is the last that each other node has said. It guides, but safety never rests on its being fresh.
 type gossip struct {
 	mu    sync.RWMutex
 	heard map[roster.NodeID][]holding
+	fills map[roster.NodeID]fill
 }
 
 func (n *node) holding(group int) holding {
@@ -54,7 +56,7 @@ func (n *node) servePing(_ context.Context, ping exchange) (exchange, error) {
 		n.adopt(ping.Roster)
 	}
 	r := n.roster.Load()
-	p := exchange{Version: r.Version}
+	p := exchange{Version: r.Version, Fill: n.fillOf(n.me.ID)}
 	if r.Version > ping.Version {
 		p.Roster = r
 	}
@@ -72,9 +74,9 @@ func (n *node) ping(ctx context.Context, to roster.NodeID) {
 	}
 	n.gossip.mu.Lock()
 	if n.gossip.heard == nil {
-		n.gossip.heard = map[roster.NodeID][]holding{}
+		n.gossip.heard, n.gossip.fills = map[roster.NodeID][]holding{}, map[roster.NodeID]fill{}
 	}
-	n.gossip.heard[to] = p.Holdings
+	n.gossip.heard[to], n.gossip.fills[to] = p.Holdings, p.Fill
 	n.gossip.mu.Unlock()
 	if p.Roster != nil {
 		n.adopt(p.Roster)

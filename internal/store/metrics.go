@@ -14,6 +14,7 @@ var (
 	readyMetric   = monitor.New("stet_store_ready", "1 if the node serves, and holds every replica that it should.")
 	missingMetric = monitor.New("stet_store_missing_blobs", "Blobs that the node has yet to fetch or repair.")
 	freeMetric    = monitor.New("stet_store_disk_free_bytes", "Room left on the node's disk.")
+	fillMetric    = monitor.New("stet_store_fill_ratio", "Share in use of the node's room for data. From 0.75 actors keep no unnamed history, and from 0.85 new ones are refused.")
 	sizeMetric    = monitor.New("stet_store_disk_bytes", "Size of the node's disk.")
 )
 
@@ -39,6 +40,7 @@ func (n *node) readMetrics(report monitor.Report) {
 		report(sizeMetric, float64(usage.TotalBytes))
 	}
 	if n.serving.Load() {
+		report(fillMetric, n.fillOf(n.me.ID).Share)
 		all := 0
 		for g := range n.groups() {
 			missing, _ := n.ledger.Missing(g)

@@ -50,9 +50,13 @@ type node struct {
 	host    *groups.Host
 	ledger  *replicator.Ledger
 	keeper  *replicator.Keeper
+	blobs   *blobdir.Dir
 	gossip  gossip
 	tickets *tickets
 	serving atomic.Bool
+
+	fill atomic.Pointer[fill]
+	room atomic.Int32 // a blob.Room, of the whole store
 }
 
 func (n *node) member() roster.Member {
@@ -114,7 +118,7 @@ func (n *node) assemble() error {
 	if err != nil {
 		return err
 	}
-	blobs, err := blobdir.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), n.groups())
+	n.blobs, err = blobdir.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), n.groups())
 	if err != nil {
 		return err
 	}
@@ -133,7 +137,7 @@ func (n *node) assemble() error {
 		return err
 	}
 	n.keeper = replicator.New(replicator.Config{
-		Node: n.me.ID, Shelf: blobs, Ledger: n.ledger, Host: n.host, Mesh: n.mesh, Store: n, Pace: n.env.pace, Log: n.cfg.Log,
+		Node: n.me.ID, Shelf: n.blobs, Ledger: n.ledger, Host: n.host, Mesh: n.mesh, Store: n, Pace: n.env.pace, Log: n.cfg.Log,
 	})
 	return nil
 }

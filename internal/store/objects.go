@@ -13,8 +13,9 @@ import (
 
 // This file makes a node an s3.Backend.
 
-// maxInline is the size up to which an object lives in its metadata.
-const maxInline = 16 << 10
+// maxInline is the size up to which an object lives in its metadata, and maxSwap that for one
+// which replaces a given other, as a head does. So a full store still takes any head.
+const maxInline, maxSwap = 16 << 10, 1 << 20
 
 var errStarting = fmt.Errorf("%w: this node is starting", catalog.ErrUnavailable)
 
@@ -79,7 +80,10 @@ func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, 
 	}
 	o := &put.Object
 	o.Size = size
-	if size <= maxInline && put.Upload == "" {
+	if (size <= maxInline || size <= maxSwap && put.Condition.ETag != "") && put.Upload == "" {
+		if err := n.checkRoom(group); err != nil && put.Condition == (catalog.Condition{}) {
+			return err
+		}
 		o.Inline = make([]byte, size)
 		_, err := io.ReadFull(body, o.Inline)
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -131,7 +132,8 @@ func (n *node) candidates(group int) ([]roster.NodeID, error) {
 	return nodes, nil
 }
 
-// withSeats tells S3 clients which groups this node holds, so that they can spare it the forwarding of others.
+// withSeats tells S3 clients which groups this node holds, so that they can spare it the forwarding of others,
+// and how full the store is.
 func (n *node) withSeats(s3 http.Handler) http.Handler {
 	type hint struct {
 		of    *roster.Roster
@@ -154,6 +156,7 @@ func (n *node) withSeats(s3 http.Handler) http.Handler {
 			last.Store(h)
 		}
 		w.Header()[blob.GroupsHeader] = h.seats
+		w.Header().Set(blob.RoomHeader, strconv.Itoa(int(n.room.Load())))
 		s3.ServeHTTP(w, req)
 	})
 }

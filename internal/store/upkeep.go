@@ -33,6 +33,7 @@ func (n *node) upkeep() {
 	}
 	every(250*time.Millisecond, n.steer)
 	every(250*time.Millisecond, n.keepMembership)
+	every(250*time.Millisecond, n.measureRoom)
 	every(time.Second, n.saveWitness)
 	every(time.Second, n.dropAside)
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.

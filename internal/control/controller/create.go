@@ -152,6 +152,9 @@ func (t *term) create(ctx context.Context, try *attempt, actor spec.Actor, node,
 	if err := bare.Validate(); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if err := t.checkStoreRoom(ctx); err != nil {
+		return nil, err
+	}
 	actor.URLSecret = rand.Text()
 	id, fresh, err := t.reserve(ctx, placement.Record{ID: snapshot.NewID(), Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node})
 	if err != nil {

@@ -69,6 +69,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	go t.loadRequests()
 	go t.keepTime()
 	go t.collectImages()
+	go t.shedHistory()
 	go t.watchReach()
 	if x.complete {
 		close(t.indexed)

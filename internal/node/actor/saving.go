@@ -2,16 +2,13 @@ package actor
 
 import (
 	"context"
-	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
 )
-
-// Collection runs after this much time or this many uploaded bytes.
-const sweepEvery, sweepBytes = time.Minute, 64 << 20
 
 // saving is the part of an instance that decides when it is saved.
 type saving struct {
@@ -38,6 +35,7 @@ func (in *Instance) initSaving() {
 func (in *Instance) beginSaving() (end func()) {
 	go in.loadFiles()
 	go in.schedule()
+	go in.collect()
 	return func() {}
 }
 
@@ -52,7 +50,6 @@ func (in *Instance) hurry() (done func()) {
 
 func (in *Instance) schedule() {
 	routine := newCadence(in.record.Spec.Interval, time.Now(), rand.Float64())
-	var collect collector
 	// A heavy routine checkpoint waits for its savings, and then for its turn.
 	var funded <-chan struct{}
 	var turn chan<- struct{}
@@ -94,7 +91,6 @@ func (in *Instance) schedule() {
 		for _, waiter := range waiters {
 			waiter <- result
 		}
-		collect.after(in, result.size)
 		if result.generation == 1 {
 			result.size = 0 // The first has all the actor's data, and says nothing of the next.
 		}
@@ -141,31 +137,20 @@ func (in *Instance) waitingSaves() (waiters []chan<- saved) {
 	}
 }
 
-// A collector sweeps an actor's objects now and then, beside its commits.
-type collector struct {
-	last     time.Time
-	uploaded uint64
-	finished chan struct{} // nil before the first sweep
-}
-
-func (c *collector) after(in *Instance, uploaded uint64) {
-	c.uploaded += uploaded
-	if uploaded == 0 || c.uploaded < sweepBytes && time.Since(c.last) < sweepEvery {
-		return
-	}
-	if c.finished != nil {
-		select {
-		case <-c.finished:
-		default:
+// collect has the actor's objects collected. After a restart of the worker, the writer comes with the new lease.
+func (in *Instance) collect() {
+	for in.writer.Load() == nil {
+		if timers.Sleep(in.ctx, time.Second) != nil {
 			return
 		}
 	}
-	finished := make(chan struct{})
-	*c = collector{last: time.Now(), finished: finished}
-	go func() {
-		defer close(finished)
-		if err := in.writer.Load().Sweep(in.ctx); err != nil && in.ctx.Err() == nil {
-			slog.Warn("collection put off", "actor", in.record.Spec.Name, "error", err)
-		}
-	}()
+	in.writer.Load().Collect(in.ctx, in.held)
+}
+
+// held returns the generations that the instance still reads.
+func (in *Instance) held() []uint64 {
+	if in.volume.Fetching() {
+		return []uint64{in.record.RestoredFrom}
+	}
+	return nil
 }

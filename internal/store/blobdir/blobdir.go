@@ -11,28 +11,24 @@ import (
 	"path"
 	"strconv"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stet-run/stet/internal/store/catalog"
 )
 
-// Reserve is the free space that blobs leave alone, so that metadata can still be written
-// and objects deleted.
-const Reserve = 256 << 20
-
 // A Dir is a node's blobs. Goroutines may share it.
 type Dir struct {
 	fs      vfs.FS
 	dir     string
 	serial  atomic.Uint64
-	writing atomic.Int64 // bytes promised to writes in progress
+	writing atomic.Int64   // bytes promised to writes in progress
+	sizes   []atomic.Int64 // of each group's blobs; [Dir.List] corrects any drift
 }
 
 // Open prepares dir for so many groups, and removes what interrupted writes left there.
 func Open(disk vfs.FS, dir string, groups int) (*Dir, error) {
-	s := &Dir{fs: disk, dir: dir}
+	s := &Dir{fs: disk, dir: dir, sizes: make([]atomic.Int64, groups)}
 	err := errors.Join(disk.RemoveAll(s.tmp()), disk.MkdirAll(s.tmp(), 0o700))
 	for g := range groups {
 		err = errors.Join(err, disk.MkdirAll(s.group(g), 0o700))
@@ -61,29 +57,24 @@ func SyncDir(disk vfs.FS, dir string) error {
 // Write durably stores the frames that fill emits, in place of any earlier copy.
 // Like the disk, emit may modify its argument.
 // Without room for them it fails with [catalog.ErrFull].
-func (s *Dir) Write(group int, e catalog.Extent, fill func(emit func(frames []byte) error) error) error {
-	promised := s.writing.Add(Framed(e.Size))
-	defer s.writing.Add(-Framed(e.Size))
-	usage, err := s.fs.GetDiskUsage(s.dir)
+func (s *Dir) Write(group int, e catalog.Extent, why Purpose, fill func(emit func(frames []byte) error) error) error {
+	err := s.fits(e.Size, why)
 	if err != nil {
 		return err
 	}
-	if usage.AvailBytes < uint64(Reserve+promised) {
-		return catalog.ErrFull
-	}
+	s.writing.Add(Framed(e.Size))
+	defer s.writing.Add(-Framed(e.Size))
 	tmp := path.Join(s.tmp(), strconv.FormatUint(s.serial.Add(1), 10))
 	if err = s.create(tmp, fill); err == nil {
 		err = s.fs.Rename(tmp, s.file(group, e.Blob))
 	}
 	if err == nil {
+		s.sizes[group].Add(Framed(e.Size))
 		err = SyncDir(s.fs, s.group(group))
 	} else {
 		_ = s.fs.Remove(tmp) // if this fails too, Open removes it
 	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return catalog.ErrFull
-	}
-	return err
+	return asFull(err)
 }
 
 func (s *Dir) create(name string, fill func(func([]byte) error) error) error {
@@ -117,22 +108,32 @@ func (s *Dir) Has(group int, e catalog.Extent) bool {
 	return err == nil && info.Size() == Framed(e.Size)
 }
 
-// List returns a group's blobs.
-func (s *Dir) List(group int) ([]catalog.Ticket, error) {
+// List returns a group's blobs, each with the length of its frames.
+func (s *Dir) List(group int) (map[catalog.Ticket]int64, error) {
 	names, err := s.fs.List(s.group(group))
-	var blobs []catalog.Ticket
+	blobs, total := map[catalog.Ticket]int64{}, int64(0)
 	for _, name := range names {
-		if blob, err := catalog.ParseTicket(name); err == nil {
-			blobs = append(blobs, blob)
+		blob, err := catalog.ParseTicket(name)
+		if err != nil {
+			continue
+		}
+		if info, err := s.fs.Stat(s.file(group, blob)); err == nil {
+			blobs[blob], total = info.Size(), total+info.Size()
 		}
 	}
+	s.sizes[group].Store(total)
 	return blobs, err
 }
 
 // Remove deletes a blob. A missing one is no error.
 func (s *Dir) Remove(group int, blob catalog.Ticket) error {
-	if err := s.fs.Remove(s.file(group, blob)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	info, err := s.fs.Stat(s.file(group, blob))
+	if err == nil {
+		s.sizes[group].Add(-info.Size())
+		err = s.fs.Remove(s.file(group, blob))
 	}
-	return nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

@@ -79,7 +79,7 @@ func TestWriteIsAllOrNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		left = step
-		err = s.Write(0, e, func(emit func([]byte) error) error { return emit(bytes.Clone(frames)) })
+		err = s.Write(0, e, Upload, func(emit func([]byte) error) error { return emit(bytes.Clone(frames)) })
 		if failed = err != nil; failed && !errors.Is(err, catalog.ErrFull) {
 			t.Errorf("step %d: %v", step, err)
 		}

@@ -68,7 +68,7 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 	if k.Host.Report(group).Replica == 0 {
 		k.Ledger.with(group, func(a *account) { clear(a.wanted) })
 		if k.Store.Excused(group) {
-			for _, blob := range files {
+			for blob := range files {
 				k.remove(group, blob)
 			}
 		}
@@ -81,11 +81,11 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 		if err != nil {
 			return err
 		}
-		for _, blob := range files {
+		for blob := range files {
 			doubtful[blob] = cmp.Or(orphans[blob], time.Now())
 		}
 		for _, e := range extents {
-			if !k.Shelf.Has(group, e) {
+			if files[e.Blob] != blobdir.Framed(e.Size) && !k.Shelf.Has(group, e) {
 				k.Ledger.report(group, want{Extent: e})
 			}
 			delete(doubtful, e.Blob)
@@ -177,7 +177,7 @@ func (k *Keeper) restore(ctx context.Context, group int, w want) error {
 	} else if !needed || err != nil {
 		return err
 	}
-	return k.Shelf.Write(group, w.Extent, func(emit func([]byte) error) error {
+	return k.Shelf.Write(group, w.Extent, blobdir.Repair, func(emit func([]byte) error) error {
 		return k.gather(ctx, group, blobdir.Whole(w.Extent), emit)
 	})
 }

@@ -157,7 +157,7 @@ func (k *Keeper) keep(args writeArgs, frames io.Reader) error {
 	}
 	defer k.receives.Release(1)
 	span := blobdir.Whole(args.Extent)
-	return k.Shelf.Write(args.Group, args.Extent, func(emit func([]byte) error) error { return span.Verify(frames, emit) })
+	return k.Shelf.Write(args.Group, args.Extent, blobdir.Upload, func(emit func([]byte) error) error { return span.Verify(frames, emit) })
 }
 
 // Discard deletes, where it can, the copies of a blob that was never proposed.

@@ -1,0 +1,82 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+const shedEvery = 2 * time.Second
+
+// checkStoreRoom refuses a new actor while the running ones need the store's last room.
+func (t *term) checkStoreRoom(ctx context.Context) error {
+	if t.repo.Room(ctx) >= blob.Scarce {
+		return rpc.Errorf(connect.CodeResourceExhausted, "the store is nearly full, and takes no new actor: remove actors, or add store nodes")
+	}
+	return nil
+}
+
+// shedHistory retires the unnamed history of actors that run nowhere, while the store is short of room.
+func (t *term) shedHistory() {
+	var done *sync.Map // the epoch at which each actor was shed in this shortage
+	for timers.Sleep(t.ctx, shedEvery) == nil {
+		if t.repo.Room(t.ctx) < blob.Short {
+			done = nil
+			continue
+		}
+		if done == nil {
+			done = &sync.Map{}
+			slog.Warn("the store is short of room, so actors keep no unnamed history: remove actors, or add store nodes")
+		}
+		var group errgroup.Group
+		group.SetLimit(16)
+		for v := range t.resting {
+			if epoch, _ := done.Load(v.ID); epoch == v.Epoch {
+				continue
+			}
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(t.ctx, time.Minute)
+				defer cancel()
+				finished, err := t.repo.Shed(ctx, v.ID)
+				if finished {
+					done.Store(v.ID, v.Epoch)
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil && t.ctx.Err() == nil {
+			slog.Warn("cannot retire history", "error", err)
+		}
+	}
+}
+
+// resting yields the actors that no worker runs, and that no request is busy with.
+func (t *term) resting(yield func(placement.View) bool) {
+	for after, more := "", true; more; {
+		var views []placement.View
+		t.look(func(now time.Duration) {
+			page := t.sched.Page(after, 1000)
+			for _, id := range page {
+				v, ok := t.sched.View(now, id)
+				if after = max(after, v.Spec.Name); ok && v.Node == "" && !v.Busy && v.State != placement.StateRemoving {
+					views = append(views, v)
+				}
+			}
+			more = len(page) == 1000
+		})
+		for _, v := range views {
+			if !yield(v) {
+				return
+			}
+		}
+	}
+}

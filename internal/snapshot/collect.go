@@ -1,0 +1,203 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+const (
+	collectEvery = 2 * time.Second
+	// A sweep comes this long after the last if there is cause for one, or sooner if the store is short of room.
+	sweepAfter, sweepSoon = time.Minute, 2 * collectEvery
+	// sweepAnyway catches what leaves no trace, such as an upload that landed long after its timeout.
+	sweepAnyway = 6 * time.Hour
+)
+
+// A packLedger follows each pack that a writer has named or read, so that it is collected without a listing.
+// A pack passes from issued to the writer's base, from there to superseded, and on to garbage.
+type packLedger struct {
+	// issued are the keys that no commit has taken yet.
+	issued     map[string]bool
+	superseded []lifetime
+	// garbage is what no head reaches, and so none ever will.
+	garbage []string
+	// untidy says that the store may hold garbage which only a listing would show.
+	untidy bool
+}
+
+// A lifetime is the generations outside which none reads a pack.
+type lifetime struct {
+	key         string
+	first, last uint64
+}
+
+// lifetimesLocked yields the packs that the writer's base reads.
+func (w *Writer) lifetimesLocked(yield func(lifetime) bool) {
+	m, last := w.base.manifest, w.head.Generation
+	for key, info := range m.Packs {
+		if !yield(lifetime{key, info.Generation, last}) {
+			return
+		}
+	}
+	// A manifest that begins a pack does not list it.
+	if key := w.head.Latest().Manifest.Key; key != "" && m.Packs[key] == (packInfo{}) {
+		yield(lifetime{key, m.Generation, last})
+	}
+}
+
+// supersedeLocked books the commit of u, before that becomes the writer's base.
+func (w *Writer) supersedeLocked(u *Upload) {
+	reads := func(key string) bool {
+		_, listed := u.next.manifest.Packs[key]
+		return listed || key == u.ref.Key
+	}
+	for l := range w.lifetimesLocked {
+		if !reads(l.key) {
+			w.ledger.superseded = append(w.ledger.superseded, l)
+		}
+	}
+	for key := range w.ledger.issued {
+		if reads(key) {
+			delete(w.ledger.issued, key)
+		} else {
+			w.ledger.abandon(key)
+		}
+	}
+}
+
+// abandon gives up the packs of an upload that will never be committed.
+func (w *Writer) abandon(p *packer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for key := range p.sizes {
+		w.ledger.abandon(key)
+	}
+}
+
+func (l *packLedger) abandon(key string) {
+	delete(l.issued, key)
+	l.garbage, l.untidy = append(l.garbage, key), true // Its upload may land after its deletion.
+}
+
+// followed returns the packs that the writer may still commit, and all that its own generations read.
+func (w *Writer) followed() []string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	keys := slices.Collect(maps.Keys(w.ledger.issued))
+	for _, l := range slices.AppendSeq(slices.Clone(w.ledger.superseded), w.lifetimesLocked) {
+		keys = append(keys, l.key)
+	}
+	return keys
+}
+
+func (w *Writer) wrote(key string) bool { return strings.HasPrefix(key, w.prefix) }
+
+// findGarbage moves to the garbage the superseded packs that the writer's head does not reach.
+func (w *Writer) findGarbage(ctx context.Context) (err error) {
+	w.sweeping.Lock()
+	defer w.sweeping.Unlock()
+	h := w.Head()
+	pinned, err := w.repo.reached(ctx, Head{Pins: h.Pins}.manifests(), w.pinned)
+	if err != nil {
+		return err
+	}
+	w.pinned = pinned
+	needed := map[string]bool{}
+	for _, keys := range pinned {
+		for _, key := range keys {
+			needed[key] = true
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ledger.superseded = slices.DeleteFunc(w.ledger.superseded, func(l lifetime) bool {
+		switch {
+		case l.last >= h.Generation || needed[l.key] || h.keepsAny(l.first, l.last):
+			return false
+		case strings.HasPrefix(l.key, dataPrefix(w.id)):
+			w.ledger.garbage = append(w.ledger.garbage, l.key)
+		default: // It is an ancestor's, which a sweep may now find that this fork can leave.
+			w.ledger.untidy = true
+		}
+		return true
+	})
+	return nil
+}
+
+func (h Head) keepsAny(first, last uint64) bool {
+	return slices.ContainsFunc(h.Kept, func(k Kept) bool { return first <= k.Generation && k.Generation <= last })
+}
+
+// deleteGarbage deletes what findGarbage has found.
+func (w *Writer) deleteGarbage(ctx context.Context) error {
+	w.mu.Lock()
+	keys := w.ledger.garbage
+	w.ledger.garbage = nil
+	w.mu.Unlock()
+	err := w.repo.delete(ctx, keys)
+	if err != nil {
+		w.markUntidy()
+	}
+	return err
+}
+
+func (w *Writer) markUntidy() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ledger.untidy = true
+}
+
+// Collect deletes what the actor no longer needs, until ctx ends. While the store is short of room,
+// it also retires the unnamed generations, other than the newest and those that hold returns.
+func (w *Writer) Collect(ctx context.Context, hold func() []uint64) {
+	c := collector{Writer: w, hold: hold, swept: time.Now().Add(-rand.N(sweepSoon))}
+	for wait := rand.N(collectEvery); timers.Sleep(ctx, wait) == nil; wait = collectEvery {
+		err := c.collect(ctx)
+		if err != nil && !c.failing && ctx.Err() == nil {
+			slog.Warn("collection put off", "actor", w.Head().Spec.Name, "error", err)
+		}
+		c.failing = err != nil
+	}
+}
+
+// A collector is what [Writer.Collect] remembers from one round to the next.
+type collector struct {
+	*Writer
+	hold    func() []uint64
+	swept   time.Time
+	failing bool
+	// generation was the head's newest, and inherited counts its manifests from before this writer.
+	generation uint64
+	inherited  int
+}
+
+func (c *collector) collect(ctx context.Context) (err error) {
+	short, h := c.repo.store.Room(ctx) >= blob.Short, c.Head()
+	c.short.Store(short)
+	if short && h.Generation == c.generation { // A commit sheds by itself.
+		err = c.shed(ctx, c.hold())
+	}
+	inherited := len(slices.DeleteFunc(c.Head().manifests(), func(ref Ref) bool { return c.wrote(ref.Key) }))
+	if inherited < c.inherited {
+		c.markUntidy()
+	}
+	c.generation, c.inherited = h.Generation, inherited
+
+	c.mu.Lock()
+	untidy := c.ledger.untidy
+	c.mu.Unlock()
+	if since := time.Since(c.swept); since > sweepAnyway || untidy && (since > sweepAfter || short && since > sweepSoon) {
+		c.swept = time.Now()
+		return errors.Join(err, c.Sweep(ctx))
+	}
+	return errors.Join(err, c.findGarbage(ctx), c.deleteGarbage(ctx))
+}

@@ -1,0 +1,189 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+func (a *instance) collector(hold ...uint64) *collector {
+	return &collector{Writer: a.Writer, hold: func() []uint64 { return hold }, swept: time.Now()}
+}
+
+// holdsJustWhatIsReached fails unless the store has exactly those objects of an actor that its head reaches.
+func holdsJustWhatIsReached(t failer, repo *Repo, id string) {
+	t.Helper()
+	h, err := repo.Head(bg, id)
+	must(t, err)
+	reached, err := repo.reached(bg, h.manifests(), nil)
+	must(t, err)
+	want := slices.Concat(slices.Collect(maps.Values(reached))...)
+	slices.Sort(want)
+	got, err := repo.keys(bg, id)
+	must(t, err)
+	if want = slices.Compact(want); !slices.Equal(got, want) {
+		t.Fatalf("the store has %v, and the head reaches %v", got, want)
+	}
+}
+
+func TestRoutineCollectionIsExactAndReadsNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		store, repo, a := newActor(t)
+		c := a.collector()
+		for i := range uint64(rapid.IntRange(1, 60).Draw(t, "commits")) {
+			a.write("m", rapid.Uint64Range(0, 40).Draw(t, "first"), rapid.Uint64Range(1, 20).Draw(t, "n"), i+1)
+			name := ""
+			switch rapid.IntRange(0, 12).Draw(t, "also") {
+			case 0:
+				_, err := a.upload(bg)
+				must(t, err)
+			case 1:
+				name = rapid.SampledFrom([]string{"x", "y"}).Draw(t, "name")
+			case 2:
+				if i > 0 {
+					_, err := repo.Fork(bg, "a", 0, NewID(), spec.Actor{})
+					must(t, err)
+				}
+			}
+			h, err := a.commit(bg, CommitOptions{Name: name})
+			must(t, err)
+			store.SetFault(func(op blobtest.Op, apply func() error) error {
+				if op.Verb != "delete" && (op.Verb != "read" || len(h.Pins) == 0) {
+					t.Errorf("collection made the call %v", op)
+				}
+				return apply()
+			})
+			must(t, c.collect(bg))
+			store.SetFault(nil)
+		}
+		holdsJustWhatIsReached(t, repo, "a")
+	})
+}
+
+func TestCollectionFindsWhatAnEarlierOwnerLeft(t *testing.T) {
+	_, repo, a := newActor(t)
+	rewrite := func(c *collector) {
+		for i := range uint64(20) {
+			a.write("m", 0, 10, i+1)
+			a.save(t)
+			c.swept = c.swept.Add(-sweepAfter / 4)
+			must(t, c.collect(bg))
+		}
+	}
+	rewrite(a.collector())
+	_, err := a.upload(bg)
+	must(t, err)
+	h, err := repo.Takeover(bg, "a", a.Head().Owner, second)
+	must(t, err)
+	a = resume(t, repo, h, a.now)
+	a.clock = h.Latest().CutAt
+	rewrite(a.collector())
+	holdsJustWhatIsReached(t, repo, "a")
+}
+
+func kept(t failer, repo *Repo) (generations []uint64) {
+	h, err := repo.Head(bg, "a")
+	must(t, err)
+	for _, k := range h.Kept {
+		generations = append(generations, k.Generation)
+	}
+	return generations
+}
+
+// history commits six generations, of which the second is named and the fourth forked.
+func history(t *testing.T) (*blobtest.Memory, *Repo, *instance, model) {
+	store, repo, a := newActor(t)
+	a.clock = a.clock.Add(-time.Hour)
+	var forked model
+	for i := uint64(1); i <= 6; i++ {
+		a.write("m", 0, 10, i)
+		_, err := a.commit(bg, CommitOptions{Name: map[uint64]string{2: "named"}[i]})
+		if i == 4 && err == nil {
+			forked = a.now.clone()
+			_, err = repo.Fork(bg, "a", 0, "child", spec.Actor{})
+		}
+		must(t, err)
+	}
+	return store, repo, a, forked
+}
+
+func TestHistoryGivesWayOnAFullStore(t *testing.T) {
+	store, repo, a, forked := history(t)
+	c := a.collector(3)
+	_, err := repo.Shed(bg, "a")
+	must(t, errors.Join(err, c.collect(bg), c.collect(bg)))
+	if got := kept(t, repo); len(got) != 6 {
+		t.Fatalf("with room, it keeps %v", got)
+	}
+
+	// The second of an upload's packs finds no room.
+	store.SetRoom(blob.Scarce)
+	store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Verb == "put" && strings.HasSuffix(op.Key, "-8") {
+			return blob.ErrFull
+		}
+		return apply()
+	})
+	saved := a.now.clone()
+	a.write("m", 0, 3000, 1)
+	if _, err := a.upload(bg); !errors.Is(err, blob.ErrFull) {
+		t.Fatalf("upload: %v", err)
+	}
+	must(t, c.collect(bg))
+	if got := kept(t, repo); !slices.Equal(got, []uint64{2, 3, 6}) {
+		t.Fatalf("it keeps %v, not the named, the held and the newest", got)
+	}
+	holdsJustWhatIsReached(t, repo, "a")
+	headHolds(t, repo, "a", saved)
+	headHolds(t, repo, "child", forked)
+
+	a.save(t)
+	if got := kept(t, repo); !slices.Equal(got, []uint64{2, 7}) {
+		t.Fatalf("after a commit it keeps %v", got)
+	}
+	headHolds(t, repo, "a", a.now)
+}
+
+func TestAnActorAtRestShedsAllButItsLastRunnableGeneration(t *testing.T) {
+	_, repo, a, _ := history(t)
+	_, err := a.commit(bg, CommitOptions{ExitCode: new(0)})
+	must(t, err)
+	finished, err := repo.Shed(bg, "a")
+	must(t, err)
+	if got := kept(t, repo); !finished || !slices.Equal(got, []uint64{2, 6, 7}) {
+		t.Fatalf("it keeps %v", got)
+	}
+	holdsJustWhatIsReached(t, repo, "a")
+}
+
+// The writer then knows an older head than the store has.
+func TestSheddingSparesACommitWhoseAnswerIsOutstanding(t *testing.T) {
+	store, repo, a, _ := history(t)
+	c := a.collector()
+	must(t, c.collect(bg))
+	store.SetRoom(blob.Short)
+	store.SetFault(func(op blobtest.Op, apply func() error) error {
+		if op.Verb != "put" || !strings.HasPrefix(op.Key, headPrefix) {
+			return apply()
+		}
+		store.SetFault(nil)
+		c.swept = time.Time{}
+		must(t, errors.Join(apply(), c.collect(bg)))
+		return context.DeadlineExceeded
+	})
+	a.write("m", 5, 10, 9)
+	if h := a.save(t); h.Generation != 7 {
+		t.Fatalf("committed generation %d", h.Generation)
+	}
+	headHolds(t, repo, "a", a.now)
+}

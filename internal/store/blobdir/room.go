@@ -1,0 +1,64 @@
+package blobdir
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+)
+
+// Reserve is the least free space that large blobs leave alone; a hundredth of the data's size is added.
+// Small blobs may take a quarter of it, so that large ones cannot crowd them out, and repairs another.
+// The rest is for metadata: heads, leases and deletions.
+const Reserve = 256 << 20
+
+// small is the size up to which a blob is small.
+const small = 1 << 20
+
+// A Purpose says why a blob is written.
+type Purpose int
+
+// The purposes.
+const (
+	Upload Purpose = iota
+	Repair
+)
+
+func (s *Dir) used() (total int64) {
+	for g := range s.sizes {
+		total += max(s.sizes[g].Load(), 0)
+	}
+	return total
+}
+
+// Room returns the bytes that blobs take, and how many more large ones may, which is negative inside the reserve.
+func (s *Dir) Room() (used, free int64, _ error) {
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	used = s.used()
+	return used, int64(usage.AvailBytes) - reserve(used) - s.writing.Load(), err
+}
+
+func reserve(used int64) int64 { return Reserve + used/100 }
+
+// Takes reports whether there is room to upload a blob of this size.
+func (s *Dir) Takes(size int64) bool { return s.fits(size, Upload) == nil }
+
+func (s *Dir) fits(size int64, why Purpose) error {
+	used, free, err := s.Room()
+	if why == Repair {
+		free += reserve(used) / 2
+	} else if size <= small {
+		free += reserve(used) / 4
+	}
+	if err == nil && free <= size {
+		return catalog.ErrFull
+	}
+	return err
+}
+
+func asFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return catalog.ErrFull
+	}
+	return err
+}

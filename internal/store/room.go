@@ -1,0 +1,61 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// The shares of a node's room in use from which the store is [blob.Short] and [blob.Scarce] of it.
+const shortFrom, scarceFrom = 0.75, 0.85
+
+// A fill says how full a node is. It travels with the gossip.
+type fill struct {
+	// Share is the part in use of the room that the node has for data.
+	Share float64
+	// Full says that the node takes no more data.
+	Full bool
+}
+
+// measureRoom notes how full this node is, and the fullest that answers.
+func (n *node) measureRoom() {
+	used, free, err := n.blobs.Room()
+	if err != nil {
+		return // Writes report it.
+	}
+	used += int64(n.db.Metrics().DiskSpaceUsage())
+	n.fill.Store(&fill{Share: float64(used) / float64(used+max(free, 0)), Full: !n.blobs.Takes(0)})
+
+	worst, room := 0.0, blob.Ample
+	for _, m := range n.roster.Load().Members {
+		if n.mesh.Alive(m.ID) && !m.Leaving {
+			worst = max(worst, n.fillOf(m.ID).Share)
+		}
+	}
+	if worst >= scarceFrom {
+		room = blob.Scarce
+	} else if worst >= shortFrom {
+		room = blob.Short
+	}
+	n.room.Store(int32(room))
+}
+
+func (n *node) fillOf(node roster.NodeID) fill {
+	if mine := n.fill.Load(); mine != nil && node == n.me.ID {
+		return *mine
+	}
+	n.gossip.mu.RLock()
+	defer n.gossip.mu.RUnlock()
+	return n.gossip.fills[node]
+}
+
+// checkRoom refuses data that would lie in a group's metadata, and so in the reserve of its full disks.
+func (n *node) checkRoom(group int) error {
+	full := func(node roster.NodeID) bool { return n.fillOf(node).Full }
+	if len(slices.DeleteFunc(slices.Clone(n.roster.Load().Holders(group)), full)) < catalog.MinCopies {
+		return catalog.ErrFull
+	}
+	return nil
+}
