@@ -31,7 +31,9 @@ type Result struct {
 // so that no later failover undoes the command.
 func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, watch func(*v1.CommandEvent)) (r Result, err error) {
 	req = identified(proto.CloneOf(req))
-	req.Id = cmp.Or(req.Id, rand.Text()[:12])
+	if req.Id == "" {
+		req.Id, req.Ephemeral = rand.Text()[:12], true
+	}
 	open := func(ctx context.Context, cursor string) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
 		req.Cursor = cursor
 		return c.commands.RunCommand(ctx, connect.NewRequest(req))

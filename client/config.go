@@ -69,6 +69,9 @@ func (a anonymous) ClientTLS(peer pki.Role) *tls.Config {
 }
 
 func (c Config) transport() (t transport, err error) {
+	if len(c.Identity) > 0 && (c.Token != "" || len(c.CA) > 0) {
+		return t, errors.New("an identity has its own rights and authority: give it, or else a token and the CA")
+	}
 	var credentials rpc.Credentials
 	if t.token = strings.TrimSpace(c.Token); t.token == "" {
 		credentials, err = pki.Parse(c.Identity)

@@ -30,7 +30,7 @@ const (
 type Exec struct {
 	// Actor is the actor's name.
 	Actor string
-	// Session names the session, and is made up if empty. With no Args, it must exist.
+	// Session names the session. With no Args, it must exist. If it is empty, the command does not outlast its caller.
 	Session   string
 	Args, Env []string
 	// Dir and User are the actor's by default.
@@ -52,21 +52,31 @@ type Exec struct {
 }
 
 // Exec runs a command to its end, following the actor as it moves, and returns
-// its exit code. If ctx ends first, the command goes on and can be attached again.
+// its exit code. If it fails or ctx ends first, a named session goes on and can be attached again.
+// Any other is hung up: at once if its input or output has failed, or else within a minute.
 func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 	if err := checkText(e.Args, e.Env, []string{e.Actor, e.Session, e.Dir, e.User}); err != nil {
 		return 0, err
 	}
+	if len(e.Args) == 0 && (len(e.Env) > 0 || e.Dir != "" || e.User != "") {
+		return 0, errors.New("a command that runs already keeps its environment, directory and user: leave them out to attach")
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	e.Session = cmp.Or(e.Session, rand.Text()[:12])
-	s := &session{Exec: e, requestID: rand.Text()}
+	s := &session{Exec: e, requestID: rand.Text(), ephemeral: e.Session == ""}
+	s.Session = cmp.Or(e.Session, rand.Text()[:12])
 	if e.Stdin != nil {
 		s.input = make(chan inputRead)
 		go readInput(ctx, e.Stdin, s.input)
 	}
 	for s.exitCode == nil {
-		if err := c.retry(ctx, func() error { return s.attach(ctx, c) }); err != nil {
+		var last error
+		err := c.retry(ctx, func() error { last = s.attach(ctx, c); return last })
+		if _, ours := errors.AsType[localError](last); ours && s.ephemeral {
+			// If this fails too, the worker does it later.
+			_, _ = call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: s.Actor, Id: s.Session, HangUp: true})
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -106,6 +116,7 @@ func readInput(ctx context.Context, r io.Reader, reads chan<- inputRead) {
 type session struct {
 	Exec
 	requestID string
+	ephemeral bool
 	input     chan inputRead
 	// kept is the newest input, keptBytes of it, which ends at the place end of the command's whole input.
 	kept           [][]byte
@@ -129,7 +140,7 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 	send := func(r *v1.ExecRequest) { _ = stream.Send(r) }
 	send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{
 		Name: s.Actor, Session: s.Session, RequestId: s.requestID, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
-		User: s.User, Cursor: s.Cursor,
+		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral,
 	}}})
 	rpc.EndWith(ctx, stream)
 	first, err := stream.Receive()

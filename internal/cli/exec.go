@@ -31,8 +31,9 @@ func (a *app) exec() *cobra.Command {
 		Use:   "exec [-it | -d] NAME -- COMMAND [ARG...]",
 		Short: "Run a command inside an actor",
 		Long: `Run a command inside an actor, with its streams and exit code. What it leaves
-running is part of the actor. With --session and no command, attach again to a
-command that is still there. 'stet command' lists, follows and ends commands.`,
+running is part of the actor. It is hung up when its caller has gone, unless it
+has -d or --session. With --session and no command, attach again to a command
+that is still there. 'stet command' lists, follows and ends commands.`,
 		Args: arguments(1, many), ValidArgsFunction: completeActor,
 		PreRunE: func(cmd *cobra.Command, args []string) error {
 			// Flags may also stand between the name and the command.
@@ -59,7 +60,7 @@ command that is still there. 'stet command' lists, follows and ends commands.`,
 			// Signals go to the command, which decides whether to end.
 			ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 			defer cancel(nil)
-			e.Signals = passSignals(ctx, cancel)
+			e.Signals = passSignals(ctx, cancel, e.Session == "")
 			if tty {
 				restore, err := a.takeTerminal(ctx, &e)
 				if err != nil {
@@ -67,7 +68,14 @@ command that is still there. 'stet command' lists, follows and ends commands.`,
 				}
 				defer restore()
 			}
+			// A closed output must not end this process before it has hung up the command.
+			closed := make(chan os.Signal, 1)
+			signal.Notify(closed, unix.SIGPIPE)
+			defer signal.Stop(closed)
 			code, err := c.Exec(ctx, e)
+			if output, ok := errors.AsType[*os.PathError](err); ok && errors.Is(output, unix.EPIPE) {
+				return exitCode(128 + unix.SIGPIPE)
+			}
 			return cmp.Or(err, error(exitCode(code)))
 		}),
 	}
@@ -97,9 +105,12 @@ func (a *app) startCommand(ctx context.Context, c *client.Client, e client.Exec,
 
 // passSignals yields the signals that ask this process to end, and gives up on
 // a command that ignores them.
-func passSignals(ctx context.Context, giveUp context.CancelCauseFunc) <-chan syscall.Signal {
+func passSignals(ctx context.Context, giveUp context.CancelCauseFunc, hangUp bool) <-chan syscall.Signal {
 	caught, passed := make(chan os.Signal, 1), make(chan syscall.Signal, 1)
 	signal.Notify(caught, unix.SIGINT, unix.SIGTERM)
+	if hangUp && !signal.Ignored(unix.SIGHUP) {
+		signal.Notify(caught, unix.SIGHUP)
+	}
 	go func() {
 		defer signal.Stop(caught)
 		select {
@@ -121,7 +132,10 @@ func (a *app) takeTerminal(ctx context.Context, e *client.Exec) (restore func(),
 		}
 		return &v1.TerminalSize{Rows: 24, Cols: 80}
 	}
-	e.Terminal, e.Env = size(), append([]string{"TERM=" + cmp.Or(os.Getenv("TERM"), "xterm")}, e.Env...)
+	e.Terminal = size()
+	if len(e.Args) > 0 {
+		e.Env = append([]string{"TERM=" + cmp.Or(os.Getenv("TERM"), "xterm")}, e.Env...)
+	}
 	if !ours || e.Stdin == nil {
 		return func() {}, nil
 	}

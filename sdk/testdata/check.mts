@@ -79,3 +79,39 @@ await withSandbox("saved states", async (sandbox) => {
   await assert.rejects(sandbox.getUrl(1), NotFoundError);
   await assert.rejects(Sandbox.create({ connection: new Connection({ apiKey: "stet_WRONG" }) }), AuthenticationError);
 });
+
+await withSandbox("options are honoured or refused", async (sandbox) => {
+  const { commands, files } = sandbox;
+  const untyped = (value: unknown): never => value as never;
+  for (const call of [
+    () => Sandbox.create(untyped({ allowInternetAccess: false })),
+    () => Sandbox.create(untyped(undefined), untyped({ secure: true })),
+    () => Sandbox.create({ memoryMB: NaN }),
+    () => Sandbox.create({ envs: untyped(new Map([["A", "1"]])) }),
+    () => Sandbox.connect(sandbox.sandboxId, { durable: untyped("false") }),
+    () => Sandbox.list(untyped({ limit: 1 })),
+    () => sandbox.pause(untyped({ keepMemory: false })),
+    () => commands.run("true", untyped({ background: true, timeoutMs: 1 })),
+    () => commands.run("true", untyped({ stdin: true })),
+    () => commands.run("true", { timeoutMs: 2 ** 31 }),
+    () => commands.kill(1, untyped({ requestTimeoutMs: 1 })),
+    () => files.read("a", untyped({ format: "stream" })),
+    () => files.list(".", untyped({ depth: 2 })),
+    () => files.write("a", "1", untyped({ user: "nobody" })),
+    () => files.write([{ path: "a", data: "1" }, { path: "b", data: untyped(new ReadableStream()) }]),
+  ]) {
+    await assert.rejects(call(), { code: "invalid_argument" }, String(call));
+  }
+  assert.deepEqual(await files.list(), []);
+  await files.write([{ path: "a", data: new Blob(["1"]) }, { path: "b", data: new Uint16Array([0x3332]) }]);
+  assert.equal((await commands.run("cat a b")).stdout, "123");
+  assert.match(await sandbox.getOrigin(8000), /^http:\/\/8000-[-0-9a-f]+\.localhost:/);
+
+  let [first, second] = ["", ""];
+  const cat = await commands.run("cat", { background: true, stdin: true, onStdout: (text) => (first += text) });
+  await assert.rejects(cat.wait({ timeoutMs: 50 }), TimeoutError);
+  const ended = cat.wait({ onStdout: (text) => (second += text) });
+  await cat.sendStdin("both");
+  await cat.closeStdin();
+  assert.deepEqual([(await ended).stdout, first, second], ["both", "both", "both"]);
+});

@@ -83,6 +83,13 @@ class Package(unittest.TestCase):
         self.assertRaises(AuthenticationException, Connection, api_key="stet_A\nstet_B")
         self.assertRaises(NotFoundException, copy.files.exists, "n")
         self.assertRaises(NotFoundException, sandbox.get_url, 1)
+        self.assertRegex(sandbox.get_origin(8000), r"^http://8000-[-0-9a-f]+\.localhost:")
+        self.assertRaises(TypeError, Sandbox.create, allow_internet_access=False)
+        for options in {"background": True, "timeout": 1}, {"stdin": True}, {"envs": {"A": None}}:
+            self.assertRaisesRegex(SandboxException, "background|envs", sandbox.commands.run, "true", **options)
+        self.assertRaisesRegex(SandboxException, "invalid format", sandbox.files.read, "n", format="stream")
+        sandbox.files.write("n", io.StringIO("é€"))
+        self.assertEqual(sandbox.files.read("n"), "é€")
         self.assertRaises(AuthenticationException, Sandbox.create, connection=Connection(api_key="stet_WRONG"))
 
 

@@ -146,7 +146,10 @@ type StartCommandRequest struct {
 	// For RunCommand: as in AttachCommandRequest, if the call is a repetition.
 	Cursor string `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The answer, or for RunCommand the exit code, waits for a checkpoint, so that no failover undoes it.
-	Durable       bool `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`
+	Durable bool `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`
+	// For RunCommand: nobody but the caller will come back for it. Once it has had no reader for a minute, or
+	// sooner if its place is needed, it is removed as by hang_up. An id that the server makes up implies it.
+	Ephemeral     bool `protobuf:"varint,12,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,12 +261,21 @@ func (x *StartCommandRequest) GetDurable() bool {
 	return false
 }
 
+func (x *StartCommandRequest) GetEphemeral() bool {
+	if x != nil {
+		return x.Ephemeral
+	}
+	return false
+}
+
 type CommandRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// For RemoveCommand: a repetition spares a later command with the same ID.
-	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// For RemoveCommand: send SIGHUP in place of SIGKILL. What survives stays in the actor, with its streams closed.
+	HangUp        bool `protobuf:"varint,4,opt,name=hang_up,json=hangUp,proto3" json:"hang_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +329,13 @@ func (x *CommandRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *CommandRequest) GetHangUp() bool {
+	if x != nil {
+		return x.HangUp
+	}
+	return false
 }
 
 type AttachCommandRequest struct {
@@ -945,7 +964,7 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\texit_code\x18\x06 \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12!\n" +
 	"\fstdin_offset\x18\a \x01(\x04R\vstdinOffsetB\f\n" +
 	"\n" +
-	"_exit_code\"\x9f\x02\n" +
+	"_exit_code\"\xbd\x02\n" +
 	"\x13StartCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -959,12 +978,14 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"request_id\x18\t \x01(\tR\trequestId\x12\x16\n" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12\x18\n" +
-	"\adurable\x18\v \x01(\bR\adurable\"S\n" +
+	"\adurable\x18\v \x01(\bR\adurable\x12\x1c\n" +
+	"\tephemeral\x18\f \x01(\bR\tephemeral\"l\n" +
 	"\x0eCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"l\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x17\n" +
+	"\ahang_up\x18\x04 \x01(\bR\x06hangUp\"l\n" +
 	"\x14AttachCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +

@@ -113,7 +113,9 @@ func (c commands) RemoveCommand(ctx context.Context, req *connect.Request[v1.Com
 
 // RunCommand implements the API.
 func (c commands) RunCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest], user *connect.ServerStream[v1.CommandEvent]) error {
-	req.Msg.Id = cmp.Or(req.Msg.Id, rand.Text()[:12])
+	if req.Msg.Id == "" {
+		req.Msg.Id, req.Msg.Ephemeral = rand.Text()[:12], true
+	}
 	return c.follow(ctx, req.Msg, &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable}, user.Send)
 }
 

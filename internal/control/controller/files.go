@@ -79,7 +79,7 @@ func (f files) script(req *v1.FileRequest, text string, changes bool) (*script, 
 		return "./" + p
 	}
 	start := &v1.StartCommandRequest{
-		Name: req.Name, Id: "file-" + key, RequestId: key, Durable: changes && req.Durable,
+		Name: req.Name, Id: "file-" + key, RequestId: key, Durable: changes && req.Durable, Ephemeral: !changes,
 		Args: []string{"sh", "-c", expandHome + text, "stet", plain(req.Path), plain(req.To)},
 	}
 	return &script{commands: f.commands, path: req.Path, changes: changes, start: start}, nil

@@ -140,7 +140,7 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 		return rpc.Errorf(connect.CodeInvalidArgument, "the first message has no start: send one")
 	}
 	if start.Session == "" {
-		start.Session = rand.Text()
+		start.Session, start.Ephemeral = rand.Text(), true
 	}
 	name := start.Name
 	var ending error

@@ -68,6 +68,8 @@ type Info struct {
 	Started int64
 	// Request is the hash of the request id that started it, if one did.
 	Request []byte `cbor:",omitempty"`
+	// Ephemeral is as in Spec.
+	Ephemeral bool `cbor:",omitempty"`
 }
 
 // A note is a command's state at one place of its tape.
@@ -101,6 +103,7 @@ type Command struct {
 	unnoted  bool  // Sent has moved since the last note
 	held     bool  // the actor's last cut here has been taken
 	readers  int
+	unread   time.Time     // since when it has had no reader here
 	changed  chan struct{} // closed and replaced at each change
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -77,7 +78,8 @@ func (c *Command) Read(ctx context.Context, from Cursor, emit func(Event) error)
 func (c *Command) countReader(change int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.readers += change; c.unnoted && !c.held {
+	c.readers, c.unread = c.readers+change, time.Now()
+	if c.unnoted && !c.held {
 		c.noteLocked()
 	}
 	c.wakeLocked()

@@ -39,6 +39,8 @@ type Spec struct {
 	Rows, Cols uint16
 	// Background lets it write on while nobody reads.
 	Background bool
+	// Ephemeral has it hung up once its readers have gone for good.
+	Ephemeral bool
 	// Request, if not empty, is a request id. Of the specs with the same, one is run.
 	Request string
 }
@@ -165,7 +167,7 @@ func (s *Set) Adopt(processes []Process) error {
 
 func (s *Set) create(p Process, spec Spec) (*Command, error) {
 	info := Info{ID: spec.ID, Pid: p.Pid(), TTY: p.TTY(), Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
-	info.Args = abridge(spec.Args)
+	info.Args, info.Ephemeral = abridge(spec.Args), spec.Ephemeral
 	c, err := s.newCommand(info.name())
 	if err != nil {
 		return nil, err
@@ -193,7 +195,11 @@ func (c *Command) run() {
 		c.noteLocked()
 	}
 	c.process.Through(c.conduit())
+	c.unread = time.Now()
 	go c.keep()
+	if c.Ephemeral {
+		go c.hangUpWhenAbandoned()
+	}
 }
 
 // ErrTaken means that an ID belongs to a command that cannot stand for the one asked for.
@@ -226,6 +232,9 @@ func (s *Set) Start(spec Spec) (*Command, error) {
 	if c, err := s.repeated(hashRequest(spec.Request)); c != nil || err != nil {
 		return c, err
 	}
+	if err := s.makeRoomLocked(); err != nil {
+		return nil, err
+	}
 	p, err := s.config.Spawn(s.ctx, spec)
 	if err != nil {
 		return nil, err
@@ -256,8 +265,18 @@ func (s *Set) List() []*Command {
 func (s *Set) Remove(c *Command) error {
 	s.starting.Lock() // The ID is free in the set and in the engine at once.
 	defer s.starting.Unlock()
-	if err := c.Signal(syscall.SIGKILL); err != nil {
-		return err
+	return s.removeLocked(c, syscall.SIGKILL)
+}
+
+// removeLocked needs s.starting.
+func (s *Set) removeLocked(c *Command, signals ...syscall.Signal) error {
+	if s.Get(c.ID) != c {
+		return nil // Its pid may be another's by now.
+	}
+	for _, sig := range signals {
+		if err := c.Signal(sig); err != nil {
+			return err
+		}
 	}
 	c.cancel(ErrRemoved)
 	if c.process != nil {

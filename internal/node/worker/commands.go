@@ -40,6 +40,7 @@ func (w *worker) startCommand(req *v1.StartCommandRequest, background bool) (*ru
 		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
+	s.Ephemeral = req.Ephemeral && !background
 	s.Rows, s.Cols = size(req.Terminal)
 	c, err := r.Commands().Start(s)
 	if ran, ok := errors.AsType[*command.RanError](err); ok {
@@ -272,7 +273,12 @@ func (w *worker) SignalCommand(ctx context.Context, req *connect.Request[v1.Sign
 
 // RemoveCommand implements the API.
 func (w *worker) RemoveCommand(_ context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
-	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, func(r *running, c *command.Command) error { return r.Commands().Remove(c) })
+	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, func(r *running, c *command.Command) error {
+		if req.Msg.HangUp {
+			return r.Commands().HangUp(c)
+		}
+		return r.Commands().Remove(c)
+	})
 	return connect.NewResponse(before), err
 }
 

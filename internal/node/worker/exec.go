@@ -39,7 +39,7 @@ func (w *worker) Exec(ctx context.Context, stream *execStream) error {
 	} else {
 		a.running, a.command, err = w.startCommand(&v1.StartCommandRequest{
 			Name: start.Name, Id: start.Session, Args: start.Args, Env: start.Env, Dir: start.Dir, Terminal: start.Terminal, Stdin: start.Stdin, User: start.User,
-			RequestId: start.RequestId,
+			RequestId: start.RequestId, Ephemeral: start.Ephemeral,
 		}, false)
 	}
 	if err != nil {

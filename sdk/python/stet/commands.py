@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import codecs
+import os
 import time
 from collections.abc import Callable, Generator, Mapping, Sequence
 from contextlib import closing
@@ -11,7 +12,7 @@ from dataclasses import dataclass
 from typing import Literal, overload
 
 from .connection import Connection, Message, Retries, new_id
-from .errors import NotFoundException, SandboxException, TimeoutException
+from .errors import NotFoundException, SandboxException, TimeoutException, failure
 
 OutputHandler = Callable[[str], object]
 _INPUT_CHUNK = 1 << 20
@@ -195,13 +196,17 @@ class Commands:
         It returns the result, or raises CommandExitException; after `timeout` seconds it kills the
         command and raises TimeoutException. With `background` it returns a handle at once, whose `wait` calls the handlers.
         """
+        if background and timeout:
+            raise failure("invalid_argument", "a background command has no timeout: give it to wait, and then call kill")
+        if stdin and not background:
+            raise failure("invalid_argument", "only a background command can be given input: set background with stdin")
         id = new_id()
         start = {"id": id, "requestId": id, "args": arguments(cmd), "env": environment(envs), "dir": cwd, "user": user}
         if background:
             return CommandHandle(self, self._call("StartCommand", {**start, "stdin": stdin}), on_stdout, on_stderr)
         handle = CommandHandle(self, start)
         try:
-            result = handle._follow("RunCommand", start, on_stdout, on_stderr, timeout)
+            result = handle._follow("RunCommand", {**start, "ephemeral": True}, on_stdout, on_stderr, timeout)
         except TimeoutException:
             handle.kill()
             raise
@@ -247,4 +252,7 @@ def arguments(cmd: str | Sequence[str]) -> list[str]:
 
 def environment(envs: Mapping[str, str] | None) -> list[str]:
     """Returns variables as the API takes them."""
+    for name, value in (envs or {}).items():
+        if "=" in name or not isinstance(value, (str, int, float, os.PathLike)):
+            raise failure("invalid_argument", f"envs[{name!r}] must be a string, with no = in its name")
     return [f"{name}={value}" for name, value in (envs or {}).items()]

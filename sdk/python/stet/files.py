@@ -10,7 +10,7 @@ from typing import IO, Literal, overload
 from urllib.parse import urlencode
 
 from .connection import Connection, Message, new_id
-from .errors import NotFoundException
+from .errors import NotFoundException, failure
 
 _BYTES = "application/octet-stream"
 
@@ -52,6 +52,8 @@ class Filesystem:
 
     def read(self, path: str, format: Literal["text", "bytes"] = "text") -> str | bytes:
         """Returns a file's contents."""
+        if format not in ("text", "bytes"):
+            raise failure("invalid_argument", f"invalid format {format!r}: give text or bytes")
 
         def attempt() -> bytes:
             with self._connection.request("GET", self._content(path), None, _BYTES) as reply:
@@ -60,8 +62,10 @@ class Filesystem:
         data = self._connection.retry(attempt)
         return data if format == "bytes" else data.decode()
 
-    def write(self, path: str, data: str | bytes | IO[bytes]) -> None:
+    def write(self, path: str, data: str | bytes | IO[bytes] | io.TextIOBase) -> None:
         """Replaces a file at once, and makes the directories above it."""
+        if isinstance(data, io.TextIOBase):
+            data = data.read()
         if isinstance(data, str):
             data = data.encode()
         source = io.BytesIO(data) if isinstance(data, bytes) else data if data.seekable() else io.BytesIO(data.read())

@@ -20,11 +20,12 @@ class SandboxInfo:
     epoch: int
     generation: int
     urls: Mapping[int, str]
+    origins: Mapping[int, str]
 
 
 def _info(actor: Message) -> SandboxInfo:
-    urls = {int(port): url for port, url in actor.get("urls", {}).items()}
-    return SandboxInfo(actor["name"], actor["state"], int(actor.get("epoch", 0)), int(actor.get("generation", 0)), urls)
+    urls, origins = ({int(port): url for port, url in actor.get(kind, {}).items()} for kind in ("urls", "origins"))
+    return SandboxInfo(actor["name"], actor["state"], int(actor.get("epoch", 0)), int(actor.get("generation", 0)), urls, origins)
 
 
 class Sandbox:
@@ -111,6 +112,12 @@ class Sandbox:
         if url := self.get_info().urls.get(port):
             return url
         raise NotFoundException("not_found", f"port {port} is not published: create the sandbox with ports=[{port}]")
+
+    def get_origin(self, port: int) -> str:
+        """Returns the lasting origin of a published port, for a browser. Its host name is its secret."""
+        if origin := self.get_info().origins.get(port):
+            return origin
+        raise NotFoundException("not_found", f"port {port} has no origin: publish it, and give the gateway a domain")
 
     def checkpoint(self, label: str = "") -> int:
         """Saves the sandbox now and returns the generation. A label keeps it."""

@@ -2,8 +2,14 @@ import { StringDecoder } from "node:string_decoder";
 
 import { type Connection, newId, retry } from "./connection.js";
 import { failure, falseIfMissing, SandboxError, TimeoutError } from "./errors.js";
+import { checkOptions, type NoOptions, refuse } from "./options.js";
 
 const inputChunk = 1 << 20;
+/** A timer for longer than this would fire at once. */
+const maxTimeoutMs = 2 ** 31 - 1;
+
+const waitKinds = { onStdout: "function", onStderr: "function", timeoutMs: "number" } as const;
+const runKinds = { ...waitKinds, envs: "object", cwd: "string", user: "string", background: "boolean", stdin: "boolean" } as const;
 
 /** How a command ended. Its outputs hold nothing that a failover has undone. */
 export interface CommandResult {
@@ -72,10 +78,11 @@ class Output {
   private pieces: Buffer[] = [];
   private readonly decoder = new StringDecoder();
 
-  async add(encoded: string, handler?: (text: string) => unknown): Promise<void> {
+  /** Gives the text that the piece completes. */
+  add(encoded: string): string {
     const piece = Buffer.from(encoded, "base64");
     this.pieces.push(piece);
-    await handler?.(this.decoder.write(piece));
+    return this.decoder.write(piece);
   }
 
   seek(offset: number): void {
@@ -96,6 +103,7 @@ export class CommandHandle {
   private input: number;
   private writing: Promise<unknown> = Promise.resolve();
   private watching?: Promise<CommandResult>;
+  private readonly waiters = new Set<WaitOptions>();
   private stop = new AbortController();
   private cursor = "";
   private readonly stdout = new Output();
@@ -109,10 +117,10 @@ export class CommandHandle {
     [this.id, this.pid, this.input] = [command.id, command.pid, Number(command.stdinOffset ?? 0)];
   }
 
-  /** Resolves once the command has ended, or throws a CommandExitError. After a timeout it runs on. A second call joins the first. */
+  /** Resolves once the command has ended, or throws a CommandExitError. After a timeout it runs on. A second call joins the first, with its own options. */
   async wait(options: WaitOptions = {}): Promise<CommandResult> {
-    this.watching ??= this.follow("AttachCommand", {}, options).finally(() => (this.watching = undefined));
-    return checked(await this.watching);
+    checkOptions(options, waitKinds);
+    return checked(await this.join("AttachCommand", {}, options));
   }
 
   /** Stops following the command, which runs on. A `wait` under way throws. */
@@ -121,12 +129,14 @@ export class CommandHandle {
   }
 
   /** Kills the command and its process group, and tells whether it was running. */
-  kill(): Promise<boolean> {
+  async kill(options?: NoOptions): Promise<boolean> {
+    checkOptions(options, {});
     return call<Command>(this.target, "SignalCommand", { id: this.id, requestId: newId() }).then((c) => c.exitCode === undefined, falseIfMissing);
   }
 
   /** Gives input to a command that was started with `stdin`. */
-  async sendStdin(data: string | Uint8Array): Promise<void> {
+  async sendStdin(data: string | Uint8Array, options?: NoOptions): Promise<void> {
+    checkOptions(options, {});
     const raw = Buffer.from(data);
     for (let at = 0; at < raw.length; at += inputChunk) {
       void this.write({ stdin: raw.toString("base64", at, at + inputChunk), offset: this.input + at }).catch(() => undefined);
@@ -136,7 +146,8 @@ export class CommandHandle {
   }
 
   /** Ends the command's input. */
-  async closeStdin(): Promise<void> {
+  async closeStdin(options?: NoOptions): Promise<void> {
+    checkOptions(options, {});
     await this.write({ closeStdin: true });
   }
 
@@ -145,30 +156,53 @@ export class CommandHandle {
     return (this.writing = this.writing.then(() => call(this.target, "WriteCommand", { id: this.id, ...fields })));
   }
 
-  /** @internal */
-  async follow(method: string, fields: object, { onStdout, onStderr, timeoutMs }: WaitOptions): Promise<CommandResult> {
+  /**
+   * Follows the command for one caller. All share a stream, which ends when the last has left.
+   * @internal
+   */
+  async join(method: string, fields: object, options: WaitOptions): Promise<CommandResult> {
+    const waiter = { ...options };
+    if ((waiter.timeoutMs ?? 0) > maxTimeoutMs) refuse("timeoutMs is over 24 days: leave it out for no limit");
+    let timer: NodeJS.Timeout | undefined;
+    const expired = new Promise<never>((_, reject) => {
+      if (waiter.timeoutMs) timer = setTimeout(reject, waiter.timeoutMs, failure("deadline_exceeded", "the command has run out of time"));
+    });
+    this.waiters.add(waiter);
+    const watching = (this.watching ??= this.follow(method, fields));
+    try {
+      return await Promise.race([watching, expired]);
+    } finally {
+      clearTimeout(timer);
+      this.waiters.delete(waiter);
+      if (this.waiters.size === 0) {
+        this.disconnect();
+        this.watching = undefined;
+      }
+    }
+  }
+
+  private async follow(method: string, fields: object): Promise<CommandResult> {
     const { connection, name, durable } = this.target;
-    const stop = (this.stop = new AbortController());
-    const expire = (): void => {
-      stop.abort(failure("deadline_exceeded", "the command has run out of time"));
-    };
-    const timer = timeoutMs ? setTimeout(expire, timeoutMs) : undefined;
+    const { signal } = (this.stop = new AbortController());
     let exitCode = -1;
     await retry(async () => {
       const request = { name, durable, id: this.id, cursor: this.cursor, ...fields };
-      for await (const event of connection.stream<Event>(`CommandService/${method}`, request, stop.signal)) {
+      for await (const event of connection.stream<Event>(`CommandService/${method}`, request, signal)) {
+        signal.throwIfAborted(); // A later stream may have taken over.
         [this.cursor, exitCode] = [event.cursor ?? this.cursor, event.exitCode ?? exitCode];
-        if (event.stdout) await this.stdout.add(event.stdout, onStdout);
-        if (event.stderr) await this.stderr.add(event.stderr, onStderr);
+        if (event.stdout) await this.tell("onStdout", this.stdout.add(event.stdout));
+        if (event.stderr) await this.tell("onStderr", this.stderr.add(event.stderr));
         if (event.gap) {
           this.stdout.seek(Number(event.stdoutOffset ?? 0));
           this.stderr.seek(Number(event.stderrOffset ?? 0));
         }
       }
-    }).finally(() => {
-      clearTimeout(timer);
     });
     return { stdout: this.stdout.text(), stderr: this.stderr.text(), exitCode, truncated: this.stdout.start + this.stderr.start > 0 };
+  }
+
+  private async tell(handler: "onStdout" | "onStderr", text: string): Promise<void> {
+    for (const waiter of [...this.waiters]) await waiter[handler]?.(text);
   }
 }
 
@@ -193,15 +227,19 @@ export class Commands {
     cmd: string | string[],
     options: CommandOptions & WaitOptions & { background?: boolean; stdin?: boolean } = {},
   ): Promise<CommandResult | CommandHandle> {
+    checkOptions(options, runKinds);
+    if (options.background && options.timeoutMs) refuse("a background command has no timeoutMs: give it to wait, and then call kill");
+    if (!options.background && options.stdin) refuse("only a background command can be given input: set background with stdin");
     const id = newId();
     const start = { id, requestId: id, args: commandArguments(cmd), env: environment(options.envs), dir: options.cwd, user: options.user };
     if (options.background) {
       const started = new CommandHandle(this.target, await call<Command>(this.target, "StartCommand", { ...start, stdin: options.stdin }));
-      if (options.onStdout ?? options.onStderr) void started.wait(options).catch(() => undefined); // The caller's own wait reports it.
+      const { onStdout, onStderr } = options;
+      if (onStdout ?? onStderr) void started.wait({ onStdout, onStderr }).catch(() => undefined); // The caller's own wait reports it.
       return started;
     }
     const handle = new CommandHandle(this.target, { id, pid: 0 });
-    const result = await handle.follow("RunCommand", start, options).catch(async (error: unknown) => {
+    const result = await handle.join("RunCommand", { ...start, ephemeral: true }, options).catch(async (error: unknown) => {
       if (error instanceof TimeoutError) await handle.kill();
       throw error;
     });
@@ -214,25 +252,27 @@ export class Commands {
   }
 
   /** Lists the commands that run. */
-  async list(): Promise<ProcessInfo[]> {
+  async list(options?: NoOptions): Promise<ProcessInfo[]> {
+    checkOptions(options, {});
     return (await this.all()).filter((c) => c.exitCode === undefined).map(({ pid, id, args = [] }) => ({ pid, id, args }));
   }
 
   /** Gives a handle of the newest command with a pid, or of the one with an id. It may have ended. */
-  async connect(pid: number | string): Promise<CommandHandle> {
+  async connect(pid: number | string, options?: NoOptions): Promise<CommandHandle> {
+    checkOptions(options, {});
     const command = (await this.all()).reverse().find((c) => c.pid === pid || c.id === pid);
     if (!command) throw failure("not_found", `${this.target.name} has no command ${String(pid)}`);
     return new CommandHandle(this.target, command);
   }
 
   /** Kills a command, and tells whether it was running. */
-  kill(pid: number | string): Promise<boolean> {
-    return this.connect(pid).then((handle) => handle.kill(), falseIfMissing);
+  kill(pid: number | string, options?: NoOptions): Promise<boolean> {
+    return this.connect(pid, options).then((handle) => handle.kill(), falseIfMissing);
   }
 
   /** Gives input to a command that was started with `stdin`. Await each call before the next. */
-  async sendStdin(pid: number | string, data: string | Uint8Array): Promise<void> {
-    await (await this.connect(pid)).sendStdin(data);
+  async sendStdin(pid: number | string, data: string | Uint8Array, options?: NoOptions): Promise<void> {
+    await (await this.connect(pid, options)).sendStdin(data);
   }
 }
 
@@ -243,5 +283,8 @@ export function commandArguments(cmd: string | string[]): string[] {
 
 /** Returns variables as the API takes them. */
 export function environment(envs: Record<string, string> = {}): string[] {
-  return Object.entries(envs).map(([name, value]) => `${name}=${value}`);
+  if (Symbol.iterator in envs) refuse("envs must be a plain object of strings");
+  return Object.entries(envs).map(([name, value]) =>
+    name.includes("=") || !["string", "number", "boolean"].includes(typeof value) ? refuse(`envs.${name} must be a string, with no = in its name`) : `${name}=${value}`,
+  );
 }

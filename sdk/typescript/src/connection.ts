@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { connect, createSecureContext, type SecureContext, type TLSSocket } from "node:tls";
 
 import { failure, SandboxError } from "./errors.js";
+import { checkOptions } from "./options.js";
 
 /** A controller has this many milliseconds to take a connection. After as long a silence, it must take another. */
 const silence = 3000;
@@ -67,6 +68,7 @@ export class Connection {
   private first: number;
 
   constructor(options: ConnectionOptions = {}) {
+    checkOptions(options, { apiKey: "string", apiUrl: "string", ca: "string" });
     this.key = setting(options.apiKey, "STET_API_KEY");
     if (/[^ -~]/.test(this.key)) throw failure("unauthenticated", "the key holds a line break or odd character: give only the key that 'stet token create' printed");
     this.addresses = setting(options.apiUrl, "STET_API_URL").split(/\s*,\s*/).map(address);

@@ -9,6 +9,6 @@ export { Connection } from "./connection.js";
 export type { ConnectionOptions } from "./connection.js";
 export { AuthenticationError, NotFoundError, SandboxError, TimeoutError } from "./errors.js";
 export { Filesystem } from "./files.js";
-export type { EntryInfo } from "./files.js";
+export type { EntryInfo, FileData } from "./files.js";
 export { Sandbox } from "./sandbox.js";
 export type { ConnectOptions, SandboxInfo, SandboxOptions } from "./sandbox.js";

@@ -2,6 +2,7 @@ import { commandArguments, Commands, environment, type Target } from "./commands
 import { Connection, newId } from "./connection.js";
 import { failure, falseIfMissing } from "./errors.js";
 import { Filesystem } from "./files.js";
+import { checkOptions, type NoOptions, refuse } from "./options.js";
 
 /** A sandbox at one moment. The state of a paused one is "suspended". */
 export interface SandboxInfo {
@@ -10,6 +11,7 @@ export interface SandboxInfo {
   epoch: number;
   generation: number;
   urls: Record<number, string>;
+  origins: Record<number, string>;
 }
 
 export interface ConnectOptions {
@@ -35,16 +37,29 @@ export interface SandboxOptions extends ConnectOptions {
   idleAfterMs?: number;
 }
 
+const connectKinds = { durable: "boolean", connection: "object" } as const;
+const createKinds = {
+  ...connectKinds,
+  name: "string",
+  cmd: "any",
+  envs: "object",
+  ports: "object",
+  memoryMB: "number",
+  diskMB: "number",
+  idleAfterMs: "number",
+} as const;
+
 interface Actor {
   name: string;
   state: string;
   epoch?: string;
   generation?: string;
   urls?: Record<number, string>;
+  origins?: Record<number, string>;
 }
 
-function info({ name, state, epoch, generation, urls = {} }: Actor): SandboxInfo {
-  return { sandboxId: name, state, epoch: Number(epoch ?? 0), generation: Number(generation ?? 0), urls };
+function info({ name, state, epoch, generation, urls = {}, origins = {} }: Actor): SandboxInfo {
+  return { sandboxId: name, state, epoch: Number(epoch ?? 0), generation: Number(generation ?? 0), urls, origins };
 }
 
 /** A running program with its files, which outlives its host. The rest of Stet calls it an actor. */
@@ -66,8 +81,10 @@ export class Sandbox {
   static create(options?: SandboxOptions): Promise<Sandbox>;
   /** Starts a sandbox on an OCI image. */
   static create(template: string, options?: SandboxOptions): Promise<Sandbox>;
-  static async create(first: string | SandboxOptions = {}, second: SandboxOptions = {}): Promise<Sandbox> {
-    const [image, options] = typeof first === "string" ? [first, second] : ["", first];
+  static async create(first?: string | SandboxOptions, second?: SandboxOptions): Promise<Sandbox> {
+    if (typeof first !== "string" && first && second) refuse("create takes a template and options, or only options");
+    const [image, options = {}] = typeof first === "string" ? [first, second] : ["", first ?? second];
+    checkOptions(options, createKinds);
     const sandbox = new Sandbox(options.name, options);
     const spec = {
       name: sandbox.sandboxId,
@@ -86,13 +103,16 @@ export class Sandbox {
 
   /** Gives a sandbox that exists, and resumes it if it is paused. */
   static async connect(sandboxId: string, options: ConnectOptions = {}): Promise<Sandbox> {
+    checkOptions(options, connectKinds);
     const sandbox = new Sandbox(sandboxId, options);
     await sandbox.resume();
     return sandbox;
   }
 
   /** Lists the tenant's sandboxes, in the order of their ids. */
-  static async list({ connection = new Connection() }: Pick<ConnectOptions, "connection"> = {}): Promise<SandboxInfo[]> {
+  static async list(options: Pick<ConnectOptions, "connection"> = {}): Promise<SandboxInfo[]> {
+    checkOptions(options, { connection: "object" });
+    const { connection = new Connection() } = options;
     const all: SandboxInfo[] = [];
     let pageToken: string | undefined;
     do {
@@ -108,24 +128,35 @@ export class Sandbox {
   }
 
   /** Describes the sandbox. */
-  async getInfo(): Promise<SandboxInfo> {
+  async getInfo(options?: NoOptions): Promise<SandboxInfo> {
+    checkOptions(options, {});
     return info((await this.call<{ actor: Actor }>("Inspect")).actor);
   }
 
   /** Tells whether it runs, or is on its way to another host. */
-  isRunning(): Promise<boolean> {
+  async isRunning(options?: NoOptions): Promise<boolean> {
+    checkOptions(options, {});
     return this.getInfo().then(({ state }) => !["suspended", "exited", "removing"].includes(state), falseIfMissing);
   }
 
   /** Gives the lasting URL of a published port. It holds its own secret. */
-  async getUrl(port: number): Promise<string> {
+  async getUrl(port: number, options?: NoOptions): Promise<string> {
+    checkOptions(options, {});
     const url = (await this.getInfo()).urls[port];
     if (!url) throw failure("not_found", `port ${String(port)} is not published: create the sandbox with it in ports`);
     return url;
   }
 
+  /** Gives the lasting origin of a published port, for a browser. Its host name is its secret. */
+  async getOrigin(port: number, options?: NoOptions): Promise<string> {
+    const origin = (await this.getInfo(options)).origins[port];
+    if (!origin) throw failure("not_found", `port ${String(port)} has no origin: publish it, and give the gateway a domain`);
+    return origin;
+  }
+
   /** Saves the sandbox now and gives the generation. A label keeps it. */
-  async checkpoint(label = ""): Promise<number> {
+  async checkpoint(label = "", options?: NoOptions): Promise<number> {
+    checkOptions(options, {});
     return Number((await this.call<{ generation: string }>("Checkpoint", { label })).generation);
   }
 
@@ -138,29 +169,35 @@ export class Sandbox {
   }
 
   /** Takes memory and files back to a kept generation, given by number or label. */
-  async rollback(generation: number | string): Promise<void> {
+  async rollback(generation: number | string, options?: NoOptions): Promise<void> {
+    checkOptions(options, {});
     await this.call("Rollback", { generation: await this.numberOf(generation) });
   }
 
   /** Saves the sandbox and stops it, with its processes as they are. */
-  async pause(): Promise<void> {
+  async pause(options?: NoOptions): Promise<void> {
+    checkOptions(options, {});
     await this.call("Suspend");
   }
 
   /** Resolves once the sandbox runs. */
-  async resume(): Promise<void> {
+  async resume(options?: NoOptions): Promise<void> {
+    checkOptions(options, {});
     await this.call("Resume");
   }
 
   /** Starts a copy of the sandbox as it is now, or of a kept generation. */
-  async fork({ name, generation = 0 }: { name?: string; generation?: number | string } = {}): Promise<Sandbox> {
+  async fork(options: { name?: string; generation?: number | string } = {}): Promise<Sandbox> {
+    checkOptions(options, { name: "string", generation: "any" });
+    const { name, generation = 0 } = options;
     const copy = new Sandbox(name, this.target);
     await this.call("Fork", { newName: copy.sandboxId, generation: await this.numberOf(generation) });
     return copy;
   }
 
   /** Ends the sandbox and frees its storage. It tells whether there was one. */
-  kill(): Promise<boolean> {
+  async kill(options?: NoOptions): Promise<boolean> {
+    checkOptions(options, {});
     return this.call("Remove").then(() => true, falseIfMissing);
   }
 }

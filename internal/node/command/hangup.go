@@ -1,0 +1,70 @@
+package command
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine/stub"
+)
+
+const (
+	// abandonAfter is how long an ephemeral command waits for a reader to come back. It outlasts the clients' retries.
+	abandonAfter = time.Minute
+	// yieldAfter is how long it waits if a new command needs its place.
+	yieldAfter = 2 * time.Second
+)
+
+// HangUp does to a command what the loss of a terminal would, and forgets it.
+func (s *Set) HangUp(c *Command) error {
+	s.starting.Lock()
+	defer s.starting.Unlock()
+	return s.hangUpLocked(c)
+}
+
+func (s *Set) hangUpLocked(c *Command) error {
+	return s.removeLocked(c, syscall.SIGHUP, syscall.SIGCONT)
+}
+
+// unreadFor returns for how long an ephemeral command has run without a reader, or 0.
+func (c *Command) unreadFor() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.Ephemeral || c.readers > 0 || c.held || c.now.Exit != nil {
+		return 0
+	}
+	return time.Since(c.unread)
+}
+
+func (c *Command) hangUpWhenAbandoned() {
+	for timers.Sleep(c.ctx, abandonAfter-c.unreadFor()) == nil {
+		if _, exit := c.Status(); exit != nil {
+			return
+		}
+		if c.unreadFor() >= abandonAfter {
+			_ = c.set.HangUp(c) // It fails only as the instance ends, and the next one tries again.
+			return
+		}
+	}
+}
+
+// makeRoomLocked hangs up the command that was abandoned first, if the actor can have no more. It needs s.starting.
+func (s *Set) makeRoomLocked() error {
+	running := slices.DeleteFunc(s.List(), func(c *Command) bool { _, exit := c.Status(); return exit != nil })
+	if len(running) < stub.Slots {
+		return nil
+	}
+	oldest := slices.MaxFunc(running, func(a, b *Command) int { return int(a.unreadFor() - b.unreadFor()) })
+	if oldest.unreadFor() == 0 {
+		return nil
+	}
+	if timers.Sleep(s.ctx, yieldAfter-oldest.unreadFor()) != nil {
+		return context.Cause(s.ctx)
+	}
+	if oldest.unreadFor() < yieldAfter {
+		return nil // Its reader has come back.
+	}
+	return s.hangUpLocked(oldest)
+}

@@ -1,0 +1,95 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/stub"
+)
+
+// A sleeper is a silent process that notes a hangup.
+type sleeper struct {
+	script
+	id     string
+	hungUp atomic.Bool
+}
+
+func (s *sleeper) ID() string { return s.id }
+
+func (s *sleeper) SignalGroup(sig syscall.Signal) error {
+	s.hungUp.CompareAndSwap(false, sig == syscall.SIGHUP)
+	return nil
+}
+
+func sleepers(ctx context.Context, t *testing.T, dir string) *Set {
+	set := NewSet(ctx, Config{Dir: dir, Epoch: 1, Fail: func(err error) { t.Error(err) }, Spawn: func(_ context.Context, spec Spec) (Process, error) {
+		return &sleeper{id: spec.ID}, nil
+	}})
+	t.Cleanup(set.Close)
+	return set
+}
+
+func start(t *testing.T, set *Set, id string, ephemeral bool) *Command {
+	c, err := set.Start(Spec{ID: id, Args: []string{"x"}, Ephemeral: ephemeral})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func readFor(t *testing.T, c *Command, d time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	defer cancel()
+	if _, err := c.Read(ctx, Cursor{}, func(Event) error { return nil }); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("read %s: %v", c.ID, err)
+	}
+}
+
+func TestOnlyAnAbandonedEphemeralCommandIsHungUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		ctx, end := context.WithCancel(t.Context())
+		first := sleepers(ctx, t, dir)
+		start(t, first, "named", false)
+		c := start(t, first, "ephemeral", true)
+		for range 3 {
+			readFor(t, c, 5*time.Minute)
+			time.Sleep(abandonAfter - time.Second)
+		}
+		end()
+
+		// The next instance knows which is which, and gives the reader its full time.
+		next, named, ephemeral := sleepers(t.Context(), t, dir), &sleeper{id: "named"}, &sleeper{id: "ephemeral"}
+		if err := errors.Join(next.Recover(), next.Adopt([]Process{named, ephemeral})); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(abandonAfter - time.Second)
+		early := ephemeral.hungUp.Load()
+		time.Sleep(2 * time.Second)
+		if early || !ephemeral.hungUp.Load() || named.hungUp.Load() || len(next.List()) != 1 {
+			t.Errorf("early: %v, ephemeral: %v, named: %v, with %d left", early, ephemeral.hungUp.Load(), named.hungUp.Load(), len(next.List()))
+		}
+	})
+}
+
+func TestAnAbandonedCommandYieldsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := sleepers(t.Context(), t, t.TempDir())
+		for i := range stub.Slots - 2 {
+			start(t, set, fmt.Sprint("named", i), false)
+		}
+		recent := start(t, set, "recent", true)
+		start(t, set, "old", true)
+		readFor(t, recent, time.Second)
+		start(t, set, "new", true)
+		if set.Get("old") != nil || len(set.List()) != stub.Slots {
+			t.Errorf("%d commands, and the old one is %v", len(set.List()), set.Get("old"))
+		}
+	})
+}

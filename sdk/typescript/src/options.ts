@@ -1,0 +1,30 @@
+import { failure } from "./errors.js";
+
+/** The options of a call that has none. */
+export type NoOptions = Record<string, never>;
+
+/** The type of an option's value, or the values that it may have. A number is finite and not negative. */
+type Kind = "any" | "boolean" | "function" | "number" | "object" | "string" | readonly string[];
+
+/** Throws the error for input that cannot be honoured. */
+export function refuse(why: string): never {
+  throw failure("invalid_argument", why);
+}
+
+function fits(value: unknown, kind: Kind): boolean {
+  if (typeof kind !== "string") return kind.some((allowed) => allowed === value);
+  if (kind === "number") return typeof value === "number" && Number.isFinite(value) && value >= 0;
+  return kind === "any" || typeof value === kind;
+}
+
+/** Refuses the options that a call would otherwise ignore or misread. JavaScript has no compiler to do so. */
+export function checkOptions(options: unknown, kinds: Record<string, Kind>): void {
+  if (options === undefined) return;
+  if (typeof options !== "object" || options === null) refuse("options must be an object");
+  for (const [name, value] of Object.entries(options)) {
+    if (value === undefined) continue;
+    const kind = Object.hasOwn(kinds, name) ? kinds[name] : undefined;
+    if (!kind) refuse(`the option ${name} is not supported: this call takes ${Object.keys(kinds).join(", ") || "none"}`);
+    if (!fits(value, kind)) refuse(`invalid ${name}: give ${typeof kind === "string" ? `a valid ${kind}` : kind.join(" or ")}`);
+  }
+}
