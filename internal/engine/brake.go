@@ -13,7 +13,7 @@ import (
 // cycles says how long the brake holds the tree at each level, and how long it then lets it run.
 var cycles = [...]struct{ hold, run time.Duration }{
 	memory.Slowed:   {15 * time.Millisecond, 5 * time.Millisecond},
-	memory.Crawling: {25 * time.Millisecond, 500 * time.Microsecond},
+	memory.Crawling: {20 * time.Millisecond, 400 * time.Microsecond},
 }
 
 // A brake slows a tree by stopping it again and again. Unlike a limit on its cgroup, that
@@ -23,6 +23,7 @@ type brake struct {
 	ctx     context.Context
 	done    chan struct{}
 	cycling sync.WaitGroup
+	settle  func() error // Stops the tree for a moment.
 
 	mu      sync.Mutex // Guards the rest.
 	level   memory.Level
@@ -54,7 +55,7 @@ func (b *brake) AwaitTurn() {
 	}
 }
 
-func (b *brake) Settle() error { return b.hold(func(time.Time) {}) }
+func (b *brake) Settle() error { return b.settle() }
 
 // hold stops the tree while during runs, which is told when the stop began.
 func (b *brake) hold(during func(began time.Time)) error {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/priority"
@@ -69,10 +68,6 @@ const (
 	// patience is how long Cut goes on trying.
 	patience = 2 * time.Second
 )
-
-// armAbove is how much untracked memory is worth a stop of its own, so that it can be
-// copied while the actor runs.
-const armAbove = 4 << 20
 
 // Cut captures the tree. A failure never harms the actor, and the next cut makes up for it.
 //
@@ -243,58 +238,6 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	}
 	cut.At, cut.Pause = at, c.longest
 	return cut, nil
-}
-
-// prepare does all that can be done while the actor runs.
-func (c *cutter) prepare(ctx context.Context) (err error) {
-	b := newBrake(ctx, c.Tree)
-	defer func() {
-		longest, failure := b.release()
-		c.longest, err = max(c.longest, longest), errors.Join(err, failure)
-	}()
-	if c.Before != nil {
-		// It may be slow, so copy what there is first, and then what it left behind.
-		if err := errors.Join(c.copyAhead(ctx, b, false), c.Before(ctx)); err != nil {
-			return err
-		}
-	}
-	b.Set(c.memory.Level()) // So that few processes start after those that are armed now.
-	return c.copyAhead(ctx, b, true)
-}
-
-func (c *cutter) copyAhead(ctx context.Context, brake memory.Brake, last bool) error {
-	pids, _ := tracee.Walk(c.config.Sandbox.Pid())
-	pids = pids[1:]
-	if privateBytes(c.memory.Unarmed(pids)) > armAbove {
-		if err := c.arm(ctx); err != nil {
-			return err
-		}
-	}
-	if err := c.shared.Ahead(ctx, pids); err != nil {
-		return err
-	}
-	return c.memory.Ahead(ctx, brake, last)
-}
-
-// arm starts tracking new processes. If it cannot, the pause copies their memory, which only costs time.
-func (c *cutter) arm(ctx context.Context) (err error) {
-	defer c.rush()()
-	if p, failure := c.stopAll(ctx); failure == nil {
-		_ = c.memory.Arm(p.Procs[1:])
-		err = p.end(false)
-		c.count(time.Since(p.Began))
-	}
-	return err
-}
-
-func privateBytes(pids []int) (sum uint64) {
-	for _, pid := range pids {
-		if proc, err := procfs.NewProc(pid); err == nil {
-			status, _ := proc.NewStatus() // One that has gone has none.
-			sum += status.RssAnon + status.VmSwap
-		}
-	}
-	return sum
 }
 
 // capture reads the stopped tree, every kind of state at once.

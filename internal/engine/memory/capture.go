@@ -7,8 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -25,6 +24,8 @@ type Pending struct {
 	shared  *shmem.Set
 	files   sync.Map // backing to fileref.ID
 	parts   []*part
+	ready   int64         // the stage's memory that needed no page fault when the pause began
+	inTwins atomic.Uint64 // the bytes for which it has wanted twins
 	inPause atomic.Uint64 // the bytes that the pause has set out to copy
 }
 
@@ -33,8 +34,6 @@ type part struct {
 	*space
 	state AddressSpace
 	vmas  []vma
-	// flagsKnown says that vmas have their flags.
-	flagsKnown bool
 
 	data   page.Ranges // the private pages that hold data at the cut
 	dirty  page.Ranges // those of them that must be copied
@@ -54,8 +53,10 @@ type Stats struct {
 // It names their mapped files in table, and their System V segments in shared.
 func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared *shmem.Set) (*Pending, error) {
 	defer t.stage.Hurry()()
+	t.calm = time.Time{}
 	groups := byAddressSpace(procs)
 	c := &Pending{tracker: t, procs: procs, table: table, shared: shared, parts: make([]*part, len(groups))}
+	_, c.ready = t.stage.Room()
 	err := each(len(groups), func(i int) error {
 		s, err := t.spaceOf(groups[i])
 		if err == nil {
@@ -87,7 +88,7 @@ func (t *Tracker) spaceOf(group []*tracee.Process) (*space, error) {
 		}
 		alive, _ := anyTracked(s.pagemap)
 		if same, _ := tracked(dir); alive && same {
-			s.dir = dir
+			s.tid = group[0].Pid
 			return s, nil
 		}
 	}
@@ -100,32 +101,24 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 		pt.state.Pids = append(pt.state.Pids, member.NSPid)
 	}
 
-	// Mapping the scratch memory would have to wait for a survey, so it comes first.
-	mapScratch := sync.OnceValue(func() error {
-		_, err := p.Batch(nil)
+	// The scratch memory comes first: mapping it would wait for a survey, and disturb a listing.
+	if _, err := p.Batch(nil); err != nil {
 		return err
-	})
+	}
 	var all, inFiles survey
 	err := together(
+		func() error { return all.takeAll(pt.pagemap, divide(pt.saved), pt.uffd < 0) },
+		func() error { return c.describe(pt, p) },
 		func() error {
-			if err := mapScratch(); err != nil {
+			vmas, err := listMappings(p.Pid, true)
+			if err != nil {
 				return err
 			}
-			return together(
-				func() error { return all.takeAll(pt.pagemap, divide(pt.listing), pt.uffd < 0) },
-				func() error { return c.describe(pt, p) },
-			)
-		},
-		func() error {
-			if err := errors.Join(pt.readMappings(p.Pid), mapScratch()); err != nil {
+			pt.vmas = without(vmas, p.Reserved())
+			if err := c.nameFiles(pt); err != nil {
 				return err
 			}
-			pt.vmas = without(pt.vmas, p.Reserved())
-			files := pt.spansOf(PrivateFile)
-			return together(
-				func() error { return c.nameFiles(pt) },
-				func() error { return inFiles.takeFiles(pt.pagemap, files, pt.uffd < 0) },
-			)
+			return inFiles.takeFiles(pt.pagemap, pt.changedFiles(), pt.uffd < 0)
 		},
 	)
 	if err != nil {
@@ -138,7 +131,7 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 			now = now.Intersect(pt.twin.lacking)
 		}
 	}
-	if err := c.tracker.checkCopy(c.inPause.Add(now.Len())); err != nil {
+	if err := c.tracker.checkCopy(c.inPause.Add(now.Len()), c.ready); err != nil {
 		return err
 	}
 	if err := c.copy(context.Background(), pt, pt.mem, now); err != nil {
@@ -159,20 +152,6 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 	return nil
 }
 
-// readMappings lists the mappings at the cut, with their flags if those can be had quickly.
-func (pt *part) readMappings(tid int) (err error) {
-	inspector, _ := hostInspector()
-	file := "/maps"
-	if inspector == nil && (pt.exact || len(pt.listing) == 0 || small(pt.listing)) {
-		file = "/smaps"
-	}
-	pt.flagsKnown, pt.exact = inspector != nil || file == "/smaps", false
-	if pt.vmas, err = readMaps(pt.dir + file); err != nil || inspector == nil {
-		return err
-	}
-	return inspector.addFlags(tid, pt.vmas)
-}
-
 func together(steps ...func() error) error {
 	return each(len(steps), func(i int) error { return steps[i]() })
 }
@@ -186,6 +165,8 @@ func (c *Pending) nameFiles(pt *part) error {
 		v := &pt.vmas[i]
 		var err error
 		switch {
+		case v.obstacle != "":
+			err = tracee.Unsupported("%s", v.obstacle)
 		case v.End > top:
 			err = tracee.Unsupported("memory above 128 TiB")
 		case v.Kind == Special && !isVDSO(v.Name) && v.Name != "[uprobes]":
@@ -198,14 +179,13 @@ func (c *Pending) nameFiles(pt *part) error {
 		if err != nil {
 			return fmt.Errorf("mapping at %#x: %w", v.Start, err)
 		}
-		if !pt.flagsKnown {
-			v.Flags = pt.guessFlags(v)
-		}
 	}
 	return nil
 }
 
-func (s *space) link(v *vma) string { return fmt.Sprintf("%s/map_files/%x-%x", s.dir, v.Start, v.End) }
+func (s *space) link(v *vma) string {
+	return fmt.Sprintf("%s/map_files/%x-%x", pidDir(s.tid), v.Start, v.End)
+}
 
 func (c *Pending) fileOf(pt *part, v *vma) (fileref.ID, error) {
 	if id, ok := c.files.Load(v.backing); ok {
@@ -218,29 +198,18 @@ func (c *Pending) fileOf(pt *part, v *vma) (fileref.ID, error) {
 	return id, err
 }
 
-// guessFlags returns the flags for a mapping that may be gone before smaps is read.
-func (s *space) guessFlags(v *vma) Flags {
-	var st unix.Stat_t
-	switch {
-	case v.Kind.private():
-		return MayWrite | NoReserve
-	case v.Kind == Special:
-	case v.Prot&unix.PROT_WRITE != 0, unix.Lstat(s.link(v), &st) == nil && st.Mode&unix.S_IWUSR != 0:
-		return MayWrite
-	}
-	return 0
-}
-
-func (pt *part) spansOf(kind Kind) page.Ranges {
-	return spansOf(pt.vmas, func(v *vma) bool { return v.Kind == kind })
+// changedFiles returns the private mappings of files that may have pages of their own.
+func (pt *part) changedFiles() page.Ranges {
+	return spansOf(pt.vmas, func(v *vma) bool { return v.Kind == PrivateFile && v.hasPrivate })
 }
 
 // findDirty works out which pages hold data and which of them to copy.
 func (pt *part) findDirty(all, inFiles *survey) {
-	anonymous, files := pt.spansOf(Anonymous), pt.spansOf(PrivateFile)
-	pt.unsure = inFiles.unsure.Intersect(pt.saved.Intersect(files).Union(pt.owed))
+	anonymous, files := spansOf(pt.vmas, func(v *vma) bool { return v.Kind == Anonymous }), pt.changedFiles()
+	owed := pt.owed.Union(pt.doubted)
+	pt.unsure = inFiles.unsure.Intersect(pt.saved.Intersect(files).Union(owed))
 	pt.data = anonymous.Subtract(all.empty).Union(files.Subtract(inFiles.empty).Subtract(inFiles.unsure.Subtract(pt.unsure)))
-	pt.dirty = page.Normalize(slices.Concat(all.written.Intersect(anonymous), inFiles.written, pt.unsure, pt.owed.Intersect(pt.data)))
+	pt.dirty = page.Normalize(slices.Concat(all.written.Intersect(anonymous), inFiles.written, pt.unsure, owed.Intersect(pt.data)))
 	pt.state.Guards = all.guards
 }
 
@@ -291,7 +260,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 	if err == nil {
 		err = each(len(c.parts), func(i int) error {
 			pt := c.parts[i]
-			if err := together(pt.settleFlags, func() error { return c.drain(ctx, pt) }); err != nil {
+			if err := c.drain(ctx, pt); err != nil {
 				return fmt.Errorf("memory of pid %d: %w", pt.state.Pids[0], err)
 			}
 			return nil
@@ -302,7 +271,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		return nil, nil, err
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
-	t.givenUp, t.latest = 0, tally{}
+	t.givenUp = 0
 	var names []string
 	for _, pt := range c.parts {
 		// The kernel may empty droppable memory at any time, and a copy of a
@@ -310,9 +279,13 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		data := pt.data.Subtract(flagged(pt.vmas, Droppable))
 		held := pt.saved.Union(pt.dirty)
 		t.stage.Discard(pt.name, held.Subtract(data)...)
-		pt.saved, pt.owed, pt.listing = held.Intersect(data), nil, nil
-		for _, v := range pt.vmas {
-			if v.Kind != Special || isVDSO(v.Name) {
+		pt.saved, pt.owed, pt.doubted = held.Intersect(data), nil, nil
+		if pt.uffd < 0 {
+			pt.recopied += pt.data.Len()
+		}
+		pt.state.Mappings = make([]Mapping, 0, len(pt.vmas))
+		for i := range pt.vmas {
+			if v := &pt.vmas[i]; v.Kind != Special || isVDSO(v.Name) {
 				pt.state.Mappings = append(pt.state.Mappings, v.Mapping)
 			}
 		}
@@ -327,26 +300,6 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 	return state, names, nil
 }
 
-// settleFlags completes the mappings of a part whose pause did not read smaps.
-func (pt *part) settleFlags() error {
-	if !pt.flagsKnown {
-		after, _ := readMaps(pt.dir + "/smaps")
-		if same, _ := tracked(pt.dir); !same {
-			after = nil // it has ended, or runs another program
-		}
-		if !inferFlags(pt.vmas, pt.listing, after) {
-			pt.exact = true
-			return fmt.Errorf("a mapping's flags changed around the cut: %w", tracee.ErrBusy)
-		}
-	}
-	for _, v := range pt.vmas {
-		if v.obstacle != "" {
-			return tracee.Unsupported("%s at %#x", v.obstacle, v.Start)
-		}
-	}
-	return nil
-}
-
 // Abort gives up the cut. The next one loses nothing by that.
 func (c *Pending) Abort() {
 	for _, pt := range c.parts {
@@ -354,7 +307,7 @@ func (c *Pending) Abort() {
 			continue
 		}
 		pt.twin.end()
-		pt.saved, pt.owed, pt.listing = pt.saved.Union(pt.dirty), pt.owed.Union(pt.dirty), nil
+		pt.saved, pt.owed = pt.saved.Union(pt.dirty), pt.owed.Union(pt.dirty)
 		c.tracker.keep(pt.space)
 	}
 	c.parts = nil

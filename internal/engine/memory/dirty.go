@@ -5,7 +5,8 @@ func (t *Tracker) Dirty() (n uint64) {
 	t.dropExited()
 	for _, s := range t.spaces {
 		if s.uffd >= 0 {
-			n += s.unprotected(s.registerNew()).Len()
+			vmas, _ := listMappings(s.tid, false) // A process may end at any time.
+			n += s.owed.Union(s.unprotected(s.registerNew(vmas))).Len()
 		}
 	}
 	return n

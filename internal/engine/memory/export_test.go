@@ -5,6 +5,12 @@ import (
 	"testing"
 )
 
+// Inspected returns why this host's mappings are listed from smaps, if they are.
+func Inspected() error {
+	_, err := hostInspector()
+	return err
+}
+
 // WithoutInspector has a test that is not parallel run as on a kernel without BTF.
 func WithoutInspector(t *testing.T) {
 	old := hostInspector

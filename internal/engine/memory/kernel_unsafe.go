@@ -3,17 +3,20 @@ package memory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // Requests and flags from linux/fs.h and linux/userfaultfd.h.
 const (
 	pagemapScan      = 0xC0606610
+	procmapQuery     = 0xC0686611
 	uffdAPI          = 0xC018AA3F
 	uffdRegister     = 0xC020AA00
 	uffdWriteProtect = 0xC018AA06
@@ -54,6 +57,25 @@ func ioctl[T any](fd int, request uintptr, arg *T) (int, error) {
 // A userfault is a userfaultfd in asynchronous mode: the kernel resolves every
 // fault by itself, so the actor never waits for the worker.
 type userfault int
+
+// ownUserfault returns one for this process, which the caller must close.
+func ownUserfault() (userfault, error) {
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|uffdUserModeOnly, 0, 0)
+	if errno != 0 {
+		return -1, fmt.Errorf("userfaultfd: %w", errno)
+	}
+	if err := userfault(fd).handshake(); err != nil {
+		unix.Close(int(fd))
+		return -1, fmt.Errorf("userfaultfd has no asynchronous write protection: %w", err)
+	}
+	return userfault(fd), nil
+}
+
+// rangeOf returns the addresses of memory outside the Go heap.
+func rangeOf(p []byte) page.Range {
+	start := uint64(uintptr(unsafe.Pointer(&p[0])))
+	return page.Range{Start: start, End: start + uint64(len(p))}
+}
 
 func (u userfault) handshake() error {
 	_, err := ioctl(int(u), uffdAPI, &[3]uint64{uffdVersion, uffdFeatureAsync | uffdFeatureHoles})
@@ -143,6 +165,27 @@ func scanOnce(pagemap int, r page.Range, q query, out []region) (n int, end uint
 	n, err = ioctl(pagemap, pagemapScan, &arg)
 	runtime.KeepAlive(out)
 	return n, arg.walkEnd, err
+}
+
+// queryMapping returns what the maps file would show of the file or name of the mapping at addr.
+func queryMapping(maps int, addr uint64) (backing, error) {
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	arg := struct {
+		size, flags, addr            uint64
+		_                            [5]uint64
+		inode                        uint64
+		major, minor, nameSize, skip uint32
+		name, buildID                *byte
+	}{size: 104, addr: addr, nameSize: unix.PathMax, name: &(*buf)[0]}
+	_, err := ioctl(maps, procmapQuery, &arg)
+	switch {
+	case errors.Is(err, unix.ENAMETOOLONG):
+		return backing{}, tracee.Unsupported("a mapped file with a path of over %d bytes", unix.PathMax-1)
+	case errors.Is(err, unix.ESRCH):
+		return backing{}, errGone
+	}
+	return backing{unix.Mkdev(arg.major, arg.minor), arg.inode, string((*buf)[:max(arg.nameSize, 1)-1])}, err
 }
 
 // iterate starts a BPF iterator on one thread, and returns the file of its output.

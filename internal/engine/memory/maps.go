@@ -22,10 +22,12 @@ const top = 0x7ffffffff000
 type vma struct {
 	Mapping
 	backing
-	openFile, locks uint64 // only from the inspector: see [fileref.Mapped]
-	// The rest, and the mapping's Flags and Key, come only from smaps.
-	resident, anonymous uint64
-	obstacle            string // why it cannot be saved
+	// Only the inspector gives these addresses in the kernel: see [fileref.Mapped].
+	openFile, locks, nameAt uint64
+	// The maps file shows neither these nor the mapping's Flags and Key.
+	hasPrivate bool   // It may have pages of its own.
+	tracked    bool   // It is registered with a userfaultfd.
+	obstacle   string // why it cannot be saved
 }
 
 type backing struct {
@@ -43,8 +45,7 @@ var obstacles = map[string]string{
 	"io": "device memory", "pf": "device memory", "ht": "hugetlb memory", "ss": "shadow stack",
 }
 
-// readMaps parses a process's maps or smaps file. Its maps are read in every
-// pause, so this allocates little.
+// readMaps parses a process's maps or smaps file.
 func readMaps(path string) ([]vma, error) {
 	text, err := tracee.ReadFile(path)
 	if err != nil {
@@ -133,10 +134,8 @@ func (v *vma) parseDetail(line string) {
 		return n
 	}
 	switch key {
-	case "Rss":
-		v.resident = number() << 10
 	case "Anonymous", "Swap":
-		v.anonymous += number() << 10
+		v.hasPrivate = v.hasPrivate || number() > 0
 	case "ProtectionKey":
 		v.Key = uint8(number())
 	case "VmFlags":
@@ -148,6 +147,7 @@ func (v *vma) parseDetail(line string) {
 
 func (v *vma) addFlag(name string) {
 	v.Flags |= flagNames[name]
+	v.tracked = v.tracked || name == "uw"
 	if why := obstacles[name]; why != "" && v.Kind != Special {
 		v.obstacle = why
 	}
@@ -161,6 +161,10 @@ func spansOf(vmas []vma, keep func(*vma) bool) (out page.Ranges) {
 		}
 	}
 	return out
+}
+
+func flagged(vmas []vma, flags Flags) page.Ranges {
+	return spansOf(vmas, func(v *vma) bool { return v.Flags&flags != 0 })
 }
 
 // overlapping returns the mappings that hold any part of r.

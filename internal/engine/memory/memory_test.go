@@ -59,11 +59,19 @@ func TestStories(t *testing.T) {
 	}
 }
 
-func TestFlagsAreInferredOnAHostThatHidesThem(t *testing.T) {
+func TestAKernelWithTypesIsInspected(t *testing.T) {
+	if _, err := os.Stat("/sys/kernel/btf/vmlinux"); err != nil {
+		t.Skip(err)
+	}
+	check(t, memory.Inspected())
+}
+
+func TestMappingsAreListedOnAKernelWithoutTypes(t *testing.T) {
 	memory.WithoutInspector(t)
 	program := enginetest.CompileC(t, "testdata/stories.c")
 	play(t, memory.Twin, program, "large")
 	play(t, memory.Auto, program, "locks")
+	play(t, memory.Auto, program, "discard")
 }
 
 func play(t *testing.T, method memory.Method, program []byte, story string) {
@@ -254,9 +262,6 @@ func TestRandomOperationsMatchTheirModel(t *testing.T) {
 
 func TestShortLivedMappingsKeepTheirFlags(t *testing.T) {
 	t.Parallel()
-	if err := memory.ExactFlags(); err != nil {
-		t.Skip("this host's flags are inferred:", err)
-	}
 	a, out := start(t, memory.Auto, enginetest.CompileC(t, "testdata/flicker.c"))
 	for n := range 12 {
 		out.Send("\n")

@@ -4,39 +4,29 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// Where no twin can hold a cut, the pause must copy whatever is left. These rules keep that short.
+// What holding a cut adds to its pause. See journal/holding-a-cut.md.
 const (
-	// shortCopy is how long a copy Ahead aims to leave for the pause, and shortFork how long a fork.
-	shortCopy, shortFork = 25 * time.Millisecond, 50 * time.Millisecond
-	// longCopy is the longest copy that a pause begins, and longestCopy the same once one has been given up.
-	longCopy, longestCopy = 50 * time.Millisecond, 75 * time.Millisecond
-	// twinlessLife is how long Ahead expects that a process which could have no twin still can't.
-	twinlessLife = time.Minute
-
-	// After freeRounds, each round that leaves a long pause raises the level.
-	freeRounds, maxRounds = 12, 24
-	// A round that takes this long and gains nothing is not worth repeating as it is.
-	longRound = 500 * time.Millisecond
-	// For each time that it takes this long, a level is skipped.
-	veryLongRound = 4 * time.Second
-	// This much is little enough to leave for the pause.
-	settled = 1 << 20
-	// Up to this much is copied again after a stall, which may have been a hiccup of the host's.
-	worthRetrying = 128 << 20
+	copyPerGiB = 900 * time.Millisecond // for one goroutine
+	coldPerGiB = 2 * time.Second        // more, into fresh memory or onto the disk
+	forkPerGiB = 35 * time.Millisecond
 )
 
-// A Level says what it takes for copying to catch up with the actor. Each includes those before it.
+const (
+	// A copy that takes less than freePause is not worth a round, and one that takes
+	// over shortPause is worth slowing the actor. One of over twice that is given up.
+	freePause, shortPause = 3 * time.Millisecond, 25 * time.Millisecond
+	longPause             = 2 * shortPause
+)
+
+// A Level says what it takes for copying to catch up with the actor.
 type Level int
 
 // The levels.
 const (
 	Free Level = iota
-	// Roomy gives each round half of the node's spare memory for pages, so that the disk does not set the pace.
-	Roomy
 	// Slowed lets the actor run for a quarter of the time.
 	Slowed
 	// Crawling lets it run for a moment between stops. Writing and copying both go by
@@ -54,88 +44,66 @@ type Brake interface {
 	Settle() error
 }
 
-// A tally is the outcome of one round of copying ahead.
-type tally struct {
-	staged, left uint64
-	took         time.Duration
-	long         bool // A pause would be long now.
+// A backlog is what is left to copy before a round.
+type backlog struct {
+	bytes uint64
+	// A pause could copy a slight one unnoticed, and could not hold a long one. A cheap one needs no disk.
+	slight, long, cheap bool
 }
-
-// callsForTwin reports whether more rounds after this final one would only keep the disk busy.
-func (t tally) callsForTwin() bool { return !t.long && t.left > worthRetrying && t.took > longRound }
 
 // A pacer decides how many rounds there are, and at which level. It does no I/O.
+// At one level each round must leave a quarter less than the last, so the rounds are few.
 type pacer struct {
 	level, highest Level
-	rounds, stalls int
-	best           uint64
+	last           uint64 // what the last round began with
+	excused        bool
 }
 
-// next takes the outcome of a round, and reports whether there should be another.
-func (p *pacer) next(t tally) bool {
-	if p.rounds++; p.rounds == 1 {
-		p.best = t.staged
+// next reports whether there should be another round.
+func (p *pacer) next(b backlog) bool {
+	stalled := p.last > 0 && b.bytes > p.last-p.last/4
+	p.last = b.bytes
+	switch {
+	case b.slight, !b.long && (stalled || p.level > Free):
+		return false
+	case !stalled:
+	case b.cheap && !p.excused: // It may be a burst that passes.
+		p.excused = true
+	case p.level == p.highest:
+		return false
+	default:
+		p.level++
 	}
-	stalled := t.left > p.best-p.best/4
-	if p.best = min(p.best, t.left); stalled {
-		p.stalls++
-	}
-	if !t.long {
-		gaining := p.stalls == 0 || p.stalls == 1 && t.left <= worthRetrying
-		return gaining && t.left >= settled && p.level < Slowed && p.rounds < freeRounds
-	}
-	// One short stall may be a burst that passes.
-	if stalled && (p.stalls > 1 || t.took > longRound || p.level == Slowed) || p.rounds >= freeRounds && p.level < p.highest {
-		if p.level == p.highest {
-			return false
-		}
-		p.level, p.stalls, p.best = min(p.level+1+Level(t.took/veryLongRound), p.highest), 0, t.left
-	}
-	return p.rounds < maxRounds
+	return true
 }
 
 // Level returns the level at which the last Ahead before a pause begins, given how
-// the earlier ones and the pauses since the last cut have ended.
+// many pauses have been given up since the last cut.
 func (t *Tracker) Level() Level {
-	if t.Method != Auto || !t.latest.long && t.givenUp == 0 {
+	if t.Method != Auto {
 		return Free
 	}
-	return min(Roomy+Level(t.givenUp), Crawling)
+	return min(Level(t.givenUp), Crawling)
 }
 
-// copyTime estimates how long a pause would take to copy so many bytes.
-func (t *Tracker) copyTime(bytes uint64) time.Duration {
-	room, ready := t.stage.Room()
-	n := int64(bytes)
-	return perGiB(copyPerGiB, n)/time.Duration(copiers()) + perGiB(faultPerGiB, min(n, room)-ready) + perGiB(spillPerGiB, n-room)
+// copyTime estimates how long a pause would take to copy so many bytes, with memory ready for some.
+func copyTime(bytes uint64, ready int64) time.Duration {
+	return perGiB(copyPerGiB, int64(bytes))/time.Duration(copiers()) + perGiB(coldPerGiB, int64(bytes)-ready)
 }
 
-func forkTime(size uint64) time.Duration { return forkFixed + perGiB(forkPerGiB, int64(size)) }
+func forkTime(size uint64) time.Duration { return freePause + perGiB(forkPerGiB, int64(size)) }
 
 func perGiB(cost time.Duration, n int64) time.Duration {
 	return cost * time.Duration(max(n, 0)>>20) >> 10
 }
 
-// beyondTwin returns those of the pages that a twin would probably lack, or take too long to get.
-func (s *space) beyondTwin(pages page.Ranges) page.Ranges {
-	const uninherited = DontFork | WipeOnFork
-	switch {
-	case time.Since(s.twinless) < twinlessLife, forkTime(resident(s.listing)) > shortFork:
-		return pages
-	case flagged(s.listing, uninherited).Len() < forkWorth:
-		return nil
-	}
-	// A runtime that keeps its heap from forks does so with new mappings too.
-	return pages.Subtract(spansOf(s.listing, func(v *vma) bool { return v.Flags&uninherited == 0 }))
-}
-
 // checkCopy gives up a pause that would have to copy too much. Ahead then tries harder.
-func (t *Tracker) checkCopy(bytes uint64) error {
-	limit, reason := min(longCopy*time.Duration(1+t.givenUp), longestCopy), ErrTooMuch
+func (t *Tracker) checkCopy(bytes uint64, ready int64) error {
+	limit, reason := longPause+shortPause*time.Duration(min(t.givenUp, 1)), ErrTooMuch
 	if t.Leaving { // It may copy more only once the strongest brake has failed twice.
-		limit, reason = max(limit, longCopy*time.Duration(t.givenUp-int(Crawling-Roomy))), ErrNotYet
+		limit, reason = max(limit, longPause*time.Duration(t.givenUp-int(Crawling))), ErrNotYet
 	}
-	if t.Method != Auto || t.copyTime(bytes) <= limit {
+	if t.Method != Auto || copyTime(bytes, ready) <= limit {
 		return nil
 	}
 	return fmt.Errorf("%d MiB were written too recently to be copied ahead: %w", bytes>>20, reason)

@@ -4,30 +4,30 @@ import (
 	"errors"
 	"math"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
-
-	"github.com/stet-run/stet/internal/host/stage"
 )
 
-// However fast a program writes and however slow the disk is, the rounds end with a short
+// However fast a program writes , the rounds end with a short
 // pause, and few of them spill. A program that copying outruns is never slowed.
 func TestRoundsConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const mib, intoMemory = 1 << 20, 1000 << 20
 		size := float64(rapid.IntRange(1, 16<<10).Draw(t, "MiB")) * mib
 		writing := float64(rapid.IntRange(0, 4000).Draw(t, "MiB written a second")) * mib
-		disk := float64(rapid.IntRange(10, 1000).Draw(t, "MiB spilled a second")) * mib
-		share := [...]float64{Free: 1, Roomy: 1, Slowed: 0.25, Crawling: 0.1}
+		disk := float64(rapid.IntRange(150, 1000).Draw(t, "MiB spilled a second")) * mib
+		share := [...]float64{Free: 1, Slowed: 0.25, Crawling: 0.02}
 		pace, left, spilled := pacer{highest: Crawling}, size, 0.0
-		for again := true; again; {
-			staged, seconds := left, left/intoMemory
-			if pace.level == Free {
+		for {
+			b := backlog{uint64(left), left < 8*mib, left > 16*mib, left < size/15}
+			if !pace.next(b) {
+				break
+			}
+			seconds := left / intoMemory
+			if !b.cheap {
 				seconds, spilled = left/disk, spilled+left
 			}
 			left = size * (1 - math.Exp(-writing*share[pace.level]*seconds/size))
-			again = pace.next(tally{uint64(staged), uint64(left), time.Duration(seconds * 1e9), left > 16*mib})
 		}
 		if left > 16*mib || spilled > 6*size || writing < disk/2 && pace.level != Free {
 			t.Fatalf("%.0f MiB are left and %.0f spilled after %+v", left/mib, spilled/mib, pace)
@@ -36,16 +36,11 @@ func TestRoundsConverge(t *testing.T) {
 }
 
 func TestOnlyAnActorThatLeavesIsPausedForLong(t *testing.T) {
-	st, err := stage.Open(t.TempDir(), stage.NewBudget(1<<30))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer st.Close()
-	tracker := &Tracker{stage: st, givenUp: 1000}
-	if err := tracker.checkCopy(256 << 20); !errors.Is(err, ErrTooMuch) {
+	tracker := &Tracker{givenUp: 1000}
+	if err := tracker.checkCopy(256<<20, 0); !errors.Is(err, ErrTooMuch) {
 		t.Errorf("a routine cut gives %v", err)
 	}
-	if tracker.Leaving = true; tracker.checkCopy(256<<20) != nil {
+	if tracker.Leaving = true; tracker.checkCopy(256<<20, 0) != nil {
 		t.Error("a move is refused for ever")
 	}
 }

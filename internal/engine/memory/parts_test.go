@@ -55,27 +55,6 @@ func TestParseMaps(t *testing.T) {
 	}
 }
 
-func TestInferFlags(t *testing.T) {
-	const line, other = "1000-3000 rw-p 00000000 00:00 0", "1000-3000 rw-p 00000000 fe:00 5 /file"
-	for name, c := range map[string]struct {
-		before, after []string
-		want          Flags
-		known         bool
-	}{
-		"unchanged":          {[]string{line, "VmFlags: dc"}, []string{line, "VmFlags: dc"}, DontFork, true},
-		"new":                {nil, []string{line, "VmFlags: dc"}, DontFork, true},
-		"replaced since":     {[]string{line, "VmFlags: wf"}, []string{other, "VmFlags: dc"}, WipeOnFork, true},
-		"new advice":         {[]string{line, "VmFlags:"}, []string{line, "VmFlags: hg"}, HugePages, true},
-		"new binding flag":   {[]string{line, "VmFlags:"}, []string{line, "VmFlags: dc"}, 0, false},
-		"split by such flag": {nil, []string{"1000-2000 rw-p 0 00:00 0", "VmFlags:", "2000-3000 rw-p 0 00:00 0", "VmFlags: wf"}, 0, false},
-	} {
-		cut := parse(t, line)
-		if known := inferFlags(cut, parse(t, c.before...), parse(t, c.after...)); known != c.known || known && cut[0].Flags != c.want {
-			t.Errorf("%s: flags %b, known %v", name, cut[0].Flags, known)
-		}
-	}
-}
-
 func TestBatchesCoverEachPageOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var pages page.Ranges

@@ -23,6 +23,9 @@ const (
 	openAtOnce = 256
 )
 
+// binding flags change what a program computes. The others are advice.
+const binding = GrowsDown | DontFork | WipeOnFork | Sealed | Droppable
+
 // advice lists the flags that madvise sets.
 var advice = []struct {
 	flag   Flags

@@ -157,20 +157,17 @@ func (s *survey) takeAll(pagemap int, pieces []page.Range, fresh bool) error {
 }
 
 // divide splits all addresses into pieces that take about equally long to survey,
-// going by an earlier listing.
-func divide(listing []vma) (pieces []page.Range) {
-	const perMapping, least = 1 << 20, 256 << 20 // in bytes of memory that take as long
-	size := max(least, (resident(listing)+uint64(len(listing))*perMapping)/uint64(copiers()))
-	var start, work uint64
-	for i := range listing {
-		v := &listing[i]
-		steps := 1 + v.resident/size*2
-		for step := range steps {
-			end := v.Start + page.Ceil((v.End-v.Start)/steps*(step+1))
-			if work += (v.resident + perMapping) / steps; work >= size && end < top {
-				pieces, start, work = append(pieces, page.Range{Start: start, End: end}), end, 0
-			}
-		}
+// going by the pages that held data earlier.
+func divide(data page.Ranges) (pieces []page.Range) {
+	const least = 256 << 20
+	var start uint64
+	for batch := range batches(data, page.Ceil(max(least, data.Len()/uint64(copiers())))) {
+		end := batch[len(batch)-1].End
+		pieces, start = append(pieces, page.Range{Start: start, End: end}), end
 	}
-	return append(pieces, page.Range{Start: start, End: top})
+	if len(pieces) == 0 {
+		return []page.Range{everywhere}
+	}
+	pieces[len(pieces)-1].End = top
+	return pieces
 }

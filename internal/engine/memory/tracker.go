@@ -8,6 +8,10 @@
 // only while the actor runs; a pause just reads. So a cut may fail at any step,
 // and the next one carries on from there.
 //
+// The kernel can write to a page without a fault if it took hold of it before it was
+// protected, as process_vm_writev and direct reads do. No such hold outlasts its system
+// call. So a page is staged only if the whole tree has been stopped since its protection.
+//
 // A cut is held in one of two ways. Copy-ahead stages written pages while the
 // actor runs, and the remainder in the pause. If the remainder is too large for
 // that, the pause forks a stopped twin instead, which is read afterwards. Where no
@@ -25,6 +29,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -51,17 +56,23 @@ type Tracker struct {
 	// Leaving says that the actor stays stopped after the cut, which then matters more than its length.
 	Leaving bool
 
-	stage   *stage.Stage
-	cgroup  *cgroup.Group
-	spaces  map[int]*space // by the host pid of one of its processes
-	latest  tally          // of the latest round since the last cut
-	givenUp int            // pauses, since the last cut
-	estate  estate         // from Preload to Restore
+	stage  *stage.Stage
+	cgroup *cgroup.Group
+	spaces map[int]*space // by the host pid of one of its processes
+	// allowance is how much extra memory the present cut may take.
+	allowance int64
+
+	// These tell of the time since the last cut.
+	calm      time.Time // when Ahead last found too little for a round
+	stalledAt uint64    // what it left when its rounds gained no more, unless that was the last time
+	givenUp   int       // pauses
+
+	estate estate // from Preload to Restore
 }
 
 // NewTracker returns a tracker that knows no address space yet.
 func NewTracker(st *stage.Stage, group *cgroup.Group) *Tracker {
-	return &Tracker{stage: st, cgroup: group, spaces: map[int]*space{}}
+	return &Tracker{stage: st, cgroup: group, allowance: stage.DefaultAllowance, spaces: map[int]*space{}}
 }
 
 // Close ends the tracking. The actor runs on without it.
@@ -88,7 +99,7 @@ func (t *Tracker) succeed(p *tracee.Process) (*space, error) {
 		return nil, err
 	}
 	if old := t.spaces[p.Tgid]; old != nil {
-		s.name, s.saved = old.name, old.saved
+		s.name, s.saved, s.recopied = old.name, old.saved, old.recopied
 	} else {
 		s.name = "mem/" + rand.Text()
 		t.stage.Reset(s.name)
@@ -108,26 +119,26 @@ func (t *Tracker) drop(pid int) {
 type space struct {
 	name         string
 	pid          int
-	dir          string // in /proc, of a thread that was alive when last seen
+	tid          int // of a thread that was alive when last seen
 	pidfd        int
 	pagemap, mem int
 	uffd         userfault // negative if it is not tracked
 
 	saved page.Ranges // at least the pages that are present in the last commit or the stage
 	owed  page.Ranges // protected, but not staged since
+	// doubted may hold such pages too, among others that may be whole reservations.
+	doubted page.Ranges
 
-	listing  []vma // smaps as read ahead of this cut, if it was
-	listed   time.Time
-	twinless time.Time // when a twin last could not be made
-	exact    bool      // the next pause must read smaps
+	twinless bool   // The last twin could not be made.
+	recopied uint64 // the bytes that cuts have copied while it was not tracked
 }
 
 func openSpace(p *tracee.Process) (*space, error) {
-	s := &space{pid: p.Tgid, dir: pidDir(p.Pid), pidfd: -1, pagemap: -1, mem: -1, uffd: -1}
+	s := &space{pid: p.Tgid, tid: p.Pid, pidfd: -1, pagemap: -1, mem: -1, uffd: -1}
 	var errs [3]error
 	s.pidfd, errs[0] = unix.PidfdOpen(p.Tgid, 0)
-	s.pagemap, errs[1] = openProc(s.dir + "/pagemap")
-	s.mem, errs[2] = openProc(s.dir + "/mem")
+	s.pagemap, errs[1] = openProc(p.Path("pagemap"))
+	s.mem, errs[2] = openProc(p.Path("mem"))
 	if err := errors.Join(errs[:]...); err != nil {
 		s.close()
 		return nil, err
@@ -178,14 +189,27 @@ func anyTracked(pagemap int) (bool, error) {
 	return len(found) > 0, err
 }
 
-// Unarmed returns those of the running processes whose writes are not tracked
-// yet. Without Arm, a cut copies all their memory in the pause.
-func (t *Tracker) Unarmed(pids []int) []int {
+// armAbove is how much copying is worth a stop to avoid.
+const armAbove = 4 << 20
+
+// WorthArming reports whether the running processes whose writes are not tracked yet are worth
+// a stop for Arm. Without it, each cut copies all their memory in the pause.
+func (t *Tracker) WorthArming(pids []int) bool {
 	t.dropExited()
-	return slices.DeleteFunc(slices.Clone(pids), func(pid int) bool {
-		armed, err := tracked(pidDir(pid))
-		return armed || err != nil // such as a zombie
-	})
+	var sum uint64
+	for _, pid := range pids {
+		if armed, err := tracked(pidDir(pid)); armed || err != nil { // such as a zombie
+			continue
+		}
+		if proc, err := procfs.NewProc(pid); err == nil {
+			status, _ := proc.NewStatus() // One that has gone has none.
+			sum += status.RssAnon + status.VmSwap
+		}
+		if s := t.spaces[pid]; s != nil {
+			sum += s.recopied
+		}
+	}
+	return sum > armAbove
 }
 
 func (t *Tracker) dropExited() {
@@ -230,7 +254,7 @@ func (s *space) arm(p *tracee.Process) error {
 	if err := s.takeUserfault(p); err != nil {
 		return err
 	}
-	vmas, err := readMaps(s.dir + "/maps")
+	vmas, err := readMaps(p.Path("maps"))
 	if err != nil {
 		return err
 	}
@@ -255,7 +279,7 @@ func (s *space) takeUserfault(p *tracee.Process) error {
 		return errors.Join(err, closeErr)
 	}
 	if err := s.uffd.handshake(); err != nil {
-		return fmt.Errorf("asynchronous write protection (Linux 6.7): %w", err)
+		return fmt.Errorf("asynchronous write protection: %w", err)
 	}
 	return nil
 }
@@ -267,7 +291,7 @@ func (s *space) register(r page.Range) error {
 		return err
 	}
 	if s.uffd.unprotect(r) != nil {
-		s.owed = s.owed.Union(page.Ranges{r}) // its mappings changed in between
+		s.doubted = s.doubted.Union(page.Ranges{r}) // its mappings changed in between
 	}
 	return nil
 }

@@ -8,24 +8,12 @@ import (
 	"os"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/tracee"
-)
-
-// What the two ways of holding a cut add to its pause. See journal/holding-a-cut.md.
-const (
-	copyPerGiB  = 900 * time.Millisecond  // for one goroutine
-	faultPerGiB = 1800 * time.Millisecond // for fresh memory to copy into
-	spillPerGiB = 2 * time.Second         // beyond the stage's memory
-	forkPerGiB  = 35 * time.Millisecond
-	forkFixed   = 5 * time.Millisecond
-	// Less than this is written even to disk sooner than a twin is made.
-	forkWorth = 4 << 20
 )
 
 // A twin is a stopped fork of a process, which keeps its private pages as they
@@ -43,16 +31,8 @@ func (c *Pending) wantsTwin(pt *part) bool {
 	if m := c.tracker.Method; m != Auto {
 		return m == Twin
 	}
-	if pt.dirty.Len() < forkWorth {
-		return false
-	}
-	known := pt.listing
-	if pt.flagsKnown {
-		known = pt.vmas
-	}
-	gain := pt.dirty.Subtract(flagged(known, DontFork|WipeOnFork)).Len()
-	room, _ := c.tracker.stage.Room()
-	return c.tracker.copyTime(gain) > forkTime(pt.data.Len()) || int64(gain) > max(room, forkWorth)
+	gain := pt.dirty.Subtract(flagged(pt.vmas, DontFork|WipeOnFork)).Len()
+	return copyTime(gain, c.ready) > forkTime(pt.data.Len())+freePause && c.tracker.forkable(c.inTwins.Add(gain))
 }
 
 // fork makes a twin of p, or returns nil.
@@ -61,9 +41,9 @@ func (c *Pending) fork(pt *part, p *tracee.Process) *twin {
 	if err := c.makeTwin(tw, pt, p); err != nil {
 		slog.Debug("no twin for this cut", "pid", p.NSPid, "error", err)
 		tw.end()
-		pt.twinless = time.Now()
-		return nil
+		tw = nil
 	}
+	pt.twinless = tw == nil
 	return tw
 }
 
@@ -201,7 +181,7 @@ func (c *Pending) drain(ctx context.Context, pt *part) error {
 	private := spansOf(pt.vmas, func(v *vma) bool { return v.Kind.private() })
 	tw.forget(slices.DeleteFunc(private.Subtract(pages), func(r page.Range) bool { return r.Len() < worthwhile }))
 	var done uint64
-	for slice := range batches(pages, sliceSize/2) {
+	for slice := range batches(pages, page.Ceil(uint64(c.tracker.allowance/8))) {
 		if err := c.copy(ctx, pt, tw.mem, slice); err != nil {
 			return errors.Join(tw.check(), err)
 		}

@@ -25,9 +25,9 @@ func (r *ram) take() int {
 }
 
 // grow adds a block, and reports whether the budget and the kernel allowed it.
-func (r *ram) grow(urgent bool) bool {
+func (r *ram) grow() bool {
 	var block []byte
-	if n := len(r.reserve); urgent && n > 0 {
+	if n := len(r.reserve); n > 0 {
 		block, r.reserve = r.reserve[n-1], r.reserve[:n-1]
 	} else if block = r.budget.take(); block == nil {
 		return false

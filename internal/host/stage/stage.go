@@ -18,8 +18,8 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 )
 
-// DefaultLimit is the memory that a stage uses before it spills, until SetLimit changes it.
-const DefaultLimit = 32 << 20
+// DefaultAllowance is the most memory that a stage uses, until SetLimits changes it.
+const DefaultAllowance = 48 << 20
 
 // ErrClosed is returned by a write to a closed stage.
 var ErrClosed = errors.New("stage is closed")
@@ -34,7 +34,8 @@ type Stage struct {
 	spaces map[string]*space
 	ram    ram
 	disk   *spill
-	limit  int64
+	limit  int64 // of ram's blocks, unless a write is urgent
+	most   int64 // of all of ram
 	urgent int
 	closed bool
 }
@@ -45,18 +46,17 @@ func Open(dir string, budget *Budget) (*Stage, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open stage: %w", err)
 	}
-	return &Stage{spaces: map[string]*space{}, ram: ram{budget: budget}, disk: disk, limit: DefaultLimit}, nil
+	return &Stage{spaces: map[string]*space{}, ram: ram{budget: budget}, disk: disk, limit: DefaultAllowance / 3, most: DefaultAllowance}, nil
 }
 
-// SetLimit sets how many bytes the stage keeps in memory before it spills.
-func (s *Stage) SetLimit(bytes int64) {
+// SetLimits sets how many bytes the stage keeps in memory before it spills: usually, and under Hurry.
+func (s *Stage) SetLimits(usual, most int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.limit = bytes
+	s.limit, s.most = usual, most
 }
 
-// Hurry lifts the stage's own limit until done is called, so that a pause waits
-// for the disk only when the node's budget is spent.
+// Hurry raises the stage's limit until done is called, so that a pause seldom waits for the disk.
 func (s *Stage) Hurry() (done func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -69,11 +69,11 @@ func (s *Stage) Hurry() (done func()) {
 }
 
 // Reserve sets memory aside for writes under Hurry, until so many bytes are ready
-// or the budget is spent. Those writes then take no page faults.
+// or the limit is reached. Those writes then take no page faults.
 func (s *Stage) Reserve(bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !s.closed && int64(len(s.ram.reserve))*blockSize < bytes {
+	for !s.closed && int64(len(s.ram.reserve))*blockSize < bytes && s.ram.size()+blockSize <= s.most {
 		block := s.ram.budget.take()
 		if block == nil {
 			return
@@ -90,7 +90,8 @@ func (s *Stage) Room() (total, ready int64) {
 	defer s.mu.Unlock()
 	reserved := int64(len(s.ram.reserve)) * blockSize
 	total, ready = s.ram.budget.room()
-	return total + reserved, ready + reserved
+	total = max(0, min(total, s.most-s.ram.size()))
+	return total + reserved, min(ready, total) + reserved
 }
 
 // Usage returns the bytes of memory and of disk that the stage occupies.
@@ -178,7 +179,7 @@ func (s *Stage) place(name string, pages page.Ranges, n int) ([]place, error) {
 			if !at.inMemory() {
 				s.free(*at)
 				if !s.ram.hasFree() && grow {
-					grow = (s.urgent > 0 || int64(len(s.ram.blocks)+1)*blockSize <= s.limit) && s.ram.grow(s.urgent > 0)
+					grow = s.growLocked()
 				}
 				if s.ram.hasFree() {
 					*at = memorySlot(s.ram.take())
@@ -190,6 +191,15 @@ func (s *Stage) place(name string, pages page.Ranges, n int) ([]place, error) {
 		}
 	}
 	return places, s.disk.extend()
+}
+
+// growLocked adds a block of memory, and reports whether the limits allowed it.
+func (s *Stage) growLocked() bool {
+	limit := s.limit
+	if s.urgent > 0 {
+		limit = s.most
+	}
+	return int64(len(s.ram.blocks)+1)*blockSize <= limit && s.ram.grow()
 }
 
 func (s *Stage) locate(at slot) place {

@@ -127,7 +127,7 @@ func TestCommitsFollowTheModel(t *testing.T) {
 				s.Reset(n)
 				delete(actor, n)
 			},
-			"limit":   func(t *rapid.T) { s.SetLimit(rapid.Int64Range(0, 4*blockSize).Draw(t, "limit")) },
+			"limit":   func(t *rapid.T) { s.SetLimits(rapid.Int64Range(0, 4*blockSize).Draw(t, "limit"), 5*blockSize) },
 			"reserve": func(t *rapid.T) { s.Reserve(rapid.Int64Range(0, 2*blockSize).Draw(t, "reserve")) },
 			"hurry": func(*rapid.T) {
 				calm()
@@ -210,9 +210,14 @@ func TestSpillIsBoundedAndBypassesThePageCache(t *testing.T) {
 	}
 }
 
-func TestHurryLiftsTheLimitButNotTheBudget(t *testing.T) {
-	s := open(t, NewBudget(2*blockSize))
-	s.SetLimit(blockSize)
+func TestHurryRaisesTheLimitWithinTheAllowanceAndTheBudget(t *testing.T) {
+	hurryToTwoBlocks(t, 2*blockSize, 9*blockSize)
+	hurryToTwoBlocks(t, 9*blockSize, 2*blockSize)
+}
+
+func hurryToTwoBlocks(t *testing.T, budget, allowance int64) {
+	s := open(t, NewBudget(budget))
+	s.SetLimits(blockSize, allowance)
 	write := func(block uint64, wantMemory int64) {
 		t.Helper()
 		if err := s.Write("a", block*blockSize, content(0, blockPages)); err != nil {
@@ -263,7 +268,7 @@ func BenchmarkWrite(b *testing.B) {
 	for name, budget := range map[string]int64{"memory": 1 << 30, "disk": 0} {
 		b.Run(name, func(b *testing.B) {
 			s, p := open(b, NewBudget(budget)), Buffer(512<<10)
-			s.SetLimit(budget)
+			s.SetLimits(budget, budget)
 			b.SetBytes(512 * int64(len(p)))
 			for b.Loop() {
 				for i := range uint64(512) {

@@ -10,6 +10,7 @@
 //   done     the story has ended well
 #include <sys/auxv.h>
 #include <sys/shm.h>
+#include <sys/uio.h>
 
 enum { PAGE = 4096, MIB = 1 << 20, RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
 
@@ -217,7 +218,6 @@ STORY(locks) {
 
 static void not_inherited(char *p) { CHECK(faults(p) && all(p + MIB, MIB, 0) && all(p + 2 * MIB, MIB, 2)); }
 
-// A large process has its flags read around the pause instead of in it.
 STORY(large) {
 	char *p = filled(128 * MIB, 1);
 	ask("cut");
@@ -367,6 +367,46 @@ STORY(direct_io) {
 	for (int i = 0; i < 30; i++) ask("compare");
 	turn = 1;
 	pthread_join(reader, NULL);
+}
+
+// A source that is slow to read keeps the child's pages pinned while cuts protect and copy them.
+static void *write_remotely(void *child) {
+	enum { BLOCK = MIB, BLOCKS = 64 };
+	static char copy[BLOCK];
+	int fd = open("/tmp/file", O_RDONLY);
+	char *letters = map(2 * BLOCK, PROT_READ, MAP_SHARED, fd);
+	CHECK(madvise(letters, 2 * BLOCK, MADV_RANDOM) == 0);
+	for (int n = 0; turn == 0; n++) {
+		struct iovec theirs = {fixed + n % BLOCKS * BLOCK, BLOCK}, ours = {copy, BLOCK};
+		CHECK(process_vm_readv((intptr_t)child, &ours, 1, &theirs, 1, 0) == BLOCK);
+		CHECK(madvise(letters, 2 * BLOCK, MADV_DONTNEED) == 0 && posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED) == 0);
+		ours.iov_base = letters + (*copy == 1) * BLOCK;
+		CHECK(process_vm_writev((intptr_t)child, &ours, 1, &theirs, 1, 0) == BLOCK);
+	}
+	return NULL;
+}
+
+static void *write_through_proc(void *child) {
+	static char block[MIB];
+	char path[32];
+	snprintf(path, sizeof path, "/proc/%d/mem", (int)(intptr_t)child);
+	int fd = open(path, O_WRONLY);
+	for (int n = 0; turn == 0; n++) CHECK(pwrite(fd, memset(block, n, MIB), MIB, (off_t)fixed + (64 + n % 61) * MIB) == MIB);
+	return NULL;
+}
+
+STORY(foreign_writes) {
+	pthread_t writers[2];
+	int fd = creat("/tmp/file", 0600);
+	CHECK(write(fd, filled(MIB, 1), MIB) == MIB && write(fd, filled(MIB, 2), MIB) == MIB && fsync(fd) == 0);
+	CHECK(mmap(fixed, 128 * MIB, RW, ANON | MAP_FIXED, -1, 0) == fixed);
+	intptr_t child = fork();
+	while (child == 0) pause();
+	CHECK(pthread_create(&writers[0], NULL, write_remotely, (void *)child) == 0);
+	CHECK(pthread_create(&writers[1], NULL, write_through_proc, (void *)child) == 0);
+	for (int i = 0; i < 10; i++) ask("compare");
+	turn = 1;
+	for (int i = 0; i < 2; i++) pthread_join(writers[i], NULL);
 }
 
 static void count(int sig) { turn++; }

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// prepare does all that can be done while the actor runs.
+func (c *cutter) prepare(ctx context.Context) (err error) {
+	b := newBrake(ctx, c.Tree)
+	b.settle = func() error { return c.briefStop(ctx, func(*pause) {}) }
+	defer func() {
+		longest, failure := b.release()
+		c.longest, err = max(c.longest, longest), errors.Join(err, failure)
+	}()
+	if c.Before != nil {
+		// It may be slow, so copy what there is first, and then what it left behind.
+		if err := errors.Join(c.copyAhead(ctx, b, false), c.Before(ctx)); err != nil {
+			return err
+		}
+	}
+	b.Set(c.memory.Level()) // So that few processes start after those that are armed now.
+	return c.copyAhead(ctx, b, true)
+}
+
+func (c *cutter) copyAhead(ctx context.Context, b *brake, last bool) error {
+	if c.memory.Ready() {
+		return nil
+	}
+	pids, _ := c.config.Sandbox.Cgroup().Procs() // A group that cannot be read is ending, which the stop reports.
+	pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == c.config.Sandbox.Pid() })
+	if c.memory.WorthArming(pids) {
+		// What cannot be armed is copied in the pause, which only costs time.
+		err := c.briefStop(ctx, func(p *pause) { _ = c.memory.Arm(p.Procs[1:]) })
+		if err != nil && !errors.Is(err, tracee.ErrBusy) {
+			return err
+		}
+	}
+	if err := c.shared.Ahead(ctx, pids); err != nil {
+		return err
+	}
+	return c.memory.Ahead(ctx, b, last)
+}
+
+// briefStop stops the tree while during runs.
+func (c *cutter) briefStop(ctx context.Context, during func(*pause)) error {
+	defer c.rush()()
+	p, err := c.stopAll(ctx)
+	if err != nil {
+		return err
+	}
+	during(p)
+	err = p.end(false)
+	c.count(time.Since(p.Began))
+	return err
+}

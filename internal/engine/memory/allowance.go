@@ -1,0 +1,37 @@
+package memory
+
+import "github.com/stet-run/stet/internal/host/stage"
+
+// A cut may take one allowance of extra memory, for its stage and its twin together: a fifth of
+// what the actor has. Rounds that have to spill anyway get a third of that, which is all that a
+// typical actor ever uses. The last rounds get another third, and the pause gets the rest.
+const allowanceShare = 5
+
+// allow sizes the allowance for the cut that begins.
+func (t *Tracker) allow() {
+	private, shared, _ := t.cgroup.Resident() // A group that cannot be read is ending.
+	t.allowance = max(stage.DefaultAllowance, (private+shared)/allowanceShare)
+	t.stage.SetLimits(t.allowance/3, t.allowance)
+}
+
+// weigh judges what a round would have to copy, and gives the stage room for it.
+func (t *Tracker) weigh(bytes, unforkable uint64) backlog {
+	room, _ := t.stage.Room()
+	if !t.forkable(bytes) {
+		unforkable = bytes
+	}
+	third := t.allowance / 3
+	b := backlog{
+		bytes: bytes, cheap: int64(bytes) <= third,
+		slight: copyTime(bytes, room) <= freePause && int64(bytes) <= third, long: copyTime(unforkable, room) > shortPause,
+	}
+	if b.cheap {
+		t.stage.SetLimits(2*third, t.allowance)
+	}
+	return b
+}
+
+// forkable reports whether a twin may hold so many bytes. A fast writer duplicates them all before they are staged.
+func (t *Tracker) forkable(bytes uint64) bool {
+	return t.Leaving || int64(bytes) <= t.allowance-t.allowance/3
+}
