@@ -67,6 +67,8 @@ func newImage(config blob, layers []blob) (*Image, error) {
 		return nil, fmt.Errorf("read the configuration: %w", err)
 	case file.OS != "" && file.OS != platform.OS || file.Architecture != "" && file.Architecture != platform.Architecture:
 		return nil, fmt.Errorf("the image is for %.20s/%.20s: use one for %s", file.OS, file.Architecture, platform)
+	case file.RootFS.Type != "layers" && file.RootFS.Type != "":
+		return nil, fmt.Errorf("the image's root is of the unknown type %.20q", file.RootFS.Type)
 	case len(layers) != len(file.RootFS.DiffIDs):
 		return nil, fmt.Errorf("the image has %d layers, and its configuration lists %d", len(layers), len(file.RootFS.DiffIDs))
 	case len(layers) > maxLayers:

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	oci "github.com/google/go-containerregistry/pkg/v1"
 )
@@ -105,7 +106,11 @@ func (f files) image() (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newImage(config, layers)
+	m, err := newImage(config, layers)
+	if digest, ok := strings.CutPrefix(found[0].Config, "blobs/sha256/"); err == nil && ok && m.ID != "sha256:"+digest {
+		return nil, errors.New("the configuration does not match its digest")
+	}
+	return m, err
 }
 
 func blobName(d oci.Descriptor) string { return path.Join("blobs", d.Digest.Algorithm, d.Digest.Hex) }
@@ -122,6 +127,9 @@ func (f files) search(name string, seen map[oci.Hash]bool, found *[]savedImage) 
 		}
 		if seen[d.Digest] = true; len(seen) > 64 {
 			return errors.New("there are too many images in it: save exactly one")
+		}
+		if d.MediaType != "" && !d.MediaType.IsIndex() && !d.MediaType.IsImage() {
+			continue // An index may list anything.
 		}
 		var m oci.Manifest
 		if d.MediaType.IsIndex() {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -18,6 +19,8 @@ import (
 	"github.com/moby/go-archive"
 	"github.com/moby/go-archive/chrootarchive"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 const (
@@ -36,7 +39,7 @@ func Decompress(r io.Reader) (io.ReadCloser, error) {
 	switch start, _ := buffered.Peek(4); { // An error comes again with the first read.
 	case bytes.HasPrefix(start, []byte("\x1f\x8b")):
 		return gzip.NewReader(buffered)
-	case bytes.Equal(start, []byte("\x28\xb5\x2f\xfd")):
+	case bytes.Equal(start, []byte("\x28\xb5\x2f\xfd")), len(start) == 4 && start[0]>>4 == 5 && string(start[1:]) == "\x2a\x4d\x18": // or a skippable frame
 		plain, err := zstd.NewReader(buffered, zstd.WithDecoderMaxWindow(128<<20))
 		if err != nil {
 			return nil, err
@@ -62,7 +65,7 @@ func CheckRoom(dir string, bytes int64) error {
 // call it, and no other user may be able to reach the directory, which gets set-id files.
 // Device nodes are left out.
 func (m *Image) Unpack(ctx context.Context, root string) error {
-	u := &unpacker{ctx: ctx, root: root}
+	u := &unpacker{ctx: ctx, root: root, devices: names{}}
 	for i, layer := range m.layers {
 		if err := u.apply(layer, m.diffIDs[i].Hex); err != nil {
 			return fmt.Errorf("layer %d: %w", i+1, err)
@@ -75,9 +78,51 @@ type unpacker struct {
 	ctx            context.Context
 	root           string
 	bytes, entries int64
+	// devices are those that were left out.
+	devices names
+	// xattrs says that some entry has had one.
+	xattrs bool
 }
 
-func (u *unpacker) apply(layer blob, digest string) error {
+// names is a set of paths, whose size does not depend on their lengths.
+type names map[[sha256.Size]byte]bool
+
+func keyOf(name string) [sha256.Size]byte { return sha256.Sum256([]byte(path.Join("/", name))) }
+
+// A changeset is a layer that has been read and verified. Its whiteouts apply only to lower layers, wherever they stood in it.
+type changeset struct {
+	whiteouts, additions *spool
+	added                names
+}
+
+func (u *unpacker) apply(layer blob, digest string) (err error) {
+	c := changeset{added: names{}}
+	for _, s := range []**spool{&c.whiteouts, &c.additions} {
+		if *s, err = newSpool(u.root); err != nil {
+			return err
+		}
+		defer (*s).file.Close()
+	}
+	if err := u.read(layer, digest, c); err != nil {
+		return err
+	}
+	if err := c.whiteouts.each(func(h *tar.Header) error { return u.whiteOut(h.Name, c.added) }); err != nil {
+		return err
+	}
+	// Each file may take a block more than it does in the spool.
+	size, err := c.additions.file.Seek(0, io.SeekCurrent)
+	if err = errors.Join(err, u.ctx.Err(), CheckRoom(u.root, size+int64(len(c.added))*page.Size)); err != nil {
+		return err
+	}
+	// The library works in a thread whose root is the image's, so no name or link leads outside.
+	content := bufio.NewReaderSize(c.additions.content(), 1<<20)
+	if _, err := chrootarchive.ApplyUncompressedLayer(u.root, content, &archive.TarOptions{}); err != nil {
+		return err
+	}
+	return c.additions.each(u.correct)
+}
+
+func (u *unpacker) read(layer blob, digest string, c changeset) error {
 	stored, err := layer.open()
 	if err != nil {
 		return err
@@ -88,40 +133,26 @@ func (u *unpacker) apply(layer blob, digest string) error {
 		return err
 	}
 	defer plain.Close()
-
-	r, w := io.Pipe()
-	filtered := make(chan error, 1)
-	go func() {
-		sum, out := sha256.New(), bufio.NewWriterSize(w, 1<<20)
-		in := io.TeeReader(plain, sum)
-		err := u.filter(tar.NewReader(in), tar.NewWriter(out))
-		if err == nil {
-			_, err = io.Copy(io.Discard, io.LimitReader(in, 16<<20)) // padding
-		}
-		if err == nil && hex.EncodeToString(sum.Sum(nil)) != digest {
-			err = errors.New("its content does not match its digest")
-		}
-		if err == nil {
-			err = out.Flush()
-		}
-		w.CloseWithError(err)
-		filtered <- err
-	}()
-	// The library works in a thread whose root is the image's, so no name or link leads outside.
-	_, err = chrootarchive.ApplyUncompressedLayer(u.root, bufio.NewReaderSize(r, 1<<20), &archive.TarOptions{})
-	r.Close()
-	if cause := <-filtered; cause != nil && !errors.Is(cause, io.ErrClosedPipe) {
-		return cause
+	sum := sha256.New()
+	in := io.TeeReader(plain, sum)
+	if err := u.filter(tar.NewReader(in), c); err != nil {
+		return err
 	}
-	return err
+	if _, err := io.Copy(io.Discard, io.LimitReader(in, 16<<20)); err != nil { // padding
+		return err
+	}
+	if hex.EncodeToString(sum.Sum(nil)) != digest {
+		return errors.New("its content does not match its digest")
+	}
+	return errors.Join(c.whiteouts.finish(), c.additions.finish())
 }
 
-// filter passes on what an actor can have of a layer, within the limits.
-func (u *unpacker) filter(in *tar.Reader, out *tar.Writer) error {
+// filter sorts into c what an actor can have of a layer, within the limits.
+func (u *unpacker) filter(in *tar.Reader, c changeset) error {
 	for buf := make([]byte, 256<<10); ; {
 		h, err := in.Next()
 		if errors.Is(err, io.EOF) {
-			return out.Close()
+			return nil
 		}
 		if err == nil {
 			err = u.admit(h)
@@ -129,29 +160,49 @@ func (u *unpacker) filter(in *tar.Reader, out *tar.Writer) error {
 		if err != nil {
 			return err
 		}
-		switch h.Typeflag {
-		case tar.TypeChar, tar.TypeBlock, tar.TypeXGlobalHeader:
-			continue
-		case tar.TypeGNUSparse:
-			h.Typeflag = tar.TypeReg
-		}
-		for _, id := range []*int{&h.Uid, &h.Gid} {
-			if *id < 0 || *id > maxID {
-				*id = nobody
+		dir, base := path.Split(path.Join("/", h.Name))
+		switch {
+		case h.Typeflag == tar.TypeXGlobalHeader:
+		case isWhiteout(base):
+			err = c.whiteouts.WriteHeader(&tar.Header{Name: dir + base})
+		case h.Typeflag == tar.TypeChar, h.Typeflag == tar.TypeBlock, h.Typeflag == tar.TypeLink && u.devices[keyOf(h.Linkname)]:
+			u.devices[keyOf(h.Name)] = true // It still replaces what was there.
+			err = c.whiteouts.WriteHeader(&tar.Header{Name: dir + archive.WhiteoutPrefix + base})
+		default:
+			key := keyOf(h.Name)
+			c.added[key] = true
+			delete(u.devices, key)
+			u.restrict(h)
+			if err = c.additions.WriteHeader(h); err == nil {
+				_, err = io.CopyBuffer(c.additions, struct{ io.Reader }{in}, buf)
 			}
 		}
-		h.Format, h.Xattrs = tar.FormatPAX, nil //nolint:staticcheck // The writer would add them again.
-		maps.DeleteFunc(h.PAXRecords, func(key, _ string) bool {
-			name, ok := strings.CutPrefix(key, xattrRecord)
-			return !ok || !strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "system.posix_acl_") && name != "security.capability"
-		})
-		if err := out.WriteHeader(h); err != nil {
+		if err != nil {
 			return fmt.Errorf("entry %.200q: %w", h.Name, err)
 		}
-		if _, err := io.CopyBuffer(out, struct{ io.Reader }{in}, buf); err != nil {
-			return err
+	}
+}
+
+// restrict changes an entry to what an actor can have of it.
+func (u *unpacker) restrict(h *tar.Header) {
+	if h.Typeflag == tar.TypeGNUSparse || h.Typeflag == tar.TypeCont {
+		h.Typeflag = tar.TypeReg
+	}
+	for _, id := range []*int{&h.Uid, &h.Gid} {
+		if *id < 0 || *id > maxID {
+			*id = nobody
 		}
 	}
+	h.Format, h.Xattrs = tar.FormatPAX, nil //nolint:staticcheck // The writer would add them again.
+	maps.DeleteFunc(h.PAXRecords, func(key, _ string) bool {
+		name, ok := strings.CutPrefix(key, xattrRecord)
+		return !ok || !isKept(name)
+	})
+	u.xattrs = u.xattrs || len(h.PAXRecords) > 0
+}
+
+func isKept(xattr string) bool {
+	return strings.HasPrefix(xattr, "user.") || strings.HasPrefix(xattr, "system.posix_acl_") || xattr == "security.capability"
 }
 
 func (u *unpacker) admit(h *tar.Header) error {

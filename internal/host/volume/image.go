@@ -38,6 +38,10 @@ func MakeImage(ctx context.Context, dir string, fill func(root string) error, ro
 	if err = errors.Join(err, room(bytes)); err != nil {
 		return nil, err
 	}
+	times, err := numberTimes(tree)
+	if err != nil {
+		return nil, err
+	}
 	const group = 128 << 20
 	size := (max(bytes+bytes/12, entries*bytesPerInode*17/16) + 2*group) / group * group
 	file, err := os.Create(path)
@@ -48,6 +52,9 @@ func MakeImage(ctx context.Context, dir string, fill func(root string) error, ro
 	if err = file.Truncate(size); err == nil {
 		// There is room for the group descriptors of the largest volume, so that growing moves nothing.
 		err = mke2fs(ctx, path, group, ",resize_inode", fmt.Sprint(",resize=", MaxSize/page.Size), "-d", tree)
+	}
+	if err == nil {
+		err = restoreTimes(file, times)
 	}
 	if err == nil {
 		m.Blocks.Written, err = dataIn(file)
