@@ -89,6 +89,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		return fmt.Errorf("descriptors: %w", err)
 	}
 	defer func() { err = errors.Join(err, descriptors.Close()) }()
+	descriptors.Arrive = t.files.Network().Arrive
 	if err := t.memory.Preload(ctx, s.Memory, init, src); err != nil {
 		return fmt.Errorf("memory: %w", err)
 	}

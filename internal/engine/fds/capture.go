@@ -37,7 +37,11 @@ type Tracker struct {
 func Warm() {
 	growOwnTable()
 	_, _ = lockOffsets()
+	sockets.Warm()
 }
+
+// Network returns the tracker of the sockets.
+func (t *Tracker) Network() *sockets.Tracker { return &t.network }
 
 // NewTracker returns a tracker for the actor in sb.
 func NewTracker(sb *sandbox.Sandbox) *Tracker {

@@ -17,6 +17,9 @@ import (
 
 // A Restorer brings a State back in a new sandbox.
 type Restorer struct {
+	// Arrive is passed to [sockets.Restore].
+	Arrive func([]sockets.End)
+
 	state  *State
 	sb     *sandbox.Sandbox
 	init   *tracee.Process
@@ -58,7 +61,7 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 	if err != nil {
 		return err
 	}
-	socks, err := sockets.Restore(r.sb, r.state.Sockets, procs)
+	socks, err := sockets.Restore(r.sb, r.state.Sockets, procs, r.Arrive)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,10 @@ func BenchmarkPause(b *testing.B) {
 	for _, c := range []struct {
 		where string
 		n     int
-	}{{"inside", 0}, {"inside", 10}, {"inside", 400}, {"outside", 10}, {"outside", 800}, {"queued", 10}} {
+	}{
+		{"inside", 0}, {"inside", 10}, {"inside", 450}, {"inside", 4500}, {"outside", 10}, {"outside", 600}, {"outside", 6000}, {"queued", 10},
+		{"unix", 450}, {"unix", 4500}, {"pairs", 450}, {"pairs", 4500}, {"udp", 900}, {"udp", 9000}, {"listeners", 900}, {"listeners", 9000},
+	} {
 		b.Run(fmt.Sprint(c.where, c.n), func(b *testing.B) {
 			accepted := c.n
 			if c.where == "queued" {
@@ -22,7 +25,7 @@ func BenchmarkPause(b *testing.B) {
 			}
 			a, out := start(b, "inet", "crowd", fmt.Sprint(accepted), c.where)
 			out.Expect("listening")
-			if c.where != "inside" {
+			if c.where == "outside" || c.where == "queued" {
 				ns := netNS(b, a)
 				for range c.n {
 					dial(b, ns)

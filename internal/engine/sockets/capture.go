@@ -15,6 +15,11 @@ import (
 
 // A Tracker takes one actor's cuts, one at a time. The zero value is ready for use.
 type Tracker struct {
+	// Carry, if not nil, applies to the cuts that follow.
+	Carry *Carry
+	// Arrive, if not nil, is for a restore: see [Restore].
+	Arrive func([]End)
+
 	failingSince time.Time // zero after a success
 }
 
@@ -22,10 +27,13 @@ type Tracker struct {
 type capture struct {
 	*Tracker
 	sb     *sandbox.Sandbox
+	procs  []*tracee.Process
 	diag   diagSocket
 	nsPids map[int]int // by host pid
 	passed func(fd int) (int, error)
 	shield nscall.Shield
+	carry  *Carry
+	notes  map[uint64][]byte // of the relayed sockets, by inode
 
 	state    State
 	todo     []Socket
@@ -36,10 +44,11 @@ type capture struct {
 	lastID   uint64
 	scratch  []byte
 
+	described map[uint64]func() (int, error) // how to get a descriptor, by the address of its description
 	unixTable map[uint64]*unixEntry
 	unix      []*unixSocket
 	tcp       []*tcpSocket
-	listeners []*tcpSocket
+	listeners map[uint16][]*tcpSocket // by port
 	dumps     map[kind][]inetEntry
 }
 
@@ -49,12 +58,16 @@ type capture struct {
 // It calls passed for each descriptor in flight that is not a socket. That
 // function takes over fd, and returns a reference for Restored.Fill.
 func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, passed func(fd int) (ref int, err error)) (*State, error) {
-	if len(socks) == 0 {
+	carry := t.Carry
+	if carry != nil {
+		carry.Close() // those of an attempt that failed later on
+	}
+	if len(socks) == 0 && (carry == nil || len(carry.Relayed) == 0) {
 		t.failingSince = time.Time{}
 		return &State{}, nil
 	}
 	c := &capture{
-		Tracker: t, sb: sb, passed: passed, lastID: 1 << 62, shield: procs[0].Shield,
+		Tracker: t, sb: sb, procs: procs, passed: passed, lastID: firstCapturedID, shield: procs[0].Shield, carry: carry, notes: map[uint64][]byte{},
 		nsPids: map[int]int{}, holders: map[uint64]int{}, inFlight: map[uint64]int{},
 		fresh: map[kind][][]byte{}, dumps: map[kind][]inetEntry{},
 	}
@@ -83,15 +96,21 @@ func (c *capture) run() (err error) {
 		return err
 	}
 	defer unix.Close(c.diag.fd)
+	if c.carry != nil {
+		if err := c.enqueueRelayed(); err != nil {
+			return err
+		}
+	}
 	for i := 0; i < len(c.todo); i++ { // reading a queue may add more
 		if err := c.add(c.todo[i]); err != nil {
 			return fmt.Errorf("socket of pid %d: %w", c.todo[i].NSPid, err)
 		}
 	}
-	if err := c.linkUnix(); err != nil {
+	c.linkUnix()
+	if err := c.linkTCP(); err != nil {
 		return err
 	}
-	return c.linkTCP()
+	return c.takeDirect()
 }
 
 // enqueue adds s to the sockets to save, and reports whether it is new.
@@ -158,6 +177,9 @@ func (c *capture) charge(n int) error {
 	}
 	return nil
 }
+
+// IDs above these are no inode's. A capture gives out the first range, and a restore the second.
+const firstCapturedID, firstRestoredID = 1 << 62, 1 << 63
 
 // newID returns an ID that is no inode's.
 func (c *capture) newID() uint64 {

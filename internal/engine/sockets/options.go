@@ -148,12 +148,19 @@ func (c *capture) saveOptions(fd int, com *Common) error {
 
 // option returns a saved integer option, and whether it differs from a new socket's.
 func (c *Common) option(level, name int) (int, bool) {
-	for _, o := range c.Options {
-		if o.Level == level && o.Name == name {
-			return int(int32(native.Uint32(o.Value))), true
-		}
+	if value := c.rawOption(level, name); value != nil {
+		return int(int32(native.Uint32(value))), true
 	}
 	return 0, false
+}
+
+func (c *Common) rawOption(level, name int) []byte {
+	for _, o := range c.Options {
+		if o.Level == level && o.Name == name {
+			return o.Value
+		}
+	}
+	return nil
 }
 
 // setOptions sets either the options that must precede bind, or the others.

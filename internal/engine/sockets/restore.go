@@ -1,6 +1,7 @@
 package sockets
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,12 +19,15 @@ const patience = 20 * time.Second
 
 // Restored holds the sockets of a restore until the actor has them.
 type Restored struct {
-	sb    *sandbox.Sandbox
-	procs map[int]*tracee.Process
-	state *State
+	sb     *sandbox.Sandbox
+	procs  map[int]*tracee.Process
+	state  *State
+	tcp    []*TCP // those of the state, as they are to be restored
+	lastID uint64
 
 	fds    map[uint64]int
 	spares map[kind][]int
+	made   map[kind]int
 	unix   map[uint64]*Unix
 	files  map[uint64]int    // the file that a Unix socket is bound to
 	peers  map[uint64]uint64 // whom a Unix socket is connected to so far
@@ -33,16 +37,26 @@ type Restored struct {
 // The processes, by the pids that the actor sees, must be stopped and still have
 // init's credentials and root. They are left with no new descriptor.
 //
-// The sockets block, and are complete only after Fill.
-func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) (*Restored, error) {
+// The sockets block, and are complete only after Fill. Connections to the outside are reset,
+// unless the cut had a [Carry] and arrive is not nil. That takes over the worker's ends of them.
+func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process, arrive func([]End)) (*Restored, error) {
 	r := &Restored{
-		sb: sb, procs: procs, state: st, spares: map[kind][]int{},
+		sb: sb, procs: procs, state: st, spares: map[kind][]int{}, made: map[kind]int{}, lastID: firstRestoredID,
 		fds: map[uint64]int{}, unix: map[uint64]*Unix{}, files: map[uint64]int{}, peers: map[uint64]uint64{},
 	}
 	if st == nil {
 		r.state = &State{}
 	}
+	if r.tcp = dropped(r.state.TCP); arrive != nil {
+		r.tcp = r.carried(r.state.TCP)
+	}
 	err := nscall.InNamespace(sb, "net", func() error {
+		// This comes before any netlink socket could hear of it.
+		if slices.ContainsFunc(r.tcp, (*TCP).far) {
+			if err := routeMarkedInside(); err != nil {
+				return fmt.Errorf("route outside connections: %w", err)
+			}
+		}
 		for _, n := range r.state.Netlink {
 			if err := r.restoreNetlink(n); err != nil {
 				return fmt.Errorf("netlink: %w", err)
@@ -56,6 +70,9 @@ func Restore(sb *sandbox.Sandbox, st *State, procs map[int]*tracee.Process) (*Re
 	if err != nil {
 		r.Close()
 		return nil, fmt.Errorf("restore sockets: %w", err)
+	}
+	if arrive != nil {
+		arrive(r.takeRelayed())
 	}
 	return r, nil
 }
@@ -90,14 +107,17 @@ func (r *Restored) Close() {
 
 func (r *Restored) init() *tracee.Process { return r.procs[1] }
 
-// take moves a descriptor from a process to the worker.
-func take(p *tracee.Process, inner int) (int, error) {
-	fd, err := p.TakeFD(inner)
-	if _, errClose := p.Call(unix.SYS_CLOSE, inner); err == nil && errClose != nil {
-		unix.Close(fd)
-		return -1, errClose
+// take moves descriptors from a process to the worker. It returns the ones that it got also with an error.
+func take(p *tracee.Process, inner ...int) (fds []int, err error) {
+	var closes []tracee.Call
+	for _, number := range inner {
+		fd, err := p.TakeFD(number)
+		if err != nil {
+			return fds, err
+		}
+		fds, closes = append(fds, fd), append(closes, tracee.NewCall(unix.SYS_CLOSE, number))
 	}
-	return fd, err
+	return fds, p.Run(closes...)
 }
 
 // actorSocket returns a new socket with the actor's credentials.
@@ -114,24 +134,25 @@ func (r *Restored) actorSocket(k kind) (int, error) {
 
 // makeSpares has init make many sockets in one stop. That is quicker, and their
 // inode numbers rise, from which the next cut tells the order of an accept queue.
-func (r *Restored) makeSpares(k kind) error {
-	const many = 32
-	results, err := r.init().Batch(slices.Repeat([]tracee.Call{tracee.NewCall(unix.SYS_SOCKET, k.family, k.typ, k.protocol)}, many))
-	if err != nil {
-		return err
-	}
-	var closes []tracee.Call
+func (r *Restored) makeSpares(k kind) (err error) {
+	many := min(max(8, r.made[k]), atOnce)
+	r.made[k] += many
+	r.spares[k], err = collect(r.init(), slices.Repeat([]tracee.Call{tracee.NewCall(unix.SYS_SOCKET, k.family, k.typ, k.protocol)}, many))
+	return err
+}
+
+// collect has a process make calls that each return a descriptor, and moves those to the worker.
+// It returns the ones that it got also with an error.
+func collect(p *tracee.Process, calls []tracee.Call) ([]int, error) {
+	results, err := p.Batch(calls)
+	var inner []int
 	for _, result := range results {
-		if result.Err != nil {
-			return result.Err
+		if err = cmp.Or(err, result.Err); result.Err == nil {
+			inner = append(inner, int(result.Value))
 		}
-		fd, err := r.init().TakeFD(int(result.Value))
-		if err != nil {
-			return err
-		}
-		r.spares[k], closes = append(r.spares[k], fd), append(closes, tracee.NewCall(unix.SYS_CLOSE, result.Value))
 	}
-	return r.init().Run(closes...)
+	fds, errTake := take(p, inner...)
+	return fds, cmp.Or(err, errTake)
 }
 
 // create makes c's socket, ready for bind.
@@ -144,32 +165,31 @@ func (r *Restored) create(c *Common) (int, error) {
 	return fd, c.setOptions(fd, true)
 }
 
-// accept takes a connection from a listener with the actor's credentials.
-func (r *Restored) accept(listener int) (int, error) {
-	if err := await(listener, unix.POLLIN); err != nil {
-		return -1, fmt.Errorf("accept: %w", err)
-	}
-	inner, err := lend(r.init(), []int{listener}, func(given []int) (uint64, error) {
-		return r.init().Call(unix.SYS_ACCEPT, given[0], nil, nil)
+// accept takes n connections that wait at a listener, with the actor's credentials.
+// It returns the ones that it got also with an error.
+func (r *Restored) accept(listener, n int) (fds []int, err error) {
+	err = lend(r.init(), []int{listener}, func(given []int) (err error) {
+		fds, err = collect(r.init(), slices.Repeat([]tracee.Call{tracee.NewCall(unix.SYS_ACCEPT, given[0], nil, nil)}, n))
+		return err
 	})
 	if err != nil {
-		return -1, fmt.Errorf("accept: %w", err)
+		err = fmt.Errorf("accept: %w", err)
 	}
-	return take(r.init(), int(inner))
+	return fds, err
 }
 
 // lend gives a process copies of descriptors for the length of f.
-func lend(p *tracee.Process, fds []int, f func(given []int) (uint64, error)) (uint64, error) {
+func lend(p *tracee.Process, fds []int, f func(given []int) error) error {
 	given, err := p.GiveFDs(fds)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	result, err := f(given)
+	err = f(given)
 	var closes []tracee.Call
 	for _, fd := range given {
 		closes = append(closes, tracee.NewCall(unix.SYS_CLOSE, fd))
 	}
-	return result, errors.Join(err, p.Run(closes...))
+	return errors.Join(err, p.Run(closes...))
 }
 
 // complete gives a socket whose queues are full everything else that it had.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/node/network"
 )
@@ -51,24 +52,36 @@ func checkBoth(a *enginetest.Actor, out *enginetest.Output, beforeOriginal func(
 }
 
 func TestScenes(t *testing.T) {
+	holds := map[string]int{
+		"unix/unaccepted_bytes": 2, "unix/own_peeks": 2, "unix/last_rights": 2, "unix/released_mark": 2,
+		"unix/empty_datagram": 3, "unix/empty_in_flight": 3,
+	}
 	for program, scenes := range map[string]string{
-		"unix": "full_stream boundaries peek_offset names accept_queue senders credentials in_flight closed_peers",
+		"unix": "full_stream boundaries peek_offset names accept_queue senders credentials in_flight closed_peers " +
+			"unaccepted_bytes unaccepted_kinds own_peeks last_rights released_mark empty_datagram empty_in_flight",
 		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port " +
-			"options datagrams multicast netlink unaccepted_bytes closed_sender",
+			"options datagrams multicast netlink unaccepted_bytes unaccepted_shared empty_udp closed_sender",
 	} {
 		for scene := range strings.FieldsSeq(scenes) {
 			t.Run(program+"/"+scene, func(t *testing.T) {
 				t.Parallel()
 				a, out := start(t, program, scene)
 				out.Expect("ready")
+				for held := 1; held < max(holds[program+"/"+scene], 1); held++ {
+					a.Cut()
+					a.Move()
+					out.Send("\n")
+					out.ExpectCount("ready", held+1)
+				}
 				checkBoth(a, out, nil)
 			})
 		}
 	}
 }
 
-// Bytes that Linux does not show fail the cut by name, and only while they are hidden.
+// Where the kernel's memory cannot be read, bytes that no call shows fail the cut by name, while they are hidden.
 func TestHiddenBytes(t *testing.T) {
+	sockets.HideKernel(t)
 	for _, c := range []struct{ program, scene, want string }{
 		{"unix", "unaccepted_bytes", "yet to accept"},
 		{"unix", "own_peeks", "SO_PEEK_OFF"},
@@ -92,6 +105,7 @@ func TestHiddenBytes(t *testing.T) {
 
 // Linux shows an empty datagram behind others only once. No later cut may drop it, even a new worker's.
 func TestEmptyDatagramIsNotLost(t *testing.T) {
+	sockets.HideKernel(t)
 	for _, scene := range []string{"empty_datagram", "empty_in_flight"} {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()
@@ -117,7 +131,7 @@ func TestEmptyDatagramIsNotLost(t *testing.T) {
 
 // The mark of a closed socket does not hold up the cuts of a new one.
 func TestMarkIsNotInherited(t *testing.T) {
-	t.Parallel()
+	sockets.HideKernel(t)
 	a, out := start(t, "unix", "inherited_mark")
 	out.Expect("ready")
 	a.Cut()

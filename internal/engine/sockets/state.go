@@ -1,16 +1,16 @@
 // Package sockets saves and restores an actor's Unix, TCP, UDP and netlink sockets.
 //
 // A connection with both ends in the actor comes back with its unread bytes. A
-// connection to anything else comes back reset. A restore replays ordinary
+// connection to anything else comes back reset, unless it is carried: see [Carry]. A restore replays ordinary
 // calls (bind, connect, write, shutdown), so sequence numbers are not kept.
 //
 // A cut leaves every queue as it was and clears no error. The few reads that
 // need an option changed for a moment run in a process of their own, which
 // changes it back even if the worker dies meanwhile, before the actor runs again.
 //
-// Linux shows nobody the bytes in a connection that has not been accepted, nor
-// those that a closed socket has yet to send. While there are any, a cut fails
-// with a *BacklogError. If TCP's stay hidden, it brings them out: see tcp_hidden.go.
+// No system call shows the bytes in a connection that has not been accepted, so they are read
+// from the kernel's memory: see skb.go. Those that stay hidden fail a cut with a *BacklogError
+// for a while, and TCP's are then brought out: see tcp_hidden.go.
 package sockets
 
 import "net/netip"
@@ -83,6 +83,8 @@ type Unix struct {
 	// Waiting lists the clients that a listener has yet to accept, oldest first.
 	Waiting []uint64  `cbor:",omitempty"`
 	Queue   []Message `cbor:",omitempty"`
+	// Outbound is what a waiting client has sent.
+	Outbound []Message `cbor:",omitempty"`
 	// Reset is a pending ECONNRESET.
 	Reset bool `cbor:",omitempty"`
 }
@@ -121,6 +123,9 @@ const (
 	Widowed   Phase = "widowed"   // its peer was closed in good order
 	Ended     Phase = "ended"     // the connection is over, or led outside
 	Refused   Phase = "refused"   // connect failed, or was trying to reach outside
+	// Only a cut with a Carry has these.
+	Direct     Phase = "direct"     // connected to another host
+	Connecting Phase = "connecting" // trying to reach another host
 )
 
 // TCP is a TCP socket. Addresses of IPv4 traffic are IPv4 addresses in either family.
@@ -142,6 +147,14 @@ type TCP struct {
 	Delivered int `cbor:",omitempty"`
 	// Failed is a pending error.
 	Failed bool `cbor:",omitempty"`
+	// Marked says that it bears OutsideMark.
+	Marked bool `cbor:",omitempty"`
+	// Note is set on the worker's end of a connection, and on a direct one: see End.
+	Note []byte `cbor:",omitempty"`
+	// Exhausted says that a direct connection has nothing left to read but its end.
+	Exhausted bool `cbor:",omitempty"`
+
+	standIn bool // during a restore: it plays a peer that is gone
 }
 
 // UDP is a UDP socket.

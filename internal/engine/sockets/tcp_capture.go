@@ -87,7 +87,12 @@ func (c *capture) addTCP(fd int, com Common) error {
 	if err != nil {
 		return err
 	}
-	c.tcp = append(c.tcp, &tcpSocket{TCP: &TCP{Common: com, Local: t.local, Remote: t.remote}, fd: fd, info: info})
+	mark, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK)
+	if err != nil {
+		return err
+	}
+	saved := &TCP{Common: com, Local: t.local, Remote: t.remote, Marked: mark == OutsideMark, Note: c.notes[com.ID]}
+	c.tcp = append(c.tcp, &tcpSocket{TCP: saved, fd: fd, info: info})
 	_, err = c.freshOptions(com.kind()) // while this thread is in the namespace
 	return err
 }
@@ -95,10 +100,11 @@ func (c *capture) addTCP(fd int, com Common) error {
 // linkTCP saves the TCP sockets, now that all are known.
 func (c *capture) linkTCP() error {
 	connected := map[tuple]*tcpSocket{}
+	c.listeners = map[uint16][]*tcpSocket{}
 	for _, t := range c.tcp {
 		switch t.info.State {
 		case listening:
-			c.listeners = append(c.listeners, t)
+			c.listeners[t.Local.Port()] = append(c.listeners[t.Local.Port()], t)
 		case closed:
 		default:
 			connected[t.tuple()] = t
@@ -125,13 +131,10 @@ func (c *capture) linkTCP() error {
 	if err := inParallel(todo); err != nil {
 		return err
 	}
-	err := c.saveClosedClients(connected)
-	for _, l := range c.listeners {
-		if err == nil {
-			err = c.saveAcceptQueue(l)
-		}
+	if err := c.saveClosedClients(connected); err != nil {
+		return err
 	}
-	return err
+	return c.saveAcceptQueues()
 }
 
 // planTCP returns the function that saves t and its peer, which may be nil.
@@ -194,7 +197,7 @@ func (c *capture) saveInside(t *tcpSocket) error {
 	if t.info, err = tcpInfo(t.fd); err != nil {
 		return err
 	}
-	if ready&unix.POLLPRI != 0 || t.Failed {
+	if (ready&unix.POLLPRI != 0 || t.Failed) && t.Phase != Direct { // a direct one's stay with it
 		return busy("urgent byte or error pending")
 	}
 	t.ShutRead, t.ShutWrite = ready&unix.POLLRDHUP != 0 && !gotFIN(t.info.State), wroteFIN(t.info.State)
@@ -218,12 +221,10 @@ func (c *capture) saveUnconnected(t *tcpSocket) error {
 
 // saveSingle saves a connection whose other end the actor does not hold.
 func (c *capture) saveSingle(t *tcpSocket) error {
-	mark, err := unix.GetsockoptInt(t.fd, unix.SOL_SOCKET, unix.SO_MARK)
-	if err != nil {
-		return err
-	}
 	var peer inetEntry
-	outside := !t.tuple().inside() || mark == OutsideMark
+	var err error
+	direct := !t.tuple().inside() && !t.Marked
+	outside := t.Note == nil && (direct || t.Marked)
 	if !outside {
 		if peer, err = c.findTCP(t.tuple().reverse()); err != nil {
 			return err
@@ -234,11 +235,13 @@ func (c *capture) saveSingle(t *tcpSocket) error {
 	if t.info, err = tcpInfo(t.fd); err != nil {
 		return err
 	}
-	outside = outside || peer.foreign()
+	outside = outside || t.Note == nil && peer.foreign()
 	unaccepted := !wroteFIN(peer.state) && (peer.state != 0 || t.info.Bytes_received == 0)
 	switch state := t.info.State; {
 	case state == closed:
 		return c.saveUnconnected(t)
+	case direct && c.carry != nil:
+		return c.saveDirect(t)
 	case !outside && (was == synSent || unaccepted) && c.listenerFor(t.Remote) != nil:
 		t.Phase, t.queued = Waiting, peer.state == established || peer.state == closeWait
 		t.wrote = t.written() > count(wroteFIN(state) && t.info.Notsent_bytes > 0)
@@ -273,7 +276,7 @@ func count(b bool) int {
 
 // listenerFor returns a listener that takes connections to the address, or nil.
 func (c *capture) listenerFor(a netip.AddrPort) *tcpSocket {
-	for _, l := range c.listeners {
+	for _, l := range c.listeners[a.Port()] {
 		if l.takes(a) {
 			return l
 		}
@@ -290,21 +293,22 @@ func (t *TCP) takes(a netip.AddrPort) bool {
 // the actor's and have been closed. Connections from outside are left out: the
 // actor has seen nothing of them.
 func (c *capture) saveClosedClients(held map[tuple]*tcpSocket) error {
-	for _, l := range c.listeners {
-		if l.info.Unacked == 0 { // for a listener, the length of its queue
-			continue
+	families := map[int]bool{}
+	for _, t := range c.tcp {
+		if t.Phase == Listening && t.info.Unacked > 0 { // for a listener, the length of its queue
+			families[t.Family] = true
 		}
-		entries, err := c.dumpInet(l.Family, unix.IPPROTO_TCP)
+	}
+	for family := range families {
+		entries, err := c.dumpInet(family, unix.IPPROTO_TCP)
 		if err != nil {
 			return err
 		}
 		for _, e := range entries {
-			client := e.reverse()
 			if e.foreign() || e.state != established && e.state != closeWait ||
-				!l.takes(e.local) || !e.inside() || held[client] != nil {
+				c.listenerFor(e.local) == nil || !e.inside() || held[e.reverse()] != nil {
 				continue
 			}
-			held[client] = l // several listeners may share the port
 			if err := c.saveClosedClient(e); err != nil {
 				return err
 			}

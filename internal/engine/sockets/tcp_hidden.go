@@ -1,9 +1,12 @@
 package sockets
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -12,16 +15,17 @@ import (
 	"github.com/stet-run/stet/internal/engine/nscall"
 )
 
-// Linux shows nobody the bytes in a connection that is not yet accepted, nor those that a
-// closed socket has yet to send. Mostly they come into view in a moment. This file is for
-// when they do not.
+// No system call shows the bytes in a connection that is not yet accepted, nor those that a
+// closed socket has yet to send. The first are read from the kernel's memory if they have all
+// arrived. Others mostly come into view in a moment, and are brought out if they do not.
 
 // hiddenPatience is how long hidden bytes may hold up a cut before it goes after them.
 const hiddenPatience = 200 * time.Millisecond
 
 // starved reports whether cuts have been failing for that long.
+// A move cannot wait.
 func (t *Tracker) starved() bool {
-	return !t.failingSince.IsZero() && time.Since(t.failingSince) > hiddenPatience
+	return t.Carry != nil || !t.failingSince.IsZero() && time.Since(t.failingSince) > hiddenPatience
 }
 
 // makeRoom lets a connection receive the n bytes that its closed peer holds. No more can
@@ -42,12 +46,115 @@ func (c *capture) makeRoom(t *tcpSocket, n int) error {
 	return err
 }
 
-// saveAcceptQueue saves the bytes that the waiting clients of a listener have written.
-func (c *capture) saveAcceptQueue(l *tcpSocket) error {
+// saveAcceptQueues saves the bytes that waiting clients have written.
+func (c *capture) saveAcceptQueues() error {
+	waiting := map[uint16][]*tcpSocket{}
+	for _, t := range c.tcp {
+		if t.Phase == Waiting {
+			waiting[t.Remote.Port()] = append(waiting[t.Remote.Port()], t)
+		}
+	}
+	for port, clients := range waiting {
+		read, err := c.readAcceptQueues(c.listeners[port], clients)
+		for _, l := range c.listeners[port] {
+			if err == nil && !read {
+				err = c.bringOut(l, clients)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readAcceptQueues reads the connections to one port from the kernel's memory. It reports false
+// unless that shows all their bytes. Only then are the queues sure to lie still.
+func (c *capture) readAcceptQueues(listeners, clients []*tcpSocket) (bool, error) {
+	q := newQueueReader()
+	if q == nil {
+		return false, nil
+	}
+	left := map[netip.AddrPort]*tcpSocket{}
+	for _, t := range clients {
+		if left[t.Local] = t; !t.wrote {
+			continue
+		}
+		server, err := c.findTCP(t.tuple().reverse())
+		if err != nil || server.state != closeWait && (t.Closed || t.info.Notsent_bytes > 0 || server.in != t.written()) {
+			return false, err
+		}
+	}
+	var ordered []*TCP
+	for _, l := range listeners {
+		for r := q.Pointer(q.sock(l.fd) + q.acceptQueue); r != 0; r = q.Pointer(r + q.nextRequest) {
+			server := q.Pointer(r + q.requestSock)
+			from := q.remote(server, l.Family)
+			t := left[from]
+			if t == nil {
+				continue
+			}
+			if t.wrote && q.Number(server+q.urgent, 2) != 0 {
+				return false, busy("urgent byte in a connection that %v has yet to accept", l.Local)
+			}
+			if t.wrote {
+				t.Outbound = q.unreadBytes(server)
+			}
+			if err := c.charge(len(t.Outbound)); err != nil {
+				return false, err
+			}
+			ordered = append(ordered, t.TCP)
+			delete(left, from)
+		}
+	}
+	for _, t := range left {
+		if t.wrote {
+			return false, q.Err
+		}
+	}
+	c.putFirst(ordered)
+	return true, q.Err
+}
+
+// remote returns the peer's address of a struct sock.
+func (q *queueReader) remote(sock uint64, family int) netip.AddrPort {
+	address := netip.AddrFrom4([4]byte(q.Bytes(sock+q.remote4, 4)))
+	if family == unix.AF_INET6 {
+		address = netip.AddrFrom16([16]byte(q.Bytes(sock+q.remote6, 16))).Unmap()
+	}
+	return netip.AddrPortFrom(address, binary.BigEndian.Uint16(q.Bytes(sock+q.remotePort, 2)))
+}
+
+// unreadBytes returns the receive queue of a TCP socket. A packet may repeat the end of the one before.
+func (q *queueReader) unreadBytes(sock uint64) (data []byte) {
+	first := uint32(q.Number(sock+q.unread, 4))
+	for _, skb := range q.packets(sock + q.receiveQueue) {
+		payload := q.payload(skb)
+		repeated := int(first + uint32(len(data)) - uint32(q.Number(skb+q.control+q.sequence, 4)))
+		if repeated > len(payload) {
+			q.Err = cmp.Or(q.Err, busy("a gap in a connection that is not yet accepted"))
+			return nil
+		}
+		data = append(data, payload[repeated:]...)
+	}
+	return data
+}
+
+// putFirst has a restore connect these clients first, and in this order.
+func (c *capture) putFirst(ordered []*TCP) {
+	first := map[*TCP]bool{}
+	for _, t := range ordered {
+		first[t] = true
+	}
+	c.state.TCP = append(ordered, slices.DeleteFunc(c.state.TCP, func(t *TCP) bool { return first[t] })...)
+}
+
+// bringOut saves the bytes of a listener's clients by taking them out and putting them back.
+func (c *capture) bringOut(l *tcpSocket, clients []*tcpSocket) error {
 	var queue []*tcpSocket
 	hidden, stale, complete := 0, c.starved(), l.Filter == nil
-	for _, t := range c.tcp {
-		if t.Phase != Waiting || !l.takes(t.Remote) {
+	for _, t := range clients {
+		if !l.takes(t.Remote) {
 			continue
 		}
 		if t.queued {
@@ -58,7 +165,7 @@ func (c *capture) saveAcceptQueue(l *tcpSocket) error {
 		if t.wrote {
 			hidden += t.written()
 			stale = stale || !t.Closed && time.Duration(t.age())*time.Millisecond > hiddenPatience
-			complete = complete && t.queued && !slices.ContainsFunc(c.listeners, func(o *tcpSocket) bool { return o != l && o.takes(t.Remote) })
+			complete = complete && t.queued && !slices.ContainsFunc(c.listeners[l.Local.Port()], func(o *tcpSocket) bool { return o != l && o.takes(t.Remote) })
 		}
 	}
 	if hidden == 0 {
@@ -109,7 +216,7 @@ func (c *capture) requeue(l *tcpSocket, queue []*tcpSocket) error {
 		sockets[turn.Client].Outbound = turn.Data
 		ordered = append(ordered, sockets[turn.Client])
 	}
-	c.state.TCP = append(ordered, slices.DeleteFunc(c.state.TCP, func(t *TCP) bool { return slices.Contains(ordered, t) })...)
+	c.putFirst(ordered)
 	return nil
 }
 
@@ -140,7 +247,10 @@ var requeueJob = nscall.NewJob("accept queue", func(sockets []*TCP, fds []int) (
 })
 
 func takeTurn(sockets []*TCP, fds []int) (next turn, err error) {
-	server, err := acceptHere(fds[0])
+	if err := await(fds[0], unix.POLLIN); err != nil {
+		return next, err
+	}
+	server, _, err := unix.Accept4(fds[0], unix.SOCK_CLOEXEC)
 	if err != nil {
 		return next, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,53 +13,63 @@ import (
 // restoreTCP makes the TCP sockets. Each step needs the ports that later ones
 // take, and all sockets keep SO_REUSEADDR until the last.
 func (r *Restored) restoreTCP() error {
-	byID, listeners := map[uint64]*TCP{}, map[uint16]int{}
-	for _, t := range r.state.TCP {
-		byID[t.ID] = t
+	byPhase, byID, listeners := map[Phase][]*TCP{}, map[uint64]*TCP{}, map[uint16]int{}
+	for _, t := range r.tcp {
+		byPhase[t.Phase], byID[t.ID] = append(byPhase[t.Phase], t), t
 		listeners[t.Local.Port()] += count(t.Phase == Listening)
 	}
-	steps := []struct {
+	each := func(do func(*TCP) error) func([]*TCP) error {
+		return func(all []*TCP) error {
+			for _, t := range all {
+				if err := do(t); err != nil {
+					return fmt.Errorf("%s TCP socket at %v: %w", t.Phase, t.Local, err)
+				}
+			}
+			return nil
+		}
+	}
+	for _, step := range []struct {
 		phase Phase
-		do    func(*TCP) error
+		do    func([]*TCP) error
 	}{
-		{Refused, r.refuse},
-		{Ended, r.end},
-		{Widowed, r.widow},
-		{Paired, func(t *TCP) error { return r.pair(t, byID[t.Peer]) }},
-		{Idle, r.bindTCP},
-		{Waiting, r.bindTCP},
-		{Listening, r.bindTCP},
-		{Listening, func(t *TCP) error { return r.listenTCP(t, listeners[t.Local.Port()] > 1) }},
-		{Listening, r.completeTCP}, // for the waiting connections to inherit
-		{Waiting, r.wait},
-		{Listening, func(t *TCP) error { return unix.Listen(r.fds[t.ID], t.Backlog) }},
-	}
-	for _, step := range steps {
-		for _, t := range r.state.TCP {
-			if t.Phase != step.phase {
-				continue
-			}
-			if err := step.do(t); err != nil {
-				return fmt.Errorf("%s TCP socket at %v: %w", t.Phase, t.Local, err)
-			}
+		{Refused, each(r.refuse)},
+		{Ended, r.withStandIns(r.end)},
+		{Widowed, r.withStandIns(r.sendFIN)},
+		{Paired, func(all []*TCP) error { return r.pair(all, byID) }},
+		{Paired, each(func(t *TCP) error { return r.refillTCP(t, r.fds[t.Peer]) })},
+		{Connecting, each(r.connectAgain)},
+		{Idle, each(r.bindTCP)},
+		{Waiting, each(r.bindTCP)},
+		{Listening, each(r.bindTCP)},
+		{Listening, each(func(t *TCP) error { return r.listenTCP(t, listeners[t.Local.Port()] > 1) })},
+		{Listening, each(r.completeTCP)}, // for the waiting connections to inherit
+		{Waiting, each(r.wait)},
+		{Listening, each(func(t *TCP) error { return unix.Listen(r.fds[t.ID], t.Backlog) })},
+	} {
+		if err := step.do(byPhase[step.phase]); err != nil {
+			return err
 		}
 	}
-	for _, t := range r.state.TCP {
-		if t.Phase != Listening && !t.Closed {
-			if err := r.completeTCP(t); err != nil {
-				return fmt.Errorf("%s TCP socket at %v: %w", t.Phase, t.Local, err)
-			}
-		}
-	}
-	return nil
+	return each(r.completeTCP)(slices.DeleteFunc(slices.Clone(r.tcp), func(t *TCP) bool { return t.Phase == Listening || t.Closed }))
+}
+
+// far reports whether one end of t's connection is to have another host's address.
+func (t *TCP) far() bool {
+	return (t.Phase == Paired || t.Phase == Widowed || t.Phase == Ended) && !t.tuple().inside()
 }
 
 func (r *Restored) completeTCP(t *TCP) error {
-	if t.SendBuffer == 0 {
+	fd, com := r.fds[t.ID], t.Common
+	if t.Phase == Ended && !t.relayed() { // The program may connect it again.
+		if err := setInt(fd, unix.SO_MARK, 0); err != nil {
+			return err
+		}
+	}
+	if t.SendBuffer == 0 && !t.relayed() {
 		return nil // an outside connection, of which nothing is left to describe
 	}
-	fd, com := r.fds[t.ID], t.Common
-	if err := errors.Join(setInt(fd, unix.SO_REUSEADDR, 0), setInt(fd, unix.SO_REUSEPORT, 0), noDelay(fd, 0)); err != nil {
+	// The worker's end may have a far host's port, which the actor must still be able to bind.
+	if err := errors.Join(setInt(fd, unix.SO_REUSEADDR, count(t.relayed())), setInt(fd, unix.SO_REUSEPORT, 0), noDelay(fd, 0)); err != nil {
 		return err
 	}
 	const receiveLocked = 2
@@ -80,20 +91,22 @@ func (t *TCP) receiveRoom() int {
 
 func noDelay(fd, on int) error { return unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NODELAY, on) }
 
-// open makes a socket that is bound to t's address. A t with no ID stands in for
-// a peer that the actor does not hold. The caller owns the socket.
+// open makes a socket that is bound to t's address. The caller owns it.
 func (r *Restored) open(t *TCP) (int, error) {
 	create := r.actorSocket
-	if t.ID == 0 {
+	if t.standIn {
 		create = newSocket
 	}
 	fd, err := create(t.kind())
 	if err != nil {
 		return -1, err
 	}
-	err = errors.Join(t.setOptions(fd, true), setInt(fd, unix.SO_REUSEADDR, 1))
-	if err == nil && t.ReceiveBuffer != 0 { // the handshake fixes the scale of the window
-		err = setBuffers(fd, t.SendBuffer, t.receiveRoom(), t.BufferLock)
+	err = errors.Join(t.setOptions(fd, true), setInt(fd, unix.SO_REUSEADDR, 1), t.sizeBuffers(fd))
+	if t.Marked || t.far() {
+		err = errors.Join(err, setInt(fd, unix.SO_MARK, OutsideMark))
+	}
+	if t.far() && (t.standIn || t.relayed()) {
+		err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1))
 	}
 	if err == nil && bound(t.Local) {
 		err = bindAnywhere(fd, t.Family, t.Local)
@@ -103,6 +116,14 @@ func (r *Restored) open(t *TCP) (int, error) {
 		return -1, err
 	}
 	return fd, nil
+}
+
+// sizeBuffers gives fd t's buffers. That must precede the handshake, which fixes the scale of the window.
+func (t *TCP) sizeBuffers(fd int) error {
+	if t.ReceiveBuffer == 0 {
+		return nil
+	}
+	return setBuffers(fd, t.SendBuffer, t.receiveRoom(), t.BufferLock)
 }
 
 // bindAnywhere binds to an address that the actor need not have, as IP_FREEBIND once allowed.
@@ -129,59 +150,6 @@ func (r *Restored) listenTCP(t *TCP, shared bool) error {
 	return unix.Listen(r.fds[t.ID], math.MaxInt32)
 }
 
-// startConnect connects without waiting. Nothing asks for the outcome again, so
-// a connect that the cut interrupted finds it when it is restarted.
-func startConnect(fd, family int, to netip.AddrPort) error {
-	if err := unix.SetNonblock(fd, true); err != nil {
-		return err
-	}
-	if err := putAddress(unix.SYS_CONNECT, fd, encodeInet(family, to)); err != nil && !errors.Is(err, unix.EINPROGRESS) {
-		return fmt.Errorf("connect to %v: %w", to, err)
-	}
-	return unix.SetNonblock(fd, false)
-}
-
-// connect joins two ends through a listener that lasts for just that. It records
-// both sockets, a stand-in's under ID 0.
-func (r *Restored) connect(client, server *TCP) error {
-	listener, err := r.open(server)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(listener)
-	if err := unix.Listen(listener, 1); err != nil {
-		return fmt.Errorf("listen: %w", err)
-	}
-	defer disconnect(listener) //nolint:errcheck // frees the port even if the worker is forking
-	at, err := inetAddresses(listener, server.Family)
-	if err != nil {
-		return err
-	}
-	if err := r.bindTCP(client); err != nil {
-		return err
-	}
-	if err := startConnect(r.fds[client.ID], client.Family, at.local); err != nil {
-		return err
-	}
-	accept := r.accept
-	if server.ID == 0 {
-		accept = acceptHere
-	}
-	fd, err := accept(listener)
-	if err == nil {
-		r.fds[server.ID] = fd
-	}
-	return err
-}
-
-func acceptHere(listener int) (int, error) {
-	if err := await(listener, unix.POLLIN); err != nil {
-		return -1, fmt.Errorf("accept: %w", err)
-	}
-	fd, _, err := unix.Accept4(listener, unix.SOCK_CLOEXEC)
-	return fd, err
-}
-
 // refillTCP writes t's unread bytes to its peer.
 func (r *Restored) refillTCP(t *TCP, peer int) error {
 	if len(t.Inbound) == 0 {
@@ -203,37 +171,52 @@ func (r *Restored) refillTCP(t *TCP, peer int) error {
 	})
 }
 
-func (r *Restored) pair(t, peer *TCP) error {
-	if !t.Client {
-		return nil
+func (r *Restored) pair(all []*TCP, byID map[uint64]*TCP) error {
+	var links []link
+	for _, t := range all {
+		if t.Client {
+			links = append(links, link{t, byID[t.Peer]})
+		}
 	}
-	if err := r.connect(t, peer); err != nil {
-		return err
-	}
-	return errors.Join(r.refillTCP(t, r.fds[peer.ID]), r.refillTCP(peer, r.fds[t.ID]))
+	return r.connect(links)
 }
 
-// withStandIn connects t to a socket of ours, which writes t's unread bytes, does last, and is closed.
-func (r *Restored) withStandIn(t *TCP, last func(standIn int) error) error {
-	far := &TCP{Local: t.Remote}
-	if !t.tuple().inside() {
-		far.Local = netip.AddrPortFrom(t.Local.Addr(), 0)
+// withStandIns returns a step that connects each socket to one of ours,
+// which writes its unread bytes, does last, and is closed.
+func (r *Restored) withStandIns(last func(t *TCP, standIn int) error) func([]*TCP) error {
+	return func(all []*TCP) error {
+		for len(all) > 0 {
+			// Connections that have ended may have had the same addresses.
+			var links []link
+			var standIns []*TCP
+			for taken := map[tuple]bool{}; len(links) < min(len(all), atOnce); {
+				t := all[len(links)]
+				if taken[t.tuple()] {
+					break
+				}
+				taken[t.tuple()], taken[t.tuple().reverse()] = true, true
+				standIn := r.peerOf(t)
+				standIn.Phase, standIn.standIn = t.Phase, true
+				links, standIns = append(links, linkWith(t, standIn)), append(standIns, standIn)
+			}
+			if err := r.connect(links); err != nil {
+				return err
+			}
+			for i, standIn := range standIns {
+				t, fd := all[i], r.fds[standIn.ID]
+				if err := r.refillTCP(t, fd); err != nil {
+					return fmt.Errorf("%s TCP socket at %v: %w", t.Phase, t.Local, err)
+				}
+				if err := last(t, fd); err != nil {
+					return fmt.Errorf("%s TCP socket at %v: %w", t.Phase, t.Local, err)
+				}
+				delete(r.fds, standIn.ID)
+				unix.Close(fd)
+			}
+			all = all[len(links):]
+		}
+		return nil
 	}
-	far.Family, far.Type = familyOf(far.Local.Addr()), unix.SOCK_STREAM
-	client, server := far, t
-	if t.Client {
-		client, server = t, far
-	}
-	if err := r.connect(client, server); err != nil {
-		return err
-	}
-	standIn := r.fds[far.ID]
-	delete(r.fds, far.ID)
-	defer unix.Close(standIn)
-	if err := r.refillTCP(t, standIn); err != nil {
-		return err
-	}
-	return last(standIn)
 }
 
 // sendFIN ends what the stand-in writes, and waits for t to see it.
@@ -244,24 +227,26 @@ func (r *Restored) sendFIN(t *TCP, standIn int) error {
 	return await(r.fds[t.ID], unix.POLLRDHUP)
 }
 
-func (r *Restored) widow(t *TCP) error {
-	return r.withStandIn(t, func(standIn int) error { return r.sendFIN(t, standIn) })
-}
-
 // end resets a connection. After a FIN, and with the error taken, that looks like
 // an orderly end, and leaves no TIME_WAIT in the way of the next connection.
-func (r *Restored) end(t *TCP) error {
-	return r.withStandIn(t, func(standIn int) error {
-		if !t.Failed {
-			if err := r.sendFIN(t, standIn); err != nil {
-				return err
-			}
-		}
-		if err := disconnect(standIn); err != nil {
+func (r *Restored) end(t *TCP, standIn int) error {
+	if !t.Failed {
+		if err := r.sendFIN(t, standIn); err != nil {
 			return err
 		}
-		return r.awaitError(t)
-	})
+	}
+	if err := disconnect(standIn); err != nil {
+		return err
+	}
+	return r.awaitError(t)
+}
+
+// connectAgain begins anew, from this host, a connection that had yet to be made.
+func (r *Restored) connectAgain(t *TCP) error {
+	if err := r.bindTCP(t); err != nil {
+		return err
+	}
+	return startConnect(r.fds[t.ID], t.Family, t.Remote)
 }
 
 // refuse connects to a port at which nothing listens yet.

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 func (c *capture) addUDP(fd int, com Common) error {
@@ -25,17 +27,29 @@ func (c *capture) addUDP(fd int, com Common) error {
 	if u.Groups, err = groupsOf(fd, u); err != nil {
 		return err
 	}
-	entries, err := c.dumpInet(u.Family, unix.IPPROTO_UDP)
+	ready, err := events(fd)
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(entries, func(e inetEntry) bool { return e.inode == u.ID }); i >= 0 {
-		u.ShutRead, u.ShutWrite = entries[i].shutdown&shutRead != 0, entries[i].shutdown&shutWrite != 0
-		if _, corked := u.option(unix.SOL_UDP, unix.UDP_CORK); corked && entries[i].out > 0 {
-			return busy("half-written datagram at %v", u.Local)
+	u.ShutRead = ready&unix.POLLRDHUP != 0
+	if u.ShutWrite, err = c.udpShutWrite(fd, u); err != nil {
+		return err
+	}
+	if _, corked := u.option(unix.SOL_UDP, unix.UDP_CORK); corked {
+		if unsent, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ); err != nil || unsent > 0 {
+			return cmp.Or(err, busy("half-written datagram at %v", u.Local))
 		}
 	}
 	return c.saveDatagrams(fd, u)
+}
+
+// udpShutWrite reports whether a socket was shut down for writing, which no call on it tells.
+func (c *capture) udpShutWrite(fd int, u *UDP) (bool, error) {
+	if q := newQueueReader(); q != nil {
+		return q.Number(q.sock(fd)+q.shutdown, 1)&shutWrite != 0, q.Err
+	}
+	entries, err := c.dumpInet(u.Family, unix.IPPROTO_UDP)
+	return slices.ContainsFunc(entries, func(e inetEntry) bool { return e.inode == u.ID && e.shutdown&shutWrite != 0 }), err
 }
 
 func (c *capture) saveDatagrams(fd int, u *UDP) error {
@@ -60,11 +74,29 @@ func (c *capture) saveDatagrams(fd int, u *UDP) error {
 	}
 	// Datagrams from outside may keep coming, so read no more than the buffer can hold.
 	pieces, err := c.peekDatagrams(fd, &u.Common, u.ReceiveBuffer+math.MaxUint16)
+	if q := newQueueReader(); q != nil && errors.Is(err, tracee.ErrBusy) {
+		pieces, err = q.datagrams(q.sock(fd))
+	}
 	for _, p := range pieces {
 		u.Queue = append(u.Queue, Datagram{From: decodeInet(p.from), Data: p.data})
 		err = cmp.Or(err, c.charge(len(p.data)))
 	}
 	return err
+}
+
+// datagrams reads the two queues of a UDP socket. Only a reader moves datagrams from the second to the first.
+func (q *queueReader) datagrams(sock uint64) (pieces []piece, err error) {
+	for _, skb := range append(q.packets(sock+q.readerQueue), q.packets(sock+q.receiveQueue)...) {
+		head := q.Pointer(skb + q.head)
+		ip := q.Bytes(head+q.Number(skb+q.network, 2), 24)
+		from := netip.AddrFrom16([16]byte(ip[8:]))
+		if ip[0]>>4 == 4 {
+			from = netip.AddrFrom4([4]byte(ip[12:]))
+		}
+		port := binary.BigEndian.Uint16(q.Bytes(head+q.Number(skb+q.udp, 2), 2))
+		pieces = append(pieces, piece{data: q.payload(skb), from: encodeInet(familyOf(from), netip.AddrPortFrom(from, port))})
+	}
+	return pieces, q.Err
 }
 
 // restoreUDP makes the UDP sockets. They may share ports. Of those that match a

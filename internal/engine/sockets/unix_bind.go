@@ -40,23 +40,30 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 	if err != nil {
 		return -1, err
 	}
-	inner, err := lend(r.init(), []int{fd}, func(given []int) (uint64, error) {
+	var inner int
+	err = lend(r.init(), []int{fd}, func(given []int) error {
 		s := bindScript(given[0], name, dir, f)
 		results, err := r.init().Batch(s.calls)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		for i, result := range results {
 			if result.Err != nil && !s.optional[i] {
-				return 0, fmt.Errorf("system call %d: %w", s.calls[i].Nr, result.Err)
+				return fmt.Errorf("system call %d: %w", s.calls[i].Nr, result.Err)
 			}
 		}
-		return results[s.result].Value, nil
+		inner = int(results[s.result].Value)
+		return nil
 	})
 	if err = errors.Join(err, putBack()); err != nil {
 		return -1, err
 	}
-	return take(r.init(), int(inner))
+	files, err := take(r.init(), inner)
+	if err != nil {
+		closeAll(files)
+		return -1, err
+	}
+	return files[0], nil
 }
 
 // A script is a batch of calls, some of which may fail.

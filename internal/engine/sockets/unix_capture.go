@@ -22,6 +22,8 @@ type unixSocket struct {
 	peerName  []byte
 	peerCreds Creds
 	senders   [][]byte // the name of each message's sender
+	// unaccepted has, for each waiting client of a listener, the other end if that had to be read.
+	unaccepted []*unixSocket
 }
 
 func (c *capture) addUnix(s Socket, com Common) (err error) {
@@ -46,7 +48,7 @@ func (c *capture) addUnix(s Socket, com Common) (err error) {
 	}
 	if e.state == listening {
 		u.Listening, u.Backlog, u.Creds = true, e.out, u.peerCreds
-		return nil
+		return c.saveWaiting(s.FD, u)
 	}
 	return c.saveUnixQueue(s.FD, u)
 }
@@ -127,6 +129,19 @@ func (c *capture) saveUnixQueue(fd int, u *unixSocket) error {
 	if err == nil && u.Type == unix.SOCK_SEQPACKET && u.ShutRead {
 		err = checkNoneHidden(fd, pieces)
 	}
+	if q := newQueueReader(); q != nil && u.Type != unix.SOCK_STREAM && errors.Is(err, tracee.ErrBusy) {
+		closePieces(pieces)
+		pieces, err = c.readUnixQueue(q, q.sock(fd), u.ID)
+	}
+	if err != nil {
+		closePieces(pieces)
+		return err
+	}
+	return c.saveMessages(u, pieces)
+}
+
+// saveMessages makes pieces u's queue, and takes over their descriptors.
+func (c *capture) saveMessages(u *unixSocket, pieces []piece) (err error) {
 	for _, p := range pieces {
 		m := Message{Data: p.data}
 		err = cmp.Or(err, c.charge(len(p.data)))
@@ -231,22 +246,14 @@ func (c *capture) savePassed(fd, nsPid int) (Passed, error) {
 }
 
 // linkUnix fills in what refers to other sockets, now that all are known.
-func (c *capture) linkUnix() error {
+func (c *capture) linkUnix() {
 	byID := make(map[uint64]*unixSocket, len(c.unix))
 	for _, u := range c.unix {
 		byID[u.ID] = u
 	}
 	waiting := map[uint64]bool{}
 	for _, l := range c.unix {
-		for _, id := range l.entry.waiting {
-			client := byID[id]
-			switch {
-			case client != nil && client.entry.out == 0:
-				l.Waiting, waiting[id] = append(l.Waiting, id), true
-			case client != nil || id == 0:
-				return c.backlog(l.ID, "unread bytes or a closed client in a connection that Unix socket %q has yet to accept", l.Name)
-			} // Any other client is outside, and the actor has seen nothing of it.
-		}
+		c.linkWaiting(l, byID, waiting)
 	}
 	for _, u := range c.unix {
 		if !u.entry.hasPeer || waiting[u.ID] {
@@ -261,12 +268,15 @@ func (c *capture) linkUnix() error {
 		}
 		u.Peer, peer.Creds = peer.ID, u.peerCreds
 	}
+	known := senders{}
+	for _, u := range c.state.Unix {
+		known.add(u)
+	}
 	for _, u := range c.unix {
 		for i := range u.Queue {
-			u.Queue[i].From = c.sender(u, u.senders[i])
+			u.Queue[i].From = c.sender(u, u.senders[i], known)
 		}
 	}
-	return nil
 }
 
 // addClosed records a socket that the actor does not hold.
@@ -276,20 +286,35 @@ func (c *capture) addClosed(typ int, name []byte) *Unix {
 	return u
 }
 
+// senders finds sockets by what a receiver can tell of them. A peer of 0 stands for any.
+type senders map[senderKey]*Unix
+
+type senderKey struct {
+	typ  int
+	name string
+	peer uint64
+}
+
+func (s senders) add(u *Unix) {
+	s[senderKey{u.Type, string(u.Name), u.Peer}] = u
+	if key := (senderKey{u.Type, string(u.Name), 0}); s[key] == nil {
+		s[key] = u
+	}
+}
+
 // sender returns a socket that can send to u again under the name.
-func (c *capture) sender(u *unixSocket, name []byte) uint64 {
+func (c *capture) sender(u *unixSocket, name []byte, known senders) uint64 {
 	if u.Peer != 0 && (u.Type != unix.SOCK_DGRAM || bytes.Equal(name, u.peerName)) {
 		return u.Peer
 	}
-	var best *Unix
-	for _, s := range c.state.Unix {
-		if s.Type == u.Type && bytes.Equal(s.Name, name) && (s.Peer == u.ID || name != nil && best == nil) {
-			best = s
-		}
+	best := known[senderKey{u.Type, string(name), u.ID}]
+	if best == nil && name != nil && u.Name != nil {
+		best = known[senderKey{u.Type, string(name), 0}]
 	}
-	if best == nil || u.Name == nil && best.Peer != u.ID {
+	if best == nil {
 		best = c.addClosed(u.Type, name)
 		best.Peer = u.ID
+		known.add(best)
 	}
 	return best.ID
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -26,26 +27,9 @@ func (r *Restored) restoreUnix() error {
 		return u.Name
 	}
 	// Connections come first, while their listeners' names are still free.
-	accepted := map[uint64]bool{}
-	for _, u := range r.state.Unix {
-		peer := r.unix[u.Peer]
-		if peer == nil || r.FD(u.ID) >= 0 {
-			continue
-		}
-		var err error
-		switch {
-		case u.Type == unix.SOCK_DGRAM && nameOf(peer) != nil:
-			continue // Fill connects it
-		case u.Type == unix.SOCK_DGRAM || u.Name == nil && peer.Name == nil:
-			err = r.socketPair(u, peer)
-		default:
-			client, server := roles(u, peer, names)
-			accepted[server.ID] = true
-			err = r.acceptPair(client, server)
-		}
-		if err != nil {
-			return fmt.Errorf("connect Unix socket %q: %w", u.Name, err)
-		}
+	accepted, err := r.connectUnixPairs(nameOf, names)
+	if err != nil {
+		return err
 	}
 	for _, u := range r.state.Unix {
 		if r.FD(u.ID) < 0 {
@@ -73,6 +57,52 @@ func (r *Restored) restoreUnix() error {
 	return nil
 }
 
+// A unixLink is two sockets that a restore connects. For a socketpair, the server is the peer.
+type unixLink struct{ client, server *Unix }
+
+// connectUnixPairs makes the connected sockets, many in each stop of a process, and returns the accepted ones.
+func (r *Restored) connectUnixPairs(nameOf func(*Unix) []byte, names map[string]int) (accepted map[uint64]bool, err error) {
+	// The links of one group are made by the same calls. Socketpairs have no name.
+	type group struct {
+		typ            int
+		name           string
+		client, server Creds
+	}
+	var groups []group
+	links, seen := map[group][]unixLink{}, map[uint64]bool{}
+	accepted = map[uint64]bool{}
+	for _, u := range r.state.Unix {
+		peer := r.unix[u.Peer]
+		if peer == nil || seen[u.ID] || u.Type == unix.SOCK_DGRAM && nameOf(peer) != nil { // Fill connects the last
+			continue
+		}
+		if seen[peer.ID] {
+			return nil, errors.New("two Unix sockets are connected to one that has no name")
+		}
+		seen[u.ID], seen[peer.ID] = true, true
+		l, g := unixLink{u, peer}, group{typ: u.Type, server: peer.Creds}
+		if u.Type != unix.SOCK_DGRAM && (u.Name != nil || peer.Name != nil) {
+			l.client, l.server = roles(u, peer, names)
+			g, accepted[l.server.ID] = group{u.Type, string(l.server.Name), l.client.Creds, l.server.Creds}, true
+		}
+		if links[g] = append(links[g], l); len(links[g]) == 1 {
+			groups = append(groups, g)
+		}
+	}
+	for _, g := range groups {
+		connect := r.acceptPairs
+		if g.name == "" {
+			connect = r.socketPairs
+		}
+		for batch := range slices.Chunk(links[g], atOnce) {
+			if err := connect(batch); err != nil {
+				return nil, fmt.Errorf("connect Unix socket %q: %w", g.name, err)
+			}
+		}
+	}
+	return accepted, nil
+}
+
 // roles guesses which end was accepted: the one that shares its name, or has one, or is younger.
 func roles(a, b *Unix, names map[string]int) (client, server *Unix) {
 	score := func(u *Unix) int { return count(u.Name != nil) * names[string(u.Name)] }
@@ -90,47 +120,55 @@ func (r *Restored) process(creds Creds) *tracee.Process {
 	return r.init()
 }
 
-// as makes a call that records its caller for SO_PEERCRED.
-func (r *Restored) as(creds Creds, nr uintptr, args ...any) error {
+// as makes calls that record their caller for SO_PEERCRED.
+func (r *Restored) as(creds Creds, calls ...tracee.Call) error {
 	const keep = -1
-	if creds.UID == 0 && creds.GID == 0 {
-		_, err := r.process(creds).Call(nr, args...)
-		return err
+	if creds.UID != 0 || creds.GID != 0 {
+		calls = slices.Concat([]tracee.Call{
+			tracee.NewCall(unix.SYS_SETRESGID, keep, creds.GID, keep),
+			tracee.NewCall(unix.SYS_SETRESUID, keep, creds.UID, keep),
+			tracee.NewCall(unix.SYS_SETFSUID, 0), // brings back the right to any file
+		}, calls, []tracee.Call{
+			tracee.NewCall(unix.SYS_SETRESUID, keep, 0, keep),
+			tracee.NewCall(unix.SYS_SETRESGID, keep, 0, keep),
+		})
 	}
-	return r.process(creds).Run(
-		tracee.NewCall(unix.SYS_SETRESGID, keep, creds.GID, keep),
-		tracee.NewCall(unix.SYS_SETRESUID, keep, creds.UID, keep),
-		tracee.NewCall(unix.SYS_SETFSUID, 0), // brings back the right to any file
-		tracee.NewCall(nr, args...),
-		tracee.NewCall(unix.SYS_SETRESUID, keep, 0, keep),
-		tracee.NewCall(unix.SYS_SETRESGID, keep, 0, keep))
+	return r.process(creds).Run(calls...)
 }
 
-func (r *Restored) socketPair(a, b *Unix) error {
-	if r.FD(b.ID) >= 0 {
-		return errors.New("two sockets are connected to one that has no name")
+func (r *Restored) socketPairs(links []unixLink) error {
+	creds, numbers := links[0].server.Creds, make([]byte, 8*len(links))
+	var calls []tracee.Call
+	for i, l := range links {
+		calls = append(calls, tracee.NewCall(unix.SYS_SOCKETPAIR, unix.AF_UNIX, l.client.Type, 0, numbers[8*i:][:8]))
 	}
-	inner := make([]byte, 8)
-	if err := r.as(b.Creds, unix.SYS_SOCKETPAIR, unix.AF_UNIX, a.Type, 0, inner); err != nil {
+	if err := r.as(creds, calls...); err != nil {
 		return err
 	}
-	for i, u := range []*Unix{a, b} {
-		fd, err := take(r.process(b.Creds), int(native.Uint32(inner[4*i:])))
-		if err != nil {
-			return err
+	var inner []int
+	for number := range slices.Chunk(numbers, 4) {
+		inner = append(inner, int(native.Uint32(number)))
+	}
+	fds, err := take(r.process(creds), inner...)
+	if err != nil {
+		closeAll(fds)
+		return err
+	}
+	for i, l := range links {
+		a, b := l.client, l.server
+		r.fds[a.ID], r.fds[b.ID], r.peers[a.ID] = fds[2*i], fds[2*i+1], b.ID
+		if b.Peer == a.ID {
+			r.peers[b.ID] = a.ID
+		} else {
+			err = cmp.Or(err, disconnect(r.fds[b.ID]))
 		}
-		r.fds[u.ID] = fd
 	}
-	r.peers[a.ID] = b.ID
-	if b.Peer != a.ID {
-		return disconnect(r.fds[b.ID])
-	}
-	r.peers[b.ID] = a.ID
-	return nil
+	return err
 }
 
-// acceptPair connects two sockets through a listener that lasts for just that.
-func (r *Restored) acceptPair(client, server *Unix) error {
+// acceptPairs connects sockets through a listener that lasts for just that.
+func (r *Restored) acceptPairs(links []unixLink) error {
+	server := links[0].server
 	listener, err := newSocket(server.kind())
 	if err != nil {
 		return err
@@ -143,41 +181,58 @@ func (r *Restored) acceptPair(client, server *Unix) error {
 	if file >= 0 {
 		defer unix.Close(file)
 	}
-	if err := r.listen(listener, server.Creds, 1); err != nil {
+	if err := r.listen(listener, server.Creds, math.MaxInt32); err != nil {
 		return err
 	}
-	if _, err := r.create(&client.Common); err != nil {
+	var clients []*Unix
+	for _, l := range links {
+		if _, err := r.create(&l.client.Common); err != nil {
+			return err
+		}
+		clients = append(clients, l.client)
+	}
+	if err := r.connectUnix(clients, server.Name, file); err != nil {
 		return err
 	}
-	if err := r.connectUnix(client, server.Name, file); err != nil {
-		return err
+	fds, err := r.accept(listener, len(links))
+	for i, fd := range fds {
+		l := links[i]
+		r.fds[l.server.ID], r.peers[l.client.ID], r.peers[l.server.ID] = fd, l.server.ID, l.client.ID
 	}
-	fd, err := r.accept(listener)
-	if err != nil {
-		return err
-	}
-	r.fds[server.ID], r.peers[client.ID], r.peers[server.ID] = fd, server.ID, client.ID
-	return nil
+	return err
 }
 
 func (r *Restored) listen(fd int, creds Creds, backlog int) error {
-	_, err := lend(r.process(creds), []int{fd}, func(given []int) (uint64, error) {
-		return 0, r.as(creds, unix.SYS_LISTEN, given[0], backlog)
+	return lend(r.process(creds), []int{fd}, func(given []int) error {
+		return r.as(creds, tracee.NewCall(unix.SYS_LISTEN, given[0], backlog))
 	})
-	return err
 }
 
-// connectUnix connects a stream to an abstract name, or else to a file.
-func (r *Restored) connectUnix(client *Unix, name []byte, file int) error {
-	fds := []int{r.fds[client.ID]}
-	if !abstract(name) {
-		fds = append(fds, file)
+// connectUnix connects streams, in order, to an abstract name or else to a file.
+func (r *Restored) connectUnix(clients []*Unix, name []byte, file int) error {
+	for len(clients) > 0 {
+		creds := clients[0].Creds
+		var fds []int
+		for ; len(clients) > 0 && clients[0].Creds == creds && len(fds) < atOnce; clients = clients[1:] {
+			fds = append(fds, r.fds[clients[0].ID])
+		}
+		n := len(fds)
+		if !abstract(name) {
+			fds = append(fds, file)
+		}
+		err := lend(r.process(creds), fds, func(given []int) error {
+			var calls []tracee.Call
+			for _, fd := range given[:n] {
+				address := reach(name, given[len(given)-1])
+				calls = append(calls, tracee.NewCall(unix.SYS_CONNECT, fd, address, len(address)))
+			}
+			return r.as(creds, calls...)
+		})
+		if err != nil {
+			return err
+		}
 	}
-	_, err := lend(r.process(client.Creds), fds, func(given []int) (uint64, error) {
-		address := reach(name, given[len(given)-1])
-		return 0, r.as(client.Creds, unix.SYS_CONNECT, given[0], address, len(address))
-	})
-	return err
+	return nil
 }
 
 // reach returns the address of a socket for a process that holds its file.
@@ -190,14 +245,24 @@ func reach(name []byte, file int) []byte {
 
 func (r *Restored) restoreUnixListener(l *Unix) error {
 	if len(l.Waiting) > 0 {
+		// A connection inherits these when it is made.
+		for _, o := range localOptions {
+			if on, set := l.option(o.level, o.name); set {
+				if err := setInt(r.fds[l.ID], o.name, on); err != nil {
+					return err
+				}
+			}
+		}
 		if err := r.listen(r.fds[l.ID], l.Creds, math.MaxInt32); err != nil {
 			return err
 		}
 	}
+	var clients []*Unix
 	for _, id := range l.Waiting {
-		if err := r.connectUnix(r.unix[id], l.Name, r.files[l.ID]); err != nil {
-			return err
-		}
+		clients = append(clients, r.unix[id])
+	}
+	if err := r.connectUnix(clients, l.Name, r.files[l.ID]); err != nil {
+		return err
 	}
 	return r.listen(r.fds[l.ID], l.Creds, l.Backlog)
 }
@@ -235,6 +300,11 @@ func (r *Restored) fillUnix(passed func(int) int) error {
 		}
 	}
 	for _, u := range r.state.Unix {
+		for _, m := range u.Outbound {
+			if err := r.sendMessage(u.ID, nil, m, passed); err != nil {
+				return fmt.Errorf("fill a connection that is not yet accepted: %w", err)
+			}
+		}
 		if u.Reset { // as happens when a peer is closed with bytes unread
 			if err := send(r.fds[u.ID], nil, []byte{0}, nil); err != nil {
 				return err
@@ -289,30 +359,35 @@ func (r *Restored) refill(u *Unix, passed func(int) int) error {
 
 func (r *Restored) queue(u *Unix, messages []Message, passed func(int) int) error {
 	for _, m := range messages {
-		var to, control []byte
+		var to []byte
 		if r.peers[m.From] != u.ID {
 			to = reach(u.Name, r.files[u.ID])
 		}
-		if m.Creds != nil {
-			control = unix.UnixCredentials(&unix.Ucred{
-				Pid: int32(r.process(*m.Creds).Tgid),
-				Uid: uint32(r.sb.HostID() + m.Creds.UID), Gid: uint32(r.sb.HostID() + m.Creds.GID),
-			})
-		}
-		var fds []int
-		for _, p := range m.Passed {
-			if p.Socket != 0 {
-				fds = append(fds, r.FD(p.Socket))
-			} else {
-				fds = append(fds, passed(p.Ref))
-			}
-		}
-		if fds != nil {
-			control = append(control, unix.UnixRights(fds...)...)
-		}
-		if err := send(r.fds[m.From], to, m.Data, control); err != nil {
+		if err := r.sendMessage(m.From, to, m, passed); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Restored) sendMessage(from uint64, to []byte, m Message, passed func(int) int) error {
+	var control []byte
+	if m.Creds != nil {
+		control = unix.UnixCredentials(&unix.Ucred{
+			Pid: int32(r.process(*m.Creds).Tgid),
+			Uid: uint32(r.sb.HostID() + m.Creds.UID), Gid: uint32(r.sb.HostID() + m.Creds.GID),
+		})
+	}
+	var fds []int
+	for _, p := range m.Passed {
+		if p.Socket != 0 {
+			fds = append(fds, r.FD(p.Socket))
+		} else {
+			fds = append(fds, passed(p.Ref))
+		}
+	}
+	if fds != nil {
+		control = append(control, unix.UnixRights(fds...)...)
+	}
+	return send(r.fds[from], to, m.Data, control)
 }

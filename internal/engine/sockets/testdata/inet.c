@@ -1,5 +1,6 @@
 #include "scene.h"
 #include <linux/filter.h>
+#include <sys/resource.h>
 #include <linux/rtnetlink.h>
 
 typedef struct { int c, s; } connection;
@@ -268,6 +269,33 @@ static void unaccepted_bytes(void) {
 	CHECK(poll(&(struct pollfd){l, POLLIN}, 1, 0) == 0);
 }
 
+// More waiting clients than could be put back one by one, at a port that may be shared.
+static void unaccepted_shared(void) {
+	enum { many = 300 };
+	address at = inet("127.0.0.1", 7000);
+	int l = socket(AF_INET, SOCK_STREAM, 0), c[many];
+	set(l, SOL_SOCKET, SO_REUSEPORT, 1);
+	CHECK(!bind(l, &at.sa, at.len) && !listen(l, many));
+	for (int i = 0; i < many; i++) {
+		CHECK(put_stream(c[i] = dial(SOCK_STREAM, at), 0, 1 + 20 * i) == 1 + 20 * i);
+		if (i % 3 == 0) close(c[i]);
+	}
+	hold();
+	for (int i = 0; i < many; i++) {
+		CHECK(i % 3 == 0 || !shutdown(c[i], SHUT_WR));
+		CHECK(drain(take(l)) == 1 + 20 * (uint64_t)i);
+	}
+}
+
+static void empty_udp(void) {
+	int r = bound(SOCK_DGRAM, inet("::", 7000)), four = bound(SOCK_DGRAM, inet("127.0.0.5", 7001)), six = dial(SOCK_DGRAM, inet("::1", 7000));
+	put(six, "one"), put_to(four, inet("127.0.0.1", 7000), ""), put(six, "");
+	CHECK(put_stream(six, 0, 60000) == 60000);
+	hold();
+	CHECK(got_from(r, own(six), "one") && got_from(r, inet("::ffff:127.0.0.5", 7001), "") && got_from(r, own(six), ""));
+	CHECK(got_stream(r, 0, 65536, 0) == 60000 && empty(r));
+}
+
 static void unaccepted_urgent(void) {
 	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000)), c = dial(SOCK_STREAM, own(l));
 	char urgent;
@@ -313,20 +341,28 @@ static void one_process(void) {
 }
 
 // Many connections at rest, for the benchmark: its own, or else from the test.
-static void crowd(int n, int inside) {
-	int l = bound(SOCK_STREAM, inet("127.0.0.1", 7000));
+static void crowd(int n, const char *kind) {
+	CHECK(!setrlimit(RLIMIT_NOFILE, &(struct rlimit){10000, 10000}) && !chdir("/tmp"));
+	int l = bound(SOCK_STREAM, inet("127.0.0.1", 7000)), door = listener(SOCK_STREAM, local("door")), s[2];
 	CHECK(!listen(l, 4096));
 	bound(SOCK_DGRAM, inet("127.0.0.1", 7000));
 	say("listening");
-	for (int i = 0; i < n; i++) inside ? put(connect_to(l, "127.0.0.1").c, "unread") : (void)take(l);
+	for (int i = 0; i < n; i++) {
+		if (!strcmp(kind, "inside")) put(connect_to(l, "127.0.0.1").c, "unread");
+		else if (!strcmp(kind, "unix")) put(dial(SOCK_STREAM, local("door")), "unread"), take(door);
+		else if (!strcmp(kind, "pairs")) CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, s));
+		else if (!strcmp(kind, "udp")) bound(SOCK_DGRAM, inet("127.0.0.1", 10000 + i));
+		else if (!strcmp(kind, "listeners")) listener(SOCK_STREAM, inet("127.0.0.1", 10000 + i));
+		else take(l);
+	}
 	hold();
 }
 
 int main(int argc, char **argv) {
-	if (argc == 4) crowd(atoi(argv[2]), !strcmp(argv[3], "inside"));
+	if (argc == 4) crowd(atoi(argv[2]), argv[3]);
 	SCENE(families) SCENE(full_buffers) SCENE(large_backlog) SCENE(corked) SCENE(closing) SCENE(unconnected)
 	SCENE(accept_queue) SCENE(shared_port) SCENE(options) SCENE(datagrams) SCENE(multicast) SCENE(netlink)
 	SCENE(outside) SCENE(server) SCENE(own_clients) SCENE(unaccepted_bytes) SCENE(closed_sender)
-	SCENE(unaccepted_urgent) SCENE(one_process)
+	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp)
 	return 2;
 }

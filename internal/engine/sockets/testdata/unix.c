@@ -188,6 +188,40 @@ static void unaccepted_bytes(void) {
 	CHECK(got(s, "early"));
 }
 
+// Clients of every kind, at servers that have accepted none.
+static void unaccepted_kinds(void) {
+	int l = listener(SOCK_STREAM, local("door")), packets = listener(SOCK_SEQPACKET, local("@packets")), p[2], status;
+	address door = local("door");
+	CHECK(!pipe(p));
+	set(l, SOL_SOCKET, SO_PASSCRED, 1);
+	int large = dial(SOCK_STREAM, door), named = bound(SOCK_STREAM, local("@caller"));
+	uint64_t total = flood(large, 50000);
+	CHECK(!connect(named, &door.sa, door.len));
+	put(named, "gone"), close(named);
+	close(dial(SOCK_STREAM, door));
+	int passer = dial(SOCK_STREAM, door);
+	put(passer, "head"), put_fd(passer, "pipe", p[0]);
+	CHECK(!shutdown(passer, SHUT_WR) && !chmod("door", 0777));
+	if (!fork()) {
+		CHECK(!setgid(34) && !setuid(12));
+		put(dial(SOCK_STREAM, door), "child");
+		_exit(0);
+	}
+	CHECK(wait(&status) > 0 && status == 0);
+	int c = dial(SOCK_SEQPACKET, local("@packets"));
+	put(c, "one"), put(c, ""), put(c, "three");
+	hold();
+	CHECK(!shutdown(large, SHUT_WR) && drain(take(l)) == total);
+	int s = take(l);
+	CHECK(same(peer(s), local("@caller")) && got(s, "gone") && got(s, "") && got(take(l), ""));
+	CHECK(got_fd(s = take(l), "head") == -1 && peer_is(s, getpid(), 0, 0));
+	put(p[1], "piped"), put(s, "back");
+	CHECK(got(got_fd(s, "pipe"), "piped") && got(s, "") && got(passer, "back"));
+	struct ucred *sender = got_with(take(l), "child", SCM_CREDENTIALS);
+	CHECK(sender && sender->uid == 12 && sender->gid == 34);
+	CHECK(got(s = take(packets), "one") && got(s, "") && got(s, "three") && talk(c, s));
+}
+
 static void empty_datagram(void) {
 	int s[2];
 	pair(SOCK_DGRAM, s);
@@ -263,6 +297,6 @@ int main(int argc, char **argv) {
 	CHECK(!chdir("/tmp"));
 	SCENE(full_stream) SCENE(boundaries) SCENE(peek_offset) SCENE(names) SCENE(accept_queue)
 	SCENE(senders) SCENE(credentials) SCENE(in_flight) SCENE(closed_peers) SCENE(unaccepted_bytes) SCENE(empty_datagram)
-	SCENE(empty_in_flight) SCENE(own_peeks) SCENE(last_rights) SCENE(inherited_mark) SCENE(released_mark)
+	SCENE(empty_in_flight) SCENE(own_peeks) SCENE(last_rights) SCENE(inherited_mark) SCENE(released_mark) SCENE(unaccepted_kinds)
 	return 2;
 }

@@ -1,0 +1,164 @@
+package sockets
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// An End is a socket by which the worker relays one of the actor's connections to the outside.
+type End struct {
+	FD int
+	// Note is the worker's own, and comes back from a restore. It must not be empty.
+	Note []byte
+}
+
+// A Carry has a cut keep the actor's connections to the outside, for a move.
+//
+// A connection that the worker relays already is saved like any inside the actor, with both its
+// ends and their bytes. Of a direct one the cut saves only what the program can see, and leaves the
+// bytes where they are: that socket stays behind, for the caller to relay to its restored likeness.
+type Carry struct {
+	// Relayed holds the worker's sockets in the actor's namespace. Nothing may use them during the cut.
+	Relayed []End
+	// Note describes a direct connection.
+	Note func(remote netip.AddrPort) []byte
+	// Direct is set by a cut that succeeds. The caller must close its descriptors.
+	Direct []End
+}
+
+// Close closes the descriptors in Direct.
+func (c *Carry) Close() {
+	for _, e := range c.Direct {
+		unix.Close(e.FD)
+	}
+	c.Direct = nil
+}
+
+func (c *capture) enqueueRelayed() error {
+	for _, e := range c.carry.Relayed {
+		var st unix.Stat_t
+		if err := unix.Fstat(e.FD, &st); err != nil {
+			return err
+		}
+		c.notes[st.Ino] = e.Note
+		c.enqueue(Socket{Inode: st.Ino, FD: e.FD, NSPid: 1})
+	}
+	return nil
+}
+
+// saveDirect saves a connection that the actor has made to another host.
+func (c *capture) saveDirect(t *tcpSocket) error {
+	t.Phase, t.Client = Direct, true
+	if t.info.State == synSent {
+		t.Phase = Connecting
+	}
+	if err := c.saveInside(t); err != nil {
+		return err
+	}
+	if t.Phase == Connecting {
+		return nil
+	}
+	unread, err := unix.IoctlGetInt(t.fd, unix.SIOCINQ)
+	t.Exhausted = gotFIN(t.info.State) && unread == 0
+	return err
+}
+
+// takeDirect gives the caller the direct connections.
+func (c *capture) takeDirect() error {
+	for _, t := range c.tcp {
+		if t.Phase != Direct {
+			continue
+		}
+		fd, err := unix.FcntlInt(uintptr(t.fd), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("keep the connection to %v: %w", t.Remote, err)
+		}
+		t.Note = c.carry.Note(t.Remote)
+		c.carry.Direct = append(c.carry.Direct, End{fd, t.Note})
+	}
+	return nil
+}
+
+// relayed reports whether t is the worker's end of a connection.
+func (t *TCP) relayed() bool { return t.Note != nil && t.Phase != Direct }
+
+// carried returns the sockets with a new end of the worker's for each direct connection.
+func (r *Restored) carried(saved []*TCP) []*TCP {
+	all := make([]*TCP, 0, len(saved))
+	for _, t := range saved {
+		if t.Phase != Direct {
+			all = append(all, t)
+			continue
+		}
+		own, relay := *t, r.peerOf(t)
+		own.Phase, own.Peer, own.Note, own.Marked, own.Failed = Paired, relay.ID, nil, true, false
+		// Its packets no longer leave by the device that it may have chosen.
+		own.Options = slices.DeleteFunc(slices.Clone(t.Options), func(o Option) bool {
+			return optionName{o.Level, o.Name} == optionName{unix.SOL_SOCKET, unix.SO_BINDTODEVICE}
+		})
+		relay.Phase, relay.Peer, relay.Note, relay.Marked, relay.ShutWrite = Paired, t.ID, t.Note, true, t.Exhausted
+		all = append(all, &own, relay)
+	}
+	return all
+}
+
+// dropped returns the sockets as a cut without a Carry would have saved them.
+func dropped(saved []*TCP) (all []*TCP) {
+	relays := map[uint64]bool{}
+	for _, t := range saved {
+		relays[t.ID] = t.relayed()
+	}
+	for _, t := range saved {
+		if t.relayed() {
+			continue
+		}
+		if t.Phase == Direct || t.Phase == Connecting || relays[t.Peer] {
+			phase := Ended
+			if t.Phase == Connecting {
+				phase = Refused
+			}
+			t = &TCP{
+				Common: Common{ID: t.ID, Family: t.Family, Type: t.Type, Protocol: t.Protocol, NonBlock: t.NonBlock},
+				Phase:  phase, Local: t.Local, Remote: t.Remote, Client: t.Client, Failed: true,
+			}
+		}
+		all = append(all, t)
+	}
+	return all
+}
+
+// takeRelayed gives up the worker's ends of the connections that were carried.
+func (r *Restored) takeRelayed() (ends []End) {
+	for _, t := range r.tcp {
+		if t.relayed() {
+			ends = append(ends, End{r.fds[t.ID], t.Note})
+			delete(r.fds, t.ID)
+		}
+	}
+	return ends
+}
+
+// routeMarkedInside makes every address a local one for sockets that bear OutsideMark, in the calling
+// thread's namespace. So a socket here can stand in for another host, which other sockets still reach.
+func routeMarkedInside() error {
+	const loopback, table = 1, OutsideMark
+	h, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		return err
+	}
+	defer h.Close()
+	everywhere, _ := netlink.ParseIPNet("0.0.0.0/0")
+	rule := netlink.NewRule()
+	rule.Mark, rule.Table = OutsideMark, table
+	return errors.Join(
+		h.RouteAdd(&netlink.Route{Table: table, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, Dst: everywhere, LinkIndex: loopback}),
+		h.RuleAdd(rule),
+		// The reset that answers for a socket that is gone must find its way too.
+		os.WriteFile("/proc/sys/net/ipv4/fwmark_reflect", []byte("1"), 0))
+}
