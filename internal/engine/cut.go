@@ -290,7 +290,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	k.CPU = featuresFor(p.Procs)
 	k.Sessions = slices.Collect(maps.Values(slots))
 	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
-	k.Devices = c.config.Sandbox.Devices()
+	k.Numbers = c.config.Sandbox.Devices()
 	return err
 }
 

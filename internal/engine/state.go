@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // stateVersion changes when an older engine would restore the state wrongly.
@@ -26,7 +27,7 @@ type state struct {
 	Version             int
 	Monotonic, Boottime time.Duration
 	CPU                 Features
-	Devices             []uint64 `cbor:",omitempty"`
+	Numbers             sandbox.Devices
 	Sessions            []slot
 
 	Tasks       *task.State
@@ -86,8 +87,11 @@ type Needs struct {
 	Revive    []uint64
 	HostFiles []fileref.HostFile
 	CPU       Features
-	// SpentDevices are the device numbers that the sandbox must not use again.
-	SpentDevices []uint64
+	// Devices and HostInodes are for the volume and the sandbox.
+	Devices    sandbox.Devices
+	HostInodes map[string]uint32
+	// Writable lists the files that are open for writing, for [Needs.CheckDevices].
+	Writable []fds.Writable
 }
 
 // Describe returns what it takes to restore the state of a cut.
@@ -96,5 +100,8 @@ func Describe(state []byte) (Needs, error) {
 	if err != nil {
 		return Needs{}, err
 	}
-	return Needs{s.Monotonic, s.Boottime, s.Files.Revive(), s.Files.HostFiles(), s.CPU, s.Devices}, nil
+	return Needs{
+		Monotonic: s.Monotonic, Boottime: s.Boottime, Revive: s.Files.Revive(), HostFiles: s.Files.HostFiles(), CPU: s.CPU,
+		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Writable: s.Descriptors.Writable(s.Files),
+	}, nil
 }

@@ -129,11 +129,11 @@ func (a *Actor) boot(needs engine.Needs, base []byte) {
 	defer cancel()
 	a.hosts++
 	var err error
-	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: 4 << 30, Base: base, Revive: needs.Revive})
+	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: 4 << 30, Base: base, Revive: needs.Revive, Device: needs.Devices.Root, Final: true})
 	a.must(err)
 	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: a.id, Hostname: "test", Dir: a.SandboxDir(), Root: a.Volume.Path(), Init: stub.ELF(),
-		Memory: 8 << 30, Pids: 4096, Monotonic: needs.Monotonic, Boottime: needs.Boottime, SpentDevices: needs.SpentDevices,
+		Memory: 8 << 30, Pids: 4096, Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
 	})
 	a.must(err)
 	a.Attach()

@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 }
 
 var scenarios = map[string]string{
-	"files": "offsets shared_table names directory special executable_memfd dead_process deleted deleted_shm deleted_system " +
+	"files": "offsets shared_table names directory numbers special executable_memfd dead_process deleted deleted_shm deleted_system " +
 		"other_link tmpfiles removed_directory system_files locks leases owners pipes fifos in_flight",
 	"events":    "epolls epoll_numbers counters timers pidfds watches system_watches unread_events many many_alike many_watches",
 	"terminals": "queues full_input closed_ends job_control",

@@ -44,6 +44,8 @@ type File struct {
 	Path Path
 	// Host is the content that the file had, if it came from the host.
 	Host *HostFile `cbor:",omitempty"`
+	// Inode is the number that such a file had on the host, or zero.
+	Inode uint32 `cbor:",omitempty"`
 	// Ghost, if not zero, says that the name was deleted. The inode is Ghosts[Ghost-1].
 	Ghost int `cbor:",omitempty"`
 	// Shared names a memfd or other shared memory.
@@ -121,6 +123,17 @@ func (s *State) HostFiles() (files []HostFile) {
 		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Hash, b.Hash))
 	})
 	return slices.Compact(files)
+}
+
+// HostInodes returns the known inode numbers of host files, by path.
+func (s *State) HostInodes() map[string]uint32 {
+	inodes := map[string]uint32{}
+	for _, f := range s.Files {
+		if f.Inode != 0 {
+			inodes[string(f.Path)] = f.Inode
+		}
+	}
+	return inodes
 }
 
 // An inode identifies a file on this host for as long as something holds it.

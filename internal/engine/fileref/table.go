@@ -188,6 +188,9 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 		return err
 	case place == sandbox.OnHost && regular && st.Mode&unix.S_IROTH != 0:
 		// O_PATH reaches even files that the actor may not read. Those stay out of the cut.
+		if !strings.HasPrefix(path, "/etc/") { // Some there are the sandbox's own, and none is a library.
+			e.file.Inode = uint32(st.Ino)
+		}
 		e.host, err = unix.Open(SelfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0)
 	case place == sandbox.Elsewhere && inProc:
 		e.file.Dead = processEntry.MatchString(path) && (deleted || !t.leadsTo(path, st))

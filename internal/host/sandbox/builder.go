@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 const (
@@ -64,7 +65,11 @@ func build(p plan, secrets []string) error {
 		return fmt.Errorf("make the mounts private: %w", err)
 	}
 	p.Hide = append(p.Hide, secrets...)
-	child, err := startChild(p)
+	var child child
+	err := devnum.Guard(func() (err error) { // An IPC namespace comes with a file system.
+		child, err = startChild(p)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("create namespaces: %w", err)
 	}

@@ -9,10 +9,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // enter turns the builder's child into init. It returns only if it fails.
 func enter(p plan) error {
+	devices, err := devnum.OpenLock()
+	if err != nil {
+		return err
+	}
 	steps := []struct {
 		name string
 		run  func() error
@@ -20,7 +25,7 @@ func enter(p plan) error {
 		{"reset priority", priority.Reset},
 		{"join cgroups", func() error { return joinCgroups(len(p.Paths.Legacy())) }},
 		{"become root", becomeRoot},
-		{"change root", changeRoot},
+		{"change root", func() error { return changeRoot(devices) }},
 		{"set host name", func() error { return unix.Sethostname([]byte(p.Hostname)) }},
 		{"bring up loopback", loopbackUp},
 		// A connection that the worker opens then keeps its mark on the accepting side,
@@ -61,25 +66,23 @@ func becomeRoot() error {
 
 // changeRoot copies the builder's mounts, which locks them and their flags, adds
 // those that belong to this process's namespaces, and drops all others.
-func changeRoot() error {
+func changeRoot(devices devnum.Lock) error {
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return err
 	}
-	const inert = unix.MS_NOSUID | unix.MS_NOEXEC
-	for _, m := range []struct {
-		source, path, fstype string
-		flags                uintptr
-		options              string
-	}{
-		{newRoot, "", "", unix.MS_BIND | unix.MS_REC, ""}, // a locked mount cannot become the root
-		{"proc", "/proc", "proc", inert | unix.MS_NODEV, ""},
-		{"sysfs", "/sys", "sysfs", inert | unix.MS_NODEV | unix.MS_RDONLY, ""},
-		{"devpts", "/dev/pts", "devpts", inert, "newinstance,ptmxmode=0666,mode=0620,gid=5,max=1024"},
-		{"mqueue", "/dev/mqueue", "mqueue", inert | unix.MS_NODEV, ""},
-	} {
-		if err := mountAt(m.source, newRoot+m.path, m.fstype, m.flags, m.options); err != nil {
-			return err
-		}
+	if err := mountAt(newRoot, newRoot, "", unix.MS_BIND|unix.MS_REC, ""); err != nil { // a locked mount cannot become the root
+		return err
+	}
+	err := devices.Guard(func() error {
+		const inert = unix.MS_NOSUID | unix.MS_NOEXEC
+		return errors.Join(
+			mountAt("proc", newRoot+"/proc", "proc", inert|unix.MS_NODEV, ""),
+			mountAt("sysfs", newRoot+"/sys", "sysfs", inert|unix.MS_NODEV|unix.MS_RDONLY, ""),
+			mountAt("devpts", newRoot+"/dev/pts", "devpts", inert, "newinstance,ptmxmode=0666,mode=0620,gid=5,max=1024"),
+			mountAt("mqueue", newRoot+"/dev/mqueue", "mqueue", inert|unix.MS_NODEV, ""))
+	})
+	if err != nil {
+		return err
 	}
 	if err := unix.Chdir(newRoot); err != nil {
 		return err

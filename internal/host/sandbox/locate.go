@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,10 +29,11 @@ type mount struct {
 	ID   uint64
 	// Upper is the host's path of an overlay's upper layer, and "" for other mounts.
 	Upper string
-	// Device is that of an overlay's directories.
+	// Device is an overlay's.
 	Device uint64
-	// HostDevice is the device of the files that began in an overlay's lower layer.
-	HostDevice uint64
+	// HostDevice is set only by the release before, whose sandboxes outlive an upgrade. It is the
+	// device of the files that began in an overlay's lower layer, and Device that of directories.
+	HostDevice uint64 `json:",omitempty"`
 	// InnerID is the mount on which the kernel shows mappings of those files, if it is
 	// not ID. Linux 6.18, for one, shows them on the inner overlay, without Path in their names.
 	InnerID uint64
@@ -56,13 +58,18 @@ func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 			return OnVolume, st.Ino, nil
 		case st.Mode&unix.S_IFMT == unix.S_IFDIR:
 			return OnOverlay, 0, nil
-		case m.HostDevice == unix.Mkdev(st.Dev_major, st.Dev_minor):
+		case m.beganBelow(&st):
 			return m.findCopy(fd, &st)
 		default:
 			return OnOverlay, st.Ino, nil
 		}
 	}
 	return Elsewhere, 0, nil
+}
+
+// beganBelow reports whether a file came from a lower layer. An overlay puts the layer in the high bits of the inode number.
+func (m mount) beganBelow(st *unix.Statx_t) bool {
+	return st.Ino > math.MaxUint32 || m.HostDevice == unix.Mkdev(st.Dev_major, st.Dev_minor)
 }
 
 func (m mount) isInner(id uint64) bool { return m.InnerID != 0 && m.InnerID == id }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -108,7 +109,8 @@ func (a *assembly) writeMask(dir, layer string) error {
 	if dir == "/etc" {
 		own = a.ownFiles()
 	}
-	for path, content := range own {
+	for _, path := range slices.Sorted(maps.Keys(own)) { // The order gives the inode numbers.
+		content := own[path]
 		path = layer + strings.TrimPrefix(path, dir)
 		if err := errors.Join(os.WriteFile(path, content, 0o644), os.Chown(path, a.HostID, a.HostID)); err != nil {
 			return err

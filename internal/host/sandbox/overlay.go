@@ -1,17 +1,17 @@
 package sandbox
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // systemDirs are the host's directories that an actor sees, where the host has them.
@@ -28,6 +28,41 @@ const (
 	ballastDirs = 8
 )
 
+// shownDirs lists the system directories that the actor gets, and makes their mount points and layers in the volume.
+func shownDirs(root *os.Root) (dirs []string, err error) {
+	for _, dir := range systemDirs {
+		if info, err := os.Lstat(dir); err != nil || !info.IsDir() {
+			continue
+		}
+		err := ensureDir(root, dir)
+		if errors.Is(err, errNotDir) {
+			continue // the actor came from a host without it, and has its own use for the name
+		}
+		layer := privateDir + "/" + layerName(dir)
+		if err := errors.Join(err, ensureDir(root, layer), ensureDir(root, layer+".work"), fetchWorkDir(root, layer+".work")); err != nil {
+			return nil, fmt.Errorf("show the host's %s: %w", dir, err)
+		}
+		dirs = append(dirs, dir)
+	}
+	return dirs, nil
+}
+
+// fetchWorkDir does to a work directory what a mount will, so that the mount waits for no block from the store.
+func fetchWorkDir(root *os.Root, dir string) error {
+	work := "." + dir + "/work"
+	if err := root.RemoveAll(work); err != nil {
+		return err
+	}
+	_ = root.MkdirAll(work+"/probe", 0o700) // The mount reports a lack of room.
+	return root.RemoveAll(work)
+}
+
+func layerName(dir string) string { return strings.ReplaceAll(dir[1:], "/", "-") }
+
+// mountSystemDirs stacks two overlays on each. An overlay reaches its layers with the
+// credentials of whoever mounted it. The inner one is mounted by someone who owns
+// nothing in it and overrides no permission, so it yields only what any user of the
+// host may read. The outer one lets the actor own and change all of that.
 func (a *assembly) mountSystemDirs() error {
 	if a.Image {
 		return nil
@@ -45,99 +80,91 @@ func (a *assembly) mountSystemDirs() error {
 			_ = root.MkdirAll(fmt.Sprint(".", ballast, "/", n), 0o700) // as many as there is room for
 		}
 	}()
-	for _, dir := range systemDirs {
-		if info, err := os.Lstat(dir); err != nil || !info.IsDir() {
-			continue
-		}
-		err := ensureDir(root, dir)
-		if errors.Is(err, errNotDir) {
-			continue // the actor came from a host without it, and has its own use for the name
-		}
-		if err == nil {
-			err = a.mountSystemDir(root, dir)
-		}
-		if err != nil {
-			return fmt.Errorf("show the host's %s: %w", dir, err)
-		}
+	dirs, err := shownDirs(root)
+	if err != nil {
+		return err
 	}
-	return nil
+	var wanted []uint64
+	for _, dir := range dirs {
+		wanted = append(wanted, a.Devices.Overlays[dir])
+	}
+	numbers, devices, err := devnum.Choose(wanted)
+	if err != nil {
+		return err
+	}
+	defer numbers.Close()
+	each := func(step func(i int, dir string) error) error {
+		for i, dir := range dirs {
+			if err := step(i, dir); err != nil {
+				return fmt.Errorf("show the host's %s: %w", dir, err)
+			}
+		}
+		return nil
+	}
+	if err := each(func(_ int, dir string) error { return a.makeLowerLayers(dir) }); err != nil {
+		return err
+	}
+	spacers, err := mountSpacers(a.Devices.Numbering)
+	if err != nil {
+		return err
+	}
+	err = numbers.Use(func(release func(uint64)) error {
+		return each(func(i int, dir string) error { return a.mountOverlays(dir, spacers, func() { release(devices[i]) }) })
+	})
+	if err != nil {
+		return err
+	}
+	return each(func(_ int, dir string) error {
+		m := mount{Path: dir, Upper: a.Root + privateDir + "/" + layerName(dir), Since: time.Now()}
+		err := m.examine(filepath.Join(newRoot, dir, a.probe))
+		a.mounts = append(a.mounts, m)
+		return errors.Join(err, os.Remove(filepath.Join(benchPath("mask", dir), a.probe)))
+	})
 }
 
-// mountSystemDir stacks two overlays. An overlay reaches its layers with the
-// credentials of whoever mounted it. The inner one is mounted by someone who owns
-// nothing in it and overrides no permission, so it yields only what any user of the
-// host may read. The outer one lets the actor own and change all of that.
-func (a *assembly) mountSystemDir(root *os.Root, dir string) error {
-	name := strings.ReplaceAll(dir[1:], "/", "-")
-	host, masks, public := workbench+"/host-"+name, workbench+"/mask-"+name, workbench+"/public-"+name
-	if err := bind(dir, host, a.idmap(unix.MOUNT_ATTR_RDONLY)); err != nil {
+// mountSpacers returns n empty layers, each with a colon after it. An overlay counts the file systems
+// above a layer into the high bits of that layer's inode numbers.
+func mountSpacers(n int) (layers string, err error) {
+	for i := range n {
+		path := fmt.Sprint(workbench, "/spacer", i)
+		if err := errors.Join(os.Mkdir(path, 0o755), mountTmpfs("spacer", path, unix.MS_RDONLY, "mode=755")); err != nil {
+			return "", err
+		}
+		layers += path + ":"
+	}
+	return layers, nil
+}
+
+func benchPath(role, dir string) string { return workbench + "/" + role + "-" + layerName(dir) }
+
+func (a *assembly) makeLowerLayers(dir string) error {
+	if err := bind(dir, benchPath("host", dir), a.idmap(unix.MOUNT_ATTR_RDONLY)); err != nil {
 		return err
 	}
-	if err := a.writeMask(dir, masks); err != nil {
-		return err
-	}
-	probe := rand.Text()
-	if err := errors.Join(os.Mkdir(public, 0o755), os.WriteFile(filepath.Join(masks, probe), nil, 0o644)); err != nil {
-		return err
-	}
+	return errors.Join(
+		os.Mkdir(benchPath("public", dir), 0o755), os.Mkdir(benchPath("empty", dir), 0o755),
+		a.writeMask(dir, benchPath("mask", dir)), os.WriteFile(filepath.Join(benchPath("mask", dir), a.probe), nil, 0o644))
+}
+
+// mountOverlays calls release right before the outer overlay takes its device number.
+func (a *assembly) mountOverlays(dir, spacers string, release func()) error {
+	// An overlay needs two layers. One that is for data alone leaves the host's inode numbers as they are.
 	err := withFileCreds(0, 0, 1<<unix.CAP_SYS_ADMIN, func() error {
-		return mountAt("host", public, "overlay", unix.MS_RDONLY, "xino=on,lowerdir="+masks+":"+host)
+		return mountAt("host", benchPath("public", dir), "overlay", unix.MS_RDONLY,
+			"metacopy=on,lowerdir="+benchPath("host", dir)+"::"+benchPath("empty", dir))
 	})
 	if err != nil {
 		return err
 	}
-
-	upper, work := "/"+name, "/"+name+".work"
-	if err := errors.Join(ensureDir(root, privateDir+upper), ensureDir(root, privateDir+work)); err != nil {
-		return err
-	}
-	// Without CAP_DAC_READ_SEARCH the overlay stores no handle of a host's file in the
-	// volume, and with xino off a file's device tells which layer it began in.
-	device, err := a.mountUnspent(newRoot+dir, func() error {
-		return withFileCreds(a.HostID, a.HostID, ^uint64(1<<unix.CAP_DAC_READ_SEARCH|1<<unix.CAP_SYS_RESOURCE), func() error {
-			return mountAt("overlay", newRoot+dir, "overlay", unix.MS_NODEV|unix.MS_NOATIME, fmt.Sprintf(
-				"xino=off,index=off,metacopy=off,uuid=off,redirect_dir=on,lowerdir=%s,upperdir=%s,workdir=%s",
-				public, mappedDir+upper, mappedDir+work))
-		})
+	// Without CAP_DAC_READ_SEARCH the overlay stores no handle of a host's file in the volume.
+	// With xino every file has the overlay's device, and the inode number of the layer that it began in.
+	upper := mappedDir + "/" + layerName(dir)
+	options := fmt.Sprintf("xino=on,index=off,metacopy=off,uuid=off,redirect_dir=on,lowerdir=%s:%s,upperdir=%s,workdir=%[3]s.work",
+		benchPath("mask", dir), spacers+benchPath("public", dir), upper)
+	return withFileCreds(a.HostID, a.HostID, ^uint64(1<<unix.CAP_DAC_READ_SEARCH|1<<unix.CAP_SYS_RESOURCE), func() error {
+		release()
+		return mountAt("overlay", newRoot+dir, "overlay", unix.MS_NODEV|unix.MS_NOATIME, options)
 	})
-	if err != nil {
-		return err
-	}
-	m := mount{Path: dir, Upper: a.Root + privateDir + upper, Since: time.Now(), Device: device}
-	if err := m.examine(filepath.Join(newRoot, dir, probe)); err != nil {
-		return err
-	}
-	a.mounts = append(a.mounts, m)
-	return os.Remove(filepath.Join(masks, probe))
-}
-
-// mountUnspent mounts an overlay at path until it gets a device number that is not spent, and returns that.
-// Each overlay numbers its directories from one, so with the same device two of them could seem to be one.
-func (a *assembly) mountUnspent(path string, mount func() error) (uint64, error) {
-	for {
-		var st unix.Stat_t
-		if err := mount(); err != nil {
-			return 0, err
-		}
-		if err := unix.Stat(path, &st); err != nil || !slices.Contains(a.SpentDevices, st.Dev) {
-			return st.Dev, err
-		}
-		// The kernel hands out the lowest free number, so a file system on the workbench takes this one.
-		holder := filepath.Join(workbench, rand.Text())
-		if err := errors.Join(unix.Unmount(path, 0), os.Mkdir(holder, 0o700), mountAt("spent", holder, "tmpfs", 0, "")); err != nil {
-			return 0, err
-		}
-	}
-}
-
-// Devices returns the device numbers of the overlays' directories, for [Config.SpentDevices].
-func (s *Sandbox) Devices() (devices []uint64) {
-	for _, m := range s.state.Mounts {
-		if m.Device != 0 {
-			devices = append(devices, m.Device)
-		}
-	}
-	return devices
 }
 
 // examine learns from a file in the overlay's lower layer how the kernel shows such
@@ -156,7 +183,7 @@ func (m *mount) examine(path string) error {
 	if fs.Flags&unix.ST_RDONLY != 0 { // the kernel's answer to a failure in the work directory
 		return errors.New("the overlay cannot write to the volume")
 	}
-	m.HostDevice = unix.Mkdev(opened.Dev_major, opened.Dev_minor)
+	m.Device = unix.Mkdev(opened.Dev_major, opened.Dev_minor)
 
 	mapping, err := unix.Mmap(int(f.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_PRIVATE)
 	if err != nil {

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // The builder works on a tmpfs that only its own mount namespace has.
@@ -37,7 +40,7 @@ func assemble(p plan, pid int) ([]mount, error) {
 		return nil, err
 	}
 	defer userns.Close()
-	a := assembly{plan: p, userns: userns}
+	a := assembly{plan: p, userns: userns, probe: rand.Text()}
 	for _, step := range []func() error{a.mountVolume, a.mountSystemDirs, a.mountDev} {
 		if err := step(); err != nil {
 			return nil, err
@@ -50,6 +53,7 @@ type assembly struct {
 	plan
 	userns *os.File
 	mounts []mount
+	probe  string // names a file by which each overlay is examined
 }
 
 func (a *assembly) mountVolume() error {
@@ -64,7 +68,7 @@ func (a *assembly) mountVolume() error {
 			return err
 		}
 	}
-	if err := mountAt("stet", workbench, "tmpfs", 0, "mode=755"); err != nil {
+	if err := mountTmpfs("stet", workbench, 0, "mode=755"); err != nil {
 		return err
 	}
 	if err := attachMount(plain, plainRoot); err != nil {
@@ -89,7 +93,7 @@ func (a *assembly) mountVolume() error {
 		if dir == "/run/stet" && run >= 0 {
 			err = attachMount(run, newRoot+dir)
 		} else {
-			err = mountAt("stet", newRoot+dir, "tmpfs", unix.MS_RDONLY, a.tmpfsOptions())
+			err = mountTmpfs("stet", newRoot+dir, unix.MS_RDONLY, a.tmpfsOptions())
 		}
 		if err != nil {
 			return err
@@ -101,20 +105,22 @@ func (a *assembly) mountVolume() error {
 // mountDev makes a read-only /dev, since changes to it would not be saved.
 func (a *assembly) mountDev() error {
 	dev := newRoot + "/dev"
-	if err := mountAt("dev", dev, "tmpfs", unix.MS_NOSUID, a.tmpfsOptions()); err != nil {
+	if err := mountTmpfs("dev", dev, unix.MS_NOSUID, a.tmpfsOptions()); err != nil {
 		return err
 	}
 	err := withFileCreds(a.HostID, a.HostID, 1<<unix.CAP_MKNOD, func() (err error) {
-		for name, n := range map[string][2]uint32{
-			"null": {1, 3}, "zero": {1, 5}, "full": {1, 7}, "random": {1, 8}, "urandom": {1, 9}, "tty": {5, 0},
-		} {
-			err = errors.Join(err, unix.Mknod(filepath.Join(dev, name), unix.S_IFCHR|0o666, int(unix.Mkdev(n[0], n[1]))))
+		// The order gives the inode numbers.
+		for _, d := range []struct {
+			name         string
+			major, minor uint32
+		}{{"null", 1, 3}, {"zero", 1, 5}, {"full", 1, 7}, {"random", 1, 8}, {"urandom", 1, 9}, {"tty", 5, 0}} {
+			err = errors.Join(err, unix.Mknod(filepath.Join(dev, d.name), unix.S_IFCHR|0o666, int(unix.Mkdev(d.major, d.minor))))
 		}
-		for name, target := range map[string]string{
-			"ptmx": "pts/ptmx", "fd": "/proc/self/fd",
-			"stdin": "/proc/self/fd/0", "stdout": "/proc/self/fd/1", "stderr": "/proc/self/fd/2",
+		for _, link := range [][2]string{
+			{"ptmx", "pts/ptmx"}, {"fd", "/proc/self/fd"},
+			{"stdin", "/proc/self/fd/0"}, {"stdout", "/proc/self/fd/1"}, {"stderr", "/proc/self/fd/2"},
 		} {
-			err = errors.Join(err, os.Symlink(target, filepath.Join(dev, name)))
+			err = errors.Join(err, os.Symlink(link[1], filepath.Join(dev, link[0])))
 		}
 		for _, name := range []string{"pts", "mqueue", "shm"} {
 			err = errors.Join(err, os.Mkdir(filepath.Join(dev, name), 0o755))
@@ -144,6 +150,10 @@ func mountAt(source, path, fstype string, flags uintptr, options string) error {
 		return &fs.PathError{Op: "mount " + fstype, Path: path, Err: err}
 	}
 	return nil
+}
+
+func mountTmpfs(source, path string, flags uintptr, options string) error {
+	return devnum.Guard(func() error { return mountAt(source, path, "tmpfs", flags, options) })
 }
 
 // cloneMount returns a detached mount of path, without the mounts below it.

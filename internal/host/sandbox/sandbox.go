@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/host/cgroup"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // ErrGone reports that a sandbox's init has ended, or never started.
@@ -26,6 +27,8 @@ type Sandbox struct {
 	proc  *os.File // init's directory in /proc, which never comes to name another process
 	done  chan struct{}
 	close func() error
+
+	devices Devices
 }
 
 // Attach finds the sandbox that an earlier process started with dir.
@@ -65,6 +68,12 @@ func attach(dir string, st state) (_ *Sandbox, err error) {
 		pidfd.Close()
 		return nil, errors.Join(ErrGone, err)
 	}
+	overlays, err := s.noteDevices()
+	if err != nil {
+		s.proc.Close()
+		pidfd.Close()
+		return nil, err
+	}
 	go func() {
 		defer close(s.done)
 		awaitExit(pidfd)
@@ -74,6 +83,9 @@ func attach(dir string, st state) (_ *Sandbox, err error) {
 		pidfd.Close()
 		<-s.done
 		s.proc.Close()
+		if len(overlays) > 0 {
+			err = errors.Join(err, devnum.Return(overlays))
+		}
 		return err
 	})
 	return s, nil

@@ -22,6 +22,7 @@ import (
 	"github.com/moby/sys/reexec"
 
 	"github.com/stet-run/stet/internal/host/cgroup"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // Config describes a sandbox.
@@ -46,8 +47,10 @@ type Config struct {
 	Pids   int
 	// Monotonic and Boottime are what the clocks read at the start. Zero is a new actor.
 	Monotonic, Boottime time.Duration
-	// SpentDevices are the [Sandbox.Devices] that a restored program may remember. The overlays get others.
-	SpentDevices []uint64
+	// Devices are those that a restored program remembers. An overlay gets another if its own is in use.
+	Devices Devices
+	// HostInodes are the numbers that the host files which it holds had, by path.
+	HostInodes map[string]uint32 `json:"-"`
 	// ResolvConf is the content of /etc/resolv.conf.
 	ResolvConf []byte
 	// Hide lists host paths that the actor must not see even if others may read them,
@@ -122,7 +125,13 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 	if err := Destroy(c.Dir); err != nil {
 		return nil, err
 	}
-	st := state{Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
+	if !c.Image {
+		if err := devnum.Hold(); err != nil {
+			return nil, err
+		}
+	}
+	c.Devices.Numbering = renumber(c.Devices.Numbering, c.HostInodes)
+	st := state{Numbering: c.Devices.Numbering, Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
 	if st.Cgroup, err = cgroup.ForActor(c.Cgroup); err != nil {
 		return nil, err
 	}

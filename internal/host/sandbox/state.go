@@ -19,6 +19,7 @@ type state struct {
 	// Offsets and OwnOffsets are those of the actor's and the starter's time namespaces.
 	Offsets, OwnOffsets clocks
 	Mounts              []mount
+	Numbering           int `json:",omitempty"`
 }
 
 func (st state) save(dir string) error { return statefile.Save(filepath.Join(dir, stateFile), st) }

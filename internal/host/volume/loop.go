@@ -1,11 +1,14 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"hash/crc64"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -19,15 +22,14 @@ const (
 	firstLoop = 1 << 12
 	loopCount = 1 << 19
 
-	// loopPatience is how long a restore waits for its device, which the instance
-	// that it replaces may still be giving up if both are on one machine.
-	loopPatience = 250 * time.Millisecond
+	// loopPatience is how long a restore waits for its device while an older copy of the actor
+	// gives it up, and loopGrace how long a final one leaves that copy to end by itself.
+	loopPatience, loopGrace = 2 * time.Second, 500 * time.Millisecond
 	// loopLinger is how long to wait for the last user of a device to let go.
 	loopLinger = 3 * time.Second
 )
 
-// preferredLoop gives an actor the same device on every host. Programs that walk a
-// tree compare st_dev, and would notice a move otherwise.
+// preferredLoop spreads actors over the devices, so that two on one host rarely want the same.
 func preferredLoop(id string) int { return firstLoop + int(crc32.ChecksumIEEE([]byte(id))%loopCount) }
 
 func loopPath(n int) string { return fmt.Sprintf("/dev/loop%d", n) }
@@ -48,23 +50,20 @@ func attachLoop(ctx context.Context, c Config, st *state) (*os.File, error) {
 		return nil, fmt.Errorf("open the block server's disk: %w", err)
 	}
 	defer unix.Close(disk)
-	patience := time.Now()
-	if c.Base != nil {
-		patience = patience.Add(loopPatience)
-	}
-	st.Loop = preferredLoop(c.ID)
-	for range 1000 {
+	st.Loop = cmp.Or(int(unix.Minor(c.Device)), preferredLoop(c.ID))
+	for began, tries := time.Now(), 0; tries < 2000; tries++ {
 		if err := errors.Join(ctx.Err(), st.save(c.Dir)); err != nil {
 			return nil, err
 		}
 		var dev *os.File
-		switch dev, err = bindLoop(st.Loop, disk, st.Pid); {
+		dev, err = bindLoop(st.Loop, disk, loopUser{st.Pid, actorTag(c.ID)})
+		switch {
 		case err == nil:
 			return dev, nil
-		case errors.Is(err, unix.EBUSY) && time.Now().After(patience):
-			st.Loop++
+		case errors.Is(err, unix.EBUSY) && !worthWaiting(c, st, time.Since(began)):
+			st.Loop = firstLoop + rand.N(loopCount)
 		case errors.Is(err, unix.EBUSY), errors.Is(err, unix.ENXIO), errors.Is(err, fs.ErrNotExist):
-			time.Sleep(5 * time.Millisecond) // in use, or just being removed
+			time.Sleep(2 * time.Millisecond) // in use, or just being removed
 		default:
 			return nil, fmt.Errorf("attach loop device: %w", err)
 		}
@@ -72,13 +71,53 @@ func attachLoop(ctx context.Context, c Config, st *state) (*os.File, error) {
 	return nil, fmt.Errorf("attach loop device: %w", err)
 }
 
-// loopLabel marks a device as bound to the disk of one block server.
-func loopLabel(server int) (label [unix.LO_NAME_SIZE]byte) {
-	copy(label[:], fmt.Sprint(ServerName, " ", server))
+// worthWaiting decides about the device st.Loop, which has been in use for so long.
+func worthWaiting(c Config, st *state, waited time.Duration) bool {
+	user, bound := userOf(st.Loop)
+	// The release before left no tag, and took the device from the ID.
+	own := user.actor == actorTag(c.ID) || user.actor == 0 && st.Loop == preferredLoop(c.ID)
+	dir, running := serverDir(user.server)
+	switch {
+	case c.Base == nil || bound && !own:
+		return false
+	case running && !c.Final:
+		st.Rehearsal = true
+		return false
+	case running && waited > loopGrace && user.actor != 0:
+		_ = killServer(user.server, dir) // Its worker then removes the rest.
+	}
+	return waited < loopPatience
+}
+
+// A loopUser is a block server, and the actor that it serves.
+type loopUser struct {
+	server int
+	actor  uint64
+}
+
+func actorTag(id string) uint64 { return crc64.Checksum([]byte(id), crc64.MakeTable(crc64.ECMA)) }
+
+func (u loopUser) label() (label [unix.LO_NAME_SIZE]byte) {
+	copy(label[:], fmt.Sprint(ServerName, " ", u.server, " ", u.actor))
 	return label
 }
 
-func bindLoop(n, disk, server int) (*os.File, error) {
+// userOf returns what the label of device n says, if it is bound.
+func userOf(n int) (u loopUser, bound bool) {
+	dev, err := os.Open(loopPath(n))
+	if err != nil {
+		return u, false
+	}
+	defer dev.Close()
+	info, err := unix.IoctlLoopGetStatus64(int(dev.Fd()))
+	if err != nil {
+		return u, false
+	}
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(info.File_name[:]), ServerName+" %d %d", &u.server, &u.actor)
+	return u, true
+}
+
+func bindLoop(n, disk int, user loopUser) (*os.File, error) {
 	if err := loopControl(unix.LOOP_CTL_ADD, n); err != nil && !errors.Is(err, unix.EEXIST) {
 		return nil, err
 	}
@@ -87,7 +126,7 @@ func bindLoop(n, disk, server int) (*os.File, error) {
 		return nil, err
 	}
 	config := unix.LoopConfig{Fd: uint32(disk), Size: page.Size}
-	config.Info.File_name = loopLabel(server)
+	config.Info.File_name = user.label()
 	config.Info.Flags = unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO
 	if err := unix.IoctlLoopConfigure(int(dev.Fd()), &config); err != nil {
 		dev.Close()
@@ -114,11 +153,6 @@ func removeLoop(n, server int) error {
 
 // loopTaken reports whether device n is bound to anything but that server's disk.
 func loopTaken(n, server int) bool {
-	dev, err := os.Open(loopPath(n))
-	if err != nil {
-		return false
-	}
-	defer dev.Close()
-	info, err := unix.IoctlLoopGetStatus64(int(dev.Fd()))
-	return err == nil && info.File_name != loopLabel(server)
+	user, bound := userOf(n)
+	return bound && user.server != server
 }

@@ -113,6 +113,12 @@ func explain(dir string, err error) error {
 	return err
 }
 
+// serverDir returns the volume's directory if process pid is a block server.
+func serverDir(pid int) (dir string, ok bool) {
+	args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return strings.CutPrefix(strings.TrimSuffix(string(args), "\x00"), ServerName+"\x00")
+}
+
 // killServer ends the server of the volume in dir, if pid is still that process.
 func killServer(pid int, dir string) error {
 	if pid == 0 {
@@ -123,7 +129,7 @@ func killServer(pid int, dir string) error {
 		return err
 	}
 	defer func() { _ = process.Release() }()
-	if args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); string(args) != ServerName+"\x00"+dir+"\x00" {
+	if its, ok := serverDir(pid); !ok || its != dir {
 		return nil
 	}
 	if err := process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {

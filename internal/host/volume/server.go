@@ -12,8 +12,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // ServerName is the reexec name under which the program must register a call of [Serve].
@@ -56,8 +59,11 @@ func Serve(open Opener) {
 	go func() { die(cache.tend()) }()
 
 	// The mount is in this process's own namespace, and goes when the process does.
-	mount, err := mountDisk(filepath.Join(c.Dir, fuseDir), f.disk, f)
-	must(err)
+	var mount *fuse.Server
+	must(devnum.Guard(func() (err error) {
+		mount, err = mountDisk(filepath.Join(c.Dir, fuseDir), f.disk, f)
+		return err
+	}))
 	must(withSocketPath(c.Dir, func(path string) error {
 		l, err := net.Listen("unix", path)
 		if err == nil {

@@ -26,6 +26,8 @@ type state struct {
 	Pid     int // of the block server
 	Loop    int // number of the loop device
 	Mounted bool
+	// Rehearsal is for [Volume.Rehearsal].
+	Rehearsal bool `json:",omitempty"`
 }
 
 func (st *state) save(dir string) error { return statefile.Save(filepath.Join(dir, stateFile), st) }

@@ -38,8 +38,14 @@ var (
 
 // Config describes a volume.
 type Config struct {
-	// ID is the actor's, and chooses the device number.
+	// ID is the actor's.
 	ID string
+	// Device is the number that the files had, or zero for one that comes from ID.
+	// If it is in use, they get another: see [Volume.Rehearsal].
+	Device uint64
+	// Final says that an older copy of the actor on this machine has lost it for good.
+	// Open then waits for that copy's device, and ends the copy if it does not end by itself.
+	Final bool
 	// Dir holds the blocks and the mount. It is made private.
 	Dir string
 	// Size is in bytes, and never changes for an actor.
@@ -284,6 +290,10 @@ func Destroy(dir string) error {
 
 // Path returns the directory that holds the actor's files.
 func (v *Volume) Path() string { return filepath.Join(v.dir, mountDir, rootDir) }
+
+// Rehearsal reports that the files have another device number than they had, because an older
+// copy of the actor on this machine has that one. See [Config.Final].
+func (v *Volume) Rehearsal() bool { return v.state.Rehearsal }
 
 // Err returns why the volume has failed, or nil. It never goes back to nil.
 func (v *Volume) Err() error { return context.Cause(v.failed) }

@@ -144,7 +144,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 		if missing := needs.CPU.Missing(engine.LocalCPU()); len(missing) > 0 {
 			return fmt.Errorf("generation %d needs a host with %s", from.Generation, strings.Join(missing, ", "))
 		}
-		disk.Revive = needs.Revive
+		disk.Revive, disk.Device, disk.Final = needs.Revive, needs.Devices.Root, true
 	}
 	base := volumeBase{Store: config.Store, Manifest: from.Manifest, Shelf: in.shelf()}
 	if actor.Image != "" {
@@ -166,7 +166,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 	in.sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
 		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "",
-		Monotonic: needs.Monotonic, Boottime: needs.Boottime, SpentDevices: needs.SpentDevices,
+		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
 		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...),
 	})
 	if err != nil {

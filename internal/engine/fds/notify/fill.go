@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // Fill queues events in a new instance, in their order. Cookies get new values that
@@ -113,7 +115,7 @@ func mountScratch() (int, error) {
 		return -1, err
 	}
 	defer unix.Close(fs)
-	if err := unix.FsconfigCreate(fs); err != nil {
+	if err := devnum.Guard(func() error { return unix.FsconfigCreate(fs) }); err != nil {
 		return -1, err
 	}
 	return unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, 0)

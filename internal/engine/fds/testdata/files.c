@@ -54,6 +54,19 @@ static void directory(void) {
 	for (int i = 0; i < 3000; i++) CHECK(seen[i] == 1);
 }
 
+// Programs know a file by its device and inode, whether or not they hold it.
+static void numbers(void) {
+	const char *paths[] = {"/", ".", "/dev/shm", "/usr", "/usr/lib", "/usr/bin/env", "/etc", "/etc/hosts", "/etc/ssl", "/etc/new", "/usr/lib/new", "/usr/lib/new/f"};
+	enum { N = sizeof paths / sizeof *paths };
+	struct stat before[N] = {0}, after;
+	OK(mkdir("/usr/lib/new", 0755));
+	close(create("/usr/lib/new/f", "")), close(create("/etc/new", ""));
+	for (int i = 0; i < N; i++) stat(paths[i], &before[i]);
+	await_cuts();
+	for (int i = N - 1; i >= 0; i--)
+		CHECK(stat(paths[i], &after) ? !before[i].st_ino : after.st_dev == before[i].st_dev && after.st_ino == before[i].st_ino);
+}
+
 static void special(void) {
 	char b[8];
 	int null = OK(open("/dev/null", O_RDWR)), zero = OK(open("/dev/zero", O_RDONLY)), random = OK(open("/dev/urandom", O_RDONLY));
@@ -349,6 +362,6 @@ static void busy_descriptors(void) {
 	}
 }
 
-SCENARIOS(S(busy_descriptors), S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
+SCENARIOS(S(busy_descriptors), S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(numbers), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
 	S(deleted_system), S(other_link), S(tmpfiles), S(removed_directory), S(system_files), S(locks), S(leases), S(owners),
 	S(pipes), S(fifos), S(in_flight))

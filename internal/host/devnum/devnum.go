@@ -1,0 +1,130 @@
+// Package devnum gives a file system that has no block device the device number of one's choice.
+//
+// The kernel hands such a file system the lowest number that is free. So a pool holds every free
+// number up to the end of a range, each with an empty tmpfs, its plug. To mount under a number is
+// to drop its plug and be the next to ask. The pool is a mount namespace that the processes of a
+// machine share, and that ends with the last of them.
+//
+// Whatever else Stet mounts could take the number in between, and so does it under [Guard].
+// Other software can, and a caller must look at what it got.
+package devnum
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// The numbers that [Choose] picks from are the minors from first up to end, in runs.
+// Those below are often the host's own.
+const (
+	first = 1024
+	end   = first + 8192
+	run   = 4
+)
+
+// A Set is numbers that the caller has taken from the pool and not used yet.
+type Set struct {
+	pool  *pool
+	plugs map[uint64]*os.File
+}
+
+// Choose takes a device for each of wanted: that one if it is free, and otherwise, or for zero,
+// one at random. It returns them in order, with zero where it found none. Some process must have
+// called [Hold]. The caller closes the set.
+func Choose(wanted []uint64) (*Set, []uint64, error) {
+	p, err := findPool()
+	if err != nil {
+		return nil, nil, err
+	}
+	s, got := &Set{p, map[uint64]*os.File{}}, make([]uint64, len(wanted))
+	err = Guard(func() error { return nil }) // plugs the numbers of actors that were killed
+	if err == nil {
+		err = p.inside(func() error { s.take(wanted, got); return nil })
+	}
+	if err != nil {
+		s.Close()
+		return nil, nil, err
+	}
+	return s, got, nil
+}
+
+// take keeps new numbers side by side, so that two actors rarely have any in common.
+func (s *Set) take(wanted, got []uint64) {
+	const tries = 64
+	for try := range tries {
+		start := uint32(first + run*rand.N((end-first)/run))
+		for i, dev := range wanted {
+			if try > 0 {
+				dev = unix.Mkdev(0, start+uint32(i))
+			}
+			if got[i] != 0 || dev == 0 {
+				continue
+			}
+			if plug, err := detach(dev); err == nil {
+				got[i], s.plugs[dev] = dev, plug
+			}
+		}
+	}
+}
+
+// Use runs mounts while nothing else of Stet's mounts. Right before it makes a file system,
+// mounts calls release with the device that it is to get. It must not wait for long.
+func (s *Set) Use(mounts func(release func(dev uint64)) error) error {
+	return locked(unix.LOCK_EX, func() error {
+		if err := s.pool.refill(); err != nil {
+			return err
+		}
+		return mounts(func(dev uint64) { s.plugs[dev].Close() })
+	})
+}
+
+// Close gives up the numbers that were not used.
+func (s *Set) Close() {
+	for _, plug := range s.plugs {
+		plug.Close()
+	}
+	s.pool.close()
+}
+
+// Guard runs mount, which may make file systems, so that they get no number of the pool's.
+// It must not wait for long.
+func Guard(mount func() error) error {
+	return locked(unix.LOCK_SH, func() error {
+		if err := refill(); err != nil {
+			return err
+		}
+		return mount()
+	})
+}
+
+// Return closes files, the last users of file systems with chosen numbers, and takes those back into the pool.
+func Return(files []*os.File) error {
+	return locked(unix.LOCK_EX, func() error {
+		syscall.ForkLock.RLock() // A child that is being forked would be the last user.
+		defer syscall.ForkLock.RUnlock()
+		for _, f := range files {
+			f.Close()
+		}
+		return refill()
+	})
+}
+
+// refill plugs the numbers that have come free, if there is a pool.
+func refill() error {
+	p, err := findPool()
+	if errors.Is(err, errNoPool) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer p.close()
+	if err := p.refill(); err != nil {
+		return fmt.Errorf("reserve device numbers: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package devnum
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A pool is a mount namespace whose root has a plug mounted on a directory named after each number.
+type pool struct{ namespace *os.File }
+
+var errNoPool = errors.New("no process holds the pool of device numbers")
+
+// held is this process's hold on the pool.
+var held struct {
+	sync.Mutex
+	pool *pool
+}
+
+// Hold makes the machine's pool if need be, and keeps it for as long as this process lives.
+func Hold() error {
+	held.Lock()
+	defer held.Unlock()
+	if held.pool != nil {
+		return nil
+	}
+	err := locked(unix.LOCK_EX, func() error {
+		p, err := findPool()
+		if errors.Is(err, errNoPool) {
+			p, err = newPool()
+		}
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(p.announce(), p.refill()); err != nil {
+			p.close()
+			return err
+		}
+		held.pool = p
+		go watchHolders()
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("reserve device numbers: %w", err)
+	}
+	return nil
+}
+
+// announce links to the namespace under its inode number, by which a stale link is told.
+func (p *pool) announce() error {
+	var st unix.Stat_t
+	if err := unix.Fstat(int(p.namespace.Fd()), &st); err != nil {
+		return err
+	}
+	link := fmt.Sprintf("%s/%d-%d", dir, st.Ino, os.Getpid())
+	return errors.Join(os.RemoveAll(link), os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), p.namespace.Fd()), link))
+}
+
+// findPool opens the pool through any process that holds it, and removes the stale links on its way.
+func findPool() (*pool, error) {
+	links, _ := filepath.Glob(dir + "/*")
+	for _, link := range links {
+		var ino uint64
+		_, _ = fmt.Sscanf(filepath.Base(link), "%d-", &ino)
+		descriptor, _ := os.Readlink(link)
+		if name, _ := os.Readlink(descriptor); name != fmt.Sprintf("mnt:[%d]", ino) {
+			_ = os.Remove(link)
+		} else if f, err := os.Open(link); err == nil {
+			return &pool{f}, nil
+		}
+	}
+	return nil, errNoPool
+}
+
+func newPool() (*pool, error) {
+	p := new(pool)
+	return p, onOwnThread(func() (err error) {
+		if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+			return err
+		}
+		if p.namespace, err = os.Open("/proc/thread-self/ns/mnt"); err != nil {
+			return err
+		}
+		// The namespace must not keep the host's mounts, volumes among them, in use.
+		for _, step := range []func() error{
+			func() error { return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") },
+			func() error { return unix.Mount("stet", dir, "tmpfs", 0, "mode=700") },
+			func() error { return unix.Chdir(dir) },
+			func() error { return unix.PivotRoot(".", ".") },
+			func() error { return unix.Unmount(".", unix.MNT_DETACH) },
+		} {
+			if err := step(); err != nil {
+				p.close()
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (p *pool) close() { p.namespace.Close() }
+
+// inside runs f with the pool as its root.
+func (p *pool) inside(f func() error) error {
+	return onOwnThread(func() error {
+		if err := unix.Unshare(unix.CLONE_FS); err != nil {
+			return err
+		}
+		if err := unix.Setns(int(p.namespace.Fd()), unix.CLONE_NEWNS); err != nil {
+			return err
+		}
+		return f()
+	})
+}
+
+// onOwnThread runs f on a thread that then ends, which the main thread cannot.
+func onOwnThread(f func() error) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() {
+			defer runtime.UnlockOSThread()
+			result <- onOwnThread(f)
+			return
+		}
+		result <- f()
+	}()
+	return <-result
+}
+
+func plugPath(dev uint64) string { return "/" + strconv.Itoa(int(unix.Minor(dev))) }
+
+// refill plugs every free number below end.
+func (p *pool) refill() error {
+	plug, dev, err := newPlug()
+	if err != nil {
+		return err
+	} else if unix.Minor(dev) >= end {
+		return unix.Close(plug)
+	}
+	defer func() { unix.Close(plug) }()
+	return p.inside(func() error {
+		for unix.Minor(dev) < end {
+			_ = unix.Mkdir(plugPath(dev), 0o700) // It stays from an earlier plug, or the move fails.
+			if err := unix.MoveMount(plug, "", unix.AT_FDCWD, plugPath(dev), unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
+				return err
+			}
+			unix.Close(plug)
+			if plug, dev, err = newPlug(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// newPlug returns a detached mount that holds the lowest free number.
+func newPlug() (plug int, dev uint64, err error) {
+	fs, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, 0, err
+	}
+	defer unix.Close(fs)
+	if err := unix.FsconfigCreate(fs); err != nil {
+		return -1, 0, err
+	}
+	if plug, err = unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, 0); err != nil {
+		return -1, 0, err
+	}
+	var st unix.Stat_t
+	err = unix.Fstat(plug, &st)
+	return plug, st.Dev, err
+}
+
+// detach takes the plug of dev out of the pool. Closing it frees the number at once.
+// The caller must be inside the pool. Of two callers, one fails.
+func detach(dev uint64) (*os.File, error) {
+	plug, err := os.OpenFile(plugPath(dev), unix.O_PATH, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(unix.Fchdir(int(plug.Fd())), unix.Unmount(".", unix.MNT_DETACH), unix.Chdir("/")); err != nil {
+		plug.Close()
+		return nil, err
+	}
+	return plug, nil
+}

@@ -1,0 +1,54 @@
+package sandbox
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Devices are the device numbers of an actor's files. Programs compare them with those that they saw earlier.
+type Devices struct {
+	Root uint64 `json:",omitempty"`
+	// Overlays are by system directory.
+	Overlays map[string]uint64 `json:",omitempty"`
+	// Numbering goes into the high bits of the inode numbers of the host's files.
+	Numbering int `json:",omitempty"`
+}
+
+// numberings is how many restores on hosts that differ it takes for a numbering to come again.
+const numberings = 13
+
+// renumber returns the numbering for this host, given the inode numbers that some files had on the last.
+// If they differ, a file here may have the number of another there, and the loader would take it for a library that it has.
+func renumber(numbering int, remembered map[string]uint32) int {
+	for path, ino := range remembered {
+		var st unix.Stat_t
+		if unix.Stat(path, &st) != nil || uint32(st.Ino) != ino {
+			return (numbering + 1) % numberings
+		}
+	}
+	return numbering
+}
+
+// Devices returns the numbers that the sandbox has. The caller must not change them.
+func (s *Sandbox) Devices() Devices { return s.devices }
+
+// noteDevices fills in s.devices. It returns files that hold the overlays, so that their numbers
+// come free at a moment of the caller's choice.
+func (s *Sandbox) noteDevices() (overlays []*os.File, err error) {
+	var root unix.Stat_t
+	if err := unix.Fstatat(int(s.proc.Fd()), "root", &root, 0); err != nil {
+		return nil, os.NewSyscallError("stat the root", err)
+	}
+	s.devices = Devices{Root: root.Dev, Overlays: map[string]uint64{}, Numbering: s.state.Numbering}
+	for _, m := range s.state.Mounts {
+		if m.Upper == "" || m.HostDevice != 0 {
+			continue
+		}
+		s.devices.Overlays[m.Path] = m.Device
+		if f, err := s.Open(m.Path, unix.O_PATH); err == nil { // It fails if init has ended.
+			overlays = append(overlays, f)
+		}
+	}
+	return overlays, nil
+}
