@@ -172,6 +172,9 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 	if err != nil {
 		return fmt.Errorf("start the sandbox: %w", err)
 	}
+	if err := in.checkDevices(needs); err != nil {
+		return err
+	}
 	return in.join()
 }
 
