@@ -14,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/local"
+	"github.com/stet-run/stet/internal/control/controller/token"
 	"github.com/stet-run/stet/internal/control/rescue"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store"
@@ -25,7 +26,8 @@ was 'ready' until the end. Otherwise, for what happened while it was away:
   - Checkpoints are lost, though they were acknowledged, and later ones that
     build on them are damaged. 'stet fsck' finds those.
   - A run, fork, rollback, suspend or rm is undone, and so is a change to images
-    or API tokens. Revoke again any token that 'stet token ls' should not show.
+    or a new API token. A revoked token stays so. If the controllers cannot say
+    which those are, all tokens are revoked.
 
 A running actor whose head agrees with it carries on. Any other whose head is in
 doubt is fenced, and goes on from its newest surviving generation, with its epoch
@@ -52,11 +54,17 @@ It needs STET_DIR, and is safe to repeat.
 				return err
 			}
 			if len(damage.Survivors) == 0 {
-				return a.say(recovery{Actors: []rescue.Outcome{}, Dropped: []string{}}, "every group of the store has a quorum: there is nothing to recover")
+				return a.say(recovery{Actors: []rescue.Outcome{}, Dropped: []string{}, Revoked: []string{}}, "every group of the store has a quorum: there is nothing to recover")
 			}
 			running, err := runningActors(ctx)
 			if err != nil {
 				a.Warn("the controllers do not say which actors run, so all that are in doubt will be fenced: %v", err)
+			}
+			var tokens []string
+			if damage.Covers(s3.Bucket, token.Key) {
+				if tokens, err = validTokens(ctx); err != nil {
+					a.Warn("the controllers do not say which tokens are valid, so all will be revoked: %v", err)
+				}
 			}
 			if !accept {
 				survivors := slices.Compact(slices.Sorted(maps.Values(damage.Survivors)))
@@ -65,7 +73,7 @@ It needs STET_DIR, and is safe to repeat.
 					len(damage.Survivors), damage.Groups, printable(strings.Join(survivors, ", ")), mayBeLost)
 				return errors.New("nothing was changed: if the lost disks cannot come back, run it again with --accept-loss")
 			}
-			return a.rebuildStore(ctx, admin, addr, s3, running)
+			return a.rebuildStore(ctx, admin, addr, s3, running, tokens)
 		},
 	}
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "do it; without this, only say what is at stake")
@@ -77,22 +85,32 @@ type recovery struct {
 	Groups  int              `json:"groups"`
 	Actors  []rescue.Outcome `json:"actors"`
 	Dropped []string         `json:"dropped"`
+	// Revoked lists the IDs of the tokens that were not known to be valid.
+	Revoked []string `json:"revoked_tokens"`
 }
 
-func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string, s3 blob.Config, running map[string]rescue.Instance) error {
+func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string, s3 blob.Config, running map[string]rescue.Instance, tokens []string) error {
 	bucket, err := blob.NewS3(s3)
 	if err != nil {
 		return err
 	}
 	a.Step("rebuilding from the survivors")
 	damage, err := admin.Rebuild(ctx, addr)
-	r := recovery{Groups: len(damage.Survivors), Dropped: append([]string{}, damage.Dropped...)}
+	r := recovery{Groups: len(damage.Survivors), Dropped: append([]string{}, damage.Dropped...), Revoked: []string{}}
 	for _, key := range r.Dropped {
 		a.Warn("deleted %s, whose bytes are lost", key)
 	}
 	if err == nil {
 		a.Step("sealing leases and fencing heads")
 		r.Actors, err = rescue.Fence(ctx, bucket, func(key string) bool { return damage.Covers(s3.Bucket, key) }, running)
+	}
+	if err == nil && damage.Covers(s3.Bucket, token.Key) {
+		var ended []token.Token
+		ended, err = token.NewRing(bucket).RevokeOthers(ctx, tokens)
+		for _, t := range ended {
+			a.Warn("revoked token %s of %s, which is not known to be valid", t.ID, t.Tenant)
+			r.Revoked = append(r.Revoked, t.ID)
+		}
 	}
 	if err == nil {
 		err = admin.Reopen(ctx, addr, damage)
@@ -163,4 +181,18 @@ func runningActors(ctx context.Context) (map[string]rescue.Instance, error) {
 		}
 	}
 	return running, nil
+}
+
+// validTokens returns the IDs of the tokens that the leader takes.
+func validTokens(ctx context.Context) (ids []string, _ error) {
+	c, err := connect()
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	tokens, err := c.Tokens(ctx, "")
+	for _, t := range tokens {
+		ids = append(ids, t.Id)
+	}
+	return ids, err
 }

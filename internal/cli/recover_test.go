@@ -9,7 +9,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// The survivor missed a move, so the head of that actor names an instance that was replaced.
+// The survivor missed a revocation and a move, so the head of that actor names an instance that was replaced.
 func TestRecoverFromTheLastStoreDisk(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=2")
@@ -28,7 +28,11 @@ func TestRecoverFromTheLastStoreDisk(t *testing.T) {
 		}
 		return nil
 	})
+	kept, revoked := c.Tenant("kept"), c.Tenant("revoked")
+	var tokens []struct{ ID string }
+	c.JSON(&tokens, "token", "ls", "--tenant", "revoked")
 	c.Run("fault", "kill", "store-1")
+	c.Run("token", "revoke", tokens[0].ID)
 	c.Run("move", "moved", "--to", "worker-2")
 	calm, moved := c.Inspect("calm"), c.Inspect("moved")
 	c.Run("fault", "wipe", "store-2")
@@ -46,6 +50,12 @@ func TestRecoverFromTheLastStoreDisk(t *testing.T) {
 	out := strings.Join(strings.Fields(c.Run("node", "recover", "--accept-loss")), " ")
 	if !strings.Contains(out, "carries on moved") || !strings.Contains(out, "fenced Rebuilt 24") {
 		t.Fatalf("it said: %s", out)
+	}
+
+	c.Run("token", "ls") // The leader reads them again.
+	kept.Run("ls")
+	if _, err := revoked.Try("ls"); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("a token whose revocation the survivor had missed: %v", err)
 	}
 
 	c.Checkpoint("calm")

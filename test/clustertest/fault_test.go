@@ -133,7 +133,7 @@ func TestOutagesStopNoActor(t *testing.T) {
 
 func TestControllersShareAnOutsideEtcd(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 2, 2, outsideEtcd(t))
+	c := newCluster(t, 2, 2, outsideEtcd(t, 0))
 	c.run("a", "w1")
 	_, leader := c.states()
 	c.kill(leader)

@@ -29,7 +29,7 @@ func (c *cluster) summary() (s string) {
 // same term, under a new leader, and under one whose predecessor died before it stored the answer.
 func TestLateRepetitionsChangeNothing(t *testing.T) {
 	t.Parallel()
-	endpoint := outsideEtcd(t)
+	endpoint := outsideEtcd(t, 0)
 	c := newCluster(t, 1, 2, endpoint)
 	api := stetv1connect.NewStetServiceClient(c.as(pki.Admin, "admin", pki.Controller), "https://"+c.controllers[0])
 	c.run("a", "w1")

@@ -7,11 +7,11 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 )
 
-// outsideEtcd returns the endpoint of an etcd that lasts until the test ends.
-func outsideEtcd(t *testing.T) string {
+// outsideEtcd returns the endpoint of an etcd that lasts until the test ends. A quota of 0 is the default.
+func outsideEtcd(t *testing.T, quota int64) string {
 	config, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config.Dir, config.LogLevel, config.ListenClientUrls, config.ListenPeerUrls = t.TempDir(), "fatal", anyPort, anyPort
-	config.EnableGRPCGateway = false
+	config.EnableGRPCGateway, config.QuotaBackendBytes = false, quota
 	etcd := must(embed.StartEtcd(config))(t)
 	t.Cleanup(etcd.Close)
 	return "http://" + etcd.Clients[0].Addr().String()
@@ -19,7 +19,7 @@ func outsideEtcd(t *testing.T) string {
 
 func TestLeaderWithoutTheStoreYields(t *testing.T) {
 	t.Parallel()
-	for name, etcd := range map[string][]string{"embedded": nil, "outside": {outsideEtcd(t)}} {
+	for name, etcd := range map[string][]string{"embedded": nil, "outside": {outsideEtcd(t, 0)}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 3, 2, etcd...)

@@ -208,9 +208,9 @@ func (t *term) reserve(ctx context.Context, r placement.Record) (id string, fres
 	}
 	for deadline := time.Now().Add(time.Second); ; {
 		var other placement.View
-		taken := false
+		taken, full := false, t.leader.Load().etcdFull.Load()
 		t.do(func(now time.Duration) {
-			if other, taken = t.sched.View(now, t.sched.Lookup(r.Spec.Name)); !taken {
+			if other, taken = t.sched.View(now, t.sched.Lookup(r.Spec.Name)); !taken && !full {
 				if err = t.sched.Room(now, r.FirstNode); err == nil {
 					t.sched.Create(r)
 				}
@@ -218,6 +218,8 @@ func (t *term) reserve(ctx context.Context, r placement.Record) (id string, fres
 		})
 		same := r.RequestID != "" && other.RequestID == r.RequestID
 		switch {
+		case !taken && full:
+			return "", false, errEtcdFull()
 		case !taken && err == nil:
 			return r.ID, true, nil
 		case !taken && time.Now().After(deadline):

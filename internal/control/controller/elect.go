@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,6 +29,8 @@ type leader struct {
 	renewals *gatherer
 	// local is set if this controller does.
 	local http.Handler
+	// etcdFull says, if this controller leads, that the user's etcd is too full for new actors.
+	etcdFull atomic.Bool
 	// ctx ends when this knowledge is replaced.
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -38,6 +38,9 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 			return nil, fmt.Errorf("etcd credentials: %w", err)
 		}
 		s.etcd, err = clientv3.New(clientv3.Config{Endpoints: s.Etcd.Endpoints, TLS: tls, DialKeepAliveTime: 10 * time.Second})
+		if err == nil {
+			group.Go(func() error { s.maintainEtcd(ctx); return nil })
+		}
 		return func() { s.etcd.Close() }, err
 	}
 	config, err := s.etcdConfig()
@@ -80,6 +83,7 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 		return nil, err
 	}
 	s.etcd, s.raft = v3client.New(e.Server), e.Server
+	group.Go(func() error { s.maintainEtcd(ctx); return nil })
 	group.Go(func() error {
 		select {
 		case <-e.Server.StopNotify():
@@ -124,7 +128,8 @@ func (s *server) etcdConfig() (*embed.Config, error) {
 		CertFile: files.Cert, KeyFile: files.Key, TrustedCAFile: files.Authority, ClientCertAuth: true,
 		ServerName: pki.Controller.ServerName(), AllowedHostnames: []string{pki.Controller.ServerName()}, SkipClientSANVerify: true,
 	}
-	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModeRevision, "10000"
+	// Nothing reads old revisions. At a quota etcd would stop elections and failovers, with room left on the disk.
+	c.AutoCompactionMode, c.AutoCompactionRetention, c.QuotaBackendBytes = embed.CompactorModePeriodic, "30s", -1
 	c.StrictReconfigCheck = false // It would refuse Rejoin for the very absence that Rejoin ends.
 	return c, nil
 }

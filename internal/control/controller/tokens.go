@@ -45,9 +45,13 @@ func (t *term) CreateToken(ctx context.Context, req *connect.Request[v1.CreateTo
 
 // ListTokens implements the API.
 func (t *term) ListTokens(ctx context.Context, req *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	read, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	tokens, err := t.tokens.List(ctx)
+	tokens, err := t.tokens.List(read)
+	// Only a leader changes them, so while it leads it knows them without the store. A recovery of the store relies on that.
+	if known, ok := t.tokens.Known(); err != nil && ok {
+		tokens, err = known, t.sync(ctx)
+	}
 	res := &v1.ListTokensResponse{}
 	for _, each := range tokens {
 		if req.Msg.Tenant == "" || req.Msg.Tenant == each.Tenant {

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	key = "access/tokens"
+	// Key is that of the object.
+	Key = "access/tokens"
 	// Max bounds the tokens of a cluster.
 	Max = 10_000
 	// maxSecrets bounds the repetitions of one Create.
@@ -59,6 +60,7 @@ type Ring struct {
 	// turn is held from a read of the object until tenants matches it.
 	turn    chan struct{}
 	tenants atomic.Pointer[map[string]string] // By hash.
+	valid   atomic.Pointer[[]Token]
 }
 
 // NewRing returns the tokens in store, without reading them.
@@ -80,7 +82,31 @@ func (r *Ring) Tenant(ctx context.Context, secret string) (string, error) {
 // List returns the tokens that are valid, oldest first.
 func (r *Ring) List(ctx context.Context) ([]Token, error) {
 	tokens, err := r.update(ctx, nil)
-	return slices.DeleteFunc(tokens, func(t Token) bool { return !t.Revoked.IsZero() }), err
+	return slices.DeleteFunc(tokens, revoked), err
+}
+
+func revoked(t Token) bool { return !t.Revoked.IsZero() }
+
+// Known returns the tokens that were valid at the last read or change, if there has been one. They must not be modified.
+func (r *Ring) Known() ([]Token, bool) {
+	if valid := r.valid.Load(); valid != nil {
+		return *valid, true
+	}
+	return nil, false
+}
+
+// RevokeOthers ends every token whose ID is not listed, and returns those.
+func (r *Ring) RevokeOthers(ctx context.Context, ids []string) (ended []Token, _ error) {
+	_, err := r.update(ctx, func(tokens []Token) ([]Token, error) {
+		for i, t := range tokens {
+			if !revoked(t) && !slices.Contains(ids, t.ID) {
+				tokens[i].Revoked, tokens[i].Hashes = time.Now(), nil
+				ended = append(ended, tokens[i])
+			}
+		}
+		return tokens, nil
+	})
+	return ended, err
 }
 
 // Create adds a token and returns it with its secret. A repetition with the same
@@ -152,12 +178,13 @@ func (r *Ring) update(ctx context.Context, change func([]Token) ([]Token, error)
 		}
 	}
 	r.tenants.Store(&tenants)
+	r.valid.Store(new(slices.DeleteFunc(slices.Clone(tokens), revoked)))
 	return tokens, nil
 }
 
 func (r *Ring) read(ctx context.Context) (tokens []Token, etag string, _ error) {
 	err := blob.Retry(ctx, 0, func(ctx context.Context) error {
-		data, tag, err := r.store.Get(ctx, key)
+		data, tag, err := r.store.Get(ctx, Key)
 		if etag = tag; err != nil {
 			return err
 		}
@@ -175,7 +202,7 @@ func (r *Ring) write(ctx context.Context, tokens []Token, etag string) error {
 		return err
 	}
 	return blob.Retry(ctx, len(data), func(ctx context.Context) error {
-		_, err := r.store.Put(ctx, key, data, blob.Condition{Absent: etag == "", ETag: etag})
+		_, err := r.store.Put(ctx, Key, data, blob.Condition{Absent: etag == "", ETag: etag})
 		return err
 	})
 }
