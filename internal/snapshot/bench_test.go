@@ -94,13 +94,11 @@ func BenchmarkHistory(b *testing.B) {
 // each interval, on a clock of its own. Run it with -benchtime 10x and 2000x.
 func BenchmarkHotHistory(b *testing.B) {
 	for _, interval := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
-		for _, frugal := range []bool{false, true} {
-			b.Run(fmt.Sprint("interval=", interval, "/frugal=", frugal), func(b *testing.B) { hotHistory(b, interval, frugal) })
-		}
+		b.Run(fmt.Sprint("interval=", interval), func(b *testing.B) { hotHistory(b, interval) })
 	}
 }
 
-func hotHistory(b *testing.B, interval time.Duration, frugal bool) {
+func hotHistory(b *testing.B, interval time.Duration) {
 	const chunk, rate = 4 * page.Size, 300 << 20 / 16
 	writes := int(rate * interval.Seconds() / chunk)
 	spaces := []struct {
@@ -110,7 +108,7 @@ func hotHistory(b *testing.B, interval time.Duration, frugal bool) {
 	}{{"memory", sample(64<<20, 8), writes * 7 / 8}, {"files", sample(320<<20, 8), writes / 8}}
 	store, _, a := newActor(b)
 	random := rand.New(rand.NewPCG(1, 2))
-	cut := Cut{Frugal: frugal, Patchable: plenty}
+	cut := Cut{Patchable: plenty}
 	for i, s := range spaces {
 		cut.Changes = append(cut.Changes, whole(s.data).Changes[0])
 		cut.Changes[i].Space = s.name
@@ -122,13 +120,15 @@ func hotHistory(b *testing.B, interval time.Duration, frugal bool) {
 		must(b, err)
 		_, err = a.Commit(bg, u, CommitOptions{})
 		must(b, err)
+		moved, err := a.Compact(bg)
+		must(b, err)
 		var stored uint64
 		for o, err := range store.List(bg, "data/") {
 			must(b, err)
 			stored += uint64(o.Size)
 		}
 		if most = max(most, stored); u.Generation > 1 {
-			sent += u.StoredBytes
+			sent += u.StoredBytes + moved
 		}
 		must(b, a.Sweep(bg))
 		for i, s := range spaces {

@@ -25,7 +25,7 @@ const (
 // A packLedger follows each pack that a writer has named or read, so that it is collected without a listing.
 // A pack passes from issued to the writer's base, from there to superseded, and on to garbage.
 type packLedger struct {
-	// issued are the keys that no commit has taken yet.
+	// issued are the keys that no commit has taken yet: true for those of a cut, and false for those of a compaction.
 	issued     map[string]bool
 	superseded []lifetime
 	// garbage is what no head reaches, and so none ever will.
@@ -65,10 +65,13 @@ func (w *Writer) supersedeLocked(u *Upload) {
 			w.ledger.superseded = append(w.ledger.superseded, l)
 		}
 	}
-	for key := range w.ledger.issued {
+	if w.compaction == u.compaction {
+		w.compaction = nil
+	}
+	for key, forCut := range w.ledger.issued {
 		if reads(key) {
 			delete(w.ledger.issued, key)
-		} else {
+		} else if forCut || w.compaction == nil {
 			w.ledger.abandon(key)
 		}
 	}

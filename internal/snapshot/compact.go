@@ -3,11 +3,9 @@ package snapshot
 import (
 	"cmp"
 	"context"
-	"log/slog"
-	"maps"
+	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,101 +13,160 @@ import (
 )
 
 const (
-	// A pack is worth emptying when less than 1/sparse of it is live and it has had
-	// settle generations for its hot pages to die by themselves.
-	sparse = 3
+	// A pack has settle generations for its hot pages to die by themselves.
 	settle = 4
-	// The limit is lower for a pack so young that retention would keep it anyway, and when bandwidth is short.
-	sparseIfYoung, sparseIfFrugal = 6, 8
+	// Dead bytes may come to one part in wasteShare of the pages' own size, and always to smallPack.
+	wasteShare = 3
 	// Each pack costs a restore one request, so only maxSmall may have under smallPack live bytes.
 	smallPack = 512 << 10
-	maxSmall  = 32
-	// Compaction moves at most as many stored bytes as were written since it last could, within these bounds.
-	minMove, maxMove = 4 << 20, 64 << 20
-	// It holds about moveBatch bytes of pages at once.
-	moveBatch = 16 << 20
-	// compactTime bounds what compaction can add to a commit.
-	compactTime = 2 * time.Second
+	maxSmall  = 48
+	// One compaction moves about maxMove stored bytes, and holds moveBatch bytes of pages at once.
+	maxMove, moveBatch = 32 << 20, 16 << 20
 )
 
-// Congested reports whether the store or the way to it has lately been too slow for the uploads, so that compaction should wait.
-func (r *Repo) Congested() bool { return r.uploads.Congested() }
+// A compaction is a second copy of the live pages of some packs. The next generation reads those in their place.
+type compaction struct {
+	victims map[string]bool
+	// moved and sizes are nil until the copies are durable.
+	moved index
+	sizes map[string]uint64
+}
 
-// pickVictims chooses the packs of base whose live bytes should move into a new generation.
-func pickVictims(base *Generation, livePages map[string]uint64, head Head, written uint64, frugal bool) map[string]bool {
-	live := maps.Clone(livePages)
-	for _, l := range base.layers {
-		live[l.ref.Key] += l.ref.Length
+// Wasteful reports whether Compact has anything to do.
+func (w *Writer) Wasteful() bool {
+	w.mu.Lock()
+	base, pending := w.base, w.compaction
+	w.mu.Unlock()
+	return pending == nil && len(base.victims(w.short.Load())) > 0
+}
+
+// Compacted reports whether a compaction waits for the next generation.
+func (w *Writer) Compacted() bool { return w.readyCompaction() != nil }
+
+func (w *Writer) readyCompaction() *compaction {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.compaction == nil || w.compaction.moved == nil {
+		return nil
 	}
-	var settled []string
+	return w.compaction
+}
+
+// Compact stores again the live pages of packs that are mostly dead or too many, and returns
+// the bytes that it uploaded. It runs beside Upload and Commit, and delays neither.
+func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
+	w.mu.Lock()
+	base, c := w.base, &compaction{victims: w.base.victims(w.short.Load())}
+	if w.compaction != nil || len(c.victims) == 0 {
+		w.mu.Unlock()
+		return 0, nil
+	}
+	w.compaction = c
+	w.mu.Unlock()
+
+	var moved index
+	p, err := w.withPacker(ctx, false, func(p *packer) (err error) {
+		moved, err = p.move(base.index.in(c.victims))
+		return err
+	})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err != nil {
+		w.compaction = nil
+		return p.stats.StoredBytes, fmt.Errorf("compact: %w", err)
+	}
+	c.moved, c.sizes = moved, p.sizes
+	return p.stats.StoredBytes, nil
+}
+
+// layer returns the copies of those pages that x still has in the victims. No generation goes
+// back to a frame, so such a page is as it was when it was copied.
+func (c *compaction) layer(x index) index {
+	still := x.in(c.victims)
+	for name, s := range still {
+		still[name] = c.moved[name].within(s.ranges())
+	}
+	return still
+}
+
+// victims chooses the packs whose live bytes should move. It takes the emptiest, and enough of
+// them that the next compaction is some way off. It tolerates less waste if the store is short of room.
+func (g *Generation) victims(short bool) map[string]bool {
+	type pack struct {
+		key        string
+		live, size int64
+	}
+	var settled []pack
+	var waste, live int64
 	small := 0
-	for key, info := range base.manifest.Packs {
-		if live[key] > 0 && info.Generation+settle <= head.Generation+1 {
-			settled = append(settled, key)
-			if live[key] < smallPack {
+	for key, info := range g.manifest.Packs {
+		p := pack{key, int64(g.live[key]), int64(info.Size)}
+		if live += p.live; p.live > 0 && info.Generation+settle <= g.manifest.Generation {
+			settled, waste = append(settled, p), waste+p.size-p.live
+			if p.live < smallPack {
 				small++
 			}
 		}
 	}
-	slices.SortFunc(settled, func(a, b string) int { return cmp.Or(cmp.Compare(live[a], live[b]), cmp.Compare(a, b)) })
-
-	var young uint64
-	if i := slices.IndexFunc(head.Kept, func(k Kept) bool { return k.Name == "" }); i >= 0 {
-		young = head.Kept[i].Generation
-	}
-	victims := map[string]bool{}
-	budget := int64(min(max(written, minMove), maxMove))
-	for i, key := range settled {
-		info, limit := base.manifest.Packs[key], uint64(sparse)
-		if frugal {
-			limit = sparseIfFrugal
-		} else if info.Generation >= young {
-			limit = sparseIfYoung
+	victims, room := map[string]bool{}, int64(maxMove)
+	if small > maxSmall {
+		slices.SortFunc(settled, func(a, b pack) int { return cmp.Or(cmp.Compare(a.live, b.live), cmp.Compare(a.key, b.key)) })
+		for _, p := range settled[:small-maxSmall/2] {
+			if room > 0 {
+				victims[p.key], room, waste = true, room-p.live, waste-p.size+p.live
+			}
 		}
-		crowded := small > maxSmall && i < small-maxSmall/2
-		if budget > 0 && (crowded || info.Size > smallPack && live[key] < info.Size/limit) {
-			victims[key] = true
-			budget -= int64(live[key])
+	}
+	allowed := min(int64(g.pages)/wasteShare, 2*live)
+	if short {
+		allowed /= 4
+	}
+	if waste > max(allowed, smallPack) {
+		slices.SortFunc(settled, func(a, b pack) int {
+			return cmp.Or(cmp.Compare(a.live*b.size, b.live*a.size), cmp.Compare(a.key, b.key))
+		})
+		for _, p := range settled {
+			if room > 0 && waste > allowed*3/4 && 2*p.live < p.size && !victims[p.key] {
+				victims[p.key], room, waste = true, room-p.live, waste-p.size+p.live
+			}
 		}
 	}
 	return victims
 }
 
-// compact stores again the pages of x that lie in victims, and returns where they now are.
-// Pages that it cannot read in time stay where they were.
-func (p *packer) compact(x index, victims map[string]bool) (index, error) {
-	// Pages that have lasted tend to last on, and would keep a pack of fresh ones from dying.
-	p.mu.Lock()
-	if len(p.open) >= smallPack {
-		p.flushLocked()
-	}
-	p.mu.Unlock()
-	ctx, cancel := context.WithTimeout(p.ctx, compactTime)
-	defer cancel()
-	var work errgroup.Group
-	work.SetLimit(parallelFrames)
+// in returns the part of x that lies in some packs.
+func (x index) in(packs map[string]bool) index {
+	part := index{}
 	for name, s := range x {
-		var doomed extents
 		for _, e := range s {
-			if victims[e.frame.Key] {
-				doomed = append(doomed, e)
+			if packs[e.frame.Key] {
+				part[name] = append(part[name], e)
 			}
-		}
-		// The pages may be far larger than what they compress to, so move a bounded number at once.
-		for len(doomed) > 0 && ctx.Err() == nil {
-			n := doomed.prefix(moveBatch)
-			pages := &pageMap{pages: map[uint64][]byte{}}
-			if err := (space{p.repo, doomed[:n]}).Load(ctx, page.All(), pages.put); err != nil {
-				slog.Warn("compaction put off", "error", err)
-				cancel()
-				break
-			}
-			p.addPages(&work, input{name: name, data: pages}, doomed[:n].ranges())
-			doomed = doomed[n:]
 		}
 	}
-	err := work.Wait()
-	return p.takeIndex(), err
+	return part
+}
+
+// move stores the pages of x again, and returns where they now are.
+func (p *packer) move(x index) (index, error) {
+	for name, s := range x {
+		// The pages may be far larger than what they compress to, so move a bounded number at once.
+		for len(s) > 0 {
+			n := s.prefix(moveBatch)
+			pages := &pageMap{pages: map[uint64][]byte{}}
+			if err := (space{p.repo, s[:n]}).Load(p.ctx, page.All(), pages.put); err != nil {
+				return nil, err
+			}
+			var work errgroup.Group
+			work.SetLimit(1)
+			p.addPages(&work, input{name: name, data: pages}, s[:n].ranges())
+			if err := cmp.Or(work.Wait(), p.ctx.Err()); err != nil {
+				return nil, err
+			}
+			s = s[n:]
+		}
+	}
+	return p.takeIndex(), nil
 }
 
 // A pageMap holds pages by their offset.

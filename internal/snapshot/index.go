@@ -155,15 +155,21 @@ func (x index) weight() int {
 	return n
 }
 
-// liveBytes returns the share of each pack that x reads.
-func (x index) liveBytes() map[string]uint64 {
-	live := map[string]uint64{}
-	for _, s := range x {
+// weigh notes how much of each pack g's pages take, and returns the sum.
+func (g *Generation) weigh() (stored uint64) {
+	byFrame := map[*frame]uint64{}
+	for _, s := range g.index {
 		for _, e := range s {
 			if e.frame.stored() {
-				live[e.frame.Key] += e.Len() / page.Size * e.frame.Length / uint64(e.frame.pages)
+				byFrame[e.frame] += e.Len()
 			}
 		}
 	}
-	return live
+	g.live = map[string]uint64{}
+	for f, size := range byFrame {
+		share := max(1, size/page.Size*f.Length/uint64(f.pages))
+		g.live[f.Key] += share
+		g.pages, stored = g.pages+size, stored+share
+	}
+	return stored
 }

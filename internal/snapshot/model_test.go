@@ -151,6 +151,7 @@ func (a *instance) commit(ctx context.Context, opts CommitOptions) (Head, error)
 	h, err := a.Commit(ctx, u, opts)
 	if err == nil {
 		clear(a.pending)
+		_, _ = a.Compact(ctx) // One that fails must do no harm.
 	}
 	return h, err
 }

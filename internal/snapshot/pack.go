@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A pack is full at packBytes, which leaves room for a last frame in a store's buffer of 8 MiB.
+	// A pack is full at packBytes or, on a narrow link, less, which leaves room for a last frame in a store's buffer of 8 MiB.
 	packBytes       = 8<<20 - frameBytes
 	parallelUploads = 4
 	parallelFrames  = 8
@@ -23,23 +23,23 @@ var packBuffers = sync.Pool{New: func() any { return new([packBytes + frameBytes
 
 // A packer turns the pages and records of one generation into packs, and uploads each when it is full.
 type packer struct {
-	repo     *Repo
-	ctx      context.Context
-	uploads  *errgroup.Group
-	throttle Throttle
-	newKey   func() string
+	repo    *Repo
+	ctx     context.Context
+	uploads *errgroup.Group
+	newKey  func() string
 
 	mu      sync.Mutex // guards the fields below
 	key     string     // of the open pack, or empty
 	open    []byte
+	size    int                           // at which it is full
 	buffer  *[packBytes + frameBytes]byte // under open, until that outgrows it
 	sizes   map[string]uint64
 	written map[string][]extent // in no order
 	stats   Stats
 }
 
-func newPacker(ctx context.Context, repo *Repo, throttle Throttle, newKey func() string) *packer {
-	p := &packer{repo: repo, throttle: throttle, newKey: newKey, sizes: map[string]uint64{}, written: map[string][]extent{}}
+func newPacker(ctx context.Context, repo *Repo, newKey func() string) *packer {
+	p := &packer{repo: repo, size: min(packBytes, repo.uploads.PackSize()), newKey: newKey, sizes: map[string]uint64{}, written: map[string][]extent{}}
 	p.uploads, p.ctx = errgroup.WithContext(ctx)
 	p.uploads.SetLimit(parallelUploads)
 	return p
@@ -58,7 +58,7 @@ func (p *packer) add(stored []byte) Ref {
 	p.open = append(p.open, stored...)
 	p.sizes[p.key] += ref.Length
 	p.stats.StoredBytes += ref.Length
-	if len(p.open) >= packBytes {
+	if len(p.open) >= p.size {
 		p.flushLocked()
 	}
 	return ref
@@ -72,7 +72,7 @@ func (p *packer) addRecord(v any) (Ref, error) {
 	return p.add(stored), nil
 }
 
-// flushLocked starts the open pack's upload. It blocks for the throttle, and while too many
+// flushLocked starts the open pack's upload. It blocks while too many
 // are under way, so that packs do not pile up in memory.
 func (p *packer) flushLocked() {
 	key, data, buffer := p.key, p.open, p.buffer
@@ -80,15 +80,9 @@ func (p *packer) flushLocked() {
 		return
 	}
 	p.key = ""
-	var err error
-	if p.throttle != nil {
-		err = p.throttle(p.ctx, len(data))
-	}
+	p.size = min(packBytes, p.repo.uploads.PackSize())
 	p.uploads.Go(func() error {
 		defer packBuffers.Put(buffer)
-		if err != nil {
-			return err
-		}
 		return p.repo.put(p.ctx, key, data)
 	})
 }

@@ -16,8 +16,8 @@ const (
 	blockPages = 16
 	blockBytes = blockPages * page.Size
 	// Where patches save under 1/worthwhile of the rewritten parts, only one block in sampled
-	// is kept. When bandwidth is short, 1/barelyWorthwhile is enough.
-	worthwhile, barelyWorthwhile, sampled = 4, 12, 16
+	// is kept.
+	worthwhile, sampled = 12, 16
 	// That verdict takes trialPages rewritten pages, and is then taken afresh.
 	trialPages = 256
 )
@@ -97,7 +97,7 @@ func (s *prints) differing(off uint64, content []byte, hash, base xxh3.Uint128) 
 // trim frees the prints of pages that are gone, and most of them where patches do not pay.
 // At the limit, those that have not been of use make room.
 // Precondition: no page is being compared.
-func (s *prints) trim(gone extents, frugal bool) {
+func (s *prints) trim(gone extents) {
 	for _, e := range gone {
 		for n := e.Start / blockBytes; n*blockBytes < e.End; n++ {
 			delete(s.blocks, n)
@@ -106,11 +106,8 @@ func (s *prints) trim(gone extents, frugal bool) {
 	if s.compared < trialPages*pageParts {
 		return
 	}
-	bar, full := worthwhile, len(s.blocks) >= s.limit
-	if frugal {
-		bar = barelyWorthwhile
-	}
-	s.sparse, s.compared, s.saved = s.saved*bar < s.compared, 0, 0
+	full := len(s.blocks) >= s.limit
+	s.sparse, s.compared, s.saved = s.saved*worthwhile < s.compared, 0, 0
 	maps.DeleteFunc(s.blocks, func(n uint64, b *printBlock) bool { return full && !b.used || s.sparse && !isSampled(n) })
 }
 

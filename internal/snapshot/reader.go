@@ -39,6 +39,11 @@ type Generation struct {
 	manifest manifest
 	layers   []layer
 	index    index
+
+	// Only a writer's generations have these: the stored bytes that it reads of each pack, the size
+	// of its pages, and the most stored bytes that they or an earlier generation's have taken.
+	live           map[string]uint64
+	pages, largest uint64
 }
 
 // Open reads the state and index of the generation whose manifest is at ref.

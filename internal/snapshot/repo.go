@@ -26,14 +26,21 @@ type Repo struct {
 	store blob.Store
 	// compressors leaves processors free for the pauses of other actors.
 	compressors *semaphore.Weighted
-	// Heads and leases pass no gate, so that they never wait behind data.
-	uploads, downloads *blob.Gate
+	// Heads and leases use neither link, so that they never wait behind data.
+	uploads, downloads blob.Link
 	shelf              string // a directory, or empty
 }
 
 // NewRepo returns the snapshots in s.
 func NewRepo(s blob.Store) *Repo {
-	return &Repo{store: s, uploads: &blob.Gate{}, downloads: &blob.Gate{}, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+	return &Repo{store: s, uploads: blob.Direct, downloads: blob.Direct, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+}
+
+// WithLinks returns a repo whose packs wait for their turn on these links.
+func (r *Repo) WithLinks(uploads, downloads blob.Link) *Repo {
+	linked := *r
+	linked.uploads, linked.downloads = uploads, downloads
+	return &linked
 }
 
 // NewID returns an identifier that has never been used.
@@ -172,7 +179,7 @@ func insist(ctx context.Context, stalled func(error), step func() error) error {
 
 // put uploads an immutable object.
 func (r *Repo) put(ctx context.Context, key string, data []byte) error {
-	return r.uploads.Retry(ctx, len(data), func(ctx context.Context) error {
+	return blob.RetryOn(ctx, r.uploads, len(data), func(ctx context.Context) error {
 		_, err := r.store.Put(ctx, key, data, blob.Condition{})
 		return err
 	})
@@ -184,7 +191,7 @@ func (r *Repo) fetch(ctx context.Context, key string, p []byte, off uint64, chec
 	if r.readShelf(key, p, off) && check() == nil {
 		return nil
 	}
-	return r.downloads.Retry(ctx, len(p), func(ctx context.Context) error {
+	return blob.RetryOn(ctx, r.downloads, len(p), func(ctx context.Context) error {
 		if err := r.store.ReadAt(ctx, key, p, int64(off)); err != nil {
 			return err
 		}

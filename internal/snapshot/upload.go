@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -19,20 +20,10 @@ type Cut struct {
 	At    time.Time
 	// Changes has one entry for each space of the generation. Other spaces are dropped.
 	Changes []page.Change
-	// Throttle, if not nil, paces the upload.
-	Throttle Throttle
-	// Urgent leaves compaction to a later generation.
-	Urgent bool
-	// Frugal says that bandwidth is short, so that only the emptiest packs are worth compacting,
-	// and small savings from patches are worth their memory.
-	Frugal bool
 	// Patchable returns how many bytes of a space may be watched for changes that fit in a patch.
 	// It must be nil or return 0 unless every worker reads [Format].
 	Patchable func(space string) uint64
 }
-
-// A Throttle returns once n more bytes may be sent.
-type Throttle func(ctx context.Context, n int) error
 
 // Stats is what a generation cost.
 type Stats struct {
@@ -40,6 +31,8 @@ type Stats struct {
 	ChangedBytes uint64
 	// StoredBytes counts all that was uploaded.
 	StoredBytes uint64
+	// GrownBytes is the part of that by which the actor is larger than this writer has ever seen it.
+	GrownBytes uint64
 }
 
 // An Upload is a generation that is durable but not yet committed.
@@ -50,32 +43,40 @@ type Upload struct {
 
 	next *Generation
 	ref  Ref
+	// compaction is the one that it takes up, or nil.
+	compaction *compaction
 }
 
 // Upload stores cut as the successor of the last committed generation.
 // After an error nothing has changed, and the next cut must include this one's changes.
-func (w *Writer) Upload(ctx context.Context, cut Cut) (*Upload, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	w.mu.Lock()
 	base, head := w.base, w.head.Head
 	w.mu.Unlock()
+	_, err = w.withPacker(ctx, true, func(p *packer) (err error) {
+		u, err = w.pack(p, base, head.Generation+1, cut)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("upload generation %d: %w", head.Generation+1, err)
+	}
+	return u, nil
+}
 
-	generation := head.Generation + 1
-	p := newPacker(ctx, w.repo, cut.Throttle, w.newKey)
-	u, err := w.pack(p, base, head, cut)
+// withPacker returns once all that fill has added to a packer is durable. After an error no upload is under way.
+func (w *Writer) withPacker(ctx context.Context, forCut bool, fill func(*packer) error) (*packer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p := newPacker(ctx, w.repo, func() string { return w.newKey(forCut) })
+	err := fill(p)
 	if err != nil {
 		err = firstCause(p.ctx, err)
 		cancel()
-		_ = p.finish() // Only to wait for the uploads, which were just cancelled.
-	} else {
-		err = p.finish()
 	}
-	if err != nil {
+	if err = cmp.Or(err, p.finish()); err != nil {
 		w.abandon(p)
-		return nil, fmt.Errorf("upload generation %d: %w", generation, err)
 	}
-	return u, nil
+	return p, err
 }
 
 // firstCause prefers the failure that ended ctx to the errors that followed from it.
@@ -100,37 +101,27 @@ func (w *Writer) addChanges(p *packer, old index, cut Cut) (index, error) {
 	}
 	gone := discards(old, cut.Changes)
 	for name, s := range w.prints {
-		s.trim(gone[name], cut.Frugal)
+		s.trim(gone[name])
 	}
 	return gone.under(p.takeIndex(), false), nil
 }
 
-// pack adds the pages, then the records, of the generation that follows base and head.
-func (w *Writer) pack(p *packer, base *Generation, head Head, cut Cut) (*Upload, error) {
+// pack adds the pages, then the records, of the generation that follows base.
+func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upload, error) {
 	change, err := w.addChanges(p, base.index, cut)
 	if err != nil {
 		return nil, err
 	}
-	number := head.Generation + 1
 	next := &Generation{repo: p.repo, index: base.index.under(change, true)}
-
-	live := next.index.liveBytes()
-	var victims map[string]bool
-	if w.earned += p.stats.StoredBytes; !cut.Urgent {
-		victims, w.earned = pickVictims(base, live, head, w.earned, cut.Frugal), 0
-	}
-	dirty := len(base.layers)
-	if len(victims) > 0 {
-		moved, err := p.compact(next.index, victims)
-		if err != nil {
-			return nil, err
-		}
+	dirty, c := len(base.layers), w.readyCompaction()
+	if c != nil {
+		moved := c.layer(next.index)
 		change, next.index = change.under(moved, false), next.index.under(moved, true)
-		live = next.index.liveBytes()
-		if i := slices.IndexFunc(base.layers, func(l layer) bool { return victims[l.ref.Key] }); i >= 0 {
+		if i := slices.IndexFunc(base.layers, func(l layer) bool { return c.victims[l.ref.Key] }); i >= 0 {
 			dirty = i
 		}
 	}
+	size := next.weigh()
 	next.layers = stack(base.layers, change, dirty)
 
 	m := manifest{Version: next.index.format(), Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
@@ -142,20 +133,25 @@ func (w *Writer) pack(p *packer, base *Generation, head Head, cut Cut) (*Upload,
 			}
 		}
 		m.Layers = append(m.Layers, l.ref)
-		live[l.ref.Key] += l.ref.Length
+		next.live[l.ref.Key] += l.ref.Length
 	}
 	if m.State, err = p.addRecord(cut.State); err != nil {
 		return nil, err
 	}
-	for key := range live {
+	for key := range next.live {
 		m.Packs[key] = base.manifest.Packs[key]
+		if c != nil && c.sizes[key] > 0 {
+			m.Packs[key] = packInfo{Size: c.sizes[key], Generation: number}
+		}
 	}
 	for key, size := range p.sizes {
 		m.Packs[key] = packInfo{Size: size, Generation: number}
 	}
 	next.manifest = m
 	ref, err := p.addRecord(m)
-	return &Upload{Stats: p.stats, Generation: number, next: next, ref: ref}, err
+	next.largest = max(size, base.largest)
+	p.stats.GrownBytes = min(next.largest-base.largest, p.stats.StoredBytes)
+	return &Upload{Stats: p.stats, Generation: number, next: next, ref: ref, compaction: c}, err
 }
 
 // discards returns a layer that marks absent what changes take out of old.

@@ -22,15 +22,15 @@ type Writer struct {
 	// short is the last that Collect has heard of the store's room.
 	short atomic.Bool
 
-	// Only Upload uses these two.
+	// Only Upload uses the prints.
 	prints map[string]*prints
-	// earned is what has been stored since the last chance to compact.
-	earned uint64
 
 	mu     sync.Mutex // guards the fields below
 	head   tagged
 	base   *Generation
 	ledger packLedger
+	// compaction is nil unless one is under way or waits for a generation.
+	compaction *compaction
 
 	sweeping sync.Mutex
 	pinned   map[Ref][]string // the keys that each pin reaches; guarded by sweeping
@@ -75,11 +75,12 @@ func (h Head) heldBy(owner Owner, epoch uint64) bool {
 	return h.State == Active && h.Owner == owner && h.Epoch == epoch
 }
 
-func (w *Writer) newKey() string {
+// newKey names a pack of a cut, or else of a compaction.
+func (w *Writer) newKey(forCut bool) string {
 	key := fmt.Sprint(w.prefix, w.serial.Add(1))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.ledger.issued[key] = true
+	w.ledger.issued[key] = forCut
 	return key
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -41,7 +42,7 @@ func openBase(ctx context.Context, encoded []byte) (page.Space, error) {
 	if err != nil {
 		return nil, err
 	}
-	repo := snapshot.NewRepo(store)
+	repo := snapshot.NewRepo(store).WithLinks(blob.Direct, sched.NewLink(sched.NewFetches()))
 	saved, err := repo.WithShelf(base.Shelf).Open(ctx, base.Manifest)
 	if err != nil {
 		return nil, err

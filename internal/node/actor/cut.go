@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -20,7 +19,6 @@ const (
 	// A pause is given up when its flush takes longer than usualFlush. On a node where
 	// that keeps happening the limit grows towards longestFlush, so that actors are still saved.
 	usualFlush, longestFlush = 80 * time.Millisecond, 2 * time.Second
-	longCut                  = 250 * time.Millisecond
 )
 
 // A cut is the processes, files and tapes of an actor at one instant.
@@ -50,15 +48,6 @@ func (in *Instance) takeCut(ctx context.Context, handover *Handover) (*cut, erro
 }
 
 func (in *Instance) tryCut(ctx context.Context, handover *Handover) (_ *cut, err error) {
-	// Cuts that run together stretch one another's pauses. A long one gives up its place
-	// early, as it may be waiting for a disk or for the store.
-	if err := in.host.cutters.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	leave := sync.OnceFunc(func() { in.host.cutters.Release(1) })
-	defer leave()
-	defer time.AfterFunc(longCut, leave).Stop()
-
 	c := &cut{commands: in.commands}
 	release := func() {}
 	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{

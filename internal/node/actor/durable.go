@@ -69,23 +69,22 @@ func (in *Instance) Save(ctx context.Context, m Moment) error {
 		if advanced == nil {
 			return nil
 		}
-		reply := make(chan saved, 1)
+		w := in.ask("")
+		var err error
 		select {
 		case <-advanced:
+		case result := <-w.reply:
+			if result.err != nil {
+				_ = timers.Sleep(ctx, retryAfter)
+			}
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			err = context.Cause(ctx)
 		case <-in.ctx.Done():
-			if in.horizon.pending(m) != nil {
-				return context.Cause(in.ctx)
-			}
-		case in.saves <- reply:
-			select {
-			case result := <-reply:
-				if result.err != nil {
-					_ = timers.Sleep(ctx, retryAfter)
-				}
-			case <-ctx.Done():
-			}
+			err = context.Cause(in.ctx)
+		}
+		in.requests.withdraw(w)
+		if err != nil && in.horizon.pending(m) != nil {
+			return err
 		}
 	}
 }

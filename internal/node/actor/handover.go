@@ -27,7 +27,6 @@ type Handover struct {
 // The instance then ends. After an error the actor runs on here, unless the instance has
 // ended. ctx is ignored once the swap has been sent, because its outcome must be known.
 func (in *Instance) Handover(ctx context.Context, h Handover) (snapshot.Head, error) {
-	defer in.hurry()()
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	h.Quiet = sync.OnceFunc(h.Quiet)

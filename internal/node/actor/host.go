@@ -27,6 +27,7 @@ import (
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -70,12 +71,8 @@ type Host struct {
 	hostFiles *fileref.Cache
 	images    *imageCache
 	budget    *stage.Budget
-	uplink    *uplink
+	scheduler *sched.Scheduler
 	patching  atomic.Bool
-	cutters   *semaphore.Weighted
-	// starting counts the starts under way, and loading holds a value during a volume's turn to load.
-	starting atomic.Int32
-	loading  chan struct{}
 	// onDemand has a place for each actor that runs while its memory loads, and failedLoads the IDs of those for which that failed.
 	onDemand    *semaphore.Weighted
 	failedLoads sync.Map
@@ -106,10 +103,10 @@ func OpenHost(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	scheduler := sched.New(sched.Config{Bandwidth: config.Bandwidth, Processors: runtime.GOMAXPROCS(0), Policy: sched.EqualShares})
 	h := &Host{
-		cutters: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
-		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store),
-		budget: stage.NewBudget(config.StageMemory), uplink: newUplink(config.Bandwidth), loading: make(chan struct{}, 1),
+		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches),
+		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
 		onDemand: semaphore.NewWeighted(maxOnDemand), keeping: semaphore.NewWeighted(1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}

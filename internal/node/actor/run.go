@@ -117,7 +117,7 @@ func (in *Instance) recordExit(code int) error {
 			continue
 		}
 		changes := []page.Change{in.logs.Mark().Change(outlog.LogSpace), in.events.Mark().Change(outlog.EventSpace)}
-		upload, err := writer.Upload(in.ctx, snapshot.Cut{At: time.Now(), Changes: changes, Urgent: true})
+		upload, err := writer.Upload(in.ctx, snapshot.Cut{At: time.Now(), Changes: changes})
 		if err != nil {
 			writer.Stalled(err)
 			continue

@@ -49,8 +49,7 @@ func (h *Host) Start(ctx context.Context, head snapshot.Head, why Occasion) (*In
 	}
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	h.starting.Add(1)
-	defer h.starting.Add(-1)
+	defer h.scheduler.Restoring()()
 	if err := in.start(ctx, head, why); err != nil {
 		in.end(err)
 		return nil, err

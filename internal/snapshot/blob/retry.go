@@ -4,17 +4,48 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 )
 
 const (
 	attempts = 6
-	// attemptTime and slowestRate bound a first attempt. Each timeout doubles the bound,
-	// so that a slow store gets its time and a silent server is soon left.
+	// attemptTime and slowestRate bound a first attempt. Each timeout doubles the bound, up to
+	// mostStretch times, so that a slow store gets its time and a silent server is soon left.
 	attemptTime = 1500 * time.Millisecond
 	slowestRate = 4 << 20
+	mostStretch = 8
 )
+
+// A Result is how an attempt went, as far as it tells of the store's load.
+type Result int
+
+// The results.
+const (
+	Answered   Result = iota
+	Overloaded        // it timed out, or the store asked for fewer requests
+	Broken            // it failed otherwise, or was called off
+)
+
+// A Link decides when transfers in one direction may start.
+type Link interface {
+	// Enter returns once so many bytes may be moved, with the extra time that they should be given.
+	Enter(ctx context.Context, size int) (grace time.Duration, leave func(Result), err error)
+	// PackSize returns the most that one upload should carry at present.
+	PackSize() int
+}
+
+// Direct is a link on which nothing waits.
+var Direct Link = direct{}
+
+type direct struct{}
+
+func (direct) Enter(context.Context, int) (time.Duration, func(Result), error) {
+	return 0, func(Result) {}, nil
+}
+
+func (direct) PackSize() int { return 1 << 30 }
 
 func definite(err error) bool {
 	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPrecondition) || errors.Is(err, ErrFull)
@@ -24,36 +55,40 @@ func definite(err error) bool {
 // answer, ctx ends, or a few attempts have failed. A conditional write that it
 // repeats can return [ErrPrecondition] because an earlier attempt landed.
 func Retry(ctx context.Context, size int, call func(context.Context) error) error {
-	return retry(ctx, func(scale time.Duration) (bool, error) {
-		return attempt(ctx, scale*(attemptTime+transferTime(size)), call)
-	})
+	return RetryOn(ctx, Direct, size, call)
 }
 
-func transferTime(size int) time.Duration { return time.Duration(size) * time.Second / slowestRate }
-
-func attempt(ctx context.Context, limit time.Duration, call func(context.Context) error) (timedOut bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	err := call(ctx)
-	return ctx.Err() != nil, err
-}
-
-// retry repeats try, whose time limit is to be multiplied by scale.
-func retry(ctx context.Context, try func(scale time.Duration) (timedOut bool, _ error)) error {
-	scale, wait := time.Duration(1), 10*time.Millisecond
-	for n := 1; ; n++ {
-		timedOut, err := try(scale)
-		if timedOut && n < 4 {
-			scale *= 2
+// RetryOn is [Retry], with each attempt waiting for its turn on a link.
+func RetryOn(ctx context.Context, link Link, size int, call func(context.Context) error) error {
+	stretch := time.Duration(1)
+	var last error
+	_, err := backoff.Retry(ctx, func() (done struct{}, _ error) {
+		grace, leave, err := link.Enter(ctx, size)
+		if err != nil {
+			last = err
+			return done, backoff.Permanent(err)
 		}
-		if definite(err) || n == attempts || errors.Is(err, ErrOverloaded) {
-			return err
+		limited, cancel := context.WithTimeout(ctx, grace+stretch*(attemptTime+time.Duration(size)*time.Second/slowestRate))
+		defer cancel()
+		last = call(limited)
+		switch {
+		case definite(last):
+			leave(Answered)
+			return done, nil
+		case limited.Err() != nil && ctx.Err() == nil:
+			stretch = min(2*stretch, mostStretch)
+			leave(Overloaded)
+		case slowDown(last):
+			leave(Overloaded)
+		default:
+			leave(Broken)
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
-		case <-time.After(wait/2 + rand.N(wait)):
-		}
-		wait *= 3
+		return done, last
+	}, backoff.WithMaxTries(attempts), backoff.WithBackOff(&backoff.ExponentialBackOff{
+		InitialInterval: 10 * time.Millisecond, Multiplier: 3, RandomizationFactor: 0.5, MaxInterval: attemptTime,
+	}))
+	if err != nil && !errors.Is(last, err) {
+		return fmt.Errorf("%w: %w", err, last)
 	}
+	return last
 }

@@ -117,7 +117,7 @@ func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Conditio
 func (b *bucket) put(ctx context.Context, key string, data []byte, cond Condition) (out *s3.PutObjectOutput, err error) {
 	body := &revocable{r: bytes.NewReader(data)}
 	defer body.revoke()
-	in := &s3.PutObjectInput{Bucket: b.name, Key: &key, Body: paced(ctx, body), ContentLength: aws.Int64(int64(len(data)))}
+	in := &s3.PutObjectInput{Bucket: b.name, Key: &key, Body: body, ContentLength: aws.Int64(int64(len(data)))}
 	// MD5 is the one checksum that every S3 service verifies. Ours also takes one that costs a twentieth.
 	if b.groups() > 0 {
 		sum := binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, castagnoli))

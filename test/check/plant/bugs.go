@@ -12,8 +12,8 @@ func times(n int, stories ...string) []string { return slices.Repeat(stories, n)
 // Bugs has one or more for each promise.
 var Bugs = []Bug{
 	{"ack-before-commit", judge.Durable, history.Plain, times(1, "death-after-ack"), []Edit{{
-		"internal/node/actor/checkpoint.go", "case result := <-reply:",
-		"case <-time.After(time.Millisecond): return in.Status().Generation + 1, nil\ncase result := <-reply:",
+		"internal/node/actor/requests.go", "case result := <-w.reply:",
+		"case <-time.After(time.Millisecond): return in.Status().Generation + 1, nil\ncase result := <-w.reply:",
 	}}},
 	{"ack-before-sync", judge.Durable, history.Plain, times(4, "store-restart"), []Edit{
 		{"internal/store/groups/stamp.go", "pebble.Sync", "pebble.NoSync"},

@@ -1,0 +1,72 @@
+package actor
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/sched"
+)
+
+// latestLoad is when a volume loads itself, if its turn has not come.
+const latestLoad = 10 * time.Minute
+
+// loadFiles fetches the blocks that the actor has not asked for, removes its warm copy,
+// and then helps it over its cold page cache. Any earlier, that would compete with the load.
+func (in *Instance) loadFiles() {
+	if in.loading.Wait(); in.awaitLoading() {
+		_ = in.volume.Load(in.ctx) // It fails only as the instance ends.
+		in.client().Finish(sched.Load, 0)
+	}
+	if in.ctx.Err() != nil || in.volume.Fetching() {
+		return
+	}
+	in.dropWarm(true)
+	if in.record.RestoredFrom == 0 {
+		return
+	}
+	if err := in.volume.Rewarm(in.ctx, 2*in.record.Spec.Memory); err != nil && in.ctx.Err() == nil {
+		slog.Warn("the page cache stays cold", "actor", in.record.Spec.Name, "error", err)
+	}
+}
+
+// awaitLoading returns true when it is the volume's turn to load, or false if it needs none.
+func (in *Instance) awaitLoading() bool {
+	if !in.volume.Fetching() {
+		return false
+	}
+	in.client().Want(sched.Load)
+	select {
+	case <-in.mayLoad:
+		return true
+	case <-in.ctx.Done():
+		return false
+	}
+}
+
+// compact runs a compaction that the scheduler has granted.
+func (in *Instance) compact() {
+	stored, err := in.writer.Load().Compact(sched.InBackground(in.ctx))
+	if err != nil && in.ctx.Err() == nil {
+		slog.Warn("compaction put off", "actor", in.record.Spec.Name, "error", err)
+	}
+	in.client().Finish(sched.Compact, stored)
+}
+
+// collect has the actor's objects collected. After a restart of the worker, the writer comes with the new lease.
+func (in *Instance) collect() {
+	for in.writer.Load() == nil {
+		if timers.Sleep(in.ctx, time.Second) != nil {
+			return
+		}
+	}
+	in.writer.Load().Collect(in.ctx, in.held)
+}
+
+// held returns the generations that the instance still reads.
+func (in *Instance) held() []uint64 {
+	if in.volume.Fetching() {
+		return []uint64{in.record.RestoredFrom}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package actor
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// A waiter wants a cut that has not begun yet.
+type waiter struct {
+	label string
+	reply chan saved
+}
+
+// requests are the waiters of one instance, oldest first. The zero value has none.
+type requests struct {
+	mu      sync.Mutex
+	waiting []*waiter
+}
+
+func (r *requests) add(label string) *waiter {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	w := &waiter{label, make(chan saved, 1)}
+	r.waiting = append(r.waiting, w)
+	return w
+}
+
+func (r *requests) withdraw(w *waiter) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiting = slices.DeleteFunc(r.waiting, func(o *waiter) bool { return o == w })
+}
+
+// take returns all that one cut can answer: those who want no label, and the oldest who does.
+// Labels that check refuses are answered at once.
+func (r *requests) take(check func(label string) error) (label string, taken []*waiter, more bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var left []*waiter
+	for _, w := range r.waiting {
+		if w.label != "" && label != "" {
+			left = append(left, w)
+			continue
+		}
+		if err := check(w.label); err != nil {
+			w.reply <- saved{err: err}
+			continue
+		}
+		label, taken = label+w.label, append(taken, w)
+	}
+	r.waiting = left
+	return label, taken, len(left) > 0
+}
+
+// ask has a cut taken that begins after the call. The caller withdraws the waiter when it stops waiting.
+func (in *Instance) ask(label string) *waiter {
+	w := in.requests.add(label)
+	in.client().Ask()
+	return w
+}
+
+// Checkpoint takes a cut that begins after the call, and returns its generation once
+// that is committed. A label, if not empty, keeps the generation.
+func (in *Instance) Checkpoint(ctx context.Context, label string) (uint64, error) {
+	w := in.ask(label)
+	defer in.requests.withdraw(w)
+	select {
+	case result := <-w.reply:
+		return result.generation, result.err
+	case <-in.ctx.Done():
+		return 0, context.Cause(in.ctx)
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+}

@@ -1,0 +1,129 @@
+package sched
+
+import "time"
+
+// Terms say how an actor wants to be saved.
+type Terms struct {
+	// Interval is the age that its last commit may reach. With 0 it is saved only on request.
+	Interval time.Duration
+	// Sooner lets the scheduler keep it younger than that.
+	Sooner bool
+	// Phase, in [0, 1), spreads the first cuts of actors that start together.
+	Phase float64
+}
+
+// A Kind is a sort of job.
+type Kind int
+
+// The kinds. A node runs one job at a time of each kind after Cut.
+const (
+	Cut     Kind = iota // a checkpoint
+	Load                // fetching the rest of a restored volume
+	Compact             // emptying packs that are mostly dead
+	kinds
+)
+
+// A Job is work that has been admitted.
+type Job struct {
+	Actor *Actor
+	Kind  Kind
+	// Limit, if not 0, admits a cut only if it would store fewer bytes than that.
+	Limit uint64
+}
+
+// An Outcome is how a cut ended. The zero value is one that was called off.
+type Outcome struct {
+	Committed, Failed bool
+	// Unchanged says that no cut was needed, as the last one still holds.
+	Unchanged bool
+	// Stored is what it uploaded, and Grown the part by which the actor is larger than ever before.
+	Stored, Grown uint64
+	Pause         time.Duration
+}
+
+// A phase is how far an actor's checkpoint has come.
+type phase int
+
+const (
+	waiting phase = iota
+	admitted
+	cutting
+	uploading
+)
+
+// An Actor is one running instance, as a [Plan] knows it.
+type Actor struct {
+	Terms
+	account
+	// Grant is for the plan's driver.
+	Grant func(Job)
+
+	phase phase
+	// began is when the present or last cut was admitted, and saved when the last good one was.
+	began, saved time.Time
+	// asked says that somebody waits, hurried that the cut is for a move, and first that none has committed.
+	asked, hurried, first bool
+	// probe is when to look again whether it has changed less than its last cut makes expected.
+	probe time.Time
+	// quiet says that the actor has stopped working since its last cut.
+	quiet bool
+	// resting says that it was unchanged when last due.
+	resting bool
+	// ready is since when nothing of its own has kept the cut back, or zero.
+	ready time.Time
+	// After a failure, no routine cut begins before retry.
+	retry   time.Time
+	backoff time.Duration
+
+	// size is the bytes expected of the present or next cut, of which it has sent and paid so many.
+	size, sent uint64
+	paid       float64
+	// Running averages of a cut's time, its pause, and the time from its start to its commit.
+	effort, pause, latency time.Duration
+
+	// wants has the time at which each kind of background job was asked for, or zero.
+	wants [kinds]time.Time
+}
+
+// period returns the time between the actor's cuts, given the least that the node can afford.
+func (a *Actor) period(affordable time.Duration) time.Duration {
+	age := a.Interval
+	if a.Sooner {
+		age = min(age, max(aim, affordable, pauseShare*a.pause))
+	}
+	return age - min(a.latency, age/8)
+}
+
+// due returns when the next cut should begin, or zero if never.
+func (a *Actor) due(affordable time.Duration) time.Time {
+	period := a.period(affordable)
+	switch {
+	case a.asked:
+		return a.began
+	case a.Interval == 0:
+		return time.Time{}
+	case a.backoff > 0:
+		return a.retry
+	case a.first:
+		period -= time.Duration(0.8 * a.Phase * float64(period))
+	case a.quiet: // The pause is free now, and the state stays saved for as long as the actor waits.
+		period /= 4
+	}
+	return a.saved.Add(period)
+}
+
+// funded reports whether the budget allows a cut of the expected size.
+func (a *Actor) funded() bool { return a.lack() < 1 || a.asked && a.credit >= 0 }
+
+// backlog returns the bytes that a large cut has still to send.
+func (a *Actor) backlog(now time.Time) uint64 {
+	if a.phase == waiting || a.size <= small || a.phase != uploading && now.Sub(a.began) >= patience {
+		return 0
+	}
+	return a.size - min(a.sent, a.size)
+}
+
+// computing reports whether its cut is using a processor.
+func (a *Actor) computing(now time.Time) bool {
+	return (a.phase == admitted || a.phase == cutting) && now.Sub(a.began) < longCut
+}

@@ -1,0 +1,40 @@
+// Package sched decides who on a worker cuts, sends, fetches and compacts next.
+//
+// A [Plan] admits jobs, and a [Window] admits the transfers that jobs make. Neither does I/O
+// or reads a clock, so a simulator drives them as they ship. [Scheduler] and [Link] put them
+// behind a lock and the real clock. docs/architecture.md has the rules on one screen.
+package sched
+
+import "time"
+
+// These are all the constants that decide how a worker spends its bandwidth.
+const (
+	// aim is the greatest age of an actor's last commit, where the scheduler chooses.
+	aim = 700 * time.Millisecond
+	// The cadence stretches so that cuts take at most one in processorShare of the node's
+	// processors, and pauses at most one part in pauseShare of an actor's time.
+	processorShare, pauseShare = 4, 33
+	// longCut is when a cut stops counting as a user of a processor. It may be waiting for a disk.
+	longCut = 250 * time.Millisecond
+	// firstRetry is the wait after a failed checkpoint. It doubles, up to the actor's interval.
+	firstRetry = 500 * time.Millisecond
+	// patience is the longest that a job gives way to restores, or to a large cut that sends nothing yet.
+	patience = 5 * time.Second
+	// Of the byte budget, as a time, a node saves up mostSaved and an actor owes mostOwed. One part in repayShare repays debts.
+	mostSaved, mostOwed, repayShare = 5 * time.Second, 15 * time.Second, 32
+	// tick is how often a job that is due but not admitted is looked at again.
+	tick = 20 * time.Millisecond
+
+	// small is the most bytes of a job that wait for no larger one.
+	small = 4 << 20
+	// A window is within these bounds, and holds packsInWindow packs.
+	narrowest, widest, packsInWindow = 2 << 20, 64 << 20, 4
+	// A window shrinks when transfers take this much longer than the quickest, and than their bytes need at streamRate.
+	uploadDelay, fetchDelay = 100 * time.Millisecond, time.Second
+	streamRate              = 40e6
+	// stuck is how long a transfer waits for a window in which none succeeds.
+	stuck = 45 * time.Second
+)
+
+// smooth moves a running average towards a sample.
+func smooth(average, sample time.Duration) time.Duration { return average + (sample-average)/8 }

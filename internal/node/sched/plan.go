@@ -1,0 +1,244 @@
+package sched
+
+import (
+	"slices"
+	"time"
+)
+
+// Config describes a node.
+type Config struct {
+	// Bandwidth is the bytes a second that routine checkpoints and compaction take on average.
+	Bandwidth  int64
+	Processors int
+	Policy     Policy
+}
+
+// Uplink is the state of the way to the store.
+type Uplink struct {
+	// Window is the bytes that may be in flight.
+	Window int
+	// Full says that even small uploads have to wait.
+	Full bool
+}
+
+// A Plan decides which jobs begin on one node. Tell it what has happened, and then call Step.
+type Plan struct {
+	processors int
+	budget     budget
+	compaction account
+	actors     []*Actor
+	restores   int
+	// background has the actor that runs each kind of job, or nil.
+	background [kinds]*Actor
+}
+
+// NewPlan returns the plan of a node with no actors.
+func NewPlan(now time.Time, c Config) *Plan {
+	return &Plan{processors: c.Processors, budget: budget{rate: float64(c.Bandwidth), policy: c.Policy, filled: now}}
+}
+
+// Join adds an actor that has begun to run.
+func (p *Plan) Join(now time.Time, terms Terms) *Actor {
+	a := &Actor{Terms: terms, first: true, began: now, saved: now}
+	p.actors = append(p.actors, a)
+	return a
+}
+
+// Leave forgets an actor and its jobs.
+func (p *Plan) Leave(a *Actor) {
+	p.actors = slices.DeleteFunc(p.actors, func(b *Actor) bool { return a == b })
+	for kind := range p.background {
+		p.Finish(a, Kind(kind), 0)
+	}
+}
+
+// Restoring counts restores that begin, or with a negative number, end.
+func (p *Plan) Restoring(change int) { p.restores += change }
+
+// Ask says that somebody waits for a cut that has not begun yet.
+func (p *Plan) Ask(a *Actor) { a.asked = true }
+
+// Quiet says whether an actor that had been working is now waiting.
+func (p *Plan) Quiet(a *Actor, quiet bool) { a.quiet = quiet }
+
+// Begin starts the cut that has been admitted. It returns false if another has taken its place.
+func (p *Plan) Begin(a *Actor) bool {
+	if a.phase != admitted {
+		return false
+	}
+	a.phase, a.asked = cutting, false
+	return true
+}
+
+// Hurry starts a cut for a move or a suspension, at once and outside the budget.
+// Precondition: no other cut of the actor has begun.
+func (p *Plan) Hurry(now time.Time, a *Actor) {
+	a.phase, a.began, a.sent, a.hurried = cutting, now, 0, true
+}
+
+// Captured says that a cut is taken, and will store about so many bytes.
+func (p *Plan) Captured(now time.Time, a *Actor, size uint64) {
+	a.phase, a.size, a.effort = uploading, size, smooth(a.effort, min(now.Sub(a.began), longCut))
+}
+
+// Send counts bytes that a cut is about to upload, and ranks them.
+func (p *Plan) Send(a *Actor, bytes int) Rank {
+	if a.sent += uint64(bytes); max(a.sent, a.size) <= small {
+		return Small
+	}
+	return Large
+}
+
+// End says how a cut ended.
+func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
+	a.credit += a.paid
+	switch {
+	case o.Committed:
+		cost := float64(o.Stored - min(o.Grown, o.Stored))
+		if a.first || a.hurried {
+			cost = 0
+		}
+		p.budget.charge(&a.account, cost)
+		a.need, a.size, a.first, a.resting = cost, o.Stored, false, false
+		a.pause, a.latency = smooth(a.pause, min(o.Pause, longCut)), smooth(a.latency, now.Sub(a.began))
+		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
+	case o.Unchanged:
+		a.need, a.size, a.resting = 0, 0, true
+		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
+	case o.Failed:
+		a.backoff = min(max(2*a.backoff, firstRetry), max(a.Interval, firstRetry))
+		a.retry = now.Add(a.backoff)
+	}
+	a.phase, a.paid, a.hurried = waiting, 0, false
+}
+
+// Want asks for a background job, unless the actor has one of that kind.
+func (p *Plan) Want(now time.Time, a *Actor, kind Kind) {
+	if a.wants[kind].IsZero() && p.background[kind] != a {
+		a.wants[kind] = now
+	}
+}
+
+// Finish says that a background job has ended, after it stored so many bytes.
+func (p *Plan) Finish(a *Actor, kind Kind, stored uint64) {
+	p.compaction.credit -= float64(stored)
+	if p.background[kind] == a {
+		p.background[kind] = nil
+	}
+}
+
+// Step returns the jobs that may begin now, and when to call again if nothing happens before, or zero.
+func (p *Plan) Step(now time.Time, link Uplink) (jobs []Job, again time.Time) {
+	wake := func(at time.Time) {
+		if again.IsZero() || at.Before(again) {
+			again = at
+		}
+	}
+	affordable := p.affordable()
+	room := room{link: link, cutters: max(2, p.processors/2), restoring: p.restores > 0}
+	accounts := append(make([]*account, 0, len(p.actors)+1), &p.compaction)
+	var due []*Actor
+	for _, a := range p.actors {
+		accounts = append(accounts, &a.account)
+		room.count(now, a)
+		a.deadline = a.due(affordable)
+		switch {
+		case a.phase != waiting || a.deadline.IsZero():
+		case a.deadline.After(now):
+			wake(a.deadline)
+		default:
+			due = append(due, a)
+		}
+	}
+	p.budget.fill(now, accounts)
+
+	slices.SortStableFunc(due, func(a, b *Actor) int { return a.deadline.Compare(b.deadline) })
+	for _, a := range due {
+		if job, ok := room.admit(now, a); ok {
+			jobs = append(jobs, job)
+		} else {
+			wake(now.Add(tick))
+		}
+	}
+	for kind := Cut + 1; kind < kinds; kind++ {
+		a := p.nextFor(kind)
+		switch {
+		case a == nil:
+		case room.yields(now, a.wants[kind]) || kind == Compact && (link.Full || p.compaction.lack() >= 1):
+			wake(now.Add(tick))
+		default:
+			p.background[kind], a.wants[kind] = a, time.Time{}
+			jobs = append(jobs, Job{Actor: a, Kind: kind})
+		}
+	}
+	return jobs, again
+}
+
+// affordable returns the shortest period at which the node has the processors to cut every actor that changes.
+func (p *Plan) affordable() time.Duration {
+	var round time.Duration
+	for _, a := range p.actors {
+		if a.Sooner && !a.resting {
+			round += a.effort
+		}
+	}
+	return round * processorShare / time.Duration(p.processors)
+}
+
+// nextFor returns the actor that has waited longest for a kind of background job, or nil if one runs.
+func (p *Plan) nextFor(kind Kind) (next *Actor) {
+	if p.background[kind] != nil {
+		return nil
+	}
+	for _, a := range p.actors {
+		if at := a.wants[kind]; !at.IsZero() && (next == nil || at.Before(next.wants[kind])) {
+			next = a
+		}
+	}
+	return next
+}
+
+// room is what a node has left for further cuts.
+type room struct {
+	link      Uplink
+	cutters   int
+	backlog   uint64
+	restoring bool
+}
+
+func (r *room) count(now time.Time, a *Actor) {
+	if a.computing(now) {
+		r.cutters--
+	}
+	r.backlog += a.backlog(now)
+}
+
+// yields reports whether a job that has been ready since then should still wait for restores.
+func (r *room) yields(now, ready time.Time) bool { return r.restoring && now.Sub(ready) < patience }
+
+// admit begins a cut that is due, if it is paid for and its upload can start.
+func (r *room) admit(now time.Time, a *Actor) (Job, bool) {
+	if a.ready.IsZero() && a.funded() {
+		a.ready = now
+	}
+	job := Job{Actor: a}
+	fits := a.size <= small || r.backlog <= 2*uint64(r.link.Window) && !r.yields(now, a.ready)
+	switch {
+	case r.cutters <= 0 || r.link.Full && !a.asked:
+		return job, false
+	case a.funded() && (fits || a.asked):
+	case !now.Before(a.probe) && a.credit >= 0 && a.size > small:
+		// Its last cut may have been a burst. Had it to wait now, it would gather enough to wait again.
+		a.probe, job.Limit = now.Add(now.Sub(a.saved)), small
+		if fits {
+			job.Limit = max(small, uint64(a.credit))
+		}
+	default:
+		return job, false
+	}
+	a.phase, a.began, a.sent, a.ready = admitted, now, 0, time.Time{}
+	a.paid = max(a.credit, 0)
+	a.credit -= a.paid
+	r.count(now, a)
+	return job, true
+}

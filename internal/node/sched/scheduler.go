@@ -1,0 +1,104 @@
+package sched
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A Scheduler is a node's [Plan] and links in real time. Goroutines may share it.
+//
+// Lock order: Scheduler.mu, then Link.mu.
+type Scheduler struct {
+	Uploads, Fetches *Link
+
+	mu    sync.Mutex
+	plan  *Plan
+	timer *time.Timer
+}
+
+// New returns the scheduler of a node. It runs nothing while it has no actors.
+func New(c Config) *Scheduler {
+	s := &Scheduler{Uploads: NewLink(NewUploads()), Fetches: NewLink(NewFetches()), plan: NewPlan(time.Now(), c)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.timer = time.AfterFunc(tick, func() { s.update(func(time.Time) {}) })
+	return s
+}
+
+// update tells the plan something, and grants the jobs that follow.
+func (s *Scheduler) update(tell func(now time.Time)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	tell(now)
+	jobs, again := s.plan.Step(now, s.Uploads.uplink())
+	for _, job := range jobs {
+		job.Actor.Grant(job)
+	}
+	if !again.IsZero() {
+		s.timer.Reset(again.Sub(now))
+	}
+}
+
+// Restoring puts a restore ahead of large cuts and background jobs, until done is called.
+func (s *Scheduler) Restoring() (done func()) {
+	s.update(func(time.Time) { s.plan.Restoring(1) })
+	return sync.OnceFunc(func() { s.update(func(time.Time) { s.plan.Restoring(-1) }) })
+}
+
+// A Client is one actor's side of a scheduler. Its methods are those of [Plan].
+type Client struct {
+	s *Scheduler
+	a *Actor
+}
+
+// Join adds an actor. Its jobs go to grant, which must neither block nor call the scheduler.
+func (s *Scheduler) Join(terms Terms, grant func(Job)) *Client {
+	c := &Client{s: s}
+	s.update(func(now time.Time) {
+		c.a = s.plan.Join(now, terms)
+		c.a.Grant = grant
+	})
+	return c
+}
+
+// Leave is [Plan.Leave].
+func (c *Client) Leave() { c.s.update(func(time.Time) { c.s.plan.Leave(c.a) }) }
+
+// Ask is [Plan.Ask].
+func (c *Client) Ask() { c.s.update(func(time.Time) { c.s.plan.Ask(c.a) }) }
+
+// Quiet is [Plan.Quiet].
+func (c *Client) Quiet(quiet bool) { c.s.update(func(time.Time) { c.s.plan.Quiet(c.a, quiet) }) }
+
+// Begin is [Plan.Begin].
+func (c *Client) Begin() bool {
+	c.s.mu.Lock()
+	defer c.s.mu.Unlock()
+	return c.s.plan.Begin(c.a)
+}
+
+// Hurry is [Plan.Hurry].
+func (c *Client) Hurry() { c.s.update(func(now time.Time) { c.s.plan.Hurry(now, c.a) }) }
+
+// Captured is [Plan.Captured]. The cut's uploads must be made under the context that it returns.
+func (c *Client) Captured(ctx context.Context, size uint64) context.Context {
+	c.s.update(func(now time.Time) { c.s.plan.Captured(now, c.a, size) })
+	return context.WithValue(ctx, rankerKey{}, ranker(func(size int) Rank {
+		c.s.mu.Lock()
+		defer c.s.mu.Unlock()
+		return c.s.plan.Send(c.a, size)
+	}))
+}
+
+// End is [Plan.End].
+func (c *Client) End(o Outcome) { c.s.update(func(now time.Time) { c.s.plan.End(now, c.a, o) }) }
+
+// Want is [Plan.Want].
+func (c *Client) Want(kind Kind) { c.s.update(func(now time.Time) { c.s.plan.Want(now, c.a, kind) }) }
+
+// Finish is [Plan.Finish].
+func (c *Client) Finish(kind Kind, stored uint64) {
+	c.s.update(func(time.Time) { c.s.plan.Finish(c.a, kind, stored) })
+}

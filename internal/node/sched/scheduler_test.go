@@ -1,0 +1,74 @@
+package sched
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+func TestASchedulerGrantsOnItsOwnClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, jobs := New(reference(budgetRate)), make(chan Job, 1)
+		c := s.Join(Terms{Interval: time.Minute}, func(job Job) { jobs <- job })
+		defer c.Leave()
+		next := func(kind Kind, after time.Duration) {
+			t.Helper()
+			began := time.Now()
+			if job := <-jobs; job.Kind != kind || time.Since(began).Round(time.Second) != after {
+				t.Fatalf("a job of kind %d after %v", job.Kind, time.Since(began))
+			}
+			if kind != Cut {
+				c.Finish(kind, 0)
+			} else if c.Begin() {
+				ctx := c.Captured(t.Context(), small)
+				if first, second := rankOf(ctx, small), rankOf(ctx, 1); first != Small || second != Large {
+					t.Errorf("ranks %d and %d", first, second)
+				}
+				c.End(Outcome{Committed: true})
+			}
+		}
+		next(Cut, time.Minute)
+		c.Ask()
+		next(Cut, 0)
+		c.Quiet(true)
+		next(Cut, 15*time.Second)
+		time.AfterFunc(2*time.Second, s.Restoring())
+		c.Want(Compact)
+		next(Compact, 2*time.Second)
+		c.Hurry()
+		c.End(Outcome{Failed: true})
+		next(Cut, time.Second)
+	})
+}
+
+func TestALinkLetsSmallTransfersPassAndRefusesWhenStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx := NewLink(NewFetches()), t.Context()
+		enter := func(ctx context.Context, size int, want error, after time.Duration) func(blob.Result) {
+			t.Helper()
+			began := time.Now()
+			_, leave, err := l.Enter(ctx, size)
+			if !errors.Is(err, want) || time.Since(began) != after {
+				t.Fatalf("%d bytes: %v after %v", size, err, time.Since(began))
+			}
+			return leave
+		}
+		full := enter(ctx, widest, nil, 0)
+		enter(ctx, 1000, nil, 0)(blob.Broken)
+		enter(ctx, 8<<20, ErrOverloaded, stuck)
+		limited, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		enter(limited, 8<<20, context.DeadlineExceeded, time.Second)
+
+		background := enter(InBackground(ctx), 8<<20, nil, 0)
+		time.AfterFunc(time.Second, func() { background(blob.Answered); full(blob.Overloaded) })
+		enter(ctx, 8<<20, nil, time.Second)
+		if l.PackSize() != narrowest/packsInWindow {
+			t.Errorf("packs of %d bytes after all was lost", l.PackSize())
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package sched
+
+import (
+	"slices"
+	"time"
+)
+
+// A Rank says which transfers go first.
+type Rank int
+
+// The ranks. Small transfers share the window only with one another.
+const (
+	Small Rank = iota
+	Large
+	Background
+	ranks
+)
+
+// A Transfer is one request to the store.
+type Transfer struct {
+	Rank Rank
+	Size int
+	// Start is for the window's driver.
+	Start func()
+}
+
+// A Window bounds the bytes in flight in one direction, so that queues form in the worker,
+// where they have an order, and not in the link or the store. It follows their delay.
+type Window struct {
+	// delay is the queueing that it aims at.
+	delay time.Duration
+	size  float64
+	// quickest is the store's own latency, and usual a running average with the queueing.
+	quickest, usual time.Duration
+	flying          [ranks]int
+	waiting         [ranks][]*Transfer
+}
+
+// NewUploads returns a window that keeps commits quick.
+func NewUploads() *Window { return &Window{delay: uploadDelay, size: widest} }
+
+// NewFetches returns a window that keeps fetches from timing out.
+func NewFetches() *Window { return &Window{delay: fetchDelay, size: widest} }
+
+// Uplink describes the window to a [Plan].
+func (w *Window) Uplink() Uplink { return Uplink{Window: int(w.size), Full: len(w.waiting[Small]) > 0} }
+
+// PackSize returns the size at which a pack should be sent. A single larger one would fill a narrow link's queue.
+func (w *Window) PackSize() int { return int(w.size) / packsInWindow }
+
+// Grace returns how much longer than on an idle store a transfer may take before it counts as lost.
+func (w *Window) Grace() time.Duration { return min(4*w.usual, stuck) }
+
+// Add queues a transfer.
+func (w *Window) Add(t *Transfer) { w.waiting[t.Rank] = append(w.waiting[t.Rank], t) }
+
+// Withdraw takes a transfer out of the queue, and returns false if it has started.
+func (w *Window) Withdraw(t *Transfer) bool {
+	i := slices.Index(w.waiting[t.Rank], t)
+	if i >= 0 {
+		w.waiting[t.Rank] = slices.Delete(w.waiting[t.Rank], i, i+1)
+	}
+	return i >= 0
+}
+
+// Next returns a transfer that may start, or nil. Each rank may always have one in flight, so none starves.
+func (w *Window) Next() *Transfer {
+	ahead := false
+	for rank, queue := range w.waiting {
+		if len(queue) == 0 {
+			continue
+		}
+		t, used := queue[0], w.flying[Small]
+		if t.Rank != Small {
+			used += w.flying[Large] + w.flying[Background]
+		}
+		if w.flying[rank] == 0 || !ahead && used+t.Size <= int(w.size) {
+			w.waiting[rank], w.flying[rank] = queue[1:], w.flying[rank]+t.Size
+			return t
+		}
+		ahead = true
+	}
+	return nil
+}
+
+// Drop ends a transfer that says nothing about the store's speed.
+func (w *Window) Drop(t *Transfer) { w.flying[t.Rank] -= t.Size }
+
+// Done ends a transfer that the store answered or, if overloaded, turned away or let time out.
+// In one round trip the window at most doubles or halves, and closes if all is lost.
+func (w *Window) Done(t *Transfer, took time.Duration, overloaded bool) {
+	w.Drop(t)
+	w.usual = smooth(w.usual, took)
+	// A small transfer counts for more than its bytes: it is the one that has to be quick.
+	weight := max(float64(t.Size), w.size/64)
+	change := -2.0
+	if !overloaded {
+		if w.quickest == 0 || took < w.quickest {
+			w.quickest = took
+		}
+		// It creeps up, so that a store that has become slower for good is not taken for a full one.
+		w.quickest += min(took-w.quickest, w.delay) / 1024
+		queued := took - w.quickest - time.Duration(float64(t.Size)/streamRate*float64(time.Second))
+		change = min(max(1-float64(queued)/float64(w.delay), -0.5), 1)
+	}
+	w.size = min(max(w.size+change*weight, narrowest), widest)
+}
