@@ -30,7 +30,11 @@ func (t *Tree) cancelAlarms() {
 // ring stops a thread for a moment, which ends its wait. After a failure the wait ends
 // at the next cut or by its own timeout.
 func (t *Tree) ring(a tracee.Alarm) {
-	if !a.Due() {
+	due, early := a.Due()
+	if early && time.Since(a.At) < time.Second && t.ctx.Err() == nil {
+		time.AfterFunc(time.Millisecond+time.Since(a.At)/2, func() { t.ring(a) })
+	}
+	if !due {
 		return
 	}
 	if p, err := t.stop(t.ctx, a.Tid, alone); err == nil {

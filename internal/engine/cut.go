@@ -187,6 +187,7 @@ type capture struct {
 	table   *fileref.Table
 	pages   *memory.Pending
 	splits  splits
+	rest    rest
 }
 
 func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
@@ -198,6 +199,8 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	k.table = fileref.NewTable(c.config.Sandbox, c.config.HostFiles, &c.finder, k.objects)
 	defer k.table.Close()
 
+	c.rest.Store(nil)
+	k.rest.inputs = c.inputs()
 	c.allowForks = fds.HoldForks()
 	defer c.allowForks()
 	relax := c.rush()
@@ -237,6 +240,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 		return nil, err
 	}
 	cut.At, cut.Pause = at, c.longest
+	c.mayRest(&k.rest, at, k.Tasks)
 	return cut, nil
 }
 
@@ -290,6 +294,8 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	k.CPU = featuresFor(p.Procs)
 	k.Sessions = slices.Collect(maps.Values(slots))
 	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
+	k.Wall = time.Duration(time.Now().UnixNano())
+	k.rest.note(p.Group)
 	k.Numbers = c.config.Sandbox.Devices()
 	return err
 }

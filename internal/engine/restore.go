@@ -19,6 +19,9 @@ import (
 // Restore rebuilds a cut in a new sandbox that meets its [Needs], from its state and the
 // spaces in src. The tree stays stopped until Resume, and the next cut holds only what
 // has changed since. After an error nothing has run, and the sandbox is of no further use.
+//
+// The stopped tree may wait for any time. Its clocks and timers run meanwhile, as those of a
+// stopped job do. It dies without having run at Close, or if this process does.
 func (t *Tree) Restore(ctx context.Context, state []byte, src page.Source) error {
 	return t.RestoreOnDemand(ctx, state, src, nil)
 }
@@ -112,7 +115,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"directories", func() error { return tree.EnterRoots(opener) }},
 		{"shared memory", objects.Finish},
 		{"attaches", func() error { return t.returnTurnstile(init) }},
-		{"threads", tree.Finish},
+		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
 	} {
 		if err := step.run(); err != nil {
@@ -120,6 +123,11 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		}
 	}
 	return nil
+}
+
+func (t *Tree) clocks() (c task.Clocks) {
+	c.Monotonic, c.Boottime = t.config.Sandbox.Clocks()
+	return c
 }
 
 func (t *Tree) restoreSessions(slots []slot) error {

@@ -26,6 +26,7 @@ const stateVersion = 1
 type state struct {
 	Version             int
 	Monotonic, Boottime time.Duration
+	Wall                time.Duration `cbor:",omitempty"` // Since 1970.
 	CPU                 Features
 	Numbers             sandbox.Devices
 	Sessions            []slot
@@ -81,8 +82,11 @@ func featuresFor(procs []*tracee.Process) Features {
 
 // Needs is what a restore requires of its host, sandbox and volume.
 type Needs struct {
-	// Monotonic and Boottime are what the sandbox's clocks must start from.
+	// Monotonic and Boottime are what the sandbox's clocks must start from. As on a machine
+	// that was suspended, only the second includes Away, so the time of the boot stays.
 	Monotonic, Boottime time.Duration
+	// Away is how long ago the cut was.
+	Away time.Duration
 	// Revive lists the deleted inodes that the volume must link back in.
 	Revive    []uint64
 	HostFiles []fileref.HostFile
@@ -94,14 +98,25 @@ type Needs struct {
 	Writable []fds.Writable
 }
 
+// Later returns the needs of an actor that ran on after its cut, and was lost. Its clocks and
+// timers keep the time that has passed, however long ago the cut was.
+func (n Needs) Later() Needs {
+	n.Monotonic += n.Away
+	return n
+}
+
 // Describe returns what it takes to restore the state of a cut.
 func Describe(state []byte) (Needs, error) {
 	s, err := decodeState(state)
 	if err != nil {
 		return Needs{}, err
 	}
+	var away time.Duration
+	if s.Wall != 0 {
+		away = max(time.Since(time.Unix(0, int64(s.Wall))), 0)
+	}
 	return Needs{
-		Monotonic: s.Monotonic, Boottime: s.Boottime, Revive: s.Files.Revive(), HostFiles: s.Files.HostFiles(), CPU: s.CPU,
+		Monotonic: s.Monotonic, Boottime: s.Boottime + away, Away: away, Revive: s.Files.Revive(), HostFiles: s.Files.HostFiles(), CPU: s.CPU,
 		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Writable: s.Descriptors.Writable(s.Files),
 	}, nil
 }

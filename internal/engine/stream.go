@@ -166,7 +166,11 @@ func (s *Session) outsidePause(ctx context.Context, f *os.File, op func(fd int) 
 	if err := context.Cause(s.ctx); err != nil {
 		return err
 	}
-	return control(f, op)
+	err := control(f, op)
+	if err == nil {
+		s.tree.moved.Add(1)
+	}
+	return err
 }
 
 // await returns when one of files may be ready for events, or until is closed.

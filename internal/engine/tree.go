@@ -59,6 +59,9 @@ type Tree struct {
 	load    atomic.Pointer[load] // Of a restore on demand.
 	streams gate                 // Shut while the whole tree is stopped.
 
+	rest  atomic.Pointer[rest] // Of the last cut, while it may still describe the tree.
+	moved atomic.Uint64        // Counts what the worker has done to init and the streams.
+
 	turnstile *os.File // Where the programs' own attaches wait for the token, or nil.
 
 	mu       sync.Mutex
@@ -272,6 +275,7 @@ func (t *Tree) inInit(ctx context.Context, f func(init *tracee.Process) error) e
 	if err != nil {
 		return err
 	}
+	t.moved.Add(1)
 	if err = sandbox.ErrGone; len(p.Procs) > 0 { // Init may be killed as it stops.
 		err = f(p.Procs[0])
 	}

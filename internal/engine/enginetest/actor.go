@@ -70,6 +70,8 @@ type Actor struct {
 	Written uint64
 	// Method is used for every cut.
 	Method memory.Method
+	// Later says that the monotonic clock runs on between a cut and its restore.
+	Later bool
 	// HostFiles may be replaced before a restore.
 	HostFiles *fileref.Cache
 	// Source, if not nil, is where each restore loads memory from, on demand.
@@ -252,6 +254,9 @@ func (a *Actor) Reboot() {
 	a.rewindOutputs()
 	needs, err := engine.Describe(a.Last.State)
 	a.must(err)
+	if a.Later {
+		needs = needs.Later()
+	}
 	base, err := json.Marshal(a.Store.Space(volume.Space))
 	a.must(err)
 	a.boot(needs, base)

@@ -38,21 +38,43 @@ func Offsets(fields map[string]*uint64) error {
 	return err
 }
 
-func offsetOf(types *btf.Spec, field string) (offset uint64, found bool) {
-	names := strings.Split(field, ".")
+func offsetOf(types *btf.Spec, name string) (offset uint64, found bool) {
+	_, m, found := resolve(types, name)
+	return uint64(m.Offset.Bytes()), found
+}
+
+// resolve returns a field's type, and the field with its offset from the outermost structure.
+func resolve(types *btf.Spec, name string) (t btf.Type, m btf.Member, found bool) {
+	names := strings.Split(name, ".")
 	var outer *btf.Struct
 	if types.TypeByName(names[0], &outer) != nil {
-		return 0, false
+		return nil, m, false
 	}
-	var t btf.Type = outer
+	t = outer
 	for _, name := range names[1:] {
-		m, ok := member(t, name)
+		inner, ok := member(t, name)
 		if !ok {
-			return 0, false
+			return nil, m, false
 		}
-		t, offset = m.Type, offset+uint64(m.Offset.Bytes())
+		inner.Offset += m.Offset
+		t, m = inner.Type, inner
 	}
-	return offset, true
+	return t, m, true
+}
+
+// findField returns nil if the kernel has the member under none of its names.
+func findField(structure, names string) *field {
+	types, err := kernelTypes()
+	if err != nil {
+		return nil
+	}
+	for name := range strings.SplitSeq(names, "|") {
+		if t, m, found := resolve(types, strings.TrimSuffix(structure+"."+name, ".")); found {
+			size, _ := btf.Sizeof(t) // A member has one.
+			return &field{int(m.Offset.Bytes()), size, int(m.Offset % 8), int(m.BitfieldSize)}
+		}
+	}
+	return nil
 }
 
 // member also looks inside members that have no name.

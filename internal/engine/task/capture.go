@@ -320,5 +320,6 @@ func (c *capturer) signals(p *tracee.Process) error {
 			return err
 		}
 	}
+	saved.noteWallTimers(p.Pid)
 	return nil
 }

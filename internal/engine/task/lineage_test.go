@@ -8,22 +8,22 @@ import (
 	"pgregory.net/rapid"
 )
 
-// A kernel models the rules for parents, sessions and groups. Its methods report whether
+// A model models the rules for parents, sessions and groups. Its methods report whether
 // the real one would allow the call.
-type kernel struct {
+type model struct {
 	procs      map[int]*Process
 	subreapers map[int]bool
 }
 
-func newKernel() *kernel {
-	return &kernel{map[int]*Process{initPid: {Pid: initPid, Session: initPid, Group: initPid}}, map[int]bool{}}
+func newKernel() *model {
+	return &model{map[int]*Process{initPid: {Pid: initPid, Session: initPid, Group: initPid}}, map[int]bool{}}
 }
 
-func (k *kernel) any(match func(*Process) bool) bool {
+func (k *model) any(match func(*Process) bool) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(k.procs)), match)
 }
 
-func (k *kernel) fork(parent, pid int) bool {
+func (k *model) fork(parent, pid int) bool {
 	if k.any(func(p *Process) bool { return p.Pid == pid || p.Session == pid || p.Group == pid }) {
 		return false
 	}
@@ -31,7 +31,7 @@ func (k *kernel) fork(parent, pid int) bool {
 	return true
 }
 
-func (k *kernel) setsid(pid int) bool {
+func (k *model) setsid(pid int) bool {
 	if k.any(func(p *Process) bool { return p.Group == pid }) {
 		return false
 	}
@@ -39,7 +39,7 @@ func (k *kernel) setsid(pid int) bool {
 	return true
 }
 
-func (k *kernel) setpgid(pid, group int) bool {
+func (k *model) setpgid(pid, group int) bool {
 	self := k.procs[pid]
 	if self.Session == pid || group != pid && !k.any(func(p *Process) bool { return p.Group == group && p.Session == self.Session }) {
 		return false
@@ -48,7 +48,7 @@ func (k *kernel) setpgid(pid, group int) bool {
 	return true
 }
 
-func (k *kernel) exit(pid int) {
+func (k *model) exit(pid int) {
 	heir := k.procs[pid].Parent
 	for heir != initPid && !k.subreapers[heir] {
 		heir = k.procs[heir].Parent
@@ -62,7 +62,7 @@ func (k *kernel) exit(pid int) {
 	}
 }
 
-func (k *kernel) take(s step) bool {
+func (k *model) take(s step) bool {
 	if k.procs[s.pid] == nil {
 		return false
 	}
@@ -82,7 +82,7 @@ func (k *kernel) take(s step) bool {
 }
 
 // saved lists the processes as a capture does.
-func (k *kernel) saved() (list []*Process) {
+func (k *model) saved() (list []*Process) {
 	for queue := []int{initPid}; len(queue) > 0; queue = queue[1:] {
 		for _, pid := range slices.Sorted(maps.Keys(k.procs)) {
 			if k.procs[pid].Parent == queue[0] {
@@ -127,7 +127,7 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 		rebuilt := newKernel()
 		for _, s := range steps {
 			if !rebuilt.take(s) {
-				t.Fatalf("the kernel refuses %+v of %+v", s, steps)
+				t.Fatalf("the model refuses %+v of %+v", s, steps)
 			}
 		}
 		if !slices.EqualFunc(want, rebuilt.saved(), func(a, b *Process) bool {

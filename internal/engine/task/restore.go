@@ -82,8 +82,9 @@ func (tree *Tree) EnterRoots(files *fileref.Opener) error {
 }
 
 // Finish restores all that is left, once memory and descriptors are in place. The threads
-// then carry on from the cut when their group is released.
-func (tree *Tree) Finish() error {
+// then carry on from the cut when their group is released. cut is what the actor's clocks
+// showed then, and now reads them.
+func (tree *Tree) Finish(cut Clocks, now func() Clocks) error {
 	if err := tree.eachLive(tree.stopJob); err != nil {
 		return err
 	}
@@ -94,7 +95,7 @@ func (tree *Tree) Finish() error {
 	if err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
 		var s script.Script
 		s.Add("dumpable", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, flag(saved.Dumpable))
-		saved.armTimers(&s)
+		saved.armTimers(&s, cut, now())
 		return run(&s, p.Threads[0])
 	}); err != nil {
 		return err

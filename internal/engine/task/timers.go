@@ -1,13 +1,14 @@
 package task
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -21,6 +22,8 @@ type Timer struct {
 	Thread         int32 `cbor:",omitempty"`
 	// Setting is the kernel's itimerspec: the interval, then the time left.
 	Setting []byte
+	// Due is when it expires, if it was set for a time on the wall clock.
+	Due time.Duration `cbor:",omitempty"`
 }
 
 const (
@@ -127,16 +130,87 @@ func (p *Process) createTimers(t *tracee.Thread) error {
 	return run(&s, t)
 }
 
-func (p *Process) armTimers(s *script.Script) {
+// noteWallTimers finds the timers that were set for a time on the wall clock. No call tells
+// those from the ones that were set for a span on it. Without the kernel's types, all count as spans.
+func (p *Process) noteWallTimers(tid int) {
+	onWall := func(clock int32) bool { return clock == unix.CLOCK_REALTIME || clock == unix.CLOCK_TAI }
+	if !slices.ContainsFunc(p.Timers, func(t Timer) bool { return onWall(t.Clock) }) {
+		return
+	}
+	var r kernel.Reader
+	for _, k := range r.Task(tid, 0).Follow("signal", "signal_struct").List("posix_timers", "k_itimer", "list") {
+		i, found := slices.BinarySearchFunc(p.Timers, int32(k.Number("it_id")), func(t Timer, id int32) int { return int(t.ID - id) })
+		if !found || !onWall(p.Timers[i].Clock) || isZero(p.Timers[i].Setting[16:]) {
+			continue
+		}
+		if base := k.Follow("it.real.timer.base", "hrtimer_clock_base"); onWall(int32(base.Number("clockid"))) && r.Err == nil {
+			p.Timers[i].Due = time.Duration(k.Number("it.real.timer._softexpires"))
+		}
+	}
+}
+
+// span reads a timespec, or with a unit of a microsecond a timeval.
+func span(b []byte, unit time.Duration) time.Duration {
+	const century = 100 * 365 * 24 * 3600
+	return time.Duration(min(le.Uint64(b), century))*time.Second + time.Duration(le.Uint64(b[8:]))*unit
+}
+
+// withValue returns an itimerspec or an itimerval with another first expiry, which is not zero.
+func withValue(setting []byte, value, unit time.Duration) []byte {
+	value = max(value, unit)
+	return slices.Concat(setting[:16], tracee.Words(uint64(value/time.Second), uint64(value%time.Second/unit)))
+}
+
+// Clocks are readings of the clocks that run while an actor is away.
+type Clocks struct{ Monotonic, Boottime time.Duration }
+
+// armTimers sets each timer to expire when its clock shows what it would have shown. So one
+// that is overdue counts its overruns. cut and now are the actor's clocks.
+func (p *Process) armTimers(s *script.Script, cut, now Clocks) {
 	for which, saved := range p.Intervals {
-		setting := bytes.Clone(saved)
-		if which == unix.ITIMER_REAL && isZero(setting[16:]) {
-			// It has fired, and would start again when its signal is taken.
-			copy(setting[16:], setting[:16])
+		setting := saved
+		if which == unix.ITIMER_REAL {
+			left := span(saved[16:], time.Microsecond)
+			if left == 0 { // It has fired, and would start again when its signal is taken.
+				left = span(saved, time.Microsecond)
+			}
+			setting = withValue(saved, left-(now.Monotonic-cut.Monotonic), time.Microsecond)
 		}
 		s.Add("interval timers", unix.SYS_SETITIMER, which, setting, nil)
 	}
 	for _, t := range p.Timers {
-		s.Add("timers", unix.SYS_TIMER_SETTIME, t.ID, 0, t.Setting, nil)
+		flags, setting, left := 0, t.Setting, span(t.Setting[16:], 1)
+		switch {
+		case left == 0:
+		case t.Due != 0:
+			flags, setting = unix.TIMER_ABSTIME, withValue(setting, t.Due, 1)
+		case t.Clock == unix.CLOCK_MONOTONIC:
+			flags, setting = unix.TIMER_ABSTIME, withValue(setting, cut.Monotonic+left, 1)
+		case t.Clock == unix.CLOCK_BOOTTIME:
+			flags, setting = unix.TIMER_ABSTIME, withValue(setting, cut.Boottime+left, 1)
+		case t.Clock == unix.CLOCK_REALTIME || t.Clock == unix.CLOCK_TAI:
+			setting = withValue(setting, left-(now.Monotonic-cut.Monotonic), 1)
+		}
+		s.Add("timers", unix.SYS_TIMER_SETTIME, t.ID, flags, setting, nil)
 	}
+}
+
+// NextTimer returns how long after the cut a timer that counts real time may first fire.
+func (s *State) NextTimer() (next time.Duration, armed bool) {
+	note := func(left time.Duration) {
+		if left != 0 && (!armed || left < next) {
+			next, armed = left, true
+		}
+	}
+	for _, p := range s.Processes {
+		if setting := p.Intervals[unix.ITIMER_REAL]; setting != nil {
+			note(span(setting[16:], time.Microsecond))
+		}
+		for _, t := range p.Timers {
+			if t.Clock >= 0 && t.Clock != unix.CLOCK_PROCESS_CPUTIME_ID && t.Notify != notifyNone {
+				note(span(t.Setting[16:], 1))
+			}
+		}
+	}
+	return next, armed
 }

@@ -37,6 +37,8 @@ const (
 	tagCoarse   tag = 1 << 26            // It counts seconds, not milliseconds.
 	tagAlarm    tag = 1 << 27            // The kernel's own timeout ends after it.
 	tagKindBit      = 28                 // Three bits: the index in blockCalls.
+	// tagSeen is for a call with no deadline. It shows only that the call has not returned.
+	tagSeen tag = 1
 )
 
 func splitCall(regs *unix.PtraceRegs) (nr uint32, t tag) {
@@ -184,6 +186,13 @@ func (t *Thread) keepDeadline(n nap) {
 			return
 		}
 	}
+	if mark == tagSeen {
+		mark = 0
+	}
+	if slot, counts := countdowns[original]; counts && regs.Rax == restartNoHand {
+		t.keepCountdown(slot, mark)
+		return
+	}
 	w, known := waits[original]
 	throughBlock := regs.Rax == restartBlock || nr == unix.SYS_RESTART_SYSCALL && regs.Rax == restartNoHand
 	if !known || !throughBlock && (regs.Rax != restartNoHand || !w.failsOnStop && mark == 0) {
@@ -214,6 +223,44 @@ func (t *Thread) keepDeadline(n nap) {
 	regs.Orig_rax = joinCall(nr, mark)
 }
 
+// A countdown is a timeout in the program's memory, which the kernel shortens when the call is interrupted.
+type countdown struct {
+	address func(*unix.PtraceRegs) uint64
+	unit    time.Duration // Of its second word.
+}
+
+var countdowns = map[uint32]countdown{
+	unix.SYS_SELECT:   {func(r *unix.PtraceRegs) uint64 { return r.R8 }, time.Microsecond},
+	unix.SYS_PSELECT6: {func(r *unix.PtraceRegs) uint64 { return r.R8 }, time.Nanosecond},
+	unix.SYS_PPOLL:    {func(r *unix.PtraceRegs) uint64 { return r.Rdx }, time.Nanosecond},
+}
+
+// keepCountdown tags such a call with its deadline. In a restored thread, whose timeout
+// lacks the time since the cut, it takes that off.
+func (t *Thread) keepCountdown(c countdown, mark tag) {
+	var b [16]byte
+	addr, now := c.address(&t.Regs), t.Process.group.now()
+	if _, err := t.Process.ReadAt(b[:], int64(addr)); addr == 0 || err != nil || le.Uint64(b[:]) >= 1<<32 {
+		return
+	}
+	left := time.Duration(le.Uint64(b[:]))*time.Second + time.Duration(le.Uint64(b[8:]))*c.unit
+	if mark&tagAlarm != 0 && mark.left(now) < left {
+		left = max(mark.left(now), 0)
+		_, _ = t.Process.WriteAt(Words(uint64(left/time.Second), uint64(left%time.Second/c.unit)), int64(addr)) // Otherwise it ends late.
+	}
+	t.Regs.Orig_rax = joinCall(uint32(t.Regs.Orig_rax), timedTag(now, left))
+}
+
+// Waiting reports whether the stop found the thread in a call that it goes back to.
+func (t *Thread) Waiting() bool { return rewound(t.Regs).Rip != t.Regs.Rip }
+
+// markSeen makes sure that a call which will restart has a tag.
+func (t *Thread) markSeen() {
+	if nr, mark := splitCall(&t.Regs); mark == 0 && t.Waiting() && t.Regs.Rax != restartBlock {
+		t.Regs.Orig_rax = joinCall(nr, tagSeen)
+	}
+}
+
 // keepWaiting covers a call like ppoll that blocks, only while it waits, a signal which is
 // pending. The stop lifts that block. The handler then runs before the call starts again,
 // as after any stop, and must not make it fail.
@@ -230,6 +277,9 @@ func (t *Thread) keepWaiting() {
 func (t *Thread) Portable() (unix.PtraceRegs, error) {
 	regs := t.Regs
 	nr, mark := splitCall(&regs)
+	if _, counts := countdowns[nr]; counts && mark&tagTimed != 0 {
+		regs.Orig_rax = joinCall(nr, mark|tagAlarm)
+	}
 	if regs.Orig_rax == noSyscall || regs.Rax != restartBlock && (nr != unix.SYS_RESTART_SYSCALL || regs.Rax != restartNoHand) {
 		return regs, nil
 	}
@@ -292,12 +342,18 @@ type Alarm struct {
 	At  time.Time
 
 	nsTid, switches int
+	restored        bool
 }
 
-// Due reports whether the thread may still be asleep in the same call.
-func (a Alarm) Due() bool {
+// Due reports whether the thread may still be asleep in the same call, or else has yet to get there.
+func (a Alarm) Due() (due, early bool) {
 	s, err := ReadStatus(a.Tid)
-	return err == nil && s.NSTid == a.nsTid && s.VoluntarySwitches-a.switches == 1 && s.State == 'S'
+	if err != nil || s.NSTid != a.nsTid {
+		return false, false
+	}
+	// A restored thread may also have waited for its code to be read.
+	slept := s.VoluntarySwitches - a.switches
+	return s.State == 'S' && (slept == 1 || a.restored), slept == 0 || a.restored && s.State == 'D'
 }
 
 // noteAlarm records the alarm, if any, that the thread needs once it is detached.
@@ -314,5 +370,5 @@ func (t *Thread) noteAlarm() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	left := mark.left(g.now())
-	g.alarms = append(g.alarms, Alarm{t.Tid, time.Now().Add(left), s.NSTid, s.VoluntarySwitches})
+	g.alarms = append(g.alarms, Alarm{t.Tid, time.Now().Add(left), s.NSTid, s.VoluntarySwitches, t.Process.made})
 }

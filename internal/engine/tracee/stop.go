@@ -372,6 +372,7 @@ func (t *Thread) hideStop(n nap) error {
 		err = t.finishTransfer()
 		t.keepDeadline(n)
 		t.keepWaiting()
+		t.markSeen()
 	}
 	if err != nil || t.Regs == before {
 		return err

@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/task"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A rest is what shows that a tree is still as a cut left it. See journal/resting-actors.md.
+type rest struct {
+	inputs   inputs
+	sleepers []sleeper
+	awake    bool      // Some thread was not waiting at the cut.
+	until    time.Time // When a timer first fires, or zero.
+
+	mu      sync.Mutex
+	settled bool          // Every thread has been seen back in its call,
+	cpu     time.Duration // when the tree had used this much.
+}
+
+// inputs count what can reach a tree from outside.
+type inputs struct {
+	moved   uint64
+	packets string
+}
+
+// A sleeper is a thread that a cut has sent back into a call.
+type sleeper struct {
+	tid  int
+	call uint64 // With its tag.
+}
+
+func (t *Tree) inputs() inputs {
+	packets, _ := os.ReadFile(t.config.Sandbox.ProcPath() + "/net/dev") // A sandbox that is gone has no cut.
+	return inputs{t.moved.Load(), string(packets)}
+}
+
+// note lists the threads of the stopped tree.
+func (r *rest) note(g *tracee.Group) {
+	for _, p := range g.Procs {
+		for _, t := range p.Threads {
+			pending := (t.Status.Pending | t.Status.SharedPending) &^ t.Status.Blocked
+			if r.awake = r.awake || !t.Waiting() || pending != 0; r.awake {
+				return
+			}
+			r.sleepers = append(r.sleepers, sleeper{tid: t.Tid, call: t.Regs.Orig_rax})
+		}
+	}
+}
+
+// mayRest completes r after its cut has succeeded.
+func (t *Tree) mayRest(r *rest, at time.Time, tasks *task.State) {
+	if next, armed := tasks.NextTimer(); armed {
+		r.until = at.Add(next)
+	}
+	if !r.awake {
+		t.rest.Store(r)
+	}
+}
+
+// Unchanged reports whether the last call of Cut succeeded and still describes the tree: no
+// thread has run its program since, and nothing has reached it from outside. It does not look
+// at the volume. It stops nothing, and in doubt says false. Restore such a cut with the
+// clocks of [Needs.Later].
+func (t *Tree) Unchanged() bool {
+	r := t.rest.Load()
+	if r == nil || !r.until.IsZero() && time.Until(r.until) <= 0 {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	cpu, err := t.config.Sandbox.Cgroup().CPUTime()
+	if err != nil {
+		return false
+	}
+	if !r.settled {
+		r.settled, r.cpu = !slices.ContainsFunc(r.sleepers, sleeper.stirred), cpu
+	}
+	return r.settled && cpu == r.cpu && t.inputs() == r.inputs
+}
+
+// stirred reports whether the thread may have run its program. Counters cannot tell, because
+// every thread runs once to restart its call. But a call that returns takes its tag along.
+func (s sleeper) stirred() bool {
+	var r kernel.Reader
+	thread := r.Task(s.tid, 0)
+	call := r.Registers(thread).Number("orig_ax")
+	return r.Err != nil || thread.Number("__state") == 0 || call != s.call || call>>32 == 0
+}
