@@ -156,7 +156,7 @@ func (c *cluster) kill(names ...string) {
 			n := c.nodes[name]
 			if n.stop(); n.host != nil {
 				for _, in := range n.host.all() {
-					_ = in.Kill()
+					in.End(errors.New("the host died"))
 				}
 			}
 		})

@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -75,23 +76,26 @@ type fakeState struct {
 }
 
 type fakeInstance struct {
-	host         *fakeHost
-	head         snapshot.Head
+	host *fakeHost
+	plan life.Plan
+	// writer is set once opened is closed, and last during a handover.
 	writer       *snapshot.Writer
+	opened       chan struct{}
+	last         *fakeCut
+	exited       chan int
 	logs, events *outlog.Log
 	commands     *command.Set
 	server       *portServer
 	ctx          context.Context
 	end          context.CancelCauseFunc
-	saving       sync.Mutex
 
 	mu    sync.Mutex // Held for all of the last cut.
 	state fakeState
 }
 
-var errHandedOver = errors.New("handed over")
-
-func (h *fakeHost) Start(ctx context.Context, head snapshot.Head, _ actor.Occasion) (worker.Instance, error) {
+func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance, error) {
+	head := plan.Head
+	head.Epoch, head.Generation = plan.Epoch, plan.From.Generation
 	if head.Spec.Args[0] == "missing" {
 		return nil, &actor.StartError{Err: errors.New("missing: no such command")}
 	}
@@ -99,11 +103,11 @@ func (h *fakeHost) Start(ctx context.Context, head snapshot.Head, _ actor.Occasi
 		return nil, errors.New("the disk is on fire")
 	}
 	h.read()
-	writer, saved, err := h.repo.NewWriter(ctx, head)
+	saved, err := h.repo.Open(ctx, plan.From.Manifest)
 	if err != nil {
 		return nil, err
 	}
-	in := &fakeInstance{host: h, head: head, writer: writer, state: fakeState{Sessions: map[string]*fakeSession{}}}
+	in := &fakeInstance{host: h, plan: plan, opened: make(chan struct{}), exited: make(chan int, 1), state: fakeState{Sessions: map[string]*fakeSession{}}}
 	in.ctx, in.end = context.WithCancelCause(context.Background())
 	for space, t := range map[string]**outlog.Log{outlog.LogSpace: &in.logs, outlog.EventSpace: &in.events} {
 		if *t, err = outlog.Open(filepath.Join(h.dir, snapshot.NewID()), 1<<20); err != nil {
@@ -133,9 +137,6 @@ func (h *fakeHost) Start(ctx context.Context, head snapshot.Head, _ actor.Occasi
 		return nil, err
 	}
 	in.server = newServer(in.ctx, in)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.instances[head.ID] = in
 	context.AfterFunc(in.ctx, func() {
 		in.logs.Close()
 		in.events.Close()
@@ -149,79 +150,135 @@ func (h *fakeHost) Start(ctx context.Context, head snapshot.Head, _ actor.Occasi
 	return in, nil
 }
 
-func (in *fakeInstance) ID() string            { return in.head.ID }
-func (in *fakeInstance) Spec() spec.Actor      { return in.head.Spec }
+func (in *fakeInstance) ID() string            { return in.plan.Head.ID }
+func (in *fakeInstance) Spec() spec.Actor      { return in.plan.Head.Spec }
 func (in *fakeInstance) Logs() *outlog.Log     { return in.logs }
 func (in *fakeInstance) Events() *outlog.Log   { return in.events }
 func (in *fakeInstance) Done() <-chan struct{} { return in.ctx.Done() }
-func (in *fakeInstance) Kill() error           { in.end(actor.ErrKilled); return nil }
-
-func (in *fakeInstance) Err() error {
-	if err := context.Cause(in.ctx); !errors.Is(err, errHandedOver) {
-		return err
-	}
-	return nil
-}
+func (in *fakeInstance) Err() error            { return context.Cause(in.ctx) }
+func (in *fakeInstance) Exited() <-chan int    { return in.exited }
 
 func (in *fakeInstance) Status() actor.Status {
-	now := in.writer.Head()
-	return actor.Status{Epoch: in.head.Epoch, Generation: now.Generation, CutAt: now.Latest().CutAt, RestoredFrom: in.head.Generation, Memory: 1 << 20}
+	now := in.plan.From
+	select {
+	case <-in.opened:
+		now = in.writer.Head().Latest()
+	default:
+	}
+	return actor.Status{Epoch: in.plan.Epoch, Generation: now.Generation, CutAt: now.CutAt, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20}
 }
 
-// save commits, and then ends the instance if last is not nil.
-func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions, last error) (snapshot.Head, error) {
+// A fakeCut is uploaded, and keeps its actor stopped until it is closed.
+type fakeCut struct {
+	*snapshot.Upload
+	close func(committed bool)
+}
+
+func (in *fakeInstance) cut(ctx context.Context, last bool) (*fakeCut, error) {
 	if in.host.unsavable.Load() {
-		return snapshot.Head{}, errors.New("cannot save an io_uring")
+		return nil, errors.New("cannot save an io_uring")
 	}
-	in.saving.Lock()
-	defer in.saving.Unlock()
+	select {
+	case <-in.opened:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	in.mu.Lock()
-	defer in.mu.Unlock()
-	state, err := json.Marshal(in.state)
-	if err = errors.Join(err, context.Cause(in.ctx)); err != nil {
-		return snapshot.Head{}, err
-	}
 	logs, events := in.logs.Mark(), in.events.Mark()
-	in.commands.Mark(last != nil)
-	defer in.commands.Settle(false)
-	upload, err := in.writer.Upload(ctx, snapshot.Cut{State: state, At: time.Now(), Changes: append(in.commands.Changes(), logs.Change(outlog.LogSpace), events.Change(outlog.EventSpace))})
-	if err != nil {
-		return snapshot.Head{}, err
+	in.commands.Mark(last)
+	c := &fakeCut{close: func(committed bool) {
+		if committed {
+			logs.Committed()
+			events.Committed()
+		}
+		in.commands.Settle(committed)
+		in.mu.Unlock()
+	}}
+	state, err := json.Marshal(in.state)
+	if err = errors.Join(err, in.Err()); err == nil {
+		c.Upload, err = in.writer.Upload(ctx, snapshot.Cut{State: state, At: time.Now(), Changes: append(in.commands.Changes(), logs.Change(outlog.LogSpace), events.Change(outlog.EventSpace))})
 	}
-	head, err := in.writer.Commit(in.ctx, upload, opts)
 	if err != nil {
+		c.close(false)
+		return nil, err
+	}
+	return c, nil
+}
+
+func (in *fakeInstance) save(ctx context.Context, opts snapshot.CommitOptions) (uint64, error) {
+	c, err := in.cut(ctx, opts.ExitCode != nil)
+	if err != nil {
+		return 0, err
+	}
+	if _, err = in.writer.Commit(in.ctx, c.Upload, opts); err != nil {
 		in.end(err)
-		return head, err
 	}
-	logs.Committed()
-	events.Committed()
-	in.commands.Settle(true)
-	if last != nil {
-		in.end(last)
-	}
-	return head, nil
+	c.close(err == nil)
+	return c.Generation, err
 }
 
 func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, error) {
-	head, err := in.save(ctx, snapshot.CommitOptions{Name: name}, nil)
-	return head.Generation, err
+	return in.save(ctx, snapshot.CommitOptions{Name: name})
 }
 
-func (in *fakeInstance) Handover(ctx context.Context, h actor.Handover) (snapshot.Head, error) {
-	h.Quiet()
-	return in.save(ctx, snapshot.CommitOptions{Handover: &h.To}, errHandedOver)
+func (in *fakeInstance) Round(context.Context, bool) error { return nil }
+func (in *fakeInstance) Fence(context.Context) error       { return nil }
+
+func (in *fakeInstance) Cut(ctx context.Context, quiet func()) (kept snapshot.Kept, err error) {
+	quiet()
+	if in.last, err = in.cut(ctx, true); err != nil {
+		return kept, err
+	}
+	return in.last.Kept(), nil
+}
+
+func (in *fakeInstance) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+	head, err := in.writer.Commit(ctx, in.last.Upload, snapshot.CommitOptions{Handover: &to})
+	if err == nil {
+		in.commands.Settle(true)
+	}
+	return head, err
+}
+
+func (in *fakeInstance) Exit(ctx context.Context, code int) error {
+	_, err := in.save(ctx, snapshot.CommitOptions{ExitCode: &code})
+	return err
+}
+
+func (in *fakeInstance) Thaw(context.Context, snapshot.Head) error {
+	in.abandon()
+	in.host.mu.Lock()
+	defer in.host.mu.Unlock()
+	if in.Err() == nil {
+		in.host.instances[in.ID()] = in
+	}
+	return in.Err()
+}
+
+func (in *fakeInstance) End(cause error) {
+	in.end(cause)
+	in.abandon()
+}
+
+func (in *fakeInstance) abandon() {
+	if in.last != nil {
+		in.last.close(false)
+		in.last = nil
+	}
+}
+
+func (in *fakeInstance) Open(ctx context.Context, head snapshot.Head) (err error) {
+	in.host.read()
+	if in.writer != nil { // It has outlived a worker.
+		return nil
+	}
+	if in.writer, _, err = in.host.repo.NewWriter(ctx, head); err == nil {
+		close(in.opened)
+	}
+	return err
 }
 
 func (h *fakeHost) Warm(context.Context, string) error { return nil }
-
-func (in *fakeInstance) Rebind(ctx context.Context, to snapshot.Owner) error {
-	_, err := in.host.repo.Reclaim(ctx, in.ID(), in.head.Epoch, to)
-	if errors.Is(err, snapshot.ErrFenced) {
-		in.end(err)
-	}
-	in.host.read()
-	return err
-}
 
 func (h *fakeHost) read() {
 	h.reading.Add(1)
@@ -288,7 +345,8 @@ func (in *fakeInstance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/seed":
 		fmt.Fprint(w, in.state.SeedSize)
 	case "/exit":
-		_, _ = in.save(in.ctx, snapshot.CommitOptions{ExitCode: new(3)}, &actor.ExitError{Code: 3})
+		in.exited <- 3
+		<-in.ctx.Done()
 	case "/drop":
 		in.host.delivered.Add(1)
 		panic(http.ErrAbortHandler)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,7 @@ import (
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -109,31 +111,30 @@ func (h hollowHost) Extend(_ string, deadline time.Duration) error {
 
 const lateRenewal = "a renewal was late"
 
-func (h hollowHost) Start(ctx context.Context, head snapshot.Head, _ actor.Occasion) (worker.Instance, error) {
-	writer, _, err := h.repo.NewWriter(ctx, head)
-	in := &hollow{host: h, head: head, writer: writer, saving: make(chan struct{}, 1)}
+func (h hollowHost) Rebuild(_ context.Context, plan life.Plan) (worker.Instance, error) {
+	in := &hollow{host: h, plan: plan, saving: make(chan struct{}, 1)}
 	in.ctx, in.end = context.WithCancelCause(context.Background())
-	return in, err
+	return in, nil
 }
 
 type hollow struct {
 	host   hollowHost
-	head   snapshot.Head
-	writer *snapshot.Writer
+	plan   life.Plan
+	writer atomic.Pointer[snapshot.Writer]
+	last   *snapshot.Upload
 	saving chan struct{}
 	ctx    context.Context
 	end    context.CancelCauseFunc
 }
 
-var (
-	errHandedOver = errors.New("handed over")
-	errHollow     = errors.New("an emulated actor has no process")
-)
+var errHollow = errors.New("an emulated actor has no process")
 
-func (in *hollow) ID() string                                  { return in.head.ID }
-func (in *hollow) Spec() spec.Actor                            { return in.head.Spec }
+func (in *hollow) ID() string                                  { return in.plan.Head.ID }
+func (in *hollow) Spec() spec.Actor                            { return in.plan.Head.Spec }
 func (in *hollow) Done() <-chan struct{}                       { return in.ctx.Done() }
-func (in *hollow) Kill() error                                 { in.end(actor.ErrKilled); return nil }
+func (in *hollow) Err() error                                  { return context.Cause(in.ctx) }
+func (in *hollow) End(cause error)                             { in.end(cause) }
+func (in *hollow) Exited() <-chan int                          { return nil }
 func (in *hollow) Logs() *outlog.Log                           { return in.host.blank }
 func (in *hollow) Events() *outlog.Log                         { return in.host.blank }
 func (in *hollow) Dial(context.Context, int) (net.Conn, error) { return nil, errHollow }
@@ -146,25 +147,26 @@ func (in *hollow) Commands() *command.Set {
 	return command.NewSet(in.ctx, command.Config{Spawn: func(context.Context, command.Spec) (command.Process, error) { return nil, errHollow }})
 }
 
-func (in *hollow) Err() error {
-	if err := context.Cause(in.ctx); !errors.Is(err, errHandedOver) {
-		return err
-	}
-	return nil
-}
-
 func (in *hollow) Status() actor.Status {
-	return actor.Status{Epoch: in.head.Epoch, Generation: in.writer.Head().Generation, RestoredFrom: in.head.Generation, Memory: 1 << 20}
+	s := actor.Status{Epoch: in.plan.Epoch, Generation: in.plan.From.Generation, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20}
+	if writer := in.writer.Load(); writer != nil {
+		s.Generation = writer.Head().Generation
+	}
+	return s
 }
 
 func (in *hollow) save(ctx context.Context, opts snapshot.CommitOptions) (snapshot.Head, error) {
 	in.saving <- struct{}{}
 	defer func() { <-in.saving }()
-	upload, err := in.writer.Upload(ctx, snapshot.Cut{At: time.Now()})
+	writer := in.writer.Load()
+	if writer == nil {
+		return snapshot.Head{}, errors.New("it has only just started")
+	}
+	upload, err := writer.Upload(ctx, snapshot.Cut{At: time.Now()})
 	if err != nil {
 		return snapshot.Head{}, err
 	}
-	head, err := in.writer.Commit(in.ctx, upload, opts)
+	head, err := writer.Commit(in.ctx, upload, opts)
 	if err != nil {
 		in.end(err)
 	}
@@ -176,18 +178,24 @@ func (in *hollow) Checkpoint(ctx context.Context, name string) (uint64, error) {
 	return head.Generation, err
 }
 
-func (in *hollow) Handover(ctx context.Context, h actor.Handover) (snapshot.Head, error) {
-	head, err := in.save(ctx, snapshot.CommitOptions{Handover: &h.To})
-	if err == nil {
-		in.end(errHandedOver)
-	}
-	return head, err
+func (in *hollow) Open(ctx context.Context, head snapshot.Head) error {
+	writer, _, err := in.host.repo.NewWriter(ctx, head)
+	in.writer.Store(writer)
+	return err
 }
 
-func (in *hollow) Rebind(ctx context.Context, to snapshot.Owner) error {
-	_, err := in.host.repo.Reclaim(ctx, in.ID(), in.head.Epoch, to)
-	if errors.Is(err, snapshot.ErrFenced) {
-		in.end(err)
+func (in *hollow) Thaw(context.Context, snapshot.Head) error { return nil }
+func (in *hollow) Round(context.Context, bool) error         { return nil }
+func (in *hollow) Fence(context.Context) error               { return nil }
+func (in *hollow) Exit(context.Context, int) error           { return errHollow }
+
+func (in *hollow) Cut(ctx context.Context, _ func()) (kept snapshot.Kept, err error) {
+	if in.last, err = in.writer.Load().Upload(ctx, snapshot.Cut{At: time.Now()}); err != nil {
+		return kept, err
 	}
-	return err
+	return in.last.Kept(), nil
+}
+
+func (in *hollow) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+	return in.writer.Load().Commit(ctx, in.last, snapshot.CommitOptions{Handover: &to})
 }

@@ -34,6 +34,8 @@ const (
 	StopRequest_MODE_KILL StopRequest_Mode = 2
 	// As MODE_SAVE, but only if the actor is still idle.
 	StopRequest_MODE_IDLE StopRequest_Mode = 3
+	// End it without saving, if it is still starved.
+	StopRequest_MODE_EVICT StopRequest_Mode = 4
 )
 
 // Enum value maps for StopRequest_Mode.
@@ -43,12 +45,14 @@ var (
 		1: "MODE_FORCE",
 		2: "MODE_KILL",
 		3: "MODE_IDLE",
+		4: "MODE_EVICT",
 	}
 	StopRequest_Mode_value = map[string]int32{
 		"MODE_SAVE":  0,
 		"MODE_FORCE": 1,
 		"MODE_KILL":  2,
 		"MODE_IDLE":  3,
+		"MODE_EVICT": 4,
 	}
 )
 
@@ -76,7 +80,7 @@ func (x StopRequest_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StopRequest_Mode.Descriptor instead.
 func (StopRequest_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Outcome_Result int32
@@ -130,7 +134,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Owner struct {
@@ -398,10 +402,12 @@ func (x *RenewResponse) GetFloor() uint32 {
 
 // A Report lists every actor that a worker runs under one lease.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Instances     []*Report_Instance     `protobuf:"bytes,3,rep,name=instances,proto3" json:"instances,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Lease     string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Instances []*Report_Instance     `protobuf:"bytes,3,rep,name=instances,proto3" json:"instances,omitempty"`
+	// The epochs that have ended for good, although their heads may still name the worker. Others may take those.
+	Spent         []*Report_Instance `protobuf:"bytes,4,rep,name=spent,proto3" json:"spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +459,13 @@ func (x *Report) GetVersion() uint64 {
 func (x *Report) GetInstances() []*Report_Instance {
 	if x != nil {
 		return x.Instances
+	}
+	return nil
+}
+
+func (x *Report) GetSpent() []*Report_Instance {
+	if x != nil {
+		return x.Spent
 	}
 	return nil
 }
@@ -536,6 +549,86 @@ func (x *StartRequest) GetHanded() bool {
 	return false
 }
 
+type PrepareRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The worker's own lease.
+	Lease string `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	// That of the instance which the copy would succeed.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The generation that a move has uploaded and not committed, as JSON. If empty, the head's newest.
+	Cut []byte `protobuf:"bytes,4,opt,name=cut,proto3" json:"cut,omitempty"`
+	// End the copy that an otherwise equal request has made.
+	Drop          bool `protobuf:"varint,5,opt,name=drop,proto3" json:"drop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareRequest) Reset() {
+	*x = PrepareRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareRequest) ProtoMessage() {}
+
+func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
+func (*PrepareRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PrepareRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PrepareRequest) GetLease() string {
+	if x != nil {
+		return x.Lease
+	}
+	return ""
+}
+
+func (x *PrepareRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PrepareRequest) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
+func (x *PrepareRequest) GetDrop() bool {
+	if x != nil {
+		return x.Drop
+	}
+	return false
+}
+
 type StopRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -551,7 +644,7 @@ type StopRequest struct {
 
 func (x *StopRequest) Reset() {
 	*x = StopRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	mi := &file_stet_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +656,7 @@ func (x *StopRequest) String() string {
 func (*StopRequest) ProtoMessage() {}
 
 func (x *StopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	mi := &file_stet_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +669,7 @@ func (x *StopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
 func (*StopRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StopRequest) GetId() string {
@@ -623,7 +716,7 @@ type WarmRequest struct {
 
 func (x *WarmRequest) Reset() {
 	*x = WarmRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	mi := &file_stet_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +728,7 @@ func (x *WarmRequest) String() string {
 func (*WarmRequest) ProtoMessage() {}
 
 func (x *WarmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	mi := &file_stet_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +741,7 @@ func (x *WarmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmRequest.ProtoReflect.Descriptor instead.
 func (*WarmRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WarmRequest) GetId() string {
@@ -666,7 +759,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	mi := &file_stet_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +771,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	mi := &file_stet_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +784,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 type Outcome struct {
@@ -699,14 +792,16 @@ type Outcome struct {
 	Result Outcome_Result         `protobuf:"varint,1,opt,name=result,proto3,enum=stet.v1.Outcome_Result" json:"result,omitempty"`
 	Error  string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The worker's report after the call.
-	Report        *Report `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	Report *Report `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	// A Stop has failed at the next owner.
+	TargetFailed  bool `protobuf:"varint,4,opt,name=target_failed,json=targetFailed,proto3" json:"target_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[8]
+	mi := &file_stet_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +813,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[8]
+	mi := &file_stet_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +826,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetResult() Outcome_Result {
@@ -755,6 +850,13 @@ func (x *Outcome) GetReport() *Report {
 	return nil
 }
 
+func (x *Outcome) GetTargetFailed() bool {
+	if x != nil {
+		return x.TargetFailed
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -764,7 +866,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[9]
+	mi := &file_stet_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +878,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[9]
+	mi := &file_stet_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +891,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatusRequest) GetIds() []string {
@@ -809,7 +911,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[10]
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +923,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[10]
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +936,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StatusResponse) GetActors() []*Actor {
@@ -853,7 +955,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +967,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +980,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuthenticateRequest) GetSecret() string {
@@ -897,7 +999,7 @@ type AuthenticateResponse struct {
 
 func (x *AuthenticateResponse) Reset() {
 	*x = AuthenticateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1011,7 @@ func (x *AuthenticateResponse) String() string {
 func (*AuthenticateResponse) ProtoMessage() {}
 
 func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1024,7 @@ func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
 func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuthenticateResponse) GetTenant() string {
@@ -946,7 +1048,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1060,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1073,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -1003,7 +1105,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1117,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1130,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type RejoinRequest struct {
@@ -1040,7 +1142,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1154,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1167,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RejoinRequest) GetPeerUrl() string {
@@ -1085,7 +1187,7 @@ type RejoinResponse struct {
 
 func (x *RejoinResponse) Reset() {
 	*x = RejoinResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1199,7 @@ func (x *RejoinResponse) String() string {
 func (*RejoinResponse) ProtoMessage() {}
 
 func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1212,7 @@ func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinResponse.ProtoReflect.Descriptor instead.
 func (*RejoinResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RejoinResponse) GetMembers() string {
@@ -1128,7 +1230,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1242,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1255,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type Route struct {
@@ -1174,7 +1276,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1288,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1301,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Route) GetId() string {
@@ -1255,7 +1357,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1369,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1382,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -1310,7 +1412,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1424,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1437,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocateRequest) GetName() string {
@@ -1368,7 +1470,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1482,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1495,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -1411,7 +1513,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1525,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1538,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 type LocateResponse struct {
@@ -1454,7 +1556,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1568,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1581,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -1525,14 +1627,16 @@ type Report_Instance struct {
 	// The cores that it keeps busy.
 	Cpu float32 `protobuf:"fixed32,4,opt,name=cpu,proto3" json:"cpu,omitempty"`
 	// Whether it changes much more than a typical actor. Unset until the instance knows.
-	Hot           *bool `protobuf:"varint,5,opt,name=hot,proto3,oneof" json:"hot,omitempty"`
+	Hot *bool `protobuf:"varint,5,opt,name=hot,proto3,oneof" json:"hot,omitempty"`
+	// It has long been waiting for pages that its worker cannot fetch.
+	Starved       bool `protobuf:"varint,6,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1648,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,6 +1699,13 @@ func (x *Report_Instance) GetHot() bool {
 	return false
 }
 
+func (x *Report_Instance) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
+}
+
 var File_stet_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_stet_v1_cluster_proto_rawDesc = "" +
@@ -1622,17 +1733,19 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
-	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xf7\x01\n" +
+	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xc1\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
-	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x1a\x84\x01\n" +
+	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x12.\n" +
+	"\x05spent\x18\x04 \x03(\v2\x18.stet.v1.Report.InstanceR\x05spent\x1a\x9e\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12\x10\n" +
 	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\x12\x15\n" +
-	"\x03hot\x18\x05 \x01(\bH\x00R\x03hot\x88\x01\x01B\x06\n" +
+	"\x03hot\x18\x05 \x01(\bH\x00R\x03hot\x88\x01\x01\x12\x18\n" +
+	"\astarved\x18\x06 \x01(\bR\astarvedB\x06\n" +
 	"\x04_hot\"\x81\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -1640,27 +1753,36 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"head_token\x18\x03 \x01(\tR\theadToken\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06handed\x18\x05 \x01(\bR\x06handed\"\xe6\x01\n" +
+	"\x06handed\x18\x05 \x01(\bR\x06handed\"r\n" +
+	"\x0ePrepareRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
+	"\x03cut\x18\x04 \x01(\fR\x03cut\x12\x12\n" +
+	"\x04drop\x18\x05 \x01(\bR\x04drop\"\xf6\x01\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\x02to\x18\x03 \x01(\v2\x0e.stet.v1.OwnerR\x02to\x12-\n" +
 	"\x04mode\x18\x04 \x01(\x0e2\x19.stet.v1.StopRequest.ModeR\x04mode\x12\x1d\n" +
 	"\n" +
-	"to_address\x18\x05 \x01(\tR\ttoAddress\"C\n" +
+	"to_address\x18\x05 \x01(\tR\ttoAddress\"S\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +
 	"MODE_FORCE\x10\x01\x12\r\n" +
 	"\tMODE_KILL\x10\x02\x12\r\n" +
-	"\tMODE_IDLE\x10\x03\"\x1d\n" +
+	"\tMODE_IDLE\x10\x03\x12\x0e\n" +
+	"\n" +
+	"MODE_EVICT\x10\x04\"\x1d\n" +
 	"\vWarmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
-	"\fWarmResponse\"\xd1\x01\n" +
+	"\fWarmResponse\"\xf6\x01\n" +
 	"\aOutcome\x12/\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x17.stet.v1.Outcome.ResultR\x06result\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
-	"\x06report\x18\x03 \x01(\v2\x0f.stet.v1.ReportR\x06report\"V\n" +
+	"\x06report\x18\x03 \x01(\v2\x0f.stet.v1.ReportR\x06report\x12#\n" +
+	"\rtarget_failed\x18\x04 \x01(\bR\ftargetFailed\"V\n" +
 	"\x06Result\x12\x0f\n" +
 	"\vRESULT_DONE\x10\x00\x12\x10\n" +
 	"\fRESULT_STALE\x10\x01\x12\x11\n" +
@@ -1717,9 +1839,10 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04Doze\x12\x14.stet.v1.DozeRequest\x1a\x15.stet.v1.DozeResponse\x12K\n" +
 	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
-	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xc5\x03\n" +
+	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xfb\x03\n" +
 	"\rWorkerService\x120\n" +
-	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x12.\n" +
+	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x124\n" +
+	"\aPrepare\x12\x17.stet.v1.PrepareRequest\x1a\x10.stet.v1.Outcome\x12.\n" +
 	"\x04Stop\x12\x14.stet.v1.StopRequest\x1a\x10.stet.v1.Outcome\x123\n" +
 	"\x04Warm\x12\x14.stet.v1.WarmRequest\x1a\x15.stet.v1.WarmResponse\x129\n" +
 	"\x06Status\x12\x16.stet.v1.StatusRequest\x1a\x17.stet.v1.StatusResponse\x12E\n" +
@@ -1742,7 +1865,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),        // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),          // 1: stet.v1.Outcome.Result
@@ -1751,82 +1874,86 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*RenewResponse)(nil),        // 4: stet.v1.RenewResponse
 	(*Report)(nil),               // 5: stet.v1.Report
 	(*StartRequest)(nil),         // 6: stet.v1.StartRequest
-	(*StopRequest)(nil),          // 7: stet.v1.StopRequest
-	(*WarmRequest)(nil),          // 8: stet.v1.WarmRequest
-	(*WarmResponse)(nil),         // 9: stet.v1.WarmResponse
-	(*Outcome)(nil),              // 10: stet.v1.Outcome
-	(*StatusRequest)(nil),        // 11: stet.v1.StatusRequest
-	(*StatusResponse)(nil),       // 12: stet.v1.StatusResponse
-	(*AuthenticateRequest)(nil),  // 13: stet.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil), // 14: stet.v1.AuthenticateResponse
-	(*AnnounceRequest)(nil),      // 15: stet.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),     // 16: stet.v1.AnnounceResponse
-	(*RejoinRequest)(nil),        // 17: stet.v1.RejoinRequest
-	(*RejoinResponse)(nil),       // 18: stet.v1.RejoinResponse
-	(*WatchRoutesRequest)(nil),   // 19: stet.v1.WatchRoutesRequest
-	(*Route)(nil),                // 20: stet.v1.Route
-	(*WatchRoutesResponse)(nil),  // 21: stet.v1.WatchRoutesResponse
-	(*LocateRequest)(nil),        // 22: stet.v1.LocateRequest
-	(*DozeRequest)(nil),          // 23: stet.v1.DozeRequest
-	(*DozeResponse)(nil),         // 24: stet.v1.DozeResponse
-	(*LocateResponse)(nil),       // 25: stet.v1.LocateResponse
-	(*Report_Instance)(nil),      // 26: stet.v1.Report.Instance
-	nil,                          // 27: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                // 28: stet.v1.Actor
-	(*CheckpointRequest)(nil),    // 29: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),          // 30: stet.v1.ExecRequest
-	(*LogsRequest)(nil),          // 31: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),   // 32: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),         // 33: stet.v1.ExecResponse
-	(*Record)(nil),               // 34: stet.v1.Record
+	(*PrepareRequest)(nil),       // 7: stet.v1.PrepareRequest
+	(*StopRequest)(nil),          // 8: stet.v1.StopRequest
+	(*WarmRequest)(nil),          // 9: stet.v1.WarmRequest
+	(*WarmResponse)(nil),         // 10: stet.v1.WarmResponse
+	(*Outcome)(nil),              // 11: stet.v1.Outcome
+	(*StatusRequest)(nil),        // 12: stet.v1.StatusRequest
+	(*StatusResponse)(nil),       // 13: stet.v1.StatusResponse
+	(*AuthenticateRequest)(nil),  // 14: stet.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil), // 15: stet.v1.AuthenticateResponse
+	(*AnnounceRequest)(nil),      // 16: stet.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),     // 17: stet.v1.AnnounceResponse
+	(*RejoinRequest)(nil),        // 18: stet.v1.RejoinRequest
+	(*RejoinResponse)(nil),       // 19: stet.v1.RejoinResponse
+	(*WatchRoutesRequest)(nil),   // 20: stet.v1.WatchRoutesRequest
+	(*Route)(nil),                // 21: stet.v1.Route
+	(*WatchRoutesResponse)(nil),  // 22: stet.v1.WatchRoutesResponse
+	(*LocateRequest)(nil),        // 23: stet.v1.LocateRequest
+	(*DozeRequest)(nil),          // 24: stet.v1.DozeRequest
+	(*DozeResponse)(nil),         // 25: stet.v1.DozeResponse
+	(*LocateResponse)(nil),       // 26: stet.v1.LocateResponse
+	(*Report_Instance)(nil),      // 27: stet.v1.Report.Instance
+	nil,                          // 28: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                // 29: stet.v1.Actor
+	(*CheckpointRequest)(nil),    // 30: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),          // 31: stet.v1.ExecRequest
+	(*LogsRequest)(nil),          // 32: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),   // 33: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),         // 34: stet.v1.ExecResponse
+	(*Record)(nil),               // 35: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	26, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	2,  // 3: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
-	0,  // 4: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	1,  // 5: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	5,  // 6: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	28, // 7: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	27, // 8: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	20, // 9: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	20, // 10: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	3,  // 11: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	19, // 12: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	22, // 13: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	23, // 14: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	13, // 15: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	15, // 16: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	17, // 17: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	6,  // 18: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	7,  // 19: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	8,  // 20: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	11, // 21: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	29, // 22: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	30, // 23: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	31, // 24: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	31, // 25: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 26: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	21, // 27: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	25, // 28: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	24, // 29: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	14, // 30: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	16, // 31: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	18, // 32: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	10, // 33: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	10, // 34: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	9,  // 35: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	12, // 36: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	32, // 37: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	33, // 38: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	34, // 39: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	34, // 40: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	26, // [26:41] is the sub-list for method output_type
-	11, // [11:26] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	27, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	27, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	2,  // 4: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
+	0,  // 5: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
+	1,  // 6: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
+	5,  // 7: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	29, // 8: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	28, // 9: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	21, // 10: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	21, // 11: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	3,  // 12: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	20, // 13: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	23, // 14: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	24, // 15: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	14, // 16: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	16, // 17: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	18, // 18: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	6,  // 19: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	7,  // 20: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	8,  // 21: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	9,  // 22: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	12, // 23: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	30, // 24: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	31, // 25: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	32, // 26: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	32, // 27: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 28: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	22, // 29: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	26, // 30: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	25, // 31: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	15, // 32: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	17, // 33: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	19, // 34: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	11, // 35: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	11, // 36: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	11, // 37: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	10, // 38: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	13, // 39: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	33, // 40: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	34, // 41: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	35, // 42: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	35, // 43: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	28, // [28:44] is the sub-list for method output_type
+	12, // [12:28] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }
@@ -1835,14 +1962,14 @@ func file_stet_v1_cluster_proto_init() {
 		return
 	}
 	file_stet_v1_stet_proto_init()
-	file_stet_v1_cluster_proto_msgTypes[24].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -16,7 +16,7 @@ import (
 // A request says what a checkpoint is for.
 type request struct {
 	name     string
-	handover *Handover
+	handover *lastCut
 }
 
 // A saved is the outcome of a checkpoint.
@@ -33,13 +33,12 @@ type saved struct {
 // Precondition: it runs on the instance's goroutine.
 func (in *Instance) saveBegun(ctx context.Context, req request) (result saved) {
 	defer func() { in.report(result) }()
-	writer := in.writer.Load()
-	if writer == nil {
-		return saved{err: errNoWriter}
-	}
-	result = in.cutAndCommit(ctx, writer, req)
+	result = in.cutAndCommit(ctx, in.writer.Load(), req)
 	if in.ctx.Err() != nil && result.err != nil {
 		return saved{err: context.Cause(in.ctx)}
+	}
+	if errors.Is(result.err, errCalledOff) {
+		return result
 	}
 	if errors.Is(ctx.Err(), context.Canceled) && result.err != nil {
 		return saved{err: context.Cause(ctx)} // Called off, which is no failure.
@@ -70,24 +69,15 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 		if err := c.close(result.err == nil); err != nil {
 			in.cancel(fmt.Errorf("the volume failed: %w", err))
 		}
-		if hold && result.err != nil && in.ctx.Err() == nil {
-			if err := errors.Join(in.admit(func() { in.leaving = false }), in.tree.Resume()); err != nil {
-				in.cancel(fmt.Errorf("resume after a failed handover: %w", err))
-			}
-		}
 	}()
 
 	upload, err := in.upload(ctx, writer, c)
+	opts := snapshot.CommitOptions{Name: req.name}
 	if err == nil && hold {
-		// From the first call on the fence holds it. Whatever it did before that must be in the cut.
-		err = errors.Join(in.admit(func() { in.leaving = true }), in.tree.CheckHeld())
+		opts.Handover, err = req.handover.await(upload)
 	}
 	if err != nil {
 		return saved{err: err}
-	}
-	opts := snapshot.CommitOptions{Name: req.name}
-	if hold {
-		opts.Handover = &req.handover.To
 	}
 	if in.volume.Fetching() {
 		opts.Hold = []uint64{in.record.RestoredFrom}

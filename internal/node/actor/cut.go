@@ -31,7 +31,7 @@ type cut struct {
 }
 
 // takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
-func (in *Instance) takeCut(ctx context.Context, handover *Handover) (*cut, error) {
+func (in *Instance) takeCut(ctx context.Context, handover *lastCut) (*cut, error) {
 	began := time.Now()
 	if handover != nil {
 		in.flushLimit = longestFlush // The actor has to stop anyway.
@@ -47,7 +47,7 @@ func (in *Instance) takeCut(ctx context.Context, handover *Handover) (*cut, erro
 	}
 }
 
-func (in *Instance) tryCut(ctx context.Context, handover *Handover) (_ *cut, err error) {
+func (in *Instance) tryCut(ctx context.Context, handover *lastCut) (_ *cut, err error) {
 	c := &cut{commands: in.commands}
 	release := func() {}
 	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
@@ -59,7 +59,7 @@ func (in *Instance) tryCut(ctx context.Context, handover *Handover) (_ *cut, err
 				release = lift
 			}
 			if err == nil && handover != nil {
-				handover.Quiet()
+				handover.quiet()
 			}
 			return err
 		},

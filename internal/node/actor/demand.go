@@ -3,31 +3,21 @@ package actor
 import (
 	"context"
 	"errors"
-	"os"
 	"runtime"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-// An Occasion is why an actor starts.
-type Occasion int
-
-// The occasions.
-const (
-	Recovery Occasion = iota // its last instance was lost, or it is new
-	Move                     // its last owner has handed it over
-	Resume                   // it was suspended, or is a fork
-)
-
 // leastOnDemand returns the memory from which a process runs before it is loaded, or 0 if none does.
-func (o Occasion) leastOnDemand() uint64 {
-	switch o {
-	case Resume: // Less is loaded as quickly as it would be asked for.
+func leastOnDemand(why life.Occasion) uint64 {
+	switch why {
+	case life.Resume: // Less is loaded as quickly as it would be asked for.
 		return 64 << 20
-	case Move: // Less is loaded in about half a second, and the actor is then at full speed at once.
+	case life.Move: // Less is loaded in about half a second, and the actor is then at full speed at once.
 		return uint64(runtime.GOMAXPROCS(0)) * 192 << 20
 	}
 	return 0 // What counts is its return to full speed, which faults only delay.
@@ -42,16 +32,16 @@ const (
 )
 
 // restoreTree rebuilds the processes, and leaves their memory to be loaded on demand if it can.
-func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation, why Occasion) error {
+func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
 	h := in.host
 	// After a failure the next restore loads everything first, and so reports what is wrong.
-	if _, failed := h.failedLoads.LoadAndDelete(in.ID()); failed || why.leastOnDemand() == 0 || !h.onDemand.TryAcquire(1) {
+	if _, failed := h.failedLoads.LoadAndDelete(in.ID()); failed || leastOnDemand(why) == 0 || !h.onDemand.TryAcquire(1) {
 		return in.tree.Restore(ctx, saved.State, saved)
 	}
 	in.loading.Add(1)
 	over := func() { h.onDemand.Release(1); in.loading.Done() }
 	err := in.tree.RestoreOnDemand(ctx, saved.State, saved, &engine.Demand{
-		Least:   why.leastOnDemand(),
+		Least:   leastOnDemand(why),
 		Passing: func(err error) bool { return !errors.Is(err, snapshot.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) },
 		Ended: func(err error) {
 			if err != nil && in.ctx.Err() == nil {
@@ -70,9 +60,6 @@ func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation,
 // finishLoad gives the actor's memory time to come in before its worker stops.
 // It fails if no later worker could recover the actor.
 func (in *Instance) finishLoad() error {
-	if _, err := os.Stat(in.path(recordFile)); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), lastLoad)
 	defer cancel()
 	return in.tree.Loaded(ctx)

@@ -2,82 +2,142 @@ package actor
 
 import (
 	"context"
-	"fmt"
-	"log/slog"
-	"sync"
+	"errors"
 	"time"
 
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// heldUpload bounds how long an actor stays stopped for a handover that the store does not take.
+// heldUpload bounds how long an actor stays stopped for a last cut that the store does not take.
 const heldUpload = time.Minute
 
-// A Handover says where an actor goes.
-type Handover struct {
-	// To is the next owner. The zero Owner suspends the actor.
-	To snapshot.Owner
-	// Warm returns once the next owner has fetched the newest generation. It is nil for a suspension.
-	Warm func(context.Context) error
-	// Quiet is called once, just before the actor stops.
-	Quiet func()
+var errCalledOff = errors.New("the handover was called off")
+
+// A departure is a handover or an exit under way. It has the instance's goroutine to itself, so no other cut is taken.
+type departure struct {
+	over chan struct{}
+	// unslow is set once the actor has been slowed, and last once it has been stopped.
+	unslow func() error
+	last   *lastCut
 }
 
-// Handover stops the actor, commits all it has done and gives it away in the same swap.
-// The instance then ends. After an error the actor runs on here, unless the instance has
-// ended. ctx is ignored once the swap has been sent, because its outcome must be known.
-func (in *Instance) Handover(ctx context.Context, h Handover) (snapshot.Head, error) {
+// A lastCut is a checkpoint that keeps its actor stopped, and waits between its upload and its commit.
+type lastCut struct {
+	// quiet is called just before the actor stops.
+	quiet    func()
+	uploaded chan snapshot.Kept
+	// next takes the next owner, and is closed if there is none.
+	next chan snapshot.Owner
+	// result is set once done is closed.
+	result saved
+	done   chan struct{}
+}
+
+// await offers the upload, and returns whom its commit is to name.
+func (c *lastCut) await(upload *snapshot.Upload) (*snapshot.Owner, error) {
+	c.uploaded <- upload.Kept()
+	to, ok := <-c.next
+	if !ok {
+		return nil, errCalledOff
+	}
+	return &to, nil
+}
+
+// depart begins a departure once the checkpoint under way is over, unless one has begun.
+func (in *Instance) depart(ctx context.Context) error {
+	if in.departure != nil {
+		return nil
+	}
+	d := &departure{over: make(chan struct{})}
+	select {
+	case in.tasks <- func() { <-d.over }:
+		in.departure = d
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// endDeparture abandons the last cut unless that was committed, calls then, and lets other cuts begin.
+func (in *Instance) endDeparture(then func() error) (err error) {
+	d := in.departure
+	if d == nil {
+		return nil
+	}
+	if d.last != nil {
+		close(d.last.next)
+		<-d.last.done
+	}
+	if d.unslow != nil {
+		err = d.unslow()
+	}
+	err = errors.Join(err, then())
+	close(d.over)
+	in.departure = nil
+	return err
+}
+
+// Round commits a checkpoint for a handover, outside the byte budget. From then until Thaw no other is taken.
+func (in *Instance) Round(ctx context.Context, slowed bool) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	h.Quiet = sync.OnceFunc(h.Quiet)
-	in.warm(ctx, &h) // The bulk goes first, while routine checkpoints go on.
-	reply := make(chan saved, 1)
+	if err := in.depart(ctx); err != nil {
+		return err
+	}
+	if d := in.departure; slowed && d.unslow == nil {
+		d.unslow = in.tree.Slow()
+	}
+	return in.save(ctx, request{}).err
+}
+
+// Cut stops the actor and uploads all that it has done. It returns the generation that Commit would
+// make of that. Quiet is called just before the actor stops, perhaps more than once. Whatever
+// the outcome, the actor may stay stopped until Thaw.
+func (in *Instance) Cut(ctx context.Context, quiet func()) (snapshot.Kept, error) {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	if err := in.depart(ctx); err != nil {
+		return snapshot.Kept{}, err
+	}
+	ctx, cancel = context.WithTimeout(ctx, heldUpload)
+	defer cancel()
+	c := &lastCut{quiet: quiet, uploaded: make(chan snapshot.Kept), next: make(chan snapshot.Owner), done: make(chan struct{})}
+	in.departure.last = c
+	go func() {
+		defer close(c.done)
+		c.result = in.save(ctx, request{handover: c})
+	}()
 	select {
-	case in.tasks <- func() { reply <- in.handOver(ctx, &h) }:
-		result := <-reply
-		return result.head, result.err
+	case kept := <-c.uploaded:
+		return kept, nil
+	case <-c.done:
+		return snapshot.Kept{}, c.result.err
+	}
+}
+
+// Fence takes the instance's lease away, so that it stays frozen and cut off even if the worker dies.
+// After a Cut, it fails unless that cut holds all that the actor has done.
+func (in *Instance) Fence(ctx context.Context) error {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	if err := in.depart(ctx); err != nil {
+		return err
+	}
+	if err := in.admit(""); err != nil || in.departure.last == nil {
+		return err
+	}
+	return in.tree.CheckHeld()
+}
+
+// Commit commits the Cut and gives the actor away in the same swap, or suspends it for the zero Owner.
+// After an error the swap may still land, so in any case the instance must never be thawed.
+func (in *Instance) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+	c := in.departure.last
+	c.next <- to
+	select {
+	case <-c.done:
+		return c.result.head, c.result.err
 	case <-ctx.Done():
 		return snapshot.Head{}, context.Cause(ctx)
 	}
-}
-
-// warm gives up at its first failure: a cold target makes for a longer blackout, and nothing worse.
-func (in *Instance) warm(ctx context.Context, h *Handover) {
-	if h.Warm == nil {
-		return
-	}
-	if err := h.Warm(ctx); err != nil {
-		slog.Warn("the target of a move stays cold", "actor", in.record.Spec.Name, "error", err)
-		h.Warm = nil
-	}
-}
-
-func (in *Instance) handOver(ctx context.Context, h *Handover) saved {
-	// The rounds also prove that the store works before the actor stops.
-	release := func() error { return nil }
-	defer func() {
-		if err := release(); err != nil {
-			in.cancel(fmt.Errorf("slow the actor: %w", err))
-		}
-	}()
-	for r, next := (rounds{began: time.Now()}), again; next != stop; {
-		began := time.Now()
-		if result := in.save(ctx, request{}); result.err != nil {
-			return result
-		}
-		saving := time.Since(began)
-		in.warm(ctx, h)
-		if next = r.next(time.Now(), saving, time.Since(began), h.To != snapshot.Owner{}); next == againSlowed {
-			release = in.tree.Slow()
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, heldUpload)
-	defer cancel()
-	result := in.save(ctx, request{handover: h})
-	if result.err == nil && h.To == (snapshot.Owner{}) {
-		in.cancel(errSuspended)
-	} else if result.err == nil {
-		in.cancel(errHandedOver)
-	}
-	return result
 }

@@ -1,7 +1,7 @@
 // Package actor runs actors on one node. An [Instance] joins a volume, a sandbox,
 // the engine and a snapshot writer, and keeps its actor saved until it ends.
 //
-// The package makes no decision about where an actor runs. Each instance has one
+// The package makes no decision about where an actor runs, nor about the order of an instance's steps. Each instance has one
 // goroutine that takes all its cuts and commits, so those never overlap.
 package actor
 
@@ -9,13 +9,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -90,7 +91,7 @@ type Host struct {
 }
 
 // OpenHost prepares a node, and tunes the process's garbage collector for it.
-// Call [Host.Recover] before the first Start.
+// Call [Host.Recover] before the first Rebuild.
 func OpenHost(config Config) (*Host, error) {
 	if config.Bandwidth == 0 {
 		config.Bandwidth = DefaultBandwidth
@@ -132,8 +133,8 @@ func OpenHost(config Config) (*Host, error) {
 
 func (h *Host) actorsDir() string { return filepath.Join(h.config.Dir, "actors") }
 
-// Recover returns the instances that outlived the last worker, and clears away the
-// remains of all others. Each needs [Instance.Rebind] before it commits again.
+// Recover returns the instances that outlived the last worker, and begins to clear away the
+// remains of all others. Each needs Thaw and Open before it commits again.
 func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 	entries, err := os.ReadDir(h.actorsDir())
 	if err != nil {
@@ -147,10 +148,12 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 			in := h.newInstance(record{ID: entry.Name()})
 			if err := errors.Join(h.claim(ctx, in), in.attach()); err != nil {
 				slog.Info("actor did not outlive the last worker", "id", entry.Name(), "reason", err)
-				in.end(err)
+				in.cancel(err)
+				go in.End(err) // That can take longer than the lease of the others has left.
 				return
 			}
-			go in.run()
+			go in.watchParts()
+			go in.watchProgram()
 			mu.Lock()
 			defer mu.Unlock()
 			alive = append(alive, in)
@@ -160,7 +163,7 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 	return alive, ctx.Err()
 }
 
-// claim makes in the node's only instance of its actor, ending one from an earlier epoch.
+// claim makes in the node's only instance of its actor, once the remains of any other are gone.
 func (h *Host) claim(ctx context.Context, in *Instance) error {
 	for {
 		h.mu.Lock()
@@ -172,13 +175,8 @@ func (h *Host) claim(ctx context.Context, in *Instance) error {
 		if old == nil {
 			return nil
 		}
-		if old.record.Epoch < in.record.Epoch {
-			old.cancel(snapshot.ErrFenced)
-		} else if old.ctx.Err() == nil {
-			return fmt.Errorf("epoch %d runs here already", old.record.Epoch)
-		}
 		select {
-		case <-old.done:
+		case <-old.removed:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -194,18 +192,16 @@ func (h *Host) forget(in *Instance) {
 // ErrDetached is the error of an instance that [Host.Close] left running.
 var ErrDetached = errors.New("the worker has stopped")
 
-// Close lets go of every instance, which runs on for the next worker to recover.
+// Close lets go of every instance, which runs on for the next worker to recover. No step may be under way.
 func (h *Host) Close() error {
 	h.cancel()
 	h.mu.Lock()
-	var all []*Instance
-	for _, in := range h.instances {
-		in.cancel(ErrDetached)
-		all = append(all, in)
-	}
+	all := slices.Collect(maps.Values(h.instances))
 	h.mu.Unlock()
+	var wg sync.WaitGroup
 	for _, in := range all {
-		<-in.done
+		wg.Go(func() { in.End(ErrDetached) })
 	}
+	wg.Wait()
 	return nil
 }

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,24 +18,11 @@ import (
 	"github.com/stet-run/stet/internal/host/stage"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
-
-// ErrKilled is the error of an instance that [Instance.Kill] ended.
-var ErrKilled = errors.New("the instance was ended")
-
-// errHandedOver ends an instance whose actor lives on elsewhere.
-var errHandedOver = fmt.Errorf("handed over: %w", snapshot.ErrFenced)
-
-// errSuspended is errHandedOver for an actor that nobody has been given.
-var errSuspended = fmt.Errorf("suspended: %w", errHandedOver)
-
-// An ExitError says that an actor's program ended by itself, and that its head says so.
-type ExitError struct{ Code int }
-
-func (e *ExitError) Error() string { return fmt.Sprintf("exited with code %d", e.Code) }
 
 // A record is what a later worker needs to know of an instance. It never changes.
 type record struct {
@@ -42,11 +30,14 @@ type record struct {
 	Epoch        uint64     `json:"epoch"`
 	RestoredFrom uint64     `json:"restored_from"`
 	Spec         spec.Actor `json:"spec"`
+	// Started is when it first ran.
+	Started time.Time `json:"started"`
 	// Image is zero for an actor on the host's files.
 	Image spec.ImageConfig `json:"image,omitzero"`
 }
 
-// An Instance is one epoch of an actor, on this node. Goroutines may share it.
+// An Instance is one epoch of an actor, on this node. Goroutines may share it, but the steps of its
+// life (Thaw, Open, Round, Cut, Fence, Commit, Exit and End) take turns, in an order that package life decides.
 type Instance struct {
 	host   *Host
 	record record
@@ -55,7 +46,15 @@ type Instance struct {
 	// ctx ends, with the reason as its cause, when the instance should.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	done   chan struct{}
+	// removed is closed once nothing of it is left.
+	removed chan struct{}
+	ending  sync.Once
+	exited  chan int
+	// running counts the instance's goroutine.
+	running sync.WaitGroup
+	// begin, if not nil, is what its first Thaw has yet to do. Only steps use it and departure.
+	begin     func(context.Context, snapshot.Head) error
+	departure *departure
 
 	// The parts are set before the instance is returned, and then do not change.
 	warmCopy     *warmCopy
@@ -67,7 +66,7 @@ type Instance struct {
 	logs, events *outlog.Log
 	commands     *command.Set
 
-	// writer is nil in a recovered instance until its first Rebind.
+	// writer is nil until Open.
 	writer atomic.Pointer[snapshot.Writer]
 	// tasks carries work to the instance's goroutine.
 	tasks   chan func()
@@ -76,10 +75,6 @@ type Instance struct {
 	loading sync.WaitGroup
 	saving
 
-	admission sync.Mutex // orders calls on the fence, and guards the two fields below
-	lease     string
-	leaving   bool
-
 	mu     sync.Mutex // guards status
 	status Status
 }
@@ -87,7 +82,7 @@ type Instance struct {
 // Status is a summary of an instance.
 type Status struct {
 	Epoch uint64
-	// Generation is the last committed generation, and CutAt the instant that it holds.
+	// Generation is the last committed generation, and CutAt the instant that it holds, or before any the start.
 	Generation uint64
 	CutAt      time.Time
 	// RestoredFrom is the generation that the instance began from.
@@ -108,7 +103,7 @@ type Status struct {
 func (h *Host) newInstance(r record) *Instance {
 	in := &Instance{
 		host: h, record: r, dir: filepath.Join(h.actorsDir(), r.ID),
-		done: make(chan struct{}), tasks: make(chan func()),
+		removed: make(chan struct{}), exited: make(chan int, 1), tasks: make(chan func()),
 	}
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
 	in.initSaving()
@@ -129,25 +124,14 @@ func (in *Instance) Logs() *outlog.Log { return in.logs }
 // Events returns the actor's [outlog.Event] records.
 func (in *Instance) Events() *outlog.Log { return in.events }
 
-// Done is closed once the instance has ended and nothing of it is left.
-func (in *Instance) Done() <-chan struct{} { return in.done }
+// Done is closed once the instance cannot go on, or End has been called. Err then says why.
+func (in *Instance) Done() <-chan struct{} { return in.ctx.Done() }
 
-// Err says why the instance ended: nil after a handover, an [*ExitError],
-// [snapshot.ErrFenced], [ErrKilled] or [ErrDetached]. After any other error the
-// actor should be restored from its head, under a new epoch.
-func (in *Instance) Err() error {
-	if err := context.Cause(in.ctx); !errors.Is(err, errHandedOver) {
-		return err
-	}
-	return nil
-}
+// Err is nil until Done is closed.
+func (in *Instance) Err() error { return context.Cause(in.ctx) }
 
-// Kill ends the instance without saving it.
-func (in *Instance) Kill() error {
-	in.cancel(ErrKilled)
-	<-in.done
-	return nil
-}
+// Exited delivers the exit code of the actor's program, once its output is kept.
+func (in *Instance) Exited() <-chan int { return in.exited }
 
 // Status never waits for a cut or for the store.
 func (in *Instance) Status() Status {
@@ -177,48 +161,46 @@ func (in *Instance) event(kind, format string, args ...any) {
 	}
 }
 
-// Rebind swaps the head over to the node's present lease, and then lets the actor
-// run under it. If the actor was taken over meanwhile, the instance ends and the
-// error is [snapshot.ErrFenced].
-func (in *Instance) Rebind(ctx context.Context, to snapshot.Owner) error {
-	head, err := in.host.repo.Reclaim(ctx, in.ID(), in.record.Epoch, to)
-	if err == nil {
-		err = in.admit(func() { in.lease = to.Lease })
-	}
-	if err == nil && in.writer.Load() == nil {
-		_, err = in.openWriter(ctx, head)
-	}
-	if errors.Is(err, snapshot.ErrFenced) {
-		in.cancel(err)
-	}
-	return err
-}
-
-// admit applies a change to the lease or to leaving, and tells the fence.
-// An instance that is leaving has no lease, so it stays frozen even if the worker dies.
-func (in *Instance) admit(change func()) error {
-	in.admission.Lock()
-	defer in.admission.Unlock()
-	if in.ctx.Err() != nil {
-		return context.Cause(in.ctx)
-	}
-	change()
-	lease := in.lease
-	if in.leaving {
-		lease = ""
-	}
+// admit lets the actor run and talk while a lease lasts, and under "" not at all.
+func (in *Instance) admit(lease string) error {
 	return in.host.config.Fence.Admit(in.ID(), in.sandbox.Cgroup().UnifiedPath(), in.link, lease)
 }
 
-// end takes the instance apart. Unless it is only detached, nothing of it stays.
+// Thaw lets the actor run under the lease that head names: for the first time, after a change
+// of lease, or after a handover that was never committed. If it fails, the instance must end.
+func (in *Instance) Thaw(ctx context.Context, head snapshot.Head) error {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	if err := errors.Join(in.Err(), in.admit(head.Owner.Lease)); err != nil {
+		return err
+	}
+	if begin := in.begin; begin != nil {
+		in.begin = nil
+		if err := begin(ctx, head); err != nil {
+			return err
+		}
+	}
+	if in.writer.Load() == nil {
+		latest := head.Latest()
+		in.updateStatus(func(s *Status) { s.Generation, s.CutAt = latest.Generation, cmp.Or(latest.CutAt, in.record.Started) })
+	}
+	if in.departure == nil {
+		return nil
+	}
+	// It is resumed before any other cut can begin.
+	return in.endDeparture(in.tree.Resume)
+}
+
+// End takes the instance apart. Unless the cause is [ErrDetached], nothing of it stays.
+func (in *Instance) End(cause error) { in.ending.Do(func() { in.end(cause) }) }
+
 func (in *Instance) end(cause error) {
 	in.cancel(cause)
-	cause = context.Cause(in.ctx)
-	in.admission.Lock() // Waits for an admission under way; later ones see the end.
-	defer in.admission.Unlock()
+	errs := []error{in.endDeparture(func() error { return nil })}
+	in.running.Wait()
 
-	var errs []error
-	keep := errors.Is(cause, ErrDetached) && (in.tree == nil || in.finishLoad() == nil)
+	_, noRecord := os.Stat(in.path(recordFile))
+	keep := errors.Is(in.Err(), ErrDetached) && noRecord == nil && in.finishLoad() == nil
 	if !keep {
 		// The record goes first, so that no later worker takes the remains for an actor.
 		errs = append(errs, os.RemoveAll(in.path(recordFile)))
@@ -246,13 +228,15 @@ func (in *Instance) end(cause error) {
 	if err := errors.Join(errs...); err != nil {
 		slog.Error("clean up an actor", "id", in.ID(), "error", err)
 	}
-	if errors.Is(cause, errSuspended) {
+	switch {
+	case errors.Is(cause, life.ErrSuspended):
 		in.host.keep(in.ID())
-	} else {
+	case errors.Is(cause, life.ErrUnused): // The next copy may want most of it. Otherwise it expires.
+	default:
 		in.dropWarm(false)
 	}
 	in.host.forget(in)
-	close(in.done)
+	close(in.removed)
 }
 
 // destroy removes whatever exists of the instance on this node.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -20,19 +18,29 @@ const (
 	lastOutput = 300 * time.Millisecond
 )
 
-// run is the instance's goroutine. It returns when the instance has ended.
-func (in *Instance) run() {
-	exited := make(chan int, 1)
-	go in.watchProgram(exited)
-	go in.watchParts()
+// Open readies the instance to commit to head, which names it, and has it saved from then on.
+// It returns [snapshot.ErrFenced] if the actor has been taken over.
+func (in *Instance) Open(ctx context.Context, head snapshot.Head) error {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	writer, _, err := in.host.repo.WithShelf(in.shelf()).NewWriter(ctx, head)
+	if err != nil {
+		return err
+	}
+	writer.Stalled = func(err error) {
+		in.updateStatus(func(s *Status) { s.LastError = "waiting for the store: " + err.Error() })
+	}
+	in.writer.Store(writer)
+	in.running.Go(in.run)
+	return nil
+}
 
+// run is the instance's goroutine. It returns when the instance should end.
+func (in *Instance) run() {
 	defer in.beginSaving()()
 	for in.ctx.Err() == nil {
 		// On a slow store a routine checkpoint is always due, and would win half the draws below.
 		select {
-		case code := <-exited:
-			in.cancel(in.recordExit(code))
-			continue
 		case task := <-in.tasks:
 			task()
 			continue
@@ -40,19 +48,16 @@ func (in *Instance) run() {
 		}
 		select {
 		case <-in.ctx.Done():
-		case code := <-exited:
-			in.cancel(in.recordExit(code))
 		case task := <-in.tasks:
 			task()
 		case work := <-in.granted():
 			work()
 		}
 	}
-	in.end(nil)
 }
 
 // watchProgram keeps the program's output, and reports its exit once that is all kept.
-func (in *Instance) watchProgram(exited chan<- int) {
+func (in *Instance) watchProgram() {
 	main := in.tree.Session(mainSession)
 	main.Through(command.Spooled(in.logs))
 	drained := make(chan struct{})
@@ -71,7 +76,7 @@ func (in *Instance) watchProgram(exited chan<- int) {
 	case <-drained:
 	case <-time.After(lastOutput):
 	}
-	exited <- code
+	in.exited <- code
 }
 
 type logWriter struct {
@@ -96,37 +101,4 @@ func (in *Instance) watchParts() {
 	case <-in.volume.Failed():
 		in.cancel(fmt.Errorf("the volume failed: %w", in.volume.Err()))
 	}
-}
-
-// recordExit commits the program's output and exit code, and returns why the instance ends.
-func (in *Instance) recordExit(code int) error {
-	if err := in.volume.Err(); err != nil {
-		return fmt.Errorf("the volume failed: %w", err) // The exit may be the node's doing.
-	}
-	if err := in.admit(func() { in.leaving = true }); err != nil { // Stops what the program left running.
-		return err
-	}
-	reason := ""
-	if kills, _ := in.sandbox.Cgroup().OOMKills(); kills > 0 {
-		reason = ", after running out of memory"
-	}
-	in.event("exit", "exited with code %d%s", code, reason)
-	for ; in.ctx.Err() == nil; _ = timers.Sleep(in.ctx, retryAfter) {
-		writer := in.writer.Load()
-		if writer == nil {
-			continue
-		}
-		changes := []page.Change{in.logs.Mark().Change(outlog.LogSpace), in.events.Mark().Change(outlog.EventSpace)}
-		upload, err := writer.Upload(in.ctx, snapshot.Cut{At: time.Now(), Changes: changes})
-		if err != nil {
-			writer.Stalled(err)
-			continue
-		}
-		if _, err := writer.Commit(in.ctx, upload, snapshot.CommitOptions{ExitCode: &code}); err != nil {
-			return err
-		}
-		in.horizon.commit(last)
-		return &ExitError{code}
-	}
-	return context.Cause(in.ctx)
 }

@@ -2,7 +2,6 @@ package actor
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -68,7 +67,7 @@ func (in *Instance) saveGranted() {
 	if !client.Begin() {
 		return
 	}
-	label, waiters, more := in.requests.take(in.checkLabel)
+	label, waiters, more := in.requests.take(in.writer.Load().Head().CheckName)
 	if more {
 		client.Ask()
 	}
@@ -83,20 +82,11 @@ func (in *Instance) saveGranted() {
 }
 
 // save takes a checkpoint for a move or a suspension, ahead of the scheduler's.
-// Precondition: it runs on the instance's goroutine.
+// Precondition: a departure is under way.
 func (in *Instance) save(ctx context.Context, req request) saved {
 	in.client().Hurry()
 	return in.saveBegun(ctx, req)
 }
-
-func (in *Instance) checkLabel(label string) error {
-	if writer := in.writer.Load(); writer != nil {
-		return writer.Head().CheckName(label)
-	}
-	return errNoWriter
-}
-
-var errNoWriter = errors.New("the worker has just restarted and has no lease yet: try again")
 
 // report tells the scheduler how a checkpoint ended.
 func (in *Instance) report(result saved) {

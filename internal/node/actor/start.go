@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/host/stage"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -40,21 +42,21 @@ type StartError struct{ Err error }
 func (e *StartError) Error() string { return e.Err.Error() }
 func (e *StartError) Unwrap() error { return e.Err }
 
-// Start runs the actor that head gives to this node: from its newest generation, or
-// anew if it has none. It returns once the actor runs. ctx bounds only the start.
-func (h *Host) Start(ctx context.Context, head snapshot.Head, why Occasion) (*Instance, error) {
-	in := h.newInstance(record{ID: head.ID, Epoch: head.Epoch, Spec: head.Spec})
+// Rebuild makes the instance that plan describes. It has no lease and runs nothing until its first
+// [Instance.Thaw], and by then all that can fail in a restore has been done. ctx bounds only the call.
+func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
+	in := h.newInstance(record{ID: plan.Head.ID, Epoch: plan.Epoch, RestoredFrom: plan.From.Generation, Spec: plan.Head.Spec})
 	if err := h.claim(ctx, in); err != nil {
 		return nil, err
 	}
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	defer h.scheduler.Restoring()()
-	if err := in.start(ctx, head, why); err != nil {
-		in.end(err)
+	if err := in.rebuild(ctx, plan); err != nil {
+		in.End(err)
 		return nil, err
 	}
-	go in.run()
+	go in.watchParts()
 	return in, nil
 }
 
@@ -65,8 +67,8 @@ func (in *Instance) bound(ctx context.Context) (context.Context, context.CancelF
 	return ctx, func() { stop(); cancel(nil) }
 }
 
-func (in *Instance) start(ctx context.Context, head snapshot.Head, why Occasion) error {
-	began := time.Now()
+func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
+	began, from := time.Now(), plan.From
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
 	}
@@ -75,12 +77,10 @@ func (in *Instance) start(ctx context.Context, head snapshot.Head, why Occasion)
 	if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
 	}
-	saved, err := in.openWriter(ctx, head)
+	saved, err := in.host.repo.WithShelf(in.shelf()).Open(ctx, from.Manifest)
 	if err != nil {
-		return err
+		return fmt.Errorf("read generation %d: %w", from.Generation, err)
 	}
-	from := in.writer.Load().Head().Latest()
-	in.record.RestoredFrom = from.Generation
 	in.warmCopy.topUp(ctx, saved)
 	if err := helpers.await(); err != nil {
 		return err
@@ -88,48 +88,54 @@ func (in *Instance) start(ctx context.Context, head snapshot.Head, why Occasion)
 	if err := in.build(ctx, from, saved, helpers); err != nil {
 		return err
 	}
-	if err := in.admit(func() { in.lease = head.Owner.Lease }); err != nil {
+	if from.Generation == 0 {
+		cmd, err := in.seed(ctx)
+		in.begin = func(ctx context.Context, head snapshot.Head) error { return in.launch(ctx, cmd, head) }
 		return err
 	}
-
-	node := in.host.config.Node
-	if from.Generation == 0 {
-		if err := in.launch(ctx); err != nil {
-			return err
-		}
-		in.event("start", "started on %s, epoch %d", node, head.Epoch)
-		return in.writeRecord()
-	}
-	if err := in.restore(ctx, saved, why); err != nil {
+	if err := in.restore(ctx, saved, plan.Why); err != nil {
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}
-	note := fmt.Sprintf("restored generation %d on %s, epoch %d", from.Generation, node, head.Epoch)
-	in.event("restore", "%s, in %v, from a cut %v old", note, round(time.Since(began)), round(time.Since(from.CutAt)))
+	took := time.Since(began)
+	in.begin = func(_ context.Context, head snapshot.Head) error { return in.resume(head, took) }
+	return in.adoptCommands()
+}
+
+// launch starts the actor's program.
+func (in *Instance) launch(ctx context.Context, cmd engine.Command, head snapshot.Head) error {
+	_, err := in.tree.Spawn(ctx, mainSession, cmd)
+	if _, ok := errors.AsType[*engine.ExecError](err); ok {
+		return in.blame(ctx, err)
+	} else if err != nil {
+		return err
+	}
+	in.event("start", "started on %s, epoch %d", in.host.config.Node, head.Epoch)
+	if head.Abandoned {
+		const note = "its last instance ended before it was ever saved, so it has started again from scratch"
+		in.event("loss", note)
+		err = in.logs.Append(outlog.System, []byte(note+"\n"))
+	}
+	return errors.Join(err, in.markRunning())
+}
+
+// resume lets the restored processes run. Their rebuild has taken so long.
+func (in *Instance) resume(head snapshot.Head, took time.Duration) error {
+	from := head.Latest()
+	note := fmt.Sprintf("restored generation %d on %s, epoch %d", from.Generation, in.host.config.Node, head.Epoch)
+	in.event("restore", "%s, in %v, from a cut %v old", note, round(took), round(time.Since(from.CutAt)))
+	if head.Abandoned {
+		in.event("loss", "its last instance ended unsaved: whatever it did after %s is lost", from.CutAt.UTC().Format(time.RFC3339Nano))
+	}
 	if err := in.logs.Append(outlog.System, []byte(note+"\n")); err != nil {
 		return err
 	}
-	if err := errors.Join(in.adoptCommands(), in.tree.Resume()); err != nil {
+	if err := in.tree.Resume(); err != nil {
 		return err
 	}
-	return in.writeRecord()
+	return in.markRunning()
 }
 
 func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecond) }
-
-// openWriter readies the instance to commit, and returns the generation that its head names.
-func (in *Instance) openWriter(ctx context.Context, head snapshot.Head) (*snapshot.Generation, error) {
-	writer, saved, err := in.host.repo.WithShelf(in.shelf()).NewWriter(ctx, head)
-	if err != nil {
-		return nil, err
-	}
-	writer.Stalled = func(err error) {
-		in.updateStatus(func(s *Status) { s.LastError = "waiting for the store: " + err.Error() })
-	}
-	if latest := writer.Head().Latest(); in.writer.CompareAndSwap(nil, writer) {
-		in.updateStatus(func(s *Status) { s.Generation, s.CutAt = latest.Generation, latest.CutAt })
-	}
-	return saved, nil
-}
 
 // build makes an empty sandbox, on a volume that holds the files of saved.
 func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapshot.Generation, with *helpers) (err error) {
@@ -206,11 +212,11 @@ func (in *Instance) join() error {
 	return err
 }
 
-// launch fills /app and starts the actor's program.
-func (in *Instance) launch(ctx context.Context) error {
+// seed fills /app, and returns the actor's program.
+func (in *Instance) seed(ctx context.Context) (engine.Command, error) {
 	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
 	if err != nil {
-		return in.blame(ctx, err)
+		return cmd, in.blame(ctx, err)
 	}
 	if in.record.Spec.Seeded {
 		archive, w := io.Pipe()
@@ -223,17 +229,13 @@ func (in *Instance) launch(ctx context.Context) error {
 		err := in.sandbox.ExtractAs(ctx, archive, workDir, int(cmd.User.UID), int(cmd.User.GID))
 		archive.Close()
 		if err := <-fetched; err != nil && !errors.Is(err, io.ErrClosedPipe) {
-			return fmt.Errorf("fetch the copied files: %w", err)
+			return cmd, fmt.Errorf("fetch the copied files: %w", err)
 		}
 		if err != nil {
-			return in.blame(ctx, fmt.Errorf("copy files to %s: %w", workDir, err))
+			return cmd, in.blame(ctx, fmt.Errorf("copy files to %s: %w", workDir, err))
 		}
 	}
-	_, err = in.tree.Spawn(ctx, mainSession, cmd)
-	if _, ok := errors.AsType[*engine.ExecError](err); ok {
-		return in.blame(ctx, err)
-	}
-	return err
+	return cmd, nil
 }
 
 // blame holds the actor to account for err, unless the node may be at fault.
@@ -244,7 +246,7 @@ func (in *Instance) blame(ctx context.Context, err error) error {
 	return &StartError{err}
 }
 
-func (in *Instance) restore(ctx context.Context, saved *snapshot.Generation, why Occasion) error {
+func (in *Instance) restore(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(outlog.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(outlog.EventSpace)) })
@@ -268,8 +270,10 @@ func (in *Instance) writeRunDir() error {
 	return errors.Join(errs...)
 }
 
-// writeRecord marks the instance as whole, and so as one that a later worker may recover.
-func (in *Instance) writeRecord() error {
+// markRunning begins to watch the program, and marks the instance as one that a later worker may recover.
+func (in *Instance) markRunning() error {
+	go in.watchProgram()
+	in.record.Started = time.Now()
 	data, err := json.Marshal(in.record)
 	if err != nil {
 		return err
@@ -286,6 +290,7 @@ func (in *Instance) attach() error {
 	if err := json.Unmarshal(data, &in.record); err != nil {
 		return err
 	}
+	in.record.Started = cmp.Or(in.record.Started, time.Now()) // An earlier release kept none.
 	if in.volume, err = volume.Attach(in.path(volumeDir)); err != nil {
 		return err
 	}

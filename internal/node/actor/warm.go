@@ -51,7 +51,7 @@ type warmCopy struct {
 
 func (h *Host) warmDir() string { return filepath.Join(h.config.Dir, "warm") }
 
-// Warm fetches the newest generation of an actor that runs elsewhere, so that a Start
+// Warm fetches the newest generation of an actor that runs elsewhere, so that a Rebuild
 // soon after has only the changes to fetch. Each call fetches what the last one lacked.
 func (h *Host) Warm(ctx context.Context, id string) error {
 	w := h.warmCopyOf(id)

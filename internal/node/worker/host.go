@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -23,7 +24,7 @@ import (
 // A Host is what a worker needs of [actor.Host] and of the node's [fence.Fence].
 type Host interface {
 	Recover(ctx context.Context) ([]Instance, error)
-	Start(ctx context.Context, head snapshot.Head, why actor.Occasion) (Instance, error)
+	Rebuild(ctx context.Context, plan life.Plan) (Instance, error)
 	Warm(ctx context.Context, id string) error
 	Extend(lease string, deadline time.Duration) error
 	CPU() engine.Features
@@ -39,15 +40,26 @@ type Instance interface {
 	Now() actor.Moment
 	Save(ctx context.Context, m actor.Moment) error
 	Activity() (actor.Activity, error)
-	Handover(ctx context.Context, h actor.Handover) (snapshot.Head, error)
-	Rebind(ctx context.Context, to snapshot.Owner) error
 	Commands() *command.Set
 	Dial(ctx context.Context, port int) (net.Conn, error)
 	Logs() *outlog.Log
 	Events() *outlog.Log
+	Steps
+}
+
+// Steps are what package life has an instance do, one at a time, and what it hears from it.
+type Steps interface {
+	Thaw(ctx context.Context, head snapshot.Head) error
+	Open(ctx context.Context, head snapshot.Head) error
+	Round(ctx context.Context, slowed bool) error
+	Cut(ctx context.Context, quiet func()) (snapshot.Kept, error)
+	Fence(ctx context.Context) error
+	Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error)
+	Exit(ctx context.Context, code int) error
+	End(cause error)
+	Exited() <-chan int
 	Done() <-chan struct{}
 	Err() error
-	Kill() error
 }
 
 // A realHost is this machine.
@@ -117,6 +129,6 @@ func (h *realHost) Recover(ctx context.Context) (instances []Instance, _ error) 
 	return instances, err
 }
 
-func (h *realHost) Start(ctx context.Context, head snapshot.Head, why actor.Occasion) (Instance, error) {
-	return h.actors.Start(ctx, head, why)
+func (h *realHost) Rebuild(ctx context.Context, plan life.Plan) (Instance, error) {
+	return h.actors.Rebuild(ctx, plan)
 }

@@ -65,7 +65,7 @@ func (w *worker) holdLease() error {
 		select {
 		case v := <-verdicts:
 			if v.verdict == lease.Superseded {
-				w.forAll((*running).kill)
+				w.forAll(w.lives.kill)
 				return fmt.Errorf("another worker has taken the name %s: give each worker its own", w.Name)
 			}
 			if v.err != nil && !failing[v.attempt.Way] {
@@ -96,6 +96,7 @@ func (w *worker) applyLease(id string, deadline time.Duration) error {
 		}
 		t.deadline.Store(int64(deadline))
 	}
+	defer w.lives.setLease(id, time.Duration(t.deadline.Load()))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if old := w.tenure; old != t {

@@ -7,14 +7,12 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/connect"
-
-	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 const (
-	// leavePatience is how long a worker that is leaving waits, with no command under way, for its next actor to move.
+	// leavePatience is how long a worker that is leaving waits, with no handover under way, for its next actor to move.
 	leavePatience = 10 * time.Second
 	leaveStep     = 50 * time.Millisecond
 )
@@ -36,17 +34,18 @@ func (w *worker) leave() {
 	w.hurry()
 	for idle := time.Duration(0); idle < leavePatience && !w.drained.Load() && timers.Sleep(w.ctx, leaveStep) == nil; {
 		w.mu.Lock()
+		census := w.lives.node.Census()
 		if len(w.running) < fewest {
 			fewest, idle = len(w.running), 0
-		} else if len(w.turns) == 0 {
+		} else if census[life.HandingOver]+census[life.Suspending] == 0 {
 			idle += leaveStep
 		}
 		w.mu.Unlock()
 	}
 	w.forAll(func(r *running) {
-		res, err := w.Stop(w.ctx, connect.NewRequest(&v1.StopRequest{Id: r.ID(), Epoch: r.epoch}))
+		reply, err := w.lives.submit(w.ctx, &life.Order{Kind: life.Stop, ID: r.ID(), Epoch: r.epoch})
 		if err == nil && r.ctx.Err() == nil {
-			slog.Error("an actor could not be saved, and will go back to its last generation", "actor", r.ID(), "error", res.Msg.Error)
+			slog.Error("an actor could not be saved, and will go back to its last generation", "actor", r.ID(), "error", reply.Err)
 		}
 	})
 }

@@ -53,7 +53,7 @@ func (w *worker) readMetrics(report monitor.Report) {
 		}
 		s, spec := r.Status(), r.Spec()
 		if s.CutAt.IsZero() {
-			s.CutAt = r.adopted
+			s.CutAt = time.Now() // It has outlived the last worker, and its head is yet to be read.
 		}
 		for metric, value := range map[monitor.Metric]float64{
 			ageMetric: max(0, time.Since(s.CutAt).Seconds()), intervalMetric: max(0, spec.Interval.Seconds()),

@@ -31,9 +31,6 @@ func (w *worker) Overview(context.Context, *connect.Request[v1.OverviewRequest])
 		}
 		a := r.describe()
 		a.Name, a.State, a.Node = r.Spec().Name, "running", w.Name
-		if a.CheckpointAge == nil { // All that it has done is at risk.
-			a.CheckpointAge = durationpb.New(time.Since(r.adopted))
-		}
 		risk := &v1.Risk{Unsaved: a.CheckpointAge, Oldest: a.CheckpointAge, Pause: a.Usage.LastPause}
 		if a.LastError != "" {
 			risk.Blocked = 1

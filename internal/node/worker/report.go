@@ -28,6 +28,7 @@ type usage struct {
 	checkpoints uint64
 	changed     uint64
 	hot         *bool
+	starved     bool
 	sampled     time.Time
 }
 
@@ -44,21 +45,26 @@ func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
 }
 
 func (w *worker) reportLocked() *v1.Report {
-	report := &v1.Report{Lease: w.tenure.lease, Version: w.version}
-	for id, r := range w.running {
-		if (r.tenure.Load() == w.tenure || r.claimed.Load() == w.tenure) && r.ctx.Err() == nil {
-			report.Instances = append(report.Instances, &v1.Report_Instance{Id: id, Epoch: r.epoch, MemoryBytes: r.usage.memory, Cpu: float32(r.usage.cpu), Hot: r.usage.hot})
-		}
+	open, running, spent := w.lives.node.Report()
+	report := &v1.Report{Lease: open, Version: w.version}
+	for _, e := range running {
+		r := w.lives.built[e.ID]
+		report.Instances = append(report.Instances, &v1.Report_Instance{
+			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
+		})
+	}
+	for _, e := range spent {
+		report.Spent = append(report.Spent, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch})
 	}
 	return report
 }
 
-// changed has the leader told at once that the set of instances has changed.
-func (w *worker) changed() {
+// starved reports whether an actor has long been waiting for pages that this worker cannot fetch.
+func (w *worker) starved(id string) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.version++
-	w.hurry()
+	r := w.running[id]
+	return r != nil && r.usage.starved && w.storeAway.Load()
 }
 
 func (w *worker) all() []*running {
@@ -128,7 +134,7 @@ func (w *worker) sampleMemory() error {
 	if w.Memory > 0 {
 		w.mu.Lock()
 		free := w.Memory
-		for _, r := range w.running {
+		for _, r := range w.lives.built {
 			free -= r.usage.memory
 		}
 		w.mu.Unlock()

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,9 +12,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/wire"
-	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -26,20 +23,15 @@ var errGone = rpc.Errorf(connect.CodeUnavailable, "the actor does not run on thi
 // A running is an instance with what the worker keeps about it.
 type running struct {
 	Instance
-	epoch   uint64
-	adopted time.Time
+	epoch uint64
 	// ctx ends once the instance runs no more, which may be before it is taken apart.
 	ctx context.Context
 	end context.CancelFunc
 	// handedOver is set before ctx ends, if nothing was lost.
 	handedOver atomic.Bool
-	// cleared is closed once it has left the worker's table.
-	cleared chan struct{}
 	// tenure is the lease that its head names, or nil until that is one of this process.
 	tenure atomic.Pointer[tenure]
-	// claimed is the lease that a recovered instance's head names while it gets ready to commit again.
-	claimed atomic.Pointer[tenure]
-	usage   usage // Guarded by worker.mu.
+	usage  usage // Guarded by worker.mu.
 	traffic
 	idleness idleness
 	// pieces holds a value for each piece of a reply that waits for a checkpoint.
@@ -49,87 +41,24 @@ type running struct {
 	attached sync.Map
 }
 
-// adopt takes charge of an instance.
-func (w *worker) adopt(in Instance, t *tenure) {
+func newRunning(ctx context.Context, in Instance) *running {
 	s := in.Status()
 	r := &running{
-		Instance: in, epoch: s.Epoch, adopted: time.Now(), cleared: make(chan struct{}),
+		Instance: in, epoch: s.Epoch,
 		usage: usage{memory: s.Memory, cpuTime: s.CPUTime, sampled: time.Now()}, pieces: make(chan struct{}, sharedPieces),
 	}
-	r.ctx, r.end = context.WithCancel(w.ctx)
-	r.tenure.Store(t)
+	r.ctx, r.end = context.WithCancel(ctx)
+	return r
+}
+
+// adopt lets calls find an instance that has been thawed, unless they can already.
+func (w *worker) adopt(r *running) {
 	w.mu.Lock()
-	w.running[in.ID()] = r
-	w.mu.Unlock()
-	w.changed()
-	go w.bind(r)
-	go w.clear(r)
-	go w.doze(r)
-}
-
-// bind moves an instance to each new lease of the worker. One that was taken over meanwhile ends.
-func (w *worker) bind(r *running) {
-	for r.ctx.Err() == nil {
-		t := w.currentTenure()
-		ctx, cancel := context.WithCancel(r.ctx)
-		stop := context.AfterFunc(t.ctx, cancel)
-		for t.lease != "" && r.tenure.Load() != t && ctx.Err() == nil {
-			if err := w.rebind(ctx, r, t); err != nil {
-				slog.Warn("cannot move an actor to the new lease", "actor", r.ID(), "error", err)
-				_ = timers.Sleep(ctx, 500*time.Millisecond)
-				continue
-			}
-			r.tenure.Store(t)
-			w.changed()
-		}
-		<-ctx.Done()
-		stop()
-		cancel()
+	defer w.mu.Unlock()
+	if w.running[r.ID()] != r {
+		w.running[r.ID()] = r
+		go w.doze(r)
 	}
-}
-
-// rebind reports a recovered instance as soon as its head names t. Its first Rebind reads a
-// generation, and from a slow store that takes longer than the leader waits for a report.
-func (w *worker) rebind(ctx context.Context, r *running, t *tenure) error {
-	if r.tenure.Load() == nil && r.claimed.Load() != t {
-		// Rebind meets any error again, and acts on it.
-		if _, err := w.repo.Reclaim(ctx, r.ID(), r.epoch, w.owner(t)); err == nil {
-			r.claimed.Store(t)
-			w.changed()
-		}
-	}
-	return r.Rebind(ctx, w.owner(t))
-}
-
-// clear takes an instance out of the table once it is done.
-func (w *worker) clear(r *running) {
-	defer close(r.cleared)
-	select {
-	case <-r.Done():
-	case <-w.ctx.Done():
-		return
-	}
-	err := r.Err()
-	r.handedOver.Store(err == nil)
-	r.end()
-	slog.Info("instance ended", "actor", r.ID(), "epoch", r.epoch, "cause", err)
-	w.mu.Lock()
-	delete(w.running, r.ID())
-	if _, exited := errors.AsType[*actor.ExitError](err); err == nil || exited || errors.Is(err, snapshot.ErrFenced) {
-		delete(w.spent, r.ID())
-	} else {
-		w.spent[r.ID()] = r.epoch
-	}
-	w.mu.Unlock()
-	w.changed()
-}
-
-// kill ends an instance, and returns once it has left the table.
-func (r *running) kill() {
-	if err := r.Kill(); err != nil {
-		slog.Error("cannot end an instance", "actor", r.ID(), "error", err)
-	}
-	<-r.cleared
 }
 
 // forAll calls f on every instance at once.

@@ -1,10 +1,7 @@
 // Package worker runs actors on one node for the cluster.
 //
-// It holds the node's lease, reports what runs, carries out the leader's
-// commands, and joins gateways and users to actors. Only the worker that a head
-// names gives that head away while its lease lives, and it starts an epoch at most once.
-//
-// Lock order: an actor's turn, then worker.mu.
+// It holds the node's lease, reports what runs, carries out the steps that package life
+// makes of the leader's commands, and joins gateways and users to actors.
 package worker
 
 import (
@@ -14,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,11 +65,10 @@ type worker struct {
 	controllers *rpc.Controllers
 	control     stetv1connect.ControlServiceClient
 	// news tells the lease's goroutine that the report has changed.
-	news chan struct{}
-	// coldStarts holds a value for each start under way that was not handed to this worker.
-	coldStarts chan struct{}
-	memory     atomic.Pointer[memory]
-	storeAway  atomic.Bool
+	news      chan struct{}
+	lives     *lives
+	memory    atomic.Pointer[memory]
+	storeAway atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
 	// floor is the highest that a leader has told of.
@@ -83,9 +78,6 @@ type worker struct {
 	mu      sync.Mutex // Guards the rest.
 	tenure  *tenure
 	running map[string]*running
-	turns   map[string]*turn
-	// spent holds, for an actor whose head may still name this worker, the last epoch that must not start again.
-	spent map[string]uint64
 	// version counts the changes of the report, and known is the one that the leader has.
 	version, known uint64
 }
@@ -141,10 +133,12 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	w := &worker{
 		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
-		news: make(chan struct{}, 1), coldStarts: make(chan struct{}, max(8, runtime.GOMAXPROCS(0)/2)),
+		news:   make(chan struct{}, 1),
 		tenure: newTenure(""), version: 1, pauses: newPauses(),
-		running: map[string]*running{}, turns: map[string]*turn{}, spent: map[string]uint64{},
+		running: map[string]*running{},
 	}
+	w.lives = newLives(w)
+	defer w.lives.wait()
 	// Gateways hold new requests for the next worker, and those under way may finish.
 	defer context.AfterFunc(parent, func() {
 		if w.ShuttingDown != nil && w.ShuttingDown() {
@@ -175,7 +169,7 @@ func (w *worker) prepare() error {
 		return fmt.Errorf("recover actors: %w", err)
 	}
 	for _, in := range instances {
-		w.adopt(in, nil)
+		w.lives.recovered(in)
 	}
 	if err := w.sampleMemory(); err != nil {
 		return err
@@ -205,16 +199,19 @@ func (w *worker) handler() http.Handler {
 		path, service = stetv1connect.NewImageServiceHandler(w.images, options)
 		mux.Handle(path, rpc.Only(service, pki.Controller))
 	}
-	path, service = stetv1connect.NewWorkerServiceHandler(w, options)
+	path, service = stetv1connect.NewWorkerServiceHandler(struct {
+		*worker
+		orders
+	}{w, orders{w.lives}}, options)
 	mux.Handle(path, rpc.Only(service, pki.Controller))
 	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))
+	mux.Handle(stetv1connect.WorkerServicePrepareProcedure, rpc.Only(service, pki.Controller, pki.Worker))
+	mux.Handle(stetv1connect.WorkerServiceStartProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(w.serveProbe), pki.Gateway))
 	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(w.serveTunnel), pki.Gateway))
 	w.monitor(mux)
 	return mux
 }
-
-func (w *worker) owner(t *tenure) snapshot.Owner { return snapshot.Owner{Node: w.Name, Lease: t.lease} }
 
 func ownerOf(o *v1.Owner) snapshot.Owner {
 	return snapshot.Owner{Node: o.GetNode(), Lease: o.GetLease()}

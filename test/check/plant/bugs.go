@@ -49,8 +49,8 @@ var Bugs = []Bug{
 	}}},
 	{"runs-after-last-cut", judge.Lossless, history.Plain, times(2, "death-after-drain"), []Edit{
 		{"internal/node/actor/cut.go", "Hold: handover != nil,", ""},
-		{"internal/node/actor/cut.go", "handover.Quiet()", ""},
-		{"internal/node/actor/checkpoint.go", "in.tree.CheckHeld()", "nil"},
+		{"internal/node/actor/cut.go", "handover.quiet()", ""},
+		{"internal/node/actor/handover.go", "in.tree.CheckHeld()", "nil"},
 		{"internal/node/actor/checkpoint.go", "captured := time.Now()", "captured := time.Now(); if hold { time.Sleep(200 * time.Millisecond) }"},
 	}},
 	{"lease-needs-controllers", judge.Unharmed, history.Plain, times(1, "controller-outage"), []Edit{{
@@ -87,8 +87,8 @@ var Bugs = []Bug{
 		"generation, err := in.Status().Generation+1, error(nil)\ngo in.Checkpoint(in.ctx, label)",
 	}}},
 	{"sleep-unsaved", judge.Sleeps, history.Sleeper, times(2, "calm"), []Edit{{
-		"internal/node/worker/command.go", "err := w.handOver(ctx, r, m)",
-		"if m.Mode == v1.StopRequest_MODE_IDLE { r.kill(); return \"\", w.release(ctx, m.Id, r.epoch, w.owner(r.tenure.Load())) }\nerr := w.handOver(ctx, r, m)",
+		"internal/node/life/handover.go", "if !l.open {",
+		"if o.IfIdle { l.ended = func() { l.release(l.finish) }; l.interrupt(ErrKilled); return }\nif !l.open {",
 	}}},
 	{"wake-drops-request", judge.Sleeps, history.Sleeper, times(2, "calm"), []Edit{{
 		"internal/control/gateway/proxy.go", "r.wake()", "if r.wake(); true { return refusal{http.StatusServiceUnavailable, \"asleep\"} }",

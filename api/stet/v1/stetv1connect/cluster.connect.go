@@ -55,6 +55,8 @@ const (
 	ControlServiceRejoinProcedure = "/stet.v1.ControlService/Rejoin"
 	// WorkerServiceStartProcedure is the fully-qualified name of the WorkerService's Start RPC.
 	WorkerServiceStartProcedure = "/stet.v1.WorkerService/Start"
+	// WorkerServicePrepareProcedure is the fully-qualified name of the WorkerService's Prepare RPC.
+	WorkerServicePrepareProcedure = "/stet.v1.WorkerService/Prepare"
 	// WorkerServiceStopProcedure is the fully-qualified name of the WorkerService's Stop RPC.
 	WorkerServiceStopProcedure = "/stet.v1.WorkerService/Stop"
 	// WorkerServiceWarmProcedure is the fully-qualified name of the WorkerService's Warm RPC.
@@ -314,8 +316,10 @@ func (UnimplementedControlServiceHandler) Rejoin(context.Context, *connect.Reque
 
 // WorkerServiceClient is a client for the stet.v1.WorkerService service.
 type WorkerServiceClient interface {
-	// Start takes an actor's head, and returns once the actor runs.
+	// Start takes an actor's head, and returns once the actor runs. The source of a move calls it too.
 	Start(context.Context, *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error)
+	// Prepare rebuilds an actor that is another's, and keeps it frozen for a Start. The source of a move calls it too.
+	Prepare(context.Context, *connect.Request[v1.PrepareRequest]) (*connect.Response[v1.Outcome], error)
 	// Stop ends an instance and gives its head away.
 	Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error)
 	// Warm fetches the newest generation of an actor that is about to move here. Only workers call it.
@@ -344,6 +348,12 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+WorkerServiceStartProcedure,
 			connect.WithSchema(workerServiceMethods.ByName("Start")),
+			connect.WithClientOptions(opts...),
+		),
+		prepare: connect.NewClient[v1.PrepareRequest, v1.Outcome](
+			httpClient,
+			baseURL+WorkerServicePrepareProcedure,
+			connect.WithSchema(workerServiceMethods.ByName("Prepare")),
 			connect.WithClientOptions(opts...),
 		),
 		stop: connect.NewClient[v1.StopRequest, v1.Outcome](
@@ -394,6 +404,7 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // workerServiceClient implements WorkerServiceClient.
 type workerServiceClient struct {
 	start      *connect.Client[v1.StartRequest, v1.Outcome]
+	prepare    *connect.Client[v1.PrepareRequest, v1.Outcome]
 	stop       *connect.Client[v1.StopRequest, v1.Outcome]
 	warm       *connect.Client[v1.WarmRequest, v1.WarmResponse]
 	status     *connect.Client[v1.StatusRequest, v1.StatusResponse]
@@ -406,6 +417,11 @@ type workerServiceClient struct {
 // Start calls stet.v1.WorkerService.Start.
 func (c *workerServiceClient) Start(ctx context.Context, req *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error) {
 	return c.start.CallUnary(ctx, req)
+}
+
+// Prepare calls stet.v1.WorkerService.Prepare.
+func (c *workerServiceClient) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequest]) (*connect.Response[v1.Outcome], error) {
+	return c.prepare.CallUnary(ctx, req)
 }
 
 // Stop calls stet.v1.WorkerService.Stop.
@@ -445,8 +461,10 @@ func (c *workerServiceClient) Events(ctx context.Context, req *connect.Request[v
 
 // WorkerServiceHandler is an implementation of the stet.v1.WorkerService service.
 type WorkerServiceHandler interface {
-	// Start takes an actor's head, and returns once the actor runs.
+	// Start takes an actor's head, and returns once the actor runs. The source of a move calls it too.
 	Start(context.Context, *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error)
+	// Prepare rebuilds an actor that is another's, and keeps it frozen for a Start. The source of a move calls it too.
+	Prepare(context.Context, *connect.Request[v1.PrepareRequest]) (*connect.Response[v1.Outcome], error)
 	// Stop ends an instance and gives its head away.
 	Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error)
 	// Warm fetches the newest generation of an actor that is about to move here. Only workers call it.
@@ -471,6 +489,12 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 		WorkerServiceStartProcedure,
 		svc.Start,
 		connect.WithSchema(workerServiceMethods.ByName("Start")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workerServicePrepareHandler := connect.NewUnaryHandler(
+		WorkerServicePrepareProcedure,
+		svc.Prepare,
+		connect.WithSchema(workerServiceMethods.ByName("Prepare")),
 		connect.WithHandlerOptions(opts...),
 	)
 	workerServiceStopHandler := connect.NewUnaryHandler(
@@ -519,6 +543,8 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case WorkerServiceStartProcedure:
 			workerServiceStartHandler.ServeHTTP(w, r)
+		case WorkerServicePrepareProcedure:
+			workerServicePrepareHandler.ServeHTTP(w, r)
 		case WorkerServiceStopProcedure:
 			workerServiceStopHandler.ServeHTTP(w, r)
 		case WorkerServiceWarmProcedure:
@@ -544,6 +570,10 @@ type UnimplementedWorkerServiceHandler struct{}
 
 func (UnimplementedWorkerServiceHandler) Start(context.Context, *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Start is not implemented"))
+}
+
+func (UnimplementedWorkerServiceHandler) Prepare(context.Context, *connect.Request[v1.PrepareRequest]) (*connect.Response[v1.Outcome], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Prepare is not implemented"))
 }
 
 func (UnimplementedWorkerServiceHandler) Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error) {

@@ -1,4 +1,4 @@
-package actor
+package life
 
 import "time"
 
@@ -11,32 +11,32 @@ const (
 	longBlackout = 3 * time.Second
 )
 
-// A step is what follows a round.
-type step int
+// A sequel is what follows a round.
+type sequel int
 
 const (
-	again       step = iota
-	againSlowed      // and slowed from here on
+	again       sequel = iota
+	againSlowed        // and slowed from here on
 	stop
 )
 
 // rounds decides when a handover stops its actor, and does no I/O. A round saves the running
 // actor and warms the target, and so carries what changed during the round before.
 type rounds struct {
-	began  time.Time
+	began  time.Duration
 	last   time.Duration
 	count  int
 	slowed bool
 }
 
 // next takes the time that a round spent on saving, and in all.
-func (r *rounds) next(now time.Time, saving, took time.Duration, moves bool) step {
+func (r *rounds) next(now, saving, took time.Duration, moves bool) sequel {
 	shrinks := r.count == 0 || took <= r.last*3/4
 	r.count, r.last = r.count+1, took
 	switch {
 	case r.slowed || took < quickRound:
 		return stop
-	case shrinks && r.count < maxRounds && now.Sub(r.began) < roundsFor:
+	case shrinks && r.count < maxRounds && now-r.began < roundsFor:
 		return again
 	case moves && saving > longBlackout:
 		r.slowed = true

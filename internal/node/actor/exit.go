@@ -1,0 +1,69 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// Exit commits the files, the output and the exit code that the program has left. It waits out an
+// outage of the store. Precondition: Fence has stopped whatever the program left running.
+func (in *Instance) Exit(ctx context.Context, code int) error {
+	ctx, cancel := in.bound(ctx)
+	defer cancel()
+	reason := ""
+	if kills, _ := in.sandbox.Cgroup().OOMKills(); kills > 0 {
+		reason = ", after running out of memory"
+	}
+	in.event("exit", "exited with code %d%s", code, reason)
+	if err := in.awaitFrozen(ctx); err != nil {
+		return err
+	}
+	// If the volume has failed, the exit may be the node's doing.
+	cut, err := in.volume.CutContext(ctx)
+	if err != nil {
+		return fmt.Errorf("cut the files: %w", err)
+	}
+	defer cut.Close(false)
+	files, err := cut.Change()
+	if err != nil {
+		return fmt.Errorf("cut the files: %w", err)
+	}
+	writer, at := in.writer.Load(), time.Now()
+	changes := []page.Change{files, in.logs.Mark().Change(outlog.LogSpace), in.events.Mark().Change(outlog.EventSpace)}
+	upload, err := backoff.Retry(ctx, func() (*snapshot.Upload, error) {
+		return writer.Upload(ctx, snapshot.Cut{At: at, Changes: changes})
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(retryAfter)), backoff.WithMaxElapsedTime(0),
+		backoff.WithNotify(func(err error, _ time.Duration) { writer.Stalled(err) }))
+	if err = errors.Join(err, in.volume.Err()); err != nil {
+		return err
+	}
+	if _, err := writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code}); err != nil {
+		return err
+	}
+	in.horizon.commit(last)
+	return nil
+}
+
+// awaitFrozen returns once nothing can change the volume. A process that waits in the kernel
+// for another that is frozen already never freezes, and writes nothing either.
+func (in *Instance) awaitFrozen(ctx context.Context) error {
+	const patience = 5 * time.Second
+	for began := time.Now(); time.Since(began) < patience; {
+		if frozen, err := in.sandbox.Cgroup().Frozen(); frozen || err != nil {
+			return err
+		}
+		if err := timers.Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}

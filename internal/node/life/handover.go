@@ -1,0 +1,163 @@
+package life
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// errUnopened refuses a Stop for an instance that has not reached the store since it began.
+var errUnopened = errors.New("save: its worker cannot read its last generation from the store")
+
+func (l *life) stop(o *Order) {
+	switch {
+	case l.state == Frozen:
+		l.again(ErrUnused)
+	case l.state == Gone:
+		l.giveUp(o)
+	case l.state != Running || l.plan.Epoch != o.Epoch || !l.node.grants(l.owner.Lease):
+		l.finish(ErrStale)
+	default:
+		h := &handover{life: l, moves: o.To != snapshot.Owner{}}
+		if h.warms = h.moves; h.moves {
+			l.become(HandingOver)
+		} else {
+			l.become(Suspending)
+		}
+		if !l.open {
+			h.abort(errUnopened)
+			return
+		}
+		h.warm(func() { // The bulk goes first, while routine checkpoints go on.
+			h.rounds.began = l.node.now
+			h.round()
+		})
+	}
+}
+
+// giveUp releases the head of an actor that does not run here.
+func (l *life) giveUp(o *Order) {
+	l.do(Step{Kind: Read}, func(r Result) {
+		switch {
+		case r.Err != nil:
+			l.finish(r.Err)
+		case r.Head.Owner != l.node.self || r.Head.Epoch != o.Epoch:
+			l.finish(ErrStale)
+		default:
+			l.spent = o.Epoch // The swap may land after it has timed out.
+			l.release(l.finish)
+		}
+	})
+}
+
+// A handover is a move or a suspension under way.
+type handover struct {
+	*life
+	moves, warms bool
+	rounds       rounds
+	// offer is the Prepare that the target has been sent.
+	offer *Order
+}
+
+// try takes a step after whose failure the actor runs on.
+func (h *handover) try(s Step, then func(Result)) {
+	overtaken := func() bool { return h.owner != h.node.self || h.exit != nil }
+	s.optional, s.Address = true, h.order.ToAddress
+	h.do(s, func(r Result) {
+		switch remote := s.Kind == Warm || s.Kind == Send; {
+		case overtaken():
+			h.abort(ErrStale)
+		case r.Err == nil:
+			then(r)
+		case s.Kind == Warm && errors.Is(r.Err, context.DeadlineExceeded):
+			h.warms = false // A target that is only slow makes for a longer blackout, and nothing worse.
+			then(r)
+		case remote:
+			h.abort(&TargetError{h.order.To.Node, r.Err})
+		default:
+			h.abort(fmt.Errorf("save: %w", r.Err))
+		}
+	})
+}
+
+func (h *handover) warm(then func()) {
+	if h.warms {
+		h.try(Step{Kind: Warm}, func(Result) { then() })
+	} else {
+		then()
+	}
+}
+
+// round also proves that the store works before the actor stops.
+func (h *handover) round() {
+	began := h.node.now
+	h.try(Step{Kind: Round, Slowed: h.rounds.slowed}, func(Result) {
+		saving := h.node.now - began
+		h.warm(func() {
+			if h.rounds.next(h.node.now, saving, h.node.now-began, h.moves) == stop {
+				h.cut()
+			} else {
+				h.round()
+			}
+		})
+	})
+}
+
+func (h *handover) cut() {
+	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle}, func(r Result) {
+		if !h.moves {
+			h.commit()
+			return
+		}
+		h.offer = &Order{Kind: Prepare, ID: h.id, Lease: h.order.To.Lease, Epoch: h.plan.Epoch, Cut: r.Cut}
+		h.try(Step{Kind: Send, Order: h.offer}, func(Result) { h.commit() })
+	})
+}
+
+func (h *handover) commit() {
+	h.try(Step{Kind: Fence}, func(Result) {
+		h.do(Step{Kind: Commit, Owner: h.order.To}, func(r Result) {
+			switch {
+			case r.Err != nil:
+				h.interrupt(r.Err) // The swap may still land, so the instance must not run on.
+			case h.moves:
+				h.cause = ErrHandedOver
+				h.wake(r.Head)
+			default:
+				// The reply waits for the end, as the node may be about to stop.
+				h.cause, h.ended = ErrSuspended, func() { h.finish(nil) }
+			}
+		})
+	})
+}
+
+// wake has the target thaw its copy. The leader would too, but later, and only if there is one.
+func (h *handover) wake(head snapshot.Head) {
+	h.become(Ending)
+	start := &Order{Kind: Start, ID: h.id, Lease: h.order.To.Lease, Epoch: head.Epoch, HeadToken: head.Token, Handed: true}
+	if head.Owner != h.order.To { // It has been taken from the target already.
+		h.finish(nil)
+		return
+	}
+	h.run(Step{Kind: Send, Address: h.order.ToAddress, Order: start}, func(Result) { h.finish(nil) })
+}
+
+// abort lets the actor run on. Precondition: the Commit has not been sent.
+func (h *handover) abort(err error) {
+	if h.offer != nil {
+		drop := *h.offer
+		drop.Kind = Drop
+		// Nothing waits for this, and a copy that it misses expires.
+		h.node.ready.Steps = append(h.node.ready.Steps, &Step{Kind: Send, ID: h.id, Address: h.order.ToAddress, Order: &drop})
+	}
+	switch {
+	case h.cause != nil:
+	case h.order.Kind == ForceStop && !errors.Is(err, ErrStale):
+		h.ended = func() { h.release(func(failure error) { h.finishWith(Reply{Err: failure, Unsaved: err}) }) }
+		h.interrupt(ErrKilled)
+	default:
+		h.thaw(func() { h.finish(err) })
+	}
+}

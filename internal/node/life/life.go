@@ -1,0 +1,270 @@
+package life
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// retryAfter spaces the attempts at a step that has to succeed in the end.
+const retryAfter = 500 * time.Millisecond
+
+// A State is how far an instance has come.
+type State int
+
+// The states.
+const (
+	// Gone is no instance.
+	Gone State = iota
+	// Starting reads or takes the head, with nothing built yet.
+	Starting
+	// Restoring builds the instance.
+	Restoring
+	// Frozen is whole, has never run, and waits for the head.
+	Frozen
+	// Running has the head, under the open lease.
+	Running
+	// Fenced has a head that names an earlier lease. It runs until that ends, and takes no orders.
+	Fenced
+	// HandingOver is on its way to another worker, and Suspending to the store alone.
+	HandingOver
+	Suspending
+	// Exiting saves what its program has left.
+	Exiting
+	// Ending will never run again, and is being removed.
+	Ending
+)
+
+func (s State) String() string {
+	return [...]string{"gone", "starting", "restoring", "frozen", "running", "fenced", "handing over", "suspending", "exiting", "ending"}[s]
+}
+
+// thawed reports whether an instance in this state has run, and is still the actor.
+func (s State) thawed() bool { return s >= Running && s < Ending }
+
+// A life is all that a worker has to do with one actor.
+type life struct {
+	node  *Node
+	id    string
+	state State
+	instance
+
+	// step and order are under way, and queue holds the orders to come.
+	step  *Step
+	order *Order
+	queue []*Order
+	// placed says that it holds one of the node's places for a cold restore.
+	placed bool
+	// spent is an epoch that has ended here, while its head may still name this worker.
+	spent   uint64
+	retryAt time.Duration
+}
+
+// An instance is what is known of one, from its Rebuild to its End.
+type instance struct {
+	plan Plan
+	// head is as it was when it last took owner, which is zero until the instance has the head.
+	head  snapshot.Head
+	owner snapshot.Owner
+	// open says that it can commit.
+	open bool
+	// preparedBy is the order that has made a frozen copy, which is kept until expiry.
+	preparedBy *Order
+	expiry     time.Duration
+	// exit is set once its program has ended.
+	exit *int
+	// cause is set once it must end. Ended, if not nil, then finishes the order under way.
+	cause error
+	ended func()
+}
+
+func (l *life) become(s State) {
+	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed() != s.thawed()
+	l.state = s
+}
+
+// run begins a step, whose result goes to then.
+func (l *life) run(s Step, then func(Result)) {
+	s.ID, s.then = l.id, then
+	l.step = &s
+	l.node.ready.Steps = append(l.node.ready.Steps, &s)
+}
+
+// do is run, except for an instance that must end.
+func (l *life) do(s Step, then func(Result)) {
+	if l.cause == nil {
+		l.run(s, then)
+	}
+}
+
+// interrupt has the instance ended as soon as its step is over.
+func (l *life) interrupt(cause error) {
+	if l.cause != nil {
+		return
+	}
+	if l.cause = cause; l.step != nil {
+		l.node.ready.Canceled = append(l.node.ready.Canceled, l.step)
+	}
+}
+
+// callOff makes way for something more pressing, if the step under way can be given up.
+func (l *life) callOff() {
+	if l.step != nil && l.step.optional {
+		l.node.ready.Canceled = append(l.node.ready.Canceled, l.step)
+	}
+}
+
+// advance begins the most pressing step, unless one is under way.
+func (l *life) advance() {
+	for l.step == nil && l.decide() {
+	}
+	if l.step == nil && l.state == Gone && l.spent == 0 && len(l.queue) == 0 && l.node.actors[l.id] == l {
+		delete(l.node.actors, l.id)
+	}
+}
+
+// decide does one thing, and reports whether there was any.
+func (l *life) decide() bool {
+	n := l.node
+	due := n.now >= l.retryAt
+	switch {
+	case l.cause != nil:
+		l.end()
+	case l.state == Running && l.owner != n.self:
+		l.become(Fenced)
+	case l.state == Fenced && n.self.Lease != "" && due:
+		l.rebind()
+	case l.state == Running && !l.open && due:
+		l.openWriter()
+	case l.state == Running && l.open && l.exit != nil:
+		l.recordExit()
+	case len(l.queue) > 0:
+		return l.begin()
+	case l.state == Frozen && n.now >= l.expiry:
+		l.interrupt(ErrUnused)
+	case l.state == Frozen:
+		n.timers.Set(l, l.expiry)
+		return false
+	case l.state == Gone && l.spent != 0 && due:
+		l.release(func(error) {})
+	default:
+		if !due {
+			n.timers.Set(l, l.retryAt)
+		}
+		return false
+	}
+	return true
+}
+
+// failed takes the error of a step that is repeated until it works or the actor proves to be another's.
+func (l *life) failed(err error) bool {
+	if errors.Is(err, snapshot.ErrFenced) {
+		l.interrupt(err)
+	} else if err != nil && !errors.Is(err, context.Canceled) {
+		l.retryAt = l.node.now + retryAfter
+	}
+	return err != nil
+}
+
+// rebind moves the instance to the open lease. The swap also rules out any handover that an earlier process had sent.
+func (l *life) rebind() {
+	to := l.node.self
+	l.do(Step{Kind: Reclaim, Epoch: l.plan.Epoch, Owner: to, optional: true}, func(r Result) {
+		if !l.failed(r.Err) {
+			l.own(r.Head)
+			l.thaw(func() {})
+		}
+	})
+}
+
+// own notes that head names the instance.
+func (l *life) own(head snapshot.Head) {
+	l.head, l.owner, l.spent = head, head.Owner, 0
+	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed()
+}
+
+// thaw lets the instance run, and then calls then. If it cannot, the instance ends.
+func (l *life) thaw(then func()) {
+	l.do(Step{Kind: Thaw, Head: l.head}, func(r Result) {
+		if r.Err != nil {
+			l.fail(r.Err)
+			return
+		}
+		l.become(Running)
+		then()
+	})
+}
+
+// openWriter comes after the thaw, so that the actor does not wait for it.
+func (l *life) openWriter() {
+	l.do(Step{Kind: Open, Head: l.head, optional: true}, func(r Result) { l.open = !l.failed(r.Err) })
+}
+
+func (l *life) recordExit() {
+	l.become(Exiting)
+	code := *l.exit
+	l.do(Step{Kind: Fence}, func(r Result) { // Stops what the program has left running.
+		if r.Err != nil {
+			l.interrupt(r.Err)
+			return
+		}
+		l.do(Step{Kind: Exit, Code: code}, func(r Result) {
+			if r.Err == nil {
+				l.cause = &ExitError{code}
+			}
+			l.interrupt(r.Err)
+		})
+	})
+}
+
+// fail ends the instance for err, which also is the reply to the order under way. The head is given up first,
+// so that the leader finds it free.
+func (l *life) fail(err error) {
+	if l.cause == nil && l.order != nil {
+		l.ended = func() { l.release(func(error) { l.finish(err) }) }
+	}
+	l.interrupt(err)
+}
+
+func (l *life) end() {
+	l.become(Ending)
+	l.run(Step{Kind: End, Cause: l.cause}, func(Result) {
+		was := l.instance
+		_, exited := errors.AsType[*ExitError](was.cause)
+		if was.owner.Node != "" && !exited && !errors.Is(was.cause, ErrHandedOver) && !errors.Is(was.cause, snapshot.ErrFenced) {
+			l.spent, l.node.ready.Changed = was.plan.Epoch, true
+		}
+		l.state, l.instance, l.retryAt = Gone, instance{}, 0
+		switch {
+		case was.ended != nil:
+			was.ended()
+		case l.order != nil:
+			l.finish(was.cause)
+		}
+	})
+}
+
+// release tries once to give up the head of the spent epoch.
+func (l *life) release(then func(error)) {
+	over := func(err error) {
+		if err != nil {
+			l.retryAt = l.node.now + retryAfter
+		} else {
+			l.spent, l.node.ready.Changed = 0, true
+		}
+		then(err)
+	}
+	if l.spent == 0 {
+		then(nil)
+		return
+	}
+	l.do(Step{Kind: Read}, func(r Result) {
+		if r.Err != nil || r.Head.Owner.Node != l.node.self.Node || r.Head.Epoch != l.spent {
+			over(r.Err)
+			return
+		}
+		l.do(Step{Kind: Claim, Head: r.Head}, func(r Result) { over(r.Err) })
+	})
+}

@@ -1,0 +1,176 @@
+// Package life decides what a worker does with each of its actors, as a state machine without I/O.
+//
+// An instance comes about in one way: it is rebuilt frozen, its head is swapped, and it is
+// thawed. A move's target and a failover's successor only rebuild early. It leaves in one way too:
+// it is stopped and cut, the target rebuilds that cut, and one swap commits it and names the target.
+// Until that swap is sent, any failure thaws the source. Once it is sent, the source never runs
+// again, unless a later worker process first makes a swap of its own that rules it out.
+//
+// Only the worker that a head names gives that head away while its lease lives, unless it has
+// reported the epoch as spent. It runs an epoch at most once.
+//
+// The caller passes in events, then calls [Node.Ready] and carries out the result. Each actor
+// has one step under way at most, so steps need no locks between them.
+package life
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// A Node is the actors of one worker process. It is not safe for concurrent use.
+// Its times are readings of the clock that its lease's deadline is on.
+type Node struct {
+	self          snapshot.Owner
+	now, deadline time.Duration
+	actors        map[string]*life
+	timers        timers.Queue[*life]
+	// places counts the cold restores that may yet begin, and waiting holds those that found none.
+	places  int
+	waiting []*life
+	ready   Ready
+}
+
+// Ready is what the caller must do.
+type Ready struct {
+	// Steps must each end in [Node.Done], even if they are canceled.
+	Steps []*Step
+	// Canceled holds earlier steps that should give up.
+	Canceled []*Step
+	Replies  []Reply
+	// Changed says that the Report may differ.
+	Changed bool
+}
+
+// New returns a node with no lease and no actors, which restores up to coldStarts from the store at once.
+// A crowd that shares a slow store would all run out of time together.
+func New(name string, coldStarts int) *Node {
+	return &Node{self: snapshot.Owner{Node: name}, places: coldStarts, actors: map[string]*life{}}
+}
+
+func (n *Node) life(id string) *life {
+	l := n.actors[id]
+	if l == nil {
+		l = &life{node: n, id: id}
+		n.actors[id] = l
+	}
+	return l
+}
+
+func (n *Node) sorted() []*life {
+	all := make([]*life, 0, len(n.actors))
+	for _, id := range slices.Sorted(maps.Keys(n.actors)) {
+		all = append(all, n.actors[id])
+	}
+	return all
+}
+
+// Recovered adds an instance that an earlier process has left.
+func (n *Node) Recovered(now time.Duration, id string, epoch uint64) {
+	n.now = now
+	l := n.life(id)
+	l.state, l.instance = Fenced, instance{plan: Plan{Epoch: epoch}, owner: snapshot.Owner{Node: n.self.Node}}
+	l.advance()
+}
+
+// SetLease says which lease is open, if any, and until when it is granted.
+func (n *Node) SetLease(now time.Duration, lease string, deadline time.Duration) {
+	n.now, n.deadline = now, deadline
+	if lease == n.self.Lease {
+		return
+	}
+	n.self.Lease = lease
+	for _, l := range n.sorted() {
+		l.retryAt = 0
+		l.callOff()
+		l.advance()
+	}
+}
+
+// grants reports whether lease is the open one, and has not run out.
+func (n *Node) grants(lease string) bool {
+	return lease != "" && lease == n.self.Lease && n.now < n.deadline
+}
+
+// Exited says that the program of an instance has ended.
+func (n *Node) Exited(now time.Duration, id string, code int) {
+	n.now = now
+	if l := n.actors[id]; l != nil && l.state != Gone {
+		if l.exit = &code; l.state == HandingOver || l.state == Suspending {
+			l.callOff()
+		}
+		l.advance()
+	}
+}
+
+// Broke says that an instance cannot go on.
+func (n *Node) Broke(now time.Duration, id string, cause error) {
+	n.now = now
+	if l := n.actors[id]; l != nil && l.state != Gone {
+		l.interrupt(cause)
+		l.advance()
+	}
+}
+
+// Done takes the result of a step.
+func (n *Node) Done(now time.Duration, s *Step, r Result) {
+	n.now = now
+	if l := n.actors[s.ID]; l != nil && l.step == s {
+		l.step = nil
+		s.then(r)
+		l.advance()
+	}
+}
+
+// Next returns when Ready is next due, if no event comes first.
+func (n *Node) Next() time.Duration { return n.timers.Next() }
+
+// Ready lets time pass and returns what is to be done.
+func (n *Node) Ready(now time.Duration) Ready {
+	n.now = now
+	for l, ok := n.timers.Pop(now); ok; l, ok = n.timers.Pop(now) {
+		l.advance()
+	}
+	for n.places > 0 && len(n.waiting) > 0 {
+		l := n.waiting[0]
+		n.waiting = n.waiting[1:]
+		l.advance()
+	}
+	ready := n.ready
+	n.ready = Ready{}
+	return ready
+}
+
+// An Epoch names one instance.
+type Epoch struct {
+	ID    string
+	Epoch uint64
+}
+
+// Report returns the open lease, the instances whose heads name it, and the epochs that have
+// ended here although their heads may still name this worker.
+func (n *Node) Report() (lease string, running, spent []Epoch) {
+	for _, l := range n.sorted() {
+		if l.state.thawed() && l.owner == n.self {
+			running = append(running, Epoch{l.id, l.plan.Epoch})
+		} else if l.spent != 0 {
+			spent = append(spent, Epoch{l.id, l.spent})
+		}
+	}
+	return n.self.Lease, running, spent
+}
+
+// Census counts the instances in each state.
+func (n *Node) Census() map[State]int {
+	counts := map[State]int{}
+	for _, l := range n.actors {
+		if l.state != Gone {
+			counts[l.state]++
+		}
+	}
+	return counts
+}

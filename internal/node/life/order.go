@@ -1,0 +1,151 @@
+package life
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// An OrderKind is one thing that the leader, or the source of a move, can ask.
+type OrderKind string
+
+// The orders. Each may be repeated, or arrive late.
+const (
+	// Start takes the head, if it still has HeadToken, for Lease, and runs the actor.
+	Start OrderKind = "start"
+	// Prepare rebuilds the actor frozen, as the successor of its instance of Epoch elsewhere:
+	// from Cut, which a move has yet to commit, or else from its newest generation.
+	Prepare OrderKind = "prepare"
+	// Drop ends what a Prepare with the same Cut has made.
+	Drop OrderKind = "drop"
+	// Stop saves the instance of Epoch and gives its head to To, which may be nobody. If that
+	// fails the actor runs on. With no instance, it gives up a head that names the worker.
+	Stop OrderKind = "stop"
+	// ForceStop is Stop, and ends the instance even if it cannot be saved.
+	ForceStop OrderKind = "force-stop"
+	// Evict ends the instance of Epoch unsaved, and needs no store for that.
+	Evict OrderKind = "evict"
+	// Kill ends whatever the worker has of the actor, ahead of other orders.
+	Kill OrderKind = "kill"
+)
+
+// An Order is a request about the actor ID. Its kind says which fields count.
+type Order struct {
+	Kind      OrderKind
+	ID, Lease string
+	Epoch     uint64
+	HeadToken string
+	// Handed says that the head names Lease already.
+	Handed    bool
+	Cut       snapshot.Kept
+	To        snapshot.Owner
+	ToAddress string
+	// IfIdle makes a Stop fail if the actor is busy.
+	IfIdle bool
+}
+
+// A Reply is the end of an order.
+type Reply struct {
+	Order *Order
+	Err   error
+	// Unsaved is why a ForceStop had to do without saving.
+	Unsaved error
+}
+
+// ErrStale means that the head or the instance is not as an order says. Nothing was done.
+var ErrStale = errors.New("stale")
+
+// A TargetError says that a move failed at its target. The actor runs on where it was.
+type TargetError struct {
+	Node string
+	Err  error
+}
+
+func (e *TargetError) Error() string { return e.Node + " could not take it: " + e.Err.Error() }
+
+// Submit takes an order, which gets one Reply. An actor's orders are carried out in turn.
+func (n *Node) Submit(now time.Duration, o *Order) {
+	n.now = now
+	l := n.life(o.ID)
+	switch o.Kind {
+	case Drop:
+		l.drop(o)
+	case Kill:
+		l.kill(o)
+	case Evict:
+		if l.state.thawed() && l.plan.Epoch == o.Epoch {
+			l.kill(o)
+		} else {
+			n.reply(Reply{Order: o, Err: ErrStale})
+		}
+	default:
+		l.queue = append(l.queue, o)
+	}
+	l.advance()
+}
+
+// Withdraw forgets an order that nobody waits for, unless it has begun: a change of leader interrupts no restore.
+func (n *Node) Withdraw(o *Order) {
+	if l := n.actors[o.ID]; l != nil && slices.Contains(l.queue, o) {
+		l.queue = slices.DeleteFunc(l.queue, func(other *Order) bool { return other == o })
+		l.advance()
+	}
+}
+
+func (n *Node) reply(r Reply) {
+	if _, exited := errors.AsType[*ExitError](r.Err); exited || errors.Is(r.Err, snapshot.ErrFenced) || errors.Is(r.Err, ErrUnused) {
+		r.Err = ErrStale
+	}
+	n.ready.Replies = append(n.ready.Replies, r)
+}
+
+// finish ends the order under way.
+func (l *life) finish(err error) { l.finishWith(Reply{Err: err}) }
+
+func (l *life) finishWith(r Reply) {
+	r.Order, l.order = l.order, nil
+	l.leavePlace()
+	l.node.reply(r)
+	if l.state == Starting {
+		l.become(Gone)
+	}
+}
+
+// kill ends the instance, and leaves o to be answered once it is gone.
+func (l *life) kill(o *Order) {
+	for _, overtaken := range l.queue {
+		l.node.reply(Reply{Order: overtaken, Err: ErrStale})
+	}
+	l.queue = []*Order{o}
+	l.interrupt(ErrKilled)
+}
+
+// begin carries out the first order that waits, and reports whether it could.
+func (l *life) begin() bool {
+	o := l.queue[0]
+	if l.needsPlace(o) && !l.takePlace() {
+		return false
+	}
+	l.order, l.queue = o, l.queue[1:]
+	switch o.Kind {
+	case Start:
+		l.start(o)
+	case Prepare:
+		l.prepare(o)
+	case Stop, ForceStop:
+		l.stop(o)
+	default:
+		l.finish(nil)
+	}
+	return true
+}
+
+// again puts the order under way back, to begin anew once the instance that is in its way has ended.
+func (l *life) again(cause error) {
+	if l.cause == nil {
+		l.queue, l.order = slices.Insert(l.queue, 0, l.order), nil
+		l.interrupt(cause)
+	}
+}

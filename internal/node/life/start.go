@@ -1,0 +1,162 @@
+package life
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+const (
+	// copyLife is how long a frozen copy waits for its head.
+	copyLife = time.Minute
+	// secondChance is what is left of that after a Start that failed. The leader comes again at once, or not at all.
+	secondChance = 2 * time.Second
+)
+
+// needsPlace reports whether o would restore from the store. A move has its state here already, and its actor is stopped.
+func (l *life) needsPlace(o *Order) bool {
+	return l.state == Gone && (o.Kind == Start && !o.Handed || o.Kind == Prepare && o.Cut.Generation == 0)
+}
+
+func (l *life) takePlace() bool {
+	n := l.node
+	if n.places == 0 {
+		if !slices.Contains(n.waiting, l) {
+			n.waiting = append(n.waiting, l)
+		}
+		return false
+	}
+	n.places--
+	l.placed = true
+	return true
+}
+
+func (l *life) leavePlace() {
+	if l.placed {
+		l.placed = false
+		l.node.places++
+	}
+}
+
+func (l *life) start(o *Order) {
+	self := l.node.self
+	switch {
+	case l.state.thawed() && l.plan.Epoch < o.Epoch:
+		l.again(snapshot.ErrFenced) // The head has moved on from it.
+		return
+	case l.state.thawed() || !l.node.grants(o.Lease):
+		l.finish(ErrStale)
+		return
+	case l.state == Gone:
+		l.become(Starting)
+	}
+	l.expiry = min(l.expiry, l.node.now+secondChance)
+	l.do(Step{Kind: Read}, func(r Result) {
+		seen, why, epoch := r.Head, Recovery, r.Head.Epoch+1
+		handed := seen.Owner == self && seen.Epoch > l.spent
+		if handed {
+			why, epoch = Move, seen.Epoch
+		} else if seen.State == snapshot.Suspended {
+			why = Resume
+		}
+		switch {
+		case r.Err != nil:
+			l.finish(r.Err)
+		case seen.Token != o.HeadToken:
+			l.finish(ErrStale)
+		case l.state == Frozen && !l.plan.is(epoch, seen.Latest()):
+			l.again(ErrUnused)
+		case handed:
+			l.launch(seen, why)
+		default:
+			// It lands on exactly the head that was seen, so the copy is still the one that it names.
+			l.do(Step{Kind: Claim, Head: seen, Owner: self}, func(r Result) {
+				if r.Err != nil {
+					l.finish(r.Err)
+				} else {
+					l.launch(r.Head, why)
+				}
+			})
+		}
+	})
+}
+
+// launch runs the instance that head gives to this worker.
+func (l *life) launch(head snapshot.Head, why Occasion) {
+	l.own(head)
+	thaw := func() { l.thaw(func() { l.finish(nil) }) }
+	if l.state == Frozen {
+		thaw()
+	} else {
+		l.rebuild(Plan{Head: head, Epoch: head.Epoch, From: head.Latest(), Why: why}, thaw)
+	}
+}
+
+func (l *life) rebuild(plan Plan, then func()) {
+	l.plan = plan
+	l.become(Restoring)
+	l.do(Step{Kind: Rebuild, Plan: plan}, func(r Result) {
+		if r.Err != nil {
+			l.fail(r.Err)
+			return
+		}
+		l.become(Frozen)
+		then()
+	})
+}
+
+func (l *life) prepare(o *Order) {
+	if l.state.thawed() || !l.node.grants(o.Lease) {
+		l.finish(ErrStale)
+		return
+	}
+	if l.state == Gone {
+		l.become(Starting)
+	}
+	l.do(Step{Kind: Read}, func(r Result) {
+		plan := Plan{Head: r.Head, Epoch: o.Epoch + 1, From: o.Cut, Why: Move}
+		if o.Cut.Generation == 0 {
+			plan.From, plan.Why = r.Head.Latest(), Recovery
+		}
+		ready := func() {
+			l.preparedBy, l.expiry = o, l.node.now+copyLife
+			switch {
+			case l.cause != nil:
+			case l.node.grants(o.Lease):
+				l.finish(nil)
+			default:
+				l.fail(ErrStale) // No head will be given to that lease.
+			}
+		}
+		switch {
+		case r.Err != nil:
+			l.finish(r.Err)
+		case r.Head.State != snapshot.Active || r.Head.Epoch != o.Epoch:
+			l.finish(ErrStale)
+		case l.state != Frozen:
+			l.rebuild(plan, ready)
+		case l.plan.is(plan.Epoch, plan.From):
+			ready()
+		default:
+			l.again(ErrUnused)
+		}
+	})
+}
+
+// drop undoes the Prepare that o names, however far it has come, unless a Start wants its copy.
+func (l *life) drop(o *Order) {
+	l.node.reply(Reply{Order: o})
+	named := func(p *Order) bool {
+		return p != nil && p.Kind == Prepare && p.Epoch == o.Epoch && p.Cut.Manifest == o.Cut.Manifest
+	}
+	l.queue = slices.DeleteFunc(l.queue, func(p *Order) bool {
+		if named(p) {
+			l.node.reply(Reply{Order: p, Err: ErrStale})
+		}
+		return named(p)
+	})
+	if len(l.queue) == 0 && (named(l.order) || l.order == nil && l.state == Frozen && named(l.preparedBy)) {
+		l.interrupt(ErrUnused)
+	}
+}

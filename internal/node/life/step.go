@@ -1,0 +1,117 @@
+package life
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// A StepKind is one thing that a worker can do.
+type StepKind string
+
+// Steps on the store. Each gives up after some seconds, and may then still land.
+const (
+	// Read returns the head.
+	Read StepKind = "read"
+	// Claim swaps exactly Head for one that names Owner, which may be nobody, and returns that.
+	Claim StepKind = "claim"
+	// Reclaim swaps a head that names this worker in Epoch over to the lease of Owner, and returns it.
+	Reclaim StepKind = "reclaim"
+)
+
+// Steps on the instance.
+const (
+	// Rebuild makes the instance of Plan, frozen and cut off. It leaves nothing if it fails.
+	Rebuild StepKind = "rebuild"
+	// Thaw lets it run under the lease that Head names, and undoes all of a handover short of its Commit.
+	Thaw StepKind = "thaw"
+	// Open readies it to commit to Head, and begins its routine checkpoints.
+	Open StepKind = "open"
+	// Round saves it while it runs. After one that is Slowed it stays slow.
+	Round StepKind = "round"
+	// Cut stops it, uploads all that it has done, and returns the generation that this would be.
+	Cut StepKind = "cut"
+	// Fence keeps it from running even if the worker dies, and fails if it has run since a Cut.
+	Fence StepKind = "fence"
+	// Commit commits the Cut and gives the head to Owner, or suspends the actor. It waits out an outage of the store.
+	Commit StepKind = "commit"
+	// Exit commits its files, its output and Code. It too waits for the store.
+	Exit StepKind = "exit"
+	// End removes whatever there is of it, for Cause.
+	End StepKind = "end"
+)
+
+// Steps on the worker at Address, which a move is for.
+const (
+	// Warm has it fetch the newest generation.
+	Warm StepKind = "warm"
+	// Send gives it Order, and returns the error of its reply.
+	Send StepKind = "send"
+)
+
+// A Step is one thing to do for the actor ID. Its kind says which fields are set.
+type Step struct {
+	Kind  StepKind
+	ID    string
+	Epoch uint64
+	Head  snapshot.Head
+	Owner snapshot.Owner
+	Plan  Plan
+	// IfIdle makes a Cut fail if the actor is busy.
+	Slowed, IfIdle bool
+	Code           int
+	Cause          error
+	Address        string
+	Order          *Order
+
+	then func(Result)
+	// optional says that a change of lease, or the program's exit, cancels it.
+	optional bool
+}
+
+// A Result is the end of a step.
+type Result struct {
+	Head snapshot.Head
+	Cut  snapshot.Kept
+	Err  error
+}
+
+// An Occasion is why an instance is made.
+type Occasion int
+
+// The occasions.
+const (
+	Recovery Occasion = iota // its last instance was lost, or it is new
+	Move                     // its last owner hands it over
+	Resume                   // it was suspended, or is a fork
+)
+
+// A Plan says what an instance is made of.
+type Plan struct {
+	// Head is the actor's head as last seen. It may have yet to reach Epoch and From.
+	Head  snapshot.Head
+	Epoch uint64
+	// From is zero for an actor that starts anew.
+	From snapshot.Kept
+	Why  Occasion
+}
+
+// is reports whether the plan makes exactly the instance that h names.
+func (p Plan) is(epoch uint64, from snapshot.Kept) bool {
+	return p.Epoch == epoch && p.From.Generation == from.Generation && p.From.Manifest == from.Manifest
+}
+
+// The causes of an instance's end, besides [*ExitError], [snapshot.ErrFenced] and its own failures.
+var (
+	ErrHandedOver = errors.New("the actor was handed over")
+	ErrSuspended  = fmt.Errorf("%w to nobody", ErrHandedOver)
+	ErrKilled     = errors.New("the instance was ended")
+	// ErrUnused ends a frozen copy that was never given the head.
+	ErrUnused = errors.New("the copy was not needed")
+)
+
+// An ExitError says that an actor's program ended by itself, and that its head says so.
+type ExitError struct{ Code int }
+
+func (e *ExitError) Error() string { return fmt.Sprintf("exited with code %d", e.Code) }

@@ -1,0 +1,173 @@
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/life"
+)
+
+// lives runs the state machine of a worker's instances: it feeds it events, and carries out its steps.
+type lives struct {
+	worker *worker
+	peers  peers
+	// stepping counts the steps under way.
+	stepping sync.WaitGroup
+
+	// worker.mu guards the rest.
+	node    *life.Node
+	alarm   *time.Timer
+	cancels map[*life.Step]context.CancelFunc
+	callers map[*life.Order]chan<- life.Reply
+	// built has every instance from its rebuild to its end, and so also the frozen ones.
+	built map[string]*running
+}
+
+func newLives(w *worker) *lives {
+	l := &lives{
+		worker: w, peers: newPeers(w.Identity), node: life.New(w.Name, max(8, runtime.GOMAXPROCS(0)/2)),
+		cancels: map[*life.Step]context.CancelFunc{}, callers: map[*life.Order]chan<- life.Reply{}, built: map[string]*running{},
+	}
+	l.alarm = time.AfterFunc(timers.Never, func() { l.tell(func(time.Duration) {}) })
+	return l
+}
+
+// tell passes events to the machine, and begins what follows from them.
+func (l *lives) tell(events func(now time.Duration)) {
+	w := l.worker
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ctx.Err() != nil {
+		return // What the stop does to steps is no news. The next worker finds things as they are.
+	}
+	now := fence.Now()
+	events(now)
+	ready := l.node.Ready(now)
+	for _, s := range ready.Steps {
+		ctx, cancel := context.WithCancel(w.ctx)
+		l.cancels[s] = cancel
+		r := l.built[s.ID]
+		l.stepping.Go(func() {
+			result := l.step(ctx, s, r)
+			cancel()
+			l.tell(func(now time.Duration) {
+				delete(l.cancels, s)
+				l.node.Done(now, s, result)
+			})
+		})
+	}
+	for _, s := range ready.Canceled {
+		l.cancels[s]()
+	}
+	if ready.Changed {
+		w.version++
+		w.hurry()
+	}
+	for _, reply := range ready.Replies {
+		if caller := l.callers[reply.Order]; caller != nil {
+			caller <- reply
+			delete(l.callers, reply.Order)
+		}
+	}
+	l.alarm.Reset(l.node.Next() - now)
+}
+
+// submit returns the reply to an order. Once begun, the order outlives the call.
+func (l *lives) submit(call context.Context, o *life.Order) (life.Reply, error) {
+	replies := make(chan life.Reply, 1)
+	l.tell(func(now time.Duration) {
+		l.callers[o] = replies
+		l.node.Submit(now, o)
+	})
+	select {
+	case reply := <-replies:
+		return reply, nil
+	case <-l.worker.ctx.Done():
+		return life.Reply{}, errGone
+	case <-call.Done():
+		l.tell(func(time.Duration) {
+			delete(l.callers, o)
+			l.node.Withdraw(o)
+		})
+		return life.Reply{}, call.Err()
+	}
+}
+
+// setLease passes on the worker's lease and its deadline.
+func (l *lives) setLease(id string, deadline time.Duration) {
+	l.tell(func(now time.Duration) { l.node.SetLease(now, id, deadline) })
+}
+
+// recovered takes charge of an instance that the last worker has left.
+func (l *lives) recovered(in Instance) {
+	r := l.add(in)
+	l.worker.adopt(r)
+	l.tell(func(now time.Duration) { l.node.Recovered(now, in.ID(), r.epoch) })
+	go l.watch(r)
+}
+
+func (l *lives) add(in Instance) *running {
+	w := l.worker
+	r := newRunning(w.ctx, in)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	l.built[in.ID()] = r
+	return r
+}
+
+// watch tells the machine what an instance does of its own accord.
+func (l *lives) watch(r *running) {
+	news := func(event func(now time.Duration)) {
+		l.tell(func(now time.Duration) {
+			if l.built[r.ID()] == r {
+				event(now)
+			}
+		})
+	}
+	for {
+		select {
+		case code := <-r.Exited():
+			news(func(now time.Duration) { l.node.Exited(now, r.ID(), code) })
+		case <-r.Done():
+			news(func(now time.Duration) { l.node.Broke(now, r.ID(), r.Err()) })
+			return
+		case <-l.worker.ctx.Done():
+			return
+		}
+	}
+}
+
+// end removes an instance. R is nil if none was built.
+func (l *lives) end(r *running, cause error) {
+	if r == nil {
+		return
+	}
+	r.End(cause)
+	r.end()
+	slog.Info("instance ended", "actor", r.ID(), "epoch", r.epoch, "cause", cause)
+	w := l.worker
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(l.built, r.ID())
+	delete(w.running, r.ID())
+}
+
+// kill ends an instance, and returns once it is gone.
+func (l *lives) kill(r *running) {
+	_, _ = l.submit(l.worker.ctx, &life.Order{Kind: life.Kill, ID: r.ID()}) // It fails only as the worker stops.
+}
+
+// wait returns once the worker has stopped and no step is under way.
+func (l *lives) wait() {
+	<-l.worker.ctx.Done()
+	l.worker.mu.Lock() // No step begins after this.
+	l.alarm.Stop()
+	l.worker.mu.Unlock()
+	l.stepping.Wait()
+	l.peers.client.CloseIdleConnections()
+}

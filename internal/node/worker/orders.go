@@ -1,0 +1,86 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/life"
+)
+
+var stopOrders = map[v1.StopRequest_Mode]life.OrderKind{
+	v1.StopRequest_MODE_SAVE: life.Stop, v1.StopRequest_MODE_IDLE: life.Stop, v1.StopRequest_MODE_FORCE: life.ForceStop,
+	v1.StopRequest_MODE_KILL: life.Kill, v1.StopRequest_MODE_EVICT: life.Evict,
+}
+
+// orders serves the calls of the WorkerService that change what runs here.
+type orders struct{ *lives }
+
+// Start implements the API.
+func (s orders) Start(ctx context.Context, req *connect.Request[v1.StartRequest]) (*connect.Response[v1.Outcome], error) {
+	m := req.Msg
+	return s.obey(ctx, &life.Order{Kind: life.Start, ID: m.Id, Lease: m.Lease, Epoch: m.Epoch, HeadToken: m.HeadToken, Handed: m.Handed})
+}
+
+// Stop implements the API.
+func (s orders) Stop(ctx context.Context, req *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error) {
+	m := req.Msg
+	kind, known := stopOrders[m.Mode]
+	if !known {
+		return nil, rpc.Errorf(connect.CodeUnimplemented, "this worker does not know the mode %d: upgrade it", m.Mode)
+	}
+	if kind == life.Evict && !s.worker.starved(m.Id) {
+		return connect.NewResponse(&v1.Outcome{Result: v1.Outcome_RESULT_STALE}), nil
+	}
+	return s.obey(ctx, &life.Order{Kind: kind, ID: m.Id, Epoch: m.Epoch, To: ownerOf(m.To), ToAddress: m.ToAddress, IfIdle: m.Mode == v1.StopRequest_MODE_IDLE})
+}
+
+// Prepare implements the API.
+func (s orders) Prepare(ctx context.Context, req *connect.Request[v1.PrepareRequest]) (*connect.Response[v1.Outcome], error) {
+	m := req.Msg
+	o := &life.Order{Kind: life.Prepare, ID: m.Id, Lease: m.Lease, Epoch: m.Epoch}
+	if m.Drop {
+		o.Kind = life.Drop
+	}
+	if len(m.Cut) > 0 {
+		if err := json.Unmarshal(m.Cut, &o.Cut); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("cut: %w", err))
+		}
+	}
+	return s.obey(ctx, o)
+}
+
+// Warm implements the API.
+func (s orders) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
+	return connect.NewResponse(&v1.WarmResponse{}), s.worker.host.Warm(ctx, req.Msg.Id)
+}
+
+func (s orders) obey(ctx context.Context, o *life.Order) (*connect.Response[v1.Outcome], error) {
+	reply, err := s.submit(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	w := s.worker
+	w.mu.Lock()
+	outcome := &v1.Outcome{Report: w.reportLocked()}
+	w.mu.Unlock()
+	bad, isBad := errors.AsType[*actor.StartError](reply.Err)
+	_, outcome.TargetFailed = errors.AsType[*life.TargetError](reply.Err)
+	switch {
+	case errors.Is(reply.Err, life.ErrStale):
+		outcome.Result = v1.Outcome_RESULT_STALE
+	case isBad:
+		outcome.Result, outcome.Error = v1.Outcome_RESULT_BAD_COMMAND, text(bad.Error())
+	case reply.Err != nil:
+		outcome.Result, outcome.Error = v1.Outcome_RESULT_FAILED, text(reply.Err.Error())
+	case reply.Unsaved != nil:
+		outcome.Error = text(reply.Unsaved.Error())
+	}
+	return connect.NewResponse(outcome), nil
+}

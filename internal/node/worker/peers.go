@@ -1,0 +1,73 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/node/life"
+)
+
+// An actor is stopped while the target of its move rebuilds it. So a target that has been quiet for
+// peerQuiet is pinged, and counts as dead unless it answers within peerPatience.
+const peerQuiet, peerPatience = 250 * time.Millisecond, 2 * time.Second
+
+// peers calls the workers that actors move to.
+type peers struct{ client *http.Client }
+
+func newPeers(id *pki.Identity) peers {
+	transport := rpc.NewTransport(id, pki.Worker)
+	transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout, transport.IdleConnTimeout = peerQuiet, peerPatience, 10*time.Second
+	return peers{&http.Client{Transport: transport}}
+}
+
+func (p peers) at(address string) stetv1connect.WorkerServiceClient {
+	return stetv1connect.NewWorkerServiceClient(p.client, "https://"+address)
+}
+
+func (p peers) warm(ctx context.Context, address, id string) error {
+	_, err := p.at(address).Warm(ctx, connect.NewRequest(&v1.WarmRequest{Id: id}))
+	return peerError(ctx, err)
+}
+
+// send gives a worker a Start, a Prepare or a Drop.
+func (p peers) send(ctx context.Context, address string, o *life.Order) error {
+	cut, err := json.Marshal(o.Cut)
+	if err != nil {
+		return err
+	}
+	var res *connect.Response[v1.Outcome]
+	if o.Kind == life.Start {
+		res, err = p.at(address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: o.ID, Lease: o.Lease, Epoch: o.Epoch, HeadToken: o.HeadToken, Handed: o.Handed}))
+	} else {
+		res, err = p.at(address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: o.ID, Lease: o.Lease, Epoch: o.Epoch, Cut: cut, Drop: o.Kind == life.Drop}))
+	}
+	switch {
+	case err != nil:
+		return peerError(ctx, err)
+	case res.Msg.Result == v1.Outcome_RESULT_STALE:
+		return errors.New("it has lost its lease, or has an earlier instance of the actor")
+	case res.Msg.Result != v1.Outcome_RESULT_DONE:
+		return errors.New(res.Msg.Error)
+	}
+	return nil
+}
+
+// peerError keeps the caller's own deadline apart from whatever the peer or the network has run into.
+func peerError(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	}
+	return errors.New(rpc.Message(err))
+}

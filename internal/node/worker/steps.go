@@ -1,0 +1,129 @@
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// storeTimeout bounds a read or swap of a head, so that another worker gets its chance.
+const storeTimeout = 5 * time.Second
+
+// transferTimeout bounds a restore or a save of so many bytes.
+func transferTimeout(bytes int64) time.Duration {
+	return time.Minute + time.Duration(bytes/(50<<20))*time.Second
+}
+
+// stepTimeout returns how long a step may take, or 0 if there is no limit.
+func stepTimeout(s *life.Step, r *running) time.Duration {
+	switch s.Kind {
+	case life.Read, life.Claim, life.Reclaim:
+		return storeTimeout
+	case life.Rebuild:
+		return transferTimeout(s.Plan.Head.Spec.Memory)
+	case life.Thaw:
+		return transferTimeout(0)
+	case life.Warm, life.Round:
+		return 2 * transferTimeout(r.Status().Memory)
+	case life.Send:
+		if s.Order.Kind == life.Prepare {
+			return transferTimeout(r.Status().Memory)
+		}
+		return storeTimeout
+	}
+	return 0
+}
+
+// step carries out s. R is the actor's instance, if it has one.
+func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Result) {
+	if limit := stepTimeout(s, r); limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
+	repo, began := l.worker.repo, time.Now()
+	switch s.Kind {
+	case life.Read:
+		res.Head, res.Err = repo.Head(ctx, s.ID)
+	case life.Claim:
+		res.Head, res.Err = repo.Claim(ctx, s.Head, s.Owner)
+	case life.Reclaim:
+		res.Head, res.Err = repo.Reclaim(ctx, s.ID, s.Epoch, s.Owner)
+	case life.Rebuild:
+		res.Err = l.rebuild(ctx, s.Plan)
+	case life.Thaw:
+		res.Err = l.thaw(ctx, r, s.Head)
+	case life.Open:
+		res.Err = r.Open(ctx, s.Head)
+	case life.Round:
+		res.Err = r.Round(ctx, s.Slowed)
+	case life.Cut:
+		res.Cut, res.Err = r.lastCut(ctx, s.IfIdle)
+	case life.Fence:
+		res.Err = r.Fence(ctx)
+	case life.Commit:
+		res.Head, res.Err = r.handOver(ctx, s.Owner)
+	case life.Exit:
+		res.Err = r.Exit(ctx, s.Code)
+	case life.End:
+		l.end(r, s.Cause)
+	case life.Warm:
+		res.Err = l.peers.warm(ctx, s.Address, s.ID)
+	case life.Send:
+		res.Err = l.peers.send(ctx, s.Address, s.Order)
+	}
+	level := slog.LevelDebug
+	if res.Err != nil {
+		level = slog.LevelWarn
+	}
+	slog.Log(ctx, level, "step", "kind", s.Kind, "actor", s.ID, "took", time.Since(began), "error", res.Err)
+	return res
+}
+
+func (l *lives) rebuild(ctx context.Context, plan life.Plan) error {
+	in, err := l.worker.host.Rebuild(ctx, plan)
+	if err == nil {
+		go l.watch(l.add(in))
+	}
+	return err
+}
+
+// thaw lets an instance run, and be heard while the lease that head names lasts.
+func (l *lives) thaw(ctx context.Context, r *running, head snapshot.Head) error {
+	w := l.worker
+	t := w.currentTenure()
+	if err := r.Thaw(ctx, head); err != nil {
+		return err
+	}
+	if t.lease == head.Owner.Lease { // Otherwise the head is about to be swapped again.
+		r.tenure.Store(t)
+	}
+	r.phase.Store(open)
+	w.adopt(r)
+	return nil
+}
+
+// lastCut makes gateways hold new requests, and stops the instance.
+func (r *running) lastCut(ctx context.Context, ifIdle bool) (snapshot.Kept, error) {
+	ctx, callOff := context.WithCancelCause(ctx)
+	defer callOff(nil)
+	quiet := r.quiet
+	if ifIdle {
+		quiet = func() { r.quietIfIdle(callOff) }
+	}
+	return r.Cut(ctx, sync.OnceFunc(quiet))
+}
+
+// handOver gives the stopped instance's head away. If that works, those who wait on the instance are sent on.
+func (r *running) handOver(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+	head, err := r.Commit(ctx, to)
+	if err == nil {
+		r.handedOver.Store(true)
+		r.end()
+	}
+	return head, err
+}
