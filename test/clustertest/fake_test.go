@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/command"
@@ -102,7 +103,9 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 	if h.broken.Load() {
 		return nil, errors.New("the disk is on fire")
 	}
-	h.read()
+	if err := h.read(ctx); err != nil {
+		return nil, err
+	}
 	saved, err := h.repo.Open(ctx, plan.From.Manifest)
 	if err != nil {
 		return nil, err
@@ -221,6 +224,7 @@ func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, er
 	return in.save(ctx, snapshot.CommitOptions{Name: name})
 }
 
+func (in *fakeInstance) Rehearsal() bool                   { return false }
 func (in *fakeInstance) Round(context.Context, bool) error { return nil }
 func (in *fakeInstance) Fence(context.Context) error       { return nil }
 
@@ -268,9 +272,8 @@ func (in *fakeInstance) abandon() {
 }
 
 func (in *fakeInstance) Open(ctx context.Context, head snapshot.Head) (err error) {
-	in.host.read()
-	if in.writer != nil { // It has outlived a worker.
-		return nil
+	if err := in.host.read(ctx); err != nil || in.writer != nil { // It may have outlived a worker.
+		return err
 	}
 	if in.writer, _, err = in.host.repo.NewWriter(ctx, head); err == nil {
 		close(in.opened)
@@ -280,11 +283,16 @@ func (in *fakeInstance) Open(ctx context.Context, head snapshot.Head) (err error
 
 func (h *fakeHost) Warm(context.Context, string) error { return nil }
 
-func (h *fakeHost) read() {
+func (h *fakeHost) read(ctx context.Context) error {
 	h.reading.Add(1)
-	h.slow.RLock()
-	defer h.slow.RUnlock()
-	h.reading.Add(-1)
+	defer h.reading.Add(-1)
+	for !h.slow.TryRLock() {
+		if err := timers.Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+	h.slow.RUnlock()
+	return nil
 }
 
 // A portServer serves an actor's ports on loopback until ctx ends.

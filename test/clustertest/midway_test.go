@@ -9,7 +9,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 )
 
-// The death comes when some actors have been handed to w2 and do not run there yet, and the rest have not left.
+// The death comes when w2 is rebuilding some actors, and the rest have not left.
 func TestADrainEndsWithOneInstanceOfEachWhoeverDies(t *testing.T) {
 	t.Parallel()
 	for _, victim := range []string{"w1", "w2", "leader"} {

@@ -55,11 +55,14 @@ func TestEachCallAdmitsOnlyItsRoles(t *testing.T) {
 	}
 	workers := v1.File_stet_v1_cluster_proto.Services().ByName("WorkerService").Methods()
 	for i := range workers.Len() {
-		name, caller := string(workers.Get(i).Name()), pki.Controller
-		if name == "Warm" {
-			caller = pki.Worker
+		name, callers := string(workers.Get(i).Name()), []pki.Role{pki.Controller}
+		switch name {
+		case "Warm":
+			callers = []pki.Role{pki.Worker}
+		case "Prepare", "Start": // The source of a move calls these too.
+			callers = append(callers, pki.Worker)
 		}
-		only(pki.Worker, addresses[pki.Worker]+"/stet.v1.WorkerService/"+name, caller)
+		only(pki.Worker, addresses[pki.Worker]+"/stet.v1.WorkerService/"+name, callers...)
 	}
 }
 

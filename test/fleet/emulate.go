@@ -184,6 +184,7 @@ func (in *hollow) Open(ctx context.Context, head snapshot.Head) error {
 	return err
 }
 
+func (in *hollow) Rehearsal() bool                           { return false }
 func (in *hollow) Thaw(context.Context, snapshot.Head) error { return nil }
 func (in *hollow) Round(context.Context, bool) error         { return nil }
 func (in *hollow) Fence(context.Context) error               { return nil }

@@ -85,7 +85,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := helpers.await(); err != nil {
 		return err
 	}
-	if err := in.build(ctx, from, saved, helpers); err != nil {
+	if err := in.build(ctx, plan, saved, helpers); err != nil {
 		return err
 	}
 	if from.Generation == 0 {
@@ -138,8 +138,8 @@ func (in *Instance) resume(head snapshot.Head, took time.Duration) error {
 func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecond) }
 
 // build makes an empty sandbox, on a volume that holds the files of saved.
-func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapshot.Generation, with *helpers) (err error) {
-	config, actor := in.host.config, in.record.Spec
+func (in *Instance) build(ctx context.Context, plan life.Plan, saved *snapshot.Generation, with *helpers) (err error) {
+	config, actor, from := in.host.config, in.record.Spec, plan.From
 	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
 	if from.Generation > 0 {
@@ -149,7 +149,7 @@ func (in *Instance) build(ctx context.Context, from snapshot.Kept, saved *snapsh
 		if missing := needs.CPU.Missing(engine.LocalCPU()); len(missing) > 0 {
 			return fmt.Errorf("generation %d needs a host with %s", from.Generation, strings.Join(missing, ", "))
 		}
-		disk.Revive, disk.Device, disk.Final = needs.Revive, needs.Devices.Root, true
+		disk.Revive, disk.Device, disk.Final = needs.Revive, needs.Devices.Root, plan.Final
 	}
 	base := volumeBase{Store: config.Store, Manifest: from.Manifest, Shelf: in.shelf()}
 	if actor.Image != "" {

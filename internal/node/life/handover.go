@@ -135,13 +135,15 @@ func (h *handover) commit() {
 
 // wake has the target thaw its copy. The leader would too, but later, and only if there is one.
 func (h *handover) wake(head snapshot.Head) {
-	h.become(Ending)
-	start := &Order{Kind: Start, ID: h.id, Lease: h.order.To.Lease, Epoch: head.Epoch, HeadToken: head.Token, Handed: true}
-	if head.Owner != h.order.To { // It has been taken from the target already.
-		h.finish(nil)
-		return
+	if to := h.order.To; head.Owner == to { // It may have been taken from the target already.
+		h.post(&Order{Kind: Start, ID: h.id, Lease: to.Lease, Epoch: head.Epoch, HeadToken: head.Token, Handed: true})
 	}
-	h.run(Step{Kind: Send, Address: h.order.ToAddress, Order: start}, func(Result) { h.finish(nil) })
+	h.finish(nil)
+}
+
+// post sends the target an order that nothing waits for.
+func (h *handover) post(o *Order) {
+	h.node.ready.Steps = append(h.node.ready.Steps, &Step{Kind: Send, ID: h.id, Address: h.order.ToAddress, Order: o})
 }
 
 // abort lets the actor run on. Precondition: the Commit has not been sent.
@@ -149,8 +151,7 @@ func (h *handover) abort(err error) {
 	if h.offer != nil {
 		drop := *h.offer
 		drop.Kind = Drop
-		// Nothing waits for this, and a copy that it misses expires.
-		h.node.ready.Steps = append(h.node.ready.Steps, &Step{Kind: Send, ID: h.id, Address: h.order.ToAddress, Order: &drop})
+		h.post(&drop) // A copy that this misses expires.
 	}
 	switch {
 	case h.cause != nil:

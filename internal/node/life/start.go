@@ -89,7 +89,7 @@ func (l *life) launch(head snapshot.Head, why Occasion) {
 	if l.state == Frozen {
 		thaw()
 	} else {
-		l.rebuild(Plan{Head: head, Epoch: head.Epoch, From: head.Latest(), Why: why}, thaw)
+		l.rebuild(Plan{Head: head, Epoch: head.Epoch, From: head.Latest(), Why: why, Final: true}, thaw)
 	}
 }
 
@@ -103,6 +103,9 @@ func (l *life) rebuild(plan Plan, then func()) {
 		}
 		l.become(Frozen)
 		then()
+		if r.Rehearsal && l.order == nil {
+			l.interrupt(ErrUnused)
+		}
 	})
 }
 

@@ -74,7 +74,10 @@ type Step struct {
 type Result struct {
 	Head snapshot.Head
 	Cut  snapshot.Kept
-	Err  error
+	// Rehearsal says that a Rebuild has worked, but that its copy must not run: an older one on the
+	// same kernel holds something that it needs. It is never so for a plan that is Final.
+	Rehearsal bool
+	Err       error
 }
 
 // An Occasion is why an instance is made.
@@ -95,6 +98,8 @@ type Plan struct {
 	// From is zero for an actor that starts anew.
 	From snapshot.Kept
 	Why  Occasion
+	// Final says that the head names the instance already.
+	Final bool
 }
 
 // is reports whether the plan makes exactly the instance that h names.

@@ -49,6 +49,7 @@ type Instance interface {
 
 // Steps are what package life has an instance do, one at a time, and what it hears from it.
 type Steps interface {
+	Rehearsal() bool
 	Thaw(ctx context.Context, head snapshot.Head) error
 	Open(ctx context.Context, head snapshot.Head) error
 	Round(ctx context.Context, slowed bool) error

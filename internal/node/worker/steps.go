@@ -33,7 +33,7 @@ func stepTimeout(s *life.Step, r *running) time.Duration {
 		if s.Order.Kind == life.Prepare {
 			return transferTimeout(r.Status().Memory)
 		}
-		return storeTimeout
+		return transferTimeout(0)
 	}
 	return 0
 }
@@ -54,7 +54,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	case life.Reclaim:
 		res.Head, res.Err = repo.Reclaim(ctx, s.ID, s.Epoch, s.Owner)
 	case life.Rebuild:
-		res.Err = l.rebuild(ctx, s.Plan)
+		res.Rehearsal, res.Err = l.rebuild(ctx, s.Plan)
 	case life.Thaw:
 		res.Err = l.thaw(ctx, r, s.Head)
 	case life.Open:
@@ -84,12 +84,13 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	return res
 }
 
-func (l *lives) rebuild(ctx context.Context, plan life.Plan) error {
+func (l *lives) rebuild(ctx context.Context, plan life.Plan) (rehearsal bool, _ error) {
 	in, err := l.worker.host.Rebuild(ctx, plan)
-	if err == nil {
-		go l.watch(l.add(in))
+	if err != nil {
+		return false, err
 	}
-	return err
+	go l.watch(l.add(in))
+	return in.Rehearsal(), nil
 }
 
 // thaw lets an instance run, and be heard while the lease that head names lasts.
