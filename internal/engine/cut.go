@@ -60,7 +60,9 @@ const (
 	// delayed, and the actor is not. So that it is not delayed for ever, the limit doubles
 	// with each attempt that fails after the first shortAttempts, up to lastLimit.
 	firstLimit, lastLimit = 50 * time.Millisecond, 1600 * time.Millisecond
-	shortAttempts         = 8
+	shortAttempts         = 3
+	// vdsoAttempts is how often a tree that is to move gets another chance to stop outside the vDSO.
+	vdsoAttempts = 8
 	// briefly is how long Cut waits for a debugger to leave.
 	briefly = 300 * time.Millisecond
 	// longestGrace is how long a server may get to catch up with its stopped clients.
@@ -86,9 +88,13 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	t.memory.Method, t.memory.Leaving = o.Method, o.Hold
 	c := &cutter{Tree: t, CutOptions: o}
 	for began := time.Now(); ; {
+		if err := t.waste.await(ctx, o.Hold); err != nil {
+			return nil, err
+		}
 		c.paused = 0
 		tried := time.Now()
 		cut, err := c.try(ctx)
+		t.waste.note(time.Now(), c.paused, err)
 		if err == nil {
 			t.slowStops = 0
 		} else if errors.Is(err, tracee.ErrSlow) {
@@ -157,7 +163,7 @@ func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
 		c.slowStops++
 	}
 	// A tree that is about to move should be free to go to any kernel.
-	if err == nil && c.Hold && c.inVDSO < shortAttempts && featuresFor(p.Procs).Inside {
+	if err == nil && c.Hold && c.inVDSO < vdsoAttempts && featuresFor(p.Procs).Inside {
 		c.inVDSO++
 		c.count(time.Since(p.Began))
 		return nil, errors.Join(fmt.Errorf("a thread is inside the vDSO: %w", tracee.ErrBusy), p.end(false))

@@ -53,6 +53,7 @@ type Tree struct {
 	shared    *shmem.Tracker
 	files     *fds.Tracker
 	slowStops int // Since the last cut.
+	waste     waste
 	finder    fileref.Finder
 
 	tracing chan struct{}        // Holds a token while any thread of the actor is traced.

@@ -15,7 +15,6 @@ import (
 	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
-	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -246,9 +245,7 @@ func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, link str
 			return fmt.Errorf("statfs: %w", err)
 		}
 		if fs.Type == mqueueMagic && st.Mode&unix.S_IFMT == unix.S_IFREG {
-			name, err := sysv.QueueName(fd)
-			d.Kind, d.Queue = KindQueue, fileref.Path(name)
-			return err
+			return c.describeQueue(d, fd)
 		}
 	}
 	if st.Mode&unix.S_IFMT == unix.S_IFREG && kernel.Load() == nil {

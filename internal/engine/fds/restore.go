@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -78,7 +79,8 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 	}
 	return script.Steps(
 		func() error { return r.createFiles(false) },
-		r.createPipes, r.openTerminals, r.createOthers,
+		r.createPipes, r.openTerminals,
+		func() error { return sysv.WithUnlinked(r.sb, r.init, r.state.Queues, r.createOthers) },
 		func() error { return r.copySockets(socks) },
 		func() error { return socks.Fill(func(ref int) int { return r.copies[ref] }) },
 		r.configure, r.finishTerminals,

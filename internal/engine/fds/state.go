@@ -14,6 +14,7 @@ package fds
 import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/engine/sysv"
 )
 
 // State is the saved form of every descriptor of a tree. Pids in it are the actor's.
@@ -23,6 +24,8 @@ type State struct {
 	Pipes     []Pipe         `cbor:",omitempty"`
 	Terminals []Terminal     `cbor:",omitempty"`
 	Sockets   *sockets.State `cbor:",omitempty"`
+	// Queues are the POSIX message queues that have lost their names.
+	Queues []*sysv.POSIXQueue `cbor:",omitempty"`
 	// MappedLocks has, by file, the type of each flock that only a mapping holds. It is for
 	// releases that know no [Desc.Mapped], and counts only in a state that has none.
 	MappedLocks map[fileref.ID][]int16 `cbor:",omitempty"`

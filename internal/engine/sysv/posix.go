@@ -11,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 const queueDir = "/dev/mqueue"
@@ -24,18 +25,47 @@ type POSIXQueue struct {
 	Messages          []Message `cbor:",omitempty"`
 }
 
-// QueueName returns the name by which the mq_open system call finds the queue
-// behind fd after a restore.
-func QueueName(fd int) (string, error) {
+// QueueName returns the name by which the mq_open system call finds the queue behind fd
+// after a restore. One that was unlinked has it only during [WithUnlinked].
+func QueueName(fd int) (name string, unlinked bool, err error) {
 	var st unix.Stat_t
-	link, err := os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))
+	link, err := os.Readlink(ownPath(fd))
 	if err = errors.Join(err, unix.Fstat(fd, &st)); err != nil {
-		return "", fmt.Errorf("name a message queue: %w", err)
+		return "", false, fmt.Errorf("name a message queue: %w", err)
 	}
 	if st.Nlink == 0 {
-		return "", tracee.Unsupported("POSIX message queue that was unlinked")
+		return fmt.Sprint(".stet-unlinked-", st.Ino), true, nil
 	}
-	return path.Base(link), nil
+	return path.Base(link), false, nil
+}
+
+func ownPath(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }
+
+// CaptureUnlinked saves the queue behind fd, which [Capture] does not find. The actor must be stopped.
+func CaptureUnlinked(sb *sandbox.Sandbox, init *tracee.Process, name string, fd int) (*POSIXQueue, error) {
+	both, err := unix.Open(ownPath(fd), unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open an unlinked message queue: %w", err)
+	}
+	defer unix.Close(both)
+	ns, q := &namespace{sb: sb, procs: map[int]*tracee.Process{1: init}}, &POSIXQueue{Name: []byte(name)}
+	return q, ns.savePOSIXQueue(q, both)
+}
+
+// WithUnlinked restores queues from [CaptureUnlinked], lets open find them, and unlinks them.
+func WithUnlinked(sb *sandbox.Sandbox, init *tracee.Process, queues []*POSIXQueue, open func() error) error {
+	ns := &namespace{sb: sb, procs: map[int]*tracee.Process{1: init}}
+	var unlinks []tracee.Call
+	for _, q := range queues {
+		if err := ns.restorePOSIXQueue(q); err != nil {
+			return err
+		}
+		unlinks = append(unlinks, tracee.NewCall(unix.SYS_MQ_UNLINK, string(q.Name)))
+	}
+	if err := open(); err != nil {
+		return err
+	}
+	return init.Run(unlinks...)
 }
 
 func (ns *namespace) savePOSIXQueues(st *State) error {
@@ -127,6 +157,12 @@ func (q *POSIXQueue) saveMessages(fd, n int, shield nscall.Shield) error {
 }
 
 func (ns *namespace) restorePOSIXQueue(q *POSIXQueue) error {
+	// The limits may have been higher when it was made.
+	for name, need := range map[string]int64{"fs/mqueue/msg_max": q.MaxCount, "fs/mqueue/msgsize_max": q.MaxSize} {
+		if err := ns.raiseLimit(name, need); err != nil {
+			return err
+		}
+	}
 	attrs := tracee.Words(0, uint64(q.MaxCount), uint64(q.MaxSize), 0, 0, 0, 0, 0)
 	err := ns.procs[1].Run(
 		tracee.NewCall(unix.SYS_MQ_OPEN, string(q.Name), unix.O_CREAT|unix.O_EXCL, 0o600, attrs),

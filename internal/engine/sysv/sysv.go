@@ -135,6 +135,20 @@ func (ns *namespace) setLimit(name, value string) error {
 	return nil
 }
 
+// raiseLimit makes a file under /proc/sys hold at least need.
+func (ns *namespace) raiseLimit(name string, need int64) error {
+	text, fd := make([]byte, 32), tracee.ResultOf(0)
+	if err := ns.procs[1].Run(tracee.NewCall(unix.SYS_OPEN, "/proc/sys/"+name, unix.O_RDONLY),
+		tracee.NewCall(unix.SYS_READ, fd, text, len(text)), tracee.NewCall(unix.SYS_CLOSE, fd)); err != nil {
+		return fmt.Errorf("read %s: %w", name, err)
+	}
+	var have int64
+	if _, err := fmt.Sscan(string(text), &have); err != nil || have >= need {
+		return err
+	}
+	return ns.setLimit(name, fmt.Sprint(need))
+}
+
 func (ns *namespace) inner(id uint32) int { return int(id) - ns.sb.HostID() }
 func (ns *namespace) outer(id int) uint32 { return uint32(id + ns.sb.HostID()) }
 

@@ -11,6 +11,9 @@ import (
 // ones, and the x32 ones above them, answer ENOSYS as on an older kernel.
 const lastReviewed = unix.SYS_REMOVEXATTRAT
 
+// getpid32 is the number of getpid among the 32-bit calls.
+const getpid32 = 20
+
 // absent calls answer ENOSYS, so that programs fall back.
 var absent = []uint32{
 	// They make state that cannot be saved.
@@ -19,7 +22,7 @@ var absent = []uint32{
 	unix.SYS_USERFAULTFD, unix.SYS_PERF_EVENT_OPEN, unix.SYS_BPF, unix.SYS_FANOTIFY_INIT, unix.SYS_FANOTIFY_MARK,
 	unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL,
 	unix.SYS_LANDLOCK_CREATE_RULESET, unix.SYS_LANDLOCK_ADD_RULE, unix.SYS_LANDLOCK_RESTRICT_SELF, unix.SYS_LSM_SET_SELF_ATTR,
-	unix.SYS_MEMFD_SECRET, unix.SYS_MSEAL, unix.SYS_MAP_SHADOW_STACK, unix.SYS_MODIFY_LDT,
+	unix.SYS_MEMFD_SECRET, unix.SYS_MSEAL, unix.SYS_MAP_SHADOW_STACK, unix.SYS_MODIFY_LDT, unix.SYS_MQ_NOTIFY,
 	unix.SYS_PKEY_ALLOC, unix.SYS_PKEY_FREE, unix.SYS_PKEY_MPROTECT,
 	unix.SYS_MBIND, unix.SYS_SET_MEMPOLICY, unix.SYS_GET_MEMPOLICY, unix.SYS_SET_MEMPOLICY_HOME_NODE, unix.SYS_MIGRATE_PAGES, unix.SYS_MOVE_PAGES,
 	// A filter cannot read its flags.
@@ -77,8 +80,16 @@ func filter() program {
 	}
 	return slices.Concat(
 		load(dataArch),
-		when(bpf.JumpNotEqual, []uint32{unix.AUDIT_ARCH_X86_64}, answer(unix.ENOSYS)),
+		// A 32-bit program could not even exit, so it ends at its first call. A 64-bit one may probe for such calls.
+		when(bpf.JumpNotEqual, []uint32{unix.AUDIT_ARCH_X86_64},
+			load(dataNr),
+			when(bpf.JumpEqual, []uint32{getpid32}, answer(unix.ENOSYS)),
+			program{bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}}),
 		load(dataNr),
+		when(bpf.JumpEqual, []uint32{unix.SYS_PRCTL},
+			load(dataArgs),
+			when(bpf.JumpEqual, []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH}, answer(unix.EINVAL)),
+			allow),
 		refuse(unix.SYS_FCNTL, unix.EINVAL, unix.F_NOTIFY),
 		// The keys of encrypted directories would not be saved.
 		refuse(unix.SYS_IOCTL, unix.EOPNOTSUPP, unix.FS_IOC_SET_ENCRYPTION_POLICY, unix.FS_IOC_ADD_ENCRYPTION_KEY),

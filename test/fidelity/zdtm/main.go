@@ -2,7 +2,8 @@
 //
 // Each test starts in an actor of its own and is cut twice. Then its host is
 // killed, it is restored on another, and it gets SIGTERM. It passes if it then
-// prints PASS and no FAIL. The command fails if any test is restored wrongly.
+// prints PASS and no FAIL. The command fails if any test is restored wrongly,
+// or if more fall short in other ways than -spare allows.
 //
 //	sudo go run ./test/fidelity/zdtm -tests criu/test/zdtm -list zdtm.tsv
 package main
@@ -22,7 +23,7 @@ import (
 type options struct {
 	dir, list, stet string
 	run, differ     regexp.Regexp
-	parallel        int
+	parallel, spare int
 }
 
 func main() {
@@ -33,6 +34,7 @@ func main() {
 	flag.TextVar(&o.run, "run", regexp.MustCompile(""), "run only the tests whose dir/name matches this `regexp`")
 	flag.TextVar(&o.differ, "differ", regexp.MustCompile("^$"), "a `regexp` for the tests that fail by a documented design choice")
 	flag.IntVar(&o.parallel, "parallel", 24, "how many tests share a host's death")
+	flag.IntVar(&o.spare, "spare", 5, "how many tests may be refused, fail to start or differ")
 	flag.Parse()
 	if o.dir == "" || o.list == "" || o.parallel < 1 || flag.NArg() > 0 {
 		flag.Usage()
@@ -74,6 +76,9 @@ func run(ctx context.Context, o *options) (err error) {
 		len(tests), counts[passed], counts[refused], counts[unstarted], counts[differs], counts[wrong])
 	if counts[wrong] > 0 {
 		return errors.New("some tests were restored wrongly")
+	}
+	if short := len(tests) - counts[passed]; short > o.spare || counts[passed] == 0 {
+		return fmt.Errorf("%d of %d tests did not pass, and -spare allows %d", short, len(tests), o.spare)
 	}
 	return nil
 }

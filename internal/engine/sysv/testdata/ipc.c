@@ -63,11 +63,27 @@ static void posix_queue(void) {
 
 static void notification(void) {
 	mqd_t q = mq_open("/jobs", O_RDWR | O_CREAT, 0600, NULL);
-	CHECK(!mq_notify(q, &(struct sigevent){.sigev_notify = SIGEV_NONE}));
-	refused("mq_notify");
+	CHECK(mq_notify(q, &(struct sigevent){.sigev_notify = SIGEV_NONE}) == -1 && errno == ENOSYS);
+	checkpoint();
+}
+
+static void unlinked_queues(void) {
+	struct mq_attr a = {.mq_maxmsg = 4, .mq_msgsize = 16};
+	mqd_t in = mq_open("/jobs", O_WRONLY | O_CREAT, 0600, &a), out = mq_open("/jobs", O_RDONLY | O_NONBLOCK);
+	CHECK(!mq_send(in, "low", 4, 1) && !mq_send(in, "high", 5, 7) && !mq_unlink("/jobs"));
+	mqd_t second = mq_open("/jobs", O_RDWR | O_CREAT, 0600, &a);
+	CHECK(!mq_send(second, "second", 7, 0) && !mq_unlink("/jobs"));
+	checkpoint();
+	checkpoint();
+	char b[16];
+	struct stat st;
+	CHECK(!fstat(in, &st) && st.st_nlink == 0 && mq_open("/jobs", O_RDONLY) == -1 && !mq_send(in, "middle", 7, 3));
+	for (const char *const *want = (const char *[]){"high", "middle", "low", 0}; *want; want++)
+		CHECK(mq_receive(out, b, 16, 0) > 0 && !strcmp(b, *want));
+	CHECK(mq_receive(out, b, 16, 0) == -1 && errno == EAGAIN && mq_receive(second, b, 16, 0) == 7);
 }
 
 int main(int argc, char **argv) {
-	SCENE(messages) SCENE(semaphores) SCENE(posix_queue) SCENE(notification)
+	SCENE(messages) SCENE(semaphores) SCENE(posix_queue) SCENE(notification) SCENE(unlinked_queues)
 	return 2;
 }
