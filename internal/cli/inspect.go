@@ -49,7 +49,7 @@ func (a actorView) writeDetails(w io.Writer) {
 	if a.Interval == 0 {
 		row(w, "Saved:", a.saved()+"; only on request")
 	} else {
-		row(w, "Saved:", fmt.Sprintf("%s; every %v", a.saved(), time.Duration(a.Interval)*time.Millisecond))
+		row(w, "Saved:", fmt.Sprintf("%s; to be at most %v old", a.saved(), time.Duration(a.Interval)*time.Millisecond))
 	}
 	if a.IdleAfter != 0 {
 		row(w, "Sleeps:", fmt.Sprintf("after %v idle", time.Duration(a.IdleAfter)*time.Millisecond))

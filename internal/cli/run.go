@@ -24,6 +24,7 @@ func (a *app) run() *cobra.Command {
 		s            spec.Actor
 		source, node string
 		entrypoint   *string
+		chosen       bool // the interval
 		memory, disk = config.Size(spec.DefaultMemory), config.Size(spec.DefaultDisk)
 	)
 	cmd := &cobra.Command{
@@ -35,6 +36,7 @@ func (a *app) run() *cobra.Command {
 			if s.Name == "" {
 				return usageError(cmd, errors.New("the actor needs a name: give --name"))
 			}
+			chosen = cmd.Flags().Changed("interval")
 			if s.Interval < 0 {
 				return fmt.Errorf("interval %v is negative: use 0 to save only on request", s.Interval)
 			} else if s.Interval == 0 {
@@ -56,6 +58,9 @@ func (a *app) run() *cobra.Command {
 			m := &v1.Spec{
 				Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: s.Memory, DiskBytes: s.Disk, Image: s.Image,
 				IdleAfter: durationpb.New(s.IdleAfter), DurableReplies: s.DurableReplies,
+			}
+			if !chosen {
+				m.Interval = nil
 			}
 			if m.Entrypoint = entrypoint; s.Image != "" {
 				stored, err := a.addImage(ctx, c, s.Image)
@@ -84,7 +89,7 @@ func (a *app) run() *cobra.Command {
 	f.StringVar(&source, "copy", "", "a `directory` whose contents fill /app, the working directory")
 	f.StringArrayVarP(&s.Env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from this environment")
 	f.IntSliceVarP(&s.Ports, "port", "p", nil, "publish a `port` at a lasting URL")
-	f.DurationVar(&s.Interval, "interval", spec.DefaultInterval, "time between checkpoints; 0 saves only on request")
+	f.DurationVar(&s.Interval, "interval", spec.DefaultInterval, "age that the last checkpoint may reach; 0 saves only on request; if not given, Stet keeps it younger where that is cheap")
 	f.DurationVar(&s.IdleAfter, "idle-after", 0, "suspend it once it has been idle for so long, and wake it on the next request")
 	f.BoolVar(&s.DurableReplies, "durable-replies", false, "hold each reply through the gateway until the state behind it is saved")
 	f.Var(&memory, "memory", "limit of memory")

@@ -33,7 +33,8 @@ type Spec struct {
 	// Entries of the form NAME=VALUE. They are never shown again.
 	Env   []string `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty"`
 	Ports []uint32 `protobuf:"varint,4,rep,packed,name=ports,proto3" json:"ports,omitempty"`
-	// The time between routine checkpoints. If negative, there are none.
+	// The age that the last checkpoint may reach. If negative, there are no routine ones. If not set,
+	// it is 5 s, and with Stet's own store the worker aims at 0.7 s.
 	Interval    *durationpb.Duration `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
 	MemoryBytes int64                `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	DiskBytes   int64                `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`

@@ -38,10 +38,12 @@ type Actor struct {
 	Args  []string `json:"args"`
 	Env   []string `json:"env,omitempty"`
 	Ports []int    `json:"ports,omitempty"`
-	// Interval is the time between routine checkpoints, or Never.
+	// Interval is the age that its last checkpoint may reach, or Never.
 	Interval time.Duration `json:"interval"`
-	Memory   int64         `json:"memory"`
-	Disk     int64         `json:"disk"`
+	// Sooner lets its worker keep that checkpoint younger. An older release drops it, which costs only that.
+	Sooner bool  `json:"sooner,omitempty"`
+	Memory int64 `json:"memory"`
+	Disk   int64 `json:"disk"`
 	// Image, if not empty, comes from [PinImage].
 	Image string `json:"image,omitempty"`
 	// IdleAfter, if not 0, is how long the actor may be idle before it is suspended until the next request.

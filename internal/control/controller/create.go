@@ -77,6 +77,8 @@ func (t *term) runOnce(ctx context.Context, try *attempt, req *v1.RunRequest, se
 		Name: s.GetName(), Args: s.GetArgs(), Env: s.GetEnv(), Interval: max(s.GetInterval().AsDuration(), spec.Never),
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
 		IdleAfter: s.GetIdleAfter().AsDuration(), DurableReplies: s.GetDurableReplies(),
+		// Another maker's store charges for each request.
+		Sooner: s.GetInterval().AsDuration() == 0 && len(t.StorePeers) > 0,
 	}.WithDefaults()
 	for _, port := range slices.Compact(slices.Sorted(slices.Values(s.GetPorts()))) {
 		actor.Ports = append(actor.Ports, int(port))

@@ -29,7 +29,7 @@ type saving struct {
 func (in *Instance) initSaving() {
 	in.work, in.mayLoad, in.flushLimit = make(chan func(), 1), make(chan struct{}), usualFlush
 	in.client = sync.OnceValue(func() *sched.Client {
-		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Phase: rand.Float64()}, in.grant)
+		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64()}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)
 		return client
 	})
