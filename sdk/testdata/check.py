@@ -85,8 +85,9 @@ class Package(unittest.TestCase):
         self.assertRaises(NotFoundException, sandbox.get_url, 1)
         self.assertRegex(sandbox.get_origin(8000), r"^http://8000-[-0-9a-f]+\.localhost:")
         self.assertRaises(TypeError, Sandbox.create, allow_internet_access=False)
-        for options in {"background": True, "timeout": 1}, {"stdin": True}, {"envs": {"A": None}}:
-            self.assertRaisesRegex(SandboxException, "background|envs", sandbox.commands.run, "true", **options)
+        self.assertRaisesRegex(SandboxException, "has no timeout", sandbox.commands.run, "true", background=True, timeout=1)
+        self.assertRaisesRegex(SandboxException, "set background", sandbox.commands.run, "true", stdin=True)
+        self.assertRaisesRegex(SandboxException, "must be a string", sandbox.commands.run, "true", envs={"A": None})
         self.assertRaisesRegex(SandboxException, "invalid format", sandbox.files.read, "n", format="stream")
         sandbox.files.write("n", io.StringIO("é€"))
         self.assertEqual(sandbox.files.read("n"), "é€")

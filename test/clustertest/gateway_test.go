@@ -31,7 +31,8 @@ func TestGatewayCarriesEveryKindOfTraffic(t *testing.T) {
 	gateway := c.address(1, 7300)
 	atOrigin := must(http.NewRequestWithContext(c.ctx, http.MethodGet, "http://"+gateway+"/a/b", nil))(t)
 	atOrigin.Host = strings.TrimPrefix(c.inspect("a").Origins[httpPort], "http://")
-	page := must(c.http.Do(atOrigin))(t)
+	page, err := c.http.Do(atOrigin)
+	check(t, err)
 	defer page.Body.Close()
 	equal(t, string(must(io.ReadAll(page.Body))(t)), "/a/b")
 

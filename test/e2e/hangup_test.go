@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
@@ -39,4 +42,25 @@ func TestAClosedOutputHangsUpOnlyAnUnnamedCommand(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestKilledCallersNeverUseUpTheSessions(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--interval=0", "--", "sleep", "infinity")
+	var callers errgroup.Group
+	callers.SetLimit(8)
+	for range 270 {
+		callers.Go(func() error {
+			cmd := c.Command(t.Context(), "exec", "a", "--", "sh", "-c", "echo; exec sleep infinity")
+			out, err := cmd.StdoutPipe()
+			if err = cmp.Or(err, cmd.Start()); err != nil {
+				return err
+			}
+			_, err = out.Read(make([]byte, 1))
+			_, _ = cmd.Process.Kill(), cmd.Wait()
+			return err
+		})
+	}
+	must(t, callers.Wait())
 }

@@ -110,3 +110,25 @@ func TestWhatPassesAtEachKindOfAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAProgramIsAskedForAPasswordAtAURL(t *testing.T) {
+	gateway := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("WWW-Authenticate", `Basic realm="app"`)
+		w.WriteHeader(http.StatusUnauthorized)
+	})
+	for _, c := range []struct {
+		host, agent string
+		asked       bool
+	}{{"", "git/2.39", true}, {"", "Mozilla/5.0", false}, {published.Origin("*.localhost"), "Mozilla/5.0", true}} {
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, published.URL(gateway), nil)
+		req.Host, req.Header["User-Agent"] = c.host, []string{c.agent}
+		res, err := http.DefaultClient.Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		res.Body.Close()
+		if res.StatusCode != http.StatusUnauthorized || (res.Header.Get("WWW-Authenticate") != "") != c.asked {
+			t.Errorf("%+v: %s with %v", c, res.Status, res.Header)
+		}
+	}
+}

@@ -108,6 +108,10 @@ func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, 
 			}
 		},
 		ModifyResponse: func(res *http.Response) error {
+			// A browser would remember the password, and send it to any other actor that names the same realm.
+			if !ownOrigin && strings.HasPrefix(r.UserAgent(), "Mozilla/") {
+				res.Header.Del("WWW-Authenticate")
+			}
 			if res.Header["Content-Type"] == nil {
 				w.Header()["Content-Type"] = nil // The server would guess one.
 			}

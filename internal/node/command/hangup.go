@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// maxRunning leaves one of the engine's sessions to the actor's program.
+	maxRunning = stub.Slots - 1
 	// abandonAfter is how long an ephemeral command waits for a reader to come back. It outlasts the clients' retries.
 	abandonAfter = time.Minute
 	// yieldAfter is how long it waits if a new command needs its place.
@@ -53,7 +55,7 @@ func (c *Command) hangUpWhenAbandoned() {
 // makeRoomLocked hangs up the command that was abandoned first, if the actor can have no more. It needs s.starting.
 func (s *Set) makeRoomLocked() error {
 	running := slices.DeleteFunc(s.List(), func(c *Command) bool { _, exit := c.Status(); return exit != nil })
-	if len(running) < stub.Slots {
+	if len(running) < maxRunning {
 		return nil
 	}
 	oldest := slices.MaxFunc(running, func(a, b *Command) int { return int(a.unreadFor() - b.unreadFor()) })

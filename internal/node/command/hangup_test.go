@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/stet-run/stet/internal/engine/stub"
 )
 
 // A sleeper is a silent process that notes a hangup.
@@ -81,14 +79,14 @@ func TestOnlyAnAbandonedEphemeralCommandIsHungUp(t *testing.T) {
 func TestAnAbandonedCommandYieldsItsPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		set := sleepers(t.Context(), t, t.TempDir())
-		for i := range stub.Slots - 2 {
+		for i := range maxRunning - 2 {
 			start(t, set, fmt.Sprint("named", i), false)
 		}
 		recent := start(t, set, "recent", true)
 		start(t, set, "old", true)
 		readFor(t, recent, time.Second)
 		start(t, set, "new", true)
-		if set.Get("old") != nil || len(set.List()) != stub.Slots {
+		if set.Get("old") != nil || len(set.List()) != maxRunning {
 			t.Errorf("%d commands, and the old one is %v", len(set.List()), set.Get("old"))
 		}
 	})
