@@ -93,12 +93,13 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	}
 	defer func() { err = errors.Join(err, descriptors.Close()) }()
 	descriptors.Arrive = t.files.Network().Arrive
-	if err := t.memory.Preload(ctx, s.Memory, init, src); err != nil {
+	spaces, err := t.planMemory(ctx, s, memory.Site{Init: init, Opener: opener, Source: src, Mapped: s.Descriptors.MappedLocker()})
+	if err != nil {
 		return fmt.Errorf("memory: %w", err)
 	}
 	tree, err := task.Build(s.Tasks, init, func(leader *tracee.Process) error {
 		return descriptors.AdoptTerminal(leader, leader.NSPid)
-	})
+	}, func(parent *tracee.Process) error { return spaces.BeforeFork(ctx, parent) })
 	if err != nil {
 		return err
 	}
@@ -107,9 +108,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		run  func() error
 	}{
 		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
-		{"memory", func() error {
-			return t.memory.Restore(ctx, s.Memory, tree.Procs, opener, src, s.Descriptors.MappedLocker(), loader)
-		}},
+		{"memory", func() error { return spaces.Finish(ctx, tree.Procs, loader) }},
 		{"directories", func() error { return tree.EnterDirectories(opener) }},
 		{"descriptors", func() error { return descriptors.Restore(tree.Procs) }},
 		{"directories", func() error { return tree.EnterRoots(opener) }},

@@ -1,143 +1,250 @@
 package memory
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// worthSharing is the least that a family of forks must have in common to be preloaded.
-const worthSharing = 4 << 20
+// Only a fork can share private pages, so pages that processes had in common are loaded while the tree is
+// being built: each just before the fork that passes it to all who need it. See journal/shared-after-forks.md.
 
-// An estate is the memory that Preload has put in init for its forks to inherit.
-type estate struct {
-	init   *tracee.Process
-	mapped page.Ranges
-	shares map[*AddressSpace]share
+// A Fork is one step in building a tree, with its processes as the actor numbers them.
+// Unless they share an address space, the child begins with a copy of the parent's.
+type Fork struct {
+	Parent, Child int
+	SameSpace     bool
 }
 
-// A share is one address space's part of the estate.
-type share struct {
-	mappings page.Ranges // which it keeps instead of making them anew
-	pages    page.Ranges // the pages that it inherits in them
-	own      page.Ranges // those of the pages that were loaded from its own space
+// A Site is what a restore works with.
+type Site struct {
+	Init   *tracee.Process
+	Opener *fileref.Opener
+	Source page.Source
+	// Mapped may add calls for each descriptor through which a process has mapped a file.
+	Mapped func(*script.Script, fileref.ID, int)
 }
 
-// Preload fills init with the pages that processes may have shared since a fork.
-// Call it just before the tree is forked from init, and then Restore with the same
-// state. Those pages are then shared again; without it, a tree could need many times
-// the memory that it had.
-func (t *Tracker) Preload(ctx context.Context, state *State, init *tracee.Process, src page.Source) error {
-	// Relatives have their stack at the same random address. A wrong guess only costs time.
-	families := map[uint64][]*AddressSpace{}
-	for i := range state.Spaces {
-		as := &state.Spaces[i]
-		families[as.Layout.StartStack] = append(families[as.Layout.StartStack], as)
-	}
-	if _, err := init.Batch(nil); err != nil {
-		return err
-	}
-	vmas, err := readMaps(init.Path("maps"))
+// A Rebuild is the memory of a tree that is being restored. Call BeforeFork while the tree is built, and then Finish.
+type Rebuild struct {
+	Site
+	tracker *Tracker
+	state   *State
+
+	plots []Mapping // in order: see findPlots
+	// bequests holds what is left to do for each process, one for each of its forks that copies memory.
+	bequests map[int][]*bequest
+	shares   map[*AddressSpace]share
+}
+
+// A bequest is what a process does before one fork.
+type bequest struct {
+	plots          []Mapping   // to map
+	pass, withhold page.Ranges // the plots that this child needs, and that it does not
+	pages          map[*AddressSpace]page.Ranges
+}
+
+// A share is what an address space keeps of what it has when the tree is built.
+type share struct{ mappings, pages page.Ranges }
+
+// Rebuild plans a restore whose tree is built by forks from init. The addresses in taken are kept free.
+func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, forks []Fork, taken page.Ranges) (*Rebuild, error) {
+	b := &Rebuild{Site: site, tracker: t, state: state}
+	vmas, err := readMaps(site.Init.Path("maps"))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	t.estate = estate{init: init, shares: map[*AddressSpace]share{}}
-	inits := spansOf(vmas, func(*vma) bool { return true })
-	for _, family := range families {
-		for _, accounting := range [...]Flags{Accounted, NoReserve} {
-			if err := t.estate.add(ctx, family, accounting, inits.Union(t.estate.mapped), src); err != nil {
-				return fmt.Errorf("memory that pid %v shares: %w", family[0].Pids, err)
-			}
-		}
+	candidates := b.findCandidates(taken.Union(spansOf(vmas, func(*vma) bool { return true })))
+	if candidates == nil {
+		return b, nil
 	}
-	return nil
+	tree := newPedigree(state, forks)
+	if err := tree.compare(ctx, state, site.Source, candidates); err != nil {
+		return nil, fmt.Errorf("compare the memory of forks: %w", err)
+	}
+	b.planBequests(tree)
+	// Huge pages would fill the gaps between shared pages. Each process gets its own setting later.
+	return b, site.Init.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))
 }
 
-// add preloads the pages that several of a family have at one address, each from the
-// first that has it. It takes only mappings that are accounted alike and not in taken.
-func (e *estate) add(ctx context.Context, family []*AddressSpace, accounting Flags, taken page.Ranges, src page.Source) error {
-	if len(family) < 2 {
-		return nil
+// worthSharing is the least that relatives may have in common for it to be looked for.
+const worthSharing = 256 << 10
+
+// findCandidates returns each space's pages that a relative has too, or nil if those are few. It sets the plots.
+func (b *Rebuild) findCandidates(taken page.Ranges) []page.Ranges {
+	// Relatives have their stack at the same random address. A wrong guess only costs time.
+	families := map[uint64][]int{}
+	for i := range b.state.Spaces {
+		stack := b.state.Spaces[i].Layout.StartStack
+		families[stack] = append(families[stack], i)
 	}
 	fits := func(m *Mapping) bool {
-		return m.Kind == Anonymous && m.Flags&(Accounted|NoReserve|GrowsDown|Droppable) == accounting && !m.meets(taken)
+		return m.Kind.private() && m.Flags&Droppable == 0 && !m.meets(taken)
 	}
-	has := make([]page.Ranges, len(family))
-	var seen, common page.Ranges
-	for i, as := range family {
-		has[i] = src.Space(as.Space).Present().Intersect(spans(as.Mappings, fits))
-		common, seen = common.Union(seen.Intersect(has[i])), seen.Union(has[i])
+	candidates := make([]page.Ranges, len(b.state.Spaces))
+	var sum uint64
+	for _, family := range families {
+		if len(family) < 2 {
+			continue
+		}
+		var seen, common page.Ranges
+		for _, i := range family {
+			as := &b.state.Spaces[i]
+			candidates[i] = b.Source.Space(as.Space).Present().Intersect(spans(as.Mappings, fits))
+			again := seen.Intersect(candidates[i])
+			common, seen, sum = common.Union(again), seen.Union(candidates[i]), sum+again.Len()
+		}
+		for _, i := range family {
+			candidates[i] = candidates[i].Intersect(common)
+		}
 	}
-	if common.Len() < worthSharing {
+	if sum < worthSharing {
 		return nil
 	}
-	var all page.Ranges
-	own, rest := make([]page.Ranges, len(family)), common
-	for i, as := range family {
-		mappings := spans(as.Mappings, func(m *Mapping) bool { return fits(m) && m.meets(common) })
-		own[i] = rest.Intersect(has[i])
-		all, rest = all.Union(mappings), rest.Subtract(own[i])
-		s := e.shares[as]
-		e.shares[as] = share{s.mappings.Union(mappings), s.pages.Union(common.Intersect(mappings)), s.own.Union(own[i])}
+	b.findPlots(candidates)
+	for i := range candidates {
+		candidates[i] = candidates[i].Intersect(spans(b.state.Spaces[i].Mappings, func(m *Mapping) bool { return b.plotOf(m) >= 0 }))
 	}
-	flags := unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE
-	if accounting == NoReserve {
-		flags |= unix.MAP_NORESERVE
+	return candidates
+}
+
+// A stock is what a mapping has from its mmap, and no later call can change.
+type stock struct {
+	file        fileref.ID
+	description int
+	base        uint64 // where the start of that file would be
+	flags       Flags
+}
+
+func (m *Mapping) stock() stock {
+	s := stock{file: m.File, description: m.Description, flags: m.Flags & (Accounted | NoReserve | GrowsDown)}
+	if m.File != 0 {
+		s.base = m.Start - m.Offset
 	}
+	return s
+}
+
+// findPlots joins the mappings that hold candidates into plots, from which each process can cut its own.
+// Where plots of different stock would overlap, the one with fewer candidates is left out.
+func (b *Rebuild) findPlots(candidates []page.Ranges) {
+	areas, weights := map[stock][]page.Range{}, map[stock]uint64{}
+	for i := range candidates {
+		for _, m := range b.state.Spaces[i].Mappings {
+			if m.meets(candidates[i]) {
+				areas[m.stock()] = append(areas[m.stock()], m.span())
+				weights[m.stock()] += candidates[i].Intersect(page.Ranges{m.span()}).Len()
+			}
+		}
+	}
+	var all []Mapping
+	for s, spans := range areas {
+		for _, r := range page.Normalize(spans) {
+			plot := Mapping{Start: r.Start, End: r.End, Flags: s.flags, File: s.file, Description: s.description}
+			if s.file != 0 {
+				plot.Kind, plot.Offset = PrivateFile, r.Start-s.base
+			}
+			all = append(all, plot)
+		}
+	}
+	slices.SortFunc(all, func(m, n Mapping) int { return cmp.Compare(m.Start, n.Start) })
+	for _, plot := range all {
+		switch last := len(b.plots) - 1; {
+		case last < 0 || b.plots[last].End <= plot.Start:
+			b.plots = append(b.plots, plot)
+		case weights[plot.stock()] > weights[b.plots[last].stock()]:
+			b.plots[last] = plot
+		}
+	}
+}
+
+// plotOf returns the index of the plot from which m can be cut, or -1.
+func (b *Rebuild) plotOf(m *Mapping) int {
+	i, _ := slices.BinarySearchFunc(b.plots, m.End, func(plot Mapping, end uint64) int { return cmp.Compare(plot.End, end) })
+	if i == len(b.plots) || b.plots[i].Start > m.Start || !m.Kind.private() || b.plots[i].stock() != m.stock() {
+		return -1
+	}
+	return i
+}
+
+// planBequests works out where each plot is mapped, and who inherits it.
+func (b *Rebuild) planBequests(tree *pedigree) {
+	b.shares, b.bequests = map[*AddressSpace]share{}, map[int][]*bequest{}
+	// All sets here are of whole plots.
+	needs := make([]page.Ranges, tree.nodes) // of a node and all that it forks, from the fork at hand on
+	for i := range b.state.Spaces {
+		as, pages, own := &b.state.Spaces[i], tree.inherits[i], &needs[tree.leaves[i]]
+		b.shares[as] = share{spans(as.Mappings, func(m *Mapping) bool { return m.meets(pages) }), pages}
+		for _, m := range as.Mappings {
+			if m.meets(pages) {
+				*own = own.Append(b.plots[b.plotOf(&m)].span())
+			}
+		}
+	}
+	wanted := make([]page.Ranges, len(tree.forks))
+	for i, f := range slices.Backward(tree.forks) {
+		wanted[i], needs[f.parent] = needs[f.child], needs[f.parent].Union(needs[f.child])
+	}
+	has, passing := make([]page.Ranges, tree.nodes), make([]page.Ranges, tree.nodes)
+	for i, f := range tree.forks {
+		q := &bequest{pages: f.pages}
+		inherited := has[f.parent].Intersect(wanted[i])
+		q.pass, q.withhold = inherited.Subtract(passing[f.parent]), passing[f.parent].Subtract(inherited)
+		fresh := page.Normalize(slices.Concat(slices.Collect(maps.Values(f.pages))...)).Subtract(has[f.parent])
+		for n := 0; n < len(b.plots) && len(fresh) > 0; n++ {
+			if b.plots[n].meets(fresh) {
+				q.plots = append(q.plots, b.plots[n])
+			}
+		}
+		has[f.parent], has[f.child] = has[f.parent].Union(spans(q.plots, nil)), inherited.Union(spans(q.plots, nil))
+		passing[f.parent], passing[f.child] = has[f.child], has[f.child]
+		b.bequests[f.pid] = append(b.bequests[f.pid], q)
+	}
+}
+
+// BeforeFork gives parent what its next child with an address space of its own is to inherit.
+func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) error {
+	queue := b.bequests[parent.NSPid]
+	if len(queue) == 0 {
+		return nil
+	}
+	q := queue[0]
+	b.bequests[parent.NSPid] = queue[1:]
 	var p plan
-	for _, r := range all {
-		p.add("map", r.Start, unix.SYS_MMAP, r.Start, r.Len(), unix.PROT_READ|unix.PROT_WRITE, flags, -1, 0)
+	p.advise("pass on", q.pass, unix.MADV_DOFORK)
+	p.advise("withhold", q.withhold, unix.MADV_DONTFORK) // Its page tables would take memory.
+	if err := script.Steps(func() error { return p.run(parent, nil) }, func() error { return b.mapAll(parent, q.plots, nil) }); err != nil {
+		return fmt.Errorf("memory that pid %d passes on: %w", parent.NSPid, err)
 	}
-	if err := p.run(e.init, nil); err != nil {
-		return err
-	}
-	e.mapped = e.mapped.Union(all)
-	return each(len(family), func(i int) error {
-		return src.Space(family[i].Space).Load(ctx, own[i], func(p []byte, addr uint64) error {
-			_, err := e.init.WriteAt(p, int64(addr))
+	for as, pages := range q.pages {
+		err := b.Source.Space(as.Space).Load(ctx, pages, func(p []byte, addr uint64) error {
+			_, err := parent.WriteAt(p, int64(addr))
 			return err
 		})
-	})
+		if err != nil {
+			return fmt.Errorf("memory that pid %d shares: %w", as.Pids[0], err)
+		}
+	}
+	return nil
 }
 
-// leave takes the estate out of init, once its forks have it.
-func (e *estate) leave() error {
-	if len(e.mapped) == 0 {
+// clearInit takes the plots out of init, once its forks have them.
+func (b *Rebuild) clearInit() error {
+	if b.bequests == nil {
 		return nil
 	}
 	var p plan
-	for _, r := range e.mapped {
+	for _, r := range spans(b.plots, nil) {
 		p.add("unmap from init", r.Start, unix.SYS_MUNMAP, r.Start, r.Len())
 	}
-	return p.run(e.init, nil)
-}
-
-// amend writes those of the pages in p that differ from what the process has at addr.
-func amend(proc *tracee.Process, p []byte, addr uint64) error {
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	for len(p) > 0 {
-		has := (*buf)[:min(len(p), batchSize)]
-		if _, err := proc.ReadAt(has, int64(addr)); err != nil {
-			return err
-		}
-		var differing page.Ranges
-		for at := uint64(0); at < uint64(len(has)); at += page.Size {
-			if !bytes.Equal(has[at:at+page.Size], p[at:at+page.Size]) {
-				differing = differing.Append(page.Range{Start: at, End: at + page.Size})
-			}
-		}
-		for _, r := range differing {
-			if _, err := proc.WriteAt(p[r.Start:r.End], int64(addr+r.Start)); err != nil {
-				return err
-			}
-		}
-		p, addr = p[len(has):], addr+uint64(len(has))
-	}
-	return nil
+	p.Add("allow huge pages", unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)
+	return p.run(b.Init, nil)
 }

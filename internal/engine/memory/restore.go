@@ -20,7 +20,8 @@ const (
 	lockOnFault  = 1
 	shmRemap     = 0o40000
 	// openAtOnce keeps a restore within the usual limit on descriptors.
-	openAtOnce = 256
+	openAtOnce      = 256
+	accountedAtOnce = 1 << 30
 )
 
 // binding flags change what a program computes. The others are advice.
@@ -36,26 +37,28 @@ var advice = []struct {
 	{Sequential, unix.MADV_SEQUENTIAL}, {Random, unix.MADV_RANDOM},
 }
 
-// Restore replaces the memory of new, stopped processes, given by the pids that
+// Finish replaces the memory of the new, stopped processes, given by the pids that
 // the actor sees. They need all capabilities, and their scratch memory must lie
 // outside the saved mappings. System V segments must exist. The processes are
-// tracked afterwards, so the next cut stages only what changes. mapped may add calls
-// for each descriptor through which a process has mapped a file. What a loader that is not nil takes is left to it.
-func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*tracee.Process, opener *fileref.Opener, src page.Source,
-	mapped func(*script.Script, fileref.ID, int), loader *Loader) error {
-	estate := t.estate
-	t.estate.shares, t.estate.mapped = nil, nil
-	if err := estate.leave(); err != nil {
+// tracked afterwards, so the next cut stages only what changes. What a loader that is not nil takes is left to it.
+func (b *Rebuild) Finish(ctx context.Context, procs map[int]*tracee.Process, loader *Loader) (err error) {
+	if err := b.clearInit(); err != nil {
 		return err
 	}
+	undo, err := b.allowPrograms()
+	defer func() { err = errors.Join(err, undo()) }()
+	if err != nil {
+		return err
+	}
+	t, state := b.tracker, b.state
 	spaces := make([]*space, len(state.Spaces))
-	err := each(len(spaces), func(i int) (err error) {
+	err = each(len(spaces), func(i int) (err error) {
 		as := &state.Spaces[i]
 		if len(as.Pids) == 0 || procs[as.Pids[0]] == nil {
 			return fmt.Errorf("address space %s has no process", as.Space)
 		}
-		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], opener: opener, mapped: mapped, inherited: estate.shares[as], procs: procs, loader: loader}
-		if spaces[i], err = r.restore(ctx, state.VDSO, src.Space(as.Space)); err != nil {
+		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], Site: b.Site, inherited: b.shares[as], procs: procs, loader: loader}
+		if spaces[i], err = r.restore(ctx, state.VDSO, b.Source.Space(as.Space)); err != nil {
 			return fmt.Errorf("memory of pid %d: %w", as.Pids[0], err)
 		}
 		return nil
@@ -71,9 +74,8 @@ func (t *Tracker) Restore(ctx context.Context, state *State, procs map[int]*trac
 // A restorer rebuilds one address space.
 type restorer struct {
 	*AddressSpace
+	Site
 	proc      *tracee.Process
-	opener    *fileref.Opener
-	mapped    func(*script.Script, fileref.ID, int)
 	inherited share
 	procs     map[int]*tracee.Process
 	loader    *Loader
@@ -85,7 +87,8 @@ func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space)
 	if err := r.Settings.restoreEarly(r.proc); err != nil {
 		return nil, fmt.Errorf("settings: %w", err)
 	}
-	if err := script.Steps(func() error { return r.clear(vdso) }, r.attachSegments, r.mapAll); err != nil {
+	mapAll := func() error { return r.mapAll(r.proc, r.Mappings, r.inherited.mappings) }
+	if err := script.Steps(func() error { return r.clear(vdso) }, r.attachSegments, mapAll); err != nil {
 		return nil, err
 	}
 	s, err := openSpace(r.proc)
@@ -103,7 +106,7 @@ func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space)
 	return s, nil
 }
 
-// clear unmaps what the process has of init's, and puts the vDSO in its place.
+// clear unmaps what the process has inherited and cannot use, and puts the vDSO in its place.
 func (r *restorer) clear(vdso []byte) error {
 	vmas, err := readMaps(r.proc.Path("maps"))
 	if err != nil {
@@ -126,12 +129,14 @@ func (r *restorer) clear(vdso []byte) error {
 		}
 	}
 	r.spare.Start = page.Floor(r.spare.Start + r.spare.Len()/2)
-	var calls []tracee.Call
+	var s plan
 	for _, gone := range spansOf(vmas, func(*vma) bool { return true }).Subtract(keep) {
-		calls = append(calls, tracee.NewCall(unix.SYS_MUNMAP, gone.Start, gone.Len()))
+		s.add("unmap", gone.Start, unix.SYS_MUNMAP, gone.Start, gone.Len())
 	}
-	if err := r.proc.Run(calls...); err != nil {
-		return fmt.Errorf("unmap: %w", err)
+	s.advise("pass on", r.inherited.mappings, unix.MADV_DOFORK)
+	s.advise("discard", r.inherited.mappings.Subtract(r.inherited.pages), unix.MADV_DONTNEED)
+	if err := s.run(r.proc, nil); err != nil {
+		return err
 	}
 	if err := r.placeVDSO(vdso, kernels); err != nil {
 		return fmt.Errorf("vDSO: %w", err)
@@ -152,6 +157,12 @@ func (p *plan) add(what string, addr uint64, nr uintptr, args ...any) {
 
 func (p *plan) move(from, to, size uint64) {
 	p.add("move the mapping", from, unix.SYS_MREMAP, from, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, to)
+}
+
+func (p *plan) advise(what string, ranges page.Ranges, advice int) {
+	for _, r := range ranges {
+		p.add(what, r.Start, unix.SYS_MADVISE, r.Start, r.Len(), advice)
+	}
 }
 
 func (p *plan) wish(nr uintptr, args ...any) {
@@ -216,8 +227,9 @@ func (r *restorer) attachSegments() error {
 	return s.run(r.proc, nil)
 }
 
-func (r *restorer) mapAll() error {
-	for rest := r.Mappings; len(rest) > 0; {
+// mapAll makes mappings in a process, or adapts those that exist.
+func (site *Site) mapAll(proc *tracee.Process, mappings []Mapping, existing page.Ranges) error {
+	for rest := mappings; len(rest) > 0; {
 		var requests []fileref.Request
 		index, n := map[fileref.Request]int{}, 0
 		for ; n < len(rest) && len(requests) < openAtOnce; n++ {
@@ -225,7 +237,7 @@ func (r *restorer) mapAll() error {
 				index[rest[n].request()], requests = len(requests), append(requests, rest[n].request())
 			}
 		}
-		fds, err := r.opener.OpenAll(r.proc, requests)
+		fds, err := site.Opener.OpenAll(proc, requests)
 		if err != nil {
 			return err
 		}
@@ -235,14 +247,14 @@ func (r *restorer) mapAll() error {
 			if m.File != 0 {
 				fd = fds[index[m.request()]]
 			}
-			s.mapOne(&m, fd, m.Kind == Segment || m.meets(r.inherited.mappings))
+			s.mapOne(&m, fd, m.Kind == Segment || m.meets(existing))
 		}
 		for i, fd := range fds {
-			r.mapped(&s.Script, requests[i].ID, fd)
+			site.Mapped(&s.Script, requests[i].ID, fd)
 			s.Add("close", unix.SYS_CLOSE, fd)
 		}
 		// A kernel may lack huge pages, page merging or names for mappings.
-		if err := s.run(r.proc, unix.EINVAL); err != nil {
+		if err := s.run(proc, unix.EINVAL); err != nil {
 			return err
 		}
 		rest = rest[n:]
@@ -271,9 +283,15 @@ func (p *plan) mapOne(m *Mapping, fd int, exists bool) {
 	default:
 		flags |= unix.MAP_PRIVATE | unix.MAP_ANONYMOUS
 	}
-	if exists {
+	switch {
+	case exists:
 		p.add("protect", m.Start, unix.SYS_MPROTECT, m.Start, size, m.firstProt())
-	} else {
+	case m.Flags&Accounted != 0:
+		// The kernel refuses a request for more than the host has, but joins smaller ones.
+		for done := uint64(0); done < size; done += accountedAtOnce {
+			p.add("map", m.Start+done, unix.SYS_MMAP, m.Start+done, min(size-done, accountedAtOnce), m.firstProt(), flags, fd, m.Offset+done)
+		}
+	default:
 		p.add("map", m.Start, unix.SYS_MMAP, m.Start, size, m.firstProt(), flags, fd, m.Offset)
 	}
 	for _, a := range advice {
@@ -309,23 +327,13 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 			return fmt.Errorf("track %#x: %w", run.Start, err)
 		}
 	}
-	var trim plan
-	for _, extra := range r.inherited.pages.Subtract(s.saved) {
-		trim.add("discard", extra.Start, unix.SYS_MADVISE, extra.Start, extra.Len(), unix.MADV_DONTNEED)
-	}
-	if err := trim.run(r.proc, nil); err != nil {
-		return err
-	}
-	err = content.Load(ctx, s.saved.Subtract(r.inherited.own).Subtract(later), func(p []byte, addr uint64) (err error) {
+	err = content.Load(ctx, s.saved.Subtract(r.inherited.pages).Subtract(later), func(p []byte, addr uint64) (err error) {
 		for len(p) > 0 {
 			m := &r.Mappings[sort.Search(len(r.Mappings), func(i int) bool { return r.Mappings[i].End > addr })]
 			n := min(uint64(len(p)), m.End-addr)
-			switch {
-			case m.meets(r.inherited.mappings):
-				err = amend(r.proc, p[:n], addr)
-			case m.Kind == Anonymous:
+			if m.Kind == Anonymous {
 				err = s.uffd.copy(ctx, p[:n], addr)
-			default:
+			} else {
 				_, err = r.proc.WriteAt(p[:n], int64(addr))
 			}
 			if err != nil {
@@ -335,9 +343,9 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 		}
 		return nil
 	})
-	for _, run := range inFiles.Union(s.saved.Intersect(r.inherited.mappings)) {
-		if err == nil {
-			_, err = matches(s.pagemap, run, protectWritten(false, 0))
+	for i := 0; i < len(r.Mappings) && err == nil; i++ {
+		if m := &r.Mappings[i]; m.meets(inFiles) || m.meets(r.inherited.pages) {
+			_, err = matches(s.pagemap, m.span(), protectWritten(m.Kind == PrivateFile, 0))
 		}
 	}
 	return err
@@ -345,7 +353,7 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 
 // finish applies what would have been in the way of filling.
 func (r *restorer) finish() error {
-	exe, err := r.opener.Open(r.proc, r.Exe, unix.O_RDONLY)
+	exe, err := r.Opener.Open(r.proc, r.Exe, unix.O_RDONLY)
 	if err != nil {
 		return fmt.Errorf("executable: %w", err)
 	}
@@ -353,9 +361,7 @@ func (r *restorer) finish() error {
 	layout := r.Layout.call(exe)
 	s.Add("set layout", layout.Nr, layout.Args...)
 	s.Add("close", unix.SYS_CLOSE, exe)
-	for _, g := range r.Guards {
-		s.add("install guard", g.Start, unix.SYS_MADVISE, g.Start, g.Len(), guardInstall)
-	}
+	s.advise("install guard", r.Guards, guardInstall)
 	if r.Settings.LockFuture != 0 {
 		s.Add("mlockall", unix.SYS_MLOCKALL, r.Settings.LockFuture)
 	}
@@ -372,7 +378,8 @@ func (r *restorer) finish() error {
 		if m.Flags&Locked != 0 {
 			// The first call checks the limit. The second fails, with its flag set, at a page that cannot be brought in.
 			s.add("lock", m.Start, unix.SYS_MLOCK2, m.Start, size, lockOnFault)
-			if m.Flags&LockedOnFault == 0 {
+			// It would also give the process its own copy of each page that it shares.
+			if m.Flags&LockedOnFault == 0 && !m.meets(r.inherited.pages) {
 				s.wish(unix.SYS_MLOCK, m.Start, size)
 			}
 		}

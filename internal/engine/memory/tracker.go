@@ -67,7 +67,6 @@ type Tracker struct {
 	stalledAt uint64    // what it left when its rounds gained no more, unless that was the last time
 	givenUp   int       // pauses
 
-	estate estate // from Preload to Restore
 }
 
 // NewTracker returns a tracker that knows no address space yet.

@@ -29,8 +29,9 @@ type Tree struct {
 // Build makes the saved processes and threads under a new init, with their ids, sessions
 // and groups. They are stopped copies of init, with all its capabilities and descriptors.
 // Of their registers only Rip is set so far.
-// It calls founded for each new session before its leader has any child in it.
-func Build(state *State, init *tracee.Process, founded func(leader *tracee.Process) error) (*Tree, error) {
+// It calls founded for each new session before its leader has any child in it, and
+// copying before each of the [Forks] that copies an address space.
+func Build(state *State, init *tracee.Process, founded, copying func(*tracee.Process) error) (*Tree, error) {
 	steps, err := plan(state.Processes)
 	if err != nil {
 		return nil, err
@@ -48,6 +49,11 @@ func Build(state *State, init *tracee.Process, founded func(leader *tracee.Proce
 		return nil, err
 	}
 	for _, st := range steps {
+		if st.op == opForkHelper || st.op == opFork && tree.saved[st.arg].Shares&unix.CLONE_VM == 0 {
+			if err := copying(tree.Procs[st.pid]); err != nil {
+				return nil, err
+			}
+		}
 		if err := tree.take(st, founded); err != nil {
 			return nil, fmt.Errorf("build the process tree: %w", err)
 		}

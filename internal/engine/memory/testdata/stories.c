@@ -14,7 +14,7 @@
 
 enum { PAGE = 4096, MIB = 1 << 20, RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
 
-static struct story { const char *name; void (*play)(void); } stories[32];
+static struct story { const char *name; void (*play)(void); } stories[48];
 static int count_of_stories;
 
 #define STORY(name) \
@@ -346,6 +346,99 @@ STORY(keeps_sharing) {
 	}
 	CHECK(all(p, 2 * MIB, 1) && all(p + 2 * MIB, MIB, 3) && all(p + 3 * MIB, MIB, 0) && all(p + 4 * MIB, 28 * MIB, 1));
 	CHECK(write(go[1], "go", 2) == 2 && wait(&status) > 0 && status == 0 && wait(&status) > 0 && status == 0);
+}
+
+// A family of processes, each of which changes a part of what it has inherited before and between its forks.
+enum { HEIRLOOM = 8 * MIB, PARTS = 16, PART = HEIRLOOM / PARTS };
+static struct { atomic_int born, turn, done; atomic_long kib; } *family;
+static char *heirlooms[3], model[3][PARTS];
+
+static void alter(unsigned *seed) {
+	for (int n = 1 + rand_r(seed) % 20; n > 0; n--) {
+		int which = rand_r(seed) % 3, part = rand_r(seed) % PARTS, c = 1 + rand_r(seed) % 255;
+		char *p = heirlooms[which] + part * PART;
+		if (rand_r(seed) % 8) memset(p, model[which][part] = c, PART);
+		else CHECK((model[which][part] = madvise(p, PART, MADV_DONTNEED)) == 0);
+	}
+}
+
+static void weigh(void) {
+	char text[4096];
+	slurp("/proc/self/smaps_rollup", text, sizeof text);
+	family->kib += atol(strstr(text, "Pss_Anon:") + 9);
+	for (int i = 0; i < 3 * PARTS; i++) CHECK(all(heirlooms[i / PARTS] + i % PARTS * PART, PART, model[i / PARTS][i % PARTS]));
+}
+
+static void branch_out(int depth, unsigned seed) {
+	for (int i = 0; i < 3 && depth < 3; i++) {
+		if (rand_r(&seed) % 2) alter(&seed);
+		unsigned own = rand_r(&seed);
+		family->born++;
+		if (fork() > 0) continue;
+		branch_out(depth + 1 + own % 2, own);
+		for (int turn = 0;; turn++) {
+			for (family->done++; family->turn == turn;) usleep(2000);
+			weigh();
+		}
+	}
+	alter(&seed);
+}
+
+static long weigh_family(void) {
+	while (family->done < family->born) usleep(1000);
+	family->kib = family->done = 0;
+	family->turn++;
+	for (weigh(); family->done < family->born;) usleep(1000);
+	return family->kib;
+}
+
+STORY(family_needs_no_more) {
+	int fd = open("/tmp/file", O_RDWR | O_CREAT, 0600);
+	CHECK(ftruncate(fd, HEIRLOOM) == 0);
+	family = (void *)map(PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1);
+	heirlooms[0] = map(HEIRLOOM, RW, ANON, -1), heirlooms[1] = map(HEIRLOOM, RW, ANON | MAP_NORESERVE, -1);
+	heirlooms[2] = map(HEIRLOOM, RW, MAP_PRIVATE, fd);
+	for (int i = 0; i < 3 * PARTS; i++) memset(heirlooms[i / PARTS] + i % PARTS * PART, model[i / PARTS][i % PARTS] = 1 + i, PART);
+	branch_out(0, 7);
+	long before = weigh_family();
+	const char *requests[] = {"move", "compare", "move"};
+	for (int i = 0; i < 3; i++) {
+		ask(requests[i]);
+		long after = weigh_family();
+		if (after > before + 64) dprintf(1, "FAIL: %d processes took %ld KiB, and now %ld\n", family->born + 1, before, after);
+	}
+	CHECK(!has_flag(heirlooms[0], "dc") && has_flag(heirlooms[1], "nr") && prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 0);
+}
+
+// It is joined from mappings that the kernel would not grant as one.
+STORY(larger_than_the_host) {
+	size_t piece = 1 << 30, size = ((size_t)sysconf(_SC_PHYS_PAGES) * PAGE / piece * 4 + 4) * piece;
+	char *p = map(size, PROT_NONE, ANON, -1);
+	for (size_t at = 0; at < size; at += piece) CHECK(mmap(p + at, piece, RW, ANON | MAP_FIXED, -1, 0) == p + at);
+	p[size - 1] = 1;
+	ask("move");
+	CHECK(p[size - 1] == 1 && has_flag(p, "ac") && has_flag(p + size - 1, "ac"));
+}
+
+STORY(forbidden_files) {
+	char name[64] = "";
+	struct stat st;
+	int fd = -1;
+	CHECK(mkdir("/app/dir", 0755) == 0 && (fd = open("/app/dir/data", O_RDWR | O_CREAT, 0600)) >= 0 && ftruncate(fd, PAGE) == 0);
+	char *shared = map(PAGE, RW, MAP_SHARED, fd), *code = map(PAGE, PROT_READ | PROT_EXEC, MAP_PRIVATE, fd);
+	CHECK(close(fd) == 0 && rename("/app/program", "/app/dir/moved") == 0 && link("/app/dir/moved", "/app/other") == 0);
+	const char *paths[] = {"/app/dir/data", "/app/dir/moved", "/app/dir"};
+	for (int i = 0; i < 3; i++) CHECK(chown(paths[i], 7, 8) == 0 && chmod(paths[i], i == 1 ? 04000 : 0) == 0);
+	CHECK(seteuid(9) == 0);
+	ask("move");
+	CHECK(seteuid(0) == 0 && stat("/app/other", &st) == 0 && (st.st_mode & 07777) == 04000 && st.st_uid == 7);
+	CHECK(readlink("/proc/self/exe", name, sizeof name - 1) > 0 && !strcmp(name, paths[1]) && (*shared = 5) == *code);
+	CHECK(unlink(paths[0]) == 0 && unlink(paths[1]) == 0 && rmdir(paths[2]) == 0);
+	for (int i = 0; i < 2; i++) {
+		ask("move");
+		CHECK(stat("/proc/self/exe", &st) == 0 && (st.st_mode & 07777) == 04000 && ++*shared == *code);
+		unlink("/app/other");
+	}
 }
 
 static void *read_directly(void *buf) {

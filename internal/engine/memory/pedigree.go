@@ -1,0 +1,179 @@
+package memory
+
+import (
+	"context"
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/stet-run/stet/internal/base/page"
+)
+
+// A pedigree is the forks that build a tree. Its nodes are address spaces: init's, and one for each fork.
+type pedigree struct {
+	nodes  int
+	forks  []branch
+	leaves []int // the node that each saved address space ends up in
+
+	// inherits holds, for each saved address space, the pages that it has from these forks.
+	inherits []page.Ranges
+}
+
+type branch struct {
+	pid           int // of the process that forks
+	parent, child int
+	// pages are those that the parent loads first, by where they are saved.
+	pages map[*AddressSpace]page.Ranges
+}
+
+func newPedigree(state *State, forks []Fork) *pedigree {
+	tree := &pedigree{nodes: 1, inherits: make([]page.Ranges, len(state.Spaces))}
+	nodeOf := map[int]int{} // Init has node 0.
+	for _, f := range forks {
+		if nodeOf[f.Child] = nodeOf[f.Parent]; !f.SameSpace {
+			tree.forks = append(tree.forks, branch{f.Parent, nodeOf[f.Parent], tree.nodes, map[*AddressSpace]page.Ranges{}})
+			nodeOf[f.Child] = tree.nodes
+			tree.nodes++
+		}
+	}
+	for _, as := range state.Spaces {
+		tree.leaves = append(tree.leaves, nodeOf[as.Pids[0]])
+	}
+	return tree
+}
+
+// A holding says that a saved address space has one version of a page. Versions count from zero.
+type holding struct{ space, version int }
+
+// A route is how the versions of a page come to their holders.
+type route struct {
+	loads []load
+	heirs []int // the spaces that need no load of their own
+}
+
+type load struct{ fork, space int }
+
+// maxVersions bounds the shared versions at one address, so that a set of them is one word.
+const maxVersions = 64
+
+// route returns the fewest loads that give each holder its version. That is Fitch's rule for
+// the fewest mutations in a tree: a fork takes a version that both of its sides want.
+func (tree *pedigree) route(holdings []holding) (r route) {
+	wants, both := make([]uint64, tree.nodes), make([]uint64, len(tree.forks))
+	var source [maxVersions]int
+	for _, h := range holdings {
+		wants[tree.leaves[h.space]], source[h.version] = 1<<h.version, h.space
+	}
+	for i, f := range slices.Backward(tree.forks) {
+		both[i] = wants[f.parent] & wants[f.child]
+		if wants[f.parent] |= wants[f.child]; both[i] != 0 {
+			wants[f.parent] = both[i]
+		}
+	}
+	has := make([]uint64, tree.nodes)
+	for i, f := range tree.forks {
+		if both[i] != 0 && has[f.parent]&both[i] == 0 {
+			version := bits.TrailingZeros64(both[i])
+			has[f.parent], r.loads = 1<<version, append(r.loads, load{i, source[version]})
+		}
+		has[f.child] = has[f.parent]
+	}
+	for _, h := range holdings {
+		if has[tree.leaves[h.space]] == 1<<h.version {
+			r.heirs = append(r.heirs, h.space)
+		}
+	}
+	return r
+}
+
+// compare reads the candidates of each saved space, and routes those that are equal. Going by
+// content needs nothing of a cut, and also serves generations that earlier releases saved.
+func (tree *pedigree) compare(ctx context.Context, state *State, src page.Source, candidates []page.Ranges) error {
+	const hashesAtOnce = 1 << 20
+	all := page.Normalize(slices.Concat(candidates...))
+	content, seed, routes := make([]page.Space, len(candidates)), rand.Uint64(), map[string]route{}
+	for i := range content {
+		content[i] = src.Space(state.Spaces[i].Space)
+	}
+	for window := range batches(all, uint64(max(hashesAtOnce/len(candidates), 1))*page.Size) {
+		// The pages of a window are numbered in order.
+		first := make([]uint64, len(window))
+		for i := 1; i < len(window); i++ {
+			first[i] = first[i-1] + window[i-1].Len()/page.Size
+		}
+		hashes := make([][]xxh3.Uint128, len(candidates))
+		err := each(len(candidates), func(i int) error {
+			want := candidates[i].Intersect(window)
+			if len(want) == 0 {
+				return nil
+			}
+			hashes[i] = make([]xxh3.Uint128, window.Len()/page.Size)
+			return content[i].Load(ctx, want, func(p []byte, addr uint64) error {
+				run := sort.Search(len(window), func(i int) bool { return window[i].End > addr })
+				n := first[run] + (addr-window[run].Start)/page.Size
+				for one := range slices.Chunk(p, page.Size) {
+					hashes[i][n] = xxh3.Hash128Seed(one, seed)
+					n++
+				}
+				return nil
+			})
+		})
+		if err != nil {
+			return err
+		}
+		for run, r := range window {
+			for addr := r.Start; addr < r.End; addr += page.Size {
+				tree.note(state, addr, versions(hashes, first[run]+(addr-r.Start)/page.Size), routes)
+			}
+		}
+	}
+	return nil
+}
+
+// versions returns who holds the nth page in common with another. The zero hash is no page.
+func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding) {
+	firsts := map[xxh3.Uint128]holding{}
+	count := 0
+	for space, h := range hashes {
+		if h == nil || h[n] == (xxh3.Uint128{}) {
+			continue
+		}
+		first, ok := firsts[h[n]]
+		switch {
+		case !ok:
+			firsts[h[n]] = holding{space, -1}
+		case first.version >= 0:
+			holdings = append(holdings, holding{space, first.version})
+		case count < maxVersions:
+			firsts[h[n]] = holding{first.space, count}
+			holdings = append(holdings, holding{first.space, count}, holding{space, count})
+			count++
+		}
+	}
+	return holdings
+}
+
+// note routes the page at addr, which lies above those noted before. Most pages go as another did.
+func (tree *pedigree) note(state *State, addr uint64, holdings []holding, routes map[string]route) {
+	var key []byte
+	for _, h := range holdings {
+		key = append(binary.AppendUvarint(key, uint64(h.space)), byte(h.version))
+	}
+	r, ok := routes[string(key)]
+	if !ok {
+		r = tree.route(holdings)
+		routes[string(key)] = r
+	}
+	one := page.Range{Start: addr, End: addr + page.Size}
+	for _, l := range r.loads {
+		pages, as := tree.forks[l.fork].pages, &state.Spaces[l.space]
+		pages[as] = pages[as].Append(one)
+	}
+	for _, space := range r.heirs {
+		tree.inherits[space] = tree.inherits[space].Append(one)
+	}
+}

@@ -1,0 +1,49 @@
+package memory
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// Processes fork and write one page at random. Rebuilding by the same forks takes no more copies of it than they had.
+func TestARouteNeedsNoMorePagesThanTheFamilyHad(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var forks []Fork
+		version, next := []int{0}, 1 // by pid, less one
+		for range rapid.IntRange(1, 60).Draw(t, "steps") {
+			switch p := rapid.IntRange(0, len(version)-1).Draw(t, "process"); rapid.IntRange(0, 2).Draw(t, "step") {
+			case 0:
+				version[p], next = next, next+1
+			default:
+				version = append(version, version[p])
+				forks = append(forks, Fork{Parent: p + 1, Child: len(version)})
+			}
+		}
+		state, had := &State{}, map[int]bool{}
+		var holdings []holding
+		for p := 1; p < len(version); p++ {
+			if rapid.IntRange(0, 4).Draw(t, "alive") > 0 {
+				holdings, had[version[p]] = append(holdings, holding{len(state.Spaces), version[p]}), true
+				state.Spaces = append(state.Spaces, AddressSpace{Pids: []int{p + 1}})
+			}
+		}
+		tree := newPedigree(state, forks)
+		r := tree.route(holdings)
+		if pages := len(r.loads) + len(holdings) - len(r.heirs); pages != len(had) {
+			t.Fatalf("%d pages for %d versions", pages, len(had))
+		}
+		has := make([]int, tree.nodes)
+		for i, f := range tree.forks {
+			if len(r.loads) > 0 && r.loads[0].fork == i {
+				has[f.parent], r.loads = 1+holdings[r.loads[0].space].version, r.loads[1:]
+			}
+			has[f.child] = has[f.parent]
+		}
+		for _, space := range r.heirs {
+			if got := has[tree.leaves[space]] - 1; got != holdings[space].version {
+				t.Fatalf("space %d inherits version %d for %d", space, got, holdings[space].version)
+			}
+		}
+	})
+}

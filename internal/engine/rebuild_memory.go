@@ -1,0 +1,29 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/task"
+)
+
+// planMemory begins to restore the memory of a tree that is yet to be built.
+func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*memory.Rebuild, error) {
+	if _, err := site.Init.Batch(nil); err != nil { // It maps the scratch memory.
+		return nil, err
+	}
+	steps, err := task.Forks(s.Tasks)
+	if err != nil {
+		return nil, err
+	}
+	forks := make([]memory.Fork, len(steps))
+	for i, f := range steps {
+		forks[i] = memory.Fork(f)
+	}
+	var scratches []page.Range
+	for _, p := range s.Tasks.Processes {
+		scratches = append(scratches, page.Range{Start: p.Scratch, End: p.Scratch + site.Init.Reserved().Len()})
+	}
+	return t.memory.Rebuild(ctx, s.Memory, site, forks, page.Normalize(scratches))
+}
