@@ -26,6 +26,7 @@ type benchFlags struct {
 	bandwidth        config.Size
 	actors, workers  int
 	scratch          string
+	reference        bool
 }
 
 func (a *app) bench() *cobra.Command {
@@ -36,8 +37,9 @@ func (a *app) bench() *cobra.Command {
 		Long: `Run self-checking agents on a cluster of its own, with and without checkpoints,
 then kill and drain their worker. By default each workload runs alone at each pace.
 With --actors, that many share one worker: 60% idle, 36% typical and 4% hot.
-Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.`,
-		Example: "  stet bench --workloads node --paces hot\n  stet bench --actors 75 --memory 200MiB --files 200MiB",
+Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.
+--reference runs the reference worker, or with --actors a part of it, at the full rates.`,
+		Example: "  stet bench --workloads node --paces hot\n  stet bench --reference --workers 2 --windows 0 --settle 1m --deaths 10 --drains 0",
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			groups, err := b.groups()
@@ -58,13 +60,15 @@ Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.`,
 	f.StringSliceVar(&b.languages, "workloads", []string{"c", "go", "java", "node", "python", "shell"}, "which agents to run")
 	f.StringSliceVar(&b.paces, "paces", []string{"typical", "hot"}, "idle, typical or hot, for agents that run alone")
 	f.IntVar(&b.actors, "actors", 0, "run this many agents together on one worker")
+	f.BoolVar(&b.reference, "reference", false, "run 75 agents of 200MiB together, and give the hot ones 1GiB")
+	f.StringVar(&b.Stet, "stet", "/proc/self/exe", "`path` of the binary to measure, which may be of another release")
 	f.IntVar(&b.workers, "workers", local.DefaultWorkers, "number of workers")
 	f.Var(&b.memory, "memory", "each agent's memory")
 	f.Var(&b.files, "files", "each agent's files")
 	f.IntVar(&b.Windows, "windows", 12, "checkpoint intervals to watch, with and without checkpoints")
 	f.IntVar(&b.Deaths, "deaths", 5, "host deaths")
 	f.IntVar(&b.Drains, "drains", 1, "drains, each followed by a cold restore, a warm resume and a fork")
-	f.DurationVar(&b.Settle, "settle", 0, "watch ages, uploads and acknowledgments for this long before each death")
+	f.DurationVar(&b.Settle, "settle", 0, "watch ages, uploads, processor time and acknowledgments for this long before the first death")
 	f.IntVar(&b.Generations, "generations", 0, "instead, compare storage and restores after 10 generations and after this many more")
 	f.DurationVar(&b.Interval, "interval", spec.DefaultInterval, "time between those generations")
 	f.Var(&b.bandwidth, "bandwidth", "the worker's bytes a second for routine checkpoints (default: 100 MB, shrunk with --memory)")
@@ -88,6 +92,12 @@ func (b *benchFlags) groups() ([]bench.Group, error) {
 			return nil, err
 		}
 	}
+	if b.reference {
+		b.actors = cmp.Or(b.actors, bench.ReferenceActors)
+		b.bandwidth = cmp.Or(b.bandwidth, config.Size(actor.DefaultBandwidth*b.actors/bench.ReferenceActors))
+		group, err := bench.Reference(languages, b.actors)
+		return []bench.Group{group}, err
+	}
 	if b.actors > 0 {
 		group, err := bench.Node(languages, b.actors, b.size())
 		return []bench.Group{group}, err
@@ -102,15 +112,14 @@ func (b *benchFlags) measure(ctx context.Context, groups []bench.Group) (figures
 		return figures, err
 	}
 	defer func() {
-		if err = errors.Join(err, local.Down(context.WithoutCancel(ctx), b.Dir, false, b.Progress)); err == nil || ctx.Err() != nil {
+		if err = errors.Join(err, b.Command(context.WithoutCancel(ctx), "down", "--no-save")); err == nil || ctx.Err() != nil {
 			err = errors.Join(err, os.RemoveAll(b.Dir))
 		} else {
 			err = fmt.Errorf("%w\nthe cluster's logs and data are left in %s", err, b.Dir)
 		}
 	}()
-	_, err = local.Up(ctx, b.Dir, func(s *local.Settings) {
-		s.Workers, s.FirstPort, s.Bandwidth = b.workers, 0, cmp.Or(b.bandwidth, config.Size(actor.DefaultBandwidth*b.size().Scale()))
-	}, b.Progress)
+	bandwidth := cmp.Or(b.bandwidth, config.Size(actor.DefaultBandwidth*b.size().Scale()))
+	err = b.Command(ctx, "up", "--port", "0", "--workers", fmt.Sprint(b.workers), "--bandwidth", fmt.Sprint(int64(bandwidth)))
 	if err != nil {
 		return figures, err
 	}

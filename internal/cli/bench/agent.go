@@ -103,25 +103,36 @@ func (a *Agent) ask(ctx context.Context, path string) (report workloads.Report, 
 // FirstAnswer returns as soon as the agent answers. Its requests overlap, as those of
 // several clients would, so that one lost to a dead host does not count against the rest.
 func (a *Agent) FirstAnswer(ctx context.Context) error {
+	_, err := a.firstReport(ctx)
+	return err
+}
+
+func (a *Agent) firstReport(ctx context.Context) (workloads.Report, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	answered := errors.New("answered")
-	for ctx.Err() == nil {
+	reports := make(chan workloads.Report)
+	for {
 		go func() {
 			attempt, stop := context.WithTimeout(ctx, 2*time.Second)
 			defer stop()
-			if _, err := a.Status(attempt); err == nil {
-				cancel(answered)
-			} else if errors.Is(err, errWrong) {
+			report, err := a.Status(attempt)
+			if errors.Is(err, errWrong) {
 				cancel(err)
+			} else if err == nil {
+				select {
+				case reports <- report:
+				case <-ctx.Done():
+				}
 			}
 		}()
-		_ = timers.Sleep(ctx, 400*time.Millisecond)
+		select {
+		case report := <-reports:
+			return report, nil
+		case <-ctx.Done():
+			return workloads.Report{}, fmt.Errorf("wait for %s: %w", a.Name, context.Cause(ctx))
+		case <-time.After(glance):
+		}
 	}
-	if err := context.Cause(ctx); !errors.Is(err, answered) {
-		return fmt.Errorf("wait for %s: %w", a.Name, err)
-	}
-	return nil
 }
 
 // rate returns the agent's turns a second over the coming period, and its longest gap in ms since it was last asked.

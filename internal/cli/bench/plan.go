@@ -92,3 +92,18 @@ func Node(languages []workloads.Language, count int, size Size) (Group, error) {
 	}
 	return g, nil
 }
+
+// ReferenceActors is how many agents the reference worker has.
+const ReferenceActors = 75
+
+// Reference returns the group of Node at its full rates of change, with 200 MiB of memory and of files for
+// each agent, and the full size of memory for hot ones.
+func Reference(languages []workloads.Language, count int) (Group, error) {
+	g, err := Node(languages, count, Size{MemoryMiB: fullMemoryMiB, FilesMiB: 200})
+	for i, m := range g.Members {
+		if m.Pace != Hot {
+			g.Members[i].Load.MemoryMiB = 200
+		}
+	}
+	return g, err
+}

@@ -2,30 +2,30 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/cli/local"
 )
 
-// subject is the worker that is measured, killed and drained.
-const subject = "worker-1"
-
 // A Bench measures groups on a local cluster that nobody else uses.
 type Bench struct {
-	Dir    string
+	Cluster
 	Client *client.Client
 	// Windows is the number of checkpoint intervals that each steady phase lasts.
 	// With 0, those phases and the control run are left out.
 	Windows int
 	// Deaths and Drains are how often the group's worker dies and is drained.
 	Deaths, Drains int
-	// Settle is how long the group is watched before each death.
+	// Settle is how long the group is watched before the first death.
 	Settle time.Duration
 	// Generations, if not 0, replaces all the above with a history that long, saved at each Interval.
 	Generations int
@@ -39,12 +39,16 @@ type Bench struct {
 type trial struct {
 	*Bench
 	tally
-	agents []*Agent
+	// subject is the worker that is measured, killed and drained.
+	subject string
+	agents  []*Agent
+	// started, if not nil, hears of each agent that has filled its state.
+	started func(*Agent)
 }
 
 // Run measures one group. It returns the figures so far even with an error.
 func (b *Bench) Run(ctx context.Context, g Group) ([]Figure, error) {
-	t := &trial{Bench: b}
+	t := &trial{Bench: b, subject: "worker-1"}
 	run := t.run
 	if b.Generations > 0 {
 		run = t.history
@@ -70,8 +74,9 @@ func (t *trial) run(ctx context.Context, g Group) (err error) {
 	}{
 		{"CRIU", peerRuns, func(ctx context.Context) error { return t.peer(ctx, g.Members[0]) }},
 		{"control run", min(t.Windows, 1), func(ctx context.Context) (err error) { control, err = t.control(ctx, g); return err }},
-		{"start", 1, func(ctx context.Context) error { return t.start(ctx, g, "worker-2", 0) }},
+		{"start", 1, func(ctx context.Context) error { return t.begin(ctx, g) }},
 		{"steady run", min(t.Windows, 1), func(ctx context.Context) error { return t.compare(ctx, control) }},
+		{"watch", min(int(t.Settle), 1), t.settle},
 		{"host death", t.Deaths, t.death},
 		{"drain", t.Drains, t.drain},
 		{"cold restore", t.Drains, t.coldRestore},
@@ -100,22 +105,59 @@ func (t *trial) each(ctx context.Context, limit int, do func(context.Context, in
 	return group.Wait()
 }
 
+// firstSaveLimit is how long an agent that has filled its state is watched for a checkpoint of that.
+const firstSaveLimit = 30 * time.Second
+
+// begin starts the group, and returns once each agent's whole state is saved.
+func (t *trial) begin(ctx context.Context, g Group) error {
+	var watchers errgroup.Group
+	var late atomic.Bool
+	t.started = func(a *Agent) {
+		filled := time.Now()
+		watchers.Go(func() error {
+			for timers.Sleep(ctx, glance) == nil && time.Since(filled) < firstSaveLimit {
+				asked := time.Now()
+				actor, err := t.Client.Inspect(ctx, a.Name)
+				if err != nil {
+					return err
+				}
+				if actor.GetGeneration() > 0 && asked.Add(-actor.GetCheckpointAge().AsDuration()).After(filled) {
+					break
+				}
+			}
+			late.CompareAndSwap(false, time.Since(filled) >= firstSaveLimit)
+			t.add(a.Pace, "filled to saved, 30 at most (s)", time.Since(filled).Seconds())
+			return nil
+		})
+	}
+	err := t.start(ctx, g, t.subject, 0)
+	if err = errors.Join(err, watchers.Wait()); err != nil {
+		return err
+	}
+	if late.Load() { // A move takes a checkpoint past the limit on routine bandwidth.
+		t.subject = "worker-2"
+	}
+	return t.gather(ctx)
+}
+
 func (t *trial) start(ctx context.Context, g Group, node string, interval time.Duration) error {
 	t.agents = make([]*Agent, len(g.Members))
 	return t.each(ctx, 12, func(ctx context.Context, i int, _ *Agent) (err error) {
 		m := g.Members[i]
 		t.agents[i], err = StartAgent(ctx, t.Client, fmt.Sprintf("%s-%s-%d", m.Language.Name, m.Pace, i), node, interval, m)
+		if err == nil && t.started != nil {
+			t.started(t.agents[i])
+		}
 		return err
 	})
 }
 
-// gather brings every agent to the subject, with all its files. A move also gets an
-// agent's first, full checkpoint past the limit on routine bandwidth.
+// gather brings every agent to the subject, with all its files.
 func (t *trial) gather(ctx context.Context) error {
 	return t.each(ctx, 8, func(ctx context.Context, _ int, a *Agent) error {
 		actor, err := t.Client.Inspect(ctx, a.Name)
-		if err == nil && actor.GetNode() != subject {
-			_, err = t.Client.Move(ctx, a.Name, subject)
+		if err == nil && actor.GetNode() != t.subject {
+			_, err = t.Client.Move(ctx, a.Name, t.subject)
 		}
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,10 +11,14 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// settle lets the group run after the moves that gathered it, which leave every checkpoint young.
-// Meanwhile it measures ages, uploads and the acknowledgments of typical agents.
+// settle lets the group run, as a start or a move leaves every checkpoint young.
+// Meanwhile it measures ages, uploads, processor time and the acknowledgments of typical agents.
 func (t *trial) settle(ctx context.Context) error {
 	before, err := t.actors(ctx)
+	if err != nil {
+		return err
+	}
+	used, err := t.processorTimes(ctx)
 	if err != nil {
 		return err
 	}
@@ -24,13 +29,24 @@ func (t *trial) settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	now, err := t.processorTimes(ctx)
+	if err != nil {
+		return err
+	}
+	for _, user := range slices.Sorted(maps.Keys(now)) {
+		t.add(anyPace, "processors used by "+user, (now[user]-used[user]).Seconds()/time.Since(began).Seconds())
+	}
 	after, err := t.actors(ctx)
+	var commits uint64
 	rates := map[Pace]float64{}
 	for _, a := range t.agents {
 		rate := megabytesPerSecond(before[a.Name], after[a.Name], time.Since(began))
 		rates[a.Pace] += rate
 		rates[anyPace] += rate
+		commits += after[a.Name].GetGeneration() - before[a.Name].GetGeneration()
+		t.add(a.Pace, "last pause, by the worker (ms)", after[a.Name].GetUsage().GetLastPause().AsDuration().Seconds()*1000)
 	}
+	t.add(anyPace, "commits a second", float64(commits)/time.Since(began).Seconds())
 	for pace, rate := range rates {
 		t.add(pace, "uploaded together (MB/s)", rate)
 	}

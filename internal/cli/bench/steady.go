@@ -30,7 +30,7 @@ func (t *trial) control(ctx context.Context, g Group) (s steady, err error) {
 	if err := t.renew(ctx); err != nil {
 		return s, err
 	}
-	if err := t.start(ctx, g, subject, spec.Never); err != nil {
+	if err := t.start(ctx, g, t.subject, spec.Never); err != nil {
 		return s, err
 	}
 	if err := t.check(ctx); err != nil {
@@ -139,7 +139,7 @@ func (t *trial) acknowledge(ctx context.Context, a *Agent) error {
 // workerMemory adds up the anonymous and shared memory of every process of the subject,
 // counting a page that a twin shares once. Spilled pages bypass the page cache.
 func (t *trial) workerMemory() (total int64, err error) {
-	node, err := local.Describe(t.Dir, subject)
+	node, err := local.Describe(t.Dir, t.subject)
 	if err != nil {
 		return 0, err
 	}

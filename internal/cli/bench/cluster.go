@@ -1,0 +1,79 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/cli/local"
+)
+
+// A Cluster is a local cluster, run by a binary that may be of another release.
+type Cluster struct{ Stet, Dir string }
+
+// Command runs one verb on the cluster.
+func (c Cluster) Command(ctx context.Context, args ...string) error {
+	cmd := exec.CommandContext(ctx, c.Stet, args...)
+	cmd.Env = append(os.Environ(), "STET_DIR="+c.Dir, "STET_CONFIG=")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("stet %s: %w: %s", strings.Join(args, " "), err, out)
+	}
+	return nil
+}
+
+// processorTimes returns the processor time so far of the whole machine, of its actors, and of each role without its actors.
+func (t *trial) processorTimes(ctx context.Context) (map[string]time.Duration, error) {
+	nodes, err := t.Client.Nodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	actors, err := t.actors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var ids []string
+	for _, a := range actors {
+		ids = append(ids, a.GetId())
+	}
+	times := map[string]time.Duration{}
+	for _, n := range nodes {
+		info, err := local.Describe(t.Dir, n.GetName())
+		if err != nil {
+			return nil, err
+		}
+		role := n.GetRole() + "s"
+		times[role] += groupTime(info.Cgroup)
+		_ = filepath.WalkDir(info.Cgroup, func(path string, entry fs.DirEntry, err error) error { // Groups come and go.
+			if err != nil || !slices.ContainsFunc(ids, func(id string) bool { return strings.Contains(entry.Name(), id) }) {
+				return nil
+			}
+			used := groupTime(path)
+			times["actors"], times[role] = times["actors"]+used, times[role]-used
+			return fs.SkipDir
+		})
+	}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	stat, err := proc.Stat()
+	cpu := stat.CPUTotal
+	times["the machine"] = time.Duration((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ) * float64(time.Second))
+	times["all but actors"] = times["the machine"] - times["actors"]
+	return times, err
+}
+
+func groupTime(dir string) time.Duration {
+	stat, _ := os.ReadFile(filepath.Join(dir, "cpu.stat")) // A node that is down has used none.
+	var micros time.Duration
+	_, _ = fmt.Sscanf(string(stat), "usage_usec %d", &micros)
+	return micros * time.Microsecond
+}

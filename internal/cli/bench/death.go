@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
+)
+
+const (
+	// promised is how soon an actor must answer again after its host has died.
+	promised = time.Minute
+	// dying is more than a kill needs to silence a worker, and less than it takes to notice.
+	dying = 700 * time.Millisecond
+	// recoveryLimit is how long an agent is watched for its return to speed. One that takes longer counts as taking this long.
+	recoveryLimit = 2 * time.Minute
+	// glance is the time between looks at an agent that is coming back.
+	glance = 200 * time.Millisecond
+)
+
+// A victim is an agent whose host dies, as it was before and as it came back.
+type victim struct {
+	rate   float64
+	before *v1.Actor
+	// It first answered, and began a second at 90% of its rate, so long after the death.
+	answered, back time.Duration
+	// age is that of the restored cut at the death.
+	age time.Duration
+}
+
+// death kills the group's worker at a random moment, and measures what each agent loses.
+func (t *trial) death(ctx context.Context) error {
+	victims := make([]victim, len(t.agents))
+	period := interval + rand.N(interval)
+	err := t.each(ctx, -1, func(ctx context.Context, i int, a *Agent) (err error) {
+		victims[i].rate, _, err = a.rate(ctx, period)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	actors, err := t.actors(ctx)
+	if err != nil {
+		return err
+	}
+	died := time.Now()
+	var noticed time.Duration
+	var group errgroup.Group
+	// The kill goes on to free what the worker held on this machine, which can outlast the failover.
+	group.Go(func() error { return t.Command(ctx, "fault", "kill", t.subject) })
+	_ = timers.Sleep(ctx, dying) // Its error is the next call's too.
+	group.Go(func() (err error) { noticed, err = t.awaitNotice(ctx, died); return err })
+	err = t.each(ctx, -1, func(ctx context.Context, i int, a *Agent) error {
+		victims[i].before = actors[a.Name]
+		if err := victims[i].watch(ctx, a, died); err != nil {
+			return err
+		}
+		return t.trace(ctx, &victims[i], died)
+	})
+	if err = errors.Join(err, group.Wait()); err != nil {
+		return err
+	}
+	t.add(anyPace, "death to the end of the lease (s)", noticed.Seconds())
+	for i, a := range t.agents {
+		v := victims[i]
+		if v.answered < noticed-time.Second {
+			return fmt.Errorf("%s answered after %v, so the kill was too slow to measure", a.Name, v.answered)
+		}
+		t.add(a.Pace, "seconds lost", (v.age + v.back).Seconds())
+		t.add(a.Pace, "  age of the cut (s)", v.age.Seconds())
+		t.add(a.Pace, "  end of the lease to first answer (s)", (v.answered - noticed).Seconds())
+		t.add(a.Pace, "  then to 90% of its rate (s)", (v.back - v.answered).Seconds())
+		if t.Settle > 0 {
+			t.add(a.Pace, "seconds lost at its oldest checkpoint", (max(v.age, a.oldest) + v.back).Seconds())
+		}
+	}
+	if err := t.renew(ctx); err != nil {
+		return err
+	}
+	return t.follow(ctx)
+}
+
+// awaitNotice returns how long after its death the subject was listed as down.
+func (t *trial) awaitNotice(ctx context.Context, died time.Time) (time.Duration, error) {
+	for time.Since(died) < promised {
+		nodes, err := t.Client.Nodes(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if slices.ContainsFunc(nodes, func(n *v1.Node) bool { return n.GetName() == t.subject && n.GetState() == "down" }) {
+			break
+		}
+		_ = timers.Sleep(ctx, glance/4)
+	}
+	return time.Since(died), nil
+}
+
+// watch follows an agent until it has made 90% of its earlier turns in a second.
+func (v *victim) watch(ctx context.Context, a *Agent, died time.Time) error {
+	limited, cancel := context.WithDeadlineCause(ctx, died.Add(promised), fmt.Errorf("no answer within %v of its host's death", promised))
+	defer cancel()
+	report, err := a.firstReport(limited)
+	type sample struct {
+		at   time.Duration
+		turn uint64
+	}
+	v.answered = time.Since(died)
+	for samples := []sample(nil); err == nil; report, err = a.Status(ctx) {
+		now := sample{time.Since(died), report.Turn}
+		for samples = append(samples, now); now.at-samples[0].at >= time.Second; samples = samples[1:] {
+			first := samples[0]
+			// A window can fall one turn short of a slow agent's rate.
+			if v.back = first.at; float64(now.turn-first.turn+1) >= 0.9*v.rate*(now.at-first.at).Seconds() || v.back > recoveryLimit {
+				return nil
+			}
+		}
+		_ = timers.Sleep(ctx, glance)
+	}
+	return err
+}
+
+// trace finds the cut that a victim was restored from, which must not be older than one that was acknowledged.
+func (t *trial) trace(ctx context.Context, v *victim, died time.Time) error {
+	name := v.before.GetName()
+	actor, err := t.Client.Inspect(ctx, name)
+	if err != nil {
+		return err
+	}
+	history, err := t.Client.History(ctx, name)
+	if err != nil {
+		return err
+	}
+	from := actor.GetRestoredFrom()
+	i := slices.IndexFunc(history, func(g *v1.Generation) bool { return g.GetGeneration() == from })
+	if i < 0 || from < v.before.GetGeneration() || actor.GetEpoch() <= v.before.GetEpoch() {
+		return fmt.Errorf("%s was restored from generation %d in epoch %d, after %d was acknowledged in epoch %d",
+			name, from, actor.GetEpoch(), v.before.GetGeneration(), v.before.GetEpoch())
+	}
+	v.age = died.Sub(history[i].GetTime().AsTime())
+	return nil
+}
+
+// renew replaces the subject with a worker that has an empty disk, and waits until it is ready.
+func (t *trial) renew(ctx context.Context) error {
+	if err := t.Command(ctx, "fault", "wipe", t.subject); err != nil {
+		return err
+	}
+	return t.Command(ctx, "up")
+}
+
+// follow makes the worker with the most agents the subject, and gathers and checks them there.
+// In a cluster of two workers none has to move.
+func (t *trial) follow(ctx context.Context) error {
+	actors, err := t.actors(ctx)
+	if err != nil {
+		return err
+	}
+	counts := map[string]int{}
+	for _, a := range actors {
+		if counts[a.GetNode()]++; counts[a.GetNode()] > counts[t.subject] {
+			t.subject = a.GetNode()
+		}
+	}
+	return t.gather(ctx)
+}
