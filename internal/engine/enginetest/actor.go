@@ -79,6 +79,7 @@ type Actor struct {
 
 	t       testing.TB
 	id, dir string
+	disk    int64
 	hosts   int
 	spawned int
 	pumps   sync.WaitGroup
@@ -91,9 +92,15 @@ type Actor struct {
 // New starts an actor with nothing in it but init. The test's cleanup removes it.
 func New(t testing.TB) *Actor {
 	t.Helper()
+	return NewOnDisk(t, 4<<30)
+}
+
+// NewOnDisk is like New, with a volume of that size.
+func NewOnDisk(t testing.TB, size int64) *Actor {
+	t.Helper()
 	// The path of a test's own directory can be too long for a socket.
 	dir, err := os.MkdirTemp("", "stet-actor-")
-	a := &Actor{t: t, id: rand.Text(), dir: dir, HostFiles: hostFiles, outputs: map[string]*Output{}}
+	a := &Actor{t: t, id: rand.Text(), disk: size, dir: dir, HostFiles: hostFiles, outputs: map[string]*Output{}}
 	a.must(err)
 	t.Cleanup(func() {
 		a.Kill()
@@ -131,7 +138,7 @@ func (a *Actor) boot(needs engine.Needs, base []byte) {
 	defer cancel()
 	a.hosts++
 	var err error
-	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: 4 << 30, Base: base, Revive: needs.Revive, Device: needs.Devices.Root, Final: true})
+	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: a.disk, Base: base, Revive: needs.Revive, Device: needs.Devices.Root, Final: true})
 	a.must(err)
 	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: a.id, Hostname: "test", Dir: a.SandboxDir(), Root: a.Volume.Path(), Init: stub.ELF(),

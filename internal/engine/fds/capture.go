@@ -30,6 +30,7 @@ type Tracker struct {
 	long     longFiles // the garbage collector closes the last ones
 	network  sockets.Tracker
 	ranks    ranks
+	cursors  cursors
 }
 
 // Warm does the work that is too slow for a pause, and is needed once in a process.
@@ -96,6 +97,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 		pipes: map[inode]*livePipe{}, terminals: map[int]*liveTerminal{},
 	}
 	defer func() { closeAll(c.kept) }()
+	c.cursors.beginCut()
 	tables, err := distinctTables(procs)
 	if err != nil {
 		return nil, err
@@ -208,15 +210,23 @@ func (c *capture) describe(d *description) (err error) {
 	for i := range d.Locks {
 		d.Locks[i].FileOwner = c.innerID(st.Uid)
 	}
+	if err := c.describeKind(d, fd, &st); err != nil {
+		return err
+	}
+	d.Node, err = nodeOf(d, fd, &st)
+	return err
+}
+
+func (c *capture) describeKind(d *description, fd int, st *unix.Stat_t) error {
 	switch st.Mode & unix.S_IFMT {
 	case unix.S_IFSOCK:
 		c.addSocket(d, fd)
 		return nil
 	case unix.S_IFIFO:
-		return c.addPipeEnd(d, fd, &st)
+		return c.addPipeEnd(d, fd, st)
 	case unix.S_IFCHR:
 		if isTerminal(st.Rdev) {
-			return c.addTerminalEnd(d, fd, &st)
+			return c.addTerminalEnd(d, fd, st)
 		}
 		if unix.Major(st.Rdev) != memoryDevices {
 			return tracee.Unsupported("device %d:%d", unix.Major(st.Rdev), unix.Minor(st.Rdev))
@@ -232,7 +242,7 @@ func (c *capture) describe(d *description) (err error) {
 	if kind, ok := strings.CutPrefix(link, "anon_inode:"); ok {
 		return c.describeAnonymous(d, fd, strings.Trim(kind, "[]"))
 	}
-	return c.describeFile(d, fd, &st, link)
+	return c.describeFile(d, fd, st, link)
 }
 
 // memoryDevices is the major number of null, zero, random and their like, which keep no state.
@@ -253,6 +263,9 @@ func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, link str
 		if d.address = r.File(fd); r.Err != nil {
 			return r.Err
 		}
+	}
+	if st.Mode&unix.S_IFMT == unix.S_IFDIR {
+		d.Cursor = c.cursorOf(d, fd, link)
 	}
 	d.Kind = KindFile
 	d.File, err = c.files.AddKnown(fd, st, link)

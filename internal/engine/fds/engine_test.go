@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 func TestMain(m *testing.M) {
@@ -25,14 +26,18 @@ func TestMain(m *testing.M) {
 }
 
 var scenarios = map[string]string{
-	"files": "offsets shared_table names directory numbers special executable_memfd dead_process deleted deleted_shm deleted_system " +
+	"files": "offsets shared_table names directory system_directory numbers attributes full_disk special executable_memfd dead_process deleted deleted_shm deleted_system " +
 		"other_link tmpfiles removed_directory system_files locks leases owners pipes fifos in_flight",
 	"events":    "epolls epoll_numbers counters timers pidfds watches system_watches unread_events many many_alike many_watches",
 	"terminals": "queues full_input closed_ends job_control",
 }
 
 func start(t testing.TB, program []byte, scenario string) (*enginetest.Actor, *enginetest.Output) {
-	a := enginetest.New(t)
+	size := int64(4 << 30)
+	if scenario == "full_disk" {
+		size = volume.MinSize
+	}
+	a := enginetest.NewOnDisk(t, size)
 	var err error
 	a.HostFiles, err = fileref.OpenCache(t.TempDir(), func(_ context.Context, h fileref.HostFile, w io.Writer) error {
 		content, err := os.ReadFile(h.Path) // in place of the store

@@ -210,6 +210,15 @@ func (r *Restorer) watchHandles(instances []int) error {
 	}
 	defer root.Close()
 	mount := int(root.Fd())
+	var handles []fileref.Handle
+	for _, i := range instances {
+		for _, w := range r.state.Descs[i].Inotify.Watches {
+			if w.Handle != nil {
+				handles = append(handles, *w.Handle)
+			}
+		}
+	}
+	lookUpAhead(mount, handles)
 	return r.watch(instances, true, func(w Watch) (int, error) { return w.Handle.Open(mount) })
 }
 

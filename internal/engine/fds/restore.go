@@ -85,7 +85,7 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 		func() error { return socks.Fill(func(ref int) int { return r.copies[ref] }) },
 		r.configure, r.finishTerminals,
 		each(r.install), each(r.takeOwnLocks), r.breakLeases, each(r.finish),
-		r.restoreWatches,
+		r.restoreNodes, r.restoreWatches,
 	)
 }
 
@@ -253,6 +253,8 @@ func (r *Restorer) configure() error {
 			err = d.Timerfd.start(fd, r.sb)
 		case d.Kind == KindInotify:
 			err = notify.Fill(fd, d.Inotify.Events)
+		case d.Cursor != nil:
+			err = d.Cursor.seek(fd)
 		case d.Kind == KindFile && d.Pos != 0:
 			_, err = unix.Seek(fd, d.Pos, unix.SEEK_SET)
 			if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ESPIPE) || r.opener.File(d.File).Dead {

@@ -82,8 +82,10 @@ type Desc struct {
 	// Locks belong to the description: flock and OFD locks, and a lease.
 	Locks []Lock `cbor:",omitempty"`
 	// Mapped says that mappings were made from it. They name it by its index plus one.
-	Mapped bool `cbor:",omitempty"`
+	Mapped bool  `cbor:",omitempty"`
+	Node   *Node `cbor:",omitempty"`
 
+	Cursor   *Cursor      `cbor:",omitempty"`
 	File     fileref.ID   `cbor:",omitempty"`
 	Pipe     *PipeEnd     `cbor:",omitempty"`
 	Socket   uint64       `cbor:",omitempty"` // its inode in State.Sockets

@@ -6,9 +6,11 @@ import (
 	"os"
 	"path"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -18,6 +20,9 @@ import (
 func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sandbox.Place, ino uint64) (int, error) {
 	t.ghostMu.Lock()
 	defer t.ghostMu.Unlock()
+	if place == sandbox.OnVolume {
+		t.orphans = append(t.orphans, removedParents(fd)...)
+	}
 	if n := t.byInode[inodeOf(st)].n; n != 0 {
 		return n, nil
 	}
@@ -30,10 +35,11 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 		g.Revive = ino
 	}
 	kind := st.Mode & unix.S_IFMT
-	g.Linkable = kind == unix.S_IFREG && g.Revive != 0 && path.Base(name) == "#"+strconv.FormatUint(ino, 10)
+	g.Linkable = kind == unix.S_IFREG && g.Revive != 0 && path.Base(name) == "#"+strconv.FormatUint(ino, 10) && mayBeLinked(fd)
 	var err error
 	switch {
 	case kind == unix.S_IFDIR, g.Linkable:
+		g.Xattrs, err = ReadXattrs(fd)
 	case place == sandbox.OnVolume:
 		g.Handle, err = handleOf(fd)
 	case place == sandbox.OnOverlay && st.Nlink > 0 && ino != 0:
@@ -58,6 +64,35 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 	t.ghosts = append(t.ghosts, g)
 	t.byInode[inodeOf(st)] = ghostRef{len(t.ghosts), id}
 	return len(t.ghosts), nil
+}
+
+var linkableFlag = sync.OnceValues(func() (uint64, bool) {
+	return kernel.Enumerator("I_LINKABLE", "inode_state_flags_enum", "inode_state_flags_t")
+})
+
+// mayBeLinked tells a file from O_TMPFILE from one that also had O_EXCL, as most have. In doubt it says true.
+func mayBeLinked(fd int) bool {
+	flag, known := linkableFlag()
+	var r kernel.Reader
+	state := r.Field("inode", r.Field("file", r.File(fd), "f_inode"), "i_state")
+	return !known || r.Err != nil || state&flag != 0
+}
+
+// removedParents returns the inode numbers of the removed directories above fd, if the host shows them.
+func removedParents(fd int) (inodes []uint64) {
+	var r kernel.Reader
+	dentry := r.Field("file", r.File(fd), "f_path.dentry")
+	for r.Err == nil && len(inodes) < unix.PathMax {
+		child := dentry
+		dentry = r.Field("dentry", child, "d_parent")
+		inode := r.Field("dentry", dentry, "d_inode")
+		ino := r.Field("inode", inode, "i_ino")
+		if r.Field("inode", inode, "i_nlink") != 0 || dentry == child || r.Err != nil {
+			break
+		}
+		inodes = append(inodes, ino)
+	}
+	return inodes
 }
 
 func handleOf(fd int) (*Handle, error) {

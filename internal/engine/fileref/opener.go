@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // An Opener opens the files of a State in a new sandbox. Goroutines may share it.
@@ -25,6 +26,7 @@ type Opener struct {
 	shared      *shmem.Objects
 	memfdsTaken sync.Map
 	written     func() (map[uint64]string, error)
+	revival     volume.Revival
 	// standIn is held while init has a child that stands in for a dead process.
 	standIn sync.Mutex
 	// handles[i] leads to Files[i], or is -1 if its path does.
@@ -97,7 +99,8 @@ func (o *Opener) replaceVanished() error {
 			continue
 		}
 		if _, err := lstat(o.sb, string(f.Path)); errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
-			if err := o.raise(Ghost{Mode: unix.S_IFDIR | 0o755}, []int{i}); err != nil {
+			dirs := &scaffold{sb: o.sb, init: o.init}
+			if err := errors.Join(o.raise(Ghost{Mode: unix.S_IFDIR | 0o755}, []int{i}, dirs), dirs.dismantle()); err != nil {
 				return fmt.Errorf("this host lacks %q: %w", f.Path, err)
 			}
 		}

@@ -1,87 +1,105 @@
 package fileref
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"strconv"
+	"path"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // raiseGhosts gives each ghost its old names for just long enough to take handles on them.
-func (o *Opener) raiseGhosts() error {
+func (o *Opener) raiseGhosts() (err error) {
+	if len(o.state.Ghosts) == 0 {
+		return nil
+	}
+	if o.revival, err = volume.BeginRevival(o.sb.Root()); err != nil {
+		return err
+	}
+	// Ghosts share the directories that are made for them, as they did before, for each takes an inode.
+	dirs := &scaffold{sb: o.sb, init: o.init}
+	defer func() { err = errors.Join(err, dirs.dismantle(), o.revival.End()) }()
 	names := make([][]int, len(o.state.Ghosts))
 	for i, f := range o.state.Files {
 		if f.Ghost != 0 {
 			names[f.Ghost-1] = append(names[f.Ghost-1], i)
 		}
 	}
-	for n, g := range o.state.Ghosts {
-		if err := o.raise(g, names[n]); err != nil {
-			return fmt.Errorf("bring back the deleted file %q: %w", o.state.Files[names[n][0]].Path, err)
+	file := func(names []int) File { return o.state.Files[names[0]] }
+	ghost := func(names []int) Ghost { return o.state.Ghosts[file(names).Ghost-1] }
+	slices.SortStableFunc(names, func(a, b []int) int { return cmp.Compare(file(a).Path, file(b).Path) })
+	for _, names := range names {
+		if err := o.raise(ghost(names), names, dirs); err != nil {
+			return fmt.Errorf("bring back the deleted file %q: %w", file(names).Path, err)
 		}
 	}
-	var s script.Script
-	revived := false
-	for _, g := range o.state.Ghosts {
-		if g.Revive != 0 && g.Mode&unix.S_IFMT != unix.S_IFDIR {
-			s.Add("unlink a revived file", unix.SYS_UNLINK, g.revivedPath())
-			revived = true
-		}
-	}
-	if revived {
-		s.Add("remove "+volume.RevivedDir, unix.SYS_RMDIR, volume.RevivedDir)
-	}
-	_, err := s.Run(o.init)
-	return err
+	return nil
 }
 
-// raise sets the handles of the files that are g's names.
-func (o *Opener) raise(g Ghost, names []int) (err error) {
+// raise sets the handles of the files that are g's names. It leaves directories in dirs.
+func (o *Opener) raise(g Ghost, names []int, dirs *scaffold) (err error) {
+	own := &scaffold{sb: o.sb, init: o.init}
+	defer func() { err = errors.Join(err, own.dismantle()) }()
 	inode := -1 // a handle on it, once it exists
-	if g.Linked != 0 {
-		written, err := o.written()
-		if err != nil {
-			return err
-		}
-		other, err := o.sb.Open(written[g.Linked], unix.O_PATH|unix.O_NOFOLLOW)
+	other, err := o.otherName(g, string(o.state.Files[names[0]].Path), own)
+	if err != nil {
+		return err
+	}
+	if other != "" {
+		f, err := o.sb.Open(other, unix.O_PATH|unix.O_NOFOLLOW)
 		if err != nil {
 			return fmt.Errorf("find its other name: %w", err)
 		}
-		defer other.Close()
-		inode = int(other.Fd())
+		defer f.Close()
+		inode = int(f.Fd())
 	}
-	for n, i := range names {
-		name := string(o.state.Files[i].Path)
-		sc := scaffold{sb: o.sb, init: o.init}
-		if o.handles[i], err = sc.plant(g, name, inode); err == nil && n == 0 && g.anew() {
+	for _, i := range names {
+		name, brief := string(o.state.Files[i].Path), &scaffold{sb: o.sb, init: o.init}
+		sc, anew := brief, inode < 0 && g.Handle == nil
+		if g.Mode&unix.S_IFMT == unix.S_IFDIR {
+			sc = dirs
+		} else if anew {
+			sc = own // A new inode needs one name to stay while it gets the others.
+		}
+		if err := dirs.ensureDir(path.Dir(name)); err != nil {
+			return err
+		}
+		if o.handles[i], err = sc.plant(g, name, inode); err == nil && anew {
 			inode = o.handles[i]
 			err = o.furnish(g, inode)
 		}
-		if n == 0 && g.anew() {
-			// A new inode needs one name to stay while it gets the others.
-			defer func() { err = errors.Join(err, sc.dismantle()) }()
-		} else {
-			err = errors.Join(err, sc.dismantle())
-		}
-		if err != nil {
+		if err := errors.Join(err, brief.dismantle()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// anew reports whether the restore makes a new inode for g. Nothing can be linked into an
-// overlay from below, and only O_TMPFILE makes a file without a name that may get one.
-func (g Ghost) anew() bool { return g.Handle == nil && g.Linked == 0 }
-
-func (g Ghost) revivedPath() string {
-	return volume.RevivedDir + "/" + strconv.FormatUint(g.Revive, 10)
+// otherName returns a name of g's inode if it is in a system directory, where a file handle does not lead.
+func (o *Opener) otherName(g Ghost, name string, sc *scaffold) (string, error) {
+	switch {
+	case g.Linked != 0:
+		written, err := o.written()
+		if err == nil && written[g.Linked] == "" {
+			err = errors.New("its other name is gone")
+		}
+		return written[g.Linked], err
+	case g.Revive == 0 || g.Handle != nil || g.Linkable || g.Mode&unix.S_IFMT == unix.S_IFDIR:
+		return "", nil
+	}
+	other, err := o.sb.LinkBelow(o.revival.Path(g.Revive), name)
+	if err == nil && other != "" {
+		err = sc.keepTimes(path.Dir(other))
+		sc.undo = append(sc.undo, tracee.NewCall(unix.SYS_UNLINK, other))
+	}
+	return other, err
 }
 
 // furnish gives a new inode g's content and attributes.
@@ -90,6 +108,9 @@ func (o *Opener) furnish(g Ghost, handle int) error {
 		if err := o.fill(g, handle); err != nil {
 			return err
 		}
+	}
+	if err := g.Xattrs.Write(handle); err != nil {
+		return err
 	}
 	lent, err := o.init.GiveFDs([]int{handle})
 	if err != nil {
@@ -117,28 +138,40 @@ func (o *Opener) fill(g Ghost, handle int) error {
 		_, err := f.Write(g.Content)
 		return err
 	}
-	revived, err := o.sb.Open(g.revivedPath(), os.O_RDONLY)
+	revived, err := os.OpenFile(o.revival.Path(g.Revive), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer revived.Close()
-	return errors.Join(copySparse(f, revived), f.Truncate(g.Size))
+	return errors.Join(moveContent(f, revived), f.Truncate(g.Size), os.Remove(revived.Name()))
 }
 
-// copySparse copies all but the holes of from.
-func copySparse(to, from *os.File) error {
-	for hole := int64(0); ; {
-		data, err := from.Seek(hole, unix.SEEK_DATA)
+// moveContent frees each piece of from before it writes it, so that it needs no more room than from has.
+func moveContent(to, from *os.File) error {
+	buf := make([]byte, 1<<20)
+	for at := int64(0); ; {
+		data, err := from.Seek(at, unix.SEEK_DATA)
 		if errors.Is(err, unix.ENXIO) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if hole, err = from.Seek(data, unix.SEEK_HOLE); err != nil {
+		hole, err := from.Seek(data, unix.SEEK_HOLE)
+		if err != nil {
 			return err
 		}
-		if _, err := io.Copy(io.NewOffsetWriter(to, data), io.NewSectionReader(from, data, hole-data)); err != nil {
-			return err
+		for at = data; at < hole; {
+			piece := buf[:min(int64(len(buf)), hole-at)]
+			if _, err := from.ReadAt(piece, at); err != nil {
+				return err
+			}
+			if err := unix.Fallocate(int(from.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, int64(len(piece))); err != nil {
+				return err
+			}
+			if _, err := to.WriteAt(piece, at); err != nil {
+				return err
+			}
+			at += int64(len(piece))
 		}
 	}
 }

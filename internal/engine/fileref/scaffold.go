@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -33,8 +34,12 @@ func (sc *scaffold) do(call, opposite tracee.Call) error {
 }
 
 func (sc *scaffold) dismantle() error {
-	slices.Reverse(sc.undo)
-	return sc.init.Run(sc.undo...)
+	var s script.Script
+	for _, call := range slices.Backward(sc.undo) {
+		s.Add("put a name back", call.Nr, call.Args...)
+	}
+	_, err := s.Run(sc.init)
+	return err
 }
 
 // ensureDir makes dir and its parents directories, which they may no longer be.
@@ -54,14 +59,21 @@ func (sc *scaffold) ensureDir(dir string) error {
 	return sc.do(tracee.NewCall(unix.SYS_MKDIR, dir, 0o755), tracee.NewCall(unix.SYS_RMDIR, dir))
 }
 
+// keepTimes has dismantle give dir the times that it has now.
+func (sc *scaffold) keepTimes(dir string) error {
+	st, err := lstat(sc.sb, dir)
+	if err == nil {
+		sc.undo = append(sc.undo, tracee.NewCall(unix.SYS_UTIMENSAT, unix.AT_FDCWD, dir, script.Struct([2]unix.Timespec{st.Atim, st.Mtim}), 0))
+	}
+	return err
+}
+
 // vacate moves aside whatever has the name now. Its directory must exist.
 func (sc *scaffold) vacate(name string) error {
 	dir := path.Dir(name)
-	st, err := lstat(sc.sb, dir)
-	if err != nil {
+	if err := sc.keepTimes(dir); err != nil {
 		return err
 	}
-	sc.undo = append(sc.undo, tracee.NewCall(unix.SYS_UTIMENSAT, unix.AT_FDCWD, dir, script.Struct([2]unix.Timespec{st.Atim, st.Mtim}), 0))
 	if _, err := lstat(sc.sb, name); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -69,12 +81,9 @@ func (sc *scaffold) vacate(name string) error {
 	return sc.do(tracee.NewCall(unix.SYS_RENAME, name, aside), tracee.NewCall(unix.SYS_RENAME, aside, name))
 }
 
-// plant puts g at name and returns a handle on it. inode is a handle on g under an earlier name, or -1.
+// plant puts g at name, in a directory that exists, and returns a handle on it. inode is a handle on g under an earlier name, or -1.
 func (sc *scaffold) plant(g Ghost, name string, inode int) (handle int, err error) {
 	dir, kind := path.Dir(name), g.Mode&unix.S_IFMT
-	if err := sc.ensureDir(dir); err != nil {
-		return -1, err
-	}
 	if g.Linkable && inode < 0 {
 		return sc.tmpfile(dir)
 	}
@@ -121,6 +130,9 @@ func (sc *scaffold) tmpfile(dir string) (handle int, err error) {
 }
 
 func (sc *scaffold) linkHandle(h Handle, name string) error {
+	// A child that inherited these would close them later, which a watcher of the actor's would see.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	// A link must stay within one mount, and the volume has several.
 	dir, err := sc.sb.Open(path.Dir(name), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOATIME)
 	if err != nil {

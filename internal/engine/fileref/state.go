@@ -37,6 +37,8 @@ type State struct {
 	// Files[i] has the ID i+1.
 	Files  []File
 	Ghosts []Ghost `cbor:",omitempty"`
+	// Orphans are the removed directories that only a ghost inside them keeps on the volume.
+	Orphans []uint64 `cbor:",omitempty"`
 }
 
 // A File is found again by its path, unless another field is set.
@@ -84,8 +86,10 @@ type Ghost struct {
 	// Revive is the inode's number on the volume if it has no name left. The volume
 	// keeps its content, so a cut copies none.
 	Revive uint64 `cbor:",omitempty"`
-	// Linkable marks a file from O_TMPFILE, which may still be given a name.
+	// Linkable marks a file from O_TMPFILE, which may still be given a name, as far as the host shows.
 	Linkable bool `cbor:",omitempty"`
+	// Xattrs are those of a directory or a linkable file, which get a new inode.
+	Xattrs Xattrs `cbor:",omitempty"`
 	// Target is the content of a symbolic link.
 	Target Path `cbor:",omitempty"`
 }
@@ -109,7 +113,7 @@ func (s *State) Revive() (inodes []uint64) {
 			inodes = append(inodes, g.Revive)
 		}
 	}
-	return inodes
+	return append(inodes, s.Orphans...)
 }
 
 // HostFiles lists each build of a host file that s needs, once and in order of path.

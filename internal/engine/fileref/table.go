@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -43,6 +44,7 @@ type Table struct {
 
 	ghostMu sync.Mutex // held while a ghost is saved
 	ghosts  []Ghost
+	orphans []uint64
 	byInode map[inode]ghostRef
 }
 
@@ -221,7 +223,7 @@ func (t *Table) Finish() (*State, error) {
 	if err := t.finder.find(t.sb, t.watched); err != nil {
 		return nil, err
 	}
-	s := &State{Files: make([]File, len(t.entries)), Ghosts: t.ghosts}
+	s := &State{Files: make([]File, len(t.entries)), Ghosts: t.ghosts, Orphans: slices.Compact(slices.Sorted(slices.Values(t.orphans)))}
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for i, e := range t.entries {

@@ -65,6 +65,11 @@ func resolve(types *btf.Spec, name string) (t btf.Type, m btf.Member, found bool
 // findField returns nil if the kernel has the member under none of its names.
 func findField(structure, names string) *field {
 	types, err := kernelTypes()
+	if err == nil && strings.HasPrefix(structure, "ovl_") {
+		if module, err := overlayTypes(); err == nil {
+			types = module
+		}
+	}
 	if err != nil {
 		return nil
 	}

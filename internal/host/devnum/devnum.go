@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -42,9 +43,18 @@ func Choose(wanted []uint64) (*Set, []uint64, error) {
 		return nil, nil, err
 	}
 	s, got := &Set{p, map[uint64]*os.File{}}, make([]uint64, len(wanted))
-	err = Guard(func() error { return nil }) // plugs the numbers of actors that were killed
-	if err == nil {
-		err = p.inside(func() error { s.take(wanted, got); return nil })
+	err = p.inside(func() error {
+		if s.take(wanted, got) {
+			return nil
+		}
+		return errMissing
+	})
+	if errors.Is(err, errMissing) {
+		// It may have come free just now. The lock waits for whoever is plugging it.
+		err = locked(unix.LOCK_EX, p.refill)
+	}
+	if err == nil && slices.Contains(got, 0) {
+		err = p.inside(func() error { s.take(wanted, got); s.takeAny(got); return nil })
 	}
 	if err != nil {
 		s.Close()
@@ -53,21 +63,35 @@ func Choose(wanted []uint64) (*Set, []uint64, error) {
 	return s, got, nil
 }
 
-// take keeps new numbers side by side, so that two actors rarely have any in common.
-func (s *Set) take(wanted, got []uint64) {
+var errMissing = errors.New("a number is not in the pool")
+
+// take fills the gaps in got from wanted, and reports whether it found all that it looked for.
+func (s *Set) take(wanted, got []uint64) (all bool) {
+	all = true
+	for i, dev := range wanted {
+		if got[i] != 0 || dev == 0 {
+			continue
+		}
+		if plug, err := detach(dev); err == nil {
+			got[i], s.plugs[dev] = dev, plug
+		} else {
+			all = false
+		}
+	}
+	return all
+}
+
+// takeAny keeps new numbers side by side, so that two actors rarely have any in common.
+func (s *Set) takeAny(got []uint64) {
 	const tries = 64
-	for try := range tries {
-		start := uint32(first + run*rand.N((end-first)/run))
-		for i, dev := range wanted {
-			if try > 0 {
-				dev = unix.Mkdev(0, start+uint32(i))
-			}
-			if got[i] != 0 || dev == 0 {
-				continue
-			}
-			if plug, err := detach(dev); err == nil {
-				got[i], s.plugs[dev] = dev, plug
-			}
+	wanted := make([]uint64, len(got))
+	for range tries {
+		start := first + run*rand.N((end-first)/run)
+		for i := range wanted {
+			wanted[i] = unix.Mkdev(0, uint32(start+i))
+		}
+		if s.take(wanted, got) {
+			return
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"maps"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +15,11 @@ type Devices struct {
 	Overlays map[string]uint64 `json:",omitempty"`
 	// Numbering goes into the high bits of the inode numbers of the host's files.
 	Numbering int `json:",omitempty"`
+}
+
+// IsOverlay reports whether dev is that of a system directory.
+func (d Devices) IsOverlay(dev uint64) bool {
+	return slices.Contains(slices.Collect(maps.Values(d.Overlays)), dev)
 }
 
 // numberings is how many restores on hosts that differ it takes for a numbering to come again.

@@ -22,7 +22,7 @@ func PrepareImage(path, workDir string) error {
 			return fmt.Errorf("the image's %w", err)
 		}
 	}
-	for _, name := range []string{privateDir, privateDir + "-revived", "/proc", "/sys", "/dev", "/run/stet", "/etc/hostname", "/etc/hosts", "/etc/resolv.conf"} {
+	for _, name := range []string{privateDir, "/proc", "/sys", "/dev", "/run/stet", "/etc/hostname", "/etc/hosts", "/etc/resolv.conf"} {
 		if err := root.RemoveAll("." + name); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -112,7 +114,9 @@ func (a *assembly) writeMask(dir, layer string) error {
 	for _, path := range slices.Sorted(maps.Keys(own)) { // The order gives the inode numbers.
 		content := own[path]
 		path = layer + strings.TrimPrefix(path, dir)
-		if err := errors.Join(os.WriteFile(path, content, 0o644), os.Chown(path, a.HostID, a.HostID)); err != nil {
+		// Resolvers read these again when their time changes, so it changes only with the content.
+		at := time.Unix(int64(crc32.ChecksumIEEE(content)>>2), 0)
+		if err := errors.Join(os.WriteFile(path, content, 0o644), os.Chown(path, a.HostID, a.HostID), os.Chtimes(path, at, at)); err != nil {
 			return err
 		}
 	}
@@ -121,7 +125,13 @@ func (a *assembly) writeMask(dir, layer string) error {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
 	}
-	return nil
+	return filepath.WalkDir(layer, func(path string, e fs.DirEntry, err error) error {
+		var st unix.Stat_t
+		if err != nil || !e.IsDir() || unix.Stat(dir+strings.TrimPrefix(path, layer), &st) != nil {
+			return err
+		}
+		return unix.UtimesNano(path, []unix.Timespec{st.Atim, st.Mtim})
+	})
 }
 
 func (a *assembly) whiteout(dir, layer, rel string) error {

@@ -137,6 +137,9 @@ func (s *Sandbox) Close() error { return s.close() }
 // Pid returns init's pid on the host.
 func (s *Sandbox) Pid() int { return s.state.Pid }
 
+// Root returns [Config.Root], if this release started the sandbox.
+func (s *Sandbox) Root() string { return s.state.Root }
+
 // HostID returns the host's id for root inside. Id n inside is HostID()+n on the
 // host, for users and groups.
 func (s *Sandbox) HostID() int { return s.state.HostID }

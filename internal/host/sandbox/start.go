@@ -131,7 +131,7 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 		}
 	}
 	c.Devices.Numbering = renumber(c.Devices.Numbering, c.HostInodes)
-	st := state{Numbering: c.Devices.Numbering, Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
+	st := state{Root: c.Root, Numbering: c.Devices.Numbering, Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
 	if st.Cgroup, err = cgroup.ForActor(c.Cgroup); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ type state struct {
 	Cgroup cgroup.Paths
 	Limits cgroup.Limits
 	HostID int
+	Root   string `json:",omitempty"`
 	Pid    int
 	// Offsets and OwnOffsets are those of the actor's and the starter's time namespaces.
 	Offsets, OwnOffsets clocks

@@ -1,12 +1,16 @@
 package sandbox
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
+	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Written returns a path for each file, other than a directory, that the actor has
@@ -48,4 +52,21 @@ func listFiles(upper *os.Root, name, mountPoint string, paths map[uint64]string)
 		}
 	}
 	return err
+}
+
+// LinkBelow gives source, a file in Root's file system, a new name in the system directory that holds
+// path, and returns that name, or "" if there is no such directory. The name must be removed through the sandbox.
+func (s *Sandbox) LinkBelow(source, path string) (string, error) {
+	for _, m := range s.state.Mounts {
+		if m.Upper != "" && strings.HasPrefix(path, m.Path+"/") {
+			name := "/.stet-" + rand.Text() // An overlay remembers the names that it did not find.
+			var st unix.Stat_t
+			err := unix.Stat(m.Upper, &st)
+			if err == nil {
+				err = errors.Join(os.Link(source, m.Upper+name), unix.UtimesNano(m.Upper, []unix.Timespec{st.Atim, st.Mtim}))
+			}
+			return m.Path + name, err
+		}
+	}
+	return "", nil
 }

@@ -17,12 +17,10 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 )
 
-// RevivedDir is the directory below [Volume.Path] in which each revived file is linked
-// under its inode number. Its user removes it once the files are open.
-const RevivedDir = "/.stet-revived"
+// foundDir, beside [Volume.Path], is where each revived file is linked under its inode number.
+const foundDir = "lost+found"
 
-// spareInodes are held back for RevivedDir, in case the actor uses all others.
-// Blocks for it are among those that the file system reserves for the host's root.
+// spareInodes are held back for a [Revival], in case the actor uses all others.
 const spareInodes = 32
 
 func sparePath(mount string, n int) string { return fmt.Sprint(mount, "/spare", n) }
@@ -66,33 +64,59 @@ func relink(ctx context.Context, dev *os.File, inodes []uint64) (linked []uint64
 	return linked, e2fsprogs(ctx, script.String(), "debugfs", "-w", "-f", "-", dev.Name())
 }
 
-// revive moves the relinked inodes to RevivedDir. This also shows that each was
-// linked, which debugfs does not say in its exit code.
-func revive(mount string, linked []uint64) error {
-	if len(linked) == 0 {
-		return nil
-	}
-	dir := filepath.Join(mount, rootDir, RevivedDir)
-	if err := os.RemoveAll(dir); err != nil {
-		return err
-	}
-	err := os.Mkdir(dir, 0o700)
-	for n := 0; n < spareInodes && errors.Is(err, unix.ENOSPC); n++ {
-		_ = os.Remove(sparePath(mount, n)) // an earlier restore may have used it
-		err = os.Mkdir(dir, 0o700)
-	}
-	if err != nil {
-		return err
-	}
-	found := filepath.Join(mount, "lost+found")
+// checkLinked shows that each inode was linked, which debugfs does not say in its exit code.
+func checkLinked(mount string, linked []uint64) error {
 	for _, ino := range linked {
-		name := strconv.FormatUint(ino, 10)
-		if err := os.Rename(filepath.Join(found, name), filepath.Join(dir, name)); err != nil {
+		if _, err := os.Lstat(Revival{mount: mount}.Path(ino)); err != nil {
 			return fmt.Errorf("revive inode %d: %w", ino, err)
 		}
 	}
-	// A new directory has neither the added blocks nor an index.
-	return errors.Join(os.Remove(found), os.Mkdir(found, 0o700))
+	return nil
+}
+
+// A Revival is the time in which a restore takes over the files of [Config.Revive]. It has the
+// blocks and inodes that the volume holds back, for the names that it needs for a moment.
+type Revival struct {
+	mount string
+	// reserve is the setting of the blocks that ext4 keeps for its own needs, and reserved its value.
+	reserve  string
+	reserved []byte
+}
+
+// BeginRevival starts one on the volume whose [Volume.Path] is root. The caller ends it before the actor runs.
+func BeginRevival(root string) (r Revival, err error) {
+	var st unix.Stat_t
+	var room unix.Statfs_t
+	if err := errors.Join(unix.Stat(root, &st), unix.Statfs(root, &room)); err != nil {
+		return r, err
+	}
+	r = Revival{mount: filepath.Dir(root), reserve: fmt.Sprintf("/sys/fs/ext4/loop%d/reserved_clusters", unix.Minor(st.Dev))}
+	if r.reserved, err = os.ReadFile(r.reserve); err != nil {
+		return r, err
+	}
+	for n := 0; n < spareInodes && room.Ffree < plentyOfInodes; n++ {
+		_ = os.Remove(sparePath(r.mount, n)) // an earlier restore may have used it
+	}
+	return r, os.WriteFile(r.reserve, []byte("0"), 0)
+}
+
+// plentyOfInodes spares most restores the reading and writing of the spare ones.
+const plentyOfInodes = 1024
+
+// Path returns the host's path of a revived file.
+func (r Revival) Path(ino uint64) string {
+	return filepath.Join(r.mount, foundDir, strconv.FormatUint(ino, 10))
+}
+
+// End removes the names of the revived files, and takes back the room.
+func (r Revival) End() error {
+	found := filepath.Join(r.mount, foundDir)
+	// A new directory has neither the blocks that relink added nor an index.
+	err := errors.Join(os.RemoveAll(found), os.Mkdir(found, 0o700))
+	if _, missing := os.Lstat(sparePath(r.mount, spareInodes-1)); missing != nil {
+		_ = makeSpares(r.mount) // as many as there is room for
+	}
+	return errors.Join(err, os.WriteFile(r.reserve, r.reserved, 0))
 }
 
 type inode struct {

@@ -55,7 +55,7 @@ type Config struct {
 	// Grow says that the base is an [Image] alone, whose file system is to be extended to Size.
 	Grow bool
 	// Revive lists inodes that were deleted but in use at the base's cut. Files
-	// appear in [RevivedDir], and directories are freed.
+	// wait for a [Revival], and directories are freed.
 	Revive []uint64
 	// LoadAfter delays the fetching of blocks that nothing has asked for yet, unless
 	// [Volume.Load] comes first.
@@ -170,7 +170,7 @@ func mountDevice(ctx context.Context, c Config, st *state, mount string) error {
 	if err := mountExt4(dev.Name(), mount); err != nil {
 		return err
 	}
-	return revive(mount, linked)
+	return checkLinked(mount, linked)
 }
 
 // Attach takes over the volume that an earlier process opened in dir. The next cut

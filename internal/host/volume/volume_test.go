@@ -172,16 +172,18 @@ func TestDeletedInodesComeBackAndDoNotLeak(t *testing.T) {
 	c := im.config(t)
 	c.Revive = append(inodes, inodes[0])
 	restored := openVolume(t, c)
+	revival, err := BeginRevival(restored.Path())
+	check(t, err)
 	for ino, p := range want {
-		name := filepath.Join(RevivedDir, strconv.FormatUint(ino, 10))
+		name := filepath.Join("..", foundDir, strconv.FormatUint(ino, 10))
 		expectFile(t, restored, name, p)
 		var st unix.Stat_t
-		check(t, unix.Stat(filepath.Join(restored.Path(), name), &st))
+		check(t, unix.Stat(revival.Path(ino), &st))
 		if st.Ino != ino {
 			t.Fatalf("inode %d came back as %d", ino, st.Ino)
 		}
 	}
-	check(t, os.RemoveAll(filepath.Join(restored.Path(), RevivedDir)))
+	check(t, revival.End())
 	expectFile(t, restored, "other", linked)
 	im.commit(t, restored)
 	im.fsck(t)
@@ -301,7 +303,7 @@ func TestFullVolumeIsSavedAndRestored(t *testing.T) {
 	c := im.config(t)
 	c.Revive = []uint64{st.Ino}
 	v = openVolume(t, c)
-	expectFile(t, v, fmt.Sprint(RevivedDir, "/", st.Ino), nil)
+	expectFile(t, v, fmt.Sprint("../", foundDir, "/", st.Ino), nil)
 	im.commit(t, v)
 	im.fsck(t)
 }

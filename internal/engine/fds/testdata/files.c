@@ -1,5 +1,6 @@
 #include "kinds.h"
 #include <mqueue.h>
+#include <sys/xattr.h>
 #include <sched.h>
 #include <sys/file.h>
 
@@ -64,7 +65,94 @@ static void numbers(void) {
 	for (int i = 0; i < N; i++) stat(paths[i], &before[i]);
 	await_cuts();
 	for (int i = N - 1; i >= 0; i--)
-		CHECK(stat(paths[i], &after) ? !before[i].st_ino : after.st_dev == before[i].st_dev && after.st_ino == before[i].st_ino);
+		if (before[i].st_ino && (stat(paths[i], &after) || after.st_dev != before[i].st_dev || after.st_ino != before[i].st_ino))
+			dprintf(2, "FAIL %s: %lx:%lx, was %lx:%lx\n", paths[i], after.st_dev, after.st_ino, before[i].st_dev, before[i].st_ino), _exit(1);
+}
+
+// The overlay lists a directory in one way while only the host has it, and in another once the actor has written there.
+static void system_directory(void) {
+	const char *paths[] = {"/usr/bin", "/etc", "/usr/include", "/usr/sbin"};
+	enum { N = sizeof paths / sizeof *paths };
+	struct dirent **all[N];
+	int fds[N], counts[N];
+	char name[64], buf[512];
+	for (int i = 0; i < 300; i++) sprintf(name, "/usr/sbin/own%d", i), close(create(name, ""));
+	for (int i = 0; i < N; i++) counts[i] = OK(scandir(paths[i], &all[i], 0, 0)), fds[i] = OK(open(paths[i], O_RDONLY));
+	for (int i = 0; i < N; i++)
+		for (int j = 0; j < counts[i]; j++) all[i][j]->d_off = 0; // how often it came
+	for (int half = 0; half < 2; half++) {
+		for (int i = 0; i < N; i++) {
+			for (int seen = 0, n; (half || seen < counts[i] - 60) && (n = OK(getdents64(fds[i], buf, sizeof buf)));)
+				for (struct dirent *e = (void *)buf; (char *)e < buf + n; e = (void *)((char *)e + e->d_reclen), seen++) {
+					for (int j = 0; j < counts[i]; j++) all[i][j]->d_off += !strcmp(all[i][j]->d_name, e->d_name);
+					if (!strncmp(e->d_name, "own", 3)) OK(unlinkat(fds[i], e->d_name, 0)); // as rm -r does
+				}
+			for (int j = 0; j < 5 && !half && i < 2; j++) sprintf(name, "%s/added%d", paths[i], j), close(create(name, ""));
+		}
+		if (!half) await_cuts();
+	}
+	for (int i = 0; i < N; i++)
+		for (int j = 0; j < counts[i]; j++) CHECK(all[i][j]->d_off == 1);
+}
+
+// Every type of file keeps its mode, owner, times and attributes.
+static void attributes(void) {
+	int fds[32], n = 0, ends[2], master = OK(posix_openpt(O_RDWR | O_NOCTTY));
+	char value[8];
+	CHECK(!pipe(ends) && !unlockpt(master) && !mkfifo("fifo", 0600) && !mkdir("gone", 0700) && !mkdir("/usr/gone", 0700));
+	fds[n++] = ends[1], fds[n++] = OK(open("fifo", O_RDWR)), fds[n++] = OK(open(ptsname(master), O_RDWR | O_NOCTTY));
+	int plain = n; // The others can have attributes.
+	fds[n++] = OK(memfd_create("m", 0)), fds[n++] = create("/dev/shm/f", ""), fds[n++] = create("/run/f", ""), fds[n++] = create("/etc/f", "");
+	fds[n++] = create("gone/f", ""), fds[n++] = create("/usr/gone/f", ""), fds[n++] = OK(open("/", O_RDONLY)), fds[n++] = OK(open("/usr", O_RDONLY));
+	fds[n++] = OK(open(".", O_TMPFILE | O_RDWR, 0600)), fds[n++] = OK(open(".", O_TMPFILE | O_RDWR | O_EXCL, 0600));
+	fds[n++] = OK(open("gone", O_RDONLY));
+	put(fds[0], "unread"), put(fds[1], "unread");
+	for (int i = plain; i < n; i++) OK(fsetxattr(fds[i], "user.a", "value", 5, 0));
+	CHECK(!unlink("gone/f") && !rmdir("gone") && !unlink("/usr/gone/f") && !rmdir("/usr/gone"));
+	for (int i = 0; i < n; i++) CHECK(!fchown(fds[i], 5, 6) && !fchmod(fds[i], 0751) && !futimens(fds[i], (struct timespec[]){{4000000000, 1}, {1000, 2}}));
+	struct stat hosts, st;
+	OK(stat("/etc/hosts", &hosts));
+	await_cuts();
+	for (int i = 0; i < n; i++) {
+		st = status(fds[i]);
+		if ((st.st_mode & 07777) != 0751 || st.st_uid != 5 || st.st_gid != 6 || st.st_atime != 4000000000 || st.st_mtime != 1000 || st.st_mtim.tv_nsec != 2)
+			dprintf(2, "FAIL file %d: %o %d:%d %ld %ld\n", i, st.st_mode, st.st_uid, st.st_gid, st.st_atime, st.st_mtime), _exit(1);
+		CHECK(i < plain || (fgetxattr(fds[i], "user.a", value, 8) == 5 && !memcmp(value, "value", 5)));
+	}
+	CHECK(!stat("/etc/hosts", &st) && !memcmp(&st.st_mtim, &hosts.st_mtim, sizeof st.st_mtim));
+	CHECK(!gethostname(value, sizeof value) && !strcmp(value, "test"));
+}
+
+// A restore needs no block and no inode that the actor left free, however often it is made.
+static void full_disk(void) {
+	static char block[1 << 20];
+	enum { SIZE = 12, GHOSTS = 100 };
+	char name[32];
+	int big[4] = {OK(open(".", O_TMPFILE | O_RDWR, 0600)), OK(open(".", O_TMPFILE | O_RDWR | O_EXCL, 0600)), create("/usr/lib/big", ""), OK(open(".", O_TMPFILE | O_RDWR, 0600))};
+	for (int i = 0; i < 3; i++)
+		for (int j = 0; j < SIZE; j++) CHECK(write(big[i], memset(block, i * SIZE + j, sizeof block), sizeof block) == sizeof block);
+	CHECK(!unlink("/usr/lib/big") && !mkdir("a", 0755));
+	int small[GHOSTS];
+	for (int i = 0; i < GHOSTS; i++) {
+		sprintf(name, "a/%d", i / 2), mkdir(name, 0755);
+		sprintf(name, "a/%d/%d", i / 2, i), small[i] = create(name, "x"), OK(unlink(name));
+		if (i % 2) sprintf(name, "a/%d", i / 2), OK(rmdir(name));
+	}
+	OK(rmdir("a"));
+	int filler = create("filler", "");
+	for (int i = 0; sprintf(name, "%d", i), !mknod(name, S_IFREG, 0); i++) {}
+	CHECK(errno == ENOSPC);
+	for (int round = 0; round < 2; round++, fsync(filler))
+		while (write(filler, block, 4096) > 0) {}
+	struct stat before[3] = {status(big[0]), status(big[1]), status(big[2])};
+	await_cuts();
+	for (int i = 0; i < 3; i++) {
+		CHECK(status(big[i]).st_size == SIZE << 20 && (i == 0 || status(big[i]).st_ino == before[i].st_ino));
+		for (long j = 0; j < SIZE; j++) CHECK(pread(big[i], block, sizeof block, j << 20) == sizeof block && block[0] == i * SIZE + j && block[sizeof block - 1] == block[0]);
+	}
+	for (int i = 0; i < GHOSTS; i++) CHECK(gives(small[i], "x"));
+	FAILS(linkat(AT_FDCWD, self(big[1]), AT_FDCWD, "n", AT_SYMLINK_FOLLOW), ENOENT);
+	CHECK(!unlink("filler") && !close(filler) && !linkat(AT_FDCWD, self(big[0]), AT_FDCWD, "n", AT_SYMLINK_FOLLOW));
 }
 
 static void special(void) {
@@ -362,6 +450,6 @@ static void busy_descriptors(void) {
 	}
 }
 
-SCENARIOS(S(busy_descriptors), S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(numbers), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
+SCENARIOS(S(busy_descriptors), S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(system_directory), S(attributes), S(full_disk), S(numbers), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
 	S(deleted_system), S(other_link), S(tmpfiles), S(removed_directory), S(system_files), S(locks), S(leases), S(owners),
 	S(pipes), S(fifos), S(in_flight))
