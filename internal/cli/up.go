@@ -13,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/doctor"
 	"github.com/stet-run/stet/internal/cli/local"
+	"github.com/stet-run/stet/internal/control/lease"
 )
 
 func (a *app) up() *cobra.Command {
@@ -25,6 +26,9 @@ background, in the directory that STET_DIR names, and return when they are ready
 The directory remembers the flags. On a running cluster, this ends every fault.`,
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := lease.CheckTerm(given.Lease); err != nil {
+				return err
+			}
 			if given.Egress != "" {
 				if given.Egress, err = filepath.Abs(given.Egress); err != nil {
 					return err
@@ -51,6 +55,7 @@ The directory remembers the flags. On a running cluster, this ends every fault.`
 	f.StringVar(&given.Egress, "egress-netns", "", "`path` of a network namespace from which actors' connections leave (default: the host's)")
 	f.Var(&given.Bandwidth, "bandwidth", "each worker's bytes a second for routine checkpoints")
 	f.Var(&given.StageMemory, "stage-memory", "each worker's memory for changed pages before they spill to disk")
+	f.DurationVar(&given.Lease, "lease", lease.DefaultTerm, "silence after which a worker counts as dead, from 500ms to 5s")
 	return cmd
 }
 
@@ -65,6 +70,7 @@ func overrideSettings(flags *pflag.FlagSet, s *local.Settings, given local.Setti
 		"resolvers":    func() { s.Resolvers = list(given.Resolvers) },
 		"egress-netns": func() { s.Egress = given.Egress },
 		"bandwidth":    func() { s.Bandwidth = given.Bandwidth },
+		"lease":        func() { s.Lease = given.Lease },
 		"stage-memory": func() { s.StageMemory = given.StageMemory },
 	} {
 		if flags.Changed(name) {

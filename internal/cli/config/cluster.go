@@ -141,7 +141,7 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 	case pki.Worker:
 		f.Advertise, f.Controllers = hostPort(hosts[0], WorkerPort), s.Controllers
 		f.Allow, f.Deny, f.Resolvers, f.Hide = s.Allow, s.Deny, s.Resolvers, s.Hide
-		f.Memory, f.Bandwidth, f.StageMemory = s.Memory, s.Bandwidth, s.StageMemory
+		f.Memory, f.Bandwidth, f.StageMemory, f.Lease = s.Memory, s.Bandwidth, s.StageMemory, s.Lease
 	case pki.Gateway:
 		f.Controllers, f.URL, f.TLSCert, f.TLSKey = s.Controllers, s.URL, s.TLSCert, s.TLSKey
 		f.Domain, f.DomainUnlisted = s.Domain, s.DomainUnlisted

@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -57,13 +58,14 @@ type File struct {
 	Domain         string `yaml:"domain,omitempty" for:"gateway" help:"wildcard domain under which each published port gets a host name (default: localhost if url is on the loopback)"`
 	DomainUnlisted bool   `yaml:"domain-unlisted,omitempty" for:"gateway" help:"serve a domain that is not on this release's Public Suffix List"`
 
-	Allow       []string `yaml:"allow,omitempty" for:"worker" help:"private ranges that actors may reach"`
-	Deny        []string `yaml:"deny,omitempty" for:"worker" help:"further ranges that actors may not reach"`
-	Resolvers   []string `yaml:"resolvers,omitempty" for:"worker" help:"name servers for actors (default: the host's)"`
-	Hide        []string `yaml:"hide,omitempty" for:"worker" help:"host paths that actors must not see, beyond the node's own"`
-	Memory      Size     `yaml:"memory,omitempty" for:"worker" help:"memory in use by actors up to which the node takes more"`
-	Bandwidth   Size     `yaml:"bandwidth,omitempty" for:"worker" help:"bytes a second for routine checkpoints"`
-	StageMemory Size     `yaml:"stage-memory,omitempty" for:"worker" help:"memory for changed pages before they spill to disk"`
+	Allow       []string      `yaml:"allow,omitempty" for:"worker" help:"private ranges that actors may reach"`
+	Deny        []string      `yaml:"deny,omitempty" for:"worker" help:"further ranges that actors may not reach"`
+	Resolvers   []string      `yaml:"resolvers,omitempty" for:"worker" help:"name servers for actors (default: the host's)"`
+	Hide        []string      `yaml:"hide,omitempty" for:"worker" help:"host paths that actors must not see, beyond the node's own"`
+	Memory      Size          `yaml:"memory,omitempty" for:"worker" help:"memory in use by actors up to which the node takes more"`
+	Bandwidth   Size          `yaml:"bandwidth,omitempty" for:"worker" help:"bytes a second for routine checkpoints"`
+	StageMemory Size          `yaml:"stage-memory,omitempty" for:"worker" help:"memory for changed pages before they spill to disk"`
+	Lease       time.Duration `yaml:"lease,omitempty" for:"worker" help:"silence after which the worker counts as dead, from 500ms to 5s (default 1.5s)"`
 
 	S3Endpoints []string `yaml:"s3-endpoints,omitempty" for:"controller worker" help:"URLs of the store"`
 	S3Region    string   `yaml:"s3-region,omitempty" for:"controller worker" help:"the bucket's region"`

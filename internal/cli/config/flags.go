@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -27,6 +28,8 @@ func Flags(set *pflag.FlagSet, role pki.Role) (override func(*File)) {
 			set.StringVar(value, name, "", help)
 		case *bool:
 			set.BoolVar(value, name, false, help)
+		case *time.Duration:
+			set.DurationVar(value, name, 0, help)
 		case *[]string:
 			set.StringSliceVar(value, name, nil, help)
 		case *map[string]string:

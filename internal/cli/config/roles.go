@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -55,10 +56,10 @@ func (f File) Worker() (worker.Config, error) {
 	c := worker.Config{
 		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.S3(), Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise, ShuttingDown: worker.SystemStopping,
-		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory),
+		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory), Lease: f.Lease,
 	}
 	c.Network, err = f.Network()
-	return c, errors.Join(err, addresses("advertise", c.Advertise), addresses("controllers", c.Controllers...), f.checkS3())
+	return c, errors.Join(err, addresses("advertise", c.Advertise), addresses("controllers", c.Controllers...), f.checkS3(), lease.CheckTerm(f.Lease))
 }
 
 // Store returns a store node's settings.

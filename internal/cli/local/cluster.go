@@ -81,11 +81,12 @@ func published() []node {
 type Settings struct {
 	Workers int `json:"workers"`
 	// Allow, Deny and Resolvers, and the workers' limits, are as in config.File.
-	Allow       []string    `json:"allow,omitempty"`
-	Deny        []string    `json:"deny,omitempty"`
-	Resolvers   []string    `json:"resolvers,omitempty"`
-	Bandwidth   config.Size `json:"bandwidth,omitempty"`
-	StageMemory config.Size `json:"stage_memory,omitempty"`
+	Allow       []string      `json:"allow,omitempty"`
+	Deny        []string      `json:"deny,omitempty"`
+	Resolvers   []string      `json:"resolvers,omitempty"`
+	Bandwidth   config.Size   `json:"bandwidth,omitempty"`
+	StageMemory config.Size   `json:"stage_memory,omitempty"`
+	Lease       time.Duration `json:"lease,omitempty"`
 	// Egress is the path of a network namespace from which actors' outbound
 	// connections are made. Empty means the host's.
 	Egress string `json:"egress,omitempty"`

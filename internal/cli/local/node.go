@@ -61,7 +61,7 @@ func (c *cluster) writeBundle(n node) error {
 		f.URL = c.endpoints().Gateway
 	case pki.Worker:
 		f.Allow, f.Deny, f.Resolvers = c.Allow, append([]string{subnet.String()}, c.Deny...), []string{hubAddr.String()}
-		f.Bandwidth, f.StageMemory, f.Hide = c.Bandwidth, c.StageMemory, []string{c.dir}
+		f.Bandwidth, f.StageMemory, f.Lease, f.Hide = c.Bandwidth, c.StageMemory, c.Lease, []string{c.dir}
 	}
 	return config.WritePrivate(config.BundlePath(c.dir, n.name), f.Encode())
 }

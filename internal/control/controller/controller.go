@@ -66,6 +66,7 @@ type server struct {
 	raft  *etcdserver.EtcdServer
 	store blob.Store
 	repo  *snapshot.Repo
+	voter *voter
 	// peers and workers are the clients of those roles.
 	peers, workers *http.Client
 	workerClients  sync.Map    // From an address to its WorkerServiceClient.
@@ -93,7 +94,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		return errors.New("no advertised address: give the host:port at which other controllers reach this one")
 	}
 	s := &server{
-		Config: config, store: store, repo: snapshot.NewRepo(store),
+		Config: config, voter: newVoter(config), store: store, repo: snapshot.NewRepo(store),
 		peers: &http.Client{Transport: rpc.NewPool(config.Identity, pki.Controller)},
 	}
 	s.workers = &http.Client{Transport: s.workerTransport()}

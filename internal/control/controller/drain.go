@@ -35,6 +35,7 @@ const (
 type drain struct {
 	*attempt
 	nodes  []string
+	began  time.Time
 	stream *connect.ServerStream[v1.DrainResponse]
 	sent   *v1.DrainResponse
 	// residents has, by worker and actor, the first epoch in which the call has seen that actor there.
@@ -57,13 +58,13 @@ func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest],
 	if err != nil {
 		return err
 	}
-	d := &drain{attempt: try, nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
+	d := &drain{attempt: try, began: rpc.Began(ctx), nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
 	err = t.cordon(ctx, try, d.nodes, req.Msg.Next, true, d.enlistLocked)
 	end()
 	if err != nil {
 		return err
 	}
-	empty, err := d.await(ctx, rpc.Began(ctx).Add(timeout))
+	empty, err := d.await(ctx, d.began.Add(timeout))
 	if err == nil && !empty && req.Msg.Force {
 		empty, err = d.force(ctx)
 	}
@@ -86,10 +87,16 @@ func (d *drain) enlistLocked(now time.Duration) (all []placement.View) {
 			d.residents[node] = known
 		}
 		before := len(known)
-		for _, v := range d.term.sched.Residents(now, node) {
-			if _, ok := known[v.ID]; !ok {
-				known[v.ID] = v.Epoch
+		enlist := func(id string, epoch uint64) {
+			if _, ok := known[id]; !ok {
+				known[id] = epoch
 			}
+		}
+		for id, epoch := range d.term.takeovers.since(node, d.began) {
+			enlist(id, epoch)
+		}
+		for _, v := range d.term.sched.Residents(now, node) {
+			enlist(v.ID, v.Epoch)
 			all = append(all, v)
 		}
 		if len(known) > before {

@@ -1,8 +1,11 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
+	"maps"
 	"time"
 
 	"connectrpc.com/connect"
@@ -94,4 +97,43 @@ func describeLoss(name string, l snapshot.Loss) string {
 	}
 	return fmt.Sprintf("%s lost its instance on %s and was rolled back to generation %d, which undoes up to %v of work",
 		name, l.Node, l.Generation, max(l.At.Sub(l.CutAt), 0).Round(100*time.Millisecond))
+}
+
+// takeovers remembers for a while, by worker, the actors that this leader has had taken from it.
+// A drain that reaches a new leader late finds its residents here.
+type takeovers map[string]*taken
+
+type taken struct {
+	last   time.Time
+	actors map[string]takeover
+}
+
+type takeover struct {
+	epoch uint64
+	at    time.Time
+}
+
+func (all takeovers) note(c placement.Command) {
+	if c.From.Node == "" || c.From == c.To {
+		return
+	}
+	from := all[c.From.Node]
+	if from == nil || time.Since(from.last) > patience {
+		maps.DeleteFunc(all, func(_ string, t *taken) bool { return time.Since(t.last) > patience })
+		from = &taken{actors: map[string]takeover{}}
+		all[c.From.Node] = from
+	}
+	from.last = time.Now()
+	from.actors[c.ID] = takeover{c.Epoch, from.last}
+}
+
+// since gives the actors that were taken from a worker after some time, and the epochs that they had there.
+func (all takeovers) since(node string, began time.Time) iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		for id, t := range cmp.Or(all[node], &taken{}).actors {
+			if t.at.After(began) && !yield(id, t.epoch) {
+				return
+			}
+		}
+	}
 }

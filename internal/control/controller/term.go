@@ -33,9 +33,10 @@ type term struct {
 	// inFlight cancels commands by their tokens.
 	inFlight map[uint64]context.CancelFunc
 	// changes holds, by actor, a channel that is closed at its next change.
-	changes  map[string]chan struct{}
-	watchers map[*routeWatcher]bool
-	members  map[string]*presence
+	changes   map[string]chan struct{}
+	watchers  map[*routeWatcher]bool
+	members   map[string]*presence
+	takeovers takeovers
 }
 
 // A batch is writes to the index, and what waits for them.
@@ -59,7 +60,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		warm: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
-		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{},
+		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, takeovers: takeovers{},
 	}
 	t.checks = newChecker(ctx, s.store, t.observe)
 	for _, m := range x.members {
@@ -67,7 +68,9 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	}
 	t.tokens, t.requests.loaded = token.NewRing(s.store), make(chan struct{})
 	go t.loadRequests()
+	go func() { _, _ = t.tokens.List(ctx) }() // A recovery of the store revokes the tokens that the leader has not read.
 	go t.keepTime()
+	go t.pollVoters()
 	go t.collectImages()
 	go t.shedHistory()
 	go t.watchReach()
@@ -110,6 +113,7 @@ func (t *term) do(f func(now time.Duration)) {
 	for _, c := range ready.Commands {
 		ctx, cancel := context.WithCancel(t.ctx)
 		t.inFlight[c.Token] = cancel
+		t.takeovers.note(c)
 		t.next.commands = append(t.next.commands, func() { t.command(ctx, c) })
 	}
 	for _, token := range ready.Abandoned {

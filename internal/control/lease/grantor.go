@@ -44,8 +44,8 @@ type Grantor struct {
 	// Spare, if not nil, names the leases that nothing depends on. Sealing those is not limited, and so delays no failover.
 	Spare func(Owner) bool
 
-	leases map[Owner]*grant
-	timers timers.Queue[*grant]
+	leases, unended map[Owner]*grant
+	timers          timers.Queue[*grant]
 	// sealCredit is the time from which credit for sealing has built up.
 	sealCredit time.Duration
 	open       int
@@ -63,12 +63,22 @@ type grant struct {
 	heard time.Duration
 	seq   uint64
 	// paid says that sealing it has been counted against the limit.
-	paid, silent bool
+	paid bool
+	// renewed says that this leader has granted it.
+	renewed bool
+	// stored is the last renewal that its record has shown.
+	stored uint64
+	// It is silent if it is unheard by the leader, or unvoted by most controllers, and the store has granted nothing since.
+	silent, unheard, unvoted bool
+	// Once it is closing, sealed says that no later lease had replaced it, and it lasts from closed until ends.
+	sealed       bool
+	closed, ends time.Duration
+	inquest
 }
 
 // NewGrantor starts a term at now, which is after the election was won, with the leases in the index.
 func NewGrantor(now time.Duration, listed []Owner) *Grantor {
-	g := &Grantor{leases: map[Owner]*grant{}, sealCredit: math.MinInt64}
+	g := &Grantor{leases: map[Owner]*grant{}, unended: map[Owner]*grant{}, sealCredit: math.MinInt64}
 	for _, o := range listed {
 		g.track(now, o).state = Listed
 	}
@@ -81,7 +91,7 @@ func (g *Grantor) track(now time.Duration, o Owner) *grant {
 		// An earlier leader may have granted it a moment ago. The store is
 		// read at once, because its count of renewals can only be dated from then.
 		l = &grant{owner: o, heard: now}
-		g.leases[o] = l
+		g.leases[o], g.unended[o] = l, l
 		g.open++
 		g.timers.Set(l, now)
 	}
@@ -95,14 +105,15 @@ func (g *Grantor) State(now time.Duration, o Owner) State { return g.track(now, 
 func (g *Grantor) Renew(now time.Duration, o Owner, seq uint64) State {
 	l := g.track(now, o)
 	if l.state == Listed {
+		l.renewed = true
 		g.hear(now, l, seq)
 	}
 	return l.state
 }
 
 func (g *Grantor) hear(now time.Duration, l *grant, seq uint64) {
-	l.heard, l.seq, l.paid = now, max(l.seq, seq), false
-	g.setSilent(l, false)
+	l.heard, l.seq, l.paid, l.unheard = now, max(l.seq, seq), l.paid && l.lapsed, false
+	g.setSilent(l, l.unvoted)
 	g.timers.Set(l, now+silence)
 }
 
@@ -116,14 +127,22 @@ func (g *Grantor) Observe(now time.Duration, o Owner, r Record) {
 		g.hear(now, l, seq)
 		g.timers.Set(l, now+retry)
 	}
-	g.setSilent(l, now-l.heard >= silence)
+	l.stored, l.unheard = max(l.stored, r.lastSeq(o.Lease)), now-l.heard >= silence
+	g.setSilent(l, l.unheard || l.unvoted)
 	switch {
 	case !r.Holds(o.Lease):
 		g.open--
 		g.change(l, Closing)
-		g.timers.Set(l, l.heard+wait)
+		// A worker that has opened another lease is given all the time to move its actors there.
+		l.sealed, l.ends = r.Lease == o.Lease, l.heard+wait
+		g.timers.Set(l, l.ends)
+		// A seal from before this moment may have been forgotten in time for a grant.
+		l.closed, l.said = now, nil
 	case l.state == Unlisted:
 		g.change(l, Listed)
+	}
+	if l.voters != nil {
+		g.judge(now, l)
 	}
 }
 
@@ -146,19 +165,24 @@ func (g *Grantor) Tick(now time.Duration) (checks []Check, changes []Change) {
 	for l, ok := g.timers.Pop(now); ok; l, ok = g.timers.Pop(now) {
 		if l.state == Closing {
 			g.change(l, Ended)
+			delete(g.unended, l.owner)
+			l.inquest = inquest{}
 			continue
 		}
 		sealAt, next := l.heard+wait-sealLead, now+retry
 		if now < sealAt {
 			next = min(next, sealAt)
-		} else if !l.paid {
-			l.paid = g.Spare != nil && g.Spare(l.owner) || g.paySeal(now)
 		}
-		g.checks = append(g.checks, Check{Owner: l.owner, Seal: l.paid, Seq: l.seq})
+		g.checks = append(g.checks, Check{Owner: l.owner, Seal: now >= sealAt && g.maySeal(now, l), Seq: l.seq})
 		g.timers.Set(l, next)
 	}
 	checks, changes, g.checks, g.changes = g.checks, g.changes, nil, nil
 	return checks, changes
+}
+
+func (g *Grantor) maySeal(now time.Duration, l *grant) bool {
+	l.paid = l.paid || g.Spare != nil && g.Spare(l.owner) || g.paySeal(now)
+	return l.paid
 }
 
 // paySeal limits failovers when much of the fleet looks dead: a twentieth of it,

@@ -74,32 +74,86 @@ type Holder struct {
 	opens  int
 	held   bool
 
-	lease    string
-	deadline time.Duration
-	seq      uint64
+	lease string
+	// firm is the end of the grants that need no votes.
+	firm time.Duration
+	// granted and proved are when the last attempts were sent that the leader, and that either way, has granted.
+	granted, proved time.Duration
+	// storeAsked is when attempt seq was sent.
+	seq        uint64
+	storeAsked time.Duration
 	// unanswered counts each way's attempts since its last grant.
 	unanswered [3]int
-	// hurried says that there is news which no attempt has carried.
-	hurried bool
-	// next is when each way is due.
+	// hurried says that there is news which no attempt has carried, and lingering that the store is to be asked anyway.
+	hurried, lingering bool
+	// next is the earliest time for each way's next attempt.
 	next [3]time.Duration
+
+	// The rest is for short leases.
+	term     time.Duration
+	seats    []seat
+	nextBeat time.Duration
+	// voters is set from the time bound on. Once it is outdated, the lease is to be replaced.
+	voters            []string
+	bound             time.Duration
+	outdated, closing bool
 }
 
 // NewHolder returns a holder with no lease. No other may ever have the same nonce.
 func NewHolder(nonce string) *Holder {
-	return &Holder{prefix: nonce + ".", next: [3]time.Duration{0, timers.Never, timers.Never}}
+	return &Holder{prefix: nonce + ".", next: [3]time.Duration{0, timers.Never, timers.Never}, nextBeat: timers.Never}
 }
 
-// Lease returns the open lease, or "", and the deadline of its last grant.
-func (h *Holder) Lease() (string, time.Duration) { return h.lease, h.deadline }
+// Lease returns the open lease, or "", and until when its actors may run.
+// That time can go back, which takes nothing from a deadline that was returned before.
+func (h *Holder) Lease() (string, time.Duration) {
+	if h.lease == "" {
+		return "", 0
+	}
+	deadline := h.granted + TTL
+	if h.voters != nil {
+		deadline = min(deadline, h.lastVoted()+h.term)
+	}
+	return h.lease, max(h.firm, deadline)
+}
 
-// Next returns when Tick is next due.
-func (h *Holder) Next() time.Duration { return min(h.next[Open], h.next[Controller], h.next[Store]) }
+// Next returns when Tick and Beat are next due.
+func (h *Holder) Next() time.Duration {
+	return min(h.next[Open], h.controllerDue(), h.storeDue(), h.nextBeat)
+}
+
+// storeDue is when the leader or the voters will have been silent for too long.
+func (h *Holder) storeDue() time.Duration {
+	need := h.granted + fallback
+	if h.voters != nil {
+		need = min(need, max(h.lastVoted(), h.bound)+storeAfter(h.term))
+	}
+	if h.lingering && h.lease != "" {
+		return 0
+	}
+	return max(need, h.next[Store])
+}
+
+// controllerDue keeps a worker that has long had no votes, and so runs nothing, from holding its actors through the leader.
+func (h *Holder) controllerDue() time.Duration {
+	if h.voters == nil {
+		return h.next[Controller]
+	}
+	answered := make([]time.Duration, len(h.seats))
+	for i, s := range h.seats {
+		answered[i] = s.voted
+	}
+	if max(h.firm, kth(answered)+h.term) < max(h.next[Controller], h.granted) {
+		return timers.Never
+	}
+	return h.next[Controller]
+}
 
 // Hurry makes a renewal with the controllers due as soon as the last one is granted,
 // so that news waits for a slow controller and does not pile up there.
 func (h *Holder) Hurry() {
-	if h.hurried = true; h.lease != "" && h.unanswered[Controller] == 0 {
+	h.hurried = true
+	if h.lease != "" && h.unanswered[Controller] == 0 {
 		h.next[Controller] = 0
 	}
 }
@@ -114,6 +168,9 @@ func (h *Holder) ask(way Way, now time.Duration) {
 // Tick returns the attempts that are due. Each must be sent after now and end in Done.
 func (h *Holder) Tick(now time.Duration) []Attempt {
 	var due []Attempt
+	if h.closing {
+		h.close()
+	}
 	if now >= h.next[Open] {
 		// Each try has a new name, so one that lands late cannot reopen a lease.
 		h.opens++
@@ -124,12 +181,16 @@ func (h *Holder) Tick(now time.Duration) []Attempt {
 		}
 		due = append(due, a)
 	}
-	if now >= h.next[Store] {
+	if now >= h.storeDue() {
 		h.seq++
+		h.storeAsked, h.lingering = now, false
 		h.ask(Store, now)
 		due = append(due, Attempt{Way: Store, Lease: h.lease, Seq: h.seq, Sent: now})
+		if h.voters != nil {
+			h.nextBeat = now // Voters that know of it raise no alarm.
+		}
 	}
-	if now >= h.next[Controller] {
+	if now >= h.controllerDue() {
 		due = append(due, Attempt{Way: Controller, Lease: h.lease, Seq: h.seq, Sent: now, Again: h.unanswered[Controller] > 0})
 		h.ask(Controller, now)
 		h.hurried = false
@@ -141,24 +202,39 @@ func (h *Holder) Tick(now time.Duration) []Attempt {
 func (h *Holder) Done(a Attempt, v Verdict) {
 	switch {
 	case a.Way == Open && v == Granted:
-		h.lease, h.deadline, h.seq, h.held, h.unanswered = a.Lease, a.Sent+TTL, 0, true, [3]int{}
-		h.next = [3]time.Duration{timers.Never, 0, a.Sent + fallback}
+		h.lease, h.seq, h.held, h.unanswered = a.Lease, 0, true, [3]int{}
+		h.firm, h.granted, h.proved, h.storeAsked = a.Sent+TTL, a.Sent, a.Sent, a.Sent
+		h.next = [3]time.Duration{timers.Never, 0, 0}
+		h.unbind()
 	case a.Way == Open && v == Failed:
 		h.next[Open] = a.Sent + retry
 	case a.Lease != h.lease:
 	case v == Closed:
-		h.lease, h.deadline = "", 0
-		h.next = [3]time.Duration{0, timers.Never, timers.Never}
+		h.close()
 	case v == Granted:
-		h.deadline = max(h.deadline, a.Sent+TTL)
-		h.next[a.Way], h.unanswered[a.Way] = max(h.next[a.Way], a.Sent+interval), 0
-		if a.Way == Controller {
-			h.next[Store], h.unanswered[Store] = max(h.next[Store], a.Sent+fallback), 0
-			if h.hurried {
-				h.next[Controller] = 0
+		h.proved = max(h.proved, a.Sent)
+		h.unanswered[a.Way] = 0
+		h.next[a.Way] = max(h.next[a.Way], a.Sent+interval)
+		if a.Way == Store {
+			h.firm = max(h.firm, a.Sent+TTL)
+			if h.outdated { // The actors now have time to move to a new lease.
+				h.closing = true
+				h.next[Open] = 0
 			}
+			return
+		}
+		h.granted, h.unanswered[Store] = max(h.granted, a.Sent), 0
+		if h.hurried {
+			h.next[Controller] = 0
 		}
 	}
+}
+
+// close gives the lease up for a new one.
+func (h *Holder) close() {
+	h.lease = ""
+	h.next = [3]time.Duration{0, timers.Never, timers.Never}
+	h.unbind()
 }
 
 func (w Way) String() string { return [...]string{"open", "controller", "store"}[w] }

@@ -8,11 +8,19 @@
 // granting, and it waits out the last grant of either kind. Only then may the
 // lease's actors start elsewhere. A closed lease never reopens.
 //
-// [Holder] and [Grantor] are the two sides, as state machines without I/O. Their
+// A worker also promises to stop within a short term of the last [Beat] that most controllers
+// have answered, unless the store has granted more. No leader takes part in that, so an election
+// does not disturb it. The leader may then end the lease sooner: after the first two steps it
+// seals most of those voters, and waits out only what they and the store have granted.
+//
+// [Holder], [Grantor] and [Voter] are the three sides, as state machines without I/O. Their
 // times are readings of a monotonic clock, and are never compared between machines.
 package lease
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // TTL is how long a grant lasts.
 const TTL = 5 * time.Second
@@ -31,6 +39,9 @@ const (
 	// sealLead is how early sealing starts, so that it is over when the wait is.
 	sealLead = 300 * time.Millisecond
 )
+
+// never is earlier than any reading of a clock, and safe to add to.
+const never = time.Duration(math.MinInt64 / 2)
 
 // An Owner names one lease of one node. The zero value is nobody.
 type Owner struct {

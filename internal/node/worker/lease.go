@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -14,6 +15,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/fence"
 )
@@ -51,6 +53,9 @@ type verdict struct {
 // holdLease drives the node's side of the lease. It waits for nothing but time.
 func (w *worker) holdLease() error {
 	holder, verdicts := lease.NewHolder(rand.Text()[:12]), make(chan verdict)
+	holder.Shorten(cmp.Or(w.Lease, lease.DefaultTerm), len(w.Controllers))
+	heart := newHeart(w.Config)
+	defer heart.pool.CloseIdleConnections()
 	var failing [3]bool
 	for {
 		for _, a := range holder.Tick(fence.Now()) {
@@ -62,7 +67,14 @@ func (w *worker) holdLease() error {
 				}
 			}()
 		}
+		if beat, due := holder.Beat(fence.Now()); due {
+			heart.send(w.ctx, beat)
+		}
 		select {
+		case v := <-heart.votes:
+			holder.Voted(fence.Now(), v.beat, v.index, v.Vote)
+		case <-w.lingers:
+			holder.Linger()
 		case v := <-verdicts:
 			if v.verdict == lease.Superseded {
 				w.forAll(w.lives.kill)
@@ -73,15 +85,29 @@ func (w *worker) holdLease() error {
 			}
 			failing[v.attempt.Way] = v.err != nil
 			holder.Done(v.attempt, v.verdict)
-			if err := w.applyLease(holder.Lease()); err != nil {
-				return err
-			}
 		case <-w.news:
 			holder.Hurry()
 		case <-time.After(holder.Next() - fence.Now()):
 		case <-w.ctx.Done():
 			return nil
 		}
+		if err := w.applyLease(holder.Lease()); err != nil {
+			return err
+		}
+	}
+}
+
+// linger gets a long grant, under which the actors run on until the next worker has a lease. It gives up after a while.
+func (w *worker) linger() {
+	ctx, cancel := context.WithTimeout(w.ctx, lease.DefaultTerm)
+	defer cancel()
+	enough := fence.Now() + lease.TTL
+	select {
+	case w.lingers <- struct{}{}:
+	case <-ctx.Done():
+	}
+	for len(w.all()) > 0 && w.currentTenure().deadline.Load() < int64(enough) && ctx.Err() == nil {
+		_ = timers.Sleep(ctx, 5*time.Millisecond)
 	}
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	// Bandwidth is the bytes a second for routine checkpoints, and StageMemory
 	// the bytes that hold changed pages before they spill to disk. 0 means the default.
 	Bandwidth, StageMemory int64
+	// Lease is the silence after which the worker counts as dead. 0 means the default.
+	Lease time.Duration
 	// ShuttingDown, if not nil, tells a worker that is asked to stop whether its whole host is going down.
 	ShuttingDown func() bool
 
@@ -64,11 +66,11 @@ type worker struct {
 	repo        *snapshot.Repo
 	controllers *rpc.Controllers
 	control     stetv1connect.ControlServiceClient
-	// news tells the lease's goroutine that the report has changed.
-	news      chan struct{}
-	lives     *lives
-	memory    atomic.Pointer[memory]
-	storeAway atomic.Bool
+	// news tells the lease's goroutine that the report has changed, and lingers that the worker is about to stop.
+	news, lingers chan struct{}
+	lives         *lives
+	memory        atomic.Pointer[memory]
+	storeAway     atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
 	// floor is the highest that a leader has told of.
@@ -133,7 +135,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	w := &worker{
 		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
-		news:   make(chan struct{}, 1),
+		news: make(chan struct{}, 1), lingers: make(chan struct{}, 1),
 		tenure: newTenure(""), version: 1, pauses: newPauses(),
 		running: map[string]*running{},
 	}
@@ -145,6 +147,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 			w.leave()
 		}
 		w.forAll((*running).quiet)
+		w.linger()
 		stop()
 	})()
 	group.Go(func() error {

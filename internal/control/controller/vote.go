@@ -1,0 +1,58 @@
+package controller
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+// A voter serves this controller's part in short leases. It needs neither a leader nor etcd.
+type voter struct {
+	start time.Time
+
+	mu    sync.Mutex
+	votes *lease.Voter
+}
+
+// newVoter names the voter by its address too, so that a replacement on another machine is not taken for it.
+func newVoter(config Config) *voter {
+	return &voter{start: time.Now(), votes: lease.NewVoter(0, config.Name+"@"+config.Advertise, rand.Text()[:12])}
+}
+
+// Beat implements the API.
+func (v *voter) Beat(ctx context.Context, req *connect.Request[v1.BeatRequest]) (*connect.Response[v1.BeatResponse], error) {
+	p := req.Msg.Promise
+	beat := lease.Beat{Lease: req.Msg.Lease, Term: time.Duration(p.GetTerm()), Voters: p.GetVoters(), Seq: p.GetStoreSeq(), Left: time.Duration(p.GetLeft())}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	vote := v.votes.Vote(time.Since(v.start), callerOf(ctx).node, beat)
+	return connect.NewResponse(&v1.BeatResponse{Voter: vote.Voter, Boot: vote.Boot, Sealed: vote.Sealed}), nil
+}
+
+// Poll implements the API.
+func (v *voter) Poll(_ context.Context, req *connect.Request[v1.PollRequest]) (*connect.Response[v1.PollResponse], error) {
+	res := &v1.PollResponse{}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	now := time.Since(v.start)
+	for _, q := range req.Msg.Questions {
+		t := v.votes.Testify(now, lease.Poll{Owner: lease.Owner{Node: q.Owner.GetNode(), Lease: q.Owner.GetLease()}, Seal: q.Seal})
+		res.Voter, res.Uptime = t.Voter, int64(t.Uptime)
+		res.Testimonies = append(res.Testimonies, &v1.PollResponse_Testimony{
+			Owner: q.Owner, Sealed: t.Sealed, Promise: &v1.Promise{Term: int64(t.Term), Voters: t.Voters, StoreSeq: t.Seq, Left: int64(t.Left)},
+		})
+	}
+	return connect.NewResponse(res), nil
+}
+
+func (v *voter) hears(o lease.Owner) (short, timely bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.votes.Hears(time.Since(v.start), o)
+}
