@@ -98,8 +98,11 @@ func TestNoCheckpointVouchesForWorkThatASuspensionLost(t *testing.T) {
 	saved := c.Checkpoint("a")
 	c.Run("exec", "a", "--", "touch", "unsaved")
 	c.Run("fault", "kill", "worker-1")
-	c.Run("suspend", "a")
+	_, err := c.Try("suspend", "a")
 	if now := c.Inspect("a"); now.Generation == saved { // On a slow machine it may have been restored first.
+		if err == nil || !strings.Contains(err.Error(), "rolled back") {
+			t.Errorf("the suspension lost work, and said: %v", err)
+		}
 		fails(t, c, "lost its worker", "checkpoint", "a")
 	}
 	c.Run("resume", "a")
