@@ -16,17 +16,26 @@ import (
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
+	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/store"
 )
 
 func (a *app) roles() []*cobra.Command {
 	return []*cobra.Command{
-		role(a, pki.Worker, "Run actors on this machine", config.File.Worker, worker.Run),
+		role(a, pki.Worker, "Run actors on this machine", config.File.Worker, runWorker),
 		role(a, pki.Store, "Run a node of the replicated store", config.File.Store, store.Run),
 		role(a, pki.Controller, "Run a controller: the API, placement and failover", config.File.Controller, controller.Run),
 		role(a, pki.Gateway, "Route requests to actors' published ports", config.File.Gateway, gateway.Run),
 	}
+}
+
+// runWorker refuses a kernel on which a checkpoint could be wrong. Whatever else a host lacks fails by itself.
+func runWorker(ctx context.Context, c worker.Config) error {
+	if err := memory.CheckKernel(); err != nil {
+		return fmt.Errorf("this host cannot save actors: %w; see 'stet doctor'", err)
+	}
+	return worker.Run(ctx, c)
 }
 
 func role[C any](a *app, r pki.Role, short string, settings func(config.File) (C, error), run func(context.Context, C) error) *cobra.Command {

@@ -302,17 +302,18 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	k.Monotonic, k.Boottime = c.config.Sandbox.Clocks()
 	k.Wall = time.Duration(time.Now().UnixNano())
 	k.rest.note(p.Group)
-	k.Numbers = c.config.Sandbox.Devices()
+	k.Numbers, k.BootID = c.config.Sandbox.Devices(), c.config.Sandbox.BootID()
 	return err
 }
 
 // finish completes a capture while the actor runs again.
 func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
-	cut := &Cut{Needs: k.CPU}
+	cut := &Cut{}
 	if k.Memory, cut.Spaces, err = k.pages.Finish(ctx); err != nil {
 		return nil, err
 	}
-	cut.Memory = k.pages.Stats()
+	k.CPU = forMemory(k.CPU, k.Memory)
+	cut.Memory, cut.Needs = k.pages.Stats(), k.CPU
 	if err := k.Tasks.Check(); err != nil {
 		return nil, err
 	}

@@ -77,6 +77,11 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 // init's capabilities.
 func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src page.Source, loader *memory.Loader) (err error) {
 	sb := t.config.Sandbox
+	release, err := sb.Cgroup().Headroom(rebuildRoom(s))
+	if err != nil {
+		return err
+	}
+	defer release()
 	objects, err := t.shared.Restore(ctx, s.Shared, init, src)
 	if err != nil {
 		return fmt.Errorf("shared memory: %w", err)
@@ -115,6 +120,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"shared memory", objects.Finish},
 		{"attaches", func() error { return t.returnTurnstile(init) }},
 		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
+		{"boot id", func() error { return t.announceFork(s) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
 	} {
 		if err := step.run(); err != nil {

@@ -29,6 +29,7 @@ type state struct {
 	Wall                time.Duration `cbor:",omitempty"` // Since 1970.
 	CPU                 Features
 	Numbers             sandbox.Devices
+	BootID              string `cbor:",omitempty"` // A sandbox with another is a fork's.
 	Sessions            []slot
 
 	Tasks       *task.State
@@ -68,8 +69,22 @@ func LocalCPU() Features { return localFeatures() }
 var localFeatures = sync.OnceValue(func() Features {
 	f := task.LocalCPU()
 	f.VDSO, f.Build = memory.DescribeVDSO()
+	if memory.HasGuards() {
+		f.VDSO = append(f.VDSO, guardRegions)
+	}
 	return f
 })
+
+// guardRegions is listed with the vDSO's functions, as one more thing that only some kernels have.
+const guardRegions = "MADV_GUARD_INSTALL"
+
+// forMemory returns f less what the saved memory does not need.
+func forMemory(f Features, saved *memory.State) Features {
+	if !saved.NeedsGuards() {
+		f.VDSO = slices.DeleteFunc(slices.Clone(f.VDSO), func(name string) bool { return name == guardRegions })
+	}
+	return f
+}
 
 // featuresFor returns what a stopped tree needs of another host.
 func featuresFor(procs []*tracee.Process) Features {

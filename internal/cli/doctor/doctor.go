@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/node/fence"
 )
 
@@ -35,7 +36,7 @@ var checks = []check{
 	{"root", isRoot, "run workers and local clusters as root"},
 	{"capabilities", hasCapabilities, "run outside a container, or in a privileged one"},
 	{"namespaces", namespaces, "enable user, pid, network and time namespaces, with user.max_*_namespaces above 0"},
-	{"write tracking", writeTracking, "use Linux 6.7 or later, built with CONFIG_USERFAULTFD"},
+	{"write tracking", memory.CheckKernel, "use Linux 6.12, or 6.15 or later, built with CONFIG_USERFAULTFD"},
 	{"checkpoint support", checkpointSupport, "use a kernel built with CONFIG_CHECKPOINT_RESTORE"},
 	{"ptrace", ptraceAllowed, "boot with kernel.yama.ptrace_scope at 2 or less"},
 	{"no seccomp filter", unfiltered, "run outside a container that filters system calls; under systemd, set no SystemCallFilter"},

@@ -140,8 +140,9 @@ func (a *Actor) boot(needs engine.Needs, base []byte) {
 	var err error
 	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: a.disk, Base: base, Revive: needs.Revive, Device: needs.Devices.Root, Final: true})
 	a.must(err)
+	a.must(os.MkdirAll(a.hostPath("run"), 0o755))
 	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{
-		ID: a.id, Hostname: "test", Dir: a.SandboxDir(), Root: a.Volume.Path(), Init: stub.ELF(),
+		ID: a.id, Hostname: "test", Dir: a.SandboxDir(), Root: a.Volume.Path(), RunDir: a.hostPath("run"), Init: stub.ELF(),
 		Memory: 8 << 30, Pids: 4096, Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
 	})
 	a.must(err)
@@ -289,6 +290,14 @@ func (a *Actor) Failover() {
 	a.t.Helper()
 	a.must(a.TryRestore())
 	a.must(a.Tree.Resume())
+}
+
+// Fork is like Failover, but what carries on is another actor.
+func (a *Actor) Fork() {
+	a.t.Helper()
+	a.Kill()
+	a.id = rand.Text()
+	a.Failover()
 }
 
 // Move has the actor carry on in a new sandbox, losing nothing.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -101,27 +102,23 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 		pt.state.Pids = append(pt.state.Pids, member.NSPid)
 	}
 
-	// The scratch memory comes first: mapping it would wait for a survey, and disturb a listing.
-	if _, err := p.Batch(nil); err != nil {
-		return err
-	}
 	var all, inFiles survey
-	err := together(
+	steps := []func() error{
 		func() error { return all.takeAll(pt.pagemap, divide(pt.saved), pt.uffd < 0) },
-		func() error { return c.describe(pt, p) },
 		func() error {
-			vmas, err := listMappings(p.Pid, true)
-			if err != nil {
-				return err
-			}
-			pt.vmas = without(vmas, p.Reserved())
-			if err := c.nameFiles(pt); err != nil {
-				return err
-			}
-			return inFiles.takeFiles(pt.pagemap, pt.changedFiles(), pt.uffd < 0)
+			return script.Steps(
+				func() error { return c.describe(pt, p) },
+				func() error { return pt.list(p) },
+				func() error { return c.nameFiles(pt) },
+				func() error { return inFiles.takeFiles(pt.pagemap, pt.changedFiles(), pt.uffd < 0) },
+			)
 		},
-	)
-	if err != nil {
+	}
+	run := script.Steps
+	if pt.saved.Len() > surveyShare {
+		run = together
+	}
+	if err := run(steps...); err != nil {
 		return err
 	}
 	pt.findDirty(&all, &inFiles)
@@ -150,6 +147,18 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 		pt.data = pt.data.Subtract(discarded)
 	}
 	return nil
+}
+
+// list reads the mappings at the cut, into which any call in the process may put its scratch memory.
+func (pt *part) list(p *tracee.Process) error {
+	for {
+		scratch := p.Reserved()
+		vmas, err := listMappings(p.Pid, true)
+		if slices.Equal(scratch, p.Reserved()) {
+			pt.vmas = without(vmas, scratch)
+			return err
+		}
+	}
 }
 
 func together(steps ...func() error) error {

@@ -30,6 +30,8 @@ type Site struct {
 	Init   *tracee.Process
 	Opener *fileref.Opener
 	Source page.Source
+	// Forked says that the tree is a copy, in which memory under MADV_WIPEONFORK begins empty.
+	Forked bool
 	// Mapped may add calls for each descriptor through which a process has mapped a file.
 	Mapped func(*script.Script, fileref.ID, int)
 }
@@ -88,7 +90,7 @@ func (b *Rebuild) findCandidates(taken page.Ranges) []page.Ranges {
 		families[stack] = append(families[stack], i)
 	}
 	fits := func(m *Mapping) bool {
-		return m.Kind.private() && m.Flags&Droppable == 0 && !m.meets(taken)
+		return m.Kind.private() && m.Flags&(Droppable|WipeOnFork) == 0 && !m.meets(taken)
 	}
 	candidates := make([]page.Ranges, len(b.state.Spaces))
 	var sum uint64

@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
 )
@@ -104,5 +105,23 @@ func TestCopiesOfOneCutDrawDifferentRandomNumbers(t *testing.T) {
 	}
 	if len(seen) != 10 {
 		t.Errorf("ten copies drew %v", seen)
+	}
+}
+
+func TestOnlyAnActorWithGuardRegionsNeedsAKernelThatHasThem(t *testing.T) {
+	t.Parallel()
+	if !memory.HasGuards() {
+		t.Skip("this kernel has none")
+	}
+	older := engine.LocalCPU()
+	older.VDSO, _ = memory.DescribeVDSO()
+	a := enginetest.New(t)
+	out := a.Start("python3", "-uc", "import mmap; m = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE); input('1'); m.madvise(102); input('2')")
+	for n := range 2 {
+		out.Expect(fmt.Sprint(n + 1))
+		if missing := a.Cut().Needs.Missing(older); len(missing) != n {
+			t.Errorf("with %d guard regions, an older kernel lacks %q", n, missing)
+		}
+		out.Send("\n")
 	}
 }

@@ -4,17 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/bits"
 	"os"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
-
-const protectionKeys = 16
 
 // describe saves what the kernel knows of an address space apart from its mappings.
 func (c *Pending) describe(pt *part, p *tracee.Process) (err error) {
@@ -25,6 +24,32 @@ func (c *Pending) describe(pt *part, p *tracee.Process) (err error) {
 	if as.Exe, err = c.table.Add(p.Path("exe")); err != nil {
 		return fmt.Errorf("executable: %w", err)
 	}
+	return learnSettings(p, as)
+}
+
+// knownSettings maps the fields of the kernel's mm_struct that decide what askKernel
+// answers to those answers. Few combinations ever occur.
+var knownSettings sync.Map
+
+// learnSettings is askKernel, without a call in the process if the kernel can be read.
+func learnSettings(p *tracee.Process, as *AddressSpace) error {
+	var r kernel.Reader
+	mm := r.Task(p.Pid, 0).Follow("mm", "mm_struct")
+	fields := [...]uint64{mm.Number("flags"), mm.Number("def_flags")}
+	as.Layout.Brk = mm.Number("brk")
+	if known, ok := knownSettings.Load(fields); ok && r.Err == nil {
+		as.Settings = known.(Settings)
+		return nil
+	}
+	err := askKernel(p, as)
+	if err == nil && r.Err == nil {
+		knownSettings.Store(fields, as.Settings)
+	}
+	return err
+}
+
+// askKernel gets what only the process itself can find out.
+func askKernel(p *tracee.Process, as *AddressSpace) error {
 	filter, err := tracee.ReadFile(p.Path("coredump_filter"))
 	if err != nil {
 		return err
@@ -32,11 +57,9 @@ func (c *Pending) describe(pt *part, p *tracee.Process) (err error) {
 	if as.Settings.CoredumpFilter, err = strconv.ParseUint(string(bytes.TrimSpace(filter)), 16, 32); err != nil {
 		return fmt.Errorf("coredump_filter: %w", err)
 	}
-	return askKernel(p, as)
-}
-
-// askKernel gets what only the process itself can find out. Its scratch memory must be mapped.
-func askKernel(p *tracee.Process, as *AddressSpace) error {
+	if _, err := p.Batch(nil); err != nil { // It maps the scratch memory.
+		return err
+	}
 	// The scratch memory is new, so it is locked only under mlockall(MCL_FUTURE),
 	// and its unused end is resident only without MCL_ONFAULT.
 	probe, resident := p.Reserved()[0].End-page.Size, make([]byte, 1)
@@ -45,11 +68,6 @@ func askKernel(p *tracee.Process, as *AddressSpace) error {
 		tracee.NewCall(unix.SYS_PRCTL, unix.PR_GET_THP_DISABLE),
 		tracee.NewCall(unix.SYS_MINCORE, probe, page.Size, resident),
 		tracee.NewCall(unix.SYS_MSYNC, probe, page.Size, unix.MS_INVALIDATE),
-	}
-	// Protecting a page that cannot be mapped fails either way, but not with
-	// EINVAL if the key is allocated.
-	for key := 1; key < protectionKeys; key++ {
-		calls = append(calls, tracee.NewCall(unix.SYS_PKEY_MPROTECT, top, page.Size, unix.PROT_NONE, key))
 	}
 	results, err := p.Batch(calls)
 	if err != nil {
@@ -63,11 +81,6 @@ func askKernel(p *tracee.Process, as *AddressSpace) error {
 		as.Settings.LockFuture = unix.MCL_FUTURE
 		if resident[0]&1 == 0 {
 			as.Settings.LockFuture |= unix.MCL_ONFAULT
-		}
-	}
-	for i, r := range results[4:] {
-		if errors.Is(r.Err, unix.ENOMEM) {
-			as.Settings.Keys |= 2 << i
 		}
 	}
 	return nil
@@ -112,16 +125,5 @@ func (s Settings) restoreEarly(p *tracee.Process) error {
 	if err := os.WriteFile(p.Path("coredump_filter"), fmt.Appendf(nil, "%#x", s.CoredumpFilter), 0); err != nil {
 		return err
 	}
-	calls := []tracee.Call{tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1, s.THPDisable&^1)}
-	// The kernel hands out the lowest free key.
-	highest := bits.Len16(s.Keys) - 1
-	for key := 1; key <= highest; key++ {
-		calls = append(calls, tracee.NewCall(unix.SYS_PKEY_ALLOC, 0, 0))
-	}
-	for key := 1; key <= highest; key++ {
-		if s.Keys&(1<<key) == 0 {
-			calls = append(calls, tracee.NewCall(unix.SYS_PKEY_FREE, key))
-		}
-	}
-	return p.Run(calls...)
+	return p.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, s.THPDisable&1, s.THPDisable&^1))
 }

@@ -40,7 +40,7 @@ type lazySpace struct {
 func (r *restorer) mayWait(m *Mapping) bool {
 	l := &r.Layout
 	direct := tracee.Sequels.Union(page.Ranges{{Start: l.ArgStart, End: l.ArgEnd}, {Start: l.EnvStart, End: l.EnvEnd}})
-	return m.Kind == Anonymous && m.Flags&(Droppable|GrowsDown|Locked) == 0 && !m.meets(r.inherited.mappings) && !m.meets(direct)
+	return m.Kind == Anonymous && m.Flags&(Droppable|WipeOnFork|GrowsDown|Locked) == 0 && !m.meets(r.inherited.mappings) && !m.meets(direct)
 }
 
 // take has the loader fill what it can of an address space, and returns those mappings. L may be nil.

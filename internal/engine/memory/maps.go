@@ -24,7 +24,7 @@ type vma struct {
 	backing
 	// Only the inspector gives these addresses in the kernel: see [fileref.Mapped].
 	openFile, locks, nameAt uint64
-	// The maps file shows neither these nor the mapping's Flags and Key.
+	// The maps file shows neither these nor the mapping's Flags.
 	hasPrivate bool   // It may have pages of its own.
 	tracked    bool   // It is registered with a userfaultfd.
 	obstacle   string // why it cannot be saved
@@ -136,8 +136,6 @@ func (v *vma) parseDetail(line string) {
 	switch key {
 	case "Anonymous", "Swap":
 		v.hasPrivate = v.hasPrivate || number() > 0
-	case "ProtectionKey":
-		v.Key = uint8(number())
 	case "VmFlags":
 		for name := range strings.FieldsSeq(value) {
 			v.addFlag(name)

@@ -105,6 +105,9 @@ func answer(t *testing.T, a *enginetest.Actor, request string) {
 		check(t, a.Tree.Resume())
 	case "move":
 		a.Move()
+	case "fork":
+		a.Hold()
+		a.Fork()
 	case "abroad":
 		// Another kernel's vDSO differs somewhere, if only in the padding of its header.
 		a.Hold()

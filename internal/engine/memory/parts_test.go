@@ -43,7 +43,7 @@ func TestParseMaps(t *testing.T) {
 	want := []Mapping{
 		{Start: 0x1000, End: 0x2000, Kind: PrivateFile, Prot: unix.PROT_READ | unix.PROT_EXEC, Offset: 0x3000},
 		{Start: 0x2000, End: 0x4000, Prot: rw},
-		{Start: 0x4000, End: 0x5000, Name: "a: b", Key: 2, Flags: MayWrite | DontFork | NoReserve},
+		{Start: 0x4000, End: 0x5000, Name: "a: b", Flags: MayWrite | DontFork | NoReserve},
 		{Start: 0x5000, End: 0x6000, Kind: SharedFile, Prot: rw, Offset: 0x1000, Name: "c"},
 		{Start: 0x6000, End: 0x7000, Kind: Special, Prot: unix.PROT_READ, Name: "[vvar]"},
 	}
@@ -105,5 +105,16 @@ func TestRedirectNamesAMissingFunction(t *testing.T) {
 	older := bytes.ReplaceAll(own, []byte("futex_robust_list"), []byte("futex_absent_list"))
 	if _, _, err := redirect(own, from, older, to); err != nil {
 		t.Errorf("a vDSO that cannot unlock robust futexes gives %v", err)
+	}
+}
+
+func TestOnlyKernelsWithSoundTrackingAreAccepted(t *testing.T) {
+	for release, sound := range map[string]bool{"6.8.0-51-generic": false, "5.15.0": false, "6.12.1+deb13": true, "7.0-rc1": true, "new": false} {
+		if err := checkRelease(release); (err == nil) != sound {
+			t.Errorf("%s gives %v", release, err)
+		}
+	}
+	if err := CheckKernel(); err != nil {
+		t.Error(err)
 	}
 }

@@ -327,7 +327,8 @@ func (r *restorer) fill(ctx context.Context, s *space, content page.Space) error
 			return fmt.Errorf("track %#x: %w", run.Start, err)
 		}
 	}
-	err = content.Load(ctx, s.saved.Subtract(r.inherited.pages).Subtract(later), func(p []byte, addr uint64) (err error) {
+	wiped := spans(r.Mappings, func(m *Mapping) bool { return r.Forked && m.Flags&WipeOnFork != 0 })
+	err = content.Load(ctx, s.saved.Subtract(r.inherited.pages.Union(later).Union(wiped)), func(p []byte, addr uint64) (err error) {
 		for len(p) > 0 {
 			m := &r.Mappings[sort.Search(len(r.Mappings), func(i int) bool { return r.Mappings[i].End > addr })]
 			n := min(uint64(len(p)), m.End-addr)
@@ -367,12 +368,10 @@ func (r *restorer) finish() error {
 	}
 	for _, m := range r.Mappings {
 		size := m.End - m.Start
-		switch {
-		case m.Kind == Special:
+		if m.Kind == Special {
 			continue
-		case r.Settings.Keys&(1<<m.Key) != 0:
-			s.add("protect", m.Start, unix.SYS_PKEY_MPROTECT, m.Start, size, m.Prot, m.Key)
-		case m.Prot != m.firstProt():
+		}
+		if m.Prot != m.firstProt() {
 			s.add("protect", m.Start, unix.SYS_MPROTECT, m.Start, size, m.Prot)
 		}
 		if m.Flags&Locked != 0 {

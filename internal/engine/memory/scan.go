@@ -156,12 +156,14 @@ func (s *survey) takeAll(pagemap int, pieces []page.Range, fresh bool) error {
 	return err
 }
 
+// surveyShare is the least memory whose survey is worth waking another thread.
+const surveyShare = 512 << 20
+
 // divide splits all addresses into pieces that take about equally long to survey,
 // going by the pages that held data earlier.
 func divide(data page.Ranges) (pieces []page.Range) {
-	const least = 256 << 20
 	var start uint64
-	for batch := range batches(data, page.Ceil(max(least, data.Len()/uint64(copiers())))) {
+	for batch := range batches(data, page.Ceil(max(surveyShare, data.Len()/uint64(copiers())))) {
 		end := batch[len(batch)-1].End
 		pieces, start = append(pieces, page.Range{Start: start, End: end}), end
 	}

@@ -41,8 +41,6 @@ type Mapping struct {
 	Segment int32 `cbor:"8,keyasint,omitempty"`
 	// Name is the kernel's name for a Special mapping, or one given with PR_SET_VMA.
 	Name string `cbor:"9,keyasint,omitempty"`
-	// Key is the protection key.
-	Key uint8 `cbor:"10,keyasint,omitempty"`
 	// Description, if not zero, is the saved open file from which the mapping was made.
 	Description int `cbor:"11,keyasint,omitempty"`
 }
@@ -105,7 +103,6 @@ type Layout struct {
 // Settings apply to a whole address space.
 type Settings struct {
 	THPDisable     uint64 `cbor:",omitempty"` // as from PR_GET_THP_DISABLE
-	Keys           uint16 `cbor:",omitempty"` // the allocated protection keys, as bits
 	LockFuture     uint64 `cbor:",omitempty"` // the flags of an mlockall that still applies
 	CoredumpFilter uint64
 }

@@ -132,6 +132,10 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 	}
 	c.Devices.Numbering = renumber(c.Devices.Numbering, c.HostInodes)
 	st := state{Root: c.Root, Numbering: c.Devices.Numbering, Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
+	st.BootID, st.RunDir = bootID(c.ID), c.RunDir
+	if err := st.writeBootID(); err != nil {
+		return nil, err
+	}
 	if st.Cgroup, err = cgroup.ForActor(c.Cgroup); err != nil {
 		return nil, err
 	}

@@ -4,11 +4,13 @@
 //   fail     take a cut whose upload fails
 //   compare  take a cut, and compare what is saved with the memory itself
 //   move     take a cut, and restore it elsewhere
+//   fork     take a cut, and restore it as another actor
 //   abroad   the same, on a kernel with another vDSO
 //   small    take a cut, which must write little
 //   refused  take a cut, which must fail with these words
 //   done     the story has ended well
 #include <sys/auxv.h>
+#include <sys/inotify.h>
 #include <sys/shm.h>
 #include <sys/uio.h>
 
@@ -226,6 +228,19 @@ STORY(large) {
 	ask("move");
 	CHECK(all(p, 3 * MIB, 2) && all(p + 3 * MIB, 125 * MIB, 1));
 	in_child(not_inherited, p);
+}
+
+STORY(renewed_in_a_fork) {
+	char *seed = filled(2 * PAGE, 1), before[64], after[64], event[256];
+	int watch = inotify_init1(IN_NONBLOCK), held = open("/proc/sys/kernel/random/boot_id", O_RDONLY);
+	CHECK(madvise(seed, PAGE, MADV_WIPEONFORK) == 0 && inotify_add_watch(watch, "/run/stet/boot_id", IN_MODIFY) > 0);
+	CHECK(slurp("/run/stet/boot_id", before, sizeof before) == 37);
+	ask("move");
+	CHECK(all(seed, 2 * PAGE, 1) && read(watch, event, sizeof event) < 0 && pread(held, after, 64, 0) == 37 && !memcmp(before, after, 37));
+	ask("fork");
+	CHECK(read(watch, event, sizeof event) > 0 && pread(held, after, 64, 0) == 37 && memcmp(before, after, 37));
+	ask("move");
+	CHECK(all(seed, PAGE, 0) && all(seed + PAGE, PAGE, 1) && has_flag(seed, "wf") && read(watch, event, sizeof event) < 0);
 }
 
 static void scribble(char *p) { p[0] = 'c'; }

@@ -1,0 +1,50 @@
+package sandbox
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// An actor has a boot id of its own, which stays the same on every host. A fork has another.
+// It is a file in /run/stet, where programs can watch it, and also covers the kernel's.
+const bootFile = "boot_id"
+
+// bootID returns that of the actor with this id, in the form of a random UUID.
+func bootID(actor string) string {
+	b := sha256.Sum256([]byte("boot id of " + actor))
+	b[6], b[8] = b[6]&0x0f|0x40, b[8]&0x3f|0x80
+	return fmt.Sprintf("%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:16])
+}
+
+// BootID returns the actor's boot id, or "" if the release before started the sandbox.
+func (s *Sandbox) BootID() string { return s.state.BootID }
+
+// AnnounceBoot writes the boot id again, which those who watch its file hear of.
+func (s *Sandbox) AnnounceBoot() error { return s.state.writeBootID() }
+
+func (st state) writeBootID() error {
+	if st.RunDir == "" {
+		return nil
+	}
+	f, err := os.OpenFile(filepath.Join(st.RunDir, bootFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(f, st.BootID)
+	return errors.Join(err, f.Chmod(0o444), f.Close())
+}
+
+// coverBootID shows the actor's boot id in place of the kernel's, if it has a file for that.
+func coverBootID() error {
+	err := mountAt(newRoot+"/run/stet/"+bootFile, newRoot+"/proc/sys/kernel/random/boot_id", "", unix.MS_BIND, "")
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
