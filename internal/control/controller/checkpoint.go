@@ -18,15 +18,18 @@ import (
 // again is the pause before asking once more after a worker said that an actor has left.
 const again = 25 * time.Millisecond
 
+// A checkpointService saves actors on request.
+type checkpointService struct{ *term }
+
 // Checkpoint implements the API.
-func (t *term) Checkpoint(ctx context.Context, req *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error) {
+func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error) {
 	if err := spec.ValidateLabel(req.Msg.Label); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if req.Msg.Label == "" {
 		req.Msg.RequestId = "" // One more cut does no harm, and recording the call would slow it.
 	}
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.CheckpointResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.CheckpointResponse, error) {
 		id, err := try.subject(ctx, req.Msg.Name)
 		if err != nil {
 			return nil, err
@@ -36,17 +39,17 @@ func (t *term) Checkpoint(ctx context.Context, req *connect.Request[v1.Checkpoin
 			return nil, err
 		}
 		if req.Msg.RequestId != "" {
-			if res, err := t.labelled(ctx, try, id, req.Msg.Label, since); res != nil || err != nil {
+			if res, err := svc.labelled(ctx, try, id, req.Msg.Label, since); res != nil || err != nil {
 				return res, err
 			}
 		}
-		return t.checkpointSince(ctx, id, req.Msg.Label, since)
+		return svc.checkpointSince(ctx, id, req.Msg.Label, since)
 	})
 }
 
 // labelled returns the generation that has taken a label since a call's first attempt, or nil.
-func (t *term) labelled(ctx context.Context, try *attempt, id, label string, since baseline) (*v1.CheckpointResponse, error) {
-	h, err := t.headOf(ctx, id)
+func (svc checkpointService) labelled(ctx context.Context, try *attempt, id, label string, since baseline) (*v1.CheckpointResponse, error) {
+	h, err := svc.headOf(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -62,27 +65,27 @@ func (t *term) labelled(ctx context.Context, try *attempt, id, label string, sin
 }
 
 // checkpoint returns a committed generation that holds all that the actor did before the call.
-func (t *term) checkpoint(ctx context.Context, id, label string) (*v1.CheckpointResponse, error) {
-	since, err := t.baselineOf(ctx, id)
+func (svc checkpointService) checkpoint(ctx context.Context, id, label string) (*v1.CheckpointResponse, error) {
+	since, err := svc.baselineOf(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return t.checkpointSince(ctx, id, label, since)
+	return svc.checkpointSince(ctx, id, label, since)
 }
 
-func (t *term) checkpointSince(ctx context.Context, id, label string, since baseline) (*v1.CheckpointResponse, error) {
+func (svc checkpointService) checkpointSince(ctx context.Context, id, label string, since baseline) (*v1.CheckpointResponse, error) {
 	var retries retrier
 	for {
 		step := settled
 		if label != "" { // Only a running actor can commit a name.
-			step = t.wakeLocked
+			step = svc.wakeLocked
 		}
-		v, err := t.watch(ctx, id, step)
+		v, err := svc.watch(ctx, id, step)
 		if err != nil {
 			return nil, err
 		}
 		if v.State == placement.StateSuspended && label == "" {
-			h, err := t.headOf(ctx, id)
+			h, err := svc.headOf(ctx, id)
 			if err == nil && h.Abandoned {
 				return nil, rpc.Errorf(connect.CodeFailedPrecondition,
 					"%s lost its worker before it was suspended, and perhaps work that came after generation %d: resume it to go on from there", v.Spec.Name, h.Generation)
@@ -94,14 +97,14 @@ func (t *term) checkpointSince(ctx context.Context, id, label string, since base
 		}
 		// A label must not be taken from a whole state for one that lacks the caller's work.
 		if v.Epoch != since.epoch || since.delayed() {
-			if err := t.intact(ctx, id, since); err != nil {
+			if err := svc.intact(ctx, id, since); err != nil {
 				return nil, err
 			}
 		}
-		res, err := t.worker(v.Address).Checkpoint(ctx, connect.NewRequest(&v1.CheckpointRequest{Name: id, Label: label}))
+		res, err := svc.worker(v.Address).Checkpoint(ctx, connect.NewRequest(&v1.CheckpointRequest{Name: id, Label: label}))
 		if err == nil {
 			if res.Msg.Epoch != v.Epoch {
-				err = t.intact(ctx, id, since)
+				err = svc.intact(ctx, id, since)
 			}
 			return &v1.CheckpointResponse{Generation: res.Msg.Generation, Epoch: cmp.Or(res.Msg.Epoch, v.Epoch)}, err
 		}

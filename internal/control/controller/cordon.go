@@ -14,21 +14,24 @@ import (
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
+// A drainService empties workers.
+type drainService struct{ *term }
+
 // cordon changes all the named workers and puts next in line, or does nothing.
 // In the first case it calls before, if that is not nil, with the lock held.
-func (t *term) cordon(ctx context.Context, try *attempt, names, next []string, on bool, before func(time.Duration) []placement.View) (err error) {
+func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []string, on bool, before func(time.Duration) []placement.View) (err error) {
 	if len(names) == 0 {
 		return rpc.Errorf(connect.CodeInvalidArgument, "no node is named: name at least one worker")
 	}
-	if err := t.informed(ctx); err != nil {
+	if err := svc.informed(ctx); err != nil {
 		return err
 	}
-	t.do(func(now time.Duration) {
+	svc.do(func(now time.Duration) {
 		if try.earlier != nil {
 			return
 		}
 		for _, name := range slices.Concat(names, next) {
-			if _, ok := t.sched.Node(now, name); !ok {
+			if _, ok := svc.sched.Node(now, name); !ok {
 				err = rpc.Errorf(connect.CodeNotFound, "no worker is named %.80q: stet node ls shows those there are", name)
 				return
 			}
@@ -38,18 +41,18 @@ func (t *term) cordon(ctx context.Context, try *attempt, names, next []string, o
 		}
 		try.markLocked(ledger.Mark{})
 		for _, name := range names {
-			t.sched.Cordon(name, on)
+			svc.sched.Cordon(name, on)
 		}
 		for _, name := range next {
-			t.sched.Line(name)
+			svc.sched.Line(name)
 		}
 	})
-	return cmp.Or(t.sync(ctx), err)
+	return cmp.Or(svc.sync(ctx), err)
 }
 
 // Uncordon implements the API.
-func (t *term) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.UncordonResponse, error) {
-		return &v1.UncordonResponse{}, t.cordon(ctx, try, req.Msg.Nodes, nil, false, nil)
+func (svc drainService) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.UncordonResponse, error) {
+		return &v1.UncordonResponse{}, svc.cordon(ctx, try, req.Msg.Nodes, nil, false, nil)
 	})
 }

@@ -22,17 +22,25 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
+// A createService makes actors, new or as forks.
+type createService struct {
+	lifecycleService
+	checkpoints checkpointService
+	images      imageService
+	room        roomKeeper
+}
+
 // Run implements the API.
-func (t *term) Run(ctx context.Context, req *connect.Request[v1.RunRequest]) (*connect.Response[v1.RunResponse], error) {
-	return t.run(ctx, req.Msg, nil)
+func (svc createService) Run(ctx context.Context, req *connect.Request[v1.RunRequest]) (*connect.Response[v1.RunResponse], error) {
+	return svc.run(ctx, req.Msg, nil)
 }
 
 // RunArchive implements the API.
-func (t *term) RunArchive(ctx context.Context, stream *connect.ClientStream[v1.RunArchiveRequest]) (*connect.Response[v1.RunResponse], error) {
+func (svc createService) RunArchive(ctx context.Context, stream *connect.ClientStream[v1.RunArchiveRequest]) (*connect.Response[v1.RunResponse], error) {
 	if !stream.Receive() {
 		return nil, cmp.Or(stream.Err(), rpc.Errorf(connect.CodeInvalidArgument, "the stream is empty: send a run request first"))
 	}
-	return t.run(ctx, stream.Msg().Run, &archive{stream: stream, data: stream.Msg().Data})
+	return svc.run(ctx, stream.Msg().Run, &archive{stream: stream, data: stream.Msg().Data})
 }
 
 // An archive reads the data of a stream of requests.
@@ -61,16 +69,16 @@ func (a *archive) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func (t *term) run(ctx context.Context, req *v1.RunRequest, seed *archive) (*connect.Response[v1.RunResponse], error) {
-	return once(ctx, t, req, func(try *attempt) (*v1.RunResponse, error) {
-		a, err := t.runOnce(ctx, try, req, seed)
+func (svc createService) run(ctx context.Context, req *v1.RunRequest, seed *archive) (*connect.Response[v1.RunResponse], error) {
+	return once(ctx, svc.term, req, func(try *attempt) (*v1.RunResponse, error) {
+		a, err := svc.runOnce(ctx, try, req, seed)
 		return &v1.RunResponse{Actor: a}, err
 	})
 }
 
-func (t *term) runOnce(ctx context.Context, try *attempt, req *v1.RunRequest, seed *archive) (*v1.Actor, error) {
+func (svc createService) runOnce(ctx context.Context, try *attempt, req *v1.RunRequest, seed *archive) (*v1.Actor, error) {
 	if try.earlier != nil {
-		return t.awaitStart(ctx, try.earlier.Actor)
+		return svc.awaitStart(ctx, try.earlier.Actor)
 	}
 	s := cmp.Or(req.GetSpec(), &v1.Spec{})
 	actor := spec.Actor{
@@ -78,44 +86,44 @@ func (t *term) runOnce(ctx context.Context, try *attempt, req *v1.RunRequest, se
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
 		IdleAfter: s.GetIdleAfter().AsDuration(), DurableReplies: s.GetDurableReplies(),
 		// Another maker's store charges for each request.
-		Sooner: s.GetInterval().AsDuration() == 0 && len(t.StorePeers) > 0,
+		Sooner: s.GetInterval().AsDuration() == 0 && len(svc.StorePeers) > 0,
 	}.WithDefaults()
 	for _, port := range slices.Compact(slices.Sorted(slices.Values(s.GetPorts()))) {
 		actor.Ports = append(actor.Ports, int(port))
 	}
-	if err := t.chooseImage(ctx, &actor, s.Entrypoint); err != nil {
+	if err := svc.images.chooseImage(ctx, &actor, s.Entrypoint); err != nil {
 		return nil, err
 	}
-	return t.create(ctx, try, actor, req.GetNode(), req.GetRequestId(), func(id string, actor spec.Actor) error {
-		if err := t.claimImage(ctx, actor); err != nil {
+	return svc.create(ctx, try, actor, req.GetNode(), req.GetRequestId(), func(id string, actor spec.Actor) error {
+		if err := svc.images.claimImage(ctx, actor); err != nil {
 			return err
 		}
 		if seed != nil {
 			seed.limit = actor.Disk
-			if err := t.repo.PutSeed(ctx, id, seed); err != nil {
+			if err := svc.repo.PutSeed(ctx, id, seed); err != nil {
 				return err
 			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
-		_, err := t.repo.Create(ctx, id, actor, snapshot.Owner{})
+		_, err := svc.repo.Create(ctx, id, actor, snapshot.Owner{})
 		return err
 	})
 }
 
 // Fork implements the API.
-func (t *term) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.ForkResponse, error) {
-		a, err := t.forkOnce(ctx, try, req)
+func (svc createService) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.ForkResponse, error) {
+		a, err := svc.forkOnce(ctx, try, req)
 		return &v1.ForkResponse{Actor: a}, err
 	})
 }
 
-func (t *term) forkOnce(ctx context.Context, try *attempt, req *connect.Request[v1.ForkRequest]) (*v1.Actor, error) {
+func (svc createService) forkOnce(ctx context.Context, try *attempt, req *connect.Request[v1.ForkRequest]) (*v1.Actor, error) {
 	if try.earlier != nil {
-		return t.awaitStart(ctx, try.earlier.Actor)
+		return svc.awaitStart(ctx, try.earlier.Actor)
 	}
-	parent, err := t.head(ctx, req.Msg.Name)
+	parent, err := svc.head(ctx, req.Msg.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -129,22 +137,22 @@ func (t *term) forkOnce(ctx context.Context, try *attempt, req *connect.Request[
 		return nil, err
 	}
 	actor.Name = req.Msg.NewName
-	return t.create(ctx, try, actor, "", req.Msg.RequestId, func(id string, actor spec.Actor) (err error) {
+	return svc.create(ctx, try, actor, "", req.Msg.RequestId, func(id string, actor spec.Actor) (err error) {
 		if generation == 0 {
-			saved, err := t.checkpoint(ctx, parent.ID, "")
+			saved, err := svc.checkpoints.checkpoint(ctx, parent.ID, "")
 			if err != nil {
 				return err
 			}
 			generation = saved.Generation
 		}
-		_, err = t.repo.Fork(ctx, parent.ID, generation, id, actor)
+		_, err = svc.repo.Fork(ctx, parent.ID, generation, id, actor)
 		return err
 	})
 }
 
 // create reserves a name, has write make the head, and returns once the actor
 // runs. A repeated request joins the first. On failure it removes the actor.
-func (t *term) create(ctx context.Context, try *attempt, actor spec.Actor, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
+func (svc createService) create(ctx context.Context, try *attempt, actor spec.Actor, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
 	// An actor is always its creator's tenant's.
 	bare := actor
 	bare.Name = strings.TrimPrefix(actor.Name, spec.Qualify(tenantOf(ctx), ""))
@@ -154,37 +162,37 @@ func (t *term) create(ctx context.Context, try *attempt, actor spec.Actor, node,
 	if err := bare.Validate(); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := t.checkStoreRoom(ctx); err != nil {
+	if err := svc.room.checkStoreRoom(ctx); err != nil {
 		return nil, err
 	}
 	actor.URLSecret = rand.Text()
-	id, fresh, err := t.reserve(ctx, placement.Record{ID: snapshot.NewID(), Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node})
+	id, fresh, err := svc.reserve(ctx, placement.Record{ID: snapshot.NewID(), Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node})
 	if err != nil {
 		return nil, err
 	}
 	if fresh {
-		if err = t.sync(ctx); err == nil {
+		if err = svc.sync(ctx); err == nil {
 			err = write(id, actor)
 		}
 		if err != nil {
-			return nil, t.undo(ctx, id, fmt.Errorf("create %s: %w", actor.Name, err))
+			return nil, svc.undo(ctx, id, fmt.Errorf("create %s: %w", actor.Name, err))
 		}
 	}
-	t.do(func(time.Duration) {
+	svc.do(func(time.Duration) {
 		try.markLocked(ledger.Mark{Actor: id})
-		t.sched.Launch(id)
+		svc.sched.Launch(id)
 	})
-	return t.awaitStart(ctx, id)
+	return svc.awaitStart(ctx, id)
 }
 
 // awaitStart describes a new actor once it runs, or removes it if it cannot.
-func (t *term) awaitStart(ctx context.Context, id string) (*v1.Actor, error) {
-	if err := t.informed(ctx); err != nil {
+func (svc createService) awaitStart(ctx context.Context, id string) (*v1.Actor, error) {
+	if err := svc.informed(ctx); err != nil {
 		return nil, err
 	}
 	// A caller that leaves does not leave behind an actor that can never start.
 	giveUp := false
-	v, err := t.watch(t.ctx, id, func(v placement.View) (bool, error) {
+	v, err := svc.watch(svc.ctx, id, func(v placement.View) (bool, error) {
 		giveUp = !v.Started && v.Reason != "" && (v.BadCommand || v.Failures >= placement.FirstTries && v.State != placement.StateUnreachable)
 		switch {
 		case giveUp && v.BadCommand:
@@ -195,26 +203,26 @@ func (t *term) awaitStart(ctx context.Context, id string) (*v1.Actor, error) {
 		return settled(v)
 	})
 	if giveUp {
-		err = t.undo(ctx, id, err)
+		err = svc.undo(ctx, id, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return t.conclude(ctx, v)
+	return svc.conclude(ctx, v)
 }
 
 // reserve takes a name for r, or returns the actor that the same request has already launched.
-func (t *term) reserve(ctx context.Context, r placement.Record) (id string, fresh bool, err error) {
-	if err := t.informed(ctx); err != nil {
+func (svc createService) reserve(ctx context.Context, r placement.Record) (id string, fresh bool, err error) {
+	if err := svc.informed(ctx); err != nil {
 		return "", false, err
 	}
 	for deadline := time.Now().Add(time.Second); ; {
 		var other placement.View
-		taken, full := false, t.leader.Load().etcdFull.Load()
-		t.do(func(now time.Duration) {
-			if other, taken = t.sched.View(now, t.sched.Lookup(r.Spec.Name)); !taken && !full {
-				if err = t.sched.Room(now, r.FirstNode); err == nil {
-					t.sched.Create(r)
+		taken, full := false, svc.leader.Load().etcdFull.Load()
+		svc.do(func(now time.Duration) {
+			if other, taken = svc.sched.View(now, svc.sched.Lookup(r.Spec.Name)); !taken && !full {
+				if err = svc.sched.Room(now, r.FirstNode); err == nil {
+					svc.sched.Create(r)
 				}
 			}
 		})
@@ -225,15 +233,15 @@ func (t *term) reserve(ctx context.Context, r placement.Record) (id string, fres
 		case !taken && err == nil:
 			return r.ID, true, nil
 		case !taken && time.Now().After(deadline):
-			return "", false, cmp.Or(t.sync(ctx), rpc.Errorf(connect.CodeFailedPrecondition, "start %s: %w", r.Spec.Name, err))
+			return "", false, cmp.Or(svc.sync(ctx), rpc.Errorf(connect.CodeFailedPrecondition, "start %s: %w", r.Spec.Name, err))
 		case !taken: // A worker may be a moment from joining.
 			err = timers.Sleep(ctx, 100*time.Millisecond)
 		case other.Phase == placement.Removing || same && other.Phase == placement.Creating:
-			_, err = t.watch(ctx, other.ID, func(v placement.View) (bool, error) { return v.Phase != other.Phase, nil })
+			_, err = svc.watch(ctx, other.ID, func(v placement.View) (bool, error) { return v.Phase != other.Phase, nil })
 		case same:
 			return other.ID, false, nil
 		default:
-			err = cmp.Or(t.sync(ctx), rpc.Errorf(connect.CodeAlreadyExists, "an actor named %s exists: remove it, or choose another name", r.Spec.Name))
+			err = cmp.Or(svc.sync(ctx), rpc.Errorf(connect.CodeAlreadyExists, "an actor named %s exists: remove it, or choose another name", r.Spec.Name))
 		}
 		if err != nil {
 			return "", false, err
@@ -242,13 +250,13 @@ func (t *term) reserve(ctx context.Context, r placement.Record) (id string, fres
 }
 
 // undo removes an actor that did not start, and returns the cause. If the store is away, the removal ends later.
-func (t *term) undo(ctx context.Context, id string, cause error) error {
+func (svc createService) undo(ctx context.Context, id string, cause error) error {
 	wait := storeTimeout
 	if errors.Is(cause, context.DeadlineExceeded) {
 		wait = 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	_ = t.remove(ctx, id)
+	_ = svc.remove(ctx, id)
 	return cause
 }

@@ -29,36 +29,39 @@ const (
 	describeTimeout = 2 * time.Second
 )
 
+// A describeService tells users about their actors.
+type describeService struct{ *term }
+
 // List implements the API.
-func (t *term) List(ctx context.Context, req *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
+func (svc describeService) List(ctx context.Context, req *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
 	size := int(cmp.Or(req.Msg.PageSize, defaultPage))
 	if size > maxPage {
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "a page of %d is too large: ask for at most %d", size, maxPage)
 	}
-	if err := cmp.Or(t.informed(ctx), t.sync(ctx)); err != nil {
+	if err := cmp.Or(svc.informed(ctx), svc.sync(ctx)); err != nil {
 		return nil, err
 	}
 	var views []placement.View
-	t.look(func(now time.Duration) {
-		views = t.pageLocked(ctx, now, req.Msg.PageToken, size+1)
+	svc.look(func(now time.Duration) {
+		views = svc.pageLocked(ctx, now, req.Msg.PageToken, size+1)
 	})
 	res := &v1.ListResponse{}
 	if len(views) > size {
 		views, res.NextPageToken = views[:size], strings.TrimPrefix(views[size-1].Spec.Name, spec.Qualify(tenantOf(ctx), ""))
 	}
-	res.Actors = t.describe(ctx, views...)
+	res.Actors = svc.describe(ctx, views...)
 	return connect.NewResponse(res), nil
 }
 
 // pageLocked returns up to limit of the actors that the caller may see, from the first whose name comes after the given one.
-func (t *term) pageLocked(ctx context.Context, now time.Duration, after string, limit int) (views []placement.View) {
+func (svc describeService) pageLocked(ctx context.Context, now time.Duration, after string, limit int) (views []placement.View) {
 	tenant, all := tenantOf(ctx), callerOf(ctx).role != tenantRole
 	for after = spec.Qualify(tenant, after); len(views) < limit; {
-		ids := t.sched.Page(after, 1)
+		ids := svc.sched.Page(after, 1)
 		if len(ids) == 0 {
 			break
 		}
-		v, _ := t.sched.View(now, ids[0])
+		v, _ := svc.sched.View(now, ids[0])
 		switch other := spec.Tenant(v.Spec.Name); {
 		case all || other == tenant:
 			views, after = append(views, v), v.Spec.Name
@@ -72,28 +75,28 @@ func (t *term) pageLocked(ctx context.Context, now time.Duration, after string, 
 }
 
 // Inspect implements the API.
-func (t *term) Inspect(ctx context.Context, req *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
-	v, err := t.lookup(ctx, req.Msg.Name)
+func (svc describeService) Inspect(ctx context.Context, req *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {
+	v, err := svc.lookup(ctx, req.Msg.Name)
 	if err != nil {
 		return nil, err
 	}
-	a, err := t.conclude(ctx, v)
+	a, err := svc.conclude(ctx, v)
 	return connect.NewResponse(&v1.InspectResponse{Actor: a}), err
 }
 
 // conclude describes an actor once what is known of it is in the index.
-func (t *term) conclude(ctx context.Context, v placement.View) (*v1.Actor, error) {
-	if err := t.sync(ctx); err != nil {
+func (svc describeService) conclude(ctx context.Context, v placement.View) (*v1.Actor, error) {
+	if err := svc.sync(ctx); err != nil {
 		return nil, err
 	}
-	return t.describe(ctx, v)[0], nil
+	return svc.describe(ctx, v)[0], nil
 }
 
 // describe adds to views what the actors' workers know, or else what their heads say.
-func (t *term) describe(ctx context.Context, views ...placement.View) []*v1.Actor {
+func (svc describeService) describe(ctx context.Context, views ...placement.View) []*v1.Actor {
 	actors := make([]*v1.Actor, len(views))
 	byWorker := map[string]map[string]*v1.Actor{}
-	gateway := t.gateway()
+	gateway := svc.gateway()
 	for i, v := range views {
 		actors[i] = actorOf(v, gateway)
 		if v.Address != "" && v.State != placement.StateUnreachable {
@@ -105,7 +108,7 @@ func (t *term) describe(ctx context.Context, views ...placement.View) []*v1.Acto
 	}
 	var group errgroup.Group
 	for address, actors := range byWorker {
-		group.Go(func() error { t.addStatus(ctx, address, actors); return nil })
+		group.Go(func() error { svc.addStatus(ctx, address, actors); return nil })
 	}
 	_ = group.Wait()
 
@@ -114,7 +117,7 @@ func (t *term) describe(ctx context.Context, views ...placement.View) []*v1.Acto
 	group.SetLimit(64)
 	for i, a := range actors {
 		if a.Usage == nil && views[i].Phase != placement.Creating {
-			group.Go(func() error { t.addHead(ctx, a); return nil })
+			group.Go(func() error { svc.addHead(ctx, a); return nil })
 		}
 	}
 	_ = group.Wait()
@@ -154,14 +157,14 @@ func portToken(secret string, port int) string {
 	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
-func (t *term) addStatus(ctx context.Context, address string, actors map[string]*v1.Actor) {
+func (svc describeService) addStatus(ctx context.Context, address string, actors map[string]*v1.Actor) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	req := &v1.StatusRequest{}
 	for id := range actors {
 		req.Ids = append(req.Ids, id)
 	}
-	res, err := t.worker(address).Status(ctx, connect.NewRequest(req))
+	res, err := svc.worker(address).Status(ctx, connect.NewRequest(req))
 	if err != nil {
 		for _, a := range actors {
 			a.State, a.Reason = string(placement.StateUnreachable), a.Node+" does not answer"
@@ -176,8 +179,8 @@ func (t *term) addStatus(ctx context.Context, address string, actors map[string]
 	}
 }
 
-func (t *term) addHead(ctx context.Context, a *v1.Actor) {
-	h, err := t.repo.Head(ctx, a.Id)
+func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
+	h, err := svc.repo.Head(ctx, a.Id)
 	if err != nil {
 		a.LastError = "its generation is not known: " + err.Error()
 		return
@@ -193,27 +196,9 @@ func (t *term) addHead(ctx context.Context, a *v1.Actor) {
 	}
 }
 
-// head reads the head of a named actor.
-func (t *term) head(ctx context.Context, name string) (snapshot.Head, error) {
-	v, err := t.lookup(ctx, name)
-	if err != nil {
-		return snapshot.Head{}, err
-	}
-	return t.headOf(ctx, v.ID)
-}
-
-func (t *term) headOf(ctx context.Context, id string) (snapshot.Head, error) {
-	if _, err := t.watch(ctx, id, func(v placement.View) (bool, error) { return v.Phase != placement.Creating, nil }); err != nil {
-		return snapshot.Head{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	return t.repo.Head(ctx, id)
-}
-
 // History implements the API.
-func (t *term) History(ctx context.Context, req *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error) {
-	h, err := t.head(ctx, req.Msg.Name)
+func (svc describeService) History(ctx context.Context, req *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error) {
+	h, err := svc.head(ctx, req.Msg.Name)
 	res := &v1.HistoryResponse{}
 	for _, k := range h.Kept {
 		if !k.Final {
@@ -224,11 +209,11 @@ func (t *term) History(ctx context.Context, req *connect.Request[v1.HistoryReque
 }
 
 // Check implements the API.
-func (t *term) Check(ctx context.Context, req *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
-	h, err := t.head(ctx, req.Msg.Name)
+func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
+	h, err := svc.head(ctx, req.Msg.Name)
 	if err != nil {
 		return nil, err
 	}
-	r, err := t.repo.Check(ctx, h.ID)
+	r, err := svc.repo.Check(ctx, h.ID)
 	return connect.NewResponse(&v1.CheckResponse{Generations: uint64(r.Generations), Bytes: int64(r.StoredBytes), Problems: r.Problems}), err
 }

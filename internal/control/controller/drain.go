@@ -46,7 +46,7 @@ type drain struct {
 }
 
 // Drain implements the API.
-func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest], stream *connect.ServerStream[v1.DrainResponse]) error {
+func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest], stream *connect.ServerStream[v1.DrainResponse]) error {
 	timeout := defaultDrainTimeout
 	if req.Msg.Timeout != nil {
 		timeout = req.Msg.Timeout.AsDuration()
@@ -54,12 +54,12 @@ func (t *term) Drain(ctx context.Context, req *connect.Request[v1.DrainRequest],
 	if timeout < 0 {
 		return rpc.Errorf(connect.CodeInvalidArgument, "the timeout is negative: give a time such as 15m")
 	}
-	try, end, err := t.attempt(ctx, req.Msg)
+	try, end, err := svc.attempt(ctx, req.Msg)
 	if err != nil {
 		return err
 	}
 	d := &drain{attempt: try, began: rpc.Began(ctx), nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
-	err = t.cordon(ctx, try, d.nodes, req.Msg.Next, true, d.enlistLocked)
+	err = svc.cordon(ctx, try, d.nodes, req.Msg.Next, true, d.enlistLocked)
 	end()
 	if err != nil {
 		return err

@@ -13,10 +13,13 @@ import (
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
+// A haltService stops and starts all actors at once.
+type haltService struct{ *term }
+
 // Halt implements the API.
-func (t *term) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.HaltResponse, error) {
-		unsaved, err := t.halt(ctx, try, true, func(v placement.View) (bool, string) {
+func (svc haltService) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.HaltResponse, error) {
+		unsaved, err := svc.halt(ctx, try, true, func(v placement.View) (bool, string) {
 			return v.State == placement.StateSuspended, v.LastError
 		})
 		return &v1.HaltResponse{Unsaved: unsaved}, err
@@ -24,9 +27,9 @@ func (t *term) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (
 }
 
 // Wake implements the API.
-func (t *term) Wake(ctx context.Context, req *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.WakeResponse, error) {
-		pending, err := t.halt(ctx, try, false, func(v placement.View) (bool, string) {
+func (svc haltService) Wake(ctx context.Context, req *connect.Request[v1.WakeRequest]) (*connect.Response[v1.WakeResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.WakeResponse, error) {
+		pending, err := svc.halt(ctx, try, false, func(v placement.View) (bool, string) {
 			if v.State == placement.StatePending {
 				return v.Failures >= placement.FirstTries, v.Reason
 			}
@@ -38,19 +41,19 @@ func (t *term) Wake(ctx context.Context, req *connect.Request[v1.WakeRequest]) (
 
 // halt starts or ends a halt, waits until judge is done with each actor that
 // it concerns, and returns the problems by name. It stops waiting when no actor has finished for long.
-func (t *term) halt(ctx context.Context, try *attempt, on bool, judge func(placement.View) (done bool, problem string)) (map[string]string, error) {
-	err := t.informed(ctx)
+func (svc haltService) halt(ctx context.Context, try *attempt, on bool, judge func(placement.View) (done bool, problem string)) (map[string]string, error) {
+	err := svc.informed(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var ids []string
-	t.do(func(time.Duration) {
-		if try.earlier != nil && t.sched.Halted() != on {
+	svc.do(func(time.Duration) {
+		if try.earlier != nil && svc.sched.Halted() != on {
 			err = rpc.Errorf(connect.CodeAborted, "a later call has undone this one")
 			return
 		}
 		try.markLocked(ledger.Mark{})
-		ids = t.sched.Halt(on)
+		ids = svc.sched.Halt(on)
 	})
 	if err != nil {
 		return nil, err
@@ -59,7 +62,7 @@ func (t *term) halt(ctx context.Context, try *attempt, on bool, judge func(place
 	for _, id := range ids {
 		var problem string
 		wait, cancel := context.WithDeadline(ctx, deadline)
-		v, err := t.watch(wait, id, func(v placement.View) (done bool, _ error) {
+		v, err := svc.watch(wait, id, func(v placement.View) (done bool, _ error) {
 			if _, err := settled(v); err != nil || v.State == placement.StateExited {
 				problem = ""
 				return true, nil
@@ -77,5 +80,5 @@ func (t *term) halt(ctx context.Context, try *attempt, on bool, judge func(place
 			problems[v.Spec.Name] = problem
 		}
 	}
-	return problems, t.sync(ctx)
+	return problems, svc.sync(ctx)
 }

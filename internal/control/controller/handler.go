@@ -85,18 +85,6 @@ func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
 
 var errNotLeader = rpc.Errorf(connect.CodeUnavailable, "the controllers are changing their leader: try again")
 
-// handler answers the calls that are the leader's.
-func (t *term) handler() http.Handler {
-	options := connect.WithHandlerOptions(handlerOptions, connect.WithInterceptors(t))
-	mux := http.NewServeMux()
-	mux.Handle(api.NewStetServiceHandler(t, options))
-	mux.Handle(api.NewImageServiceHandler(t, options))
-	mux.Handle(api.NewControlServiceHandler(t, options))
-	mux.Handle(api.NewRelayServiceHandler(t, options))
-	t.monitor(mux, options)
-	return mux
-}
-
 // blame turns the failure of a call that its term did not outlast into one worth
 // repeating. A timeout without a code is the store's.
 func (t *term) blame(err error) error {

@@ -26,24 +26,27 @@ import (
 // An image is collected once no actor has had it for keepImages, which is looked at every collectEvery.
 const keepImages, collectEvery = time.Hour, 10 * time.Minute
 
+// An imageService keeps tenants' images.
+type imageService struct{ *term }
+
 // importer chooses the worker that unpacks an image. Equal seeds give the same worker, which does the work once.
-func (t *term) importer(ctx context.Context, seed uint64) (api.ImageServiceClient, error) {
-	if err := t.informed(ctx); err != nil {
+func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageServiceClient, error) {
+	if err := svc.informed(ctx); err != nil {
 		return nil, err
 	}
 	var address string
 	var best uint64
 	look := func(now time.Duration) {
-		for _, name := range t.sched.Nodes() {
-			n, _ := t.sched.Node(now, name)
+		for _, name := range svc.sched.Nodes() {
+			n, _ := svc.sched.Node(now, name)
 			if rank := xxh3.HashStringSeed(name, seed); n.State == "ready" && n.Level >= (spec.Actor{Image: "any"}).Level() && rank >= best {
 				address, best = n.Address, rank
 			}
 		}
 	}
-	t.look(look)
+	svc.look(look)
 	// A worker may be a moment from joining.
-	for began := time.Now(); address == "" && time.Since(began) < lease.TTL; t.look(look) {
+	for began := time.Now(); address == "" && time.Since(began) < lease.TTL; svc.look(look) {
 		if err := timers.Sleep(ctx, 100*time.Millisecond); err != nil {
 			return nil, err
 		}
@@ -51,7 +54,7 @@ func (t *term) importer(ctx context.Context, seed uint64) (api.ImageServiceClien
 	if address == "" {
 		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "no worker that knows images is ready: start or upgrade one")
 	}
-	return api.NewImageServiceClient(t.workers, "https://"+address), nil
+	return api.NewImageServiceClient(svc.workers, "https://"+address), nil
 }
 
 // imported passes on a worker's answer.
@@ -65,8 +68,8 @@ func imported(res *connect.Response[v1.Image], err error) (*connect.Response[v1.
 }
 
 // PullImage implements the API.
-func (t *term) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
-	worker, err := t.importer(ctx, xxh3.HashString(req.Msg.Reference))
+func (svc imageService) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
+	worker, err := svc.importer(ctx, xxh3.HashString(req.Msg.Reference))
 	if err != nil {
 		return nil, err
 	}
@@ -76,8 +79,8 @@ func (t *term) PullImage(ctx context.Context, req *connect.Request[v1.PullImageR
 }
 
 // ImportImage implements the API.
-func (t *term) ImportImage(ctx context.Context, user *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
-	worker, err := t.importer(ctx, rand.Uint64())
+func (svc imageService) ImportImage(ctx context.Context, user *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
+	worker, err := svc.importer(ctx, rand.Uint64())
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +99,7 @@ func (t *term) ImportImage(ctx context.Context, user *connect.ClientStream[v1.Im
 }
 
 // image reads the caller's entry for an image with find.
-func (t *term) image(ctx context.Context, id string, find func(ctx context.Context, tenant, id string) (snapshot.ImageEntry, error)) (e snapshot.ImageEntry, err error) {
+func (svc imageService) image(ctx context.Context, id string, find func(ctx context.Context, tenant, id string) (snapshot.ImageEntry, error)) (e snapshot.ImageEntry, err error) {
 	if !spec.IsImageID(id) {
 		return e, rpc.Errorf(connect.CodeInvalidArgument, "invalid image id %.80q: write sha256: and 64 hexadecimal digits", id)
 	}
@@ -109,14 +112,14 @@ func (t *term) image(ctx context.Context, id string, find func(ctx context.Conte
 }
 
 // GetImage implements the API.
-func (t *term) GetImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
-	e, err := t.image(ctx, req.Msg.Id, t.repo.UseImage)
+func (svc imageService) GetImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
+	e, err := svc.image(ctx, req.Msg.Id, svc.repo.UseImage)
 	return connect.NewResponse(wire.Image(e)), err
 }
 
 // ListImages implements the API.
-func (t *term) ListImages(ctx context.Context, _ *connect.Request[v1.ListImagesRequest]) (*connect.Response[v1.ListImagesResponse], error) {
-	entries, err := t.repo.Images(ctx, tenantOf(ctx))
+func (svc imageService) ListImages(ctx context.Context, _ *connect.Request[v1.ListImagesRequest]) (*connect.Response[v1.ListImagesResponse], error) {
+	entries, err := svc.repo.Images(ctx, tenantOf(ctx))
 	res := &v1.ListImagesResponse{}
 	for _, e := range entries {
 		res.Images = append(res.Images, wire.Image(e))
@@ -125,12 +128,12 @@ func (t *term) ListImages(ctx context.Context, _ *connect.Request[v1.ListImagesR
 }
 
 // RemoveImage implements the API.
-func (t *term) RemoveImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.Image, error) { return t.removeImage(ctx, try, req.Msg.Id) })
+func (svc imageService) RemoveImage(ctx context.Context, req *connect.Request[v1.ImageRequest]) (*connect.Response[v1.Image], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.Image, error) { return svc.removeImage(ctx, try, req.Msg.Id) })
 }
 
-func (t *term) removeImage(ctx context.Context, try *attempt, id string) (*v1.Image, error) {
-	e, err := t.image(ctx, id, t.repo.Image)
+func (svc imageService) removeImage(ctx context.Context, try *attempt, id string) (*v1.Image, error) {
+	e, err := svc.image(ctx, id, svc.repo.Image)
 	if try.earlier != nil && (connect.CodeOf(err) == connect.CodeNotFound || err == nil && e.Build != try.earlier.Build) {
 		return &v1.Image{Id: id}, nil
 	}
@@ -140,45 +143,45 @@ func (t *term) removeImage(ctx context.Context, try *attempt, id string) (*v1.Im
 	if err != nil {
 		return nil, err
 	}
-	users, err := t.imageUsers(ctx)
+	users, err := svc.imageUsers(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if user := users[e.Build]; user != "" {
 		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s has the image: remove that actor first", spec.Bare(user))
 	}
-	if err = t.repo.RemoveImage(ctx, e); errors.Is(err, blob.ErrPrecondition) {
+	if err = svc.repo.RemoveImage(ctx, e); errors.Is(err, blob.ErrPrecondition) {
 		err = rpc.Errorf(connect.CodeAborted, "the image has just been used: try again")
 	}
 	return wire.Image(e), err
 }
 
 // imageUsers names an actor for each build that has one. It leaves out none that was on record before the call.
-func (t *term) imageUsers(ctx context.Context) (users map[string]string, err error) {
-	if err := cmp.Or(t.informed(ctx), t.sync(ctx)); err != nil {
+func (svc imageService) imageUsers(ctx context.Context) (users map[string]string, err error) {
+	if err := cmp.Or(svc.informed(ctx), svc.sync(ctx)); err != nil {
 		return nil, err
 	}
-	t.look(func(time.Duration) {
-		if unread, _ := t.sched.Unindexed(); unread > 0 {
+	svc.look(func(time.Duration) {
+		if unread, _ := svc.sched.Unindexed(); unread > 0 {
 			err = rpc.Errorf(connect.CodeFailedPrecondition, "%d actors cannot be read from the store, and may have the image", unread)
 		}
-		users = t.sched.ImageUsers()
+		users = svc.sched.ImageUsers()
 	})
 	return users, err
 }
 
 // chooseImage pins the image that a new actor asks for, and takes its command from it.
-func (t *term) chooseImage(ctx context.Context, actor *spec.Actor, entrypoint *string) error {
+func (svc imageService) chooseImage(ctx context.Context, actor *spec.Actor, entrypoint *string) error {
 	var config spec.ImageConfig
 	if id := actor.Image; id != "" {
 		if !spec.IsImageID(id) {
-			pulled, err := t.PullImage(ctx, connect.NewRequest(&v1.PullImageRequest{Reference: id}))
+			pulled, err := svc.PullImage(ctx, connect.NewRequest(&v1.PullImageRequest{Reference: id}))
 			if err != nil {
 				return err
 			}
 			id = pulled.Msg.Id
 		}
-		e, err := t.image(ctx, id, t.repo.Image)
+		e, err := svc.image(ctx, id, svc.repo.Image)
 		if err != nil {
 			return err
 		}
@@ -189,11 +192,11 @@ func (t *term) chooseImage(ctx context.Context, actor *spec.Actor, entrypoint *s
 }
 
 // claimImage keeps the image of an actor that is on record from being collected.
-func (t *term) claimImage(ctx context.Context, actor spec.Actor) error {
+func (svc imageService) claimImage(ctx context.Context, actor spec.Actor) error {
 	if actor.Image == "" {
 		return nil
 	}
-	e, err := t.image(ctx, actor.ImageID(), t.repo.UseImage)
+	e, err := svc.image(ctx, actor.ImageID(), svc.repo.UseImage)
 	if err == nil && e.Build != actor.ImageBuild() {
 		return rpc.Errorf(connect.CodeAborted, "the image has just been replaced: try again")
 	}
@@ -201,9 +204,9 @@ func (t *term) claimImage(ctx context.Context, actor spec.Actor) error {
 }
 
 // collectImages runs until the term ends.
-func (t *term) collectImages() {
-	for timers.Sleep(t.ctx, collectEvery) == nil {
-		if err := t.repo.CollectImages(t.ctx, time.Now().Add(-keepImages), t.imageUsers); err != nil && t.ctx.Err() == nil {
+func (svc imageService) collectImages() {
+	for timers.Sleep(svc.ctx, collectEvery) == nil {
+		if err := svc.repo.CollectImages(svc.ctx, time.Now().Add(-keepImages), svc.imageUsers); err != nil && svc.ctx.Err() == nil {
 			slog.Warn("the collection of images is put off", "error", err)
 		}
 	}

@@ -13,39 +13,42 @@ import (
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
+// A lifecycleService moves, suspends, resumes, rolls back and removes actors.
+type lifecycleService struct{ describeService }
+
 // Remove implements the API.
-func (t *term) Remove(ctx context.Context, req *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.RemoveResponse, error) {
+func (svc lifecycleService) Remove(ctx context.Context, req *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.RemoveResponse, error) {
 		id, err := try.subject(ctx, req.Msg.Name)
 		if err != nil {
 			return nil, err
 		}
-		t.do(func(time.Duration) {
+		svc.do(func(time.Duration) {
 			try.markLocked(ledger.Mark{Actor: id})
-			t.sched.Remove(id)
+			svc.sched.Remove(id)
 		})
-		return &v1.RemoveResponse{}, t.remove(ctx, id)
+		return &v1.RemoveResponse{}, svc.remove(ctx, id)
 	})
 }
 
 // remove returns once the actor has ended and its storage is free, or once freeing it has failed and is left for later.
-func (t *term) remove(ctx context.Context, id string) error {
-	t.do(func(time.Duration) { t.sched.Remove(id) })
-	_, err := t.watch(ctx, id, func(v placement.View) (bool, error) {
+func (svc lifecycleService) remove(ctx context.Context, id string) error {
+	svc.do(func(time.Duration) { svc.sched.Remove(id) })
+	_, err := svc.watch(ctx, id, func(v placement.View) (bool, error) {
 		return v.State == gone || v.Phase == placement.Removed && v.Failures > 0, nil
 	})
 	if err != nil {
 		return err
 	}
-	return t.sync(ctx)
+	return svc.sync(ctx)
 }
 
 // change makes a request of an actor, and describes the actor once it has settled after that.
-func (t *term) change(ctx context.Context, id string, try *attempt, begin func(placement.View) (*placement.Request, error)) (*v1.Actor, error) {
-	if err := t.request(ctx, id, begin); err != nil {
+func (svc lifecycleService) change(ctx context.Context, id string, try *attempt, begin func(placement.View) (*placement.Request, error)) (*v1.Actor, error) {
+	if err := svc.request(ctx, id, begin); err != nil {
 		return nil, err
 	}
-	v, err := t.watch(ctx, id, func(v placement.View) (bool, error) {
+	v, err := svc.watch(ctx, id, func(v placement.View) (bool, error) {
 		done, err := settled(v)
 		// A new leader knows of a suspension under way only by this phase.
 		return done && (try.earlier == nil || v.Phase != placement.Suspending), err
@@ -53,11 +56,11 @@ func (t *term) change(ctx context.Context, id string, try *attempt, begin func(p
 	if err != nil {
 		return nil, err
 	}
-	return t.conclude(ctx, v)
+	return svc.conclude(ctx, v)
 }
 
 // handOver is change for a request that must lose no work. Begin puts since in its mark.
-func (t *term) handOver(ctx context.Context, try *attempt, name string, begin func(v placement.View, since uint64) (*placement.Request, error)) (*v1.Actor, error) {
+func (svc lifecycleService) handOver(ctx context.Context, try *attempt, name string, begin func(v placement.View, since uint64) (*placement.Request, error)) (*v1.Actor, error) {
 	id, err := try.subject(ctx, name)
 	if err != nil {
 		return nil, err
@@ -70,11 +73,11 @@ func (t *term) handOver(ctx context.Context, try *attempt, name string, begin fu
 	if try.earlier != nil { // A repetition may come long after the request's end.
 		since.last = max(try.earlier.Epoch, since.epoch) + 1
 	}
-	a, err := t.change(ctx, id, try, func(v placement.View) (*placement.Request, error) { return begin(v, since.epoch) })
+	a, err := svc.change(ctx, id, try, func(v placement.View) (*placement.Request, error) { return begin(v, since.epoch) })
 	if err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
 		return nil, err
 	}
-	lost := t.intact(ctx, id, since)
+	lost := svc.intact(ctx, id, since)
 	if connect.CodeOf(lost) == connect.CodeAborted { // That matters more than why the request failed.
 		return nil, lost
 	}
@@ -82,20 +85,20 @@ func (t *term) handOver(ctx context.Context, try *attempt, name string, begin fu
 }
 
 // Move implements the API.
-func (t *term) Move(ctx context.Context, req *connect.Request[v1.MoveRequest]) (*connect.Response[v1.MoveResponse], error) {
+func (svc lifecycleService) Move(ctx context.Context, req *connect.Request[v1.MoveRequest]) (*connect.Response[v1.MoveResponse], error) {
 	node := req.Msg.Node
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.MoveResponse, error) {
-		a, err := t.handOver(ctx, try, req.Msg.Name, func(v placement.View, since uint64) (*placement.Request, error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.MoveResponse, error) {
+		a, err := svc.handOver(ctx, try, req.Msg.Name, func(v placement.View, since uint64) (*placement.Request, error) {
 			switch {
 			case try.earlier != nil && v.Epoch > try.earlier.Epoch:
 				return nil, nil
 			case v.Phase != placement.Running:
 				return nil, errAtRest(v.Spec.Name, v.State)
 			case try.earlier != nil: // The index does not hold a wish to move.
-				return t.sched.MoveOn(v.ID, node, try.earlier.Epoch), nil
+				return svc.sched.MoveOn(v.ID, node, try.earlier.Epoch), nil
 			}
 			try.markLocked(ledger.Mark{Actor: v.ID, Epoch: v.Epoch, Since: since})
-			return t.sched.Move(v.ID, node), nil
+			return svc.sched.Move(v.ID, node), nil
 		})
 		if err == nil && node != "" && a.Node != node {
 			err = rpc.Errorf(connect.CodeAborted, "%s did not stay on %s, and is %s on %q: see that worker's log", a.Name, node, a.State, a.Node)
@@ -105,9 +108,9 @@ func (t *term) Move(ctx context.Context, req *connect.Request[v1.MoveRequest]) (
 }
 
 // Suspend implements the API.
-func (t *term) Suspend(ctx context.Context, req *connect.Request[v1.SuspendRequest]) (*connect.Response[v1.SuspendResponse], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.SuspendResponse, error) {
-		a, err := t.handOver(ctx, try, req.Msg.Name, func(v placement.View, since uint64) (*placement.Request, error) {
+func (svc lifecycleService) Suspend(ctx context.Context, req *connect.Request[v1.SuspendRequest]) (*connect.Response[v1.SuspendResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.SuspendResponse, error) {
+		a, err := svc.handOver(ctx, try, req.Msg.Name, func(v placement.View, since uint64) (*placement.Request, error) {
 			if try.earlier != nil {
 				return nil, nil
 			} else if v.Phase == placement.Exited {
@@ -117,7 +120,7 @@ func (t *term) Suspend(ctx context.Context, req *connect.Request[v1.SuspendReque
 			if v.Phase == placement.Suspended {
 				return nil, nil
 			}
-			return t.sched.Suspend(v.ID), nil
+			return svc.sched.Suspend(v.ID), nil
 		})
 		if err == nil && try.earlier != nil && a.State != string(placement.StateSuspended) {
 			err = rpc.Errorf(connect.CodeAborted, "%s is %s: its suspension failed, or a later call has ended it", a.Name, a.State)
@@ -127,20 +130,20 @@ func (t *term) Suspend(ctx context.Context, req *connect.Request[v1.SuspendReque
 }
 
 // Resume implements the API.
-func (t *term) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.ResumeResponse, error) {
+func (svc lifecycleService) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.ResumeResponse, error) {
 		id, err := try.subject(ctx, req.Msg.Name)
 		if err != nil {
 			return nil, err
 		}
-		a, err := t.change(ctx, id, try, func(v placement.View) (*placement.Request, error) {
+		a, err := svc.change(ctx, id, try, func(v placement.View) (*placement.Request, error) {
 			if try.earlier != nil {
 				return nil, nil
 			} else if v.Phase == placement.Exited {
 				return nil, errAtRest(v.Spec.Name, v.State)
 			}
 			try.markLocked(ledger.Mark{Actor: v.ID})
-			t.sched.Resume(v.ID)
+			svc.sched.Resume(v.ID)
 			return nil, nil
 		})
 		if a.GetState() == string(placement.StateSuspended) {

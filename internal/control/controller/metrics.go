@@ -31,7 +31,7 @@ var (
 	workersMetric   = monitor.New("stet_workers", "Workers in each state. Only the leader reports it.", "state")
 )
 
-// monitor adds to mux all that tells how the cluster is doing. Leader serves the calls of [term.monitor].
+// monitor adds to mux all that tells how the cluster is doing. Leader serves the calls of [overviews.monitor].
 func (s *server) monitor(mux *http.ServeMux, leader http.Handler) {
 	monitor.Register(mux, monitor.Reading(s.readMetrics))
 	monitor.RegisterHealth(mux, func() error {
@@ -48,10 +48,10 @@ func (s *server) monitor(mux *http.ServeMux, leader http.Handler) {
 	}
 }
 
-func (t *term) monitor(mux *http.ServeMux, options connect.HandlerOption) {
-	mux.HandleFunc(targetsPath, t.serveTargets)
-	mux.HandleFunc(nodePath+"/", t.serveNode)
-	mux.Handle(stetv1connect.NewOverviewServiceHandler(&overviews{term: t}, options))
+func (svc *overviews) monitor(mux *http.ServeMux, options connect.HandlerOption) {
+	mux.HandleFunc(targetsPath, svc.serveTargets)
+	mux.HandleFunc(nodePath+"/", svc.serveNode)
+	mux.Handle(stetv1connect.NewOverviewServiceHandler(svc, options))
 }
 
 func (s *server) readMetrics(report monitor.Report) {
@@ -59,18 +59,18 @@ func (s *server) readMetrics(report monitor.Report) {
 	report(hasLeaderMetric, monitor.Bool(l.address != ""))
 	report(leadsMetric, monitor.Bool(l.local != nil))
 	if t := s.term.Load(); t != nil && isClosed(t.warm) {
-		t.readMetrics(report)
+		describeService{t}.readMetrics(report)
 	}
 }
 
-func (t *term) readMetrics(report monitor.Report) {
+func (svc describeService) readMetrics(report monitor.Report) {
 	actors, workers := map[placement.State]float64{placement.StateRunning: 0, placement.StatePending: 0}, map[string]float64{"ready": 0, "down": 0}
-	t.look(func(now time.Duration) {
-		for state, count := range t.sched.Census(now) {
+	svc.look(func(now time.Duration) {
+		for state, count := range svc.sched.Census(now) {
 			actors[state] = float64(count)
 		}
-		for _, name := range t.sched.Nodes() {
-			v, _ := t.sched.Node(now, name)
+		for _, name := range svc.sched.Nodes() {
+			v, _ := svc.sched.Node(now, name)
 			workers[v.State]++
 		}
 	})
@@ -82,14 +82,14 @@ func (t *term) readMetrics(report monitor.Report) {
 	}
 }
 
-func (t *term) serveTargets(w http.ResponseWriter, r *http.Request) {
+func (svc *overviews) serveTargets(w http.ResponseWriter, r *http.Request) {
 	type group struct {
 		Targets []string          `json:"targets"`
 		Labels  map[string]string `json:"labels"`
 	}
-	nodes, err := t.nodes(r.Context())
+	nodes, err := svc.fleet.nodes(r.Context())
 	if err != nil {
-		rpc.Refuse(w, r, t.blame(err))
+		rpc.Refuse(w, r, svc.blame(err))
 		return
 	}
 	groups := []group{}
@@ -101,13 +101,13 @@ func (t *term) serveTargets(w http.ResponseWriter, r *http.Request) {
 }
 
 // serveNode passes a request for metrics, health or a profile on to the node that it names.
-func (t *term) serveNode(w http.ResponseWriter, r *http.Request) {
-	n, err := t.node(r.Context(), r.PathValue("node"))
+func (svc *overviews) serveNode(w http.ResponseWriter, r *http.Request) {
+	n, err := svc.fleet.node(r.Context(), r.PathValue("node"))
 	if err != nil {
-		rpc.Refuse(w, r, t.blame(err))
+		rpc.Refuse(w, r, svc.blame(err))
 		return
 	}
-	transport := rpc.NewTransport(t.Identity, pki.Role(n.Role))
+	transport := rpc.NewTransport(svc.Identity, pki.Role(n.Role))
 	defer transport.CloseIdleConnections()
 	path := strings.TrimPrefix(r.URL.Path, targetsPath+"/"+n.Name)
 	proxy := httputil.ReverseProxy{
@@ -115,7 +115,7 @@ func (t *term) serveNode(w http.ResponseWriter, r *http.Request) {
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Host, p.Out.URL.Path, p.Out.URL.RawPath = "https", n.private, path, ""
 		},
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) { rpc.Refuse(w, r, t.blame(silent(n, err))) },
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) { rpc.Refuse(w, r, svc.blame(silent(n, err))) },
 	}
 	proxy.ServeHTTP(w, r)
 }

@@ -24,16 +24,19 @@ type presence struct {
 	heard time.Time
 }
 
+// A nodeService lists and removes the nodes of every role.
+type nodeService struct{ *term }
+
 // Announce implements the API.
-func (t *term) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
+func (svc nodeService) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
 	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress, Origins: req.Msg.Origins}
-	t.do(func(time.Duration) {
-		if old := t.members[m.Name]; old == nil || old.member != m {
-			t.next.entries = append(t.next.entries, entry{key: memberKeys + m.Name, value: m})
+	svc.do(func(time.Duration) {
+		if old := svc.members[m.Name]; old == nil || old.member != m {
+			svc.next.entries = append(svc.next.entries, entry{key: memberKeys + m.Name, value: m})
 		}
-		t.members[m.Name] = &presence{m, time.Now()}
+		svc.members[m.Name] = &presence{m, time.Now()}
 	})
-	return connect.NewResponse(&v1.AnnounceResponse{}), t.sync(ctx)
+	return connect.NewResponse(&v1.AnnounceResponse{}), svc.sync(ctx)
 }
 
 // gateway returns the one whose addresses users are given: that whose name comes first, if there is any.
@@ -49,8 +52,8 @@ func (t *term) gateway() member {
 }
 
 // ListNodes implements the API.
-func (t *term) ListNodes(ctx context.Context, _ *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error) {
-	nodes, err := t.nodes(ctx)
+func (svc nodeService) ListNodes(ctx context.Context, _ *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error) {
+	nodes, err := svc.nodes(ctx)
 	res := &v1.ListNodesResponse{}
 	for _, n := range nodes {
 		res.Nodes = append(res.Nodes, n.Node)
@@ -64,12 +67,12 @@ type node struct {
 	private string
 }
 
-func (t *term) nodes(ctx context.Context) ([]node, error) {
-	nodes, err := t.indexedNodes(ctx)
+func (svc nodeService) nodes(ctx context.Context) ([]node, error) {
+	nodes, err := svc.indexedNodes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	nodes = append(nodes, t.storeNodes(ctx)...)
+	nodes = append(nodes, svc.storeNodes(ctx)...)
 	slices.SortFunc(nodes, func(a, b node) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
@@ -78,14 +81,14 @@ func (t *term) nodes(ctx context.Context) ([]node, error) {
 }
 
 // node finds one by name. It waits for the store's nodes only if no other has the name.
-func (t *term) node(ctx context.Context, name string) (node, error) {
+func (svc nodeService) node(ctx context.Context, name string) (node, error) {
 	named := func(n node) bool { return n.Name == name }
-	nodes, err := t.indexedNodes(ctx)
+	nodes, err := svc.indexedNodes(ctx)
 	if err != nil {
 		return node{}, err
 	}
 	if !slices.ContainsFunc(nodes, named) {
-		nodes = t.storeNodes(ctx)
+		nodes = svc.storeNodes(ctx)
 	}
 	if i := slices.IndexFunc(nodes, named); i >= 0 {
 		return nodes[i], nil
@@ -94,23 +97,23 @@ func (t *term) node(ctx context.Context, name string) (node, error) {
 }
 
 // indexedNodes describes all nodes but the store's.
-func (t *term) indexedNodes(ctx context.Context) (nodes []node, _ error) {
-	if err := cmp.Or(await(ctx, t.warm), t.sync(ctx)); err != nil {
+func (svc nodeService) indexedNodes(ctx context.Context) (nodes []node, _ error) {
+	if err := cmp.Or(await(ctx, svc.warm), svc.sync(ctx)); err != nil {
 		return nil, err
 	}
-	t.look(func(now time.Duration) {
-		for _, m := range t.members {
+	svc.look(func(now time.Duration) {
+		for _, m := range svc.members {
 			n := &v1.Node{Name: m.Name, Role: string(m.Role), State: "down", Address: m.Address}
 			if time.Since(m.heard) < present {
 				n.State = "ready"
 			}
-			if m.Name == t.Name {
+			if m.Name == svc.Name {
 				n.Detail = "leader"
 			}
 			nodes = append(nodes, node{n, cmp.Or(m.Peer, m.Address)})
 		}
-		for _, name := range t.sched.Nodes() {
-			v, _ := t.sched.Node(now, name)
+		for _, name := range svc.sched.Nodes() {
+			v, _ := svc.sched.Node(now, name)
 			nodes = append(nodes, node{&v1.Node{
 				Name: name, Role: string(pki.Worker), State: v.State, Address: v.Address, Detail: v.Reason,
 				Actors: uint32(v.Actors), MemoryBytes: v.Memory, MemoryFreeBytes: v.MemoryFree,
@@ -121,8 +124,8 @@ func (t *term) indexedNodes(ctx context.Context) (nodes []node, _ error) {
 }
 
 // storeNodes asks each store node in the configuration, and each that those know of.
-func (t *term) storeNodes(ctx context.Context) (nodes []node) {
-	admin := store.NewAdmin(t.Identity.ClientTLS(pki.Store))
+func (svc nodeService) storeNodes(ctx context.Context) (nodes []node) {
+	admin := store.NewAdmin(svc.Identity.ClientTLS(pki.Store))
 	defer admin.Close()
 	var (
 		mu      sync.Mutex
@@ -158,7 +161,7 @@ func (t *term) storeNodes(ctx context.Context) (nodes []node) {
 			})
 		}
 	}
-	ask(t.StorePeers)
+	ask(svc.StorePeers)
 	wg.Wait()
 	// The configuration may name a founder that has since been removed, or has moved.
 	return slices.DeleteFunc(nodes, func(n node) bool {

@@ -20,41 +20,42 @@ const overviewPerNode = 2 * time.Millisecond
 
 // An overviews answers however many callers from one round of questions to the workers.
 type overviews struct {
-	*term
+	describeService
+	fleet    nodeService
 	building sync.Mutex // Guards the rest.
 	last     *v1.OverviewResponse
 	until    time.Time
 }
 
 // Overview implements the API.
-func (o *overviews) Overview(ctx context.Context, _ *connect.Request[v1.OverviewRequest]) (*connect.Response[v1.OverviewResponse], error) {
+func (svc *overviews) Overview(ctx context.Context, _ *connect.Request[v1.OverviewRequest]) (*connect.Response[v1.OverviewResponse], error) {
 	asked := time.Now()
-	o.building.Lock()
-	defer o.building.Unlock()
-	if asked.After(o.until) {
-		res, err := o.overview(ctx)
+	svc.building.Lock()
+	defer svc.building.Unlock()
+	if asked.After(svc.until) {
+		res, err := svc.overview(ctx)
 		if err != nil {
 			return nil, err
 		}
-		o.last, o.until = res, time.Now().Add(time.Duration(len(res.Nodes))*overviewPerNode)
+		svc.last, svc.until = res, time.Now().Add(time.Duration(len(res.Nodes))*overviewPerNode)
 	}
-	return connect.NewResponse(o.last), nil
+	return connect.NewResponse(svc.last), nil
 }
 
-func (t *term) overview(ctx context.Context) (*v1.OverviewResponse, error) {
-	nodes, err := t.nodes(ctx)
+func (svc *overviews) overview(ctx context.Context) (*v1.OverviewResponse, error) {
+	nodes, err := svc.fleet.nodes(ctx)
 	if err != nil {
 		return nil, err
 	}
 	res := &v1.OverviewResponse{States: map[string]uint32{}, Risk: &v1.Risk{}}
-	t.look(func(now time.Duration) {
-		for state, count := range t.sched.Census(now) {
+	svc.look(func(now time.Duration) {
+		for state, count := range svc.sched.Census(now) {
 			if count > 0 {
 				res.States[string(state)] = uint32(count)
 			}
 		}
 	})
-	res.Actors = t.describe(ctx, t.heldUp(res.States)...)
+	res.Actors = svc.describe(ctx, svc.heldUp(res.States)...)
 	for _, a := range res.Actors {
 		a.Urls, a.Origins, a.Spec = nil, nil, nil
 	}
@@ -70,7 +71,7 @@ func (t *term) overview(ctx context.Context) (*v1.OverviewResponse, error) {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 			defer cancel()
-			worker := stetv1connect.NewOverviewServiceClient(t.workers, "https://"+n.Address)
+			worker := stetv1connect.NewOverviewServiceClient(svc.workers, "https://"+n.Address)
 			if part, err := worker.Overview(ctx, connect.NewRequest(&v1.OverviewRequest{})); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -85,14 +86,14 @@ func (t *term) overview(ctx context.Context) (*v1.OverviewResponse, error) {
 }
 
 // heldUp returns some of the actors that wait to run or cannot be reached. It looks only if states counts any.
-func (t *term) heldUp(states map[string]uint32) (views []placement.View) {
+func (svc *overviews) heldUp(states map[string]uint32) (views []placement.View) {
 	want := min(int(states[string(placement.StatePending)]+states[string(placement.StateUnreachable)]), status.MaxActors)
 	// A page at a time, so that renewals of leases do not wait.
 	for after, more := "", true; more && len(views) < want; {
-		t.look(func(now time.Duration) {
-			page := t.sched.Page(after, maxPage)
+		svc.look(func(now time.Duration) {
+			page := svc.sched.Page(after, maxPage)
 			for _, id := range page {
-				v, _ := t.sched.View(now, id)
+				v, _ := svc.sched.View(now, id)
 				if after = v.Spec.Name; len(views) < want && (v.State == placement.StatePending || v.State == placement.StateUnreachable) {
 					views = append(views, v)
 				}

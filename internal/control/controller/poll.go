@@ -15,19 +15,19 @@ import (
 )
 
 // pollVoters keeps asking every controller about the leases that are in doubt, one batch at a time for each.
-func (t *term) pollVoters() {
+func (svc leaseService) pollVoters() {
 	var busy sync.Map
-	clients := map[string]stetv1connect.VoteServiceClient{t.Advertise: t.voter}
-	for timers.Sleep(t.ctx, lease.PollEvery) == nil {
+	clients := map[string]stetv1connect.VoteServiceClient{svc.Advertise: svc.voter}
+	for timers.Sleep(svc.ctx, lease.PollEvery) == nil {
 		req := &v1.PollRequest{}
 		var asked time.Duration
-		addresses := map[string]bool{t.Advertise: true}
-		t.look(func(now time.Duration) {
+		addresses := map[string]bool{svc.Advertise: true}
+		svc.look(func(now time.Duration) {
 			asked = now
-			for _, p := range t.sched.Polls(now, t.voter.hears) {
+			for _, p := range svc.sched.Polls(now, svc.voter.hears) {
 				req.Questions = append(req.Questions, &v1.PollRequest_Question{Owner: &v1.Owner{Node: p.Owner.Node, Lease: p.Owner.Lease}, Seal: p.Seal})
 			}
-			for _, m := range t.members {
+			for _, m := range svc.members {
 				if m.Role == pki.Controller {
 					addresses[m.Address] = true
 				}
@@ -38,28 +38,28 @@ func (t *term) pollVoters() {
 		}
 		for address := range addresses {
 			if clients[address] == nil {
-				clients[address] = stetv1connect.NewVoteServiceClient(t.peers, "https://"+address)
+				clients[address] = stetv1connect.NewVoteServiceClient(svc.peers, "https://"+address)
 			}
 			if _, waits := busy.LoadOrStore(address, true); !waits {
 				go func(client stetv1connect.VoteServiceClient) {
 					defer busy.Delete(address)
-					t.poll(client, asked, req)
+					svc.poll(client, asked, req)
 				}(clients[address])
 			}
 		}
 	}
 }
 
-func (t *term) poll(client stetv1connect.VoteServiceClient, asked time.Duration, req *v1.PollRequest) {
-	ctx, cancel := context.WithTimeout(t.ctx, lease.DefaultTerm)
+func (svc leaseService) poll(client stetv1connect.VoteServiceClient, asked time.Duration, req *v1.PollRequest) {
+	ctx, cancel := context.WithTimeout(svc.ctx, lease.DefaultTerm)
 	defer cancel()
 	res, err := client.Poll(ctx, connect.NewRequest(req))
 	if err != nil {
 		return // Without most of them, a lease ends when the leader's own grant does.
 	}
-	t.do(func(now time.Duration) {
+	svc.do(func(now time.Duration) {
 		for _, m := range res.Msg.Testimonies {
-			t.sched.Testify(now, asked, lease.Testimony{
+			svc.sched.Testify(now, asked, lease.Testimony{
 				Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Voter: res.Msg.Voter, Uptime: time.Duration(res.Msg.Uptime), Sealed: m.Sealed,
 				Term: time.Duration(m.Promise.GetTerm()), Voters: m.Promise.GetVoters(), Seq: m.Promise.GetStoreSeq(), Left: time.Duration(m.Promise.GetLeft()),
 			})

@@ -119,47 +119,50 @@ func (g *gatherer) send(b *renewalBatch) {
 	}
 }
 
+// A leaseService does the I/O for the leader's side of leases.
+type leaseService struct{ *term }
+
 // Renew implements the API. The grant is the reply, and so follows a sync.
-func (t *term) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
+func (svc leaseService) Renew(ctx context.Context, req *connect.Request[v1.RenewRequest]) (*connect.Response[v1.RenewResponse], error) {
 	if err := mayRenew(ctx, req.Msg); err != nil {
 		return nil, err
 	}
 	for r := renewalOf(req.Msg); ; {
-		if res := t.grant(r); res != nil {
-			return connect.NewResponse(res), t.sync(ctx)
+		if res := svc.grant(r); res != nil {
+			return connect.NewResponse(res), svc.sync(ctx)
 		}
-		if err := t.checks.look(ctx, r.Owner); err != nil {
+		if err := svc.checks.look(ctx, r.Owner); err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
 	}
 }
 
 // RenewAll implements the API.
-func (t *term) RenewAll(ctx context.Context, req *connect.Request[v1.RenewAllRequest]) (*connect.Response[v1.RenewAllResponse], error) {
+func (svc leaseService) RenewAll(ctx context.Context, req *connect.Request[v1.RenewAllRequest]) (*connect.Response[v1.RenewAllResponse], error) {
 	answers := map[uint32]*v1.RenewResponse{}
 	for i, m := range req.Msg.Renewals {
-		if res := t.grant(renewalOf(m)); res != nil {
+		if res := svc.grant(renewalOf(m)); res != nil {
 			answers[uint32(i)] = res
 		}
 	}
-	return connect.NewResponse(&v1.RenewAllResponse{Answers: answers}), t.sync(ctx)
+	return connect.NewResponse(&v1.RenewAllResponse{Answers: answers}), svc.sync(ctx)
 }
 
 // grant returns the answer to send after a sync, or nil if the lease's record must be read first.
-func (t *term) grant(r placement.Renewal) *v1.RenewResponse {
+func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 	var state lease.State
 	res := &v1.RenewResponse{}
-	t.do(func(now time.Duration) {
-		state, res.ReportVersion = t.sched.Renew(now, r)
-		res.Floor = uint32(t.sched.Floor())
+	svc.do(func(now time.Duration) {
+		state, res.ReportVersion = svc.sched.Renew(now, r)
+		res.Floor = uint32(svc.sched.Floor())
 	})
 	if state == lease.Unlisted {
 		return nil
 	}
 	if res.Closed = state != lease.Listed; !res.Closed && r.Capacity.Leaving {
-		t.look(func(now time.Duration) {
-			v, _ := t.sched.Node(now, r.Owner.Node)
-			res.Drained = v.Leaving && v.Empty && t.sched.Warm()
+		svc.look(func(now time.Duration) {
+			v, _ := svc.sched.Node(now, r.Owner.Node)
+			res.Drained = v.Leaving && v.Empty && svc.sched.Warm()
 		})
 	}
 	return res

@@ -17,18 +17,18 @@ import (
 )
 
 // RemoveNode implements the API.
-func (t *term) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.RemoveNodeResponse, error) {
-		return &v1.RemoveNodeResponse{}, t.removeNode(ctx, try, req.Msg.Name)
+func (svc nodeService) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.RemoveNodeResponse, error) {
+		return &v1.RemoveNodeResponse{}, svc.removeNode(ctx, try, req.Msg.Name)
 	})
 }
 
-func (t *term) removeNode(ctx context.Context, try *attempt, name string) error {
+func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string) error {
 	// Until then a new leader takes every controller and gateway for down.
-	if err := timers.Sleep(ctx, present-time.Since(t.start)); err != nil {
+	if err := timers.Sleep(ctx, present-time.Since(svc.start)); err != nil {
 		return err
 	}
-	n, err := t.node(ctx, name)
+	n, err := svc.node(ctx, name)
 	if err == nil {
 		err = try.mark(ctx, ledger.Mark{})
 	} else if try.earlier != nil && connect.CodeOf(err) == connect.CodeNotFound {
@@ -37,46 +37,46 @@ func (t *term) removeNode(ctx context.Context, try *attempt, name string) error 
 	switch role := pki.Role(n.GetRole()); {
 	case err != nil:
 	case role == pki.Store:
-		err = t.removeStore(ctx, n.Name)
+		err = svc.removeStore(ctx, n.Name)
 	case n.State != "down":
 		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s: stop it, a worker after a drain, and remove it once it is down", n.Name, n.State)
 	case role == pki.Worker:
-		t.do(func(time.Duration) {
-			if !t.sched.Forget(n.Name) {
+		svc.do(func(time.Duration) {
+			if !svc.sched.Forget(n.Name) {
 				err = rpc.Errorf(connect.CodeUnavailable, "the lease of %s has not ended yet: try again", n.Name)
 			}
 		})
 	default:
-		err = t.removeMember(ctx, n.Name, role)
+		err = svc.removeMember(ctx, n.Name, role)
 	}
-	return cmp.Or(err, t.sync(ctx))
+	return cmp.Or(err, svc.sync(ctx))
 }
 
 // removeMember forgets a gateway or a controller, which also loses its vote in the embedded etcd.
-func (t *term) removeMember(ctx context.Context, name string, role pki.Role) error {
-	if role == pki.Controller && t.raft != nil {
-		for _, m := range t.raft.Cluster().Members() {
+func (svc nodeService) removeMember(ctx context.Context, name string, role pki.Role) error {
+	if role == pki.Controller && svc.raft != nil {
+		for _, m := range svc.raft.Cluster().Members() {
 			if m.Name != name {
 				continue
 			}
-			if _, err := t.etcd.MemberRemove(ctx, uint64(m.ID)); err != nil {
+			if _, err := svc.etcd.MemberRemove(ctx, uint64(m.ID)); err != nil {
 				return rpc.Errorf(connect.CodeUnavailable, "remove %s from etcd: %w", name, err)
 			}
 		}
 	}
-	t.do(func(time.Duration) {
-		delete(t.members, name)
-		t.next.entries = append(t.next.entries, entry{key: memberKeys + name})
+	svc.do(func(time.Duration) {
+		delete(svc.members, name)
+		svc.next.entries = append(svc.next.entries, entry{key: memberKeys + name})
 	})
 	return nil
 }
 
 // removeStore returns once a store node, dead or alive, has no replica left.
-func (t *term) removeStore(ctx context.Context, name string) error {
-	admin := store.NewAdmin(t.Identity.ClientTLS(pki.Store))
+func (svc nodeService) removeStore(ctx context.Context, name string) error {
+	admin := store.NewAdmin(svc.Identity.ClientTLS(pki.Store))
 	defer admin.Close()
 	for asked := false; ; asked = true {
-		nodes := t.storeNodes(ctx)
+		nodes := svc.storeNodes(ctx)
 		i := slices.IndexFunc(nodes, func(n node) bool { return n.Name == name })
 		witness := slices.IndexFunc(nodes, func(n node) bool { return n.Name != name && n.State == string(store.Ready) })
 		switch {
@@ -97,15 +97,15 @@ func (t *term) removeStore(ctx context.Context, name string) error {
 }
 
 // ScrubNode implements the API.
-func (t *term) ScrubNode(ctx context.Context, req *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {
-	n, err := t.node(ctx, req.Msg.Name)
+func (svc nodeService) ScrubNode(ctx context.Context, req *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {
+	n, err := svc.node(ctx, req.Msg.Name)
 	if err != nil {
 		return nil, err
 	}
 	if n.Role != string(pki.Store) {
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "%s is a %s: name a store node", n.Name, n.Role)
 	}
-	admin := store.NewAdmin(t.Identity.ClientTLS(pki.Store))
+	admin := store.NewAdmin(svc.Identity.ClientTLS(pki.Store))
 	defer admin.Close()
 	damaged, err := admin.Scrub(ctx, n.private)
 	if err != nil {

@@ -17,14 +17,14 @@ import (
 )
 
 // Rollback implements the API.
-func (t *term) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
+func (svc lifecycleService) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
 	name, generation := req.Msg.Name, req.Msg.Generation
-	return once(ctx, t, req.Msg, func(try *attempt) (*v1.RollbackResponse, error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.RollbackResponse, error) {
 		if try.earlier != nil {
-			a, err := t.endRollback(ctx, try)
+			a, err := svc.endRollback(ctx, try)
 			return &v1.RollbackResponse{Actor: a}, err
 		}
-		h, err := t.head(ctx, name)
+		h, err := svc.head(ctx, name)
 		if err == nil {
 			err = checkKept(name, h, generation)
 		}
@@ -34,32 +34,32 @@ func (t *term) Rollback(ctx context.Context, req *connect.Request[v1.RollbackReq
 		// Stopping the actor commits once more, which would retire old generations.
 		prepare, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
-		h, target, err := t.repo.PrepareRollback(prepare, h.ID, generation)
+		h, target, err := svc.repo.PrepareRollback(prepare, h.ID, generation)
 		if errors.Is(err, snapshot.ErrNotFound) {
 			err = cmp.Or(checkKept(name, h, generation), err)
 		}
 		if err != nil {
 			return nil, err
 		}
-		a, err := t.change(ctx, h.ID, try, func(v placement.View) (*placement.Request, error) {
+		a, err := svc.change(ctx, h.ID, try, func(v placement.View) (*placement.Request, error) {
 			try.markLocked(ledger.Mark{Actor: v.ID, Generation: h.Generation, Manifest: fmt.Sprint(target.Manifest)})
-			return t.sched.Rollback(v.ID, generation), nil
+			return svc.sched.Rollback(v.ID, generation), nil
 		})
 		return &v1.RollbackResponse{Actor: a}, err
 	})
 }
 
 // endRollback waits for the rollback that an earlier attempt began. Only the head still tells how it went.
-func (t *term) endRollback(ctx context.Context, try *attempt) (*v1.Actor, error) {
+func (svc lifecycleService) endRollback(ctx context.Context, try *attempt) (*v1.Actor, error) {
 	id, err := try.subject(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	a, err := t.change(ctx, id, try, func(placement.View) (*placement.Request, error) { return nil, nil })
+	a, err := svc.change(ctx, id, try, func(placement.View) (*placement.Request, error) { return nil, nil })
 	if err != nil {
 		return nil, err
 	}
-	h, err := t.headOf(ctx, a.Id)
+	h, err := svc.headOf(ctx, a.Id)
 	if err == nil && !slices.ContainsFunc(h.Kept, func(k snapshot.Kept) bool {
 		return k.Generation > try.earlier.Generation && fmt.Sprint(k.Manifest) == try.earlier.Manifest
 	}) {

@@ -17,19 +17,22 @@ import (
 
 const shedEvery = 2 * time.Second
 
+// A roomKeeper keeps a store that is short of room working.
+type roomKeeper struct{ *term }
+
 // checkStoreRoom refuses a new actor while the running ones need the store's last room.
-func (t *term) checkStoreRoom(ctx context.Context) error {
-	if t.repo.Room(ctx) >= blob.Scarce {
+func (svc roomKeeper) checkStoreRoom(ctx context.Context) error {
+	if svc.repo.Room(ctx) >= blob.Scarce {
 		return rpc.Errorf(connect.CodeResourceExhausted, "the store is nearly full, and takes no new actor: remove actors, or add store nodes")
 	}
 	return nil
 }
 
 // shedHistory retires the unnamed history of actors that run nowhere, while the store is short of room.
-func (t *term) shedHistory() {
+func (svc roomKeeper) shedHistory() {
 	var done *sync.Map // the epoch at which each actor was shed in this shortage
-	for timers.Sleep(t.ctx, shedEvery) == nil {
-		if t.repo.Room(t.ctx) < blob.Short {
+	for timers.Sleep(svc.ctx, shedEvery) == nil {
+		if svc.repo.Room(svc.ctx) < blob.Short {
 			done = nil
 			continue
 		}
@@ -39,34 +42,34 @@ func (t *term) shedHistory() {
 		}
 		var group errgroup.Group
 		group.SetLimit(16)
-		for v := range t.resting {
+		for v := range svc.resting {
 			if epoch, _ := done.Load(v.ID); epoch == v.Epoch {
 				continue
 			}
 			group.Go(func() error {
-				ctx, cancel := context.WithTimeout(t.ctx, time.Minute)
+				ctx, cancel := context.WithTimeout(svc.ctx, time.Minute)
 				defer cancel()
-				finished, err := t.repo.Shed(ctx, v.ID)
+				finished, err := svc.repo.Shed(ctx, v.ID)
 				if finished {
 					done.Store(v.ID, v.Epoch)
 				}
 				return err
 			})
 		}
-		if err := group.Wait(); err != nil && t.ctx.Err() == nil {
+		if err := group.Wait(); err != nil && svc.ctx.Err() == nil {
 			slog.Warn("cannot retire history", "error", err)
 		}
 	}
 }
 
 // resting yields the actors that no worker runs, and that no request is busy with.
-func (t *term) resting(yield func(placement.View) bool) {
+func (svc roomKeeper) resting(yield func(placement.View) bool) {
 	for after, more := "", true; more; {
 		var views []placement.View
-		t.look(func(now time.Duration) {
-			page := t.sched.Page(after, 1000)
+		svc.look(func(now time.Duration) {
+			page := svc.sched.Page(after, 1000)
 			for _, id := range page {
-				v, ok := t.sched.View(now, id)
+				v, ok := svc.sched.View(now, id)
 				if after = max(after, v.Spec.Name); ok && v.Node == "" && !v.Busy && v.State != placement.StateRemoving {
 					views = append(views, v)
 				}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/control/controller/token"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -23,7 +22,6 @@ type term struct {
 	// queued tells the writer that next is not empty.
 	queued   chan struct{}
 	timer    *time.Timer
-	tokens   *token.Ring
 	requests requests
 	checks   *checker
 
@@ -66,14 +64,9 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	for _, m := range x.members {
 		t.members[m.Name] = &presence{member: m}
 	}
-	t.tokens, t.requests.loaded = token.NewRing(s.store), make(chan struct{})
+	t.requests.loaded = make(chan struct{})
 	go t.loadRequests()
-	go func() { _, _ = t.tokens.List(ctx) }() // A recovery of the store revokes the tokens that the leader has not read.
 	go t.keepTime()
-	go t.pollVoters()
-	go t.collectImages()
-	go t.shedHistory()
-	go t.watchReach()
 	if x.complete {
 		close(t.indexed)
 	} else {
@@ -82,7 +75,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	slog.Info("leading", "actors", len(x.Actors), "workers", len(x.Nodes))
 	s.term.Store(t)
 	defer s.term.Store(nil)
-	s.setLeader(s.Advertise, t.handler())
+	s.setLeader(s.Advertise, t.serve())
 	return t.write()
 }
 

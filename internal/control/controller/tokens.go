@@ -18,8 +18,14 @@ import (
 
 const maxNote = 200
 
+// A tokenService keeps and checks tenants' tokens.
+type tokenService struct {
+	*term
+	tokens *token.Ring
+}
+
 // CreateToken implements the API.
-func (t *term) CreateToken(ctx context.Context, req *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error) {
+func (svc tokenService) CreateToken(ctx context.Context, req *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error) {
 	m := req.Msg
 	m.Tenant, m.RequestId = cmp.Or(m.Tenant, spec.DefaultTenant), cmp.Or(m.RequestId, rand.Text())
 	if err := spec.ValidateTenant(m.Tenant); err != nil {
@@ -35,22 +41,22 @@ func (t *term) CreateToken(ctx context.Context, req *connect.Request[v1.CreateTo
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	made, secret, err := t.tokens.Create(ctx, token.Token{ID: key[:16], Tenant: m.Tenant, Note: m.Note, Created: time.Now()})
+	made, secret, err := svc.tokens.Create(ctx, token.Token{ID: key[:16], Tenant: m.Tenant, Note: m.Note, Created: time.Now()})
 	if errors.Is(err, token.ErrRefused) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	// After the sync, any later leader reads the tokens as they are now.
-	return connect.NewResponse(&v1.CreateTokenResponse{Token: tokenOf(made), Secret: secret}), cmp.Or(err, t.sync(ctx))
+	return connect.NewResponse(&v1.CreateTokenResponse{Token: tokenOf(made), Secret: secret}), cmp.Or(err, svc.sync(ctx))
 }
 
 // ListTokens implements the API.
-func (t *term) ListTokens(ctx context.Context, req *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error) {
+func (svc tokenService) ListTokens(ctx context.Context, req *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error) {
 	read, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	tokens, err := t.tokens.List(read)
+	tokens, err := svc.tokens.List(read)
 	// Only a leader changes them, so while it leads it knows them without the store. A recovery of the store relies on that.
-	if known, ok := t.tokens.Known(); err != nil && ok {
-		tokens, err = known, t.sync(ctx)
+	if known, ok := svc.tokens.Known(); err != nil && ok {
+		tokens, err = known, svc.sync(ctx)
 	}
 	res := &v1.ListTokensResponse{}
 	for _, each := range tokens {
@@ -62,24 +68,24 @@ func (t *term) ListTokens(ctx context.Context, req *connect.Request[v1.ListToken
 }
 
 // RevokeToken implements the API.
-func (t *term) RevokeToken(ctx context.Context, req *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error) {
+func (svc tokenService) RevokeToken(ctx context.Context, req *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	err := t.tokens.Revoke(ctx, req.Msg.Id)
+	err := svc.tokens.Revoke(ctx, req.Msg.Id)
 	if errors.Is(err, token.ErrUnknown) {
 		return nil, rpc.Errorf(connect.CodeNotFound, "no token has that ID: stet token ls shows those there are")
 	}
-	return connect.NewResponse(&v1.RevokeTokenResponse{}), cmp.Or(err, t.sync(ctx))
+	return connect.NewResponse(&v1.RevokeTokenResponse{}), cmp.Or(err, svc.sync(ctx))
 }
 
 // Authenticate implements the API.
-func (t *term) Authenticate(ctx context.Context, req *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error) {
+func (svc tokenService) Authenticate(ctx context.Context, req *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	tenant, err := t.tokens.Tenant(ctx, req.Msg.Secret)
+	tenant, err := svc.tokens.Tenant(ctx, req.Msg.Secret)
 	if errors.Is(err, token.ErrUnknown) {
 		// A leader that has been replaced would not know of a new token.
-		err = cmp.Or(t.sync(ctx), rpc.Errorf(connect.CodeUnauthenticated, "the token is unknown or revoked: get one from stet token create"))
+		err = cmp.Or(svc.sync(ctx), rpc.Errorf(connect.CodeUnauthenticated, "the token is unknown or revoked: get one from stet token create"))
 	} else if err != nil {
 		err = rpc.Errorf(connect.CodeUnavailable, "tokens cannot be checked while the store is away: try again")
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // patience is how long a call waits for an actor that is held up. It outlasts a failover.
@@ -120,4 +121,22 @@ func (t *term) request(ctx context.Context, id string, begin func(placement.View
 	})
 	t.do(func(time.Duration) { r.Withdraw(); t.notifyLocked(id) })
 	return err
+}
+
+// head reads the head of a named actor.
+func (t *term) head(ctx context.Context, name string) (snapshot.Head, error) {
+	v, err := t.lookup(ctx, name)
+	if err != nil {
+		return snapshot.Head{}, err
+	}
+	return t.headOf(ctx, v.ID)
+}
+
+func (t *term) headOf(ctx context.Context, id string) (snapshot.Head, error) {
+	if _, err := t.watch(ctx, id, func(v placement.View) (bool, error) { return v.Phase != placement.Creating, nil }); err != nil {
+		return snapshot.Head{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return t.repo.Head(ctx, id)
 }

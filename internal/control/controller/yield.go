@@ -77,8 +77,11 @@ func (s *server) otherReaches(ctx context.Context, other member, target string) 
 	return res.StatusCode == http.StatusOK
 }
 
+// A reachWatch ends the term if another controller reaches more.
+type reachWatch struct{ *term }
+
 // watchReach looks into the store now and then, and into each worker that could not be dialled.
-func (t *term) watchReach() {
+func (svc reachWatch) watchReach() {
 	var inquiries singleflight.Group
 	ticker := time.NewTicker(reachTimeout)
 	defer ticker.Stop()
@@ -86,13 +89,13 @@ func (t *term) watchReach() {
 		target := theStore
 		select {
 		case <-ticker.C:
-		case target = <-t.undialled:
-		case <-t.ctx.Done():
+		case target = <-svc.undialled:
+		case <-svc.ctx.Done():
 			return
 		}
 		inquiries.DoChan(target, func() (any, error) {
-			if other, found := t.betterPlaced(target); found {
-				slog.Warn("yielding to a controller that reaches more", "to", other.Name, "worker", target, "error", t.yield(other))
+			if other, found := svc.betterPlaced(target); found {
+				slog.Warn("yielding to a controller that reaches more", "to", other.Name, "worker", target, "error", svc.yield(other))
 			}
 			return nil, nil
 		})
@@ -100,25 +103,25 @@ func (t *term) watchReach() {
 }
 
 // betterPlaced finds a controller that keeps reaching a target while this one does not.
-func (t *term) betterPlaced(target string) (member, bool) {
-	if t.reaches(t.ctx, target) {
+func (svc reachWatch) betterPlaced(target string) (member, bool) {
+	if svc.reaches(svc.ctx, target) {
 		return member{}, false
 	}
 	var others []member
-	t.look(func(time.Duration) {
-		for _, m := range t.members {
-			if m.Role == pki.Controller && m.Name != t.Name && time.Since(m.heard) < present {
+	svc.look(func(time.Duration) {
+		for _, m := range svc.members {
+			if m.Role == pki.Controller && m.Name != svc.Name && time.Since(m.heard) < present {
 				others = append(others, m.member)
 			}
 		}
 	})
 	for _, other := range others {
-		for round := 1; t.otherReaches(t.ctx, other, target); round++ {
-			if timers.Sleep(t.ctx, reachTimeout/2) != nil || t.reaches(t.ctx, target) {
+		for round := 1; svc.otherReaches(svc.ctx, other, target); round++ {
+			if timers.Sleep(svc.ctx, reachTimeout/2) != nil || svc.reaches(svc.ctx, target) {
 				return member{}, false
 			}
 			if round == reachRounds {
-				return other, t.ctx.Err() == nil
+				return other, svc.ctx.Err() == nil
 			}
 		}
 	}
@@ -126,16 +129,16 @@ func (t *term) betterPlaced(target string) (member, bool) {
 }
 
 // yield ends the term. With the user's own etcd all may then stand, this one last.
-func (t *term) yield(to member) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), etcdTimeout)
+func (svc reachWatch) yield(to member) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(svc.ctx), etcdTimeout)
 	defer cancel()
-	if t.raft == nil {
-		_, err := t.etcd.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(leaderKey), "=", t.revision)).Then(clientv3.OpDelete(leaderKey)).Commit()
+	if svc.raft == nil {
+		_, err := svc.etcd.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(leaderKey), "=", svc.revision)).Then(clientv3.OpDelete(leaderKey)).Commit()
 		return err
 	}
-	for _, m := range t.raft.Cluster().Members() {
+	for _, m := range svc.raft.Cluster().Members() {
 		if m.Name == to.Name {
-			return t.raft.MoveLeader(ctx, uint64(t.raft.MemberID()), uint64(m.ID))
+			return svc.raft.MoveLeader(ctx, uint64(svc.raft.MemberID()), uint64(m.ID))
 		}
 	}
 	return fmt.Errorf("%s is no member of etcd", to.Name)
