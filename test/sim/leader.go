@@ -186,14 +186,14 @@ func (l *leader) renew(r placement.Renewal, reply func(renewed)) {
 func (l *leader) command(c placement.Command) {
 	s := l.sim
 	done := func(r placement.Result) {
-		if r.Outcome >= placement.Failed {
+		if r.Outcome >= placement.Failed && r.Error == "" {
 			r.Error = "it failed"
 		}
 		l.sched.Done(s.now, c.ID, c.Token, r)
 		l.step()
 	}
-	swap := func(change func(*placement.Head) bool) {
-		l.store.swap(c.ID, change, func(_ placement.Head, o placement.Outcome) {
+	swap := func(change func(*head) bool) {
+		l.store.swap(c.ID, change, func(_ head, o placement.Outcome) {
 			if o == placement.Failed {
 				o = placement.Unanswered
 			}
@@ -203,7 +203,7 @@ func (l *leader) command(c placement.Command) {
 	if c.Kind != placement.Read {
 		s.tracef("%s %s%s%s%s", c.Kind, c.ID, prefixed(" on ", c.Address), prefixed(" from ", c.From.Lease), prefixed(" to ", c.To.Lease))
 	}
-	unowned := func(h *placement.Head) bool { return h.Owner == lease.Owner{} && h.Phase != placement.Removed }
+	unowned := func(h *head) bool { return h.Owner == lease.Owner{} && h.Phase != placement.Removed }
 	switch c.Kind {
 	case placement.Read:
 		l.store.read(c.ID, func(h head, ok bool) {
@@ -214,21 +214,23 @@ func (l *leader) command(c placement.Command) {
 			}
 		})
 	case placement.Release:
-		swap(takeover(c.From, lease.Owner{}))
+		swap(func(h *head) bool { return h.Token == c.HeadToken && takeover(c.From, lease.Owner{})(h) })
 	case placement.Suspend, placement.Rollback:
-		swap(func(h *placement.Head) bool {
+		swap(func(h *head) bool {
 			ok := unowned(h) && (c.Kind == placement.Rollback && h.Token == c.HeadToken || c.Kind == placement.Suspend && h.Phase != placement.Exited)
-			h.Phase = placement.Suspended
+			if h.Phase = placement.Suspended; c.Kind == placement.Rollback {
+				h.generation, h.manifest = h.generation+1, s.newManifest()
+			}
 			return ok
 		})
 	case placement.Bury:
-		swap(func(h *placement.Head) bool { h.Phase, h.Owner = placement.Removed, lease.Owner{}; return true })
+		swap(func(h *head) bool { h.Phase, h.Owner = placement.Removed, lease.Owner{}; return true })
 	case placement.Sweep:
 		done(placement.Result{})
 	default:
 		w := s.byName[c.Address]
 		run := w.run
-		call(s, &l.process, &run.process, func() time.Duration { return max(w.ControllersCutUntil, w.DeafUntil) }, 6*time.Second+s.WarmTime+s.FetchTime,
+		call(s, &l.process, &run.process, func() time.Duration { return max(w.ControllersCutUntil, w.DeafUntil) }, s.callTimeout(),
 			func(reply func(placement.Result)) { run.command(c, reply) },
 			func(r placement.Result, ok bool) {
 				if !ok {

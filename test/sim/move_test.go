@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 // Each party to a move dies at every millisecond of the handover, and every 20 ms of the restore.
@@ -171,4 +173,50 @@ func TestDrainedWorkersThatAreSwitchedOffDelayNoFailover(t *testing.T) {
 	s.Workers[50].Kill()
 	s.Run(6 * time.Second)
 	checkSettled(t, s, 1)
+}
+
+func TestAMoveThatFailsBeforeTheHandoverLosesNothing(t *testing.T) {
+	for _, kind := range []life.StepKind{life.Warm, life.Round, life.Cut, life.Send, life.Rebuild, life.Fence} {
+		s := cluster(1, 2, 0)
+		s.Create("a", "w1")
+		s.Run(time.Second)
+		s.Fails = func(_ *Worker, step *life.Step) bool { return step.Kind == kind }
+		var move *placement.Request
+		s.Do(func(sc *placement.Scheduler) { move = sc.Move("a", "w2") })
+		s.Run(2 * time.Second)
+		checkSettled(t, s, 1)
+		if _, err := move.Result(); err == nil || !strings.Contains(err.Error(), errInjected.Error()) || s.heads["a"].Epoch != 1 {
+			t.Errorf("with a failing %s the move says %v, and the head is %+v", kind, err, s.heads["a"])
+		}
+	}
+}
+
+func TestADrainHandsNothingToATargetThatHasDied(t *testing.T) {
+	for ms := range time.Duration(30) {
+		s := cluster(uint64(ms), 2, 0)
+		s.WarmTime = time.Second
+		s.Create("a", "w1")
+		s.Run(time.Second)
+		s.Do(func(sc *placement.Scheduler) { sc.Cordon("w1", true) })
+		s.Run(ms * 40 * time.Millisecond)
+		s.Workers[1].Kill()
+		s.Run(20 * time.Second)
+		if h := s.heads["a"]; h.Epoch != 1 || !slices.Equal(s.Running("a"), []string{"w1"}) {
+			t.Fatalf("after a death at %d ms the head is %+v", ms*40, h)
+		}
+	}
+}
+
+func TestASuspensionForIdlenessStaysConditionalUnderANewLeader(t *testing.T) {
+	s := cluster(1, 1, 1)
+	s.Workers[0].StoreCutUntil = s.now + 8*time.Second
+	s.Do(func(sc *placement.Scheduler) { sc.Doze("a0") })
+	s.Run(time.Second)
+	s.Busy = func(string) bool { return true }
+	s.Elect(0)
+	s.Run(30 * time.Second)
+	checkSettled(t, s, 1)
+	if h := s.heads["a0"]; h.Phase != placement.Running || h.Epoch != 1 {
+		t.Fatalf("the head is %+v", h)
+	}
 }

@@ -1,8 +1,9 @@
-// Package sim runs the real lease and scheduling code in simulated time, against
-// models of the network, the store, etcd and a worker's commands. A seed fixes the whole run.
+// Package sim runs the real code of leases, placement and instances' lives in simulated time,
+// against models of the network, the store, etcd and actors' processes. A seed fixes the whole run.
 //
-// It checks throughout that a head is never taken from an instance that may
-// still run, and that no instance runs once its head was taken.
+// It checks throughout that a head is never taken from an instance that may still run, that no
+// instance runs once its head was taken, and that each runs once, from what its head names. A handover
+// must commit all that its actor has done, and name a worker that has rebuilt just that.
 package sim
 
 import (
@@ -14,6 +15,8 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // A Sim is one cluster. Its exported fields may be changed between calls of Run.
@@ -28,6 +31,12 @@ type Sim struct {
 	RestoreFailures float64
 	// WarmTime is how long a move takes before its actor stops, and FetchTime what a cold start adds to a warm one.
 	WarmTime, FetchTime time.Duration
+	// Fails, if not nil, says which steps on instances and between workers fail.
+	Fails func(*Worker, *life.Step) bool
+	// OneKernel makes every rebuild beside another instance a rehearsal, unless it has the head.
+	OneKernel bool
+	// Busy, if not nil, says which actors are not idle.
+	Busy func(id string) bool
 	// Hot, if not nil, says which actors are hot.
 	Hot func(id string) bool
 	// StoreDownUntil is the end of an outage of the store.
@@ -41,6 +50,9 @@ type Sim struct {
 	Failovers, Writes int
 	// LastFailover is the time of the last such swap.
 	LastFailover time.Duration
+	// Rebuilds counts the instances that were made, and LastThaw is when one last ran for the first time.
+	Rebuilds int
+	LastThaw time.Duration
 
 	rand   *rand.Rand
 	now    time.Duration
@@ -55,12 +67,17 @@ type Sim struct {
 	heads     map[string]*head
 	records   map[string]lease.Record
 	instances map[string][]*instance
+	manifests int
+	lastCuts  map[snapshot.Ref]*lastCut
+	ran       map[life.Epoch]bool
 }
 
 // A head is the model of an actor's head. Version stands for its tag.
 type head struct {
 	placement.Head
-	version int
+	version    int
+	generation uint64
+	manifest   snapshot.Ref
 }
 
 // New returns a cluster with a leader and no workers.
@@ -68,6 +85,7 @@ func New(seed uint64) *Sim {
 	s := &Sim{
 		rand: rand.New(rand.NewPCG(seed, 1)), byName: map[string]*Worker{},
 		heads: map[string]*head{}, records: map[string]lease.Record{}, instances: map[string][]*instance{},
+		lastCuts: map[snapshot.Ref]*lastCut{}, ran: map[life.Epoch]bool{},
 	}
 	s.LoseIndex()
 	s.Elect(0)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 var (
@@ -170,6 +171,21 @@ func disturb(s *Sim, r *rand.Rand, actors *int) {
 		func() { w.ControllersCutUntil, w.StoreCutUntil = s.now+d, s.now+d },
 		func() { w.Break(id) },
 		func() { w.Exit(id) },
+		func() { w.Fetch(id); w.StoreCutUntil = s.now + 2*d },
+		func() {
+			for _, id := range w.Actors() {
+				w.Checkpoint(id)
+			}
+		},
+		func() { // A fault in the middle of a move.
+			user(func(sc *placement.Scheduler) { sc.Move(id, "") }, placement.Running)()
+			s.Run(time.Duration(r.Int64N(int64(restoreTime * 5 / 4))))
+			if on := s.instances[id]; len(on) > 0 {
+				w := on[r.IntN(len(on))].worker
+				[]func(){w.Kill, w.Restart, func() { w.Break(id) }, func() { w.Exit(id) }, func() { w.Pause(d) }, func() { w.StoreCutUntil = s.now + d }}[r.IntN(6)]()
+			}
+		},
+		user(func(sc *placement.Scheduler) { sc.Doze(id) }, placement.Running),
 		func() { s.StoreDownUntil = s.now + d/2 },
 		func() { s.Elect(d) },
 		func() { s.Elect(0) },
@@ -203,12 +219,15 @@ func disturb(s *Sim, r *rand.Rand, actors *int) {
 func chaos(t testing.TB, seed uint64, s *Sim) {
 	r, actors := rand.New(rand.NewPCG(seed, 2)), len(s.heads)
 	s.Loss, s.Late, s.RestoreFailures = r.Float64()*0.1, r.Float64()*0.05, r.Float64()*0.3
+	failures := r.Float64() * 0.05
+	s.Fails, s.OneKernel = func(*Worker, *life.Step) bool { return r.Float64() < failures }, r.IntN(4) == 0
+	s.Busy = func(string) bool { return r.IntN(2) == 0 }
 	for range 200 {
 		disturb(s, r, &actors)
 		checkCensus(t, s, seed)
 		s.Run(time.Duration(r.ExpFloat64() * r.ExpFloat64() * float64(time.Second)))
 	}
-	s.Loss, s.Late, s.RestoreFailures = 0, 0, 0
+	s.Loss, s.Late, s.RestoreFailures, s.Fails = 0, 0, 0, nil
 	s.Run(30 * time.Second)
 	for _, w := range s.Workers {
 		if !w.Up() {
@@ -221,7 +240,7 @@ func chaos(t testing.TB, seed uint64, s *Sim) {
 			sc.Cordon(name, false)
 		}
 	})
-	s.Run(30 * time.Second)
+	s.Run(70 * time.Second) // A frozen copy that its leader has lost sight of takes a minute to expire.
 }
 
 func TestNeverTwoInstancesAndNeverStuck(t *testing.T) {

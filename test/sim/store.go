@@ -7,6 +7,7 @@ import (
 
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 const storeTimeout = 5 * time.Second
@@ -66,20 +67,20 @@ func (c storeClient) read(id string, done func(head, bool)) {
 }
 
 // swap reads a head, and swaps in what change makes of it unless change refuses.
-func (c storeClient) swap(id string, change func(*placement.Head) bool, done func(placement.Head, placement.Outcome)) {
+func (c storeClient) swap(id string, change func(*head) bool, done func(head, placement.Outcome)) {
 	c.read(id, func(h head, ok bool) {
 		switch {
 		case !ok:
-			done(h.Head, placement.Failed)
-		case !change(&h.Head):
-			done(h.Head, placement.Stale)
+			done(h, placement.Failed)
+		case !change(&h):
+			done(h, placement.Stale)
 		default:
 			storeCall(c, func() bool { return c.sim.put(id, h) }, func(swapped, ok bool) {
 				switch {
 				case !ok:
-					done(h.Head, placement.Failed)
+					done(h, placement.Failed)
 				case swapped:
-					done(h.Head, placement.Done)
+					done(h.next(), placement.Done)
 				default:
 					c.swap(id, change, done)
 				}
@@ -107,15 +108,38 @@ func (s *Sim) put(id string, h head) bool {
 			s.Failovers, s.LastFailover = s.Failovers+1, s.now
 		}
 	}
-	h.version++
-	h.Token = strconv.Itoa(h.version)
-	s.heads[id] = &h
+	if c := s.lastCuts[h.manifest]; c != nil && h.manifest != old.manifest {
+		if delete(s.lastCuts, h.manifest); c.outrun {
+			s.violate("%s is handed over, and has run since its last cut", id)
+		}
+	}
+	s.heads[id] = new(h.next())
 	return true
 }
 
+// next returns the head with the version and token that storing it gives it.
+func (h head) next() head {
+	h.version++
+	h.Token = strconv.Itoa(h.version)
+	return h
+}
+
+var states = map[placement.Phase]snapshot.State{
+	placement.Running: snapshot.Active, placement.Suspended: snapshot.Suspended, placement.Exited: snapshot.Exited, placement.Removed: snapshot.Removed,
+}
+
+// stored returns the head as a worker reads it.
+func (h head) stored(id string) snapshot.Head {
+	stored := snapshot.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: snapshot.Owner(h.Owner), State: states[h.Phase]}
+	if h.generation > 0 {
+		stored.Kept = []snapshot.Kept{{Generation: h.generation, Manifest: h.manifest}}
+	}
+	return stored
+}
+
 // takeover is the change that snapshot's Takeover makes.
-func takeover(from, to lease.Owner) func(*placement.Head) bool {
-	return func(h *placement.Head) bool {
+func takeover(from, to lease.Owner) func(*head) bool {
+	return func(h *head) bool {
 		if h.Owner != from || h.Phase != placement.Running && h.Phase != placement.Suspended {
 			return false
 		}
@@ -124,7 +148,7 @@ func takeover(from, to lease.Owner) func(*placement.Head) bool {
 	}
 }
 
-func hand(h *placement.Head, to lease.Owner) {
+func hand(h *head, to lease.Owner) {
 	if h.Owner, h.Phase = to, placement.Running; to != (lease.Owner{}) {
 		h.Epoch++
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 // TestTraces plays the stories in testdata. Each line of a script is a verb and its words.
@@ -60,6 +61,16 @@ func play(t *testing.T, s *Sim, words []string) {
 		s.Elect(0)
 	case "move":
 		s.Do(func(sc *placement.Scheduler) { sc.Move(name, arg) })
+	case "hand": // A move whose source cannot tell the target of the swap.
+		s.Fails = func(_ *Worker, step *life.Step) bool { return step.Kind == life.Send && step.Order.Kind == life.Start }
+		s.Do(func(sc *placement.Scheduler) { sc.Move(name, arg) })
+	case "fetch":
+		w.Fetch(arg)
+	case "store-down":
+		d, _ = time.ParseDuration(name)
+		s.StoreDownUntil = s.now + d
+	case "checkpoint":
+		w.Checkpoint(arg)
 	case "suspend":
 		s.Do(func(sc *placement.Scheduler) { sc.Suspend(name) })
 	case "resume":

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 // ActorMemory is what each actor uses.
@@ -31,6 +32,8 @@ type Worker struct {
 	// fence and instances outlive the process.
 	fence     map[string]time.Duration
 	instances map[string]*instance
+	// storeSeen is when it last reached the store.
+	storeSeen time.Duration
 }
 
 // A run is one process of a worker.
@@ -43,19 +46,11 @@ type run struct {
 	// leader is the controller that it last reached.
 	leader         *leader
 	version, known uint64
-	busy           map[string]bool
-	spent          map[string]uint64
-}
-
-type instance struct {
-	worker    *Worker
-	id, lease string
-	epoch     uint64
-	leaving   bool
-}
-
-func (in *instance) live() bool {
-	return !in.leaving && in.worker.clock() < in.worker.fence[in.lease]
+	life           *life.Node
+	tasks          map[*life.Step]*task
+	callers        map[*life.Order]func(life.Reply)
+	// starved counts the instances that were last reported so.
+	starved int
 }
 
 // AddWorker starts a new worker.
@@ -71,6 +66,12 @@ func (s *Sim) AddWorker() *Worker {
 }
 
 func (w *Worker) clock() time.Duration { return w.offset + time.Duration(float64(w.sim.now)*w.rate) }
+
+// storeAway is what the worker says of the store.
+func (w *Worker) storeAway() bool { return w.sim.now < max(w.StoreCutUntil, w.sim.StoreDownUntil) }
+
+// isolatedUntil is the end of a partition from all other nodes.
+func (w *Worker) isolatedUntil() time.Duration { return min(w.ControllersCutUntil, w.StoreCutUntil) }
 
 // Up reports whether the worker's process exists.
 func (w *Worker) Up() bool { return !w.run.dead }
@@ -105,40 +106,66 @@ func (w *Worker) Restart() {
 		w.run.dead = true
 	}
 	w.starts++
-	r := &run{Worker: w, holder: lease.NewHolder(fmt.Sprint(w.Name, "/", w.starts)), version: 1, busy: map[string]bool{}, spent: map[string]uint64{}}
+	r := &run{
+		Worker: w, holder: lease.NewHolder(fmt.Sprint(w.Name, "/", w.starts)), version: 1,
+		life: life.New(w.Name, 32), tasks: map[*life.Step]*task{}, callers: map[*life.Order]func(life.Reply){},
+	}
 	w.run, r.store = r, storeClient{w.sim, &r.process, &w.StoreCutUntil}
+	for _, id := range w.Actors() {
+		if in := w.instances[id]; in.thawed {
+			in.open = false
+			in.release()
+			w.sim.checkThaw(in)
+			r.life.Recovered(w.clock(), id, in.epoch)
+		} else {
+			w.drop(id) // A frozen copy dies with the process.
+		}
+	}
 	r.tick()
+}
+
+// tell gives the worker's process news of an instance, if both are there.
+func (w *Worker) tell(id string, news func(*run, *instance)) {
+	r, in := w.run, w.instances[id]
+	w.sim.after(&r.process, 0, func() {
+		if in != nil && w.instances[id] == in {
+			news(r, in)
+			r.carryOut()
+		}
+	})
 }
 
 // Break ends an instance without a word to its head.
 func (w *Worker) Break(id string) {
-	if in := w.instances[id]; in != nil && !in.leaving {
-		w.run.spent[id] = in.epoch
-		w.drop(id)
-	}
+	w.tell(id, func(r *run, _ *instance) { r.life.Broke(w.clock(), id, errInjected) })
 }
 
 // Exit ends an actor's program.
 func (w *Worker) Exit(id string) {
-	if in, h := w.instances[id], w.sim.heads[id]; in != nil && in.live() && h.Phase == placement.Running {
-		w.drop(id)
-		exited := *h
-		exited.Phase, exited.Owner = placement.Exited, lease.Owner{}
-		w.sim.put(id, exited)
-	}
+	w.tell(id, func(r *run, in *instance) {
+		if in.live() {
+			r.life.Exited(w.clock(), id, 0)
+		}
+	})
 }
+
+// Checkpoint sends the commit of a routine checkpoint.
+func (w *Worker) Checkpoint(id string) {
+	w.tell(id, func(r *run, in *instance) {
+		if in.open && in.live() {
+			// An instance has one commit under way at most, so this cannot come after a last cut.
+			version, commit := w.sim.heads[id].version, in.commit(w.sim.newManifest())
+			r.store.swap(id, func(h *head) bool { return h.version == version && in.open && commit(h) }, func(head, placement.Outcome) {})
+		}
+	})
+}
+
+// Fetch makes an instance depend on the store from now on.
+func (w *Worker) Fetch(id string) { w.tell(id, func(_ *run, in *instance) { in.fetching = true }) }
 
 func (w *Worker) drop(id string) {
 	w.sim.instances[id] = slices.DeleteFunc(w.sim.instances[id], func(in *instance) bool { return in.worker == w })
 	delete(w.instances, id)
-	w.run.changed()
-}
-
-// checkThaw is called when an instance may have begun to run.
-func (s *Sim) checkThaw(in *instance) {
-	if h := s.heads[in.id]; in.live() && h.Phase != placement.Removed && (h.Epoch != in.epoch || h.Owner.Node != in.worker.Name) {
-		s.violate("%s runs on %s in epoch %d, and its head names %q in epoch %d", in.id, in.worker.Name, in.epoch, h.Owner.Node, h.Epoch)
-	}
 }
 
 func (r *run) owner() lease.Owner { return lease.Owner{Node: r.Name, Lease: r.lease} }
@@ -150,16 +177,39 @@ func (r *run) changed() {
 }
 
 func (r *run) report() *placement.Report {
-	report := &placement.Report{Lease: r.lease, Version: r.version}
-	for _, id := range r.Actors() {
-		if in := r.instances[id]; in.lease == r.lease {
-			report.Instances = append(report.Instances, placement.Instance{ID: id, Epoch: in.epoch, Memory: ActorMemory, Hot: new(r.sim.Hot != nil && r.sim.Hot(id))})
-		}
+	open, running, spent := r.life.Report()
+	report := &placement.Report{Lease: open, Version: r.version}
+	for _, e := range running {
+		report.Instances = append(report.Instances, placement.Instance{
+			ID: e.ID, Epoch: e.Epoch, Memory: ActorMemory, Hot: new(r.sim.Hot != nil && r.sim.Hot(e.ID)), Starved: r.instances[e.ID].starved(),
+		})
+	}
+	for _, e := range spent {
+		report.Spent = append(report.Spent, placement.Instance{ID: e.ID, Epoch: e.Epoch})
 	}
 	return report
 }
 
+// watchStore makes a new report when an instance starves, or does so no longer.
+func (r *run) watchStore() {
+	starved := 0
+	if r.storeAway() {
+		for _, in := range r.instances {
+			if in.starved() {
+				starved++
+			}
+		}
+	} else {
+		r.storeSeen = r.sim.now
+	}
+	if starved != r.starved {
+		r.starved = starved
+		r.version++
+	}
+}
+
 func (r *run) tick() {
+	r.watchStore()
 	for _, a := range r.holder.Tick(r.clock()) {
 		if a.Way == lease.Controller {
 			r.renew(a)
@@ -167,7 +217,12 @@ func (r *run) tick() {
 		}
 		r.store.update(r.Name, a.Apply, func(record lease.Record, wrote bool, err error) { r.done(a, a.Judge(record, wrote, err)) })
 	}
-	r.sim.wake(&r.process, time.Duration(float64(min(r.holder.Next()-r.clock(), time.Hour))/r.rate), r.tick)
+	r.carryOut()
+}
+
+// wakeAt has tick run when the worker's clock reads at.
+func (r *run) wakeAt(at time.Duration) {
+	r.sim.wake(&r.process, time.Duration(float64(min(at-r.clock(), time.Hour))/r.rate), r.tick)
 }
 
 func (r *run) renew(a lease.Attempt) {
@@ -180,7 +235,7 @@ func (r *run) renew(a lease.Attempt) {
 	}
 	req := placement.Renewal{
 		Owner: r.owner(), Seq: a.Seq, Address: r.Name, Features: r.Features,
-		Capacity: placement.Capacity{Memory: r.Memory, MemoryFree: r.Memory - int64(len(r.instances))*ActorMemory, CPUs: 64, StoreAway: r.sim.now < r.StoreCutUntil},
+		Capacity: placement.Capacity{Memory: r.Memory, MemoryFree: r.Memory - int64(len(r.instances))*ActorMemory, CPUs: 64, StoreAway: r.storeAway()},
 	}
 	if r.known != r.version {
 		req.Report = r.report()
@@ -216,37 +271,7 @@ func (r *run) done(a lease.Attempt, v lease.Verdict) {
 	}
 	if id != r.lease {
 		r.lease, r.known = id, 0
-		for _, id := range r.Actors() {
-			r.rebind(r.instances[id])
-		}
 	}
+	r.life.SetLease(r.clock(), id, r.fence[id])
 	r.tick()
-}
-
-func (r *run) rebind(in *instance) {
-	to := r.owner()
-	if to.Lease == "" || in.lease == to.Lease {
-		return
-	}
-	r.store.swap(in.id, func(h *placement.Head) bool {
-		ours := h.Epoch == in.epoch && h.Owner.Node == r.Name
-		h.Owner = to
-		return ours && to == r.owner()
-	}, func(_ placement.Head, o placement.Outcome) {
-		switch {
-		case r.instances[in.id] != in || to != r.owner():
-		case o == placement.Failed:
-			r.rebind(in)
-		case o == placement.Stale:
-			r.drop(in.id)
-		default:
-			if r.fence[in.lease] <= r.clock() {
-				r.sim.Freezes++
-			}
-			// A handover that died with the last process can no longer land.
-			in.lease, in.leaving = to.Lease, in.leaving && r.busy[in.id]
-			r.sim.checkThaw(in)
-			r.changed()
-		}
-	})
 }

@@ -23,6 +23,7 @@ const storeTimeout = 10 * time.Second
 var (
 	stopModes = map[placement.Kind]v1.StopRequest_Mode{
 		placement.Stop: v1.StopRequest_MODE_SAVE, placement.ForceStop: v1.StopRequest_MODE_FORCE, placement.Kill: v1.StopRequest_MODE_KILL,
+		placement.Evict: v1.StopRequest_MODE_EVICT,
 	}
 	outcomes = map[v1.Outcome_Result]placement.Outcome{
 		v1.Outcome_RESULT_DONE: placement.Done, v1.Outcome_RESULT_STALE: placement.Stale,
@@ -58,9 +59,12 @@ func (t *term) command(ctx context.Context, c placement.Command) {
 func (t *term) commandWorker(ctx context.Context, c placement.Command) placement.Result {
 	var res *connect.Response[v1.Outcome]
 	var err error
-	if c.Kind == placement.Start {
+	switch c.Kind {
+	case placement.Prepare, placement.Drop:
+		res, err = t.worker(c.Address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, Drop: c.Kind == placement.Drop}))
+	case placement.Start:
 		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To}))
-	} else {
+	default:
 		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
 		mode := stopModes[c.Kind]
 		if c.IfIdle {
@@ -71,7 +75,7 @@ func (t *term) commandWorker(ctx context.Context, c placement.Command) placement
 	if err != nil {
 		return placement.Result{Outcome: placement.Unanswered, Error: rpc.Message(err)}
 	}
-	return placement.Result{Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, Report: reportOf(res.Msg.Report)}
+	return placement.Result{Outcome: outcomes[res.Msg.Result], Error: res.Msg.Error, TargetFailed: res.Msg.TargetFailed, Report: reportOf(res.Msg.Report)}
 }
 
 func reportOf(r *v1.Report) *placement.Report {
@@ -80,7 +84,10 @@ func reportOf(r *v1.Report) *placement.Report {
 	}
 	report := &placement.Report{Lease: r.Lease, Version: r.Version}
 	for _, in := range r.Instances {
-		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, CPU: float64(in.Cpu), Hot: in.Hot})
+		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, CPU: float64(in.Cpu), Hot: in.Hot, Starved: in.Starved})
+	}
+	for _, in := range r.Spent {
+		report.Spent = append(report.Spent, placement.Instance{ID: in.Id, Epoch: in.Epoch})
 	}
 	return report
 }
@@ -97,7 +104,7 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 		}
 		r.Head = &placement.Head{Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), Needs: string(h.Needs), Spec: h.Spec}
 	case placement.Release:
-		_, err = t.repo.Takeover(brief, c.ID, snapshot.Owner(c.From), snapshot.Owner{})
+		_, err = t.repo.Claim(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, snapshot.Owner{})
 	case placement.Suspend:
 		_, err = t.repo.Suspend(brief, c.ID)
 	case placement.Rollback:

@@ -62,7 +62,7 @@ func (t *term) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoute
 }
 
 func routeOf(v placement.View) *v1.Route {
-	r := &v1.Route{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: asleep(v)}
+	r := &v1.Route{Id: v.ID, Address: cmp.Or(v.Address, v.Holder), Epoch: v.Epoch, Tokens: map[uint32]string{}, Asleep: asleep(v)}
 	if v.Phase == placement.Suspended || v.Phase == placement.Exited {
 		r.Rest = string(v.Phase)
 	}

@@ -39,6 +39,8 @@ type Record struct {
 	Rollback uint64 `json:"rollback,omitempty"`
 	// RollbackID tells that wish from every other, so that a new leader does not grant it again.
 	RollbackID uint64 `json:"rollback_id,omitempty"`
+	// IfIdle says that a suspension is called off unless the actor is still idle.
+	IfIdle bool `json:"if_idle,omitempty"`
 	// FirstNode, if set, is where it is to start. Started says that it has been seen to run.
 	FirstNode string `json:"first_node,omitempty"`
 	Started   bool   `json:"started,omitempty"`
@@ -69,6 +71,9 @@ type actor struct {
 	epoch  uint64
 	memory int64
 	hot    bool
+	// starved says that its instance waits for pages which its worker cannot fetch.
+	starved bool
+	standby *standby
 	// head is set if it was read since the actor last ran or was sent a command.
 	head *Head
 	// holder is the live lease that the head has named since heldAt, with no instance to show for it.
@@ -140,7 +145,7 @@ func (s *Scheduler) setPhase(a *actor, p Phase) {
 	if a.Phase == p {
 		return
 	}
-	a.Phase = p
+	a.Phase, a.IfIdle = p, a.IfIdle && p == Suspending
 	if p == Removed && s.byName[a.Spec.Name] == a {
 		s.names.Delete(a.Spec.Name)
 		delete(s.byName, a.Spec.Name)
@@ -152,6 +157,7 @@ func (s *Scheduler) save(a *actor) { s.write(Write{Actor: new(a.Record)}) }
 
 // forget drops an actor of which nothing is left.
 func (s *Scheduler) forget(a *actor) {
+	s.dismiss(a, nil)
 	s.locate(a, nil)
 	s.hold(a, nil)
 	s.leave(a, nil)
@@ -170,7 +176,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		delete(a.at.running, a)
 		a.lastOn = a.at.node
 	}
-	a.at, a.head, a.reason, a.retryAt = t, nil, "", 0
+	a.at, a.head, a.reason, a.retryAt, a.starved = t, nil, "", 0, false
 	if c := a.command; c != nil && c.Kind == Read && a.Phase != "" {
 		s.abandon(a) // It may be from before this news.
 	}
@@ -207,6 +213,11 @@ func (s *Scheduler) leave(a *actor, n *node) {
 	if a.leaving = n; n != nil {
 		n.left[a] = struct{}{}
 	}
+}
+
+// avoid makes a worker the actor's last choice, until it runs again.
+func (a *actor) avoid(n *node) {
+	a.failedOn = append(slices.DeleteFunc(a.failedOn, func(o *node) bool { return o == n }), n)
 }
 
 // backOff delays an actor's next step: not at all after one failure, and by up to limit after many.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/control/lease"
@@ -24,13 +23,19 @@ const (
 	ForceStop Kind = "force-stop"
 	// Kill ends whatever the worker has of the actor.
 	Kill Kind = "kill"
+	// Evict ends the instance of Epoch unsaved, if it is still starved.
+	Evict Kind = "evict"
+	// Prepare rebuilds the actor frozen, for the lease To, as the successor of Epoch. Drop ends that copy.
+	// These two go beside the actor's other commands.
+	Prepare Kind = "prepare"
+	Drop    Kind = "drop"
 )
 
 // Commands for the store.
 const (
 	// Read returns the head.
 	Read Kind = "read"
-	// Release takes the head from the ended lease From, and leaves it to nobody.
+	// Release takes the head from From, if it still has HeadToken, and leaves it to nobody.
 	Release Kind = "release"
 	// Suspend marks a head that nobody owns as suspended. It always writes,
 	// which makes any Start that is still on its way stale.
@@ -82,12 +87,22 @@ type Result struct {
 	Outcome Outcome
 	// Error is also set if a ForceStop is done without saving.
 	Error string
+	// TargetFailed says that a Stop has failed at To.
+	TargetFailed bool
 	// Head answers a Read, and Report any command for a worker.
 	Head   *Head
 	Report *Report
 }
 
+// send makes c the actor's command.
 func (s *Scheduler) send(a *actor, c Command) {
+	a.command = new(s.post(a, c))
+	a.head = nil
+	s.count(a, 1)
+}
+
+// post completes a command, and has it carried out.
+func (s *Scheduler) post(a *actor, c Command) Command {
 	s.tokens++
 	c.Token, c.ID = s.tokens, a.ID
 	if c.worker != nil {
@@ -99,9 +114,17 @@ func (s *Scheduler) send(a *actor, c Command) {
 	if a.head != nil {
 		c.HeadToken = a.head.Token
 	}
-	a.command, a.head = &c, nil
-	s.count(a, 1)
 	s.ready.Commands = append(s.ready.Commands, c)
+	return c
+}
+
+// expect adds the actor of a command to what is on its way to the node, or with -1 takes it away.
+func (n *node) expect(c *Command, by int) {
+	n.incoming += by
+	n.incomingMemory += int64(by) * c.memory
+	if c.hot {
+		n.incomingHot += by
+	}
 }
 
 // count adds an actor's command to the work in progress, or with -1 takes it away.
@@ -120,11 +143,7 @@ func (s *Scheduler) count(a *actor, by int) {
 	if c.target == nil {
 		return
 	}
-	c.target.node.incoming += by
-	c.target.node.incomingMemory += int64(by) * c.memory
-	if c.hot {
-		c.target.node.incomingHot += by
-	}
+	c.target.node.expect(c, by)
 	if c.Kind == Stop {
 		c.worker.node.outgoing += by
 		if by < 0 && c.worker.node.draining() {
@@ -156,7 +175,7 @@ func (s *Scheduler) startReads() {
 	for len(s.toRead) > 0 && s.reading < maxReads {
 		a := s.toRead[0]
 		s.toRead, a.queued = s.toRead[1:], false
-		if s.actors[a.ID] == a && a.command == nil && a.head == nil && (a.at == nil || a.Phase == "") {
+		if s.actors[a.ID] == a && a.command == nil && a.head == nil && (a.at == nil || a.Phase == "" || a.starved) {
 			s.send(a, Command{Kind: Read})
 		}
 	}
@@ -166,6 +185,9 @@ func (s *Scheduler) startReads() {
 func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 	s.now = now
 	a := s.actors[id]
+	if a != nil && a.standby != nil && a.standby.command.Token == token {
+		s.prepared(a, r)
+	}
 	if a == nil || a.command == nil || a.command.Token != token {
 		return
 	}
@@ -207,6 +229,9 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 		if a.at == c.worker && a.epoch == c.Epoch {
 			s.locate(a, nil)
 		}
+	case Evict:
+		a.lastError = "it was rolled back: " + c.worker.node.Name + " could not fetch its pages from the store"
+		a.avoid(c.worker.node)
 	case Suspend:
 		if a.Phase == Suspending && a.at == nil {
 			a.request.finish("")
@@ -240,7 +265,7 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 	switch {
 	case c.Kind == Start:
 		n := c.worker.node
-		a.failedOn = append(slices.DeleteFunc(a.failedOn, func(o *node) bool { return o == n }), n)
+		a.avoid(n)
 		a.badCommand, limit = r.Outcome == BadCommand, 15*time.Second
 		if a.badCommand {
 			a.lastError = r.Error
@@ -256,8 +281,14 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		if c.IfIdle {
 			a.reason, a.lastError = "", ""
 		}
-	case c.Kind == Stop && a.request.is(move):
-		a.request.finish(r.Error)
+	case c.Kind == Stop:
+		if r.TargetFailed { // Each attempt stops the actor.
+			a.avoid(c.target.node)
+			c.target.node.doubtUntil, limit = s.now+doubt, 15*time.Second
+		}
+		if a.request.is(move) {
+			a.request.finish(r.Error)
+		}
 	case c.Kind == Rollback:
 		if a.request != nil && a.request.before == Suspended {
 			s.setPhase(a, Suspending)

@@ -58,6 +58,12 @@ type tenure struct {
 	heard         time.Duration
 	version       uint64
 	running, held actorSet
+	// standbys holds the actors that it has been asked to keep a frozen copy of.
+	standbys actorSet
+	// spent has the epochs that it will never run again, by ID.
+	spent map[string]uint64
+	// silent says that it has missed renewals, and covered that its actors may have standbys for that.
+	silent, covered bool
 	// involved holds the actors with a command that this lease carries out or receives.
 	involved actorSet
 }
@@ -92,6 +98,8 @@ type Report struct {
 	Lease     string
 	Version   uint64
 	Instances []Instance
+	// Spent lists the epochs that have ended for good, although their heads may still name the lease.
+	Spent []Instance
 }
 
 // An Instance is an actor that runs.
@@ -102,6 +110,8 @@ type Instance struct {
 	CPU    float64
 	// Hot says whether it changes much more than a typical actor. It is nil until the instance knows.
 	Hot *bool
+	// Starved says that it has long been waiting for pages which its worker cannot fetch.
+	Starved bool
 }
 
 // draining reports whether the node's actors should move away.
@@ -144,7 +154,7 @@ func (s *Scheduler) Forget(name string) bool {
 func (s *Scheduler) tenure(o lease.Owner) *tenure {
 	t := s.terms[o]
 	if t == nil {
-		t = &tenure{owner: o, node: s.node(o.Node), state: s.grantor.State(s.now, o), running: actorSet{}, held: actorSet{}, involved: actorSet{}}
+		t = &tenure{owner: o, node: s.node(o.Node), state: s.grantor.State(s.now, o), running: actorSet{}, held: actorSet{}, involved: actorSet{}, standbys: actorSet{}}
 		s.terms[o] = t
 		if t.state != lease.Ended {
 			t.node.tenures = append(t.node.tenures, t)
@@ -235,12 +245,18 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		if in.Epoch < a.epoch && !a.buried {
 			continue
 		}
-		if in.Epoch != a.epoch {
+		if in.Epoch != a.epoch || in.Starved != a.starved {
+			a.head = nil
 			s.touch(a)
 		}
 		delete(gone, a)
 		a.epoch, a.memory = in.Epoch, in.Memory
 		s.locate(a, t)
+		a.starved = in.Starved
+	}
+	t.spent = make(map[string]uint64, len(r.Spent))
+	for _, in := range r.Spent {
+		t.spent[in.ID] = in.Epoch
 	}
 	for _, a := range gone.sorted() {
 		s.locate(a, nil)
@@ -257,6 +273,7 @@ func (s *Scheduler) touchAll(sets ...actorSet) {
 
 func (s *Scheduler) tickLeases() {
 	checks, changes := s.grantor.Tick(s.now)
+	s.hearSilences()
 	s.ready.Checks = append(s.ready.Checks, checks...)
 	s.ready.Leases = append(s.ready.Leases, changes...)
 	for _, c := range changes {

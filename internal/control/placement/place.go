@@ -45,6 +45,8 @@ type need struct {
 	hot    bool
 	// fresh says that it is a new actor, and may not have the reserve.
 	fresh bool
+	// resident says that it is in the worker's memory already.
+	resident bool
 	// not is the worker that it is leaving.
 	not *node
 	// warm is the worker on which it was suspended, which may have kept its data.
@@ -73,7 +75,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "already runs it"
 	case len(n.tenures) == 0:
 		return "is down"
-	case !s.answers(n.current):
+	case !s.answers(n.current) || n.current.silent:
 		return "does not answer"
 	case max(need.level, s.floor) > max(n.Level, 1):
 		return "runs a release that is too old for it"
@@ -86,7 +88,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "cannot reach the store"
 	case need.not != nil && s.now < n.shunUntil:
 		return "has left a command unanswered"
-	case n.MemoryFree-n.incomingMemory-n.Memory/50 < need.memory:
+	case !need.resident && n.MemoryFree-n.incomingMemory-n.Memory/50 < need.memory:
 		return "has too little free memory"
 	case need.fresh && n.MemoryFree-n.incomingMemory-n.Memory/50-n.Memory/reserve < need.memory:
 		return "has too little free memory, beyond what it keeps for failovers"

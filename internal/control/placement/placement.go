@@ -11,10 +11,12 @@
 package placement
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/google/btree"
+	"golang.org/x/time/rate"
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
@@ -95,6 +97,8 @@ type Scheduler struct {
 	began, warmAt time.Duration
 	floor         int
 	noRoom        map[kind]noRoom
+	// covers limits the silent workers whose actors get standbys.
+	covers *rate.Limiter
 
 	ready Ready
 }
@@ -119,6 +123,7 @@ func New(now time.Duration, config Config) *Scheduler {
 		began:   now,
 		warmAt:  now + warmup,
 		noRoom:  map[kind]noRoom{},
+		covers:  rate.NewLimiter(rate.Every(standbyPeriod), math.MaxInt32),
 	}
 	s.grantor.Spare = s.drained
 	for _, r := range config.Index.Nodes {

@@ -22,7 +22,10 @@ const (
 
 // reconcile takes an actor one step towards what is wished for it.
 func (s *Scheduler) reconcile(a *actor) {
-	if a.command != nil || s.actors[a.ID] != a {
+	if s.actors[a.ID] != a {
+		return
+	}
+	if s.tend(a); a.command != nil {
 		return
 	}
 	if a.request != nil && a.request.done {
@@ -79,6 +82,8 @@ func (s *Scheduler) steer(a *actor) {
 	}
 	moving := a.request.is(move)
 	switch {
+	case a.starved && s.answers(t) && !n.evicting() && !s.halted && a.Rollback == 0:
+		s.rescue(a)
 	case !s.wantsRest(a) && !moving && !n.draining():
 		a.reason, a.failures = "", 0
 	case !s.answers(t):
@@ -88,7 +93,7 @@ func (s *Scheduler) steer(a *actor) {
 	case s.halted || a.Rollback != 0:
 		s.send(a, Command{Kind: ForceStop, Epoch: a.epoch, worker: t})
 	case s.wantsRest(a):
-		s.send(a, Command{Kind: Stop, Epoch: a.epoch, IfIdle: a.request.is(suspend) && a.request.ifIdle, worker: t})
+		s.send(a, Command{Kind: Stop, Epoch: a.epoch, IfIdle: a.IfIdle, worker: t})
 	case moving:
 		to, err := s.placeOn(a.request.node, a.need())
 		if err != nil {
@@ -112,6 +117,20 @@ func (s *Scheduler) steer(a *actor) {
 	}
 }
 
+// rescue rolls back an actor that is stuck for want of its pages, if the fault is its worker's alone.
+// While the whole store is away, it would lose work and gain nothing.
+func (s *Scheduler) rescue(a *actor) {
+	a.reason = "it waits for pages, and " + a.at.node.Name + " cannot reach the store"
+	switch _, err := s.place(a.need()); {
+	case err != nil:
+		s.stall(a, a.reason)
+	case a.head == nil:
+		s.read(a) // That shows that the store works.
+	default:
+		s.send(a, Command{Kind: Evict, Epoch: a.epoch, worker: a.at})
+	}
+}
+
 func (s *Scheduler) handOver(a *actor, to *node) {
 	s.leave(a, a.at.node)
 	s.send(a, Command{Kind: Stop, Epoch: a.epoch, worker: a.at, target: to.current})
@@ -123,14 +142,18 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 	if h.Owner != (lease.Owner{}) && h.Phase == Running {
 		t = s.tenure(h.Owner)
 	}
-	if t != nil && t.state != lease.Ended {
+	if a.IfIdle && h.Phase == Running { // It was not saved as idle, and may not be.
+		a.request.finish("its instance has ended")
+		s.setPhase(a, Running)
+	}
+	if t != nil && t.state != lease.Ended && t.spent[a.ID] < h.Epoch {
 		s.prompt(a, t, h)
 		return
 	}
 	s.hold(a, nil)
 	switch {
 	case t != nil && s.wantsRest(a):
-		a.lastError = "its worker " + t.node.Name + " was lost"
+		a.lastError = "its instance on " + t.node.Name + " was lost"
 		s.send(a, Command{Kind: Release, From: h.Owner})
 	case a.Rollback != 0:
 		s.send(a, Command{Kind: Rollback, Generation: a.Rollback, RollbackID: a.RollbackID})
@@ -142,9 +165,15 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 	case s.halted:
 		a.request.finish("the cluster is halted")
 		s.rest(a, Running)
+	case s.now < a.startedAt+leastLife && a.Started && h.Phase == Running && a.leaving == nil && (t == nil || t.state != lease.Ended):
+		s.timers.Set(a, a.startedAt+leastLife)
 	default:
-		to, err := s.placeOn(a.firstNode(), a.need())
-		if err != nil {
+		var err error
+		to := s.successor(a)
+		if to == nil {
+			to, err = s.placeOn(a.firstNode(), a.need())
+		}
+		if s.dismiss(a, to); err != nil {
 			s.stall(a, err.Error())
 			a.head = h // A stale one is found out when it is used.
 			return

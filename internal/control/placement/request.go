@@ -18,8 +18,6 @@ type Request struct {
 	kind   requestKind
 	node   string
 	before Phase
-	// ifIdle makes a suspension depend on the worker's finding the actor idle.
-	ifIdle bool
 	// sent says that the instance of epoch was told to move.
 	sent  bool
 	epoch uint64
@@ -102,12 +100,23 @@ func (s *Scheduler) Move(id, node string) *Request {
 
 // Suspend saves an actor and stops it. If it cannot be saved, it keeps running.
 func (s *Scheduler) Suspend(id string) *Request {
-	return s.begin(id, &Request{kind: suspend}, Suspending)
+	return s.suspend(id, false)
 }
 
 // Doze is Suspend, unless the actor's worker finds that it is idle no longer.
 func (s *Scheduler) Doze(id string) *Request {
-	return s.begin(id, &Request{kind: suspend, ifIdle: true}, Suspending)
+	return s.suspend(id, true)
+}
+
+func (s *Scheduler) suspend(id string, ifIdle bool) *Request {
+	a := s.actors[id]
+	// No idle actor takes back a suspension that a user has asked for.
+	if ifIdle = ifIdle && (a.Phase == Running || a.IfIdle); a.IfIdle != ifIdle {
+		if a.IfIdle = ifIdle; a.Phase == Suspending {
+			s.save(a)
+		}
+	}
+	return s.begin(id, &Request{kind: suspend}, Suspending)
 }
 
 // Resume lets a suspended actor run.
@@ -117,7 +126,7 @@ func (s *Scheduler) Resume(id string) { s.begin(id, nil, Running) }
 func (s *Scheduler) Rollback(id string, generation uint64) *Request {
 	a := s.actors[id]
 	r := &Request{kind: rollback, before: a.Phase}
-	a.Rollback, a.RollbackID, a.Phase = generation, max(a.RollbackID+1, uint64(s.now)), Running
+	a.Rollback, a.RollbackID, a.Phase, a.IfIdle = generation, max(a.RollbackID+1, uint64(s.now)), Running, false
 	s.save(a)
 	return s.begin(id, r, Running)
 }

@@ -28,7 +28,9 @@ type View struct {
 	Record
 	State State
 	// Node runs it or is starting it. Address is set only if it runs there.
-	Node, Address     string
+	Node, Address string
+	// Holder is the address of a worker that has its head, and may run it without having said so.
+	Holder            string
 	Epoch             uint64
 	Reason, LastError string
 	// Busy says that an earlier request is not over.
@@ -81,6 +83,8 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 	}
 	if a.at != nil {
 		v.Node, v.Address = a.at.node.Name, a.at.node.Address
+	} else if a.holder != nil {
+		v.Holder = a.holder.node.Address
 	}
 	return v, true
 }

@@ -39,7 +39,12 @@ func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation,
 		return in.tree.Restore(ctx, saved.State, saved)
 	}
 	in.loading.Add(1)
-	over := func() { h.onDemand.Release(1); in.loading.Done() }
+	in.updateStatus(func(s *Status) { s.Waiting = true })
+	over := func() {
+		in.updateStatus(func(s *Status) { s.Waiting = false })
+		h.onDemand.Release(1)
+		in.loading.Done()
+	}
 	err := in.tree.RestoreOnDemand(ctx, saved.State, saved, &engine.Demand{
 		Least:   leastOnDemand(why),
 		Passing: func(err error) bool { return !errors.Is(err, snapshot.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) },

@@ -98,6 +98,8 @@ type Status struct {
 	CPUTime        time.Duration
 	// Fetching says that some of its files are still only in the store.
 	Fetching bool
+	// Waiting says that it waits for blocks, or that its memory is still being loaded.
+	Waiting bool
 }
 
 func (h *Host) newInstance(r record) *Instance {
@@ -144,7 +146,7 @@ func (in *Instance) Status() Status {
 		s.Memory, _ = in.sandbox.Cgroup().MemoryUsage()
 		s.CPUTime, _ = in.sandbox.Cgroup().CPUTime()
 		s.Staged, _ = in.stage.Usage()
-		s.Fetching = in.volume.Fetching()
+		s.Fetching, s.Waiting = in.volume.Fetching(), s.Waiting || in.volume.Waiting()
 	}
 	return s
 }

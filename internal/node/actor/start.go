@@ -149,6 +149,9 @@ func (in *Instance) build(ctx context.Context, plan life.Plan, saved *snapshot.G
 		if missing := needs.CPU.Missing(engine.LocalCPU()); len(missing) > 0 {
 			return fmt.Errorf("generation %d needs a host with %s", from.Generation, strings.Join(missing, ", "))
 		}
+		if plan.Why == life.Recovery {
+			needs = needs.Later()
+		}
 		disk.Revive, disk.Device, disk.Final = needs.Revive, needs.Devices.Root, plan.Final
 	}
 	base := volumeBase{Store: config.Store, Manifest: from.Manifest, Shelf: in.shelf()}

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// copyLife is how long a frozen copy waits for its head.
-	copyLife = time.Minute
+	// A frozen copy waits so long for its head: from a lease's end, which a limit on failovers can put off, or from one swap.
+	standbyLife, moveLife = time.Minute, 10 * time.Second
 	// secondChance is what is left of that after a Start that failed. The leader comes again at once, or not at all.
 	secondChance = 2 * time.Second
 )
@@ -118,12 +118,12 @@ func (l *life) prepare(o *Order) {
 		l.become(Starting)
 	}
 	l.do(Step{Kind: Read}, func(r Result) {
-		plan := Plan{Head: r.Head, Epoch: o.Epoch + 1, From: o.Cut, Why: Move}
+		plan, keep := Plan{Head: r.Head, Epoch: o.Epoch + 1, From: o.Cut, Why: Move}, moveLife
 		if o.Cut.Generation == 0 {
-			plan.From, plan.Why = r.Head.Latest(), Recovery
+			plan.From, plan.Why, keep = r.Head.Latest(), Recovery, standbyLife
 		}
 		ready := func() {
-			l.preparedBy, l.expiry = o, l.node.now+copyLife
+			l.preparedBy, l.expiry = o, l.node.now+keep
 			switch {
 			case l.cause != nil:
 			case l.node.grants(o.Lease):

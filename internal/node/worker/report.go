@@ -28,12 +28,17 @@ type usage struct {
 	checkpoints uint64
 	changed     uint64
 	hot         *bool
-	starved     bool
-	sampled     time.Time
+	// fed is when it last needed nothing that the worker could not fetch.
+	fed     time.Time
+	starved bool
+	sampled time.Time
 }
 
 // hotRate is the bytes a second from which an actor counts as hot: twice the most that a typical one changes.
 const hotRate = 10 << 20
+
+// starvation is how long an actor waits for pages, on a worker that cannot reach the store, before it is better off rolled back.
+const starvation = 10 * time.Second
 
 // heat judges an instance by the checkpoints since the last sample, of which the first of all may be a full one.
 // It takes each for one interval's work, as an actor that is saved less often for want of bandwidth is hot too.
@@ -59,12 +64,20 @@ func (w *worker) reportLocked() *v1.Report {
 	return report
 }
 
-// starved reports whether an actor has long been waiting for pages that this worker cannot fetch.
-func (w *worker) starved(id string) bool {
+// starved reports whether an actor has long been waiting for pages, and the store does not answer even now.
+func (w *worker) starved(ctx context.Context, id string) bool {
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	r := w.running[id]
-	return r != nil && r.usage.starved && w.storeAway.Load()
+	starved := r != nil && r.usage.starved
+	w.mu.Unlock()
+	return starved && w.checkStore(ctx) != nil && ctx.Err() == nil && r.Status().Waiting
+}
+
+func (w *worker) checkStore(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	_, _, err := lease.Update(ctx, w.store, w.Name, lease.Check{}.Apply)
+	return err
 }
 
 func (w *worker) all() []*running {
@@ -88,6 +101,13 @@ func (w *worker) watchUsage() error {
 				u.hot = &hot
 				w.version++
 			}
+			if !s.Waiting || !w.storeAway.Load() {
+				u.fed = now
+			}
+			if starved := now.Sub(u.fed) > starvation; starved != u.starved {
+				u.starved = starved
+				w.version++
+			}
 			u.cpuTime, u.checkpoints, u.changed, u.sampled = s.CPUTime, s.Checkpoints, s.ChangedBytes, now
 			if math.Abs(float64(s.Memory-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
 				u.memory, u.cpu = s.Memory, cpu
@@ -105,9 +125,7 @@ func (w *worker) watchUsage() error {
 // watchStore keeps the leader from sending actors to a worker that could not restore them.
 func (w *worker) watchStore() error {
 	for pause := lease.TTL; timers.Sleep(w.ctx, pause) == nil; {
-		ctx, cancel := context.WithTimeout(w.ctx, storeTimeout)
-		_, _, err := lease.Update(ctx, w.store, w.Name, lease.Check{}.Apply)
-		cancel()
+		err := w.checkStore(w.ctx)
 		if away := err != nil; w.storeAway.Swap(away) != away {
 			w.hurry()
 		}

@@ -53,8 +53,8 @@ func (b Bug) patched(ctx context.Context) (map[string]string, error) {
 	return files, nil
 }
 
-// Build compiles stet with a bug into dir, and returns the binary's path.
-func Build(ctx context.Context, dir string, bug Bug) (string, error) {
+// Overlay writes the patched files into dir, and returns the path to give to the go command's -overlay.
+func Overlay(ctx context.Context, dir string, bug Bug) (string, error) {
 	files, err := bug.patched(ctx)
 	if err != nil {
 		return "", err
@@ -69,14 +69,21 @@ func Build(ctx context.Context, dir string, bug Bug) (string, error) {
 			return "", err
 		}
 	}
-	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "stet")
+	overlay := filepath.Join(dir, "overlay.json")
 	data, err := json.Marshal(map[string]any{"Replace": replace})
 	if err != nil {
 		return "", err
 	}
-	if err := os.WriteFile(overlay, data, 0o600); err != nil {
+	return overlay, os.WriteFile(overlay, data, 0o600)
+}
+
+// Build compiles stet with a bug into dir, and returns the binary's path.
+func Build(ctx context.Context, dir string, bug Bug) (string, error) {
+	overlay, err := Overlay(ctx, dir, bug)
+	if err != nil {
 		return "", err
 	}
+	binary := filepath.Join(dir, "stet")
 	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", binary, module+"/cmd/stet")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {

@@ -1,0 +1,106 @@
+package placement
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Copies are made for as many silent workers as failovers are: a twentieth of the fleet, or three, in each standbyPeriod.
+const standbyPeriod = 5 * time.Second
+
+// A standby is a frozen copy of an actor whose worker has fallen silent. Nothing depends on it: it
+// runs only through a Start like any other, and expires if the leader that asked for it dies.
+type standby struct {
+	// command is the Prepare that has asked for it.
+	command Command
+	// failed says that there is no copy, and that no other is tried during this silence.
+	failed bool
+}
+
+// hearSilences has the actors of workers that fall silent, or come back, looked at.
+func (s *Scheduler) hearSilences() {
+	for _, silence := range s.grantor.Silences() {
+		t := s.tenure(silence.Owner)
+		t.silent, t.covered = silence.Silent, false
+		s.touchAll(t.running, t.held, t.standbys)
+	}
+}
+
+// tend keeps a standby for an actor for just as long as it looks about to fail over.
+func (s *Scheduler) tend(a *actor) {
+	t := a.at
+	if t == nil {
+		t = a.holder
+	}
+	if sb := a.standby; sb != nil && (sb.command.Epoch != a.epoch || sb.command.target.silent) {
+		s.dismiss(a, nil) // Workers often die together.
+	}
+	switch {
+	case s.wantsRest(a) || t != nil && !t.silent:
+		s.dismiss(a, nil)
+	case t == nil || a.standby != nil:
+	case !s.cover(t):
+		s.timers.Set(a, s.now+time.Second)
+	default:
+		need := a.need()
+		need.not = nil
+		if to, err := s.place(need); err == nil && to != t.node {
+			a.standby = &standby{command: s.post(a, Command{Kind: Prepare, Epoch: a.epoch, worker: to.current, target: to.current})}
+			to.expect(&a.standby.command, 1)
+			to.current.standbys[a] = struct{}{}
+		}
+	}
+}
+
+// cover reports whether a silent lease's actors may have standbys.
+func (s *Scheduler) cover(t *tenure) bool {
+	if !t.covered {
+		at, burst := time.Time{}.Add(time.Hour+s.now), max(3, len(s.nodeList)/20)
+		s.covers.SetBurstAt(at, burst)
+		s.covers.SetLimitAt(at, rate.Every(standbyPeriod/time.Duration(burst)))
+		t.covered = s.covers.AllowN(at, 1)
+	}
+	return t.covered
+}
+
+// prepared takes the result of a standby's Prepare.
+func (s *Scheduler) prepared(a *actor, r Result) {
+	if c := &a.standby.command; r.Outcome != Done {
+		a.standby.failed = true
+		c.target.node.expect(c, -1)
+		if r.Outcome == Failed {
+			a.avoid(c.target.node)
+		}
+	}
+}
+
+// successor returns the worker that has a frozen copy of an actor, if that can take it.
+func (s *Scheduler) successor(a *actor) *node {
+	if a.standby == nil || a.standby.failed {
+		return nil
+	}
+	t, need := a.standby.command.target, a.need()
+	need.resident = true
+	if t != t.node.current || t.node.StoreAway || s.misfit(t.node, need) != "" {
+		return nil
+	}
+	return t.node
+}
+
+// dismiss forgets an actor's standby, and ends its copy unless that is on heir.
+func (s *Scheduler) dismiss(a *actor, heir *node) {
+	sb := a.standby
+	if sb == nil {
+		return
+	}
+	t := sb.command.target
+	delete(t.standbys, a)
+	if a.standby = nil; sb.failed {
+		return
+	}
+	t.node.expect(&sb.command, -1)
+	if t.node != heir && s.answers(t) {
+		s.post(a, Command{Kind: Drop, Epoch: sb.command.Epoch, worker: t, target: t})
+	}
+}

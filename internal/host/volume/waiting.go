@@ -1,0 +1,17 @@
+package volume
+
+import (
+	"fmt"
+	"os"
+)
+
+// Waiting reports whether the device has requests under way that may need the base. It never blocks.
+func (v *Volume) Waiting() bool {
+	if !v.Fetching() {
+		return false
+	}
+	inflight, _ := os.ReadFile(fmt.Sprintf("/sys/block/loop%d/inflight", v.state.Loop)) // A device that is gone has none.
+	var reads, writes int
+	_, _ = fmt.Sscan(string(inflight), &reads, &writes)
+	return reads+writes > 0
+}

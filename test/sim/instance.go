@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// An instance is an actor's processes on a machine.
+type instance struct {
+	worker *Worker
+	// lease is the one that the fence has it under.
+	id, lease string
+	epoch     uint64
+	from      snapshot.Ref
+	// thawed says that it has been let run, and open that it can commit.
+	thawed, open, rehearsal, warmed bool
+	// cut is set while it is stopped for a handover.
+	cut *lastCut
+	// fetching says that it cannot work without the store.
+	fetching bool
+}
+
+// A lastCut is a generation that a handover has uploaded.
+type lastCut struct {
+	manifest  snapshot.Ref
+	rebuiltOn string
+	// outrun says that its instance has run since.
+	outrun bool
+}
+
+func (in *instance) live() bool {
+	return in.thawed && in.cut == nil && in.worker.clock() < in.worker.fence[in.lease]
+}
+
+// starved reports whether its worker would call it so.
+func (in *instance) starved() bool {
+	w := in.worker
+	return in.fetching && w.storeAway() && w.sim.now-w.storeSeen > 10*time.Second
+}
+
+// commit returns the change of a head that commits a generation.
+func (in *instance) commit(manifest snapshot.Ref) func(*head) bool {
+	return func(h *head) bool {
+		if !in.open {
+			in.worker.sim.violate("%s commits before it is open", in.id)
+		}
+		h.generation, h.manifest = h.generation+1, manifest
+		return h.Epoch == in.epoch && h.Owner.Node == in.worker.Name
+	}
+}
+
+// release ends the stop of a handover.
+func (in *instance) release() {
+	if in.cut != nil && in.lease != "" {
+		in.cut.outrun = true
+	}
+	in.cut = nil
+}
+
+func (in *instance) thaw(lease string) {
+	w, s := in.worker, in.worker.sim
+	if in.thawed && in.lease != "" && in.lease != lease && w.fence[in.lease] <= w.clock() {
+		s.Freezes++
+	}
+	first, epoch := !in.thawed, life.Epoch{ID: in.id, Epoch: in.epoch}
+	in.thawed, in.lease, in.warmed = true, lease, false
+	in.release()
+	s.checkThaw(in)
+	if !first || !in.live() {
+		return
+	}
+	switch h := s.heads[in.id]; {
+	case s.ran[epoch]:
+		s.violate("epoch %d of %s runs a second time", in.epoch, in.id)
+	case in.rehearsal:
+		s.violate("a rehearsal of %s runs", in.id)
+	case h.Phase != placement.Removed && h.manifest != in.from:
+		s.violate("%s runs from %q, and its head names %q", in.id, in.from.Key, h.manifest.Key)
+	}
+	s.ran[epoch], s.LastThaw = true, s.now
+}
+
+// checkThaw is called when an instance may have begun to run.
+func (s *Sim) checkThaw(in *instance) {
+	if h := s.heads[in.id]; in.live() && h.Phase != placement.Removed && (h.Epoch != in.epoch || h.Owner.Node != in.worker.Name) {
+		s.violate("%s runs on %s in epoch %d, and its head names %q in epoch %d", in.id, in.worker.Name, in.epoch, h.Owner.Node, h.Epoch)
+	}
+}

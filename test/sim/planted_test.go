@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/test/check/plant"
+)
+
+// TestPlantedBugsAreCaught compiles the simulation again with each bug, and expects one of its checks to speak.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	const dir = "internal/node/life/"
+	for _, bug := range []struct{ name, file, old, new, caught string }{
+		{"thaw of an outdated copy", "start.go", "l.state == Frozen && !l.plan.is(epoch, seen.Latest())", "l.state == Frozen && l.plan.Epoch != epoch", "and its head names"},
+		{"thaw of a rehearsal", "start.go", "r.Rehearsal && l.order == nil", "false", "a rehearsal of"},
+		{"an epoch runs twice", "start.go", "seen.Owner == self && seen.Epoch > l.spent", "seen.Owner == self", "a second time"},
+		{"handover without a rebuild", "handover.go", "if !h.moves {\n\t\t\th.commit()", "if true {\n\t\t\th.commit()", "and was rebuilt on"},
+		{"handover without the fence", "handover.go", "h.try(Step{Kind: Fence}", "func(_ Step, then func(Result)) { then(Result{}) }(Step{}", "since its last cut|may still run|and its head names"},
+		{"thaw before the swap", "life.go", "if !l.failed(r.Err) {\n\t\t\tl.own(r.Head)", "if r.Head.Owner = to; r.Err != nil || true {\n\t\t\tl.own(r.Head)", "and its head names|may still run"},
+		{"a failed move ends the actor", "handover.go", "h.thaw(func() { h.finish(err) })", "h.fail(err)", "the move says"},
+		{"copies never expire", "life.go", "l.state == Frozen && n.now >= l.expiry", "l.state == Frozen && n.now >= l.expiry && func() bool { l.expiry += 1e12; return false }()", "2 instances"},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			overlay, err := plant.Overlay(t.Context(), t.TempDir(), plant.Bug{Name: bug.name, Edits: []plant.Edit{{File: dir + bug.file, Old: bug.old, New: bug.new}}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			out, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "NeverTwo|AMove|ACopy", ".").CombinedOutput()
+			for phrase := range strings.SplitSeq(bug.caught, "|") {
+				if err != nil && strings.Contains(string(out), phrase) {
+					return
+				}
+			}
+			t.Fatalf("no check says %q: %v\n%.2000s", bug.caught, err, out)
+		})
+	}
+}

@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// restoreTime is how long a rebuild takes, and localTime any other step on an instance.
+const restoreTime, localTime = 300 * time.Millisecond, 2 * time.Millisecond
+
+var errInjected = errors.New("it failed")
+
+// A task is one step of a worker's state machine, as the simulated machine carries it out.
+type task struct {
+	*run
+	*life.Step
+	over bool
+}
+
+func (t *task) finish(r life.Result) {
+	if !t.over {
+		t.over = true
+		delete(t.tasks, t.Step)
+		t.life.Done(t.clock(), t.Step, r)
+		t.carryOut()
+	}
+}
+
+func (t *task) fail(err error) { t.finish(life.Result{Err: err}) }
+
+// cancel ends the task soon, unless it ends first. What it has sent may still arrive.
+func (t *task) cancel() {
+	t.sim.after(&t.process, time.Millisecond, func() { t.fail(context.Canceled) })
+}
+
+// later calls f after d, unless the task is over by then or a fault is drawn for it.
+func (t *task) later(d time.Duration, f func()) {
+	s := t.sim
+	s.after(&t.process, d, func() {
+		switch {
+		case t.over:
+		case t.Kind != life.End && s.Fails != nil && s.Fails(t.Worker, t.Step):
+			t.fail(errInjected)
+		default:
+			f()
+		}
+	})
+}
+
+// swapped ends a task with the outcome of a swap.
+func (t *task) swapped(h head, o placement.Outcome) {
+	t.finish(life.Result{Head: h.stored(t.ID), Err: map[placement.Outcome]error{placement.Stale: snapshot.ErrFenced, placement.Failed: errTimeout}[o]})
+}
+
+func (t *task) begin() {
+	switch t.Kind {
+	case life.Read:
+		t.store.read(t.ID, func(h head, ok bool) { t.swapped(h, map[bool]placement.Outcome{false: placement.Failed}[ok]) })
+	case life.Claim:
+		t.store.swap(t.ID, func(h *head) bool {
+			h.Needs = t.Features
+			return h.Token == t.Head.Token && takeover(h.Owner, lease.Owner(t.Owner))(h)
+		}, t.swapped)
+	case life.Reclaim:
+		t.store.swap(t.ID, func(h *head) bool {
+			ours := h.Epoch == t.Epoch && h.Owner.Node == t.Name
+			h.Owner = lease.Owner(t.Owner)
+			return ours
+		}, t.swapped)
+	case life.Rebuild:
+		t.rebuild()
+	case life.Warm, life.Send:
+		t.callPeer()
+	default:
+		t.later(localTime, t.onInstance)
+	}
+}
+
+func (t *task) rebuild() {
+	s, took := t.sim, restoreTime
+	if t.Plan.Why != life.Move {
+		took += s.FetchTime
+	}
+	t.later(took, func() {
+		if t.instances[t.ID] != nil {
+			s.violate("%s is rebuilt on %s over another instance", t.ID, t.Name)
+		}
+		if s.rand.Float64() < s.RestoreFailures {
+			t.fail(errInjected)
+			return
+		}
+		in := &instance{worker: t.Worker, id: t.ID, epoch: t.Plan.Epoch, from: t.Plan.From.Manifest}
+		in.rehearsal = s.OneKernel && !t.Plan.Final && len(s.instances[t.ID]) > 0
+		t.instances[t.ID], s.instances[t.ID] = in, append(s.instances[t.ID], in)
+		s.Rebuilds++
+		if source := s.lastCuts[in.from]; source != nil {
+			source.rebuiltOn = t.Name
+		}
+		t.finish(life.Result{Rehearsal: in.rehearsal})
+	})
+}
+
+func (t *task) callPeer() {
+	s, peer, wait := t.sim, t.sim.byName[t.Address].run, time.Duration(0)
+	if in := t.instances[t.ID]; t.Kind == life.Warm && in != nil && !in.warmed {
+		in.warmed, wait = true, s.WarmTime
+	}
+	t.later(0, func() {
+		call(s, &t.process, &peer.process, func() time.Duration { return max(t.isolatedUntil(), peer.isolatedUntil()) }, 2*time.Second+wait,
+			func(reply func(error)) {
+				if t.Kind == life.Send {
+					peer.submit(new(*t.Order), func(r life.Reply) { reply(r.Err) })
+				} else if s.now < peer.StoreCutUntil {
+					reply(context.DeadlineExceeded)
+				} else {
+					s.after(&peer.process, wait, func() { reply(nil) })
+				}
+			},
+			func(err error, ok bool) {
+				if !ok {
+					err = errTimeout
+				}
+				t.fail(err)
+			})
+	})
+}
+
+func (t *task) onInstance() {
+	s, in := t.sim, t.instances[t.ID]
+	if in == nil {
+		if t.Kind != life.End {
+			s.violate("%s has no instance of %s to %s", t.Name, t.ID, t.Kind)
+		}
+		t.fail(nil)
+		return
+	}
+	switch t.Kind {
+	case life.Thaw:
+		in.thaw(t.Head.Owner.Lease)
+		t.fail(nil)
+	case life.Open:
+		t.store.read(t.ID, func(h head, ok bool) {
+			switch {
+			case !ok:
+				t.fail(errTimeout)
+			case h.Epoch != in.epoch || h.Owner != lease.Owner(t.Head.Owner):
+				t.fail(snapshot.ErrFenced)
+			default:
+				in.open = true
+				t.fail(nil)
+			}
+		})
+	case life.Round:
+		t.store.swap(t.ID, in.commit(s.newManifest()), t.swapped)
+	case life.Cut:
+		t.cut(in)
+	case life.Fence:
+		in.lease = ""
+		t.fail(nil)
+	case life.Commit:
+		t.handOver(in)
+	case life.Exit:
+		t.insist(func(h *head) bool {
+			ours := in.commit(s.newManifest())(h)
+			h.Phase, h.Owner = placement.Exited, lease.Owner{}
+			return ours
+		})
+	case life.End:
+		t.drop(t.ID)
+		t.fail(nil)
+	}
+}
+
+func (t *task) cut(in *instance) {
+	s := t.sim
+	if t.IfIdle && s.Busy != nil && s.Busy(t.ID) {
+		t.fail(errors.New("it is not idle"))
+		return
+	}
+	c := &lastCut{manifest: s.newManifest()}
+	in.cut, s.lastCuts[c.manifest] = c, c
+	t.store.read(t.ID, func(h head, ok bool) { // It stands for the upload.
+		if ok {
+			t.finish(life.Result{Cut: snapshot.Kept{Generation: h.generation + 1, Manifest: c.manifest}})
+		} else {
+			t.fail(errTimeout)
+		}
+	})
+}
+
+func (t *task) handOver(in *instance) {
+	s, c := t.sim, in.cut
+	switch {
+	case c == nil:
+		s.violate("%s is handed over without a last cut", t.ID)
+		t.fail(errInjected)
+		return
+	case t.Owner.Node != c.rebuiltOn:
+		s.violate("%s is handed to %q, and was rebuilt on %q", t.ID, t.Owner.Node, c.rebuiltOn)
+	}
+	t.insist(func(h *head) bool {
+		ours := in.commit(c.manifest)(h)
+		if hand(h, lease.Owner(t.Owner)); t.Owner.Node == "" {
+			h.Phase = placement.Suspended
+		}
+		return ours
+	})
+}
+
+// insist repeats a swap until it is known to have landed or failed.
+func (t *task) insist(change func(*head) bool) {
+	t.store.swap(t.ID, change, func(h head, o placement.Outcome) {
+		if o == placement.Failed && !t.over {
+			t.insist(change)
+		} else {
+			t.swapped(h, o)
+		}
+	})
+}
+
+func (s *Sim) newManifest() snapshot.Ref {
+	s.manifests++
+	return snapshot.Ref{Key: fmt.Sprint(s.manifests)}
+}
