@@ -60,6 +60,8 @@ type tenure struct {
 	running, held actorSet
 	// standbys holds the actors that it has been asked to keep a frozen copy of.
 	standbys actorSet
+	// drops wait for it to be heard again.
+	drops []Command
 	// spent has the epochs that it will never run again, by ID.
 	spent map[string]uint64
 	// silent says that it has missed renewals, and covered that its actors may have standbys for that.

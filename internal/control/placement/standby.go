@@ -24,6 +24,9 @@ func (s *Scheduler) hearSilences() {
 		t := s.tenure(silence.Owner)
 		t.silent, t.covered = silence.Silent, false
 		s.touchAll(t.running, t.held, t.standbys)
+		if !t.silent {
+			s.ready.Commands, t.drops = append(s.ready.Commands, t.drops...), nil
+		}
 	}
 }
 
@@ -100,7 +103,13 @@ func (s *Scheduler) dismiss(a *actor, heir *node) {
 		return
 	}
 	t.node.expect(&sb.command, -1)
-	if t.node != heir && s.answers(t) {
-		s.post(a, Command{Kind: Drop, Epoch: sb.command.Epoch, worker: t, target: t})
+	drop := sb.command
+	s.tokens++
+	switch drop.Kind, drop.Token = Drop, s.tokens; {
+	case t.node == heir:
+	case t.silent:
+		t.drops = append(t.drops, drop)
+	default:
+		s.ready.Commands = append(s.ready.Commands, drop)
 	}
 }
