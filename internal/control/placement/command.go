@@ -185,6 +185,11 @@ func (s *Scheduler) startReads() {
 func (s *Scheduler) Done(now time.Duration, id string, token uint64, r Result) {
 	s.now = now
 	a := s.actors[id]
+	if prepare, ok := s.unwanted[token]; ok {
+		if delete(s.unwanted, token); r.Outcome == Done && (a == nil || a.standby == nil) {
+			s.drop(prepare)
+		}
+	}
 	if a != nil && a.standby != nil && a.standby.command.Token == token {
 		s.prepared(a, r)
 	}

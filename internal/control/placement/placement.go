@@ -99,6 +99,8 @@ type Scheduler struct {
 	noRoom        map[kind]noRoom
 	// covers limits the silent workers whose actors get standbys.
 	covers *rate.Limiter
+	// unwanted has, by token, each Prepare under way whose standby has been dismissed.
+	unwanted map[uint64]Command
 
 	ready Ready
 }
@@ -106,24 +108,25 @@ type Scheduler struct {
 // New starts a term at now, which is after the election was won.
 func New(now time.Duration, config Config) *Scheduler {
 	s := &Scheduler{
-		missing: config.Missing,
-		rand:    rand.New(rand.NewPCG(config.Seed, 0)),
-		grantor: lease.NewGrantor(now, config.Index.Leases),
-		now:     now,
-		halted:  config.Index.Halted,
-		actors:  map[string]*actor{},
-		byName:  map[string]*actor{},
-		names:   btree.NewOrderedG[string](32),
-		census:  map[tally]int{},
-		unknown: actorSet{},
-		unseen:  actorSet{},
-		nodes:   map[string]*node{},
-		terms:   map[lease.Owner]*tenure{},
-		awaited: map[lease.Owner]bool{},
-		began:   now,
-		warmAt:  now + warmup,
-		noRoom:  map[kind]noRoom{},
-		covers:  rate.NewLimiter(rate.Every(standbyPeriod), math.MaxInt32),
+		missing:  config.Missing,
+		rand:     rand.New(rand.NewPCG(config.Seed, 0)),
+		grantor:  lease.NewGrantor(now, config.Index.Leases),
+		now:      now,
+		halted:   config.Index.Halted,
+		actors:   map[string]*actor{},
+		byName:   map[string]*actor{},
+		names:    btree.NewOrderedG[string](32),
+		census:   map[tally]int{},
+		unknown:  actorSet{},
+		unseen:   actorSet{},
+		nodes:    map[string]*node{},
+		terms:    map[lease.Owner]*tenure{},
+		awaited:  map[lease.Owner]bool{},
+		began:    now,
+		warmAt:   now + warmup,
+		noRoom:   map[kind]noRoom{},
+		unwanted: map[uint64]Command{},
+		covers:   rate.NewLimiter(rate.Every(standbyPeriod), math.MaxInt32),
 	}
 	s.grantor.Spare = s.drained
 	for _, r := range config.Index.Nodes {

@@ -16,6 +16,8 @@ type standby struct {
 	command Command
 	// failed says that there is no copy, and that no other is tried during this silence.
 	failed bool
+	// answered says that the Prepare is over.
+	answered bool
 }
 
 // hearSilences has the actors of workers that fall silent, or come back, looked at.
@@ -69,6 +71,7 @@ func (s *Scheduler) cover(t *tenure) bool {
 
 // prepared takes the result of a standby's Prepare.
 func (s *Scheduler) prepared(a *actor, r Result) {
+	a.standby.answered = true
 	if c := &a.standby.command; r.Outcome != Done {
 		a.standby.failed = true
 		c.target.node.expect(c, -1)
@@ -103,13 +106,21 @@ func (s *Scheduler) dismiss(a *actor, heir *node) {
 		return
 	}
 	t.node.expect(&sb.command, -1)
-	drop := sb.command
+	if t.node != heir {
+		s.drop(sb.command)
+		if !sb.answered { // The Drop may overtake it.
+			s.unwanted[sb.command.Token] = sb.command
+		}
+	}
+}
+
+// drop ends the copy that prepare has asked for, as soon as its worker can be reached.
+func (s *Scheduler) drop(prepare Command) {
 	s.tokens++
-	switch drop.Kind, drop.Token = Drop, s.tokens; {
-	case t.node == heir:
-	case t.silent:
-		t.drops = append(t.drops, drop)
-	default:
-		s.ready.Commands = append(s.ready.Commands, drop)
+	c, t := prepare, prepare.target
+	if c.Kind, c.Token = Drop, s.tokens; t.silent {
+		t.drops = append(t.drops, c)
+	} else {
+		s.ready.Commands = append(s.ready.Commands, c)
 	}
 }
