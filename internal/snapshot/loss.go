@@ -23,11 +23,18 @@ type Loss struct {
 // Requested reports whether a user's rollback is the cause.
 func (l Loss) Requested() bool { return l.Node == "" }
 
+// Loss returns what is lost if the present owner commits no more.
+func (h Head) Loss() Loss { return h.lossTo(h.Latest()) }
+
+func (h Head) lossTo(k Kept) Loss {
+	return Loss{Epoch: h.Epoch, Node: h.Owner.Node, Generation: k.Generation, CutAt: k.CutAt, At: time.Now()}
+}
+
 // lose records that the present epoch ends and the actor goes back to k.
 // An owner that finds the actor abandoned and never commits adds nothing to what was lost,
 // so its record is the first to make room.
 func (h *Head) lose(k Kept) {
-	losses := append(slices.Clone(h.Losses), Loss{Epoch: h.Epoch, Node: h.Owner.Node, Generation: k.Generation, CutAt: k.CutAt, At: time.Now()})
+	losses := append(slices.Clone(h.Losses), h.lossTo(k))
 	if len(losses) > maxLosses {
 		drop := 0
 		if last := len(losses) - 1; losses[last-1].Generation == losses[last-2].Generation {

@@ -90,3 +90,16 @@ func TestAForcedDrainSavesWhatItCan(t *testing.T) {
 	c.addWorker(2)
 	c.expect(urls, "w2")
 }
+
+func TestADrainTellsOfALossAlthoughTheActorHasNowhereToRun(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.counting("w1", 1)
+	var progress buffer
+	wait := background(func() error {
+		return c.Drain(c.ctx, []string{"w1"}, func(p *v1.DrainResponse) { fmt.Fprintln(&progress, p.Remaining) })
+	})
+	c.eventually("the drain has begun", func() bool { return progress.String() != "" })
+	c.nodes["w1"].isolated.Store(true)
+	refused(t, wait(), connect.CodeAborted, "w1-0 lost its instance on w1 before it was ever saved")
+}

@@ -92,7 +92,7 @@ func (d *drain) enlistLocked(now time.Duration) (all []placement.View) {
 				known[id] = epoch
 			}
 		}
-		for id, epoch := range d.term.takeovers.since(node, d.began) {
+		for id, epoch := range d.term.strays.since(node, d.began) {
 			enlist(id, epoch)
 		}
 		for _, v := range d.term.sched.Residents(now, node) {
@@ -174,7 +174,7 @@ func (d *drain) force(ctx context.Context) (empty bool, err error) {
 // conclude sends the last message, and fails if work was lost or actors remain.
 func (d *drain) conclude(ctx context.Context, empty bool) error {
 	last := proto.CloneOf(d.sent)
-	lost, unread := d.losses(ctx)
+	lost, unread := d.losses(ctx, empty)
 	last.Lost = lost
 	if err := cmp.Or(d.term.sync(ctx), d.send(last)); err != nil {
 		return err
@@ -197,7 +197,7 @@ func (d *drain) conclude(ctx context.Context, empty bool) error {
 }
 
 // losses reads the head of each resident, and returns by name how far those went back that lost an instance on a drained worker.
-func (d *drain) losses(ctx context.Context) (map[string]string, error) {
+func (d *drain) losses(ctx context.Context, empty bool) (map[string]string, error) {
 	var mu sync.Mutex
 	lost := map[string]string{}
 	group, ctx := errgroup.WithContext(ctx)
@@ -208,6 +208,9 @@ func (d *drain) losses(ctx context.Context) (map[string]string, error) {
 				h, err := d.term.headOf(ctx, id)
 				if errors.Is(err, snapshot.ErrNotFound) { // It was being created.
 					return nil
+				}
+				if empty && h.Owner.Node == node { // It waits for a worker, which will record the loss.
+					h.Losses = append(h.Losses, h.Loss())
 				}
 				mu.Lock()
 				defer mu.Unlock()

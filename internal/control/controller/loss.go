@@ -99,39 +99,40 @@ func describeLoss(name string, l snapshot.Loss) string {
 		name, l.Node, l.Generation, max(l.At.Sub(l.CutAt), 0).Round(100*time.Millisecond))
 }
 
-// takeovers remembers for a while, by worker, the actors that this leader has had taken from it.
+// strays remembers for a while, by worker, the actors whose heads this leader has read and found to name that worker.
 // A drain that reaches a new leader late finds its residents here.
-type takeovers map[string]*taken
+type strays map[string]*straysOfNode
 
-type taken struct {
+type straysOfNode struct {
 	last   time.Time
-	actors map[string]takeover
+	actors map[string]stray
 }
 
-type takeover struct {
+type stray struct {
 	epoch uint64
 	at    time.Time
 }
 
-func (all takeovers) note(c placement.Command) {
-	if c.From.Node == "" || c.From == c.To {
+// note takes what a command has read. H may be nil.
+func (all strays) note(id string, h *placement.Head) {
+	if h == nil || h.Owner.Node == "" {
 		return
 	}
-	from := all[c.From.Node]
-	if from == nil || time.Since(from.last) > patience {
-		maps.DeleteFunc(all, func(_ string, t *taken) bool { return time.Since(t.last) > patience })
-		from = &taken{actors: map[string]takeover{}}
-		all[c.From.Node] = from
+	of := all[h.Owner.Node]
+	if of == nil || time.Since(of.last) > patience {
+		maps.DeleteFunc(all, func(_ string, s *straysOfNode) bool { return time.Since(s.last) > patience })
+		of = &straysOfNode{actors: map[string]stray{}}
+		all[h.Owner.Node] = of
 	}
-	from.last = time.Now()
-	from.actors[c.ID] = takeover{c.Epoch, from.last}
+	of.last = time.Now()
+	of.actors[id] = stray{h.Epoch, of.last}
 }
 
-// since gives the actors that were taken from a worker after some time, and the epochs that they had there.
-func (all takeovers) since(node string, began time.Time) iter.Seq2[string, uint64] {
+// since gives the actors that were found to be a worker's after some time, and the epochs that they had there.
+func (all strays) since(node string, began time.Time) iter.Seq2[string, uint64] {
 	return func(yield func(string, uint64) bool) {
-		for id, t := range cmp.Or(all[node], &taken{}).actors {
-			if t.at.After(began) && !yield(id, t.epoch) {
+		for id, s := range cmp.Or(all[node], &straysOfNode{}).actors {
+			if s.at.After(began) && !yield(id, s.epoch) {
 				return
 			}
 		}

@@ -31,10 +31,10 @@ type term struct {
 	// inFlight cancels commands by their tokens.
 	inFlight map[uint64]context.CancelFunc
 	// changes holds, by actor, a channel that is closed at its next change.
-	changes   map[string]chan struct{}
-	watchers  map[*routeWatcher]bool
-	members   map[string]*presence
-	takeovers takeovers
+	changes  map[string]chan struct{}
+	watchers map[*routeWatcher]bool
+	members  map[string]*presence
+	strays   strays
 }
 
 // A batch is writes to the index, and what waits for them.
@@ -58,7 +58,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		warm: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
-		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, takeovers: takeovers{},
+		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, strays: strays{},
 	}
 	t.checks = newChecker(ctx, s.store, t.observe)
 	for _, m := range x.members {
@@ -106,7 +106,6 @@ func (t *term) do(f func(now time.Duration)) {
 	for _, c := range ready.Commands {
 		ctx, cancel := context.WithCancel(t.ctx)
 		t.inFlight[c.Token] = cancel
-		t.takeovers.note(c)
 		t.next.commands = append(t.next.commands, func() { t.command(ctx, c) })
 	}
 	for _, token := range ready.Abandoned {
