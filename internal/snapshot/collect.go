@@ -153,6 +153,19 @@ func (w *Writer) deleteGarbage(ctx context.Context) error {
 	return err
 }
 
+// takeGarbageBesideLocked returns the garbage that a commit can delete in the call that it makes anyway.
+func (w *Writer) takeGarbageBesideLocked() (keys []string) {
+	group := w.repo.store.Group(headPrefix + w.id)
+	w.ledger.garbage = slices.DeleteFunc(w.ledger.garbage, func(key string) bool {
+		beside := group != blob.NoGroup && len(keys) < blob.MaxDrop && w.repo.store.Group(key) == group
+		if beside {
+			keys = append(keys, key)
+		}
+		return beside
+	})
+	return keys
+}
+
 func (w *Writer) markUntidy() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -201,6 +214,9 @@ func (c *collector) collect(ctx context.Context) (err error) {
 	if since := time.Since(c.swept); since > sweepAnyway || untidy && (since > sweepAfter || short && since > sweepSoon) {
 		c.swept = time.Now()
 		return errors.Join(err, c.Sweep(ctx))
+	}
+	if !short && c.repo.store.Group(headPrefix+c.id) != blob.NoGroup { // What is found now has until the next round to go with a commit.
+		return errors.Join(c.deleteGarbage(ctx), c.findGarbage(ctx))
 	}
 	return errors.Join(err, c.findGarbage(ctx), c.deleteGarbage(ctx))
 }

@@ -27,6 +27,8 @@ var (
 	ErrExists = errors.New("the actor exists already")
 	// ErrFenced means that the head has another owner or epoch than the caller thought. Stop.
 	ErrFenced = errors.New("fenced: the actor has another owner")
+	// ErrNotCommitted means that the store did not take a deferred upload. As after a failed upload, nothing has changed.
+	ErrNotCommitted = errors.New("not stored")
 	// ErrCorrupt means that stored bytes fail their checksum or make no sense.
 	ErrCorrupt = errors.New("corrupt snapshot")
 )

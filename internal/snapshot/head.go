@@ -168,7 +168,8 @@ func (h Head) encode() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(sealedHead{Sum: xxh3.Hash(body), Head: body})
+	// Marshalling a sealedHead would parse the body again.
+	return fmt.Appendf(make([]byte, 0, len(body)+48), `{"sum":"%d","head":%s}`, xxh3.Hash(body), body), nil
 }
 
 func decodeHead(data []byte) (h Head, err error) {

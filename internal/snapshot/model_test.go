@@ -131,7 +131,7 @@ func (a *instance) discard(name string, first, n uint64) {
 
 func (a *instance) upload(ctx context.Context) (*Upload, error) {
 	a.clock = a.clock.Add(5 * time.Second)
-	cut := Cut{State: []byte("state"), At: a.clock}
+	cut := Cut{State: []byte("state"), At: a.clock, Defer: true}
 	if !a.whole {
 		cut.Patchable = plenty
 	}

@@ -87,6 +87,18 @@ func (p *packer) flushLocked() {
 	})
 }
 
+// takeOnly returns the open pack, not to be uploaded, if it is the only one and smaller than limit.
+func (p *packer) takeOnly(limit int) (key string, data []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.key == "" || len(p.sizes) > 1 || len(p.open) >= limit {
+		return "", nil
+	}
+	defer packBuffers.Put(p.buffer)
+	key, p.key = p.key, ""
+	return key, slices.Clone(p.open)
+}
+
 // finish returns once every pack is durable.
 func (p *packer) finish() error {
 	p.mu.Lock()

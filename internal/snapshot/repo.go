@@ -110,6 +110,12 @@ type edit func(h *Head, again bool) error
 // as it last saw it. It gives up only when ctx ends, and the outcome is then unknown.
 // stalled, if not nil, hears of the failures on the way.
 func (r *Repo) swap(ctx context.Context, cur tagged, stalled func(error), change edit) (tagged, error) {
+	return r.swapWith(ctx, cur, blob.Commit{}, stalled, change)
+}
+
+// swapWith is swap, with the pack and the deletions of c. With a pack it also gives up,
+// with [ErrNotCommitted], if the store fails and no attempt can have reached it.
+func (r *Repo) swapWith(ctx context.Context, cur tagged, c blob.Commit, stalled func(error), change edit) (tagged, error) {
 	for again := false; ; again = true {
 		next := cur.Head
 		next.Kept, next.Pins = slices.Clone(next.Kept), slices.Clone(next.Pins)
@@ -119,19 +125,12 @@ func (r *Repo) swap(ctx context.Context, cur tagged, stalled func(error), change
 			return cur, err
 		}
 		next.Version, next.Token = next.Spec.Level(), NewID()
-		data, err := next.encode()
-		if err != nil {
+		var err error
+		if c.Data, err = next.encode(); err != nil {
 			return cur, err
 		}
-
-		var etag string
-		cond := blob.Condition{ETag: cur.etag, Absent: cur.etag == ""}
-		err = insist(ctx, stalled, func() error {
-			return blob.Retry(ctx, len(data), func(ctx context.Context) (err error) {
-				etag, err = r.store.Put(ctx, headPrefix+next.ID, data, cond)
-				return err
-			})
-		})
+		c.Key, c.Condition = headPrefix+next.ID, blob.Condition{ETag: cur.etag, Absent: cur.etag == ""}
+		etag, err := r.commit(ctx, c, stalled)
 		if err == nil {
 			return tagged{next, etag}, nil
 		}
@@ -150,6 +149,26 @@ func (r *Repo) swap(ctx context.Context, cur tagged, stalled func(error), change
 	}
 }
 
+// commit repeats c until it lands or is refused.
+func (r *Repo) commit(ctx context.Context, c blob.Commit, stalled func(error)) (etag string, _ error) {
+	link, inDoubt := blob.Direct, false
+	if len(c.Pack) > 0 {
+		link = r.uploads
+	}
+	err := insist(ctx, stalled, func() error {
+		err := blob.RetryOn(ctx, link, len(c.Data)+len(c.Pack), func(ctx context.Context) (err error) {
+			etag, err = r.store.Commit(ctx, c)
+			inDoubt = inDoubt || !errors.Is(err, blob.ErrUnsent)
+			return err
+		})
+		if err != nil && len(c.Pack) > 0 && !inDoubt {
+			return fmt.Errorf("%w: %w", ErrNotCommitted, err)
+		}
+		return err
+	})
+	return etag, err
+}
+
 // update reads an existing head and applies an edit to it.
 func (r *Repo) update(ctx context.Context, id string, change edit) (Head, error) {
 	cur, err := r.existing(ctx, id)
@@ -159,11 +178,11 @@ func (r *Repo) update(ctx context.Context, id string, change edit) (Head, error)
 	return cur.Head, err
 }
 
-// insist repeats step until it succeeds, its condition fails or ctx ends.
+// insist repeats step until it succeeds, its condition fails, it gives up or ctx ends.
 func insist(ctx context.Context, stalled func(error), step func() error) error {
 	for {
 		err := step()
-		if err == nil || errors.Is(err, blob.ErrPrecondition) {
+		if err == nil || errors.Is(err, blob.ErrPrecondition) || errors.Is(err, ErrNotCommitted) {
 			return err
 		}
 		if stalled != nil {

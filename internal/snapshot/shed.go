@@ -15,12 +15,14 @@ const shedAfter = 3 * time.Second
 // Room says how full the store is.
 func (r *Repo) Room(ctx context.Context) blob.Room { return r.store.Room(ctx) }
 
-// shed drops the unnamed generations, other than those in hold and the newest that can run. It reports whether it dropped any.
+// shed drops the unnamed generations, other than those in hold, those of a rollback and the newest that can run.
+// It reports whether it dropped any.
 func (h *Head) shed(now time.Time, hold []uint64) bool {
 	var kept []Kept
 	for i, k := range h.Kept {
 		later := h.Kept[i+1:]
-		if len(later) == 0 || later[0].Final || now.Sub(later[0].CutAt).Abs() < shedAfter || k.Name != "" || slices.Contains(hold, k.Generation) {
+		if len(later) == 0 || later[0].Final || now.Sub(later[0].CutAt).Abs() < shedAfter || k.Name != "" ||
+			slices.Contains(hold, k.Generation) || h.Undo.keeps(k.Generation, now) {
 			kept = append(kept, k)
 		}
 	}
@@ -64,5 +66,5 @@ func (r *Repo) Shed(ctx context.Context, id string) (finished bool, _ error) {
 		return false, err
 	}
 	err = r.Sweep(ctx, id)
-	return err == nil && !h.shed(now.Add(2*shedAfter), nil), err
+	return err == nil && !h.shed(now.AddDate(1, 0, 0), nil), err
 }

@@ -101,13 +101,28 @@ func (r *Repo) sweep(ctx context.Context, keys []string, h Head, manifests []Ref
 	return errors.Join(err, r.dropAbandonedPins(ctx, h))
 }
 
+// delete deletes objects, those of one group with one call.
 func (r *Repo) delete(ctx context.Context, keys []string) error {
+	byGroup := map[int][]string{}
+	for _, key := range keys {
+		group := r.store.Group(key)
+		byGroup[group] = append(byGroup[group], key)
+	}
 	deletes, ctx := errgroup.WithContext(ctx)
 	deletes.SetLimit(8)
-	for _, key := range keys {
-		deletes.Go(func() error {
-			return blob.Retry(ctx, 0, func(ctx context.Context) error { return r.store.Delete(ctx, key) })
-		})
+	for group, keys := range byGroup {
+		together := blob.MaxDrop
+		if group == blob.NoGroup {
+			together = 1
+		}
+		for some := range slices.Chunk(keys, together) {
+			deletes.Go(func() error {
+				return blob.Retry(ctx, 0, func(ctx context.Context) error {
+					_, err := r.store.Commit(ctx, blob.Commit{Drop: some})
+					return err
+				})
+			})
+		}
 	}
 	return deletes.Wait()
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // A Cut is the content of a new generation.
@@ -23,6 +24,8 @@ type Cut struct {
 	// Patchable returns how many bytes of a space may be watched for changes that fit in a patch.
 	// It must be nil or return 0 unless every worker reads [Format].
 	Patchable func(space string) uint64
+	// Defer lets a small generation be stored by its commit, in one call, which may then fail with [ErrNotCommitted].
+	Defer bool
 }
 
 // Stats is what a generation cost.
@@ -35,7 +38,7 @@ type Stats struct {
 	GrownBytes uint64
 }
 
-// An Upload is a generation that is durable but not yet committed.
+// An Upload is a generation that is not yet committed. It is durable, unless its cut was deferred.
 type Upload struct {
 	Stats
 	// Generation is the number that it will have.
@@ -43,6 +46,8 @@ type Upload struct {
 
 	next *Generation
 	ref  Ref
+	// deferred holds its one pack, if that has not been stored.
+	deferred blob.Commit
 	// compaction is the one that it takes up, or nil.
 	compaction *compaction
 }
@@ -52,9 +57,13 @@ type Upload struct {
 func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	w.mu.Lock()
 	base, head := w.base, w.head.Head
+	cut.Defer = cut.Defer && !w.troubled && w.repo.store.Group(headPrefix+w.id) != blob.NoGroup
 	w.mu.Unlock()
 	_, err = w.withPacker(ctx, true, func(p *packer) (err error) {
 		u, err = w.pack(p, base, head.Generation+1, cut)
+		if err == nil && cut.Defer {
+			u.deferred.PackKey, u.deferred.Pack = p.takeOnly(blob.MaxCarried)
+		}
 		return err
 	})
 	if err != nil {
@@ -67,7 +76,11 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 func (w *Writer) withPacker(ctx context.Context, forCut bool, fill func(*packer) error) (*packer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p := newPacker(ctx, w.repo, func() string { return w.newKey(forCut) })
+	first := forCut // The packs of a large cut spread over the store.
+	p := newPacker(ctx, w.repo, func() string {
+		defer func() { first = false }()
+		return w.newKey(forCut, first)
+	})
 	err := fill(p)
 	if err != nil {
 		err = firstCause(p.ctx, err)

@@ -2,10 +2,14 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // A Writer commits the generations of one instance of an actor. Upload and Commit
@@ -29,6 +33,8 @@ type Writer struct {
 	head   tagged
 	base   *Generation
 	ledger packLedger
+	// troubled says that the last commit failed. The next upload is then not deferred, so that it fails rather than waits.
+	troubled bool
 	// compaction is nil unless one is under way or waits for a generation.
 	compaction *compaction
 
@@ -75,9 +81,13 @@ func (h Head) heldBy(owner Owner, epoch uint64) bool {
 	return h.State == Active && h.Owner == owner && h.Epoch == epoch
 }
 
-// newKey names a pack of a cut, or else of a compaction.
-func (w *Writer) newKey(forCut bool) string {
-	key := fmt.Sprint(w.prefix, w.serial.Add(1))
+// newKey names a pack of a cut, or else of a compaction. A key that is to be beside the head
+// skips serials until it falls in the head's group, so that one call can commit both.
+func (w *Writer) newKey(forCut, beside bool) string {
+	key := w.prefix + strconv.FormatUint(w.serial.Add(1), 10)
+	for group := w.repo.store.Group(headPrefix + w.id); beside && group != blob.NoGroup && w.repo.store.Group(key) != group; {
+		key = w.prefix + strconv.FormatUint(w.serial.Add(1), 10)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ledger.issued[key] = forCut
@@ -104,17 +114,18 @@ type CommitOptions struct {
 }
 
 // Commit makes u the actor's newest generation, and returns once that is durable.
-// It waits out a store's outage. After any error the writer is of no further use:
+// It waits out a store's outage. After any error but [ErrNotCommitted] the writer is of no further use:
 // [ErrFenced] means that the actor has another owner, and any other that ctx ended
 // and the commit may still land.
 func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Head, error) {
 	m := u.next.manifest
 	mine := Kept{Generation: m.Generation, Name: opts.Name, CutAt: m.CutAt, Manifest: u.ref, Final: opts.ExitCode != nil}
 	w.mu.Lock()
-	cur := w.head
+	cur, with := w.head, u.deferred
+	with.Drop = w.takeGarbageBesideLocked()
 	w.mu.Unlock()
 	short := w.short.Load()
-	cur, err := w.repo.swap(ctx, cur, w.Stalled, func(h *Head, _ bool) error {
+	cur, err := w.repo.swapWith(ctx, cur, with, w.Stalled, func(h *Head, _ bool) error {
 		if h.has(mine) {
 			return errDone
 		}
@@ -138,11 +149,15 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 		}
 		return nil
 	})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.troubled = errors.Is(err, ErrNotCommitted); w.troubled {
+		w.ledger.garbage = append(w.ledger.garbage, with.Drop...)
+		w.ledger.abandon(with.PackKey)
+	}
 	if err != nil {
 		return cur.Head, fmt.Errorf("commit generation %d: %w", mine.Generation, err)
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.supersedeLocked(u)
 	w.head, w.base = cur, u.next
 	return cur.Head, nil

@@ -19,6 +19,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/replicator"
 )
 
@@ -39,11 +40,12 @@ type cluster struct {
 }
 
 type testNode struct {
-	cfg  Config
-	env  environment
-	disk *vfs.MemFS
-	stop func() // nil while the node is down
-	s3   blob.Store
+	cfg   Config
+	env   environment
+	disk  *vfs.MemFS
+	stop  func() // nil while the node is down
+	s3    blob.Store
+	blobs atomic.Pointer[blobdir.Dir]
 	// outages is odd while the node's power is being cut. What it answers then would never have been sent.
 	outages atomic.Int64
 }
@@ -154,6 +156,8 @@ func (c *cluster) start(i int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	cfg, env := n.cfg, n.env
+	env.opened = n.blobs.Store
+	n.blobs.Store(nil)
 	go func() {
 		defer close(done)
 		if err := run(ctx, cfg, env); err != nil {
@@ -354,22 +358,23 @@ func (c *cluster) expect(i int, objects map[string][]byte) {
 	}
 }
 
-// blobs returns the paths of a node's data files.
-func (c *cluster) blobs(i int) (paths []string) {
+// blobs returns a path for each of a node's blobs. A large one is that file.
+func (c *cluster) blobs(i int) (names []string) {
 	n := c.nodes[i]
 	for g := range n.cfg.Groups {
-		dir := fmt.Sprintf("%s/%s/%d", n.cfg.Dir, dataDir, g)
-		for _, name := range must(n.disk.List(dir)) {
-			paths = append(paths, dir+"/"+name)
+		if dir := n.blobs.Load(); dir != nil {
+			for blob := range must(dir.List(g)) {
+				names = append(names, fmt.Sprintf("%s/%s/%d/%s", n.cfg.Dir, dataDir, g, blob))
+			}
 		}
 	}
-	return paths
+	return names
 }
 
-// waitBlobs waits until these nodes have so many data files between them.
+// waitBlobs waits until these nodes have so many blobs between them.
 func (c *cluster) waitBlobs(want int, nodes ...int) {
 	c.t.Helper()
-	c.eventually("count data files", func() error {
+	c.eventually("count blobs", func() error {
 		got := 0
 		for _, i := range nodes {
 			got += len(c.blobs(i))

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
 )
@@ -117,8 +118,8 @@ func TestMissingCopiesAreRestored(t *testing.T) {
 	if n := len(c.blobs(2)); n != 20 {
 		t.Errorf("ready with %d of 20 blobs", n)
 	}
-	for _, path := range c.blobs(1) {
-		if err := c.nodes[1].disk.Remove(path); err != nil {
+	for _, name := range must(c.nodes[1].disk.List("/node/data/segments")) {
+		if err := c.nodes[1].disk.Remove("/node/data/segments/" + name); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -140,9 +141,17 @@ func TestAcknowledgedWritesSurvivePowerLoss(t *testing.T) {
 			wg.Go(func() {
 				for j := 0; n.outages.Load() == outages; j++ {
 					key, data := fmt.Sprint(round, "-", w, "-", j), content(j, []int{200, 40_000}[j%2])
-					if _, err := n.s3.Put(t.Context(), key, data, blob.Condition{}); err == nil && n.outages.Load() == outages {
+					commit := blob.Commit{Key: key, Data: data}
+					land := func() (string, error) { return n.s3.Put(t.Context(), key, data, blob.Condition{}) }
+					if w >= 3 {
+						commit.PackKey, commit.Pack = blobtest.Beside(n.s3, key, "pack"+key), content(-j, 9000)
+						land = func() (string, error) { return n.s3.Commit(t.Context(), commit) }
+					}
+					if _, err := land(); err == nil && n.outages.Load() == outages {
 						mu.Lock()
-						acknowledged[key] = data
+						if acknowledged[key] = data; commit.Pack != nil {
+							acknowledged[commit.PackKey] = commit.Pack
+						}
 						mu.Unlock()
 					}
 				}

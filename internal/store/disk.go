@@ -25,8 +25,8 @@ const (
 	dataDir  = "data"
 )
 
-// diskFormat is the version of everything that a node keeps.
-const diskFormat = 1
+// diskFormat is the version of everything that a node keeps. 2 added segments, which an older node would overlook.
+const diskFormat = 2
 
 // The node's own records. Packages groups and catalog keep theirs under other first letters.
 var (
@@ -93,13 +93,13 @@ func beginRun(db *pebble.DB, name string) (self, error) {
 	switch _, err := record.Load(db, selfKey, &me); {
 	case err != nil:
 		return me, err
-	case me.Format != diskFormat:
+	case me.Format > diskFormat:
 		return me, fmt.Errorf("it has format %d, and this version reads %d", me.Format, diskFormat)
 	case me.Name != name:
 		return me, fmt.Errorf("it belongs to node %s", me.Name)
 	}
 	// The clock keeps a disk that was copied back from repeating a run.
-	me.Run = max(me.Run+1, uint64(time.Now().UnixMicro()))
+	me.Format, me.Run = diskFormat, max(me.Run+1, uint64(time.Now().UnixMicro()))
 	return me, db.Set(selfKey, record.Encode(me), pebble.Sync)
 }
 

@@ -60,7 +60,7 @@ type node struct {
 }
 
 func (n *node) member() roster.Member {
-	return roster.Member{Name: n.cfg.Name, Addr: n.cfg.PeerAdvertise, ID: n.me.ID, Zone: n.cfg.Zone}
+	return roster.Member{Name: n.cfg.Name, Addr: n.cfg.PeerAdvertise, ID: n.me.ID, Zone: n.cfg.Zone, Level: roster.Level}
 }
 
 func (n *node) groups() int { return len(n.roster.Load().Placement) }
@@ -122,11 +122,14 @@ func (n *node) assemble() error {
 	if err != nil {
 		return err
 	}
+	if n.env.opened != nil {
+		n.env.opened(n.blobs)
+	}
 	n.tickets = newTickets(n.me, n.groups())
 	n.witness, n.ledger = peer.NewWitness(seen), replicator.NewLedger(n.groups())
 	n.mesh = peer.NewMesh(peer.Config{
 		Client: n.client, Store: n.roster.Load().Store, Node: n.me.ID, Run: n.me.Run,
-		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping,
+		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping, Level: func() int { return n.roster.Load().Level },
 		Outdated: func(witness string) { n.fail(fmt.Errorf("%w: %s has seen it further on", errOutdated, witness)) },
 	})
 	n.host, err = groups.Open(groups.Config{
@@ -136,7 +139,7 @@ func (n *node) assemble() error {
 	if err != nil {
 		return err
 	}
-	n.keeper = replicator.New(replicator.Config{
+	n.keeper = replicator.New(n.ctx, replicator.Config{
 		Node: n.me.ID, Shelf: n.blobs, Ledger: n.ledger, Host: n.host, Mesh: n.mesh, Store: n, Pace: n.env.pace, Log: n.cfg.Log,
 	})
 	return nil
@@ -155,7 +158,7 @@ func (n *node) start(calls *http.ServeMux) {
 		return
 	}
 	n.host.Start()
-	n.keeper.Start(n.ctx)
+	n.keeper.Start()
 	n.keeper.Register(peers)
 	peers.Handle(peer.RaftPath, n.mesh.Receive(n.host.Step))
 	peers.Handle(askPath, peer.Handle(n.serveAsk))
@@ -174,6 +177,9 @@ func (n *node) shutDown() {
 	if n.keeper != nil {
 		n.keeper.Wait()
 		n.host.Close()
+	}
+	if n.blobs != nil {
+		n.blobs.Close()
 	}
 	if n.mesh != nil {
 		n.mesh.Close()

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/replicator"
 )
@@ -88,7 +89,12 @@ func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, 
 		_, err := io.ReadFull(body, o.Inline)
 		return err
 	}
-	for ; size > 0; size -= replicator.MaxBlob {
+	return n.stageBlobs(ctx, group, put, body, size)
+}
+
+func (n *node) stageBlobs(ctx context.Context, group int, put *catalog.Command, body io.Reader, size int64) error {
+	o := &put.Object
+	for o.Size = size; size > 0; size -= replicator.MaxBlob {
 		e := catalog.Extent{Blob: n.tickets.blob(group), Size: min(size, replicator.MaxBlob)}
 		holders, err := n.keeper.Write(ctx, group, e, body)
 		o.Extents, put.Holders = append(o.Extents, e), append(put.Holders, holders)
@@ -105,7 +111,14 @@ func (n *node) Stage(ctx context.Context, put *catalog.Command, body io.Reader, 
 
 func (n *node) Read(ctx context.Context, key string, o catalog.Object, off, length int64, w io.Writer) error {
 	if len(o.Extents) == 0 {
-		_, err := w.Write(o.Inline[off : off+length])
+		data, err := o.Inline, error(nil)
+		if o.Compressed {
+			data, err = blob.Expand(data)
+		}
+		if err != nil || int64(len(data)) < off+length {
+			return fmt.Errorf("%s was committed with data that does not expand to its size", key[1:])
+		}
+		_, err = w.Write(data[off : off+length])
 		return err
 	}
 	group := catalog.GroupOf(key, n.groups())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/blobdir"
 )
 
 // operator returns what an admin reaches a node's S3 address with.
@@ -42,9 +43,9 @@ func TestRebuildFromTheLastDisk(t *testing.T) {
 		t.Fatalf("a sound store was rebuilt: %+v", d)
 	}
 	before := c.blobs(0)
-	c.put(0, "holed", content(1, 100_000))
+	c.put(0, "holed", content(1, blobdir.Small))
 	c.waitBlobs(21, 0)
-	c.expect(0, map[string][]byte{"holed": content(1, 100_000)})
+	c.expect(0, map[string][]byte{"holed": content(1, blobdir.Small)})
 	c.waitReady()
 	c.shutDown(0)
 	for _, path := range c.blobs(0) {

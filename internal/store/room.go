@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -40,6 +41,16 @@ func (n *node) measureRoom() {
 		room = blob.Short
 	}
 	n.room.Store(int32(room))
+}
+
+func (n *node) compact() {
+	policy := blobdir.Thrifty
+	if n.fillOf(n.me.ID).Share >= shortFrom {
+		policy = blobdir.Eager
+	}
+	if err := n.blobs.Compact(n.ctx, policy); err != nil {
+		n.cfg.Log.Warn("cannot compact segments", "err", err)
+	}
 }
 
 func (n *node) fillOf(node roster.NodeID) fill {

@@ -156,6 +156,9 @@ func (n *node) withSeats(s3 http.Handler) http.Handler {
 			last.Store(h)
 		}
 		w.Header()[blob.GroupsHeader] = h.seats
+		if n.Upgraded() {
+			w.Header().Set(blob.BatchHeader, "1")
+		}
 		w.Header().Set(blob.RoomHeader, strconv.Itoa(int(n.room.Load())))
 		s3.ServeHTTP(w, req)
 	})

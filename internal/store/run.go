@@ -1,7 +1,7 @@
 // Package store is Stet's replicated blob service, which speaks a subset of S3.
 //
 // A key hashes to one of many Raft groups. The group's three nodes hold its metadata (packages
-// catalog and groups) and, outside the log, its objects' data (custody and shelf). Any node
+// catalog and groups) and, outside the log, its objects' data (replicator and blobdir). Any node
 // serves any request (s3). Package roster decides who holds what, and peer connects them.
 // This package joins them into a node.
 package store
@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/replicator"
@@ -27,6 +28,8 @@ type environment struct {
 	pace replicator.Pace
 	// awayAfter is how long a member may be silent before others take over its replicas.
 	awayAfter time.Duration
+	// opened, if not nil, is shown the node's blobs.
+	opened func(*blobdir.Dir)
 }
 
 func production() environment {

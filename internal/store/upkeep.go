@@ -34,6 +34,7 @@ func (n *node) upkeep() {
 	every(250*time.Millisecond, n.steer)
 	every(250*time.Millisecond, n.keepMembership)
 	every(250*time.Millisecond, n.measureRoom)
+	every(time.Second, n.compact)
 	every(time.Second, n.saveWitness)
 	every(time.Second, n.dropAside)
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.
@@ -154,7 +155,7 @@ func (n *node) nextRoster(r *roster.Roster) (*roster.Roster, error) {
 		return nil, nil
 	case ok && listed.ID != me.ID && n.mesh.Alive(listed.ID):
 		return nil, fmt.Errorf("the node at %s is called %s too", listed.Addr, me.Name)
-	case listed.ID != me.ID || listed.Addr != me.Addr || listed.Zone != me.Zone || listed.Away:
+	case listed.ID != me.ID || listed.Addr != me.Addr || listed.Zone != me.Zone || listed.Level != me.Level || listed.Away:
 		me.Leaving = listed.Leaving && listed.ID == me.ID
 		return r.With(me)
 	}

@@ -1,71 +1,170 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-var packKiB = pflag.Int("pack", 64, "load: `KiB` in each pack")
+var (
+	packKiB = pflag.Int("pack", 64, "load: `KiB` that each commit changes")
+	history = pflag.Int("history", 60, "load: the generations that each head keeps")
+	rate    = pflag.Float64("rate", 0, "load: commits a second; 0 for as many as the store takes")
+)
 
-// load has clients store a pack and swap a head of 4 KiB, as a checkpoint does, and prints their
-// rate and latency. Each client leaves its two objects behind. Dir is the cluster's STET_DIR.
+// clientsPerWorker is how many of the load's writers share connections to the store.
+const clientsPerWorker = 75
+
+// A loader is the writers of one run of the load, and what they have measured.
+type loader struct {
+	// from and until bound, in Unix nanoseconds, the time that counts. It begins once every head has its history.
+	from, until atomic.Int64
+	warming     sync.WaitGroup
+
+	mu     sync.Mutex
+	took   []time.Duration
+	failed int
+}
+
+// load has writers commit and collect as actors' do, prints their rate and latency, and reads back
+// each one's last generation. It removes them at the end. Dir is the cluster's STET_DIR.
 func load(ctx context.Context, dir string, clients int, period time.Duration) error {
-	if *packKiB < 4 {
+	if *packKiB < 4 || *packKiB%4 != 0 || *history < 1 {
 		return errUsage
 	}
 	cluster, err := config.OpenCluster(dir)
 	if err != nil {
 		return err
 	}
-	store, err := blob.NewS3(cluster.Shared.S3())
+	var l loader
+	var repo *snapshot.Repo
+	group, ctx := errgroup.WithContext(ctx)
+	l.warming.Add(clients)
+	for i := range clients {
+		if i%clientsPerWorker == 0 {
+			store, err := blob.NewS3(cluster.Shared.S3())
+			if err != nil {
+				return err
+			}
+			repo = snapshot.NewRepo(store)
+		}
+		repo := repo
+		group.Go(func() error { return l.write(ctx, repo, float64(clients)) })
+	}
+	l.warming.Wait()
+	l.until.Store(time.Now().Add(period).UnixNano())
+	l.from.Store(time.Now().UnixNano())
+	fmt.Println("measuring")
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if len(l.took) == 0 {
+		return fmt.Errorf("no commit succeeded, and %d failed", l.failed)
+	}
+	slices.Sort(l.took)
+	n, perSecond := len(l.took), float64(len(l.took))/period.Seconds()
+	fmt.Printf("%.1f commits a second, %.1f MB/s, p50 %d ms, p99 %d ms, longest %d ms, %d failed\n", perSecond, perSecond*float64(*packKiB<<10)/1e6,
+		l.took[n/2].Milliseconds(), l.took[n*99/100].Milliseconds(), l.took[n-1].Milliseconds(), l.failed)
+	return nil
+}
+
+func (l *loader) write(ctx context.Context, repo *snapshot.Repo, clients float64) error {
+	warm := sync.OnceFunc(l.warming.Done)
+	defer warm()
+	head, err := repo.Create(ctx, snapshot.NewID(), spec.Actor{Name: "load"}, snapshot.Owner{Node: "load", Lease: "load"})
 	if err != nil {
 		return err
 	}
-	// A fifth of the period comes first and is not counted, so that connections are open.
-	from := time.Now().Add(period / 5)
-	ctx, cancel := context.WithDeadline(ctx, from.Add(period))
-	defer cancel()
-	var wg sync.WaitGroup
-	var mu sync.Mutex
-	var took []time.Duration
-	var failed int
-	for range clients {
-		wg.Go(func() {
-			pack, head, cond := make([]byte, *packKiB<<10), "load/"+rand.Text(), blob.Condition{}
-			rand.Read(pack)
-			for key := "load/" + rand.Text(); ctx.Err() == nil; {
-				start := time.Now()
-				rand.Read(pack[:16])
-				_, err := store.Put(ctx, key, pack, blob.Condition{})
-				if err == nil {
-					cond.ETag, err = store.Put(ctx, head, pack[:4<<10], cond)
-				}
-				mu.Lock()
-				if counts := ctx.Err() == nil && time.Now().After(from); counts && err == nil {
-					took = append(took, time.Since(start))
-				} else if counts {
-					failed++
-				}
-				mu.Unlock()
+	writer, _, err := repo.NewWriter(ctx, head)
+	if err != nil {
+		return err
+	}
+	collecting, stop := context.WithCancel(ctx)
+	defer stop()
+	go writer.Collect(collecting, func() []uint64 { return nil })
+
+	memory := make([]byte, *packKiB<<10)
+	rand.Read(memory)
+	cut := snapshot.Cut{At: time.Now(), Defer: true, Changes: []page.Change{{Space: "mem", Data: bytes.NewReader(memory), Written: page.Ranges{{End: uint64(len(memory))}}}}}
+	var every time.Duration
+	if *rate > 0 {
+		every = time.Duration(clients / *rate * float64(time.Second))
+	}
+	// Latency counts from when a commit was due, so that a stall is not hidden by the commits that it held up.
+	due := time.Now().Add(mathrand.N(every + 1))
+	for saved := false; !saved || l.from.Load() == 0 || time.Now().UnixNano() < l.until.Load(); due = due.Add(every) {
+		if every == 0 || due.UnixNano() < l.from.Load() || l.from.Load() == 0 && time.Since(due) > every {
+			due = time.Now().Add(mathrand.N(every + 1))
+		}
+		if err := timers.Sleep(ctx, time.Until(due)); err != nil {
+			return err
+		}
+		for at := 0; at < len(memory); at += page.Size {
+			memory[at+mathrand.N(page.Size)]++
+		}
+		cut.At = cut.At.Add(snapshot.KeepFor / time.Duration(*history))
+		upload, err := writer.Upload(ctx, cut)
+		if err == nil {
+			if head, err = writer.Commit(ctx, upload, snapshot.CommitOptions{}); err != nil && !errors.Is(err, snapshot.ErrNotCommitted) {
+				return err
 			}
-		})
+		}
+		l.note(due, err)
+		if saved = err == nil; head.Generation > uint64(*history) {
+			warm()
+		}
 	}
-	wg.Wait()
-	if len(took) == 0 {
-		return fmt.Errorf("no commit succeeded, and %d failed", failed)
+	stop()
+	return errors.Join(readBack(ctx, repo, head, memory), repo.Remove(ctx, head.ID), repo.Sweep(ctx, head.ID))
+}
+
+func (l *loader) note(due time.Time, err error) {
+	if from := l.from.Load(); from == 0 || due.UnixNano() < from || time.Now().UnixNano() > l.until.Load() {
+		return
 	}
-	slices.Sort(took)
-	rate := float64(len(took)) / period.Seconds()
-	fmt.Printf("%.1f commits a second, %.1f MB/s, p50 %d ms, p99 %d ms, %d failed\n",
-		rate, rate*float64(*packKiB<<10)/1e6, took[len(took)/2].Milliseconds(), took[len(took)*99/100].Milliseconds(), failed)
-	return nil
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil {
+		l.failed++
+	} else {
+		l.took = append(l.took, time.Since(due))
+	}
+}
+
+// readBack fails unless the store's head has the acknowledged generation, and that holds want.
+func readBack(ctx context.Context, repo *snapshot.Repo, acknowledged snapshot.Head, want []byte) error {
+	head, err := repo.Head(ctx, acknowledged.ID)
+	if err != nil {
+		return err
+	}
+	saved, err := repo.Open(ctx, head.Latest().Manifest)
+	if err != nil {
+		return err
+	}
+	got := make([]byte, len(want))
+	err = saved.Space("mem").Load(ctx, page.All(), func(p []byte, off uint64) error {
+		copy(got[off:], p)
+		return nil
+	})
+	if err == nil && (head.Generation != acknowledged.Generation || !bytes.Equal(got, want)) {
+		err = fmt.Errorf("%s does not hold generation %d as it was committed", head.ID, acknowledged.Generation)
+	}
+	return err
 }

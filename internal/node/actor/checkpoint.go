@@ -71,7 +71,7 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 		}
 	}()
 
-	upload, err := in.upload(ctx, writer, c)
+	upload, err := in.upload(ctx, writer, c, !hold)
 	opts := snapshot.CommitOptions{Name: req.name}
 	if err == nil && hold {
 		opts.Handover, err = req.handover.await(upload)
@@ -84,7 +84,9 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 	}
 	head, err := writer.Commit(in.ctx, upload, opts)
 	if err != nil {
-		in.cancel(err)
+		if !errors.Is(err, snapshot.ErrNotCommitted) {
+			in.cancel(err)
+		}
 		return saved{err: err}
 	}
 	in.stage.Committed()
@@ -105,8 +107,8 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 	return saved{generation: upload.Generation, head: head, stats: upload.Stats, pause: c.Pause}
 }
 
-// upload makes everything durable that the cut refers to.
-func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut) (upload *snapshot.Upload, err error) {
+// upload makes everything durable that the cut refers to, except, if deferrable, a pack that its commit can carry.
+func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut, deferrable bool) (upload *snapshot.Upload, err error) {
 	changes, err := in.changes(c)
 	if err != nil {
 		return nil, err
@@ -120,7 +122,7 @@ func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut)
 	group, ctx := errgroup.WithContext(in.client().Captured(ctx, sizeOf(changes)))
 	group.Go(func() error { return in.host.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
-		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: needs, At: c.At, Changes: changes, Patchable: in.host.patchable})
+		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: needs, At: c.At, Changes: changes, Patchable: in.host.patchable, Defer: deferrable})
 		return err
 	})
 	if err := group.Wait(); err != nil {

@@ -34,6 +34,9 @@ type Object struct {
 	Size int64
 }
 
+// NoGroup is the group of every key in a store that takes one write at a time.
+const NoGroup = -1
+
 // A Store is one linearizable bucket. Goroutines may share it.
 type Store interface {
 	// Put durably writes an object and returns its tag. It does not keep data.
@@ -46,6 +49,11 @@ type Store interface {
 	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
 	// Delete removes an object. A missing one is no error.
 	Delete(ctx context.Context, key string) error
+	// Commit makes a swap after storing its pack, and returns the new tag. It may make several attempts,
+	// so it can return [ErrPrecondition] because one of them landed.
+	Commit(ctx context.Context, c Commit) (etag string, err error)
+	// Group returns a number that keys share if one call can commit them together, or [NoGroup].
+	Group(key string) int
 	// Room says how full the store was at its last answer, and asks again if that was seconds ago.
 	Room(ctx context.Context) Room
 }

@@ -26,6 +26,8 @@ const (
 // An endpoint is one server of a bucket. After a failure it is suspect, and gets
 // calls only when all are, until it answers a probe or a call.
 type endpoint struct {
+	url       string
+	outbox    outbox
 	client    *s3.Client
 	transport *http.Transport
 	router    *router

@@ -28,7 +28,7 @@ func GroupOf(name string, groups int) int { return int(xxhash.Sum64String(name) 
 type router struct {
 	client http.Client
 	seats  atomic.Pointer[string]
-	room   *roomNews
+	bucket *bucket
 }
 
 func (r *router) Do(req *http.Request) (*http.Response, error) {
@@ -37,7 +37,10 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 		if seats, old := resp.Header.Get(GroupsHeader), r.seats.Load(); seats != "" && (old == nil || *old != seats) {
 			r.seats.Store(&seats)
 		}
-		r.room.hear(resp.Header.Get(RoomHeader))
+		if r.seats.Load() != nil && resp.Header.Get(BatchHeader) != "" {
+			r.bucket.batches.Store(true)
+		}
+		r.bucket.room.hear(resp.Header.Get(RoomHeader))
 	}
 	return resp, err
 }

@@ -36,6 +36,7 @@ type bucket struct {
 	hedges    *rate.Limiter
 	usualWait atomic.Int64 // for a read's answer to begin, in nanoseconds
 	room      roomNews
+	batches   atomic.Bool // the store has said that it takes them
 }
 
 // NewS3 returns the bucket that cfg names. It sends no request.
@@ -67,8 +68,8 @@ func NewS3(cfg Config) (Store, error) {
 			DisableCompression:  true,
 			WriteBufferSize:     32 << 10,
 		}
-		r := &router{client: http.Client{Transport: transport}, room: &b.room}
-		b.endpoints = append(b.endpoints, &endpoint{transport: transport, router: r, client: s3.New(s3.Options{
+		r := &router{client: http.Client{Transport: transport}, bucket: b}
+		b.endpoints = append(b.endpoints, &endpoint{url: url, transport: transport, router: r, client: s3.New(s3.Options{
 			BaseEndpoint: &url,
 			Region:       cfg.Region,
 			UsePathStyle: true,

@@ -1,6 +1,7 @@
-// Package blobdir keeps one node's blobs as files, checksummed by block, a directory for each group.
+// Package blobdir keeps one node's blobs, checksummed by block. A large one is a file in its group's
+// directory; the small ones of all groups are appended to shared segments.
 //
-// A file under a blob's name is complete and synced: it gets the name only after that.
+// A blob that the directory has is complete and synced: it gets its name, or its place in the index, only after that.
 package blobdir
 
 import (
@@ -17,27 +18,38 @@ import (
 	"github.com/stet-run/stet/internal/store/catalog"
 )
 
+// Small is the size below which a blob lies in a segment, unless an older release wrote it.
+const Small = 1 << 20
+
 // A Dir is a node's blobs. Goroutines may share it.
 type Dir struct {
 	fs      vfs.FS
 	dir     string
+	log     *segmentLog
 	serial  atomic.Uint64
 	writing atomic.Int64   // bytes promised to writes in progress
-	sizes   []atomic.Int64 // of each group's blobs; [Dir.List] corrects any drift
+	sizes   []atomic.Int64 // of each group's files; [Dir.List] corrects any drift
 }
 
 // Open prepares dir for so many groups, and removes what interrupted writes left there.
 func Open(disk vfs.FS, dir string, groups int) (*Dir, error) {
 	s := &Dir{fs: disk, dir: dir, sizes: make([]atomic.Int64, groups)}
-	err := errors.Join(disk.RemoveAll(s.tmp()), disk.MkdirAll(s.tmp(), 0o700))
+	segments := path.Join(dir, "segments")
+	err := errors.Join(disk.RemoveAll(s.tmp()), disk.MkdirAll(s.tmp(), 0o700), disk.MkdirAll(segments, 0o700))
 	for g := range groups {
 		err = errors.Join(err, disk.MkdirAll(s.group(g), 0o700))
 	}
-	if err = errors.Join(err, SyncDir(disk, dir), SyncDir(disk, path.Dir(dir))); err != nil {
-		return nil, fmt.Errorf("open shelf: %w", err)
+	if err = errors.Join(err, SyncDir(disk, dir), SyncDir(disk, path.Dir(dir))); err == nil {
+		s.log, err = openLog(disk, segments, groups)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open blobs: %w", err)
 	}
 	return s, nil
 }
+
+// Close seals the open segments. No other call may be in progress.
+func (s *Dir) Close() { s.log.close() }
 
 func (s *Dir) tmp() string        { return path.Join(s.dir, "tmp") }
 func (s *Dir) group(g int) string { return path.Join(s.dir, strconv.Itoa(g)) }
@@ -58,6 +70,17 @@ func SyncDir(disk vfs.FS, dir string) error {
 // Like the disk, emit may modify its argument.
 // Without room for them it fails with [catalog.ErrFull].
 func (s *Dir) Write(group int, e catalog.Extent, why Purpose, fill func(emit func(frames []byte) error) error) error {
+	if e.Size < Small {
+		r := Record{Group: group, Extent: e, Bytes: make([]byte, HeaderSize, HeaderSize+Framed(e.Size))}
+		err := fill(func(frames []byte) error {
+			r.Bytes = append(r.Bytes, frames...)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return s.Append([]Record{r}, why)
+	}
 	err := s.fits(e.Size, why)
 	if err != nil {
 		return err
@@ -77,6 +100,17 @@ func (s *Dir) Write(group int, e catalog.Extent, why Purpose, fill func(emit fun
 	return asFull(err)
 }
 
+// Append is [Dir.Write] for small blobs whose frames are at hand. It stores all or none.
+func (s *Dir) Append(records []Record, why Purpose) error {
+	if len(records) == 0 {
+		return nil
+	}
+	if err := s.fits(0, why); err != nil {
+		return err
+	}
+	return asFull(s.log.append(&s.log.young, records))
+}
+
 func (s *Dir) create(name string, fill func(func([]byte) error) error) error {
 	f, err := s.fs.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -94,16 +128,34 @@ func (s *Dir) create(name string, fill func(func([]byte) error) error) error {
 
 // Read emits a span's frames as [Span.Verify] does.
 func (s *Dir) Read(group int, span *Span, emit func(frames []byte) error) error {
-	f, err := s.fs.Open(s.file(group, span.Blob))
+	f, start, err := s.open(group, span.Blob)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	return span.Verify(io.NewSectionReader(f, span.First*Frame, span.Len()), emit)
+	return span.Verify(io.NewSectionReader(f, start+span.First*Frame, span.Len()), emit)
 }
 
-// Has reports whether the shelf has a file of the right length for e.
+// open returns the file with a blob's frames, and where they start.
+func (s *Dir) open(group int, blob catalog.Ticket) (f vfs.File, start int64, err error) {
+	for {
+		in, e := s.log.find(group, blob)
+		if in == nil {
+			f, err = s.fs.Open(s.file(group, blob))
+			return f, 0, err
+		}
+		if f, err = s.fs.Open(s.log.path(in)); !errors.Is(err, fs.ErrNotExist) {
+			return f, int64(e.offset) + HeaderSize, err
+		}
+		s.log.forget(in) // It was emptied just now, or is lost.
+	}
+}
+
+// Has reports whether the directory has a copy of e that is of the right length.
 func (s *Dir) Has(group int, e catalog.Extent) bool {
+	if in, _ := s.log.find(group, e.Blob); in != nil {
+		return true
+	}
 	info, err := s.fs.Stat(s.file(group, e.Blob))
 	return err == nil && info.Size() == Framed(e.Size)
 }
@@ -122,11 +174,20 @@ func (s *Dir) List(group int) (map[catalog.Ticket]int64, error) {
 		}
 	}
 	s.sizes[group].Store(total)
+	err = errors.Join(err, s.log.forgetLost())
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
+	for blob, p := range s.log.index[group] {
+		blobs[blob] = Framed(p.segment.entries[p.entry].Size)
+	}
 	return blobs, err
 }
 
 // Remove deletes a blob. A missing one is no error.
 func (s *Dir) Remove(group int, blob catalog.Ticket) error {
+	if s.log.remove(group, blob) {
+		return nil // If it replaced a damaged file, the audit finds that.
+	}
 	info, err := s.fs.Stat(s.file(group, blob))
 	if err == nil {
 		s.sizes[group].Add(-info.Size())

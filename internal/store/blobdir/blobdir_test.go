@@ -62,7 +62,13 @@ func TestBlockInTheWrongPlaceIsCorrupt(t *testing.T) {
 
 // The disk fills at each step of a write in turn, and then the power fails.
 func TestWriteIsAllOrNothing(t *testing.T) {
-	e, frames := sample(5*Block + 1)
+	for _, size := range []int64{5*Block + 1, Small} {
+		writeIsAllOrNothing(t, size)
+	}
+}
+
+func writeIsAllOrNothing(t *testing.T, size int64) {
+	e, frames := sample(size)
 	for step, failed := 0, true; failed; step++ {
 		mem := vfs.NewCrashableMem()
 		mem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40})

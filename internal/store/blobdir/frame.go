@@ -55,6 +55,23 @@ func Fill(frames []byte, blob catalog.Ticket, first int64, r io.Reader) error {
 	return nil
 }
 
+// Check returns [ErrCorrupt] unless frames are a blob's, from its first on.
+func Check(blob catalog.Ticket, frames []byte) error {
+	var block int64
+	for frame := range slices.Chunk(frames, Frame) {
+		if !intact(blob, block, frame) {
+			return ErrCorrupt
+		}
+		block++
+	}
+	return nil
+}
+
+func intact(blob catalog.Ticket, block int64, frame []byte) bool {
+	data := Data(frame)
+	return sum(blob, block, data) == binary.LittleEndian.Uint32(frame[len(data):])
+}
+
 // A Span is the blocks of an extent from First up to, but without, End.
 type Span struct {
 	catalog.Extent
@@ -88,7 +105,7 @@ func (s *Span) Verify(r io.Reader, emit func(frames []byte) error) error {
 			if good+len(frame) > n {
 				break
 			}
-			if data := Data(frame); sum(s.Blob, next, data) != binary.LittleEndian.Uint32(frame[len(data):]) {
+			if !intact(s.Blob, next, frame) {
 				err = ErrCorrupt
 				break
 			}

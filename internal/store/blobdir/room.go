@@ -12,9 +12,6 @@ import (
 // The rest is for metadata: heads, leases and deletions.
 const Reserve = 256 << 20
 
-// small is the size up to which a blob is small.
-const small = 1 << 20
-
 // A Purpose says why a blob is written.
 type Purpose int
 
@@ -28,7 +25,9 @@ func (s *Dir) used() (total int64) {
 	for g := range s.sizes {
 		total += max(s.sizes[g].Load(), 0)
 	}
-	return total
+	s.log.mu.Lock()
+	defer s.log.mu.Unlock()
+	return total + s.log.size
 }
 
 // Room returns the bytes that blobs take, and how many more large ones may, which is negative inside the reserve.
@@ -47,7 +46,7 @@ func (s *Dir) fits(size int64, why Purpose) error {
 	used, free, err := s.Room()
 	if why == Repair {
 		free += reserve(used) / 2
-	} else if size <= small {
+	} else if size < Small {
 		free += reserve(used) / 4
 	}
 	if err == nil && free <= size {

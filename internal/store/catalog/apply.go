@@ -33,6 +33,7 @@ const (
 	Fence                  // make Blob void, and the earlier blobs of its node, unless already committed
 	Close                  // refuse all commands and reads but the privileged; see package groups
 	Reopen                 // undo Close
+	Commit                 // remove Drop; and if Swap's condition holds, set Key to Object, if there is one, and make Swap
 )
 
 // A Condition guards a change of a key. The zero value allows any.
@@ -67,6 +68,28 @@ type Command struct {
 	Blob    Ticket     `cbor:"10,keyasint,omitzero"`
 	// Privileged marks a command of an admin or of the store itself.
 	Privileged bool `cbor:"12,keyasint,omitempty"`
+
+	Swap *Swap    `cbor:"13,keyasint,omitempty"`
+	Drop []string `cbor:"14,keyasint,omitempty"`
+}
+
+// A Swap sets a key to an inline object whose tag no other swap has.
+type Swap struct {
+	_         struct{} `cbor:",toarray"`
+	Key       string
+	Condition Condition
+	Object    Object
+}
+
+// Keys returns the keys that a [Commit] changes.
+func (c *Command) Keys() (keys []string) {
+	if c.Swap != nil {
+		keys = append(keys, c.Swap.Key)
+	}
+	if c.Key != "" {
+		keys = append(keys, c.Key)
+	}
+	return append(keys, c.Drop...)
 }
 
 // A session is what a group remembers of one proposing node.
@@ -152,6 +175,8 @@ func (t *Txn) run(c *Command, replicas []uint64) Code {
 			t.remove(c.Key, old)
 		}
 		return code
+	case Commit:
+		return t.commit(c, replicas)
 	case Complete:
 		return t.complete(c)
 	case Abort:
@@ -195,6 +220,32 @@ func (t *Txn) put(c *Command, replicas []uint64) Code {
 		}
 	}
 	t.set(t.space.object(c.Key), c.Object)
+	return 0
+}
+
+func (t *Txn) commit(c *Command, replicas []uint64) Code {
+	for _, key := range c.Drop {
+		if old, found := t.get(key); found {
+			t.remove(key, old)
+		}
+	}
+	if c.Swap == nil {
+		return 0
+	}
+	old, code := t.check(&Command{Key: c.Swap.Key, Condition: c.Swap.Condition})
+	if old.ETag == c.Swap.Object.ETag { // A client has sent it through two nodes.
+		t.drop(c.Object.Extents)
+		return 0
+	}
+	if code == 0 && c.Key != "" {
+		code = t.put(c, replicas)
+	}
+	if code != 0 {
+		t.drop(c.Object.Extents)
+		return code
+	}
+	t.drop(old.Extents)
+	t.set(t.space.object(c.Swap.Key), c.Swap.Object)
 	return 0
 }
 

@@ -94,6 +94,8 @@ type Object struct {
 	Header   map[string]string `cbor:"4,keyasint,omitempty"`
 	Inline   []byte            `cbor:"5,keyasint,omitempty"`
 	Extents  []Extent          `cbor:"6,keyasint,omitempty"`
+	// Compressed says that Inline is a zstd frame.
+	Compressed bool `cbor:"7,keyasint,omitempty"`
 }
 
 // The kinds of key, told by their first byte. An upload and its parts fall in the group of

@@ -211,6 +211,17 @@ func (h *Host) Report(group int) Report {
 	return Report{Replica: r.id, Position: r.position, Leader: r.leader}
 }
 
+// Replica returns the ID of the local replica of a group, or zero.
+func (h *Host) Replica(group int) uint64 {
+	if group < 0 || group >= len(h.replicas) {
+		return 0
+	}
+	if r := h.replicas[group].Load(); r != nil {
+		return r.id
+	}
+	return 0
+}
+
 // View calls read with the group's state as the local replica has it, which may be old.
 // Without a state it fails with [catalog.ErrUnavailable].
 func (h *Host) View(group int, read func(catalog.View) error) error {

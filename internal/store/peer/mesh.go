@@ -14,6 +14,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -23,8 +24,9 @@ import (
 )
 
 const (
-	fromHeader = "Stet-From"
-	fromFormat = "%x %x %x %x %x %x"
+	fromHeader  = "Stet-From"
+	levelHeader = "Stet-Level"
+	fromFormat  = "%x %x %x %x %x %x"
 
 	pingEvery   = 200 * time.Millisecond
 	pingTimeout = time.Second
@@ -42,6 +44,8 @@ type Config struct {
 	Run     uint64
 	Stamp   func() uint64
 	Witness *Witness
+	// Level returns the store's, which every caller must know.
+	Level func() int
 	// Ping makes some call to a node. It is run for each node several times a second.
 	Ping func(context.Context, roster.NodeID)
 	// Outdated is told when a peer has proof that this node's disk has gone back in time.
@@ -175,6 +179,7 @@ func (m *Mesh) Open(ctx context.Context, node roster.NodeID, path string, args a
 
 func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
 	req.Header.Set(fromHeader, fmt.Sprintf(fromFormat, m.cfg.Store, l.to.ID, m.cfg.Node, m.cfg.Run, m.began, m.cfg.Stamp()))
+	req.Header.Set(levelHeader, strconv.Itoa(roster.Level))
 	resp, err := m.cfg.Client.transport.RoundTrip(req)
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", l.to.Name, err)
@@ -219,9 +224,12 @@ func callerOf(r *http.Request) (c caller, err error) {
 func (m *Mesh) Guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		from, err := callerOf(r)
+		level, _ := strconv.Atoi(r.Header.Get(levelHeader)) // The first releases name none.
 		switch {
 		case err != nil || from.store != m.cfg.Store || from.to != m.cfg.Node:
 			Refuse(w, "another node has this address", http.StatusMisdirectedRequest)
+		case level < m.cfg.Level():
+			Refuse(w, "the store has been upgraded: upgrade this node too", http.StatusUpgradeRequired)
 		case !m.cfg.Witness.Vouch(from.node, from.began, from.Sighting):
 			Refuse(w, "the caller's disk has gone back in time", http.StatusGone)
 		default:

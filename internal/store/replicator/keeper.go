@@ -27,6 +27,8 @@ type Store interface {
 	Commit(ctx context.Context, group int, c catalog.Command) error
 	// Excused reports whether the placement, knowing this node, puts a group elsewhere.
 	Excused(group int) bool
+	// Upgraded reports whether every node takes batches of blobs.
+	Upgraded() bool
 }
 
 // Pace says how eagerly a keeper looks after its shelf.
@@ -57,15 +59,19 @@ type Config struct {
 // A Keeper is one node's part in holding data. Goroutines may share it.
 type Keeper struct {
 	Config
+	ctx      context.Context
+	outboxes outboxes
 	wg       sync.WaitGroup
 	memory   *semaphore.Weighted // bytes of uploads in memory
 	receives *semaphore.Weighted
 	repairs  *semaphore.Weighted
 }
 
-// New returns a keeper.
-func New(cfg Config) *Keeper {
+// New returns a keeper that works until ctx ends.
+func New(ctx context.Context, cfg Config) *Keeper {
 	return &Keeper{
+		ctx:      ctx,
+		outboxes: outboxes{waiting: map[roster.NodeID][]smallCopy{}},
 		Config:   cfg,
 		memory:   semaphore.NewWeighted(uploadMemory),
 		receives: semaphore.NewWeighted(maxReceives),
@@ -76,12 +82,14 @@ func New(cfg Config) *Keeper {
 // Register adds the calls that other keepers make.
 func (k *Keeper) Register(mux *http.ServeMux) {
 	mux.Handle(writePath, peer.Stream(k.serveWrite))
+	mux.Handle(batchPath, peer.Stream(k.serveBatch))
 	mux.Handle(readPath, peer.Stream(k.serveRead))
 	mux.Handle(discardPath, peer.Handle(k.serveDiscard))
 }
 
-// Start repairs, scrubs and collects until ctx ends.
-func (k *Keeper) Start(ctx context.Context) {
+// Start repairs, scrubs and collects.
+func (k *Keeper) Start() {
+	ctx := k.ctx
 	for g := range k.Ledger.accounts {
 		k.wg.Go(func() { k.tend(ctx, g) })
 	}

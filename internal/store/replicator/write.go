@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"net/http"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/store/blobdir"
+	"github.com/stet-run/stet/internal/store/buffer"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -27,61 +27,76 @@ const (
 	maxReceives  = 1024
 	// queueTime is how long an upload may wait for memory.
 	queueTime = time.Second
-	// stragglerTime is how long an upload that has enough copies waits for the rest.
+	// stragglerTime is how long an upload that has enough copies waits for the rest, or a third of that if it is small.
 	stragglerTime = 750 * time.Millisecond
 	writeTimeout  = time.Minute
 )
 
-// buffers[i] holds room for 2^i frames.
-var buffers [11]sync.Pool
-
-func (k *Keeper) borrow(ctx context.Context, size int64) (frames []byte, release func(), err error) {
-	class := bits.Len64(uint64(blobdir.Blocks(size) - 1))
-	room := int64(blobdir.Frame) << class
-	ctx, cancel := context.WithTimeout(ctx, queueTime)
-	defer cancel()
-	if k.memory.Acquire(ctx, room) != nil {
-		return nil, nil, catalog.ErrBusy
+// borrow returns the memory for an upload.
+func (k *Keeper) borrow(ctx context.Context, size int64) (p []byte, release func(), err error) {
+	room := buffer.Room(size)
+	if !k.memory.TryAcquire(room) {
+		ctx, cancel := context.WithTimeout(ctx, queueTime)
+		defer cancel()
+		if k.memory.Acquire(ctx, room) != nil {
+			return nil, nil, catalog.ErrBusy
+		}
 	}
-	buf, ok := buffers[class].Get().(*[]byte)
-	if !ok {
-		buf = new(make([]byte, room))
-	}
-	return (*buf)[:blobdir.Framed(size)], func() {
-		buffers[class].Put(buf)
+	p, put := buffer.Get(size)
+	return p, func() {
+		put()
 		k.memory.Release(room)
 	}, nil
+}
+
+type outcome struct {
+	replica uint64
+	err     error
 }
 
 // Write passes on a new blob of 1 to [MaxBlob] bytes as it comes from body, and returns the replicas
 // that have synced it: all that answer, and unless it fails, [catalog.MinCopies] at least.
 func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io.Reader) (holders []uint64, err error) {
-	frames, release, err := k.borrow(ctx, e.Size)
+	record, release, err := k.borrow(ctx, blobdir.HeaderSize+blobdir.Framed(e.Size))
 	if err != nil {
 		return nil, err
 	}
-	type outcome struct {
-		replica uint64
-		err     error
+	// A hung local disk cannot be interrupted, so the copies may outlive this call.
+	var users atomic.Int64
+	users.Store(1)
+	leave := func() {
+		if users.Add(-1) == 0 {
+			release()
+		}
 	}
-	var targets []uint64
-	var outcomes chan outcome
+	defer leave()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// A hung local disk cannot be interrupted, so the copies may outlive this call.
-	var copies sync.WaitGroup
-	in := newInflow(frames)
-	err = in.fill(e.Blob, body, func() {
+	var targets []uint64
+	var outcomes chan outcome
+	start := func(copyTo func(args writeArgs, done func(error))) {
 		targets = k.targets(group)
 		outcomes = make(chan outcome, len(targets))
+		users.Add(int64(len(targets)))
 		for _, replica := range targets {
-			copies.Go(func() { outcomes <- outcome{replica, k.copyTo(ctx, writeArgs{group, replica, e}, in.reader())} })
+			copyTo(writeArgs{group, replica, e}, func(err error) {
+				outcomes <- outcome{replica, err}
+				leave()
+			})
 		}
-	})
-	k.wg.Go(func() {
-		copies.Wait()
-		release()
-	})
+	}
+	straggler := stragglerTime
+	if frames := record[blobdir.HeaderSize:]; e.Size < blobdir.Small && k.Store.Upgraded() {
+		straggler /= 3
+		if err = blobdir.Fill(frames, e.Blob, 0, body); err == nil {
+			start(func(args writeArgs, done func(error)) { k.post(smallCopy{args, ctx, record, done}) })
+		}
+	} else {
+		in := newInflow(frames)
+		err = in.fill(e.Blob, body, func() {
+			start(func(args writeArgs, done func(error)) { k.wg.Go(func() { done(k.copyTo(ctx, args, in.reader())) }) })
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +109,7 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 			if o.err != nil {
 				failures = append(failures, o.err)
 			} else if holders = append(holders, o.replica); len(holders) == catalog.MinCopies {
-				patience = time.After(stragglerTime)
+				patience = time.After(straggler)
 			}
 		case <-patience:
 			return holders, nil
@@ -149,7 +164,7 @@ func (k *Keeper) serveWrite(r *http.Request, args writeArgs, _ io.Writer) error 
 }
 
 func (k *Keeper) keep(args writeArgs, frames io.Reader) error {
-	if k.Host.Report(args.Group).Replica != args.Replica {
+	if k.Host.Replica(args.Group) != args.Replica {
 		return fmt.Errorf("no such replica of group %d", args.Group)
 	}
 	if !k.receives.TryAcquire(1) {

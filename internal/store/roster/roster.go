@@ -14,6 +14,9 @@ import (
 // Copies is the number of replicas of each group, and so of each object.
 const Copies = 3
 
+// Level is what this release knows of the commands and calls between nodes. 1 added commits and batches of blobs.
+const Level = 1
+
 // A NodeID names one life of a node's disk. A node that loses what it promised takes a new one.
 type NodeID uint64
 
@@ -41,6 +44,8 @@ type Member struct {
 	// Leaving is set by an operator, and Away by peers after a long silence.
 	// Either hands the member's replicas to others.
 	Leaving, Away bool
+	// Level is what the member's release knows.
+	Level int `cbor:",omitempty"`
 }
 
 // A Fate says what became of a former member.
@@ -61,6 +66,8 @@ type Roster struct {
 	Former   map[NodeID]Fate
 	// Placement names the holders of each group, its preferred leader first.
 	Placement [][]string
+	// Level is the highest that all members have known at once. Nodes use no more, and shun any that knows less.
+	Level int `cbor:",omitempty"`
 }
 
 // Found returns the first roster of a store. Equal arguments give equal rosters.
@@ -137,6 +144,7 @@ func (r *Roster) next(change func(*Roster)) *Roster {
 	change(&n)
 	slices.SortFunc(n.Members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
 	n.Placement = place(r.Placement, active(n.Members))
+	n.Level = max(n.Level, slices.MinFunc(n.Members, func(a, b Member) int { return cmp.Compare(a.Level, b.Level) }).Level)
 	return &n
 }
 

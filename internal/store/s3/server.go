@@ -16,6 +16,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/sigv4"
 )
@@ -40,6 +42,8 @@ type Backend interface {
 	// Stage reads size bytes of body into a put's object. If it succeeds, Do must follow.
 	Stage(ctx context.Context, put *catalog.Command, body io.Reader, size int64) error
 	Do(ctx context.Context, c catalog.Command) error
+	// Land stores a pack, if it is not empty, as the object of a [catalog.Commit], and then runs that.
+	Land(ctx context.Context, c catalog.Command, pack []byte) error
 	// Read writes n bytes of an object that Get returned, from off on.
 	Read(ctx context.Context, key string, o catalog.Object, off, n int64, w io.Writer) error
 }
@@ -51,12 +55,13 @@ type Server struct {
 	bucket  string
 	log     *slog.Logger
 	slots   chan struct{}
-	buckets sync.Map // names known to exist; a bucket is never deleted
+	memory  *semaphore.Weighted // for batches of commits
+	buckets sync.Map            // names known to exist; a bucket is never deleted
 }
 
 // NewServer returns a server in which the given bucket always exists.
 func NewServer(backend Backend, key sigv4.Key, bucket string, log *slog.Logger) *Server {
-	s := &Server{backend: backend, key: key, bucket: bucket, log: log, slots: make(chan struct{}, maxRequests)}
+	s := &Server{backend: backend, key: key, bucket: bucket, log: log, slots: make(chan struct{}, maxRequests), memory: semaphore.NewWeighted(commitMemory)}
 	s.buckets.Store(bucket, true)
 	return s
 }
@@ -165,6 +170,7 @@ var (
 		{bucket, http.MethodHead, "", nil, func(*request) error { return nil }},
 		{bucket, http.MethodPut, "", nil, (*request).createBucket},
 		{bucket, http.MethodPost, "delete", nil, (*request).deleteObjects},
+		{bucket, http.MethodPost, "commit", nil, (*request).commit},
 		{service, http.MethodGet, "", nil, (*request).listBuckets},
 	}
 

@@ -166,3 +166,5 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+func (r recorder) Land(ctx context.Context, c catalog.Command, _ []byte) error { return r.Do(ctx, c) }

@@ -21,6 +21,9 @@ import (
 // speed of larger ones, which get a random tag in the form of a multipart upload's.
 const maxHashed = 1 << 20
 
+// opaque ends a tag that is no MD5, as a multipart upload's is none.
+const opaque = "-1"
+
 const metaPrefix = "X-Amz-Meta-"
 
 var keptHeaders = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
@@ -54,7 +57,7 @@ func (q *request) put(c catalog.Command) error {
 	if sum != nil {
 		c.Object.ETag = hex.EncodeToString(sum.Sum(nil))
 	} else {
-		c.Object.ETag = randomID() + "-1"
+		c.Object.ETag = randomID() + opaque
 	}
 	c.Object.Modified = time.Now().UnixMilli()
 	if err := q.backend.Do(q.ctx, c); err != nil {

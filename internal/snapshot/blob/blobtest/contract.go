@@ -2,11 +2,14 @@ package blobtest
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -16,6 +19,7 @@ import (
 func Contract(t *testing.T, s blob.Store) {
 	for name, check := range map[string]func(*testing.T, blob.Store, string){
 		"reads": checkReads, "conditions": checkConditions, "create race": checkCreateRace, "list": checkList,
+		"commits": checkCommits, "commit race": checkCommitRace,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, s, "contract/"+name) })
 	}
@@ -97,6 +101,77 @@ func checkCreateRace(t *testing.T, s blob.Store, key string) {
 		t.Fatalf("want exactly one winner: %v", errs)
 	}
 	holds(t, s, key, noise(byte(winner), size), tags[winner])
+}
+
+// Beside returns a key with this prefix that a store can commit together with head.
+func Beside(s blob.Store, head, prefix string) string {
+	for n := 0; ; n++ {
+		if key := fmt.Sprint(prefix, "-", n); s.Group(key) == s.Group(head) {
+			return key
+		}
+	}
+}
+
+func checkCommits(t *testing.T, s blob.Store, head string) {
+	etag, last := put(t, s, head, []byte("first"), blob.Condition{Absent: true}, nil), ""
+	for i, size := range []int{1, 70_000, blob.MaxCarried - 1, blob.MaxCarried, 5, 5, 5} {
+		c := blob.Commit{PackKey: Beside(s, head, fmt.Sprint(head, i)), Pack: noise(byte(i), size), Key: head, Data: fmt.Appendf(nil, "%*d", 30_000*i, i), Condition: blob.Condition{ETag: etag}}
+		if size == 5 {
+			c.PackKey = fmt.Sprint(head, i) // It lies anywhere.
+		}
+		if last != "" {
+			c.Drop = []string{last, Beside(s, head, head+"/missing")}
+		}
+		var err error
+		if etag, err = s.Commit(t.Context(), c); err != nil {
+			t.Fatalf("commit of %d bytes: %v", size, err)
+		}
+		holds(t, s, head, c.Data, etag)
+		if got, _, err := s.Get(t.Context(), c.PackKey); err != nil || !bytes.Equal(got, c.Pack) {
+			t.Fatalf("a pack of %d bytes has %d: %v", size, len(got), err)
+		}
+		if _, _, err := s.Get(t.Context(), cmp.Or(last, head+"/missing")); !errors.Is(err, blob.ErrNotFound) {
+			t.Fatalf("a dropped pack: %v", err)
+		}
+		last = c.PackKey
+	}
+	for _, stale := range []blob.Commit{{Key: head, Condition: blob.Condition{ETag: `"0"`}}, {Key: head, Condition: blob.Condition{Absent: true}}, {Key: head + "/missing", Condition: blob.Condition{ETag: etag}}} {
+		if _, err := s.Commit(t.Context(), stale); !errors.Is(err, blob.ErrPrecondition) {
+			t.Fatalf("%+v: %v", stale, err)
+		}
+	}
+	put(t, s, head, []byte("a plain swap follows a commit"), blob.Condition{ETag: etag}, nil)
+	if _, err := s.Commit(t.Context(), blob.Commit{Drop: []string{last}}); err != nil || s.ReadAt(t.Context(), last, make([]byte, 1), 0) == nil {
+		t.Fatalf("a commit that only drops: %v", err)
+	}
+}
+
+// Commits that travel together succeed or fail alone, and race with plain swaps too.
+func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
+	var wg sync.WaitGroup
+	for h := range 8 {
+		head := fmt.Sprint(prefix, h)
+		cond := blob.Condition{ETag: put(t, s, head, nil, blob.Condition{}, nil)}
+		var winners atomic.Int64
+		for i := range 6 {
+			c := blob.Commit{PackKey: Beside(s, head, fmt.Sprint(head, "/", i)), Pack: noise(byte(i), 20_000), Key: head, Data: []byte{byte(i)}, Condition: cond}
+			wg.Go(func() {
+				commit := s.Commit
+				if i == 5 {
+					commit = func(ctx context.Context, c blob.Commit) (string, error) { return blob.CommitInTurn(ctx, s, c) }
+				}
+				if _, err := commit(t.Context(), c); errors.Is(err, blob.ErrPrecondition) {
+					return
+				}
+				data, _, err := s.Get(t.Context(), head)
+				pack, _, failed := s.Get(t.Context(), c.PackKey)
+				if winners.Add(1) > 1 || !bytes.Equal(data, c.Data) || !bytes.Equal(pack, c.Pack) {
+					t.Errorf("%s: commit %d was not refused, and is not the one winner: %v", head, i, errors.Join(err, failed))
+				}
+			})
+		}
+	}
+	wg.Wait()
 }
 
 func checkList(t *testing.T, s blob.Store, prefix string) {

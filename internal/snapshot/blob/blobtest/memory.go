@@ -25,6 +25,9 @@ type Fault func(op Op, apply func() error) error
 
 // Memory is a store that lives in memory. Like S3, it derives tags from content.
 type Memory struct {
+	// Groups, if set before the first call, makes it pass for a store that takes batches.
+	Groups int
+
 	mu      sync.Mutex
 	objects map[string][]byte
 	fault   Fault
@@ -39,6 +42,19 @@ func (m *Memory) SetFault(f Fault) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.fault = f
+}
+
+// Commit implements [blob.Store]. A [Fault] sees each of its writes.
+func (m *Memory) Commit(ctx context.Context, c blob.Commit) (string, error) {
+	return blob.CommitInTurn(ctx, m, c)
+}
+
+// Group implements [blob.Store].
+func (m *Memory) Group(key string) int {
+	if m.Groups == 0 {
+		return blob.NoGroup
+	}
+	return blob.GroupOf(key, m.Groups)
 }
 
 // SetRoom sets what the store says of its room. It refuses no write for that.

@@ -1,0 +1,123 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// MaxCarried is the size below which a pack, and a head, travel in a batch.
+const MaxCarried = 1 << 20
+
+// MaxDrop is the most deletions that travel with one commit.
+const MaxDrop = 256
+
+// commitHedge is how long a commit waits for one node alone.
+const commitHedge = 250 * time.Millisecond
+
+// ErrUnsent marks a failed [Store.Commit] whose swap can never land.
+var ErrUnsent = errors.New("not sent")
+
+// Unsent returns an error that is err, and [ErrUnsent] too.
+func Unsent(err error) error { return unsent{err} }
+
+type unsent struct{ error }
+
+func (u unsent) Unwrap() []error { return []error{u.error, ErrUnsent} }
+
+// A Commit is a swap, with the writes that go with it. Nobody may modify its slices afterwards.
+type Commit struct {
+	// Pack, if not empty, is durable at PackKey before the swap takes effect.
+	PackKey string
+	Pack    []byte
+	// Key is swapped to Data, which no other commit may have. Without a key, there are only deletions.
+	Key  string
+	Data []byte
+	Condition
+	// Drop is deleted if the commit succeeds, and may be if it does not.
+	Drop []string
+}
+
+func (c Commit) keys() []string {
+	return slices.DeleteFunc(append([]string{c.Key, c.PackKey}, c.Drop...), func(key string) bool { return key == "" })
+}
+
+// CommitInTurn is [Store.Commit] with one call for each write.
+func CommitInTurn(ctx context.Context, s Store, c Commit) (etag string, _ error) {
+	for _, key := range c.Drop {
+		if err := s.Delete(ctx, key); err != nil {
+			return "", Unsent(err)
+		}
+	}
+	if len(c.Pack) > 0 {
+		if _, err := s.Put(ctx, c.PackKey, c.Pack, Condition{}); err != nil {
+			return "", Unsent(err)
+		}
+	}
+	if c.Key == "" {
+		return "", nil
+	}
+	return s.Put(ctx, c.Key, c.Data, c.Condition)
+}
+
+func (b *bucket) Group(key string) int {
+	if !b.batches.Load() {
+		return NoGroup
+	}
+	return GroupOf(*b.name+"/"+key, b.groups())
+}
+
+func (b *bucket) Commit(ctx context.Context, c Commit) (string, error) {
+	keys := c.keys()
+	group := b.Group(keys[0])
+	if group == NoGroup || len(c.Pack) >= MaxCarried || len(c.Data) >= MaxCarried || len(c.Drop) > MaxDrop ||
+		slices.ContainsFunc(keys[1:], func(key string) bool { return b.Group(key) != group }) {
+		return CommitInTurn(ctx, b, c)
+	}
+	etag, err := b.commitHedged(ctx, keys[0], newBatchEntry(c))
+	if errors.Is(err, ErrFull) {
+		b.room.refused()
+	}
+	if err != nil {
+		return "", fmt.Errorf("commit %s: %w", keys[0], err)
+	}
+	return etag, nil
+}
+
+// commitHedged sends a commit to a second node if the first is slow, as one that has just died is.
+// The store answers a repetition as it did the first, for as long as the head stays.
+func (b *bucket) commitHedged(ctx context.Context, key string, entry BatchEntry) (string, error) {
+	results := make(chan commitResult, 2)
+	first := b.pick(key, nil)
+	b.post(first, parcel{ctx, entry, results})
+	hedge := time.NewTimer(commitHedge)
+	defer hedge.Stop()
+	var failure error
+	for waiting := 1; waiting > 0; {
+		select {
+		case r := <-results:
+			if waiting--; r.err == nil || errors.Is(r.err, ErrPrecondition) {
+				if r.from != first && waiting > 0 {
+					first.observe(context.DeadlineExceeded)
+				}
+				return r.etag, r.err
+			}
+			if failure == nil || errors.Is(failure, ErrUnsent) {
+				failure = r.err
+			}
+		case <-hedge.C:
+			if len(b.endpoints) > 1 && b.hedges.Allow() {
+				waiting++
+				b.post(b.pick(key, first), parcel{ctx, entry, results})
+			}
+		case <-ctx.Done():
+			if !errors.Is(ctx.Err(), context.Canceled) {
+				first.observe(ctx.Err())
+			}
+			return "", ctx.Err()
+		}
+	}
+	return "", failure
+}
