@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/cli/bench"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/test/workloads"
+)
+
+// spoil leaves a worker alive and unable to build any actor, until mend is called.
+func spoil(t *testing.T, c *localtest.Cluster, node string) (mend func()) {
+	dir := filepath.Join(c.Node(node).Disk, "actors")
+	must(t, os.Remove(dir))
+	must(t, os.WriteFile(dir, nil, 0o600))
+	return func() {
+		must(t, os.Remove(dir))
+		must(t, os.Mkdir(dir, 0o700))
+	}
+}
+
+func TestAMoveWhoseTargetFailsLeavesTheActorRunning(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sh", "-c", "i=0; while :; do echo $((i += 1)); sleep 0.002; done")
+	mend := spoil(t, c, "worker-2")
+	fails(t, c, "worker-2 could not take it", "move", "a", "--to", "worker-2")
+	c.Run("exec", "a", "--", "touch", "written-after")
+	if now := c.Inspect("a"); now.State != "running" || now.Node != "worker-1" || now.Epoch != 1 {
+		t.Errorf("after the failed move: %+v", now)
+	}
+	mend()
+	c.Run("move", "a", "--to", "worker-2")
+	c.Run("exec", "a", "--", "test", "-e", "written-after")
+	c.Run("suspend", "a")
+	countsFromOne(t, c.Run("logs", "a"))
+}
+
+func TestAnActorThatWasNeverSavedShowsItsAgeAndItsRestart(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "sleep", "600")
+	c.Await("a", func(now localtest.Actor) bool { return now.Generation == 0 && now.CheckpointAgeMS > 500 })
+	failOver(c, "a")
+	if got := c.Run("events", "a"); !strings.Contains(got, "from scratch") {
+		t.Errorf("its events say only: %s", got)
+	}
+}
+
+func TestAWorkerThatIsKilledDuringALoadOnDemandKeepsItsOtherActors(t *testing.T) {
+	c := localtest.Start(t, "--workers", "1")
+	language, err := workloads.Find("c")
+	must(t, err)
+	load := workloads.Load{MemoryMiB: 512, FilesMiB: 8, RateMiB: 2, SleepMs: 5}
+	a, err := bench.StartAgent(t.Context(), c.Client(), "a", "worker-1", time.Hour, bench.Member{Language: language, Load: load})
+	must(t, err)
+	c.Run("run", "--name", "neighbour", "--interval", "0", "--", "sleep", "600")
+	c.Run("exec", "neighbour", "--", "touch", "unsaved")
+	c.Run("suspend", "a")
+	_, err = c.Client().Resume(t.Context(), "a")
+	must(t, err)
+	c.Run("fault", "restart", "worker-1")
+	must(t, a.Check(t.Context()))
+	c.Run("exec", "neighbour", "--", "test", "-e", "unsaved")
+}
