@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
 )
 
 // WithShelf returns a repo that looks in the directory of a [Shelf] before it asks the store.
@@ -44,6 +45,9 @@ func (r *Repo) readShelf(key string, p []byte, off uint64) bool {
 }
 
 func (r *Repo) writeShelf(key string, p []byte, off uint64) error {
+	if err := room.Of(r.shelf).CheckCache(int64(len(p))); err != nil {
+		return err
+	}
 	f, err := os.OpenFile(shelfPath(r.shelf, key), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err

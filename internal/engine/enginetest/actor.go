@@ -138,7 +138,7 @@ func (a *Actor) boot(needs engine.Needs, base []byte) {
 	defer cancel()
 	a.hosts++
 	var err error
-	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: a.disk, Base: base, Revive: needs.Revive, Device: needs.Devices.Root, Final: true})
+	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: a.disk, Base: base, Revive: needs.Revive, Device: needs.Devices.Root, Older: volume.Await})
 	a.must(err)
 	a.must(os.MkdirAll(a.hostPath("run"), 0o755))
 	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{

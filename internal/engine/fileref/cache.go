@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/room"
 )
 
 // A HostFile names one build of a file that the actor takes from its host.
@@ -193,6 +195,9 @@ func (c *Cache) keep(h HostFile, write func(io.Writer) error) error {
 	path := c.pathOf(h)
 	_, err, _ := c.flight.Do(path, func() (any, error) {
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if err := room.Of(c.dir).Check(h.Size); err != nil {
 			return nil, err
 		}
 		part, err := os.CreateTemp(c.dir, partPrefix)

@@ -40,13 +40,19 @@ func renumber(numbering int, remembered map[string]uint32) int {
 // Devices returns the numbers that the sandbox has. The caller must not change them.
 func (s *Sandbox) Devices() Devices { return s.devices }
 
-// noteDevices fills in s.devices. It returns files that hold the overlays, so that their numbers
-// come free at a moment of the caller's choice.
-func (s *Sandbox) noteDevices() (overlays []*os.File, err error) {
+// noteDevices fills in s.devices. It returns files that hold the overlays, so that their numbers come free at
+// a moment of the caller's choice, and before them one that holds the volume, which is slow to unmount.
+func (s *Sandbox) noteDevices() (held []*os.File, err error) {
+	volume, err := s.openInProc("root", unix.O_PATH)
+	if err != nil {
+		return nil, err
+	}
 	var root unix.Stat_t
-	if err := unix.Fstatat(int(s.proc.Fd()), "root", &root, 0); err != nil {
+	if err := unix.Fstat(int(volume.Fd()), &root); err != nil {
+		volume.Close()
 		return nil, os.NewSyscallError("stat the root", err)
 	}
+	held = append(held, volume)
 	s.devices = Devices{Root: root.Dev, Overlays: map[string]uint64{}, Numbering: s.state.Numbering}
 	for _, m := range s.state.Mounts {
 		if m.Upper == "" || m.HostDevice != 0 {
@@ -54,8 +60,8 @@ func (s *Sandbox) noteDevices() (overlays []*os.File, err error) {
 		}
 		s.devices.Overlays[m.Path] = m.Device
 		if f, err := s.Open(m.Path, unix.O_PATH); err == nil { // It fails if init has ended.
-			overlays = append(overlays, f)
+			held = append(held, f)
 		}
 	}
-	return overlays, nil
+	return held, nil
 }

@@ -68,7 +68,7 @@ func attach(dir string, st state) (_ *Sandbox, err error) {
 		pidfd.Close()
 		return nil, errors.Join(ErrGone, err)
 	}
-	overlays, err := s.noteDevices()
+	held, err := s.noteDevices()
 	if err != nil {
 		s.proc.Close()
 		pidfd.Close()
@@ -83,9 +83,10 @@ func attach(dir string, st state) (_ *Sandbox, err error) {
 		pidfd.Close()
 		<-s.done
 		s.proc.Close()
-		if len(overlays) > 0 {
-			err = errors.Join(err, devnum.Return(overlays))
+		if len(held) > 1 {
+			err = errors.Join(err, devnum.Return(held[1:]))
 		}
+		held[0].Close()
 		return err
 	})
 	return s, nil

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
 )
 
 // growPages is how much the file grows by.
@@ -67,6 +68,9 @@ func (d *spill) extend() error {
 	}
 	if len(d.taken) > maxSlots {
 		return errors.New("more than 4 TiB spilled")
+	}
+	if err := room.Of(d.file.Name()).Check(int64(len(d.taken)-d.length) * page.Size); err != nil {
+		return err
 	}
 	if err := d.file.Truncate(int64(len(d.taken)) * page.Size); err != nil {
 		return err

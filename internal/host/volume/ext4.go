@@ -32,13 +32,16 @@ func groupSize(size int64) int64 { return min(128<<20, size/16&^(1<<20-1)) }
 
 const bytesPerInode = 8192
 
+// One block in rootShare is kept for the host's root.
+const rootShare = 200
+
 func format(ctx context.Context, dev string, size int64) error {
 	return mke2fs(ctx, dev, groupSize(size), "", "")
 }
 
 // mke2fs makes a file system with groups of that size, and any further features, extended options and arguments.
 func mke2fs(ctx context.Context, dev string, group int64, more, extended string, args ...string) error {
-	return e2fsprogs(ctx, "", "mke2fs", append(args, "-q", "-F", "-O", features+more, "-m", "0.5",
+	return e2fsprogs(ctx, "", "mke2fs", append(args, "-q", "-F", "-O", features+more, "-m", fmt.Sprint(100.0/rootShare),
 		"-b", strconv.Itoa(page.Size), "-g", strconv.FormatInt(group/page.Size, 10), "-G", "64",
 		"-I", "256", "-i", strconv.Itoa(bytesPerInode), "-E", "nodiscard,lazy_itable_init=1,num_backup_sb=0,root_owner=0:0"+extended, dev)...)
 }

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"maps"
 	"os"
 	"runtime/debug"
@@ -25,6 +26,7 @@ const (
 // Left to the kernel they would be written in bursts, behind which any actor's read waits.
 type hostCache struct {
 	*blockFile
+	guard growthGuard
 
 	mu      sync.Mutex
 	dirty   map[uint64]struct{} // the stripes that have been written to, by offset
@@ -37,7 +39,7 @@ type traffic struct{ reads, written int }
 func newHostCache(f *blockFile) (*hostCache, error) {
 	// The volume's file system reads ahead by itself.
 	err := os.NewSyscallError("advise on blocks", unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_RANDOM))
-	return &hostCache{blockFile: f, dirty: map[uint64]struct{}{}}, err
+	return &hostCache{blockFile: f, guard: growthGuard{file: f.file}, dirty: map[uint64]struct{}{}}, err
 }
 
 func (c *hostCache) read(p []byte, off uint64) error {
@@ -48,7 +50,7 @@ func (c *hostCache) read(p []byte, off uint64) error {
 }
 
 func (c *hostCache) write(p []byte, off uint64) error {
-	err := c.blockFile.write(p, off)
+	err := cmp.Or(c.blockFile.write(p, off), c.guard.note(len(p)))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.traffic.written += len(p)

@@ -22,12 +22,32 @@ const (
 	firstLoop = 1 << 12
 	loopCount = 1 << 19
 
-	// loopPatience is how long a restore waits for its device while an older copy of the actor
-	// gives it up, and loopGrace how long a final one leaves that copy to end by itself.
-	loopPatience, loopGrace = 2 * time.Second, 500 * time.Millisecond
+	// loopPatience is how long a restore waits for its device while an older copy of the actor gives it up.
+	loopPatience = 2 * time.Second
 	// loopLinger is how long to wait for the last user of a device to let go.
 	loopLinger = 3 * time.Second
 )
+
+// Older is what to do about an older copy of an actor, whose volume has the device that a new one wants.
+// One whose block server has ended is always waited for.
+type Older int
+
+// The choices.
+const (
+	Rehearse Older = iota // It may go on. Take another device, and say so in [Volume.Rehearsal].
+	Await                 // It is about to end.
+	Ignore                // It is cut off, and may stay for long. Take another device.
+)
+
+// EndOlderCopy fails the volume of an older copy of actor id that has device, so that its worker removes it.
+// That copy must have lost the actor for good.
+func EndOlderCopy(id string, device uint64) error {
+	user, _ := userOf(int(unix.Minor(device)))
+	if dir, running := serverDir(user.server); running && user.actor == actorTag(id) {
+		return killServer(user.server, dir)
+	}
+	return nil
+}
 
 // preferredLoop spreads actors over the devices, so that two on one host rarely want the same.
 func preferredLoop(id string) int { return firstLoop + int(crc32.ChecksumIEEE([]byte(id))%loopCount) }
@@ -76,15 +96,13 @@ func worthWaiting(c Config, st *state, waited time.Duration) bool {
 	user, bound := userOf(st.Loop)
 	// The release before left no tag, and took the device from the ID.
 	own := user.actor == actorTag(c.ID) || user.actor == 0 && st.Loop == preferredLoop(c.ID)
-	dir, running := serverDir(user.server)
+	_, running := serverDir(user.server)
 	switch {
 	case c.Base == nil || bound && !own:
 		return false
-	case running && !c.Final:
-		st.Rehearsal = true
+	case running && c.Older != Await:
+		st.Rehearsal = c.Older == Rehearse
 		return false
-	case running && waited > loopGrace && user.actor != 0:
-		_ = killServer(user.server, dir) // Its worker then removes the rest.
 	}
 	return waited < loopPatience
 }

@@ -85,7 +85,7 @@ func (v *Volume) trim(ctx context.Context) error {
 			}
 			// A run cannot be allocated while it is being discarded. If that were all
 			// the free space, the actor would be told that the disk is full.
-			if int64(st.Bavail)*st.Bsize < 2*groupSize(v.state.Size) {
+			if int64(st.Bfree)*st.Bsize < 2*groupSize(v.state.Size) {
 				return nil
 			}
 			return fitrim(fd, minFree)

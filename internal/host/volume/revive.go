@@ -90,7 +90,7 @@ func BeginRevival(root string) (r Revival, err error) {
 	if err := errors.Join(unix.Stat(root, &st), unix.Statfs(root, &room)); err != nil {
 		return r, err
 	}
-	r = Revival{mount: filepath.Dir(root), reserve: fmt.Sprintf("/sys/fs/ext4/loop%d/reserved_clusters", unix.Minor(st.Dev))}
+	r = Revival{mount: filepath.Dir(root), reserve: reservePath(int(unix.Minor(st.Dev)))}
 	if r.reserved, err = os.ReadFile(r.reserve); err != nil {
 		return r, err
 	}

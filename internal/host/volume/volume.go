@@ -43,9 +43,8 @@ type Config struct {
 	// Device is the number that the files had, or zero for one that comes from ID.
 	// If it is in use, they get another: see [Volume.Rehearsal].
 	Device uint64
-	// Final says that an older copy of the actor on this machine has lost it for good.
-	// Open then waits for that copy's device, and ends the copy if it does not end by itself.
-	Final bool
+	// Older says what to do if an older copy of the actor on this machine has that number.
+	Older Older
 	// Dir holds the blocks and the mount. It is made private.
 	Dir string
 	// Size is in bytes, and never changes for an actor.
@@ -74,6 +73,7 @@ type Volume struct {
 	server       *rpc.Client
 	local        chan struct{} // closed, in the turn for asking, once the server needs its base no more
 	cutOpen      atomic.Bool
+	withheld     atomic.Int64                       // the blocks of the last Withhold
 	atCut        atomic.Int64                       // the bytes that the device had taken at the last cut
 	stopFlushing atomic.Pointer[context.CancelFunc] // of the latest Prepare
 	// Turns for calls on the file system and on the server, which may have been abandoned.
@@ -292,7 +292,7 @@ func Destroy(dir string) error {
 func (v *Volume) Path() string { return filepath.Join(v.dir, mountDir, rootDir) }
 
 // Rehearsal reports that the files have another device number than they had, because an older
-// copy of the actor on this machine has that one. See [Config.Final].
+// copy of the actor on this machine has that one. See [Rehearse].
 func (v *Volume) Rehearsal() bool { return v.state.Rehearsal }
 
 // Err returns why the volume has failed, or nil. It never goes back to nil.

@@ -74,6 +74,7 @@ type Host struct {
 	budget    *stage.Budget
 	scheduler *sched.Scheduler
 	patching  atomic.Bool
+	disk      disk
 	// onDemand has a place for each actor that runs while its memory loads, and failedLoads the IDs of those for which that failed.
 	onDemand    *semaphore.Weighted
 	failedLoads sync.Map
@@ -125,6 +126,8 @@ func OpenHost(config Config) (*Host, error) {
 	if h.images, err = openImageCache(filepath.Join(config.Dir, "images"), h.repo); err != nil {
 		return nil, err
 	}
+	h.disk.joined = make(chan struct{}, 1)
+	go h.shareDisk()
 	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {
 		return h.repo.GetHostFile(ctx, f.Hash, w)
 	})
@@ -154,6 +157,7 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 			}
 			go in.watchParts()
 			go in.watchProgram()
+			h.disk.add(in)
 			mu.Lock()
 			defer mu.Unlock()
 			alive = append(alive, in)

@@ -70,6 +70,17 @@ func (c *imageCache) copyLocked(build string) *imageCopy {
 	return c.copies[build]
 }
 
+// dropUnused removes the copies that no actor reads.
+func (c *imageCache) dropUnused() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range c.copies {
+		if m.users == 0 {
+			m.expiry.Reset(0)
+		}
+	}
+}
+
 // hold keeps a copy of a build until ctx ends, and fetches all of it in the background.
 func (c *imageCache) hold(ctx context.Context, build string) error {
 	c.mu.Lock()
@@ -129,6 +140,7 @@ func (in *Instance) useImage(ctx context.Context, disk *volume.Config, base *vol
 	if in.record.Image = m.Config; actor.Seeded {
 		in.record.Image.Dir = workDir
 	}
+	in.record.ImageSize = m.Size
 	base.Image, base.ImageShelf = m.Manifest, in.host.images.shelf(m.Build)
 	disk.Size = min(max(m.DiskSize, m.Size+actor.Disk), volume.MaxSize)
 	disk.Grow = base.Manifest == snapshot.Ref{}

@@ -32,6 +32,8 @@ type record struct {
 	Spec         spec.Actor `json:"spec"`
 	// Started is when it first ran.
 	Started time.Time `json:"started"`
+	// ImageSize is how much of its volume the image takes.
+	ImageSize int64 `json:"image_size,omitempty"`
 	// Image is zero for an actor on the host's files.
 	Image spec.ImageConfig `json:"image,omitzero"`
 }
@@ -74,6 +76,8 @@ type Instance struct {
 	// loading counts the load of memory on demand, while there is one.
 	loading sync.WaitGroup
 	saving
+	// short says that it has run out of room because the worker has.
+	short atomic.Bool
 
 	mu     sync.Mutex // guards status
 	status Status
@@ -96,6 +100,8 @@ type Status struct {
 	// Memory is the bytes charged to the actor, and Staged those that its cut holds in the worker.
 	Memory, Staged int64
 	CPUTime        time.Duration
+	// Disk is the bytes that its files take of the worker's disk, or will.
+	Disk int64
 	// Fetching says that some of its files are still only in the store.
 	Fetching bool
 	// Waiting says that it waits for blocks, or that its memory is still being loaded.
@@ -140,6 +146,9 @@ func (in *Instance) Status() Status {
 	in.mu.Lock()
 	s := in.status
 	in.mu.Unlock()
+	if in.short.Load() {
+		s.LastError = cmp.Or(s.LastError, shortOfDisk)
+	}
 	s.Epoch, s.RestoredFrom = in.record.Epoch, in.record.RestoredFrom
 	if in.ctx.Err() == nil {
 		// Figures that cannot be read, as the instance ends, stay zero.

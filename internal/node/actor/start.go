@@ -152,7 +152,7 @@ func (in *Instance) build(ctx context.Context, plan life.Plan, saved *snapshot.G
 		if plan.Why == life.Recovery {
 			needs = needs.Later()
 		}
-		disk.Revive, disk.Device, disk.Final = needs.Revive, needs.Devices.Root, plan.Final
+		disk.Revive, disk.Device, disk.Older = needs.Revive, needs.Devices.Root, olderCopy(plan)
 	}
 	base := volumeBase{Store: config.Store, Manifest: from.Manifest, Shelf: in.shelf()}
 	if actor.Image != "" {
@@ -180,7 +180,7 @@ func (in *Instance) build(ctx context.Context, plan life.Plan, saved *snapshot.G
 	if err != nil {
 		return fmt.Errorf("start the sandbox: %w", err)
 	}
-	if err := in.checkDevices(needs); err != nil {
+	if err := in.checkDevices(needs, plan); err != nil {
 		return err
 	}
 	return in.join()
@@ -276,6 +276,7 @@ func (in *Instance) writeRunDir() error {
 // markRunning begins to watch the program, and marks the instance as one that a later worker may recover.
 func (in *Instance) markRunning() error {
 	go in.watchProgram()
+	in.host.disk.add(in)
 	in.record.Started = time.Now()
 	data, err := json.Marshal(in.record)
 	if err != nil {

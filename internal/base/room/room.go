@@ -1,0 +1,62 @@
+// Package room shares a worker's disk, so that whoever takes most is the first to go without.
+//
+// Volumes are promised more than the disk has. As it fills, first the caches stop growing, then the
+// largest volume, then smaller ones, and last the spill of changed pages. What is left after that is for
+// logs, and for blocks that are written again while a cut holds their old content.
+package room
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Disk is the size and free space of a file system, in bytes.
+type Disk struct{ Size, Free int64 }
+
+// Of returns the disk that holds path. One that cannot say has no room.
+func Of(path string) Disk {
+	var st unix.Statfs_t
+	_ = unix.Statfs(path, &st)
+	return Disk{int64(st.Blocks) * st.Bsize, int64(st.Bavail) * st.Bsize}
+}
+
+// Floor is the free space that nothing takes which can do without.
+func (d Disk) Floor() int64 { return min(d.Size/16, 256<<20) }
+
+// Check returns an error that wraps ENOSPC unless n more bytes leave the floor.
+func (d Disk) Check(n int64) error { return d.leave(n, d.Floor()) }
+
+// CheckCache is like Check for what the store has too, and leaves more.
+func (d Disk) CheckCache(n int64) error { return d.leave(n, 4*d.Floor()) }
+
+func (d Disk) leave(n, floor int64) error {
+	if d.Free-n < floor {
+		return fmt.Errorf("the worker's disk is nearly full: %w", unix.ENOSPC)
+	}
+	return nil
+}
+
+// A Volume is what one takes of the disk.
+type Volume struct {
+	// Held is on the disk, and Owed will be once its dirty and unfetched blocks have arrived.
+	Held, Owed int64
+}
+
+// Share returns how many more bytes each volume may be given for now, and how many there are for further volumes.
+func (d Disk) Share(volumes []Volume) (more []int64, spare int64) {
+	const mostKept = 16 << 30
+	free, ours, largest := d.Free, d.Free, int64(1)
+	for _, v := range volumes {
+		free, ours, largest = free-v.Owed, ours+v.Held, max(largest, v.Held+v.Owed)
+	}
+	// The largest leaves this much to the others, and the smallest a quarter of it.
+	kept := min(ours/4, mostKept)
+	more = slices.Grow(more, len(volumes))
+	for _, v := range volumes {
+		part := float64(v.Held+v.Owed) / float64(largest)
+		more = append(more, max(0, free-int64(float64(kept)*(1+3*part)/4)))
+	}
+	return more, max(0, free-kept)
+}

@@ -1,0 +1,35 @@
+package room
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// Whatever the others write, a small volume can grow after they have stopped, and the disk never fills.
+func TestTheLargestGoesWithoutFirst(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		size := int64(512<<20) << r.IntN(12)
+		d, volumes := Disk{size, size}, make([]Volume, 2+r.IntN(8))
+		volumes[0].Held = 1 << 20
+		for grew := true; grew; {
+			grew = false
+			for i := 1; i < len(volumes); i++ {
+				more, _ := d.Share(volumes)
+				n := min(more[i], 1+r.Int64N(size/8))
+				volumes[i].Owed, grew = volumes[i].Owed+n, grew || n > 0
+				arrived := r.Int64N(volumes[i].Owed + 1)
+				volumes[i], d.Free = Volume{volumes[i].Held + arrived, volumes[i].Owed - arrived}, d.Free-arrived
+			}
+		}
+		more, spare := d.Share(volumes)
+		if d.Free < d.Floor() || spare != 0 {
+			t.Fatalf("seed %d: %+v, with %d to spare", seed, d, spare)
+		}
+		for i, v := range volumes {
+			if small := v.Held+v.Owed < volumes[0].Held+1; i > 0 && more[i] > 0 || small && more[i] == 0 {
+				t.Fatalf("seed %d: %+v may have %v more", seed, volumes, more)
+			}
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package actor
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/room"
+	"github.com/stet-run/stet/internal/host/volume"
+)
+
+const shortOfDisk = "its worker's disk is nearly full, so its writes fail with ENOSPC before it has used its --disk: remove files, or move it"
+
+// disk is the instances that share the worker's disk. See journal/worker-disk.md.
+type disk struct {
+	joined      chan struct{}
+	size, spare atomic.Int64
+
+	mu        sync.Mutex
+	instances []*Instance
+}
+
+// add is for an instance that begins to run. A restore is not limited, for it needs no more than the actor had.
+func (d *disk) add(in *Instance) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.instances = append(d.instances, in)
+	select {
+	case d.joined <- struct{}{}:
+	default:
+	}
+}
+
+func (d *disk) running() []*Instance {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.instances = slices.DeleteFunc(d.instances, func(in *Instance) bool { return in.Err() != nil })
+	return slices.Clone(d.instances)
+}
+
+// Disk returns the size of the worker's disk, and the room that it has for further actors.
+func (h *Host) Disk() (size, spare int64) { return h.disk.size.Load(), h.disk.spare.Load() }
+
+// shareDisk keeps the volumes, which are promised more than there is, from filling the disk.
+func (h *Host) shareDisk() {
+	// Together they may write this many bytes a second into their caches.
+	const fastest = 8e9
+	for {
+		wait := time.Duration(float64(h.limitVolumes()) / fastest * float64(time.Second))
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-h.disk.joined:
+		case <-time.After(min(max(wait, 50*time.Millisecond), 2*time.Second)):
+		}
+	}
+}
+
+// limitVolumes returns the room that is left before the first volume has none.
+func (h *Host) limitVolumes() (spare int64) {
+	instances := h.disk.running()
+	usages, volumes := make([]volume.Usage, len(instances)), make([]room.Volume, len(instances))
+	for i, in := range instances {
+		usages[i], _ = in.volume.Usage() // It fails only as the instance ends.
+		volumes[i] = room.Volume{Held: usages[i].Held, Owed: max(0, usages[i].Used-in.record.ImageSize-usages[i].Held)}
+	}
+	d := room.Of(h.config.Dir)
+	more, spare := d.Share(volumes)
+	h.disk.size.Store(d.Size)
+	h.disk.spare.Store(spare)
+	for i, in := range instances {
+		in.updateStatus(func(s *Status) { s.Disk = volumes[i].Held + volumes[i].Owed })
+		in.limitVolume(usages[i], more[i])
+	}
+	if spare < d.Floor() {
+		h.dropCaches()
+	}
+	return spare
+}
+
+// limitVolume lets the actor's files grow by more bytes.
+func (in *Instance) limitVolume(u volume.Usage, more int64) {
+	const little = 4 << 20
+	_ = in.volume.Withhold(u.Unused - more) // It fails only as the instance ends.
+	short := more < little && u.Unused > more+u.Used/16+little
+	if !in.short.Swap(short) && short {
+		in.event("disk", shortOfDisk)
+	}
+	if short && u.Held > u.Used+little { // It has removed files, and may not be cut for long.
+		ctx, cancel := context.WithTimeout(in.ctx, 50*time.Millisecond)
+		defer cancel()
+		_ = in.volume.Trim(ctx)
+	}
+}
+
+// dropCaches removes what only saves fetching from the store.
+func (h *Host) dropCaches() {
+	h.images.dropUnused()
+	h.mu.Lock()
+	copies := slices.DeleteFunc(slices.Collect(maps.Values(h.warm)), func(w *warmCopy) bool { return w.kept == 0 })
+	h.mu.Unlock()
+	for _, w := range copies {
+		h.drop(w)
+	}
+}
