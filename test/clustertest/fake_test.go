@@ -21,6 +21,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/life"
@@ -224,6 +225,9 @@ func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, er
 	return in.save(ctx, snapshot.CommitOptions{Name: name})
 }
 
+func (in *fakeInstance) Carry(*sockets.Carry)              {}
+func (in *fakeInstance) Arrived() []sockets.End            { return nil }
+func (in *fakeInstance) NetNS() (*os.File, error)          { return nil, errors.ErrUnsupported }
 func (in *fakeInstance) Rehearsal() bool                   { return false }
 func (in *fakeInstance) Round(context.Context, bool) error { return nil }
 func (in *fakeInstance) Fence(context.Context) error       { return nil }

@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -184,6 +185,9 @@ func (in *hollow) Open(ctx context.Context, head snapshot.Head) error {
 	return err
 }
 
+func (in *hollow) Carry(*sockets.Carry)                      {}
+func (in *hollow) Arrived() []sockets.End                    { return nil }
+func (in *hollow) NetNS() (*os.File, error)                  { return nil, errors.ErrUnsupported }
 func (in *hollow) Rehearsal() bool                           { return false }
 func (in *hollow) Thaw(context.Context, snapshot.Head) error { return nil }
 func (in *hollow) Round(context.Context, bool) error         { return nil }

@@ -80,7 +80,7 @@ func (x StopRequest_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StopRequest_Mode.Descriptor instead.
 func (StopRequest_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Outcome_Result int32
@@ -134,7 +134,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Owner struct {
@@ -407,7 +407,8 @@ type Report struct {
 	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Instances []*Report_Instance     `protobuf:"bytes,3,rep,name=instances,proto3" json:"instances,omitempty"`
 	// The epochs that have ended for good, although their heads may still name the worker. Others may take those.
-	Spent         []*Report_Instance `protobuf:"bytes,4,rep,name=spent,proto3" json:"spent,omitempty"`
+	Spent         []*Report_Instance  `protobuf:"bytes,4,rep,name=spent,proto3" json:"spent,omitempty"`
+	Forwarded     []*Report_Forwarded `protobuf:"bytes,20,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +471,85 @@ func (x *Report) GetSpent() []*Report_Instance {
 	return nil
 }
 
+func (x *Report) GetForwarded() []*Report_Forwarded {
+	if x != nil {
+		return x.Forwarded
+	}
+	return nil
+}
+
+type ResetForwardedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResetForwardedRequest) Reset() {
+	*x = ResetForwardedRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResetForwardedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResetForwardedRequest) ProtoMessage() {}
+
+func (x *ResetForwardedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResetForwardedRequest.ProtoReflect.Descriptor instead.
+func (*ResetForwardedRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+type ResetForwardedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResetForwardedResponse) Reset() {
+	*x = ResetForwardedResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResetForwardedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResetForwardedResponse) ProtoMessage() {}
+
+func (x *ResetForwardedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResetForwardedResponse.ProtoReflect.Descriptor instead.
+func (*ResetForwardedResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
 type StartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -486,7 +566,7 @@ type StartRequest struct {
 
 func (x *StartRequest) Reset() {
 	*x = StartRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[4]
+	mi := &file_stet_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +578,7 @@ func (x *StartRequest) String() string {
 func (*StartRequest) ProtoMessage() {}
 
 func (x *StartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[4]
+	mi := &file_stet_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +591,7 @@ func (x *StartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRequest.ProtoReflect.Descriptor instead.
 func (*StartRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StartRequest) GetId() string {
@@ -566,7 +646,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	mi := &file_stet_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +658,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[5]
+	mi := &file_stet_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +671,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrepareRequest) GetId() string {
@@ -644,7 +724,7 @@ type StopRequest struct {
 
 func (x *StopRequest) Reset() {
 	*x = StopRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	mi := &file_stet_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +736,7 @@ func (x *StopRequest) String() string {
 func (*StopRequest) ProtoMessage() {}
 
 func (x *StopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[6]
+	mi := &file_stet_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +749,7 @@ func (x *StopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
 func (*StopRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StopRequest) GetId() string {
@@ -716,7 +796,7 @@ type WarmRequest struct {
 
 func (x *WarmRequest) Reset() {
 	*x = WarmRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	mi := &file_stet_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +808,7 @@ func (x *WarmRequest) String() string {
 func (*WarmRequest) ProtoMessage() {}
 
 func (x *WarmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[7]
+	mi := &file_stet_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +821,7 @@ func (x *WarmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmRequest.ProtoReflect.Descriptor instead.
 func (*WarmRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WarmRequest) GetId() string {
@@ -759,7 +839,7 @@ type WarmResponse struct {
 
 func (x *WarmResponse) Reset() {
 	*x = WarmResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[8]
+	mi := &file_stet_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +851,7 @@ func (x *WarmResponse) String() string {
 func (*WarmResponse) ProtoMessage() {}
 
 func (x *WarmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[8]
+	mi := &file_stet_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +864,7 @@ func (x *WarmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmResponse.ProtoReflect.Descriptor instead.
 func (*WarmResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type Outcome struct {
@@ -801,7 +881,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[9]
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +893,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[9]
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +906,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetResult() Outcome_Result {
@@ -866,7 +946,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[10]
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +958,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[10]
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +971,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatusRequest) GetIds() []string {
@@ -911,7 +991,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1003,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1016,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatusResponse) GetActors() []*Actor {
@@ -955,7 +1035,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1047,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1060,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuthenticateRequest) GetSecret() string {
@@ -999,7 +1079,7 @@ type AuthenticateResponse struct {
 
 func (x *AuthenticateResponse) Reset() {
 	*x = AuthenticateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1091,7 @@ func (x *AuthenticateResponse) String() string {
 func (*AuthenticateResponse) ProtoMessage() {}
 
 func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1104,7 @@ func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
 func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuthenticateResponse) GetTenant() string {
@@ -1048,7 +1128,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1140,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1153,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -1105,7 +1185,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1197,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1210,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type RejoinRequest struct {
@@ -1142,7 +1222,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1234,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1247,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RejoinRequest) GetPeerUrl() string {
@@ -1187,7 +1267,7 @@ type RejoinResponse struct {
 
 func (x *RejoinResponse) Reset() {
 	*x = RejoinResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1279,7 @@ func (x *RejoinResponse) String() string {
 func (*RejoinResponse) ProtoMessage() {}
 
 func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1292,7 @@ func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinResponse.ProtoReflect.Descriptor instead.
 func (*RejoinResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RejoinResponse) GetMembers() string {
@@ -1230,7 +1310,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1322,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1335,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type Route struct {
@@ -1276,7 +1356,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1368,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1381,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Route) GetId() string {
@@ -1357,7 +1437,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1449,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1462,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -1412,7 +1492,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1504,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1517,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateRequest) GetName() string {
@@ -1470,7 +1550,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1562,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1575,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -1513,7 +1593,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1605,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1618,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 type LocateResponse struct {
@@ -1556,7 +1636,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1648,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1661,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -1636,7 +1716,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1728,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,6 +1786,77 @@ func (x *Report_Instance) GetStarved() bool {
 	return false
 }
 
+// A connection that an actor made on this worker, and that has outlasted its stay.
+type Report_Forwarded struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The far end's address.
+	Remote string `protobuf:"bytes,2,opt,name=remote,proto3" json:"remote,omitempty"`
+	// Why it had to be reset, or empty while it lasts. One that is lost stays for a minute, under a number of its own.
+	Lost          string `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	Serial        uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report_Forwarded) Reset() {
+	*x = Report_Forwarded{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report_Forwarded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report_Forwarded) ProtoMessage() {}
+
+func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report_Forwarded.ProtoReflect.Descriptor instead.
+func (*Report_Forwarded) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{3, 1}
+}
+
+func (x *Report_Forwarded) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Report_Forwarded) GetRemote() string {
+	if x != nil {
+		return x.Remote
+	}
+	return ""
+}
+
+func (x *Report_Forwarded) GetLost() string {
+	if x != nil {
+		return x.Lost
+	}
+	return ""
+}
+
+func (x *Report_Forwarded) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 var File_stet_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_stet_v1_cluster_proto_rawDesc = "" +
@@ -1733,12 +1884,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
-	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xc1\x02\n" +
+	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xdb\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
 	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x12.\n" +
-	"\x05spent\x18\x04 \x03(\v2\x18.stet.v1.Report.InstanceR\x05spent\x1a\x9e\x01\n" +
+	"\x05spent\x18\x04 \x03(\v2\x18.stet.v1.Report.InstanceR\x05spent\x127\n" +
+	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x1a\x9e\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -1746,7 +1898,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\x12\x15\n" +
 	"\x03hot\x18\x05 \x01(\bH\x00R\x03hot\x88\x01\x01\x12\x18\n" +
 	"\astarved\x18\x06 \x01(\bR\astarvedB\x06\n" +
-	"\x04_hot\"\x81\x01\n" +
+	"\x04_hot\x1a_\n" +
+	"\tForwarded\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06remote\x18\x02 \x01(\tR\x06remote\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\tR\x04lost\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\"\x17\n" +
+	"\x15ResetForwardedRequest\"\x18\n" +
+	"\x16ResetForwardedResponse\"\x81\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
@@ -1839,13 +1998,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04Doze\x12\x14.stet.v1.DozeRequest\x1a\x15.stet.v1.DozeResponse\x12K\n" +
 	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
-	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xfb\x03\n" +
+	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xce\x04\n" +
 	"\rWorkerService\x120\n" +
 	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x124\n" +
 	"\aPrepare\x12\x17.stet.v1.PrepareRequest\x1a\x10.stet.v1.Outcome\x12.\n" +
 	"\x04Stop\x12\x14.stet.v1.StopRequest\x1a\x10.stet.v1.Outcome\x123\n" +
 	"\x04Warm\x12\x14.stet.v1.WarmRequest\x1a\x15.stet.v1.WarmResponse\x129\n" +
-	"\x06Status\x12\x16.stet.v1.StatusRequest\x1a\x17.stet.v1.StatusResponse\x12E\n" +
+	"\x06Status\x12\x16.stet.v1.StatusRequest\x1a\x17.stet.v1.StatusResponse\x12Q\n" +
+	"\x0eResetForwarded\x12\x1e.stet.v1.ResetForwardedRequest\x1a\x1f.stet.v1.ResetForwardedResponse\x12E\n" +
 	"\n" +
 	"Checkpoint\x12\x1a.stet.v1.CheckpointRequest\x1a\x1b.stet.v1.CheckpointResponse\x127\n" +
 	"\x04Exec\x12\x14.stet.v1.ExecRequest\x1a\x15.stet.v1.ExecResponse(\x010\x01\x12/\n" +
@@ -1865,95 +2025,101 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_stet_v1_cluster_proto_goTypes = []any{
-	(StopRequest_Mode)(0),        // 0: stet.v1.StopRequest.Mode
-	(Outcome_Result)(0),          // 1: stet.v1.Outcome.Result
-	(*Owner)(nil),                // 2: stet.v1.Owner
-	(*RenewRequest)(nil),         // 3: stet.v1.RenewRequest
-	(*RenewResponse)(nil),        // 4: stet.v1.RenewResponse
-	(*Report)(nil),               // 5: stet.v1.Report
-	(*StartRequest)(nil),         // 6: stet.v1.StartRequest
-	(*PrepareRequest)(nil),       // 7: stet.v1.PrepareRequest
-	(*StopRequest)(nil),          // 8: stet.v1.StopRequest
-	(*WarmRequest)(nil),          // 9: stet.v1.WarmRequest
-	(*WarmResponse)(nil),         // 10: stet.v1.WarmResponse
-	(*Outcome)(nil),              // 11: stet.v1.Outcome
-	(*StatusRequest)(nil),        // 12: stet.v1.StatusRequest
-	(*StatusResponse)(nil),       // 13: stet.v1.StatusResponse
-	(*AuthenticateRequest)(nil),  // 14: stet.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil), // 15: stet.v1.AuthenticateResponse
-	(*AnnounceRequest)(nil),      // 16: stet.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),     // 17: stet.v1.AnnounceResponse
-	(*RejoinRequest)(nil),        // 18: stet.v1.RejoinRequest
-	(*RejoinResponse)(nil),       // 19: stet.v1.RejoinResponse
-	(*WatchRoutesRequest)(nil),   // 20: stet.v1.WatchRoutesRequest
-	(*Route)(nil),                // 21: stet.v1.Route
-	(*WatchRoutesResponse)(nil),  // 22: stet.v1.WatchRoutesResponse
-	(*LocateRequest)(nil),        // 23: stet.v1.LocateRequest
-	(*DozeRequest)(nil),          // 24: stet.v1.DozeRequest
-	(*DozeResponse)(nil),         // 25: stet.v1.DozeResponse
-	(*LocateResponse)(nil),       // 26: stet.v1.LocateResponse
-	(*Report_Instance)(nil),      // 27: stet.v1.Report.Instance
-	nil,                          // 28: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                // 29: stet.v1.Actor
-	(*CheckpointRequest)(nil),    // 30: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),          // 31: stet.v1.ExecRequest
-	(*LogsRequest)(nil),          // 32: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),   // 33: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),         // 34: stet.v1.ExecResponse
-	(*Record)(nil),               // 35: stet.v1.Record
+	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
+	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
+	(*Owner)(nil),                  // 2: stet.v1.Owner
+	(*RenewRequest)(nil),           // 3: stet.v1.RenewRequest
+	(*RenewResponse)(nil),          // 4: stet.v1.RenewResponse
+	(*Report)(nil),                 // 5: stet.v1.Report
+	(*ResetForwardedRequest)(nil),  // 6: stet.v1.ResetForwardedRequest
+	(*ResetForwardedResponse)(nil), // 7: stet.v1.ResetForwardedResponse
+	(*StartRequest)(nil),           // 8: stet.v1.StartRequest
+	(*PrepareRequest)(nil),         // 9: stet.v1.PrepareRequest
+	(*StopRequest)(nil),            // 10: stet.v1.StopRequest
+	(*WarmRequest)(nil),            // 11: stet.v1.WarmRequest
+	(*WarmResponse)(nil),           // 12: stet.v1.WarmResponse
+	(*Outcome)(nil),                // 13: stet.v1.Outcome
+	(*StatusRequest)(nil),          // 14: stet.v1.StatusRequest
+	(*StatusResponse)(nil),         // 15: stet.v1.StatusResponse
+	(*AuthenticateRequest)(nil),    // 16: stet.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil),   // 17: stet.v1.AuthenticateResponse
+	(*AnnounceRequest)(nil),        // 18: stet.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),       // 19: stet.v1.AnnounceResponse
+	(*RejoinRequest)(nil),          // 20: stet.v1.RejoinRequest
+	(*RejoinResponse)(nil),         // 21: stet.v1.RejoinResponse
+	(*WatchRoutesRequest)(nil),     // 22: stet.v1.WatchRoutesRequest
+	(*Route)(nil),                  // 23: stet.v1.Route
+	(*WatchRoutesResponse)(nil),    // 24: stet.v1.WatchRoutesResponse
+	(*LocateRequest)(nil),          // 25: stet.v1.LocateRequest
+	(*DozeRequest)(nil),            // 26: stet.v1.DozeRequest
+	(*DozeResponse)(nil),           // 27: stet.v1.DozeResponse
+	(*LocateResponse)(nil),         // 28: stet.v1.LocateResponse
+	(*Report_Instance)(nil),        // 29: stet.v1.Report.Instance
+	(*Report_Forwarded)(nil),       // 30: stet.v1.Report.Forwarded
+	nil,                            // 31: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 32: stet.v1.Actor
+	(*CheckpointRequest)(nil),      // 33: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 34: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 35: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 36: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 37: stet.v1.ExecResponse
+	(*Record)(nil),                 // 38: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	27, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	27, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	2,  // 4: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
-	0,  // 5: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	1,  // 6: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	5,  // 7: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	29, // 8: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	28, // 9: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	21, // 10: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	21, // 11: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	3,  // 12: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	20, // 13: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	23, // 14: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	24, // 15: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	14, // 16: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	16, // 17: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	18, // 18: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	6,  // 19: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	7,  // 20: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	8,  // 21: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	9,  // 22: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	12, // 23: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	30, // 24: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	31, // 25: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	32, // 26: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	32, // 27: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 28: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	22, // 29: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	26, // 30: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	25, // 31: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	15, // 32: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	17, // 33: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	19, // 34: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	11, // 35: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	11, // 36: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	11, // 37: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	10, // 38: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	13, // 39: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	33, // 40: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	34, // 41: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	35, // 42: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	35, // 43: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	28, // [28:44] is the sub-list for method output_type
-	12, // [12:28] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	29, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	29, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	30, // 4: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	2,  // 5: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
+	0,  // 6: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
+	1,  // 7: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
+	5,  // 8: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	32, // 9: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	31, // 10: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	23, // 11: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	23, // 12: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	3,  // 13: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	22, // 14: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	25, // 15: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	26, // 16: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	16, // 17: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	18, // 18: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	20, // 19: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	8,  // 20: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	9,  // 21: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	10, // 22: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	11, // 23: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	14, // 24: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	6,  // 25: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	33, // 26: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	34, // 27: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	35, // 28: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	35, // 29: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 30: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	24, // 31: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	28, // 32: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	27, // 33: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	17, // 34: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	19, // 35: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	21, // 36: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	13, // 37: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	13, // 38: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	13, // 39: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	12, // 40: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	15, // 41: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	7,  // 42: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	36, // 43: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	37, // 44: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	38, // 45: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	38, // 46: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	30, // [30:47] is the sub-list for method output_type
+	13, // [13:30] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }
@@ -1962,14 +2128,14 @@ func file_stet_v1_cluster_proto_init() {
 		return
 	}
 	file_stet_v1_stet_proto_init()
-	file_stet_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -31,8 +31,15 @@ func pings() *http.HTTP2Config {
 // Serve answers on l, with TLS unless config is nil, until ctx ends. It then
 // drops every connection and returns nil.
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, h http.Handler) error {
+	server := NewServer(ctx, config, h)
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	return ServeOn(server, l)
+}
+
+// NewServer returns the server that [Serve] would run, for a caller that stops it in its own way.
+func NewServer(ctx context.Context, config *tls.Config, h http.Handler) *http.Server {
 	// Without pings: a client that the user has stopped keeps its streams.
-	server := &http.Server{
+	return &http.Server{
 		Handler:           h,
 		TLSConfig:         config,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: pings().MaxConcurrentStreams},
@@ -41,9 +48,12 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, h http.Handl
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          DebugLog(),
 	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
+}
+
+// ServeOn returns once the server has failed, or has been told to stop.
+func ServeOn(server *http.Server, l net.Listener) error {
 	var err error
-	if config == nil {
+	if server.TLSConfig == nil {
 		err = server.Serve(l)
 	} else {
 		err = server.ServeTLS(l, "", "")

@@ -1,8 +1,12 @@
-// Package tunnel carries one TCP connection from a gateway, through a worker, to a port of an actor.
+// Package tunnel carries one TCP connection of an actor between two nodes: from a gateway to the
+// actor's worker, or from that to the worker on which the connection was made.
 //
-// The gateway upgrades an HTTP/1.1 connection under mutual TLS. The worker agrees
-// only once it has connected to the port, so a tunnel that fails to open has
-// delivered nothing. An orderly end passes through as one, and any other as a reset.
+// One node upgrades an HTTP/1.1 connection under mutual TLS. The worker agrees only once it has
+// connected to the port, so a tunnel that fails to open has delivered nothing. The bytes then form
+// a stream with offsets, which carries on over a new tunnel, also to another worker: see [Run].
+// An orderly end passes through as one, and any other as a reset.
+//
+// With a node of the second release a tunnel has bare bytes instead, and lasts only as long as it does.
 package tunnel
 
 import (
@@ -24,13 +28,23 @@ const (
 	ProbePattern = "GET /actors/{id}/{epoch}"
 	// OpenPattern is answered with 101, or with 502 if nothing listens on the port.
 	OpenPattern = "GET /actors/{id}/{epoch}/{port}"
+	// ResumePattern is answered with 101, with 410 if the instance lacks the stream, or with 503 for now.
+	ResumePattern = "GET /streams/{id}/{epoch}/{stream}"
+	// ForwardPattern is the same for a connection that was made on that worker. The epoch is the caller's.
+	ForwardPattern = "GET /forwarded/{id}/{epoch}/{stream}"
 )
+
+// StreamHeader names the stream that a gateway opens. A worker that knows streams answers with the same header.
+const StreamHeader = "Stet-Stream"
 
 // Protocol is the token of the upgrade to raw TCP.
 const Protocol = "stet-tcp"
 
 // Switching is the reply that agrees to the upgrade.
 const Switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
+
+// Streaming is Switching for a stream.
+const Streaming = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n" + StreamHeader + ": yes\r\n\r\n"
 
 // Fresh is how long after a good probe a gateway may begin a request on a tunnel that is already open.
 const Fresh = 10 * time.Millisecond
@@ -58,16 +72,35 @@ func (in Instance) ProbeURL() string {
 	return fmt.Sprintf("https://%s/actors/%s/%d", in.Address, in.ID, in.Epoch)
 }
 
-// Open returns a connection to a port of the instance. Ctx bounds only the opening.
-func (in Instance) Open(ctx context.Context, config *tls.Config, port string) (_ Conn, err error) {
-	req, err := http.NewRequest(http.MethodGet, in.ProbeURL()+"/"+port, nil)
+// Open begins a stream to a port of the instance, and returns the connection to [Run] it on.
+// If the worker knows no streams, that carries bare bytes. Ctx bounds only the opening.
+func (in Instance) Open(ctx context.Context, config *tls.Config, port, stream string) (conn Conn, bare bool, err error) {
+	conn, header, err := in.upgrade(ctx, config, "actors", port, stream)
+	return conn, header.Get(StreamHeader) == "", err
+}
+
+// Resume returns a connection on which to Run a stream that was opened at this instance or an earlier one.
+// The error is ErrReset if the stream is gone.
+func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string) (Conn, error) {
+	conn, _, err := in.upgrade(ctx, config, "streams", stream, stream)
+	return conn, err
+}
+
+// ResumeForwarded is like Resume, for the instance itself to call the worker at Address.
+func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stream string) (Conn, error) {
+	conn, _, err := in.upgrade(ctx, config, "forwarded", stream, stream)
+	return conn, err
+}
+
+func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, stream string) (_ Conn, _ http.Header, err error) {
+	req, err := http.NewRequest(http.MethodGet, fmt.Sprintf("https://%s/%s/%s/%d/%s", in.Address, kind, in.ID, in.Epoch, name), nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
+	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, StreamHeader: {stream}}
 	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", in.Address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { Abort(conn) })
 	defer func() {
@@ -79,19 +112,21 @@ func (in Instance) Open(ctx context.Context, config *tls.Config, port string) (_
 		}
 	}()
 	if err := req.Write(conn); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	r := bufio.NewReaderSize(conn, 512)
 	res, err := http.ReadResponse(r, req) //nolint:bodyclose // The connection is kept or closed.
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case res.StatusCode == http.StatusBadGateway:
-		return nil, ErrRefused
+		return nil, nil, ErrRefused
+	case res.StatusCode == http.StatusGone || res.StatusCode == http.StatusNotFound:
+		return nil, nil, ErrReset
 	case res.StatusCode != http.StatusSwitchingProtocols:
-		return nil, fmt.Errorf("the worker answers %s", res.Status)
+		return nil, nil, fmt.Errorf("the worker answers %s", res.Status)
 	}
-	return withBuffered(conn, r), nil
+	return withBuffered(conn, r), res.Header, nil
 }
 
 // Accept takes over the connection of a request, and sends reply on it.
@@ -131,17 +166,25 @@ func (c *bufferedConn) NetConn() net.Conn { return c.Conn }
 
 // Abort closes a connection with a reset, so that its peer cannot take a stream that was cut off for a whole one.
 func Abort(conn net.Conn) {
+	conn = innermost(conn)
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		_ = conn.SetLinger(0) // It fails only if already closed.
+	case interface{ Reset() }:
+		conn.Reset()
+	}
+	conn.Close()
+}
+
+// innermost returns the connection beneath all wrappers.
+func innermost(conn net.Conn) net.Conn {
 	for {
 		outer, ok := conn.(interface{ NetConn() net.Conn })
 		if !ok {
-			break
+			return conn
 		}
 		conn = outer.NetConn()
 	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // It fails only if already closed.
-	}
-	conn.Close()
 }
 
 // Buffers is a pool of buffers for copying. It implements httputil.BufferPool.

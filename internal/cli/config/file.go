@@ -58,6 +58,8 @@ type File struct {
 	Domain         string `yaml:"domain,omitempty" for:"gateway" help:"wildcard domain under which each published port gets a host name (default: localhost if url is on the loopback)"`
 	DomainUnlisted bool   `yaml:"domain-unlisted,omitempty" for:"gateway" help:"serve a domain that is not on this release's Public Suffix List"`
 
+	StopTimeout time.Duration `yaml:"stop-timeout,omitempty" for:"gateway" help:"how long open connections get to finish when it is asked to stop (default 5m)"`
+
 	Allow       []string      `yaml:"allow,omitempty" for:"worker" help:"private ranges that actors may reach"`
 	Deny        []string      `yaml:"deny,omitempty" for:"worker" help:"further ranges that actors may not reach"`
 	Resolvers   []string      `yaml:"resolvers,omitempty" for:"worker" help:"name servers for actors (default: the host's)"`

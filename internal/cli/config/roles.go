@@ -88,7 +88,7 @@ func (f File) Gateway() (gateway.Config, error) {
 	return gateway.Config{
 		Name: id.Node, Identity: id, Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", GatewayPort)), URL: f.URL, Cert: f.TLSCert, Key: f.TLSKey,
-		Domain: f.Domain, DomainUnlisted: f.DomainUnlisted,
+		Domain: f.Domain, DomainUnlisted: f.DomainUnlisted, StopTimeout: f.StopTimeout,
 		PeerListen: cmp.Or(f.PeerListen, hostPort("", GatewayPeerPort)), PeerAdvertise: f.PeerAdvertise,
 	}, errors.Join(err, addresses("peer-advertise", f.PeerAdvertise), urls("url", f.URL), addresses("controllers", f.Controllers...))
 }

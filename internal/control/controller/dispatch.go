@@ -90,6 +90,9 @@ func reportOf(r *v1.Report) *placement.Report {
 	for _, in := range r.Spent {
 		report.Spent = append(report.Spent, placement.Instance{ID: in.Id, Epoch: in.Epoch})
 	}
+	for _, f := range r.Forwarded {
+		report.Forwarded = append(report.Forwarded, placement.Forwarded{Actor: f.Id, Remote: f.Remote, Lost: f.Lost, Serial: f.Serial})
+	}
 	return report
 }
 

@@ -42,7 +42,8 @@ type drain struct {
 	// It is kept with the call's mark, as a later leader cannot tell who has left.
 	residents map[string]map[string]uint64
 	// remaining holds the names of the actors that have not left, and why.
-	remaining map[string]string
+	remaining   map[string]string
+	connections drainedConnections
 }
 
 // Drain implements the API.
@@ -64,9 +65,14 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	if err != nil {
 		return err
 	}
+	d.term.do(d.beginConnectionsLocked)
 	empty, err := d.await(ctx, d.began.Add(timeout))
+	d.connections.due = true
 	if err == nil && !empty && req.Msg.Force {
 		empty, err = d.force(ctx)
+	}
+	if err == nil && !empty {
+		empty, err = d.resetConnections(ctx)
 	}
 	if err != nil {
 		return err
@@ -115,7 +121,7 @@ func (d *drain) await(ctx context.Context, deadline time.Time) (empty bool, err 
 		if err == nil {
 			err = d.send(progress)
 		}
-		if err != nil || empty || time.Now().After(deadline) {
+		if err != nil || empty || time.Now().After(deadline) || d.connections.due && progress.Remaining == 0 && progress.Forwarded > 0 {
 			return empty, err
 		}
 		// A survey holds the lock for a time in proportion to the actors.
@@ -132,6 +138,7 @@ func (d *drain) surveyLocked(now time.Duration, progress *v1.DrainResponse) (emp
 		if !v.Cordoned {
 			return false, rpc.Errorf(connect.CodeAborted, "the drain of %s was ended by an uncordon", name)
 		}
+		d.surveyConnectionsLocked(v, progress)
 		progress.Remaining += uint32(v.Remaining)
 		progress.Reason, empty = cmp.Or(progress.Reason, v.Reason), empty && v.Empty
 	}
@@ -175,7 +182,7 @@ func (d *drain) force(ctx context.Context) (empty bool, err error) {
 func (d *drain) conclude(ctx context.Context, empty bool) error {
 	last := proto.CloneOf(d.sent)
 	lost, unread := d.losses(ctx, empty)
-	last.Lost = lost
+	last.Lost, last.Ended = lost, d.connections.describe()
 	if err := cmp.Or(d.term.sync(ctx), d.send(last)); err != nil {
 		return err
 	}
@@ -192,6 +199,8 @@ func (d *drain) conclude(ctx context.Context, empty bool) error {
 		return rpc.Errorf(connect.CodeDeadlineExceeded, "the drain of %s ran out of time, and goes on; do not switch off: %s", nodes, cmp.Or(strings.Join(problems, "; "), last.Reason))
 	case len(lost) > 0:
 		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but work was lost: %s", nodes, strings.Join(problems, "; "))
+	case len(d.connections.early) > 0:
+		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but connections were lost: %s", nodes, strings.Join(d.connections.early, "; "))
 	}
 	return unread
 }

@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,7 @@ import (
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
 // Config describes one gateway.
@@ -41,12 +43,16 @@ type Config struct {
 	DomainUnlisted bool
 	// Cert and Key, if set, are the paths of PEM files with which to serve HTTPS.
 	Cert, Key string
+	// StopTimeout is how long it waits for open connections when it is asked to stop. 0 means the default.
+	StopTimeout time.Duration
 	// Controllers are host:port addresses.
 	Controllers []string
 	Identity    *pki.Identity
 }
 
 type gateway struct {
+	// ctx ends once the gateway has stopped waiting for its connections.
+	ctx         context.Context
 	controllers *rpc.Controllers
 	control     stetv1connect.ControlServiceClient
 	probes      *http.Transport
@@ -56,6 +62,8 @@ type gateway struct {
 	// loaded says that every route has been received once.
 	loaded         atomic.Bool
 	held, requests atomic.Int64
+	// busy counts the requests and connections that are being served.
+	busy atomic.Int64
 	// asking counts the calls of askLeader under way.
 	asking   atomic.Int64
 	failures *prometheus.CounterVec
@@ -64,7 +72,7 @@ type gateway struct {
 	routes map[string]*route // By the actor's ID.
 }
 
-// Run serves until ctx ends.
+// Run serves until ctx ends, and then lets its connections finish.
 func Run(ctx context.Context, config Config) error {
 	if id := config.Identity; id == nil || id.Role != pki.Gateway || id.Node != config.Name {
 		return fmt.Errorf("gateway %q needs a certificate of role gateway in that name", config.Name)
@@ -90,7 +98,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer controllers.Close()
+	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(tunnel.ErrReset)
 	g := &gateway{
+		ctx:         lasting,
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
 		routes: map[string]*route{}, log: rpc.DebugLog(), failures: newFailures(), origins: origins,
@@ -107,9 +118,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { g.watch(ctx); return nil })
+	group.Go(func() error { g.watch(lasting); return nil })
 	group.Go(func() error { g.announce(ctx, config); return nil })
-	group.Go(func() error { return rpc.Serve(ctx, l, public, g) })
+	group.Go(func() error {
+		defer stop(tunnel.ErrReset)
+		return g.serveUsers(ctx, l, public, config.StopTimeout)
+	})
 	group.Go(func() error {
 		return rpc.Serve(ctx, private, config.Identity.ServerTLS(pki.Controller, pki.Monitor), g.monitoring())
 	})

@@ -26,7 +26,7 @@ const (
 type place struct {
 	tunnel.Instance
 	gateway *gateway
-	// ctx ends, and with it every tunnel, when the instance is known to be gone.
+	// ctx ends, and with it every tunnel to it, when the instance is known to be gone.
 	ctx       context.Context
 	end       context.CancelFunc
 	transport func() *http.Transport
@@ -84,18 +84,7 @@ func (p *place) fresh() bool {
 	return at != nil && time.Since(*at) < tunnel.Fresh
 }
 
-// open returns a new tunnel, which lasts no longer than the place.
-func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
-	defer cancel()
-	defer context.AfterFunc(p.ctx, cancel)()
-	conn, err := p.Open(ctx, p.gateway.tunnelTLS, port)
-	if err != nil {
-		return nil, err
-	}
-	return &placeConn{conn, context.AfterFunc(p.ctx, func() { tunnel.Abort(conn) })}, nil
-}
-
+// A placeConn is a tunnel to a worker that knows no streams. It lasts no longer than its place.
 type placeConn struct {
 	tunnel.Conn
 	forget func() bool

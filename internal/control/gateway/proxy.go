@@ -141,10 +141,8 @@ func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t wire.Port, 
 	// A client that sends its bytes and shuts down its side without waiting has not left.
 	ctx := context.WithoutCancel(r.Context())
 	var actor tunnel.Conn
-	var at *place
 	err := g.hold(ctx, t, func(p *place) (final bool, err error) {
 		actor, err = p.open(ctx, portOf(t))
-		at = p
 		return err == nil, err
 	})
 	if err != nil {
@@ -156,7 +154,10 @@ func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t wire.Port, 
 		tunnel.Abort(actor)
 		return
 	}
-	tunnel.Join(at.ctx, client, actor)
+	tunnel.Join(g.ctx, client, actor)
+	if pipe, ok := actor.(*tunnel.Pipe); ok {
+		<-pipe.Context().Done() // A gateway that is stopping waits for its last bytes to arrive.
+	}
 }
 
 // A sender is the transport of one request.
@@ -244,7 +245,7 @@ func (g *gateway) hold(ctx context.Context, t wire.Port, try func(*place) (final
 		}
 		select {
 		case <-replaced:
-		case <-time.After(min(10*time.Millisecond+waited/10, 250*time.Millisecond)):
+		case <-time.After(retryDelay(waited)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -38,6 +38,9 @@ type node struct {
 	incoming, outgoing     int
 	// left holds the actors that a drain took from it and that do not run yet.
 	left actorSet
+	// forwarded is from its last report, which came at the time forwardedAt.
+	forwarded   []Forwarded
+	forwardedAt time.Duration
 	// shunUntil is set when it fails a command.
 	shunUntil time.Duration
 	// doubtUntil is set when a start fails there. A worker that can restore nothing stays empty, and would draw every move.
@@ -100,6 +103,7 @@ type Report struct {
 	Lease     string
 	Version   uint64
 	Instances []Instance
+	Forwarded []Forwarded
 	// Spent lists the epochs that have ended for good, although their heads may still name the lease.
 	Spent []Instance
 }
@@ -226,6 +230,9 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		return
 	}
 	t.version, t.node.memory, t.node.cpu, t.node.hot = r.Version, 0, 0, 0
+	if t == t.node.current {
+		t.node.forwarded, t.node.forwardedAt = r.Forwarded, s.now
+	}
 	if s.awaited[t.owner] {
 		delete(s.awaited, t.owner)
 		s.warmAt = min(max(s.warmAt, s.now+lull), s.began+lease.TTL)

@@ -170,6 +170,8 @@ type NodeView struct {
 	Reason    string
 	// Empty says that it is drained and may be switched off.
 	Empty bool
+	// Forwarded lists the connections that it forwards for actors that have left.
+	Forwarded []Forwarded
 }
 
 // Nodes returns the names of the workers.
@@ -198,7 +200,8 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		// What a silent or earlier lease runs is not known until it has ended.
 		known = known && s.answers(t)
 	}
-	if n.draining() {
+	var forwards bool
+	if v.Forwarded, forwards = s.forwarded(n, open); n.draining() {
 		remaining := actorSet{}
 		for _, set := range sets {
 			for a := range set {
@@ -213,7 +216,7 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		if len(s.unseen) > 0 { // An earlier leader may have sent one of them here.
 			known, v.Reason = false, cmp.Or(v.Reason, "waiting for a new leader to find every actor")
 		}
-		v.Remaining, v.Empty = len(remaining), known && len(remaining) == 0
+		v.Remaining, v.Empty = len(remaining), known && len(remaining) == 0 && !forwards
 	}
 	if n.Next {
 		v.Reason = cmp.Or(v.Reason, "next in line")

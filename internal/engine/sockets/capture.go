@@ -19,6 +19,8 @@ type Tracker struct {
 	Carry *Carry
 	// Arrive, if not nil, is for a restore: see [Restore].
 	Arrive func([]End)
+	// Arrivals is where its caller keeps what has arrived.
+	Arrivals chan []End
 
 	failingSince time.Time // zero after a success
 }

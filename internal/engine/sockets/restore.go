@@ -247,6 +247,9 @@ func send(fd int, to, data, control []byte) error {
 	}
 }
 
+// Reset cuts a TCP connection off at once, whoever else holds its socket, and tells its peer.
+func Reset(fd int) error { return disconnect(fd) }
+
 // disconnect dissolves a socket's connection. For TCP that sends a reset.
 func disconnect(fd int) error {
 	return putAddress(unix.SYS_CONNECT, fd, make([]byte, unix.SizeofSockaddrInet6))

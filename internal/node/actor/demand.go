@@ -34,6 +34,9 @@ const (
 // restoreTree rebuilds the processes, and leaves their memory to be loaded on demand if it can.
 func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
 	h := in.host
+	if why == life.Move {
+		in.tree.Receive(in.ctx)
+	}
 	// After a failure the next restore loads everything first, and so reports what is wrong.
 	if _, failed := h.failedLoads.LoadAndDelete(in.ID()); failed || leastOnDemand(why) == 0 || !h.onDemand.TryAcquire(1) {
 		return in.tree.Restore(ctx, saved.State, saved)

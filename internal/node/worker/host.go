@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -42,6 +43,10 @@ type Instance interface {
 	Activity() (actor.Activity, error)
 	Commands() *command.Set
 	Dial(ctx context.Context, port int) (net.Conn, error)
+	Carry(*sockets.Carry)
+	Arrived() []sockets.End
+	// NetNS returns errors.ErrUnsupported if the instance has no network of its own.
+	NetNS() (*os.File, error)
 	Logs() *outlog.Log
 	Events() *outlog.Log
 	Steps

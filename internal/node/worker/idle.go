@@ -58,7 +58,7 @@ func (r *running) idle() bool {
 	if err != nil && r.live() {
 		slog.Warn("cannot tell whether an actor is idle", "actor", r.ID(), "error", err)
 	}
-	s := sign{activity, r.writes.Load(), err != nil || r.users.Load() > 0 || !r.live()}
+	s := sign{activity, r.writes.Load(), err != nil || r.inUse() || !r.live()}
 	return r.idleness.observe(time.Now(), s, r.Spec().IdleAfter)
 }
 
@@ -81,7 +81,7 @@ func (w *worker) doze(r *running) {
 // again once no request can get in, so that none is cut short.
 func (r *running) quietIfIdle(callOff context.CancelCauseFunc) {
 	if r.idle() {
-		r.quiet()
+		r.quiet(false)
 	}
 	if !r.idle() {
 		r.phase.Store(open)

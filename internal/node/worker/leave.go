@@ -4,17 +4,21 @@ import (
 	"context"
 	"log/slog"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/relay"
 )
 
 const (
 	// leavePatience is how long a worker that is leaving waits, with no handover under way, for its next actor to move.
 	leavePatience = 10 * time.Second
-	leaveStep     = 50 * time.Millisecond
+	// forwardPatience is how long it then forwards their connections. Its unit gives it 15 minutes in all.
+	forwardPatience = 10 * time.Minute
+	leaveStep       = 50 * time.Millisecond
 )
 
 // SystemStopping reports whether systemd is shutting this host down.
@@ -28,7 +32,7 @@ func SystemStopping() bool {
 // leave has the leader drain this worker. The actors that do not get moved, for want of
 // a leader or of room, are saved and given to nobody, so that they too lose nothing.
 func (w *worker) leave() {
-	fewest := len(w.all())
+	fewest, began := len(w.all()), time.Now()
 	slog.Info("the host is shutting down: draining", "actors", fewest)
 	w.leaving.Store(true)
 	w.hurry()
@@ -48,4 +52,8 @@ func (w *worker) leave() {
 			slog.Error("an actor could not be saved, and will go back to its last generation", "actor", r.ID(), "error", reply.Err)
 		}
 	})
+	forwarding := func(f relay.Forwarded) bool { return f.Lost == "" }
+	for time.Since(began) < forwardPatience && slices.ContainsFunc(w.relay.Forwarded(), forwarding) && timers.Sleep(w.ctx, leaveStep) == nil {
+	}
+	w.relay.ResetForwarded()
 }

@@ -114,6 +114,7 @@ func (l *lives) recovered(in Instance) {
 func (l *lives) add(in Instance) *running {
 	w := l.worker
 	r := newRunning(w.ctx, in)
+	r.connections = w.relay.NewSet(in.ID(), r.epoch, r, in.Spec().DurableReplies, in.Arrived())
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	l.built[in.ID()] = r
@@ -148,6 +149,7 @@ func (l *lives) end(r *running, cause error) {
 		return
 	}
 	r.End(cause)
+	r.connections.End()
 	r.end()
 	slog.Info("instance ended", "actor", r.ID(), "epoch", r.epoch, "cause", cause)
 	w := l.worker

@@ -51,7 +51,7 @@ func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
 
 func (w *worker) reportLocked() *v1.Report {
 	open, running, spent := w.lives.node.Report()
-	report := &v1.Report{Lease: open, Version: w.version}
+	report := &v1.Report{Lease: open, Version: w.version, Forwarded: w.reportForwarded()}
 	for _, e := range running {
 		r := w.lives.built[e.ID]
 		report.Instances = append(report.Instances, &v1.Report_Instance{

@@ -34,8 +34,6 @@ type running struct {
 	usage  usage // Guarded by worker.mu.
 	traffic
 	idleness idleness
-	// pieces holds a value for each piece of a reply that waits for a checkpoint.
-	pieces chan struct{}
 
 	// attached has the attachment of each command that has one.
 	attached sync.Map
@@ -45,7 +43,7 @@ func newRunning(ctx context.Context, in Instance) *running {
 	s := in.Status()
 	r := &running{
 		Instance: in, epoch: s.Epoch,
-		usage: usage{memory: s.Memory, cpuTime: s.CPUTime, sampled: time.Now(), fed: time.Now()}, pieces: make(chan struct{}, sharedPieces),
+		usage: usage{memory: s.Memory, cpuTime: s.CPUTime, sampled: time.Now(), fed: time.Now()},
 	}
 	r.ctx, r.end = context.WithCancel(ctx)
 	return r

@@ -62,7 +62,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	case life.Round:
 		res.Err = r.Round(ctx, s.Slowed)
 	case life.Cut:
-		res.Cut, res.Err = r.lastCut(ctx, s.IfIdle)
+		res.Cut, res.Err = r.lastCut(ctx, s.IfIdle, s.Address != "")
 	case life.Fence:
 		res.Err = r.Fence(ctx)
 	case life.Commit:
@@ -97,22 +97,29 @@ func (l *lives) rebuild(ctx context.Context, plan life.Plan) (rehearsal bool, _ 
 func (l *lives) thaw(ctx context.Context, r *running, head snapshot.Head) error {
 	w := l.worker
 	t := w.currentTenure()
+	r.Carry(nil)
 	if err := r.Thaw(ctx, head); err != nil {
 		return err
 	}
 	if t.lease == head.Owner.Lease { // Otherwise the head is about to be swapped again.
 		r.tenure.Store(t)
 	}
+	r.connections.Start()
 	r.phase.Store(open)
 	w.adopt(r)
 	return nil
 }
 
 // lastCut makes gateways hold new requests, and stops the instance.
-func (r *running) lastCut(ctx context.Context, ifIdle bool) (snapshot.Kept, error) {
+func (r *running) lastCut(ctx context.Context, ifIdle, moves bool) (snapshot.Kept, error) {
 	ctx, callOff := context.WithCancelCause(ctx)
 	defer callOff(nil)
-	quiet := r.quiet
+	r.Carry(r.connections.Depart())
+	quiet := func() {
+		if r.quiet(moves); moves {
+			r.connections.Pack()
+		}
+	}
 	if ifIdle {
 		quiet = func() { r.quietIfIdle(callOff) }
 	}
@@ -121,7 +128,9 @@ func (r *running) lastCut(ctx context.Context, ifIdle bool) (snapshot.Kept, erro
 
 // handOver gives the stopped instance's head away. If that works, those who wait on the instance are sent on.
 func (r *running) handOver(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+	left := r.leaving()
 	head, err := r.Commit(ctx, to)
+	left(err == nil, to != snapshot.Owner{})
 	if err == nil {
 		r.handedOver.Store(true)
 		r.end()

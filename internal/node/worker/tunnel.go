@@ -1,43 +1,37 @@
 package worker
 
 import (
+	"context"
 	"errors"
-	"io"
-	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/relay"
 )
 
-const (
-	// maxQuiet bounds how long a move waits for the requests that are under way.
-	maxQuiet = 250 * time.Millisecond
-	// silence is how long open tunnels must carry nothing before that ends. A gateway
-	// can be held up between its last good probe and the request that follows it.
-	silence = 6 * tunnel.Fresh
-)
+// maxQuiet bounds how long a move waits for the tunnels that it would end.
+const maxQuiet = 250 * time.Millisecond
 
 // The phases of an instance's traffic.
 const (
 	open int32 = iota
 	// closing takes no new requests.
 	closing
-	// cutting is the last cut. A connection that ends now may have ended with the actor.
+	// cutting is the last cut. A call that fails now may have failed with the actor.
 	cutting
 )
 
-// traffic is what a worker knows of the tunnels to an instance.
+// traffic is what a worker knows of an instance's users.
 type traffic struct {
 	phase atomic.Int32
-	// unanswered counts the tunnels whose last bytes went to the actor, and writes all writes.
-	unanswered, writes atomic.Int64
-	// users counts the tunnels and calls that are open.
-	users atomic.Int64
+	// users counts the calls that are open, and writes all calls and requests.
+	users, writes atomic.Int64
+	connections   *relay.Set
 }
 
 // use keeps the actor from counting as idle until done is called.
@@ -49,17 +43,32 @@ func (t *traffic) use() (done func()) {
 	}
 }
 
-// quiet makes gateways hold new requests, and gives the others a moment to finish.
-func (t *traffic) quiet() {
+// inUse reports whether a call or a gateway's connection is open.
+func (t *traffic) inUse() bool {
+	inbound, _ := t.connections.Inbound()
+	return t.users.Load() > 0 || inbound > 0
+}
+
+// quiet makes gateways hold new requests. Unless the actor's connections go with it, they get a moment to finish.
+func (t *traffic) quiet(carried bool) {
 	t.phase.Store(closing)
 	defer t.phase.Store(cutting)
-	began := time.Now()
-	for heard, writes := began, t.writes.Load(); t.users.Load() > 0 && time.Since(heard) < silence && time.Since(began) < maxQuiet; {
-		time.Sleep(tunnel.Fresh / 2)
-		if now := t.writes.Load(); now != writes || t.unanswered.Load() > 0 {
-			heard, writes = time.Now(), now
+	for began := time.Now(); time.Since(began) < maxQuiet; time.Sleep(tunnel.Fresh / 2) {
+		if all, bare := t.connections.Inbound(); bare == 0 && (carried || all == 0) {
+			return
 		}
 	}
+}
+
+// Heard implements relay.Actor.
+func (r *running) Heard() bool { return r.live() && r.Err() == nil }
+
+// Moment implements relay.Actor.
+func (r *running) Moment() uint64 { return uint64(r.Now()) }
+
+// SaveMoment implements relay.Actor.
+func (r *running) SaveMoment(ctx context.Context, moment uint64) error {
+	return r.Save(ctx, actor.Moment(moment))
 }
 
 // admit returns the instance that a gateway asks for, or refuses the request.
@@ -84,81 +93,56 @@ func (w *worker) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 	if r == nil {
 		return
 	}
-	// Either quiet sees this tunnel, or this tunnel sees quiet.
+	// Either a suspension for idleness sees this tunnel, or this tunnel sees that.
 	defer r.use()()
 	if w.admit(rw, req) == nil {
 		return
 	}
-	port, err := strconv.Atoi(req.PathValue("port"))
-	if err != nil || !slices.Contains(r.Spec().Ports, port) {
+	port, err := strconv.ParseUint(req.PathValue("port"), 10, 16) // The gateway has checked that it is published.
+	if err != nil || port == 0 {
 		rw.WriteHeader(http.StatusForbidden)
 		return
 	}
-	actor, err := r.Dial(req.Context(), port)
-	if err != nil {
-		status := http.StatusServiceUnavailable
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			status = http.StatusBadGateway
+	stream, reply := req.Header.Get(tunnel.StreamHeader), tunnel.Streaming
+	if stream == "" || w.Config.relay.Network == nil { // One side or the other could not carry it on.
+		stream, reply = "", tunnel.Switching
+	}
+	upgrade(rw, reply, func(accept relay.Accept) error {
+		toActor, err := r.Dial(req.Context(), int(port))
+		if err != nil {
+			return err
 		}
-		rw.WriteHeader(status)
-		return
-	}
-	gateway, err := tunnel.Accept(rw, tunnel.Switching)
-	if err != nil {
-		tunnel.Abort(actor)
-		return
-	}
-	conn := &actorConn{Conn: actor.(tunnel.Conn), running: r}
-	defer conn.owe(0)
-	if r.Spec().DurableReplies {
-		joinDurably(gateway, conn)
-	} else {
-		tunnel.Join(r.ctx, gateway, conn)
+		return r.connections.Open(stream, toActor, accept)
+	})
+}
+
+func (w *worker) serveResume(rw http.ResponseWriter, req *http.Request) {
+	if r := w.admit(rw, req); r != nil {
+		upgrade(rw, tunnel.Streaming, func(accept relay.Accept) error { return r.connections.Resume(req.PathValue("stream"), accept) })
 	}
 }
 
-// An actorConn is a tunnel's connection to an actor. It passes nothing once the instance may not be heard.
-type actorConn struct {
-	tunnel.Conn
-	running *running
-	// owed is 1 while its last bytes went to the actor.
-	owed atomic.Int64
+func (w *worker) serveForwarded(rw http.ResponseWriter, req *http.Request) {
+	epoch, _ := strconv.ParseUint(req.PathValue("epoch"), 10, 64) // No stream is for epoch 0.
+	upgrade(rw, tunnel.Streaming, func(accept relay.Accept) error {
+		return w.relay.ResumeForwarded(req.PathValue("id"), epoch, req.PathValue("stream"), accept)
+	})
 }
 
-func (c *actorConn) owe(n int64) {
-	c.running.unanswered.Add(n - c.owed.Swap(n))
-	c.running.writes.Add(1)
-}
-
-// mayEnd reports whether an end of the stream is the peer's own doing.
-func (c *actorConn) mayEnd() bool {
-	return c.running.live() && c.running.Err() == nil && c.running.phase.Load() != cutting
-}
-
-func (c *actorConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.owe(0)
+// upgrade lets join take over a request's connection, and answers with its error if it does not.
+func upgrade(rw http.ResponseWriter, reply string, join func(relay.Accept) error) {
+	taken := false
+	err := join(func() (tunnel.Conn, error) {
+		taken = true
+		return tunnel.Accept(rw, reply)
+	})
+	switch {
+	case taken:
+	case errors.Is(err, syscall.ECONNREFUSED):
+		rw.WriteHeader(http.StatusBadGateway)
+	case errors.Is(err, tunnel.ErrReset):
+		rw.WriteHeader(http.StatusGone)
+	default:
+		rw.WriteHeader(http.StatusServiceUnavailable)
 	}
-	if !c.running.live() || errors.Is(err, io.EOF) && !c.mayEnd() {
-		return 0, errGone
-	}
-	return n, err
 }
-
-func (c *actorConn) Write(p []byte) (int, error) {
-	if c.owe(1); !c.running.live() {
-		return 0, errGone
-	}
-	return c.Conn.Write(p)
-}
-
-func (c *actorConn) CloseWrite() error {
-	if !c.mayEnd() {
-		return errGone
-	}
-	return c.Conn.CloseWrite()
-}
-
-// NetConn is for tunnel.Abort.
-func (c *actorConn) NetConn() net.Conn { return c.Conn }

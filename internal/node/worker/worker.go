@@ -26,6 +26,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -55,7 +56,8 @@ type Config struct {
 	// ShuttingDown, if not nil, tells a worker that is asked to stop whether its whole host is going down.
 	ShuttingDown func() bool
 
-	images *importer // nil on a host that is not this machine
+	images *importer    // nil on a host that is not this machine
+	relay  relay.Config // the same
 }
 
 type worker struct {
@@ -69,6 +71,7 @@ type worker struct {
 	// news tells the lease's goroutine that the report has changed, and lingers that the worker is about to stop.
 	news, lingers chan struct{}
 	lives         *lives
+	relay         *relay.Node
 	memory        atomic.Pointer[memory]
 	storeAway     atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
@@ -98,6 +101,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	config.relay = relay.Config{Dir: config.Dir, Network: host.network, Fence: host.Fence}
 	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(store), host.network); err == nil {
 		err = RunOn(ctx, config, host, store)
 	}
@@ -139,14 +143,18 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		tenure: newTenure(""), version: 1, pauses: newPauses(),
 		running: map[string]*running{},
 	}
+	if err := w.openRelay(); err != nil {
+		return err
+	}
+	defer w.relay.Close()
 	w.lives = newLives(w)
 	defer w.lives.wait()
-	// Gateways hold new requests for the next worker, and those under way may finish.
+	// Gateways hold new requests for the next worker, which carries on with those under way.
 	defer context.AfterFunc(parent, func() {
 		if w.ShuttingDown != nil && w.ShuttingDown() {
 			w.leave()
 		}
-		w.forAll((*running).quiet)
+		w.forAll(func(r *running) { r.quiet(true) })
 		w.linger()
 		stop()
 	})()
@@ -155,6 +163,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 			return err
 		}
 		group.Go(w.holdLease)
+		group.Go(w.forwardUnderLease)
 		group.Go(w.watchUsage)
 		group.Go(w.watchStore)
 		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker, pki.Monitor), w.handler())
@@ -174,6 +183,7 @@ func (w *worker) prepare() error {
 	for _, in := range instances {
 		w.lives.recovered(in)
 	}
+	w.relay.Recovered()
 	if err := w.sampleMemory(); err != nil {
 		return err
 	}
@@ -212,6 +222,8 @@ func (w *worker) handler() http.Handler {
 	mux.Handle(stetv1connect.WorkerServiceStartProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(w.serveProbe), pki.Gateway))
 	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(w.serveTunnel), pki.Gateway))
+	mux.Handle(tunnel.ResumePattern, rpc.Only(http.HandlerFunc(w.serveResume), pki.Gateway))
+	mux.Handle(tunnel.ForwardPattern, rpc.Only(http.HandlerFunc(w.serveForwarded), pki.Worker))
 	w.monitor(mux)
 	return mux
 }

@@ -77,7 +77,7 @@ var Bugs = []Bug{
 		{"internal/engine/memory/loader.go", "s.loadAll()", "unix.Nanosleep(&unix.Timespec{Nsec: 2e8}, nil); s.loadAll()"},
 	}},
 	{"reply-before-commit", judge.Answered, history.DurableReplies, times(2, "death"), []Edit{{
-		"internal/node/worker/durable.go", "err := c.running.Save(ctx, p.at)", "go c.running.Save(c.ctx, p.at+1)\nerr := ctx.Err()",
+		"internal/node/relay/gate.go", "result <- d.actor.SaveMoment(waiting, moment)", "go d.actor.SaveMoment(ctx, moment+1)\nresult <- nil",
 	}}},
 	{"reply-rides-older-cut", judge.Answered, history.DurableReplies, times(2, "death"), []Edit{{
 		"internal/node/actor/durable.go", "if m < h.saved {", "if m <= h.saved && m > 0 {",

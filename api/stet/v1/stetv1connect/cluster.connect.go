@@ -63,6 +63,9 @@ const (
 	WorkerServiceWarmProcedure = "/stet.v1.WorkerService/Warm"
 	// WorkerServiceStatusProcedure is the fully-qualified name of the WorkerService's Status RPC.
 	WorkerServiceStatusProcedure = "/stet.v1.WorkerService/Status"
+	// WorkerServiceResetForwardedProcedure is the fully-qualified name of the WorkerService's
+	// ResetForwarded RPC.
+	WorkerServiceResetForwardedProcedure = "/stet.v1.WorkerService/ResetForwarded"
 	// WorkerServiceCheckpointProcedure is the fully-qualified name of the WorkerService's Checkpoint
 	// RPC.
 	WorkerServiceCheckpointProcedure = "/stet.v1.WorkerService/Checkpoint"
@@ -326,6 +329,8 @@ type WorkerServiceClient interface {
 	Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
+	// ResetForwarded ends the connections that the worker forwards, and tells both their ends.
+	ResetForwarded(context.Context, *connect.Request[v1.ResetForwardedRequest]) (*connect.Response[v1.ResetForwardedResponse], error)
 	// In these calls, name holds the actor's ID.
 	Checkpoint(context.Context, *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error)
 	Exec(context.Context) *connect.BidiStreamForClient[v1.ExecRequest, v1.ExecResponse]
@@ -374,6 +379,12 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(workerServiceMethods.ByName("Status")),
 			connect.WithClientOptions(opts...),
 		),
+		resetForwarded: connect.NewClient[v1.ResetForwardedRequest, v1.ResetForwardedResponse](
+			httpClient,
+			baseURL+WorkerServiceResetForwardedProcedure,
+			connect.WithSchema(workerServiceMethods.ByName("ResetForwarded")),
+			connect.WithClientOptions(opts...),
+		),
 		checkpoint: connect.NewClient[v1.CheckpointRequest, v1.CheckpointResponse](
 			httpClient,
 			baseURL+WorkerServiceCheckpointProcedure,
@@ -403,15 +414,16 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // workerServiceClient implements WorkerServiceClient.
 type workerServiceClient struct {
-	start      *connect.Client[v1.StartRequest, v1.Outcome]
-	prepare    *connect.Client[v1.PrepareRequest, v1.Outcome]
-	stop       *connect.Client[v1.StopRequest, v1.Outcome]
-	warm       *connect.Client[v1.WarmRequest, v1.WarmResponse]
-	status     *connect.Client[v1.StatusRequest, v1.StatusResponse]
-	checkpoint *connect.Client[v1.CheckpointRequest, v1.CheckpointResponse]
-	exec       *connect.Client[v1.ExecRequest, v1.ExecResponse]
-	logs       *connect.Client[v1.LogsRequest, v1.Record]
-	events     *connect.Client[v1.LogsRequest, v1.Record]
+	start          *connect.Client[v1.StartRequest, v1.Outcome]
+	prepare        *connect.Client[v1.PrepareRequest, v1.Outcome]
+	stop           *connect.Client[v1.StopRequest, v1.Outcome]
+	warm           *connect.Client[v1.WarmRequest, v1.WarmResponse]
+	status         *connect.Client[v1.StatusRequest, v1.StatusResponse]
+	resetForwarded *connect.Client[v1.ResetForwardedRequest, v1.ResetForwardedResponse]
+	checkpoint     *connect.Client[v1.CheckpointRequest, v1.CheckpointResponse]
+	exec           *connect.Client[v1.ExecRequest, v1.ExecResponse]
+	logs           *connect.Client[v1.LogsRequest, v1.Record]
+	events         *connect.Client[v1.LogsRequest, v1.Record]
 }
 
 // Start calls stet.v1.WorkerService.Start.
@@ -437,6 +449,11 @@ func (c *workerServiceClient) Warm(ctx context.Context, req *connect.Request[v1.
 // Status calls stet.v1.WorkerService.Status.
 func (c *workerServiceClient) Status(ctx context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
 	return c.status.CallUnary(ctx, req)
+}
+
+// ResetForwarded calls stet.v1.WorkerService.ResetForwarded.
+func (c *workerServiceClient) ResetForwarded(ctx context.Context, req *connect.Request[v1.ResetForwardedRequest]) (*connect.Response[v1.ResetForwardedResponse], error) {
+	return c.resetForwarded.CallUnary(ctx, req)
 }
 
 // Checkpoint calls stet.v1.WorkerService.Checkpoint.
@@ -471,6 +488,8 @@ type WorkerServiceHandler interface {
 	Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
+	// ResetForwarded ends the connections that the worker forwards, and tells both their ends.
+	ResetForwarded(context.Context, *connect.Request[v1.ResetForwardedRequest]) (*connect.Response[v1.ResetForwardedResponse], error)
 	// In these calls, name holds the actor's ID.
 	Checkpoint(context.Context, *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error)
 	Exec(context.Context, *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) error
@@ -515,6 +534,12 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(workerServiceMethods.ByName("Status")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workerServiceResetForwardedHandler := connect.NewUnaryHandler(
+		WorkerServiceResetForwardedProcedure,
+		svc.ResetForwarded,
+		connect.WithSchema(workerServiceMethods.ByName("ResetForwarded")),
+		connect.WithHandlerOptions(opts...),
+	)
 	workerServiceCheckpointHandler := connect.NewUnaryHandler(
 		WorkerServiceCheckpointProcedure,
 		svc.Checkpoint,
@@ -551,6 +576,8 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 			workerServiceWarmHandler.ServeHTTP(w, r)
 		case WorkerServiceStatusProcedure:
 			workerServiceStatusHandler.ServeHTTP(w, r)
+		case WorkerServiceResetForwardedProcedure:
+			workerServiceResetForwardedHandler.ServeHTTP(w, r)
 		case WorkerServiceCheckpointProcedure:
 			workerServiceCheckpointHandler.ServeHTTP(w, r)
 		case WorkerServiceExecProcedure:
@@ -586,6 +613,10 @@ func (UnimplementedWorkerServiceHandler) Warm(context.Context, *connect.Request[
 
 func (UnimplementedWorkerServiceHandler) Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Status is not implemented"))
+}
+
+func (UnimplementedWorkerServiceHandler) ResetForwarded(context.Context, *connect.Request[v1.ResetForwardedRequest]) (*connect.Response[v1.ResetForwardedResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.ResetForwarded is not implemented"))
 }
 
 func (UnimplementedWorkerServiceHandler) Checkpoint(context.Context, *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error) {

@@ -1,0 +1,349 @@
+package tunnel
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// An End is one side of a stream: the bytes that it has to send, and the place for those
+// that arrive. It knows both by their offsets in the stream, and is all of that side's state.
+type End interface {
+	// Offsets returns the offset of the oldest byte that it keeps for sending, and of the next to deliver.
+	Offsets() (kept, delivered uint64)
+	// Await returns how far there are bytes to send, once that is past offset.
+	// After the last it returns io.EOF for an orderly end, and otherwise ErrReset.
+	Await(ctx context.Context, offset uint64) (uint64, error)
+	// Peek copies bytes that Await has told of. It may copy fewer, or none.
+	Peek(p []byte, offset uint64) int
+	// Discard forgets the bytes before offset.
+	Discard(offset uint64) error
+	// Deliver takes all of p, unless it fails.
+	Deliver(ctx context.Context, p []byte) error
+	// Finish ends what is delivered, and returns once none of that can be lost. It may be repeated.
+	Finish(ctx context.Context) error
+}
+
+var (
+	// ErrReset means that the stream has been cut off for good.
+	ErrReset = errors.New("the connection was reset")
+	// ErrPaused means that one side has stopped, and expects the stream to carry on later.
+	ErrPaused = errors.New("the connection is paused")
+)
+
+const (
+	// Window is the most that a side sends beyond what the other has delivered.
+	Window = 512 << 10
+	// An acknowledgment waits for ackDelay to ride on other bytes, unless it is for ackBytes.
+	ackDelay, ackBytes = 5 * time.Millisecond, Window / 8
+	// lastWords bounds the writing of a session's last frame.
+	lastWords = 200 * time.Millisecond
+	// brokenFor is how long a side goes on sending once it can deliver no more.
+	brokenFor = 2 * time.Second
+)
+
+// A frame is a kind, flags, the offset of its bytes or end, how far its sender has delivered, and a length.
+const (
+	headerSize = 1 + 1 + 8 + 8 + 4
+	maxPayload = 128 << 10
+)
+
+// The kinds of frame.
+const (
+	kindData byte = iota // perhaps with no bytes
+	kindEnd
+	kindReset
+	kindPause
+)
+
+// flagFinished says that the frame's sender has delivered the end of the stream.
+const flagFinished = 1
+
+var frames = sync.Pool{New: func() any { return new([headerSize + maxPayload]byte) }}
+
+// Run carries a stream between an End and its peer over conn, which it closes.
+//
+// It returns nil once both directions have ended in good order, and ErrReset if either side
+// has cut them off. After any other error a later Run carries on where this one stopped, in any
+// process that has the End. If ctx ends with ErrReset or ErrPaused as its cause, the peer is told.
+//
+// With a silence above zero, a peer that is not heard for that long has failed. Both sides must give the same.
+func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) error {
+	s := &session{end: end, conn: conn, silence: silence, acks: make(chan struct{}, 1), arrivals: make(chan struct{}, 1)}
+	s.ctx, s.stop = context.WithCancelCause(ctx)
+	s.acked, s.received = end.Offsets()
+	s.mu.Lock()
+	s.ackTimer = time.AfterFunc(ackDelay, s.acknowledge)
+	s.mu.Unlock()
+	var parts sync.WaitGroup
+	parts.Go(func() { s.stop(s.receive()) })
+	parts.Go(func() { s.stop(s.send()) })
+	parts.Go(s.deliver)
+	<-s.ctx.Done()
+	err := context.Cause(s.ctx)
+	_ = conn.SetWriteDeadline(time.Now().Add(lastWords)) // A conn that is closed fails the write too.
+	switch {
+	case errors.Is(err, ErrReset):
+		_ = s.write(kindReset, 0, nil) // A peer that misses it finds the stream gone.
+	case errors.Is(err, ErrPaused):
+		_ = s.write(kindPause, 0, nil) // A peer that misses it waits less long.
+	}
+	innermost(conn).Close()
+	parts.Wait()
+	s.ackTimer.Stop()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.finished && s.peerFinished {
+		return nil
+	}
+	return err
+}
+
+// A session is one Run.
+type session struct {
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	end     End
+	conn    net.Conn
+	silence time.Duration
+	// acks wakes send, and arrivals deliver.
+	acks, arrivals chan struct{}
+	ackTimer       *time.Timer
+
+	writing sync.Mutex // Taken before mu.
+
+	mu                    sync.Mutex
+	acked, received, told uint64
+	arrived               [][]byte // Received and not yet delivered.
+	endArrived            bool
+	// finished says that the peer's end has been delivered here, and peerFinished that ours has there.
+	finished, peerFinished, toldFinished bool
+	ackDue, broken                       bool
+}
+
+var errFinished = errors.New("both directions have ended")
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// write sends a frame. Unless it is nil, the buffer has room for the header in front of its bytes.
+func (s *session) write(kind byte, offset uint64, buffer []byte) error {
+	if buffer == nil {
+		buffer = make([]byte, headerSize)
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	_, delivered := s.end.Offsets()
+	finished := s.finished
+	s.told, s.ackDue = delivered, false
+	if s.silence > 0 && s.ctx.Err() == nil {
+		s.ackTimer.Reset(s.silence / 4)
+	} else {
+		s.ackTimer.Stop()
+	}
+	s.mu.Unlock()
+	buffer[0], buffer[1] = kind, 0
+	if finished {
+		buffer[1] = flagFinished
+	}
+	binary.BigEndian.PutUint64(buffer[2:], offset)
+	binary.BigEndian.PutUint64(buffer[10:], delivered)
+	binary.BigEndian.PutUint32(buffer[18:], uint32(len(buffer)-headerSize))
+	_, err := s.conn.Write(buffer)
+	if finished {
+		s.mu.Lock()
+		s.toldFinished = true
+		s.mu.Unlock()
+		signal(s.acks)
+	}
+	return err
+}
+
+// acknowledge ignores a failure: receive meets it too, after whatever the peer said last.
+func (s *session) acknowledge() { _ = s.write(kindData, 0, nil) }
+
+// await returns once ready, which it calls with mu held, reports true.
+func (s *session) await(news chan struct{}, ready func() bool) error {
+	for {
+		s.mu.Lock()
+		done := ready()
+		s.mu.Unlock()
+		if done {
+			return nil
+		}
+		select {
+		case <-news:
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		}
+	}
+}
+
+// send returns why the session should end.
+func (s *session) send() error {
+	var sent, limit uint64
+	for {
+		room := func() bool { sent, limit = max(sent, s.acked), s.acked+Window; return sent < limit }
+		if err := s.await(s.acks, room); err != nil {
+			return err
+		}
+		available, err := s.end.Await(s.ctx, sent)
+		if errors.Is(err, ErrReset) { // The bytes before it are still owed.
+			return errors.Join(err, s.await(s.acks, func() bool { return s.acked >= sent }))
+		} else if errors.Is(err, io.EOF) {
+			return s.sendEnd(max(sent, available))
+		} else if err != nil {
+			return err
+		}
+		buffer := frames.Get().(*[headerSize + maxPayload]byte)
+		n := s.end.Peek(buffer[headerSize:][:min(available-sent, limit-sent, maxPayload)], sent)
+		if n == 0 {
+			time.Sleep(time.Millisecond) // An acknowledgment is on its way.
+		} else if err = s.write(kindData, sent, buffer[:headerSize+n]); err != nil {
+			<-s.ctx.Done() // See acknowledge.
+		}
+		frames.Put(buffer)
+		if sent += uint64(n); s.ctx.Err() != nil {
+			return context.Cause(s.ctx)
+		}
+	}
+}
+
+func (s *session) sendEnd(offset uint64) error {
+	_ = s.write(kindEnd, offset, nil) // See acknowledge.
+	broken := false
+	if err := s.await(s.acks, func() bool { broken = s.broken; return s.peerFinished && (s.toldFinished || broken) }); err != nil {
+		return err
+	}
+	if broken {
+		return ErrReset
+	}
+	return errFinished
+}
+
+// receive never waits for anything but the peer, so that no frame is held up behind another.
+func (s *session) receive() error {
+	r := bufio.NewReaderSize(s.conn, 1<<10)
+	for header := make([]byte, headerSize); ; {
+		if s.silence > 0 {
+			_ = s.conn.SetReadDeadline(time.Now().Add(s.silence)) // A conn that is closed fails the read too.
+		}
+		if _, err := io.ReadFull(r, header); err != nil {
+			return fmt.Errorf("hear the peer: %w", err)
+		}
+		length := binary.BigEndian.Uint32(header[18:])
+		if length > maxPayload {
+			return fmt.Errorf("%w: a frame of %d bytes", ErrReset, length)
+		}
+		data := make([]byte, length)
+		if _, err := io.ReadFull(r, data); err != nil {
+			return fmt.Errorf("hear the peer: %w", err)
+		}
+		if err := s.heed(header, data); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) heed(header, data []byte) error {
+	kind, offset, acked := header[0], binary.BigEndian.Uint64(header[2:]), binary.BigEndian.Uint64(header[10:])
+	if kind == kindReset {
+		return ErrReset
+	}
+	if err := s.end.Discard(acked); err != nil {
+		return fmt.Errorf("%w: %w", ErrReset, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if finished := header[1]&flagFinished != 0; acked > s.acked || finished {
+		s.acked, s.peerFinished = max(s.acked, acked), s.peerFinished || finished
+		signal(s.acks)
+	}
+	_, delivered := s.end.Offsets()
+	switch past := offset + uint64(len(data)); {
+	case kind == kindPause:
+		return ErrPaused
+	case kind > kindPause || offset > s.received || kind == kindEnd && offset != s.received || past > delivered+Window:
+		return fmt.Errorf("%w: a frame of kind %d at offset %d, after %d bytes", ErrReset, kind, offset, s.received)
+	case kind == kindEnd:
+		s.endArrived = true
+	case past <= s.received: // An earlier session has brought these.
+		return nil
+	default:
+		s.arrived, s.received = appendChunk(s.arrived, data[s.received-offset:]), past
+	}
+	signal(s.arrivals)
+	return nil
+}
+
+// appendChunk joins small chunks, so that a window of them takes little more memory than its bytes.
+func appendChunk(chunks [][]byte, data []byte) [][]byte {
+	const small = 4 << 10
+	if last := len(chunks) - 1; last >= 0 && len(chunks[last])+len(data) < small {
+		chunks[last] = append(chunks[last], data...)
+		return chunks
+	}
+	return append(chunks, data)
+}
+
+func (s *session) deliver() {
+	for ended := false; !ended; {
+		var chunks [][]byte
+		err := s.await(s.arrivals, func() bool {
+			chunks, s.arrived, ended = s.arrived, nil, s.endArrived
+			return chunks != nil || ended
+		})
+		for i := 0; err == nil && i < len(chunks); i++ {
+			if err = s.end.Deliver(s.ctx, chunks[i]); err == nil {
+				s.delivered()
+			}
+		}
+		if err == nil && ended {
+			err = s.end.Finish(s.ctx)
+		}
+		if err != nil {
+			s.cannotDeliver(err)
+			return
+		}
+	}
+	s.mu.Lock()
+	s.finished = true
+	s.mu.Unlock()
+	s.acknowledge()
+}
+
+func (s *session) delivered() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, delivered := s.end.Offsets(); delivered-s.told >= ackBytes {
+		s.ackTimer.Reset(0)
+	} else if !s.ackDue {
+		s.ackTimer.Reset(ackDelay)
+	}
+	s.ackDue = true
+}
+
+func (s *session) cannotDeliver(err error) {
+	if errors.Is(err, ErrReset) {
+		s.mu.Lock()
+		s.broken = true
+		s.mu.Unlock()
+		signal(s.acks)
+		select {
+		case <-time.After(brokenFor):
+		case <-s.ctx.Done():
+		}
+	}
+	s.stop(err)
+}

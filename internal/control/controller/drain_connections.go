@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// resetTime is how long workers get to reset their forwarded connections and report that.
+const resetTime = 10 * time.Second
+
+// drainedConnections follows the connections that a drain's workers forward. The zero value is ready.
+type drainedConnections struct {
+	// earlier holds those that had been lost before the drain began, and ended describes the others.
+	earlier map[uint64]bool
+	ended   map[uint64]string
+	// due says that the deadline has passed, and early lists what was lost before.
+	due   bool
+	early []string
+	// forwarders has the addresses of the workers that forward any.
+	forwarders map[string]bool
+}
+
+// surveyConnectionsLocked takes in what a worker forwards.
+func (d *drain) surveyConnectionsLocked(node placement.NodeView, progress *v1.DrainResponse) {
+	c := &d.connections
+	delete(c.forwarders, node.Address)
+	for _, f := range node.Forwarded {
+		name := f.Actor
+		switch {
+		case f.Lost == "":
+			progress.Forwarded++
+			if c.forwarders[node.Address] = true; len(progress.Waiting) < maxWaiting {
+				progress.Waiting[name] = "it has left, and its connection to " + f.Remote + " is still forwarded"
+			}
+		case !c.earlier[f.Serial] && c.ended[f.Serial] == "":
+			c.ended[f.Serial] = fmt.Sprintf("%s: its connection to %s was reset: %s", name, f.Remote, f.Lost)
+			if !c.due {
+				c.early = append(c.early, c.ended[f.Serial])
+			}
+		}
+	}
+}
+
+// beginConnectionsLocked notes the losses that are no news to this drain.
+func (d *drain) beginConnectionsLocked(now time.Duration) {
+	d.connections = drainedConnections{earlier: map[uint64]bool{}, ended: map[uint64]string{}, forwarders: map[string]bool{}}
+	for _, name := range d.nodes {
+		node, _ := d.term.sched.Node(now, name)
+		for _, f := range node.Forwarded {
+			d.connections.earlier[f.Serial] = f.Lost != "" && d.partLocked(name).earlier == nil
+		}
+	}
+}
+
+// resetConnections ends the connections that are still forwarded at the deadline, and reports whether the workers are then empty.
+func (d *drain) resetConnections(ctx context.Context) (empty bool, err error) {
+	for giveUp := time.Now().Add(resetTime); err == nil && len(d.connections.forwarders) > 0 && time.Now().Before(giveUp); {
+		for address := range d.connections.forwarders {
+			call, cancel := context.WithDeadline(ctx, giveUp)
+			// A worker that does not answer stays in the list, or loses its lease.
+			_, _ = d.term.worker(address).ResetForwarded(call, connect.NewRequest(&v1.ResetForwardedRequest{}))
+			cancel()
+		}
+		if err = timers.Sleep(ctx, again); err == nil {
+			empty, err = d.await(ctx, time.Now())
+		}
+	}
+	return empty, err
+}
+
+func (c *drainedConnections) describe() []string { return slices.Sorted(maps.Values(c.ended)) }

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+)
+
+// DefaultStopTimeout is how long a gateway that is asked to stop waits for its connections.
+const DefaultStopTimeout = 5 * time.Minute
+
+// serveUsers serves until ctx ends. It then frees the port, and returns once the connections have ended or the time is up.
+func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Config, timeout time.Duration) error {
+	server := rpc.NewServer(g.ctx, public, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		g.busy.Add(1) // The server does not count connections that were upgraded.
+		defer g.busy.Add(-1)
+		g.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- rpc.ServeOn(server, l) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	waiting, cancel := context.WithTimeout(g.ctx, cmp.Or(timeout, DefaultStopTimeout))
+	defer cancel()
+	err := server.Shutdown(waiting)
+	for err == nil && g.busy.Load() > 0 {
+		err = timers.Sleep(waiting, 20*time.Millisecond)
+	}
+	if err != nil {
+		slog.Warn("the time to stop is up: resetting the connections that are left")
+	}
+	return nil
+}

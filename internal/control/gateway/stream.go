@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+// open returns a new connection to a port of the instance. It follows the actor through moves.
+func (p *place) open(ctx context.Context, port string) (tunnel.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+	defer cancel()
+	defer context.AfterFunc(p.ctx, cancel)()
+	g, stream := p.gateway, rand.Text()
+	transport, bare, err := p.Open(ctx, g.tunnelTLS, port, stream)
+	if err != nil {
+		return nil, err
+	} else if bare {
+		return &placeConn{transport, context.AfterFunc(p.ctx, func() { tunnel.Abort(transport) })}, nil
+	}
+	pipe := tunnel.NewPipe(g.ctx)
+	go func() {
+		defer pipe.Reset()
+		for at := p; at != nil && at.carry(pipe, transport); {
+			at, transport = g.resume(pipe.Context(), p.ID, stream)
+		}
+	}()
+	return pipe, nil
+}
+
+// carry runs a stream for as long as the place and the transport last, and reports whether it has yet to end.
+func (p *place) carry(pipe *tunnel.Pipe, transport tunnel.Conn) bool {
+	ctx, cancel := context.WithCancel(pipe.Context())
+	defer cancel()
+	defer context.AfterFunc(p.ctx, cancel)()
+	err := tunnel.Run(ctx, pipe, transport, 0)
+	return err != nil && !errors.Is(err, tunnel.ErrReset)
+}
+
+// resume finds the instance that has a stream now. It returns nil if none has, as after a failover.
+func (g *gateway) resume(ctx context.Context, actor, stream string) (*place, tunnel.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, maxHold)
+	defer cancel()
+	for began := time.Now(); ctx.Err() == nil; {
+		r := g.route(actor)
+		if r == nil || r.rest != "" || r.asleep {
+			break
+		}
+		if r.takesRequests(ctx) {
+			attempt, cancel := context.WithTimeout(ctx, workerTimeout)
+			transport, err := r.place.Resume(attempt, g.tunnelTLS, stream)
+			cancel()
+			if err == nil {
+				return r.place, transport
+			} else if errors.Is(err, tunnel.ErrReset) {
+				break
+			}
+		}
+		select {
+		case <-r.replaced:
+		case <-time.After(retryDelay(time.Since(began))):
+		case <-ctx.Done():
+		}
+	}
+	return nil, nil
+}
+
+// retryDelay spaces the attempts of one who has waited so long for a worker.
+func retryDelay(waited time.Duration) time.Duration {
+	return min(10*time.Millisecond+waited/10, 250*time.Millisecond)
+}

@@ -1,0 +1,211 @@
+package relay
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+const (
+	// silence is how long a worker that carries a forwarded connection may go unheard.
+	silence = 2 * time.Second
+	// patience is how long a connection waits for a peer that has vanished. That is enough for
+	// a worker to restart. One that has said that it will be back gets longPatience.
+	patience, longPatience = 4 * time.Second, 2 * time.Minute
+)
+
+// A role says what lies at the other side of a connection's stream.
+type role string
+
+const (
+	inbound   role = "inbound"   // a gateway, which calls this worker
+	outbound  role = "outbound"  // the worker that forwards it, which this one calls
+	forwarded role = "forwarded" // the actor's present worker, which calls this one
+)
+
+// A record is all that is known of a connection, apart from its socket. It is the note of a move's
+// cut, and what a holder keeps for the next worker, so later releases must be able to read it.
+type record struct {
+	Role   role
+	Stream string
+	// Epoch is that of the instance at this socket. For a forwarded one it is the last that ran here.
+	Actor string
+	Epoch uint64
+	// Remote is the far end of a connection that is not inbound, and Forwarder the address of the worker that has it.
+	Remote    netip.AddrPort `cbor:",omitzero"`
+	Forwarder string         `cbor:",omitempty"`
+	// Kept and Delivered were the stream's offsets when the socket's counters were At.
+	Kept, Delivered uint64
+	At              counters
+}
+
+func (r record) encode() []byte {
+	data, _ := cbor.Marshal(r) // It has only plain fields.
+	return data
+}
+
+// A conn is one connection.
+type conn struct {
+	record
+	key    string // at the holder
+	holder *holder
+	socket *socket
+	// end is the socket, behind whatever must be asked before its bytes may pass.
+	end tunnel.End
+	// calls takes the connections on which the peer wants to carry on.
+	calls chan net.Conn
+
+	// stop ends serve, which then closes stopped. The conn's owner guards both.
+	stop    context.CancelCauseFunc
+	stopped chan struct{}
+}
+
+// newConn takes over fd, a socket that stands at the record's offsets.
+func (n *Node) newConn(r record, fd int) (*conn, error) {
+	var err error
+	if r.At, err = count(fd); err != nil {
+		unix.Close(fd)
+		return nil, err
+	}
+	c, err := n.wrap(r, rand.Text(), fd, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	if r.Role == forwarded {
+		err = c.socket.undoOptions()
+	} else {
+		err = c.socket.fixBuffers(receiveBuffer)
+	}
+	if err != nil {
+		c.socket.file.Close()
+		return nil, err
+	}
+	n.holder.hold(c.key, r.encode(), fd)
+	return c, nil
+}
+
+// recoverConn takes over a socket that the last worker has left.
+func (n *Node) recoverConn(h held) (*conn, error) {
+	var r record
+	errRecord := cbor.Unmarshal(h.message[keySize:], &r)
+	taken, written, errCount := since(h.fd, r.At)
+	c, err := n.wrap(r, h.key(), h.fd, taken, written)
+	if err != nil {
+		n.holder.drop(h.key())
+		return nil, err
+	}
+	return c, errors.Join(errRecord, errCount)
+}
+
+func (n *Node) wrap(r record, key string, fd int, taken, written uint64) (*conn, error) {
+	s, err := newSocket(fd, r.Kept+taken, r.Delivered+written)
+	return &conn{record: r, key: key, holder: n.holder, socket: s, calls: make(chan net.Conn)}, err
+}
+
+// close lets go of the connection, with a reset unless it has ended in good order.
+func (c *conn) close(orderly bool) {
+	if !orderly {
+		c.socket.reset()
+	}
+	c.holder.drop(c.key)
+	c.socket.file.Close()
+}
+
+// errHalted ends a session whose worker may not be heard for now.
+var errHalted = fmt.Errorf("%w: its worker has no lease", tunnel.ErrPaused)
+
+// errAbandoned is the end of a connection whose peer has not come back.
+var errAbandoned = errors.New("the other node was not heard any more")
+
+// start serves the connection until it ends or is stopped, and then calls done with the reason.
+// Dial is nil if it is the peer that calls.
+func (c *conn) start(ctx context.Context, wait time.Duration, dial func(context.Context) (net.Conn, error), done func(error)) {
+	ctx, stop := context.WithCancelCause(ctx)
+	stopped := make(chan struct{})
+	c.stop, c.stopped = stop, stopped
+	go func() {
+		defer close(stopped)
+		defer stop(nil)
+		done(c.serve(ctx, wait, dial))
+	}()
+}
+
+func (c *conn) serve(ctx context.Context, wait time.Duration, dial func(context.Context) (net.Conn, error)) (err error) {
+	for next := net.Conn(nil); ; {
+		if next == nil {
+			if next, err = c.awaitPeer(ctx, wait, dial); err != nil {
+				return err
+			}
+		}
+		switch next, err = c.run(ctx, next); {
+		case err == nil || errors.Is(err, tunnel.ErrReset) || ctx.Err() != nil:
+			if next != nil {
+				tunnel.Abort(next)
+			}
+			if err == nil || errors.Is(err, tunnel.ErrReset) {
+				return err
+			}
+			return context.Cause(ctx)
+		case errors.Is(err, tunnel.ErrPaused):
+			wait = longPatience
+		default:
+			wait = patience
+		}
+	}
+}
+
+func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, wait, errAbandoned)
+	defer cancel()
+	if dial != nil {
+		return dial(ctx)
+	}
+	select {
+	case transport := <-c.calls:
+		return transport, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// run has one session, until that fails or the peer calls anew.
+func (c *conn) run(ctx context.Context, transport net.Conn) (next net.Conn, err error) {
+	limit := silence
+	if c.Role == inbound { // A gateway hears of a worker's death from the controllers, and its own resets the transport.
+		limit = 0
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- tunnel.Run(ctx, c.end, transport, limit) }()
+	select {
+	case next = <-c.calls:
+		cancel()
+		return next, <-result
+	case err := <-result:
+		return nil, err
+	}
+}
+
+// answer gives the connection to a peer that has called. Stopped is the conn's at the time of the call.
+func (c *conn) answer(stopped <-chan struct{}, accept Accept) error {
+	transport, err := accept()
+	if err != nil {
+		return err
+	}
+	select {
+	case c.calls <- transport:
+	case <-stopped:
+		tunnel.Abort(transport)
+	}
+	return nil
+}

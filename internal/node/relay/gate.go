@@ -1,0 +1,144 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+// A gated socket passes nothing, not even its end, while its worker may not be heard.
+type gated struct {
+	*socket
+	live func() bool
+}
+
+func (g gated) Await(ctx context.Context, offset uint64) (uint64, error) {
+	available, err := g.socket.Await(ctx, offset)
+	if !g.live() && ctx.Err() == nil {
+		return 0, errHalted
+	}
+	return available, err
+}
+
+func (g gated) Deliver(ctx context.Context, p []byte) error {
+	if !g.live() {
+		return errHalted
+	}
+	return g.socket.Deliver(ctx, p)
+}
+
+func (g gated) Finish(ctx context.Context) error {
+	if !g.live() {
+		return errHalted
+	}
+	return g.socket.Finish(ctx)
+}
+
+const (
+	// maxHold is how long a reply waits for its checkpoint before the connection is reset.
+	maxHold = 2 * time.Minute
+	// So that one checkpoint covers much, up to maxWide of an actor's connections get a wideBuffer.
+	maxWide, wideBuffer = 2, 16 << 20
+)
+
+// A durable socket yields nothing, not even its end, that a failover could take back.
+type durable struct {
+	gated
+	actor Actor
+	// widen gives the socket a wideBuffer, if it can have one.
+	widen func()
+	// saved is the latest sighting that a checkpoint holds, and unsaved has the later ones.
+	saved   sighting
+	unsaved []sighting
+}
+
+// A sighting is how far the actor had written at some moment.
+type sighting struct {
+	available uint64
+	end       error // nil while more may come
+	moment    uint64
+}
+
+func (d *durable) Await(ctx context.Context, offset uint64) (uint64, error) {
+	for d.saved.available <= offset && d.saved.end == nil {
+		if len(d.unsaved) == 0 {
+			if err := d.look(ctx, offset); err != nil {
+				return 0, err
+			}
+		}
+		if err := d.saveOldest(ctx); err != nil {
+			return 0, err
+		}
+	}
+	if d.saved.available > offset {
+		return d.saved.available, nil
+	}
+	return d.saved.available, d.saved.end
+}
+
+// look waits for the actor to get past offset, and notes that.
+func (d *durable) look(ctx context.Context, offset uint64) error {
+	available, err := d.gated.Await(ctx, offset)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, tunnel.ErrReset) || ctx.Err() != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	s := sighting{available, err, d.actor.Moment()}
+	if last := len(d.unsaved) - 1; last >= 0 && d.unsaved[last].moment == s.moment {
+		d.unsaved = d.unsaved[:last]
+	}
+	if d.unsaved = append(d.unsaved, s); available-d.saved.available > receiveBuffer/4 {
+		d.widen()
+	}
+	return nil
+}
+
+// saveOldest waits for a checkpoint, and looks on meanwhile: what comes before its cut rides on it.
+func (d *durable) saveOldest(ctx context.Context) error {
+	waiting, saved := context.WithTimeout(ctx, maxHold)
+	defer saved()
+	result, moment := make(chan error, 1), d.unsaved[0].moment
+	go func() {
+		result <- d.actor.SaveMoment(waiting, moment)
+		saved()
+	}()
+	for last := d.unsaved[len(d.unsaved)-1]; last.end == nil && d.look(waiting, last.available) == nil; {
+		last = d.unsaved[len(d.unsaved)-1]
+	}
+	if err := <-result; err != nil {
+		return cmp.Or(context.Cause(ctx), tunnel.ErrReset)
+	}
+	d.saved, d.unsaved = d.unsaved[0], d.unsaved[1:]
+	return nil
+}
+
+// A bare is an End as a plain connection, for a gateway that knows no streams.
+type bare struct {
+	net.Conn // for its addresses and deadlines
+	ctx      context.Context
+	conn     *conn
+}
+
+func (b bare) Read(p []byte) (int, error) {
+	end := b.conn.end
+	kept, _ := end.Offsets()
+	available, err := end.Await(b.ctx, kept)
+	if err != nil {
+		return 0, err
+	}
+	n := end.Peek(p[:min(uint64(len(p)), available-kept)], kept)
+	return n, end.Discard(kept + uint64(n))
+}
+
+func (b bare) Write(p []byte) (int, error) { return len(p), b.conn.end.Deliver(b.ctx, p) }
+func (b bare) CloseWrite() error           { return b.conn.end.Finish(b.ctx) }
+
+// Reset is for tunnel.Abort.
+func (b bare) Reset() { b.conn.socket.reset() }
+
+// Close leaves the socket to its Set.
+func (b bare) Close() error { return nil }

@@ -1,0 +1,131 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/fence"
+	"github.com/stet-run/stet/internal/node/network"
+)
+
+// Config describes one worker.
+type Config struct {
+	// Dir holds the way to the sockets that outlive it. If it is empty, none do.
+	Dir string
+	// Address is where other workers reach it, and TLS how it calls them.
+	Address string
+	TLS     *tls.Config
+	// Network and Fence have the links of its actors. Without them nothing is forwarded.
+	Network *network.Node
+	Fence   *fence.Fence
+	// Live reports whether it has the lease at this instant.
+	Live func(lease string) bool
+	// Changed is called when Forwarded would return something else.
+	Changed func()
+}
+
+// A Node is the relayed connections of one worker. Goroutines may share it.
+type Node struct {
+	config Config
+	holder *holder
+	// ctx ends, with tunnel.ErrPaused as its cause, when the worker stops.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// watching counts the goroutines that look after a link.
+	watching sync.WaitGroup
+
+	mu    sync.Mutex
+	lease string
+	sets  map[*Set]bool
+	// unclaimed has what the last worker left of instances' connections, until Recovered.
+	unclaimed []*conn
+	links     map[string]*keptLink
+	lost      []Forwarded
+}
+
+// Open takes over the connections of the last worker in the directory. It forwards
+// at once. Those of instances wait for NewSet, and Recovered must follow.
+// The program's main function must call reexec.Init.
+func Open(config Config) (_ *Node, err error) {
+	n := &Node{config: config, sets: map[*Set]bool{}, links: map[string]*keptLink{}}
+	var found []held
+	if config.Dir != "" {
+		if n.holder, found, err = openHolder(config.Dir); err != nil {
+			return nil, fmt.Errorf("find the last worker's connections: %w", err)
+		}
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	var forwarding []*conn
+	for _, h := range found {
+		switch c, err := n.recoverConn(h); {
+		case err != nil:
+			if slog.Info("a connection is not recovered", "error", err); c != nil {
+				c.close(false)
+			}
+		case c.Role == forwarded:
+			forwarding = append(forwarding, c)
+		default:
+			n.unclaimed = append(n.unclaimed, c)
+		}
+	}
+	n.recoverLinks(forwarding)
+	return n, nil
+}
+
+// live reports whether forwarded connections may pass.
+func (n *Node) live() bool {
+	n.mu.Lock()
+	lease := n.lease
+	n.mu.Unlock()
+	return n.config.Live(lease)
+}
+
+// claim registers a set, and returns the connections that were left for it.
+func (n *Node) claim(s *Set) (conns []*conn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.sets[s] = true
+	n.unclaimed = slices.DeleteFunc(n.unclaimed, func(c *conn) bool {
+		own := c.Actor == s.id && c.Epoch == s.epoch && c.Stream != ""
+		if own {
+			conns = append(conns, c)
+		}
+		return own
+	})
+	return conns
+}
+
+func (n *Node) forget(s *Set) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.sets, s)
+}
+
+// Recovered resets the connections of the instances that have not been found again.
+func (n *Node) Recovered() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, c := range n.unclaimed {
+		c.close(false)
+	}
+	n.unclaimed = nil
+}
+
+// Close tells every peer to wait, and leaves the connections to the next worker.
+func (n *Node) Close() {
+	n.stop(tunnel.ErrPaused)
+	n.mu.Lock()
+	sets := slices.Collect(maps.Keys(n.sets))
+	n.mu.Unlock()
+	for _, s := range sets {
+		s.pause()
+	}
+	n.watching.Wait()
+	n.holder.close()
+}

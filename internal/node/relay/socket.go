@@ -1,0 +1,225 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/engine/sockets"
+)
+
+// The buffers of a socket that faces an actor, as the kernel counts them. They are fixed,
+// so that a peer that has stalled holds little of the host's memory.
+const sendBuffer, receiveBuffer = tunnel.Window / 2, 3 * tunnel.Window / 2
+
+// A socket is a TCP socket as the End of a stream.
+type socket struct {
+	file      *os.File
+	raw       syscall.RawConn
+	delivered atomic.Uint64
+
+	mu   sync.Mutex // Held during calls that use or change the two fields below.
+	kept uint64
+	// broken says that a write has taken the error that would have told a reset from an orderly end.
+	broken bool
+}
+
+// newSocket takes over fd, whose receive queue begins at the offset kept.
+func newSocket(fd int, kept, delivered uint64) (*socket, error) {
+	err := errors.Join(
+		unix.SetNonblock(fd, true),
+		// If all its holders die, its peer must not see an orderly end.
+		unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
+		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NODELAY, 1))
+	s := &socket{file: os.NewFile(uintptr(fd), "socket"), kept: kept}
+	s.delivered.Store(delivered)
+	if err == nil {
+		s.raw, err = s.file.SyscallConn()
+	}
+	if err != nil {
+		s.file.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *socket) control(f func(fd int) error) (err error) {
+	closed := s.raw.Control(func(fd uintptr) { err = f(int(fd)) })
+	return cmp.Or(closed, err)
+}
+
+// fixBuffers sizes a socket that faces an actor.
+func (s *socket) fixBuffers(receive int) error {
+	return s.control(func(fd int) error {
+		// The kernel doubles what it is given. Without privilege, as in tests, it sets a limit.
+		set := func(forced, plain, size int) error {
+			if unix.SetsockoptInt(fd, unix.SOL_SOCKET, forced, size/2) == nil {
+				return nil
+			}
+			return unix.SetsockoptInt(fd, unix.SOL_SOCKET, plain, size/2)
+		}
+		return errors.Join(
+			set(unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, sendBuffer), set(unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, receive),
+			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, receive))
+	})
+}
+
+// undoOptions takes from a socket that was the actor's whatever would hold bytes back or hide them.
+func (s *socket) undoOptions() error {
+	return s.control(func(fd int) error {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, -1) // TCP lacks it before Linux 6.9.
+		return errors.Join(
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1),
+			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_CORK, 0))
+	})
+}
+
+// reset cuts the connection off at once, whoever else holds the socket.
+func (s *socket) reset() { _ = s.control(sockets.Reset) } // One that has ended needs no reset.
+
+// wait calls try whenever the socket may have changed, until it reports true.
+func (s *socket) wait(ctx context.Context, writing bool, try func(fd int) bool) error {
+	poll, setDeadline := s.raw.Read, s.file.SetReadDeadline
+	if writing {
+		poll, setDeadline = s.raw.Write, s.file.SetWriteDeadline
+	}
+	defer context.AfterFunc(ctx, func() { _ = setDeadline(time.Unix(1, 0)) })() // A file that is closed wakes too.
+	for ctx.Err() == nil {
+		err := poll(func(fd uintptr) bool { return try(int(fd)) })
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		if err := setDeadline(time.Time{}); err != nil { // It was this wait's or an earlier one's.
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (s *socket) Offsets() (kept, delivered uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.kept, s.delivered.Load()
+}
+
+func (s *socket) Await(ctx context.Context, offset uint64) (available uint64, err error) {
+	failure := s.wait(ctx, false, func(fd int) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		// The count is read last: no byte can follow an end that was seen before it.
+		events, errPoll := pending(fd)
+		n, errCount := unix.IoctlGetInt(fd, unix.SIOCINQ)
+		switch available = s.kept + uint64(n); {
+		case errPoll != nil || errCount != nil:
+			err = tunnel.ErrReset
+		case available > offset:
+		case events&unix.POLLERR != 0 || s.broken:
+			err = tunnel.ErrReset
+		case events&unix.POLLRDHUP != 0:
+			err = io.EOF
+		default:
+			return false
+		}
+		return true
+	})
+	return available, cmp.Or(failure, err)
+}
+
+func pending(fd int) (int16, error) {
+	fds := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+	for {
+		if _, err := unix.Poll(fds, 0); !errors.Is(err, unix.EINTR) {
+			return fds[0].Revents, err
+		}
+	}
+}
+
+// skipped takes the bytes that lie before those that a peek is for. Nobody reads it.
+var skipped [64 << 10]byte
+
+func (s *socket) Peek(p []byte, offset uint64) (n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if offset < s.kept {
+		return 0
+	}
+	skip := int(offset - s.kept)
+	var buffers [][]byte
+	for left := skip; left > 0; left -= len(skipped) {
+		buffers = append(buffers, skipped[:min(left, len(skipped))])
+	}
+	_ = s.control(func(fd int) (err error) { // Await tells of any failure.
+		n, _, _, _, err = unix.RecvmsgBuffers(fd, append(buffers, p), nil, unix.MSG_PEEK)
+		return err
+	})
+	return max(n-skip, 0)
+}
+
+func (s *socket) Discard(offset uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.kept < offset {
+		err := s.control(func(fd int) error {
+			n, _, err := unix.Recvfrom(fd, skipped[:min(offset-s.kept, uint64(len(skipped)))], unix.MSG_TRUNC)
+			if err == nil && n == 0 {
+				err = io.ErrUnexpectedEOF
+			}
+			s.kept += uint64(max(n, 0))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *socket) Deliver(ctx context.Context, p []byte) (err error) {
+	failure := s.wait(ctx, true, func(fd int) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for len(p) > 0 {
+			n, errSend := unix.SendmsgN(fd, p, nil, nil, unix.MSG_NOSIGNAL)
+			if errors.Is(errSend, unix.EAGAIN) {
+				return false
+			} else if errSend != nil {
+				s.broken, err = true, tunnel.ErrReset
+				break
+			}
+			p = p[n:]
+			s.delivered.Add(uint64(n))
+		}
+		return true
+	})
+	return cmp.Or(failure, err)
+}
+
+func (s *socket) Finish(ctx context.Context) (err error) {
+	failure := s.wait(ctx, true, func(fd int) bool {
+		_ = unix.Shutdown(fd, unix.SHUT_WR) // It fails once the connection has ended.
+		info, errInfo := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+		unacked, errCount := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		// The end itself counts as one. A peer that has closed may answer it with a reset.
+		if errInfo != nil || errCount != nil || info.State == unix.BPF_TCP_CLOSE && unacked > 1 {
+			err = tunnel.ErrReset
+		}
+		return err != nil || unacked == 0 || info.State == unix.BPF_TCP_CLOSE
+	})
+	return cmp.Or(failure, err)
+}
+
+func (s *socket) isBroken() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.broken
+}

@@ -1,0 +1,83 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/node/relay"
+)
+
+// openRelay takes over the connections that the last worker has left.
+func (w *worker) openRelay() (err error) {
+	config := w.Config.relay
+	config.Address, config.TLS, config.Changed = w.Advertise, w.Identity.ClientTLS(pki.Worker), w.changed
+	config.TLS.NextProtos = []string{"http/1.1"}
+	config.Live = func(lease string) bool {
+		t := w.currentTenure()
+		return t.lease == lease && t.live()
+	}
+	w.relay, err = relay.Open(config)
+	return err
+}
+
+// forwardUnderLease passes each lease on to the connections that are forwarded.
+func (w *worker) forwardUnderLease() error {
+	for {
+		t := w.currentTenure()
+		w.relay.SetLease(t.lease)
+		select {
+		case <-t.ctx.Done():
+		case <-w.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// leaving readies the connections that an instance made itself to outlive it, while its last
+// cut is committed. If that works, left has them forwarded, or reset unless the actor has moved.
+func (r *running) leaving() (left func(committed, moved bool)) {
+	netns, err := r.NetNS()
+	if errors.Is(err, errors.ErrUnsupported) {
+		return func(bool, bool) {}
+	}
+	surveyed := make(chan error, 1)
+	go func() { surveyed <- errors.Join(err, r.connections.Survey(netns)) }()
+	return func(committed, moved bool) {
+		err := <-surveyed
+		if committed {
+			err = errors.Join(err, r.connections.Leave(netns, moved))
+		} else {
+			netns.Close()
+		}
+		if err != nil {
+			slog.Error("keep the connections of an actor that has left", "actor", r.ID(), "error", err)
+		}
+	}
+}
+
+func (w *worker) reportForwarded() (all []*v1.Report_Forwarded) {
+	for _, f := range w.relay.Forwarded() {
+		all = append(all, &v1.Report_Forwarded{Id: f.Actor, Remote: f.Remote.String(), Lost: f.Lost, Serial: f.Serial})
+	}
+	return all
+}
+
+// ResetForwarded implements the API.
+func (w *worker) ResetForwarded(context.Context, *connect.Request[v1.ResetForwardedRequest]) (*connect.Response[v1.ResetForwardedResponse], error) {
+	w.relay.ResetForwarded()
+	w.changed()
+	return connect.NewResponse(&v1.ResetForwardedResponse{}), nil
+}
+
+// changed has the leader told at once that the forwarded connections have changed.
+func (w *worker) changed() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.version++
+	w.hurry()
+}

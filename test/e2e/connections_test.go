@@ -1,0 +1,442 @@
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/node/network/networktest"
+)
+
+// The program echoes on port 7000, and on as many connections to the outside as it is told to make.
+// It prints how each ends. Port 7001 is slow to accept, and port 8000 echoes the body of a request.
+const echoer = `
+import http.server, socket, sys, threading, time
+def echo(c, name):
+    try:
+        while data := c.recv(100000):
+            c.sendall(data)
+        c.close()
+        sys.stdout.write(f"{name} ended\n")
+    except OSError as e:
+        sys.stdout.write(f"{name} {type(e).__name__}\n")
+def start(f, *args):
+    threading.Thread(target=f, args=args).start()
+def serve(port, delay):
+    server = socket.create_server(("127.0.0.1", port), backlog=500)
+    while True:
+        time.sleep(delay)
+        start(echo, server.accept()[0], "inbound")
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.send_response(200)
+        self.end_headers()
+        while size := int(self.rfile.readline(), 16):
+            self.wfile.write(self.rfile.read(size + 2)[:-2])
+        self.rfile.readline()
+start(serve, 7000, 0)
+start(serve, 7001, 0.1)
+start(http.server.ThreadingHTTPServer(("", 8000), Handler).serve_forever)
+for _ in range(int(sys.argv[1])):
+    start(echo, socket.create_connection(("far.example", 8000)), "outbound")
+threading.Event().wait()
+`
+
+// runEchoer starts the program on worker-1, and returns the far ends of its n connections.
+func runEchoer(t *testing.T, c *localtest.Cluster, n int, flags ...string) (far []*net.TCPConn) {
+	l := networktest.Listen(t, c.World.Outside, ":8000")
+	defer l.Close()
+	args := append([]string{"run", "--name=a", "--node=worker-1", "--port=7000", "--port=7001", "--port=8000"}, flags...)
+	c.Run(append(args, "--", "python3", "-uc", echoer, fmt.Sprint(n))...)
+	for range n {
+		conn, err := l.Accept()
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		far = append(far, conn.(*net.TCPConn))
+	}
+	return far
+}
+
+// dialPort opens raw TCP to a published port.
+func dialPort(address string) (*net.TCPConn, error) {
+	u, err := url.Parse(address)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := net.Dial("tcp", u.Host)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: stet-tcp\r\n\r\n", u.Path, u.Host)
+	res, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // The connection is the caller's.
+	if err == nil && res.StatusCode != http.StatusSwitchingProtocols {
+		err = errors.New(res.Status)
+	}
+	return conn.(*net.TCPConn), err
+}
+
+// A crowd of talkers send bytes that never repeat, and check that exactly those come back.
+type crowd struct {
+	t       *testing.T
+	talking sync.WaitGroup
+	over    chan struct{}
+	heard   []*atomic.Int64
+}
+
+func newCrowd(t *testing.T) *crowd {
+	c := &crowd{t: t, over: make(chan struct{})}
+	t.Cleanup(c.end)
+	return c
+}
+
+// talk writes a piece of up to size bytes at every pause. A deaf talker reads nothing until the end.
+func (c *crowd) talk(name string, w io.Writer, closeWrite func() error, r io.Reader, size int, pause time.Duration, deaf bool) {
+	seed := [32]byte{byte(len(c.heard)), byte(len(c.heard) >> 8)}
+	var said, heard atomic.Int64
+	if !deaf {
+		c.heard = append(c.heard, &heard)
+	}
+	c.talking.Go(func() {
+		for text, piece := rand.NewChaCha8(seed), make([]byte, size); ; {
+			n, _ := text.Read(piece[:1+rand.N(size)])
+			said.Add(int64(n))
+			if _, err := w.Write(piece[:n]); err != nil {
+				c.t.Errorf("%s: write: %v", name, err)
+				return
+			}
+			select {
+			case <-c.over:
+				_ = closeWrite() // The reader finds out.
+				return
+			case <-time.After(pause):
+			}
+		}
+	})
+	c.talking.Go(func() {
+		if deaf {
+			<-c.over
+		}
+		for text, got, want := rand.NewChaCha8(seed), make([]byte, 64<<10), make([]byte, 64<<10); ; {
+			n, err := r.Read(got)
+			if _, _ = text.Read(want[:n]); !bytes.Equal(got[:n], want[:n]) {
+				c.t.Errorf("%s: wrong bytes after %d", name, heard.Load())
+				return
+			}
+			if heard.Add(int64(n)); err != nil {
+				if !errors.Is(err, io.EOF) || heard.Load() != said.Load() {
+					c.t.Errorf("%s: %v after %d of %d bytes", name, err, heard.Load(), said.Load())
+				}
+				return
+			}
+		}
+	})
+}
+
+// talkOn has one connection flood, one stall with full buffers, and the others chat.
+func (c *crowd) talkOn(name string, conns []*net.TCPConn) {
+	for i, conn := range conns {
+		size, pause := 200, 50*time.Millisecond
+		if i < 2 {
+			size, pause = 200_000, 2*time.Millisecond
+		}
+		must(c.t, conn.SetDeadline(time.Now().Add(localtest.Patience)))
+		c.talk(fmt.Sprint(name, " ", i), conn, conn.CloseWrite, conn, size, pause, i == 1)
+	}
+}
+
+// awaitAll returns once every talker that listens has heard more.
+func (c *crowd) awaitAll(cluster *localtest.Cluster) {
+	c.t.Helper()
+	before := make([]int64, len(c.heard))
+	for i, heard := range c.heard {
+		before[i] = heard.Load()
+	}
+	cluster.Eventually(func() error {
+		for i, heard := range c.heard {
+			if heard.Load() == before[i] && !c.t.Failed() {
+				return fmt.Errorf("talker %d hears nothing", i)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *crowd) end() {
+	select {
+	case <-c.over:
+	default:
+		close(c.over)
+	}
+	c.talking.Wait()
+}
+
+// talkInbound opens n raw connections and one HTTP request whose body and reply both stream. It also keeps making short connections.
+func (c *crowd) talkInbound(urls map[int]string, n int) {
+	var conns []*net.TCPConn
+	for range n {
+		conn, err := dialPort(urls[7000])
+		must(c.t, err)
+		c.t.Cleanup(func() { conn.Close() })
+		conns = append(conns, conn)
+	}
+	c.talkOn("inbound", conns)
+	body, upload := io.Pipe()
+	reply, download := io.Pipe()
+	c.talking.Go(func() {
+		res, err := http.Post(urls[8000], "", body)
+		if err == nil {
+			defer res.Body.Close()
+			_, err = io.Copy(download, res.Body)
+		}
+		download.CloseWithError(err)
+	})
+	c.talk("request", upload, upload.Close, reply, 5000, 10*time.Millisecond, false)
+	for range 3 { // So that some wait to be accepted at any time.
+		c.talking.Go(func() {
+			for turn := 0; !c.t.Failed(); turn++ {
+				if err := askOnce(urls[7001], fmt.Sprint("turn ", turn)); err != nil {
+					c.t.Errorf("short connection: %v", err)
+				}
+				select {
+				case <-c.over:
+					return
+				default:
+				}
+			}
+		})
+	}
+}
+
+func askOnce(address, text string) error {
+	conn, err := dialPort(address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	fmt.Fprint(conn, text)
+	err = errors.Join(conn.CloseWrite(), conn.SetDeadline(time.Now().Add(localtest.Patience)))
+	if got, errRead := io.ReadAll(conn); errRead != nil || string(got) != text {
+		return fmt.Errorf("sent %q, got %q and %w", text, got, errRead)
+	}
+	return err
+}
+
+// talkToCommand talks to cat, through stet exec.
+func (c *crowd) talkToCommand(cluster *localtest.Cluster) {
+	cmd := cluster.Command(context.Background(), "exec", "-i", "a", "--", "cat")
+	in, err := cmd.StdinPipe()
+	must(c.t, err)
+	out, err := cmd.StdoutPipe()
+	must(c.t, errors.Join(err, cmd.Start()))
+	c.t.Cleanup(func() { _ = cmd.Process.Kill() })
+	c.talk("exec", in, in.Close, out, 2000, 20*time.Millisecond, false)
+}
+
+// startDrain returns the way to the result of a drain.
+func startDrain(c *localtest.Cluster, args ...string) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.Try(append([]string{"node", "drain"}, args...)...)
+		result <- err
+	}()
+	return result
+}
+
+func awaitGone(c *localtest.Cluster, node string) localtest.Actor {
+	return c.Await("a", func(a localtest.Actor) bool { return a.State == "running" && a.Node != node })
+}
+
+func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
+	for name, flags := range map[string][]string{"plain": nil, "durable": {"--durable-replies"}} {
+		t.Run(name, func(t *testing.T) {
+			c := localtest.Start(t)
+			outbound, inbound := newCrowd(t), newCrowd(t)
+			outbound.talkOn("outbound", runEchoer(t, c, 5, flags...))
+			inbound.talkInbound(c.Inspect("a").URLs, 50)
+			inbound.talkToCommand(c)
+			for _, step := range []string{
+				"fault restart worker-1", "move a --to worker-2", "move a --to worker-3", "fault restart worker-1",
+				"fault restart worker-3", "move a --to worker-1", "move a --to worker-2",
+			} {
+				inbound.awaitAll(c)
+				outbound.awaitAll(c)
+				awaitAllReady(c)
+				t.Log(step)
+				c.Run(strings.Fields(step)...)
+			}
+			// The worker that only runs the actor is soon done. The one on which it connected has to wait.
+			c.Run("node", "drain", "worker-2")
+			c.Run("fault", "kill", "worker-2")
+			drained := startDrain(c, "worker-1")
+			awaitGone(c, "worker-1")
+			inbound.awaitAll(c)
+			outbound.awaitAll(c)
+			select {
+			case err := <-drained:
+				t.Fatalf("the drain has returned %v while connections are forwarded", err)
+			default:
+			}
+			outbound.end()
+			must(t, <-drained)
+			c.Run("fault", "kill", "worker-1")
+			inbound.awaitAll(c)
+			inbound.end()
+			if log := c.Run("logs", "a"); strings.Contains(log, "Error") || strings.Count(log, "outbound ended") != 5 {
+				t.Errorf("the actor has seen a connection fail:\n%s", log)
+			}
+		})
+	}
+}
+
+// expectReset reads on until a connection is reset.
+func expectReset(t *testing.T, name string, conn net.Conn) {
+	t.Helper()
+	must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	if _, err := io.Copy(io.Discard, conn); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("%s got %v, want a reset", name, err)
+	}
+}
+
+func awaitOutput(c *localtest.Cluster, want string) {
+	c.Eventually(func() error {
+		if log, err := c.Try("logs", "a"); !strings.Contains(log, want) {
+			return fmt.Errorf("the actor has printed %q (%w), and not %q", log, err, want)
+		}
+		return nil
+	})
+}
+
+func TestBothEndsAreToldOfAConnectionThatHasToEnd(t *testing.T) {
+	c := localtest.Start(t)
+	remote := netip.AddrPortFrom(networktest.Public, 8000).String()
+	const seen = "outbound ConnectionResetError"
+	scene := func(name string, play func(t *testing.T, far net.Conn)) {
+		t.Run(name, func(t *testing.T) {
+			far := runEchoer(t, c, 1)[0]
+			awaitEcho(t, far)
+			play(t, far)
+			c.Run("rm", "a")
+			c.Run("fault", "start", "worker-1")
+			c.Run("fault", "start", "worker-2")
+			c.Run("node", "uncordon", "worker-1")
+			awaitAllReady(c)
+		})
+	}
+	scene("at a drain's deadline", func(t *testing.T, far net.Conn) {
+		c.Run("move", "a")
+		var result struct {
+			Ended []string `json:"ended_connections"`
+		}
+		c.JSON(&result, "node", "drain", "--timeout=1s", "worker-1")
+		if len(result.Ended) != 1 || !strings.Contains(result.Ended[0], remote) {
+			t.Errorf("the drain names %q, want the connection to %s", result.Ended, remote)
+		}
+		c.Run("fault", "kill", "worker-1")
+		expectReset(t, "the far end", far)
+		awaitOutput(c, seen)
+	})
+	scene("at a suspension", func(t *testing.T, far net.Conn) {
+		c.Run("suspend", "a")
+		expectReset(t, "the far end", far)
+		c.Run("resume", "a")
+		awaitOutput(c, seen)
+	})
+	scene("when the forwarder dies", func(t *testing.T, far net.Conn) {
+		drained := startDrain(c, "worker-1")
+		awaitGone(c, "worker-1")
+		awaitEcho(t, far)
+		c.Run("fault", "kill", "worker-1")
+		if err := <-drained; err == nil || !strings.Contains(err.Error(), remote) {
+			t.Errorf("the drain returned %v, want an error that names the connection to %s", err, remote)
+		}
+		awaitOutput(c, seen)
+	})
+	scene("when the new worker dies", func(t *testing.T, far net.Conn) {
+		client, err := dialPort(c.Inspect("a").URLs[7000])
+		must(t, err)
+		defer client.Close()
+		awaitEcho(t, client)
+		c.Run("move", "a", "--to", "worker-2")
+		awaitEcho(t, far)
+		awaitEcho(t, client)
+		c.Run("fault", "kill", "worker-2")
+		expectReset(t, "the far end", far)
+		expectReset(t, "the client", client)
+		awaitOutput(c, seen)
+		awaitOutput(c, "inbound ConnectionResetError")
+	})
+}
+
+func awaitEcho(t *testing.T, conn net.Conn) {
+	t.Helper()
+	must(t, conn.SetDeadline(time.Now().Add(localtest.Patience)))
+	fmt.Fprint(conn, "x")
+	_, err := conn.Read(make([]byte, 1))
+	must(t, err)
+}
+
+// The program's last write is far larger than the far end has taken when it closes its socket.
+func TestAClosedSocketIsFlushedBeforeADrainReturns(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	l := networktest.Listen(t, c.World.Outside, ":8000")
+	defer l.Close()
+	c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", `
+import socket, time
+c, sent = socket.create_connection(("far.example", 8000), timeout=1), 0
+try:
+    while True:
+        sent += c.send(bytes(65536))
+except TimeoutError:
+    c.close()
+print("sent", sent, "bytes")
+time.sleep(600)`)
+	far, err := l.Accept()
+	must(t, err)
+	defer far.Close()
+	awaitOutput(c, "sent")
+	drained := startDrain(c, "worker-1")
+	awaitGone(c, "worker-1")
+	must(t, far.SetDeadline(time.Now().Add(localtest.Patience)))
+	n, err := io.Copy(io.Discard, far)
+	must(t, errors.Join(err, <-drained))
+	if log := c.Run("logs", "a"); !strings.Contains(log, fmt.Sprint("sent ", n, " bytes")) {
+		t.Errorf("%d bytes arrived, but the program says %q", n, log)
+	}
+}
+
+func TestAGatewayThatStopsLetsItsConnectionsFinish(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	runEchoer(t, c, 0)
+	address := c.Inspect("a").URLs[7000]
+	client, err := dialPort(address)
+	must(t, err)
+	talkers := newCrowd(t)
+	talkers.talkOn("client", []*net.TCPConn{client})
+	first := c.Node("gateway-1").Pid
+	must(t, syscall.Kill(first, syscall.SIGTERM))
+	c.Eventually(func() error {
+		if askOnce(address, "hello") == nil {
+			return errors.New("the gateway still takes connections")
+		}
+		return nil
+	})
+	c.Run("move", "a")
+	talkers.awaitAll(c)
+	talkers.end()
+	c.Eventually(func() error { return askOnce(address, "to the next gateway") })
+}
