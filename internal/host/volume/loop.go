@@ -39,11 +39,11 @@ const (
 	Ignore                // It is cut off, and may stay for long. Take another device.
 )
 
-// EndOlderCopy fails the volume of an older copy of actor id that has device, so that its worker removes it.
-// That copy must have lost the actor for good.
-func EndOlderCopy(id string, device uint64) error {
+// EndOlderCopy fails the volume that has device if it is actor id's from before epoch, so that its worker removes it.
+// The actor's head must have reached that epoch.
+func EndOlderCopy(id string, epoch, device uint64) error {
 	user, _ := userOf(int(unix.Minor(device)))
-	if dir, running := serverDir(user.server); running && user.actor == actorTag(id) {
+	if dir, running := serverDir(user.server); running && user.actor == actorTag(id) && user.epoch < epoch {
 		return killServer(user.server, dir)
 	}
 	return nil
@@ -76,7 +76,7 @@ func attachLoop(ctx context.Context, c Config, st *state) (*os.File, error) {
 			return nil, err
 		}
 		var dev *os.File
-		dev, err = bindLoop(st.Loop, disk, loopUser{st.Pid, actorTag(c.ID)})
+		dev, err = bindLoop(st.Loop, disk, loopUser{st.Pid, actorTag(c.ID), c.Epoch})
 		switch {
 		case err == nil:
 			return dev, nil
@@ -109,14 +109,14 @@ func worthWaiting(c Config, st *state, waited time.Duration) bool {
 
 // A loopUser is a block server, and the actor that it serves.
 type loopUser struct {
-	server int
-	actor  uint64
+	server       int
+	actor, epoch uint64
 }
 
 func actorTag(id string) uint64 { return crc64.Checksum([]byte(id), crc64.MakeTable(crc64.ECMA)) }
 
 func (u loopUser) label() (label [unix.LO_NAME_SIZE]byte) {
-	copy(label[:], fmt.Sprint(ServerName, " ", u.server, " ", u.actor))
+	copy(label[:], fmt.Sprint(ServerName, " ", u.server, " ", u.actor, " ", u.epoch))
 	return label
 }
 
@@ -131,7 +131,7 @@ func userOf(n int) (u loopUser, bound bool) {
 	if err != nil {
 		return u, false
 	}
-	_, _ = fmt.Sscanf(unix.ByteSliceToString(info.File_name[:]), ServerName+" %d %d", &u.server, &u.actor)
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(info.File_name[:]), ServerName+" %d %d %d", &u.server, &u.actor, &u.epoch)
 	return u, true
 }
 

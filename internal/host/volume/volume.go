@@ -38,8 +38,9 @@ var (
 
 // Config describes a volume.
 type Config struct {
-	// ID is the actor's.
-	ID string
+	// ID is the actor's, and Epoch its instance's.
+	ID    string
+	Epoch uint64
 	// Device is the number that the files had, or zero for one that comes from ID.
 	// If it is in use, they get another: see [Volume.Rehearsal].
 	Device uint64

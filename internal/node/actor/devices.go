@@ -32,7 +32,7 @@ func (in *Instance) checkDevices(needs engine.Needs, plan life.Plan) error {
 	}
 	if err := needs.CheckDevices(in.sandbox); err != nil {
 		if plan.Final { // The next try then gets them.
-			err = errors.Join(err, volume.EndOlderCopy(in.ID(), needs.Devices.Root))
+			err = errors.Join(err, volume.EndOlderCopy(in.ID(), plan.Epoch, needs.Devices.Root))
 		}
 		return err
 	}

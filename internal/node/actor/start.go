@@ -140,7 +140,7 @@ func round(d time.Duration) time.Duration { return d.Round(100 * time.Microsecon
 // build makes an empty sandbox, on a volume that holds the files of saved.
 func (in *Instance) build(ctx context.Context, plan life.Plan, saved *snapshot.Generation, with *helpers) (err error) {
 	config, actor, from := in.host.config, in.record.Spec, plan.From
-	disk := volume.Config{ID: in.ID(), Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
+	disk := volume.Config{ID: in.ID(), Epoch: plan.Epoch, Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
 	if from.Generation > 0 {
 		if needs, err = engine.Describe(saved.State); err != nil {
