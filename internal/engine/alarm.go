@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"time"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -37,7 +38,11 @@ func (t *Tree) ring(a tracee.Alarm) {
 	if !due {
 		return
 	}
-	if p, err := t.stop(t.ctx, a.Tid, alone); err == nil {
+	p, err := t.stop(t.ctx, a.Tid, alone)
+	if errors.Is(err, tracee.ErrDebugged) {
+		p, err = t.stop(t.ctx, 0, tracee.Options{Limit: firstLimit})
+	}
+	if err == nil {
 		_ = p.end(false)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -63,8 +64,6 @@ const (
 	shortAttempts         = 3
 	// vdsoAttempts is how often a tree that is to move gets another chance to stop outside the vDSO.
 	vdsoAttempts = 8
-	// briefly is how long Cut waits for a debugger to leave.
-	briefly = 300 * time.Millisecond
 	// longestGrace is how long a server may get to catch up with its stopped clients.
 	longestGrace = 32 * time.Millisecond
 	// patience is how long Cut goes on trying.
@@ -100,7 +99,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 		} else if errors.Is(err, tracee.ErrSlow) {
 			t.slowStops = weigh(t.slowStops, time.Since(tried))
 		}
-		if c.calledStopped || time.Since(began) >= patienceFor(err) {
+		if c.calledStopped || !errors.Is(err, tracee.ErrBusy) || time.Since(began) >= patience {
 			return cut, err
 		}
 		if backlog, ok := errors.AsType[*sockets.BacklogError](err); ok {
@@ -115,17 +114,6 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 			return nil, context.Cause(ctx)
 		}
 	}
-}
-
-// patienceFor returns how long Cut goes on trying while its attempts end so.
-func patienceFor(err error) time.Duration {
-	if refusal, ok := errors.AsType[*tracee.UnsupportedError](err); ok && refusal.Brief {
-		return briefly
-	}
-	if errors.Is(err, tracee.ErrBusy) {
-		return patience
-	}
-	return 0
 }
 
 // stopLimit returns the limit for a stop that follows so many slow ones.
@@ -262,7 +250,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	var lastPid int
 	parts.Go(func() (err error) {
 		defer k.splits.note("threads")
-		k.Tasks, err = task.Capture(p.Group, k.table, c.config.Sandbox.HostID())
+		k.Tasks, err = task.Capture(p.Group, k.table, c.config.Sandbox.HostID(), &c.tasks)
 		return err
 	})
 	parts.Go(func() (err error) {
@@ -314,6 +302,7 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 	}
 	k.CPU = forMemory(k.CPU, k.Memory)
 	cut.Memory, cut.Needs = k.pages.Stats(), k.CPU
+	k.placeScratch()
 	if err := k.Tasks.Check(); err != nil {
 		return nil, err
 	}
@@ -328,4 +317,23 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 		return nil, fmt.Errorf("encode the state: %w", err)
 	}
 	return cut, nil
+}
+
+// placeScratch finds room among each process's mappings for the scratch memory of its restore.
+func (s *state) placeScratch() {
+	places := map[int]uint64{}
+	for _, space := range s.Memory.Spaces {
+		at := tracee.ScratchRange
+		for _, m := range space.Mappings { // They are in order.
+			if m.Start < at.End && m.End > at.Start {
+				at = page.Range{Start: m.End, End: m.End + at.End - at.Start}
+			}
+		}
+		for _, pid := range space.Pids {
+			places[pid] = at.Start
+		}
+	}
+	for _, p := range s.Tasks.Processes {
+		p.Scratch = places[p.Pid]
+	}
 }

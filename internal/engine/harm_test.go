@@ -138,9 +138,6 @@ func TestCutsRefuseNoAttachByAChild(t *testing.T) {
 	for done := 0; done < *cuts && !out.Exited(); {
 		time.Sleep(time.Duration(done%3) * time.Millisecond)
 		_, err := a.TryCut(engine.CutOptions{Hold: true}, false)
-		if refusal, ok := errors.AsType[*tracee.UnsupportedError](err); ok && refusal.Brief {
-			continue
-		}
 		must(t, errors.Join(err, a.Tree.Resume()))
 		done++
 	}
@@ -156,9 +153,6 @@ func TestCutsRefuseNoAttachToAChild(t *testing.T) {
 	for done := 0; done < *cuts && !out.Exited(); done++ {
 		time.Sleep(time.Duration(done%3) * time.Millisecond)
 		_, err := a.TryCut(engine.CutOptions{}, true)
-		if refusal, ok := errors.AsType[*tracee.UnsupportedError](err); ok && refusal.Brief {
-			continue
-		}
 		switch must(t, err); done % 20 {
 		case 9:
 			a.Failover()

@@ -44,7 +44,7 @@ type load struct {
 
 // newLoader returns nil if the tree cannot be loaded on demand.
 func (t *Tree) newLoader(d *Demand, s *state) *memory.Loader {
-	if _, err := os.Stat(memory.Device); d == nil || err != nil {
+	if _, err := os.Stat(memory.Device); d == nil || err != nil || s.Tasks.Debugged() {
 		return nil
 	}
 	if slices.ContainsFunc(s.Files.Files, func(f fileref.File) bool { return memory.NamesMemory(string(f.Path)) }) {

@@ -24,6 +24,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
+	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/stage"
@@ -53,6 +54,7 @@ type Tree struct {
 	shared    *shmem.Tracker
 	files     *fds.Tracker
 	slowStops int // Since the last cut.
+	tasks     task.Memo
 	waste     waste
 	finder    fileref.Finder
 

@@ -85,7 +85,7 @@ func probeEntries(epoll *slot) (map[int]*description, error) {
 			suspects = append(suspects, s)
 		}
 	}
-	if len(suspects) < fewest {
+	if len(suspects) < fewest || epoll.table.proc.Caller().Vforked != nil {
 		return nil, nil
 	}
 	inPlace, nothing := map[int]*description{}, epollEvent(0, 0)

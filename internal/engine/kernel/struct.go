@@ -44,7 +44,7 @@ func (r *Reader) Block(address uint64, size int) []byte {
 	if err != nil || size <= longestRead {
 		return r.Bytes(address, size)
 	}
-	data := make([]byte, size+structRoom+1)
+	data := make([]byte, (size+structRoom-1)/structRoom*structRoom+1)
 	for done := 0; done < size; done += structRoom {
 		request := data[done:][:structRoom+1] // The answer takes its place.
 		binary.NativeEndian.PutUint64(request, address+uint64(done))

@@ -53,3 +53,18 @@ func (r *Reader) Registers(task Struct) Struct {
 	}
 	return regs
 }
+
+// RegisterPermissions returns the record of which extended registers a process's first thread may use.
+func (r *Reader) RegisterPermissions(leader Struct) []byte {
+	fpu := leader.Address + uint64(len(leader.data)) // Since Linux 6.16.
+	if Has("task_struct", "thread.fpu") {
+		fpu = leader.At("thread.fpu")
+	}
+	perm := r.field("fpu", "perm")
+	return r.Bytes(fpu+uint64(perm.offset), perm.size)
+}
+
+// LastPid returns the last id that the pid namespace of a task's children has handed out.
+func (r *Reader) LastPid(task Struct) int {
+	return int(task.Follow("nsproxy", "nsproxy").Follow("pid_ns_for_children", "pid_namespace").Number("idr.idr_next")) - 1
+}

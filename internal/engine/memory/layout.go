@@ -41,7 +41,7 @@ func learnSettings(p *tracee.Process, as *AddressSpace) error {
 		as.Settings = known.(Settings)
 		return nil
 	}
-	err := askKernel(p, as)
+	err := askKernel(p.InMemory(), as)
 	if err == nil && r.Err == nil {
 		knownSettings.Store(fields, as.Settings)
 	}

@@ -266,6 +266,7 @@ func (s *space) arm(p *tracee.Process) error {
 }
 
 func (s *space) takeUserfault(p *tracee.Process) error {
+	p = p.InMemory()
 	remote, err := p.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|uffdUserModeOnly)
 	if err != nil {
 		return fmt.Errorf("userfaultfd: %w", err)

@@ -2,6 +2,7 @@ package task
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -29,6 +31,8 @@ type capturer struct {
 	procs   map[int]*Process       // By the host's id.
 	parents map[int]*tracee.Thread // By the host's id of the child.
 	threads map[*tracee.Thread]*Thread
+	// earlier is from the last cut, and learnt is for the next.
+	earlier, learnt map[int]*recall
 
 	init      *tracee.Process
 	initCPUs  unix.CPUSet
@@ -40,8 +44,10 @@ type capturer struct {
 
 // Capture saves the tasks of a stopped tree whose root is the actor's init. hostID is
 // the host's id for the actor's root.
-func Capture(g *tracee.Group, files *fileref.Table, hostID int) (*State, error) {
+// It asks the threads only what memo cannot tell, and updates that.
+func Capture(g *tracee.Group, files *fileref.Table, hostID int, memo *Memo) (*State, error) {
 	c := &capturer{
+		earlier: memo.threads, learnt: map[int]*recall{},
 		state: &State{}, files: files, init: g.Procs[0], hostID: hostID,
 		procs: map[int]*Process{}, parents: map[int]*tracee.Thread{}, threads: map[*tracee.Thread]*Thread{},
 	}
@@ -61,10 +67,23 @@ func Capture(g *tracee.Group, files *fileref.Table, hostID int) (*State, error) 
 		return nil, err
 	}
 	for _, p := range g.Procs[1:] {
-		if err := c.signals(p); err != nil {
+		for _, t := range p.Threads {
+			if t.Vforked == nil {
+				continue
+			}
+			if err := c.vforking(t); err != nil {
+				return nil, err
+			}
+		}
+		err := c.signals(p)
+		if err == nil && readable() {
+			err = c.readReport(p)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
+	memo.threads = c.learnt
 	return c.state, nil
 }
 
@@ -105,8 +124,14 @@ func (c *capturer) family(g *tracee.Group) error {
 			continue
 		}
 		saved := add(p.Threads[0].Status)
+		for _, s := range sharable {
+			if tracee.Compare(s.resource, p.Pid, c.parents[p.Tgid].Tid) == 0 {
+				saved.Shares |= s.flag
+			}
+		}
 		for _, t := range p.Threads {
-			c.threads[t] = &Thread{Tid: t.NSTid}
+			c.threads[t] = &Thread{Tid: t.NSTid, Debug: t.Debug}
+			c.learnt[t.Tid] = &recall{thread: c.threads[t], process: saved}
 			saved.Threads = append(saved.Threads, c.threads[t])
 		}
 	}
@@ -153,36 +178,64 @@ func readLogin(p *tracee.Process) int {
 	return uid
 }
 
-// thread returns the query that saves one thread, and with the first one its process.
+// thread returns the query that saves one thread, and with its caller the process.
 func (c *capturer) thread(t *tracee.Thread) (tracee.Query, error) {
 	var s, more script.Script
 	p := t.Process
-	if t == p.Threads[0] {
+	if t == p.Caller() && !readable() {
 		c.queryReports(&s, p)
 	}
 	if p == c.init {
 		return s.Query(func() error { return nil }), nil
 	}
-	saved := c.threads[t]
-	if t == p.Threads[0] {
-		if err := c.queryProcess(&s, p); err != nil {
+	var r kernel.Reader
+	saved, now, old := c.threads[t], c.learnt[t.Tid], cmp.Or(c.earlier[t.Tid], &recall{})
+	task := r.Task(t.Tid, old.address)
+	now.address, now.threadFrom = task.Address, threadSources(&r, task)
+	if t == p.Caller() {
+		if err := c.process(&s, p, &r, task, old); err != nil {
 			return tracee.Query{}, err
 		}
 	}
-	name, word, death := make([]byte, 16), make([]byte, 8), make([]byte, 4)
-	s.Get("name", func(uint64) { saved.Name, _, _ = bytes.Cut(name, []byte{0}) }, unix.SYS_PRCTL, unix.PR_GET_NAME, name)
-	s.Get("thread id address", func(uint64) { saved.ClearTid = le.Uint64(word) }, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, word)
-	s.Get("parent death signal", func(uint64) { saved.ParentDeath = int(le.Uint32(death)) }, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, death)
-	tsc := make([]byte, 4)
-	s.Get("time stamp mode", func(uint64) { saved.TSC = uint64(le.Uint32(tsc)) }, unix.SYS_PRCTL, unix.PR_GET_TSC, tsc)
-	s.Get("machine check mode", func(v uint64) { saved.MachineCheck = v }, unix.SYS_PRCTL, unix.PR_MCE_KILL_GET)
-	s.Get("personality", func(v uint64) { saved.Personality = v }, unix.SYS_PERSONALITY, uint32(0xffffffff))
-	saved.queryAltStack(&s)
-	saved.Credentials.query(&s, &more, t.Status)
+	if same(now.threadFrom, old.threadFrom) {
+		saved.recallThread(old.thread)
+	} else {
+		saved.query(&s, &more, t.Status)
+	}
 	saved.Mask, saved.NoNewPrivs = t.Mask, t.Status.NoNewPrivs
-
-	err := saved.Scheduling.query(&s, t, &c.initCPUs)
+	err := saved.Scheduling.read(t, &c.initCPUs)
 	return s.Query(func() error { return errors.Join(run(&more, t), c.inspect(t, saved), c.directories(t, saved)) }), err
+}
+
+// process adds to s the questions about a process that the last cut does not answer. task is its caller's.
+func (c *capturer) process(s *script.Script, p *tracee.Process, r *kernel.Reader, task kernel.Struct, old *recall) (err error) {
+	saved, now, signal := c.procs[p.Tgid], c.learnt[p.Caller().Tid], task.Follow("signal", "signal_struct")
+	if hasTimers(signal) || r.Err != nil {
+		if saved.Timers, err = listTimers(p); err != nil {
+			return err
+		}
+		saved.queryTimers(s)
+	}
+	if now.processFrom = processSources(r, task, signal); same(now.processFrom, old.processFrom) {
+		saved.recallProcess(old.process)
+		return nil
+	}
+	return c.queryProcess(s, p)
+}
+
+// query adds the calls that read what only a thread itself can. Those that do not fit go to more.
+func (t *Thread) query(s, more *script.Script, status tracee.Status) {
+	name, word, death := make([]byte, 16), make([]byte, 8), make([]byte, 4)
+	s.Get("name", func(uint64) { t.Name, _, _ = bytes.Cut(name, []byte{0}) }, unix.SYS_PRCTL, unix.PR_GET_NAME, name)
+	s.Get("thread id address", func(uint64) { t.ClearTid = le.Uint64(word) }, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, word)
+	s.Get("parent death signal", func(uint64) { t.ParentDeath = int(le.Uint32(death)) }, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, death)
+	tsc := make([]byte, 4)
+	s.Get("time stamp mode", func(uint64) { t.TSC = uint64(le.Uint32(tsc)) }, unix.SYS_PRCTL, unix.PR_GET_TSC, tsc)
+	s.Get("machine check mode", func(v uint64) { t.MachineCheck = v }, unix.SYS_PRCTL, unix.PR_MCE_KILL_GET)
+	s.Get("personality", func(v uint64) { t.Personality = v }, unix.SYS_PERSONALITY, uint32(0xffffffff))
+	t.queryAltStack(s)
+	t.Credentials.query(s, more, status)
+	t.Scheduling.query(s)
 }
 
 // inspect reads what the kernel tells a tracer about a thread.
@@ -194,22 +247,15 @@ func (c *capturer) inspect(t *tracee.Thread, saved *Thread) error {
 	saved.Filters, errs[2] = captureFilters(t, c.init.Threads[0].Status.SeccompFilters)
 	saved.Pending, errs[3] = capturePending(t, false)
 	saved.Regs, errs[4] = t.Portable()
-	if p := t.Process; t == p.Threads[0] {
+	if p := t.Process; t == p.Caller() {
 		c.procs[p.Tgid].Pending, errs[5] = capturePending(t, true)
 	}
 	return errors.Join(errs[:]...)
 }
 
-func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) (err error) {
+// readProcess reads what /proc tells of a process.
+func (c *capturer) readProcess(p *tracee.Process) error {
 	saved := c.procs[p.Tgid]
-	for _, s := range sharable {
-		if tracee.Compare(s.resource, p.Pid, c.parents[p.Tgid].Tid) == 0 {
-			saved.Shares |= s.flag
-		}
-	}
-	if saved.Timers, err = listTimers(p); err != nil {
-		return err
-	}
 	oom, err := readNumber(p.Path("oom_score_adj"))
 	if err != nil {
 		return err
@@ -220,18 +266,35 @@ func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) (err error)
 	if login := readLogin(p); login != c.initLogin {
 		saved.LoginUID = new(login - c.hostID)
 	}
+	return saved.readStat(p.Tgid, p.Pid != p.Tgid)
+}
+
+func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) error {
+	saved := c.procs[p.Tgid]
 	saved.queryActions(s)
-	saved.queryTimers(s)
 	queryLimits(s, &saved.Limits)
 	subreaper, components := make([]byte, 4), make([]byte, 8)
 	s.Get("subreaper", func(uint64) { saved.Subreaper = !isZero(subreaper) }, unix.SYS_PRCTL, unix.PR_GET_CHILD_SUBREAPER, subreaper)
 	s.Get("dumpable", func(v uint64) { saved.Dumpable = v == 1 }, unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
 	s.Get("membarrier", func(v uint64) { saved.Membarrier = v }, unix.SYS_MEMBARRIER, membarrierGetRegistrations)
 	s.Get("register permissions", func(uint64) { saved.Tiles = le.Uint64(components)>>tileData&1 != 0 }, unix.SYS_ARCH_PRCTL, archGetComponents, components)
-	return saved.readStat(p.Tgid, p.Pid != p.Tgid)
+	return c.readProcess(p)
 }
 
-// queryReports asks a parent which of its children it could wait for as stopped or continued.
+// readReport finds out whether a process's parent could wait for it as stopped or continued.
+func (c *capturer) readReport(p *tracee.Process) error {
+	const stopped, continued = 1, 2
+	var r kernel.Reader
+	signal := r.Task(p.Pid, c.learnt[p.Pid].address).Follow("signal", "signal_struct")
+	flags := signal.Number("flags")
+	c.procs[p.Tgid].Unreported = flags&continued != 0 || flags&stopped != 0 && signal.Number("group_exit_code") != 0
+	if errors.Is(r.Err, unix.ESRCH) {
+		return tracee.ErrBusy
+	}
+	return r.Err
+}
+
+// queryReports is like readReport for all of a parent's children, and asks that parent.
 func (c *capturer) queryReports(s *script.Script, parent *tracee.Process) {
 	for _, t := range parent.Threads {
 		for _, pid := range t.Children {
@@ -244,9 +307,13 @@ func (c *capturer) queryReports(s *script.Script, parent *tracee.Process) {
 	}
 }
 
-// LastPid returns the value for [State.LastPid]. It briefly opens a descriptor in init,
-// because the content of the file depends on the reader's namespace.
+// LastPid returns the value for [State.LastPid]. If the kernel cannot be read, it briefly
+// opens a descriptor in init, because the content of the file depends on the reader's namespace.
 func LastPid(init *tracee.Process) (pid int, err error) {
+	var r kernel.Reader
+	if last := r.LastPid(r.Task(init.Pid, 0)); r.Err == nil {
+		return last, nil
+	}
 	var s script.Script
 	text := make([]byte, 16)
 	fd := s.Add("last pid", unix.SYS_OPEN, lastPidFile, unix.O_RDONLY)
@@ -292,7 +359,6 @@ func (c *capturer) directories(t *tracee.Thread, saved *Thread) error {
 // otherwise one that fires just then would be saved twice or not at all.
 func (c *capturer) signals(p *tracee.Process) error {
 	saved := c.procs[p.Tgid]
-	saved.Scratch = p.Scratch()
 	for _, t := range p.Threads {
 		saved.Stopped = max(saved.Stopped, int(t.JobStop))
 	}
@@ -301,7 +367,7 @@ func (c *capturer) signals(p *tracee.Process) error {
 	for again := armed || len(saved.Intervals) > 0; again; {
 		var s script.Script
 		saved.queryTimers(&s)
-		if err := run(&s, p.Threads[0]); err != nil {
+		if err := run(&s, p.Caller()); err != nil {
 			return err
 		}
 		again = false
@@ -310,7 +376,7 @@ func (c *capturer) signals(p *tracee.Process) error {
 			again, *queue = again || len(now) != len(*queue), now
 			return err
 		}
-		err := reread(&saved.Pending, p.Threads[0], true)
+		err := reread(&saved.Pending, p.Caller(), true)
 		for _, timer := range saved.Timers {
 			if i := slices.IndexFunc(saved.Threads, func(t *Thread) bool { return t.Tid == int(timer.Thread) }); i >= 0 {
 				err = errors.Join(err, reread(&saved.Threads[i].Pending, p.Threads[i], false))

@@ -100,7 +100,26 @@ func (tree *Tree) Finish(cut Clocks, now func() Clocks) error {
 	}); err != nil {
 		return err
 	}
+	if err := tree.eachLive(tree.tieThreads); err != nil {
+		return err
+	}
 	return tree.setLastPid()
+}
+
+// tieThreads has threads wait for their children's exec, and hands them to their debuggers.
+func (tree *Tree) tieThreads(saved *Process, _ *tracee.Process) error {
+	for _, t := range saved.Threads {
+		if t.Debug != nil {
+			tree.threads[t.Tid].Owe(tree.threads[t.Debug.Debugger], t.Debug)
+		}
+		if t.Vforked == 0 {
+			continue
+		}
+		if err := tree.threads[t.Tid].AwaitVfork(tree.threads[t.Vforked]); err != nil {
+			return fmt.Errorf("vfork of pid %d: %w", t.Tid, err)
+		}
+	}
+	return nil
 }
 
 func flag(b bool) int {

@@ -25,9 +25,13 @@ type Scheduling struct {
 
 const ioprioWhoProcess = 1
 
-func (c *Scheduling) query(s *script.Script, t *tracee.Thread, initCPUs *unix.CPUSet) error {
+func (c *Scheduling) query(s *script.Script) {
 	s.Get("timer slack", func(v uint64) { c.TimerSlack = v }, unix.SYS_PRCTL, unix.PR_GET_TIMERSLACK)
 	s.Get("I/O priority", func(v uint64) { c.IOPriority = v }, unix.SYS_IOPRIO_GET, ioprioWhoProcess, 0)
+}
+
+// read fills in what can be had from outside.
+func (c *Scheduling) read(t *tracee.Thread, initCPUs *unix.CPUSet) error {
 	var cpus unix.CPUSet
 	attr, err := unix.SchedGetAttr(t.Tid, 0)
 	if err = errors.Join(err, unix.SchedGetaffinity(t.Tid, &cpus)); err != nil {

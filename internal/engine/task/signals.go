@@ -58,6 +58,11 @@ func capturePending(t *tracee.Thread, shared bool) (pending [][]byte, err error)
 	if shared {
 		bare = t.Status.SharedPending
 	}
+	return listPending(infos, bare), err
+}
+
+// listPending returns the siginfo of each signal in a queue and in its set.
+func listPending(infos []tracee.Siginfo, bare uint64) (pending [][]byte) {
 	for _, info := range infos {
 		pending = append(pending, bytes.TrimRight(info[:], "\x00"))
 		bare &^= 1 << (info.Signal() - 1)
@@ -68,7 +73,7 @@ func capturePending(t *tracee.Thread, shared bool) (pending [][]byte, err error)
 			pending = append(pending, []byte{byte(sig)})
 		}
 	}
-	return pending, err
+	return pending
 }
 
 // queue adds the calls by which a thread sends signals to itself or, if tid is 0, by

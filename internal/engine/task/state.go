@@ -5,10 +5,12 @@ package task
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 var le = binary.LittleEndian
@@ -78,6 +80,10 @@ type Thread struct {
 	Regs unix.PtraceRegs
 	// Extended holds the other registers, whatever this processor's layout.
 	Extended Extended
+	// Vforked is the child for whose exec or exit it waits before it goes on with Regs, or 0.
+	Vforked int `cbor:",omitempty"`
+	// Debug is set if a program traces it.
+	Debug *tracee.Debugging `cbor:",omitempty"`
 
 	Mask    uint64
 	Pending [][]byte `cbor:",omitempty"`
@@ -119,4 +125,11 @@ type Directories struct {
 type Filter struct {
 	Program []byte
 	Flags   uint64 `cbor:",omitempty"`
+}
+
+// Debugged reports whether a program traces any thread.
+func (s *State) Debugged() bool {
+	return slices.ContainsFunc(s.Processes, func(p *Process) bool {
+		return slices.ContainsFunc(p.Threads, func(t *Thread) bool { return t.Debug != nil })
+	})
 }

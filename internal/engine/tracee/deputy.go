@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -52,6 +53,7 @@ func serveDeputy(conn *os.File) {
 type estate struct {
 	stopper
 	described sync.Once
+	staked    atomic.Int64 // See opStake.
 	// These count the tracers that have yet to finish each step after the worker's death.
 	parked, mended sync.WaitGroup
 }
@@ -91,10 +93,15 @@ func (e *estate) serve(conn int) {
 			r := &list[0]
 			e.described.Do(func() { e.options = Options{ClockOffset: time.Duration(r.addr), Filters: int(r.data)} })
 			r.result = g.tid
+		case opStake:
+			e.staked.Store(int64(list[0].tid))
 		default:
 			runErrands(list, g.make)
 		}
 		_ = send(conn, appendReplies(message[:0], list)) // The next read tells of the worker's death.
+	}
+	if root := e.staked.Load(); root != 0 {
+		_ = unix.Kill(int(root), unix.SIGKILL) // It may have ended.
 	}
 	// No thread goes on before all are parked, or it could rewrite code that runs with no filter.
 	g.park()

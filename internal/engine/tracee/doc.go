@@ -32,11 +32,7 @@ var ErrSlow = fmt.Errorf("%w", ErrBusy)
 var errGone = fmt.Errorf("thread was killed: %w", ErrBusy)
 
 // An UnsupportedError names state that cannot be saved.
-type UnsupportedError struct {
-	What string
-	// Brief says that such state often lasts for only a moment.
-	Brief bool
-}
+type UnsupportedError struct{ What string }
 
 func (e *UnsupportedError) Error() string { return "cannot save " + e.What }
 

@@ -26,42 +26,53 @@ type flight struct {
 }
 
 // QueryEach is like [Group.Each] with a [Thread.Batch] in f, but much quicker for many
-// threads. ask must make no calls in the thread.
+// threads. ask must make no calls in the thread. Those that wait in a vfork are passed over.
 func (g *Group) QueryEach(ask func(*Thread) (Query, error)) error {
-	// As a job of its own, this lets in the calls that others are waiting to make.
-	if err := g.onTracers(func(tr *tracer) error { return tr.setScratches(true) }, nil); err != nil {
-		return err
-	}
 	return g.onTracers(func(tr *tracer) error {
-		var f flight
+		var idle flight
+		var flights []flight
+		calling := map[*space]bool{}
 		err := tr.each(func(t *Thread) error {
+			if t.state == vforking {
+				return nil
+			}
 			q, err := ask(t)
+			if len(q.Calls) == 0 {
+				idle = flight{append(idle.threads, t), append(idle.queries, q), 0}
+				return err
+			}
 			size := frameSize
 			for _, c := range q.Calls {
 				size += callSize(c)
 			}
-			if err == nil && len(f.threads) > 0 && (f.size+size > laneSize || f.threads[0].Process.space != t.Process.space) {
-				err, f = f.finish(), flight{}
+			if n := len(flights); n == 0 || flights[n-1].size+size > laneSize || flights[n-1].threads[0].Process.space != t.Process.space {
+				flights = append(flights, flight{})
 			}
-			f = flight{append(f.threads, t), append(f.queries, q), f.size + size}
+			f := &flights[len(flights)-1]
+			*f, calling[t.Process.space] = flight{append(f.threads, t), append(f.queries, q), f.size + size}, true
 			return err
 		})
-		if err != nil || len(f.threads) == 0 {
+		if err == nil && len(calling) > 1 {
+			err = tr.setScratches(true, func(t *Thread) bool { return calling[t.Process.space] })
+		}
+		for i := 0; err == nil && i < len(flights); i++ {
+			err = flights[i].finish()
+		}
+		if err != nil {
 			return err
 		}
-		return f.finish()
+		return tr.readingAhead(idle.threads, func(i int) error { return idle.queries[i].Then(nil) })
 	}, nil)
 }
 
 // finish runs the queries and hands out their results.
 func (f *flight) finish() (err error) {
 	results := make([][]Result, len(f.threads))
-	switch first := f.threads[0]; {
-	case len(f.threads) > 1:
+	if first := f.threads[0]; len(f.threads) > 1 {
 		if err = first.do(func() error { return f.run(results) }); err != nil {
 			err = fmt.Errorf("run system calls in pid %d: %w", first.Process.NSPid, err)
 		}
-	case len(f.queries[0].Calls) > 0: // It may be larger than a lane.
+	} else { // It may be larger than a lane.
 		results[0], err = first.Batch(f.queries[0].Calls)
 	}
 	if err != nil {

@@ -18,7 +18,7 @@ const (
 // child is stopped, never runs the program, and dies if the tracer does. It outlives
 // the group's release: the caller must end it with [Process.Kill].
 func (p *Process) Fork(flags uint64) (*Process, error) {
-	child, err := p.Threads[0].clone(flags, NewCall(unix.SYS_CLONE, flags), true)
+	child, err := p.Caller().clone(flags, NewCall(unix.SYS_CLONE, flags), true)
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,8 @@ type Group struct {
 	astray  atomic.Bool // Some thread runs injected code, and nobody waits for it.
 
 	shield shield
+	loans  []*loan // Belongs to whoever stops or releases the group.
+	naps   map[int]nap
 
 	mu      sync.Mutex
 	adopted []*Process
@@ -86,7 +88,7 @@ func (tr *tracer) each(f func(*Thread) error) error {
 }
 
 func (t *Thread) isMember() bool {
-	return t.Process != nil && !t.keep && (t.state != ended || !t.Process.made)
+	return t.Process != nil && !t.keep && (t.state != ended || !t.Process.made && t.Debug == nil)
 }
 
 // members returns the threads that each visits.
@@ -99,12 +101,19 @@ func (tr *tracer) members() []*Thread {
 // hears of those, so what was read of the group may not be of one instant.
 func (g *Group) Check() error {
 	return g.onTracers(func(tr *tracer) error {
-		threads := tr.members()
+		threads := slices.DeleteFunc(tr.members(), func(t *Thread) bool { return t.state == vforking })
 		for _, t := range threads {
 			if t.jobMoved {
 				return fmt.Errorf("pid %d was being stopped or continued: %w", t.NSTid, ErrBusy)
 			} else if t.state != stopped {
 				return errGone
+			}
+		}
+		for _, t := range tr.threads {
+			if t.state == vforking {
+				if status, _ := ReadStatus(t.Tid); status.State != 'D' {
+					return errGone
+				}
 			}
 		}
 		var mask [8]byte
@@ -115,11 +124,11 @@ func (g *Group) Check() error {
 	}, nil)
 }
 
-// tieToTracer has the root die if the deputy does, in a tree with seccomp filters of its own. Injected
+// tieToTracer has the root die if the deputy does, in a tree with debuggers, or seccomp filters of its own. Injected
 // calls could trip those then, and kill one process of many. An actor that dies whole is restored.
 func (g *Group) tieToTracer() error {
 	root := g.Procs[0].Threads[0]
-	if !slices.ContainsFunc(g.Procs, func(p *Process) bool { return slices.ContainsFunc(p.Threads, (*Thread).filtered) }) {
+	if len(g.loans) == 0 && !slices.ContainsFunc(g.Procs, func(p *Process) bool { return slices.ContainsFunc(p.Threads, (*Thread).filtered) }) {
 		return nil
 	}
 	return root.do(func() error { return root.setOptions(baseOptions | unix.PTRACE_O_EXITKILL) })
@@ -131,12 +140,19 @@ func (g *Group) Tidy() error {
 	if g.astray.Load() {
 		return nil // That thread still needs its scratch memory.
 	}
+	return errors.Join(g.unmapScratches(), g.returnLoans())
+}
+
+func (g *Group) unmapScratches() error {
+	if !slices.ContainsFunc(g.Procs, func(p *Process) bool { return p.Scratch() != 0 }) && len(g.adopted) == 0 {
+		return nil
+	}
 	return g.onTracers(func(tr *tracer) error {
-		if err := tr.setScratches(false); err != nil {
+		if err := tr.setScratches(false, func(*Thread) bool { return true }); err != nil {
 			return err
 		}
 		return tr.each(func(t *Thread) error {
-			if t != t.Process.Threads[0] {
+			if t != t.Process.Caller() || t.Vforked != nil {
 				return nil
 			}
 			return unlessGone(t.do(t.unmapScratch))
@@ -147,7 +163,7 @@ func (g *Group) Tidy() error {
 // Release lets every thread go on, and returns the alarms that their waits need. The
 // processes from [Process.Fork] stay until they are killed.
 func (g *Group) Release() ([]Alarm, error) {
-	err := g.Tidy()
+	err := errors.Join(g.Tidy(), g.settleLoans())
 	for _, p := range g.Procs {
 		if slices.ContainsFunc(p.Threads, func(t *Thread) bool { return t.lost && t.filtered() }) {
 			g.Procs[0].Threads[0].lost = true // So it dies with its tracer: see tieToTracer.

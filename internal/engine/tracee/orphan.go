@@ -11,7 +11,7 @@ import (
 // of whoever adopts p's orphans. It is made by a child of p that sends no signal, and that
 // p reaps at once, even if the tracer dies.
 func (p *Process) ForkOrphan() (*Process, error) {
-	t := p.Threads[0]
+	t := p.Caller()
 	var orphan *Thread
 	err := t.do(func() error {
 		if err := errors.Join(t.mapScratch(), t.setOptions(cloneOptions)); err != nil {

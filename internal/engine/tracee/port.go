@@ -34,6 +34,8 @@ const (
 	opDivert
 	// opBegin has the tree's clock offset in addr and its count of filters in data. It returns the tracer's id.
 	opBegin
+	// opStake has tid killed if the caller dies, or nothing for 0.
+	opStake
 	// opEnd ends the tracer, and has no reply.
 	opEnd
 )

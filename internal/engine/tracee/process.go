@@ -66,19 +66,19 @@ func (p *Process) Syscall(nr uintptr, args ...uint64) (uint64, error) {
 	for _, a := range args {
 		call.Args = append(call.Args, a)
 	}
-	return p.Threads[0].Call(call.Nr, call.Args...)
+	return p.Caller().Call(call.Nr, call.Args...)
 }
 
 // Call is like Syscall, with the arguments that a [Call] takes.
 func (p *Process) Call(nr uintptr, args ...any) (uint64, error) {
-	return p.Threads[0].Call(nr, args...)
+	return p.Caller().Call(nr, args...)
 }
 
-// Batch runs calls on the first thread. See [Thread.Batch].
-func (p *Process) Batch(calls []Call) ([]Result, error) { return p.Threads[0].Batch(calls) }
+// Batch runs calls on its Caller. See [Thread.Batch].
+func (p *Process) Batch(calls []Call) ([]Result, error) { return p.Caller().Batch(calls) }
 
-// Run runs calls on the first thread. See [Thread.Run].
-func (p *Process) Run(calls ...Call) error { return p.Threads[0].Run(calls...) }
+// Run runs calls on its Caller. See [Thread.Run].
+func (p *Process) Run(calls ...Call) error { return p.Caller().Run(calls...) }
 
 // ReadAt reads the process's memory, whatever its protection.
 func (p *Process) ReadAt(b []byte, addr int64) (int, error) {

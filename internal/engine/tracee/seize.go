@@ -160,6 +160,8 @@ func pidNamespace(tid int) string {
 func (s *stopper) explainRefusal(tid int, refusal error) error {
 	status, err := ReadStatus(tid)
 	switch {
+	case status.State == 'Z' && status.TracerPid != 0 && (status.Threads == 1 || status.Tgid != tid) && pidNamespace(status.TracerPid) == s.namespace:
+		return fmt.Errorf("the debugger of pid %d has yet to hear of its end: %w", status.NSTid, ErrBusy)
 	case err != nil || errors.Is(refusal, errGone) || status.State == 'Z' || status.State == 'X' || pidNamespace(tid) != s.namespace:
 		return nil
 	case status.TracerPid == 0:
@@ -170,7 +172,10 @@ func (s *stopper) explainRefusal(tid int, refusal error) error {
 	if pidNamespace(status.TracerPid) != s.namespace {
 		return fmt.Errorf("pid %d is traced from the host, by pid %d there: %w", status.NSTid, status.TracerPid, ErrBusy)
 	}
-	return &UnsupportedError{What: fmt.Sprintf("pid %d, which a debugger is tracing", status.NSTid), Brief: true}
+	s.threadsMu.Lock()
+	defer s.threadsMu.Unlock()
+	s.debugged[tid] = true
+	return nil
 }
 
 // gather waits a round for the tracer's interrupted threads to stop.
@@ -251,14 +256,16 @@ func (s *stopper) unblock(late []*Thread) error {
 			t.state = undead
 		case status.State == 'D':
 			// The parent of a vfork waits until its child executes or exits. The
-			// child is found again once the parent has stopped.
+			// child is found again once the parent has stopped, unless it waits too.
 			children, _ := Children(t.Tid)
 			for _, pid := range children {
 				if nr, _, _ := sleepingCall(pid); nr == unix.SYS_PTRACE { // That waits for the end of the pause.
 					return fmt.Errorf("pid %d is starting a child to trace: %w", status.NSTid, ErrBusy)
 				}
 				if child := s.threads[pid]; child != nil && child.state == stopped && Compare(AddressSpace, t.Tid, pid) == 0 {
-					borrowers = append(borrowers, child)
+					if hurried := !child.Waiting() && time.Since(s.Began) < vforkPatience; hurried || !t.holdVforking(child) {
+						borrowers = append(borrowers, child)
+					}
 				}
 			}
 		}
@@ -266,7 +273,7 @@ func (s *stopper) unblock(late []*Thread) error {
 	return s.onTracers(func(tr *tracer) error {
 		tr.reap() // An exec waits for its killed siblings.
 		for _, t := range borrowers {
-			if t.tracer == tr && t.state == stopped {
+			if t.tracer == tr && t.state == stopped && t.Debug == nil {
 				if err := tr.detach(t); err != nil {
 					return err
 				}

@@ -27,6 +27,9 @@ const (
 	nicheSize = 384
 )
 
+// ScratchRange is where the scratch memory goes unless a program has something there.
+var ScratchRange = page.Range{Start: scratchHint, End: scratchHint + scratchSize}
+
 // A space is an address space, which processes may share.
 type space struct {
 	users atomic.Int32
@@ -157,14 +160,14 @@ func (t *Thread) unmapped(r Result, err error) error {
 
 // setScratches maps or unmaps the scratch memory of the programs that the tracer's threads lead, side
 // by side. It passes over spaces that are in use, because waiting with others locked could deadlock.
-func (tr *tracer) setScratches(wanted bool) (err error) {
+func (tr *tracer) setScratches(wanted bool, which func(*Thread) bool) (err error) {
 	call, done := (*Thread).unmapping, (*Thread).unmapped
 	if wanted {
 		call, done = (*Thread).mapping, (*Thread).mapped
 	}
 	var leaders []*Thread
 	for _, t := range tr.members() {
-		if p := t.Process; t == p.Threads[0] && !p.made && t.state == stopped && p.space.mu.TryLock() {
+		if p := t.Process; t == p.Caller() && !p.made && t.state == stopped && which(t) && p.space.mu.TryLock() {
 			if (p.space.scratch != 0) == wanted {
 				p.space.mu.Unlock()
 			} else {

@@ -3,6 +3,7 @@ package tracee
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -67,19 +68,20 @@ type stopper struct {
 	depths    map[int]int    // The listed threads' depths in the tree, or nil to stop no others.
 	round     int            // Counts the calls of seize.
 	next      int            // The tracer for the next thread.
+	debugged  map[int]bool   // The threads that a program was found to trace. threadsMu guards it.
 	dead      map[int]Status // The exited leaders that the last survey found.
 }
 
 func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Options) (*Group, error) {
-	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[int]*Thread{}, depths: depths}
+	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[int]*Thread{}, depths: depths, debugged: map[int]bool{}}
 	if s.namespace == "" {
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
 	if err := s.startTracers(min(max(len(tids), 1), 2+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0))); err != nil {
 		return nil, err
 	}
-	naps, err := s.observe(tids)
-	if err == nil {
+	var err error
+	if s.naps, err = s.observe(tids); err == nil {
 		err = s.stopEarly(tids)
 	}
 	if err == nil {
@@ -87,7 +89,7 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 	}
 	if err == nil {
 		s.assemble()
-		err = s.onTracers(func(tr *tracer) error { return tr.settle(tr.members(), naps) }, nil)
+		err = s.onTracers(func(tr *tracer) error { return tr.settle(tr.members(), s.naps) }, nil)
 	}
 	if err == nil && depths != nil {
 		err = s.tieToTracer()
@@ -170,6 +172,11 @@ func (s *stopper) converge(tids []int, whole bool) error {
 				return err
 			}
 		}
+		if whole || s.depths == nil {
+			if err := s.borrowDebugged(); err != nil {
+				return err
+			}
+		}
 		if t := s.threads[s.root]; t == nil || t.state != stopped {
 			return fmt.Errorf("stop pid %d: %w", s.root, errGone)
 		}
@@ -226,7 +233,7 @@ func (tr *tracer) survey() (err error) {
 				t.state = running // Another thread has executed a program, and so taken its id.
 			}
 		}
-		if t.state != stopped {
+		if t.state != stopped && t.state != vforking {
 			continue
 		}
 		if t.Status, err = ReadStatus(t.Tid); err != nil {
@@ -235,8 +242,10 @@ func (tr *tracer) survey() (err error) {
 		if t.Status.State == 't' && t.Status.TracerPid != tr.holder {
 			return replaced(t.Status)
 		}
-		if t.Status.State != 't' || (t.Status.Pending|t.Status.SharedPending)&(1<<(unix.SIGKILL-1)) != 0 {
-			t.state = running
+		if t.state == vforking && t.Status.State == 'D' {
+			t.Mask = t.Status.Blocked
+		} else if t.state == vforking || t.Status.State != 't' || (t.Status.Pending|t.Status.SharedPending)&(1<<(unix.SIGKILL-1)) != 0 {
+			t.state, t.Vforked = running, nil
 			continue
 		}
 		if t.Children, err = Children(t.Tid); err != nil {
@@ -300,7 +309,7 @@ func (s *stopper) missing() (tids, pids []int, err error) {
 // members returns the stopped threads of each process, the leader first and the rest by id.
 func (s *stopper) members() map[int][]*Thread {
 	members := map[int][]*Thread{}
-	for _, t := range s.inState(stopped) {
+	for _, t := range slices.Concat(s.inState(stopped), s.inState(vforking)) {
 		members[t.Status.Tgid] = append(members[t.Status.Tgid], t)
 	}
 	for tgid, threads := range members {
@@ -345,6 +354,7 @@ func (s *stopper) assemble() {
 // settle completes what is known of stopped threads, and readies them for injected calls.
 func (tr *tracer) settle(threads []*Thread, naps map[int]nap) error {
 	const dispatchSize, rseqSize = 32, 24
+	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return t.state == vforking })
 	answers, err := tr.askEach(threads, func(list []errand, t *Thread) []errand {
 		return append(list,
 			t.errand(unix.PTRACE_GETREGS, 0, regsBytes(&t.Regs)), // An exec by another thread may have replaced the one that was caught.
@@ -355,7 +365,7 @@ func (tr *tracer) settle(threads []*Thread, naps map[int]nap) error {
 	for i := 0; err == nil && i < len(threads); i++ {
 		t, mask, rseq, dispatch := threads[i], answers[i][1].buf, answers[i][2].buf, answers[i][3].buf
 		t.Mask, t.Rseq = le.Uint64(mask), Rseq{le.Uint64(rseq), le.Uint32(rseq[8:]), le.Uint32(rseq[12:])}
-		if err = t.checkInjectable(dispatch); err == nil {
+		if err = t.checkInjectable(dispatch); err == nil && !t.ownStop() {
 			err = t.hideStop(naps[t.Tid])
 		}
 	}
@@ -385,26 +395,48 @@ func (s *stopper) rescue(t *Thread) {
 	if !t.leavingTransfer() && t.Regs.Rax != restartBlock || t.lost {
 		return
 	}
-	if t.Process == nil {
-		// Nothing is known of who shares its memory, so only one such thread goes at a time.
-		s.threadsMu.Lock()
-		defer s.threadsMu.Unlock()
-		t.Status, _ = ReadStatus(t.Tid)
-		p := newProcess(s.Group, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid))
-		defer func() {
-			if !t.lost {
-				_ = t.unmapScratch()
-			}
-			p.close()
-			t.Process = nil
-		}()
+	if t.Process != nil {
+		_ = t.tracer.settle([]*Thread{t}, nil) // After an error the thread is as after SIGSTOP.
+		return
 	}
-	_ = t.tracer.settle([]*Thread{t}, nil) // After an error the thread is as after SIGSTOP.
+	s.threadsMu.Lock()
+	defer s.threadsMu.Unlock()
+	_ = s.alone(t, func() error { return nil })
+}
+
+// alone lets f make calls in a stopped thread, even if the group has not been assembled. Nothing is
+// known then of who shares its memory, so only one such thread may go at a time.
+func (g *Group) alone(t *Thread, f func() error) (err error) {
+	if t.Process != nil {
+		return f()
+	}
+	t.Status, _ = ReadStatus(t.Tid) // Settling tells of one that is gone.
+	t.NSTid = t.Status.NSTid
+	p := newProcess(g, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid))
+	defer func() {
+		if !t.lost {
+			err = errors.Join(err, t.do(t.unmapScratch))
+		}
+		p.close()
+		t.Process = nil
+	}()
+	if err := t.do(func() error { return t.tracer.settle([]*Thread{t}, g.naps) }); err != nil {
+		return err
+	}
+	return f()
 }
 
 // giveUp lets go after a failed stop. The threads that are about to stop get time to do
 // so, because their interrupted calls would otherwise fail with EINTR or end short.
 func (s *stopper) giveUp() {
+	for _, l := range s.loans {
+		if l.state == stopped && l.Process == nil {
+			_ = s.alone(l.Thread, func() error { return nil }) // It hides the stop.
+		}
+	}
+	if len(s.loans) > 0 {
+		_, _ = s.unmapScratches(), s.settleLoans() // The stop's own error matters more.
+	}
 	_ = s.onTracers(func(tr *tracer) error {
 		for b := newBackoff(); ; b.wait() {
 			for _, t := range tr.threads {

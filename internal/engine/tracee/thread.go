@@ -28,6 +28,11 @@ type Thread struct {
 	InVDSO bool
 	// Rseq is its registration then.
 	Rseq Rseq
+	// Vforked is the child for whose exec it waits, or nil. It then takes no requests or calls,
+	// and its Regs are those for after the wait.
+	Vforked *Thread
+	// Debug says how a program traces it, or is nil.
+	Debug *Debugging
 
 	// The rest belongs to the tracer.
 	tracer     *tracer
@@ -53,8 +58,9 @@ type threadState int
 const (
 	running threadState = iota // Seized, and not yet stopped.
 	stopped
-	undead // A seized leader that has exited before its other threads.
-	ended  // Reaped or detached.
+	vforking // Not stopped, but waiting for a child that is.
+	undead   // A seized leader that has exited before its other threads.
+	ended    // Reaped or detached.
 )
 
 const siginfoSize = 128
@@ -131,10 +137,13 @@ func (t *Thread) note(e event, err error) (event, error) {
 // do runs f on the thread's tracer, if the thread is still held.
 func (t *Thread) do(f func() error) error {
 	return t.tracer.do(func() error {
-		if t.state != stopped {
-			return errGone
+		switch t.state {
+		case stopped:
+			return f()
+		case vforking:
+			return fmt.Errorf("pid %d: %w", t.NSTid, errVforking)
 		}
-		return f()
+		return errGone
 	})
 }
 

@@ -1,6 +1,4 @@
 // State that cannot be saved fails the cut by name, does no harm, and is no obstacle once it is gone.
-#include <sys/ptrace.h>
-
 static pthread_barrier_t gate;
 
 static void *apart(void *arg) {
@@ -13,12 +11,7 @@ static void *apart(void *arg) {
 static int idle(void *arg) { for (;;) syscall(SYS_pause); }
 
 int main(void) {
-	pid_t child = fork();
-	if (!child) for (;;) pause();
-	CHECK(ptrace(PTRACE_SEIZE, child, 0, 0) == 0);
-	refused("debugger");
-	CHECK(kill(child, SIGKILL) == 0 && waitpid(child, 0, 0) == child);
-
+	pid_t child;
 	static char stack[2][16384];
 	if (!(child = fork())) { // Its two children share memory, and outlive it.
 		setpgid(0, 0);

@@ -1,0 +1,244 @@
+package tracee
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+)
+
+// A thread has one tracer, so a stop borrows the threads that a program of the tree is tracing.
+// It has the stopped debugger park each in a loop and detach, and seizes it from there. Before the
+// release the debugger attaches again and leads it to the stop in which it was: see loan.go.
+// A restore ends in the same way. See journal/threads-that-cannot-stop.md.
+
+// Debugging is how a program traces a thread.
+type Debugging struct {
+	// Debugger is the tracing thread, by the id that the actor sees.
+	Debugger int
+	Seized   bool   `cbor:",omitempty"`
+	Options  uint64 `cbor:",omitempty"`
+	// Stop is where the thread is, and Info the signal that it is about to take there, if any.
+	Stop DebugStop
+	Info []byte `cbor:",omitempty"`
+	// Reported says that the debugger has waited for that stop.
+	Reported bool `cbor:",omitempty"`
+	// Resume is the request under which the thread was running, or 0 if the stop is the debugger's own.
+	Resume int `cbor:",omitempty"`
+	// Watchpoints are the debug registers, if any is enabled.
+	Watchpoints map[int]uint64 `cbor:",omitempty"`
+}
+
+// A DebugStop is a kind of ptrace stop. The values are part of the stored format.
+type DebugStop int
+
+// The stops that can be made again. Those for events, in the middle of a call, cannot.
+const (
+	AtTrap DebugStop = iota // As after PTRACE_INTERRUPT.
+	AtEntry
+	AtExit
+	AtSignal
+)
+
+// ErrDebugged is the error of [StopThread] for a thread that stops only with its debugger.
+var ErrDebugged = fmt.Errorf("a debugger is tracing it: %w", ErrBusy)
+
+// borrowDebugged takes over the threads that seizing has found traced. All others are stopped.
+func (s *stopper) borrowDebugged() error {
+	for tid := range s.debugged {
+		delete(s.debugged, tid)
+		status, err := ReadStatus(tid)
+		if err != nil || status.TracerPid == 0 {
+			continue
+		}
+		debugger := s.threads[status.TracerPid]
+		switch {
+		case s.depths == nil:
+			return ErrDebugged
+		case debugger != nil && debugger.Debug != nil || s.debugged[status.TracerPid]:
+			return Unsupported("pid %d, whose debugger is itself traced", status.NSTid)
+		case debugger == nil || debugger.state != stopped:
+			continue // A later round finds both.
+		}
+		if err := s.alone(debugger, func() error { return s.borrow(tid, debugger) }); err != nil {
+			return fmt.Errorf("pid %d, which a debugger is tracing: %w", status.NSTid, err)
+		}
+	}
+	return nil
+}
+
+// borrow stops a thread through its debugger, and makes it one of the group's.
+func (s *stopper) borrow(tid int, debugger *Thread) (err error) {
+	l := &loan{Thread: &Thread{Tid: tid, tracer: debugger.tracer, state: ended, Debug: &Debugging{Debugger: debugger.NSTid}}, debugger: debugger}
+	t := l.Thread
+	if t.Status, err = ReadStatus(tid); err != nil {
+		return err
+	}
+	t.NSTid = t.Status.NSTid
+	p := newProcess(s.Group, t.Status.Tgid, []*Thread{t}, newSpace(tid))
+	defer func() { p.close(); t.Process = nil }()
+	if err := errors.Join(l.checkReturnable(), l.writeParking()); err != nil {
+		return err
+	}
+	stray, err := l.halt()
+	if err == nil {
+		stray, err = l.inspect(stray)
+	}
+	if err == nil {
+		err = errors.Join(t.abortRseq(), s.stakeRoot(true))
+	}
+	if err != nil {
+		return err
+	}
+	s.loans = append(s.loans, l)
+	if err := l.detachParked(stray); err != nil {
+		return err
+	}
+	return t.tracer.do(func() error { return s.seizeParked(t) })
+}
+
+// checkReturnable refuses a thread that its debugger could not take back.
+func (l *loan) checkReturnable() error {
+	if err := kernel.Load(); err != nil {
+		return Unsupported("it on this kernel (%v)", err)
+	}
+	if l.filtered() {
+		return Unsupported("it with a seccomp filter of its own")
+	}
+	if _, err := l.debugger.Call(unix.SYS_KCMP, l.NSTid, l.NSTid, int(AddressSpace), 0, 0); errors.Is(err, unix.EPERM) {
+		return Unsupported("it under other credentials than the debugger's")
+	} else if err != nil {
+		return err
+	}
+	return nil
+}
+
+// halt brings the thread to some ptrace stop. It returns the signal that it has sent for that, if any.
+func (l *loan) halt() (sent unix.Signal, err error) {
+	const seized, optionShift, syscallTrace, emulatesOrSteps, trapPending = 0x10000, 3, 1 << 2, 1<<3 | 1<<6, 3 << 19
+	d := l.Debug
+	for b := newBackoff(); ; b.wait() {
+		var r kernel.Reader
+		task := r.Task(l.Tid, 0)
+		flags, work, trapping := task.Number("ptrace"), task.Number("thread_info.syscall_work"), task.Number("jobctl")&trapPending != 0
+		status, err := ReadStatus(l.Tid)
+		if err != nil || r.Err != nil || status.State == 'Z' {
+			return sent, errGone
+		}
+		d.Seized, d.Options = flags&seized != 0, flags>>optionShift&unix.PTRACE_O_MASK
+		// It cannot be interrupted now, or is on its way to a stop that the debugger must see.
+		leave := trapping || work&emulatesOrSteps != 0 || status.State == 'D' || status.Pending&^status.Blocked != 0
+		switch {
+		case status.State == 't':
+			return sent, nil
+		case d.Resume == 0 && leave && b.elapsed() > vforkPatience, b.elapsed() > stragglerPatience:
+			return sent, fmt.Errorf("it does not stop: %w", ErrBusy)
+		case d.Resume != 0 || leave:
+			continue
+		}
+		if d.Resume = unix.PTRACE_CONT; work&syscallTrace != 0 {
+			d.Resume = unix.PTRACE_SYSCALL
+		}
+		if d.Seized {
+			err = l.debugger.Run(l.request(unix.PTRACE_INTERRUPT, 0, 0))
+		} else {
+			sent = harmlessSignal(status)
+			err = unix.Tgkill(status.Tgid, l.Tid, sent)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+}
+
+// harmlessSignal returns a signal that stops a traced thread. Should the stop be given up
+// with the signal on its way, the debugger sees it, so one that does nothing is best.
+func harmlessSignal(s Status) unix.Signal {
+	for _, sig := range []unix.Signal{unix.SIGURG, unix.SIGWINCH} {
+		if (s.Blocked|s.Caught)&(1<<(sig-1)) == 0 {
+			return sig
+		}
+	}
+	return unix.SIGSTOP
+}
+
+// debugRegisters is where they are in the kernel's struct user.
+const debugRegisters = 848
+
+// inspect reads the stopped thread through its debugger. It returns sent unless that has made the stop.
+func (l *loan) inspect(sent unix.Signal) (stray unix.Signal, err error) {
+	const byTkill = -6
+	var info Siginfo
+	d, mask, rseq := l.Debug, make([]byte, 8), make([]byte, 24)
+	err = l.debugger.Run(l.request(unix.PTRACE_GETSIGINFO, 0, info[:]), l.request(unix.PTRACE_GETREGS, 0, regsBytes(&l.Regs)),
+		l.request(unix.PTRACE_GETSIGMASK, 8, mask), l.request(unix.PTRACE_GET_RSEQ_CONFIGURATION, len(rseq), rseq))
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ESRCH) {
+		return 0, fmt.Errorf("job control has stopped it: %w", ErrBusy)
+	}
+	var r kernel.Reader
+	task := r.Task(l.Tid, 0)
+	message, control := task.Number("ptrace_message"), task.Number("thread.ptrace_dr7")
+	l.Mask, l.Rseq.Addr, d.Reported = le.Uint64(mask), le.Uint64(rseq), task.Number("exit_code") == 0
+	if err = errors.Join(err, r.Err); err != nil {
+		return 0, err
+	}
+	switch code := int32(le.Uint32(info[8:])); {
+	case code == unix.PTRACE_EVENT_STOP<<8|int32(unix.SIGTRAP):
+		d.Stop = AtTrap
+	case code > 0xff || info.Signal() == unix.SIGCONT:
+		return 0, fmt.Errorf("the debugger holds it at event %d: %w", code>>8, ErrBusy)
+	case message == unix.PTRACE_EVENTMSG_SYSCALL_ENTRY:
+		d.Stop, d.Resume = AtEntry, 0
+	case message == unix.PTRACE_EVENTMSG_SYSCALL_EXIT:
+		if d.Stop = AtExit; d.Resume == 0 && l.Waiting() {
+			return 0, fmt.Errorf("a signal is interrupting its call: %w", ErrBusy)
+		}
+	case info.Signal() == sent && code == byTkill:
+		d.Stop, sent = AtTrap, 0
+	default:
+		d.Stop, d.Info, d.Resume = AtSignal, info[:], 0
+	}
+	if d.Resume != 0 {
+		undoInterruption(&l.Regs)
+	}
+	if control&0xff != 0 {
+		d.Watchpoints = map[int]uint64{}
+		for _, n := range watchRegisters {
+			value := make([]byte, 8)
+			err = errors.Join(err, l.debugger.Run(l.request(unix.PTRACE_PEEKUSR, debugRegisters+8*n, value)))
+			d.Watchpoints[n] = le.Uint64(value)
+		}
+	}
+	return sent, err
+}
+
+// detachParked has the debugger let the thread go into its loop, after it has taken the stray signal.
+func (l *loan) detachParked(stray unix.Signal) error {
+	parked := l.parked(0, noSyscall)
+	calls := []Call{l.request(unix.PTRACE_SETREGS, 0, parked)}
+	if stray != 0 {
+		calls = append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, Words(allSignals&^(1<<(stray-1)))), l.request(unix.PTRACE_CONT, 0, 0), l.await(unix.WNOWAIT))
+	}
+	return l.debugger.Run(append(calls, l.request(unix.PTRACE_SETSIGMASK, 8, Words(allSignals)), l.request(unix.PTRACE_DETACH, 0, 0))...)
+}
+
+// seizeParked stops a thread in its loop, and gives it its own registers back. It runs on t's tracer.
+func (s *stopper) seizeParked(t *Thread) error {
+	if err := t.tracer.ask(t.order(unix.PTRACE_SEIZE, 0), t.order(unix.PTRACE_INTERRUPT, 0)); err != nil {
+		return err
+	}
+	t.state, t.caughtAt = running, t.Regs.Rip
+	s.threads[t.Tid], t.tracer.threads = t, append(t.tracer.threads, t)
+	if _, err := t.await(); err != nil {
+		return err
+	}
+	t.state = stopped
+	return t.putBack()
+}
+
+// ownStop reports whether the thread is at the start or the end of a call, as its debugger has it. Nothing may change that call.
+func (t *Thread) ownStop() bool {
+	return t.Debug != nil && t.Debug.Resume == 0 && (t.Debug.Stop == AtEntry || t.Debug.Stop == AtExit)
+}
