@@ -35,6 +35,9 @@ type CutOptions struct {
 	Stopped func() error
 	// Hold leaves the tree stopped after a successful cut, until Resume or Close.
 	Hold bool
+	// Routine says that nobody has asked for the cut. It then waits, or fails at once, while
+	// failed attempts have had their share of the actor's time.
+	Routine bool
 	// Method says how to capture memory. The default is best.
 	Method memory.Method
 }
@@ -87,7 +90,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	t.memory.Method, t.memory.Leaving = o.Method, o.Hold
 	c := &cutter{Tree: t, CutOptions: o}
 	for began := time.Now(); ; {
-		if err := t.waste.await(ctx, o.Hold); err != nil {
+		if err := t.waste.await(ctx, o.Routine); err != nil {
 			return nil, err
 		}
 		c.paused = 0
@@ -161,6 +164,9 @@ func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
 
 // rush puts the worker and the actor ahead of all other work, until relax.
 func (c *cutter) rush() (relax func()) {
+	if !priority.Contended() {
+		return func() {}
+	}
 	done, granted := priority.Rush()
 	if !granted {
 		return done // A boosted actor would keep the processors from its own worker.

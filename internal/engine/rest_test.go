@@ -106,17 +106,7 @@ func TestTimersKeepTheTimeSinceAnOldCut(t *testing.T) {
 func TestATimerForATimeOnTheWallClockKeepsIt(t *testing.T) {
 	t.Parallel()
 	needKernel(t)
-	a := enginetest.New(t)
-	out := a.StartC("testdata/sleepers.c", "4")
-	out.Expect("ready\n")
-	time.Sleep(100 * time.Millisecond)
-	a.Hold()
-	time.Sleep(4 * time.Second)
-	a.Failover()
-	out.Expect("wall\n")
-	if out.ExpectCount("woke\n", 10); strings.Index(out.String(), "wall") > strings.Index(out.String(), "woke") {
-		t.Errorf("it fired no sooner than the timers that were set for a span: %q", out)
-	}
+	enginetest.RunC(t, "testdata/wall_clock.c")
 }
 
 func TestARestoredTreeRunsOnlyOnceItIsResumed(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// Cuts that keep failing may stop an actor for wasteAtOnce, and then for one part in wasteShare of its time.
+// Routine cuts that keep failing may stop an actor for wasteAtOnce, and then for one part in wasteShare of its time.
 const wasteAtOnce, wasteShare = 250 * time.Millisecond, 100
 
 // waste accounts for the pauses of the attempts that have failed since the last cut.
@@ -35,10 +35,10 @@ func (w *waste) wait(now time.Time) time.Duration {
 }
 
 // await waits until another attempt may begin, or repeats the last one's error if that is far off.
-// An actor that is leaving has to stop anyway, so it waits for nothing.
-func (w *waste) await(ctx context.Context, leaving bool) error {
+// A cut that someone has asked for waits for nothing.
+func (w *waste) await(ctx context.Context, routine bool) error {
 	wait := w.wait(time.Now())
-	if wait == 0 || leaving {
+	if wait == 0 || !routine {
 		return nil
 	}
 	if wait > checkpointTime {

@@ -1,6 +1,8 @@
 package priority
 
 import (
+	"fmt"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -51,6 +53,16 @@ func Rush() (done func(), granted bool) {
 			queue()
 		}
 	}), rush.granted
+}
+
+// Contended reports whether over half as many threads can run as there are processors.
+// Otherwise a rush is not worth its calls, which are two for each thread of the process.
+func Contended() bool {
+	var runnable int
+	var load float64
+	text, _ := os.ReadFile("/proc/loadavg") // Without it, a rush is the safe choice.
+	_, err := fmt.Sscanf(string(text), "%f %f %f %d/", &load, &load, &load, &runnable)
+	return err != nil || 2*runnable > runtime.NumCPU()
 }
 
 // breathe interrupts a rush now and then, until it is over.

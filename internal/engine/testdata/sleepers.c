@@ -5,13 +5,10 @@
 
 static int seconds;
 
-static void await_timer(clockid_t clock, int flags, int sig) {
+static void await_timer(clockid_t clock, int sig) {
 	timer_t timer;
-	struct timespec due = {0};
-	if (flags) clock_gettime(clock, &due);
-	due.tv_sec += seconds;
 	CHECK(timer_create(clock, &(struct sigevent){.sigev_signo = sig}, &timer) == 0);
-	CHECK(timer_settime(timer, flags, &(struct itimerspec){.it_value = due}, 0) == 0);
+	CHECK(timer_settime(timer, 0, &(struct itimerspec){.it_value = {seconds}}, 0) == 0);
 	sigset_t set;
 	sigemptyset(&set), sigaddset(&set, sig);
 	CHECK(sigwaitinfo(&set, 0) == sig);
@@ -29,8 +26,8 @@ static void *sleeper(void *way) {
 	case 3: CHECK(select(0, 0, 0, 0, &(struct timeval){seconds}) == 0); break;
 	case 4: CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, seconds * 1000) == 0); break;
 	case 5: CHECK(syscall(SYS_futex, &word, FUTEX_WAIT, 0, &span) == -1 && errno == ETIMEDOUT); break;
-	case 6: await_timer(CLOCK_MONOTONIC, 0, SIGRTMIN); break;
-	case 7: await_timer(CLOCK_REALTIME, 0, SIGRTMIN + 1); break;
+	case 6: await_timer(CLOCK_MONOTONIC, SIGRTMIN); break;
+	case 7: await_timer(CLOCK_REALTIME, SIGRTMIN + 1); break;
 	case 8:
 		fd = timerfd_create(CLOCK_MONOTONIC, 0);
 		CHECK(timerfd_settime(fd, 0, &(struct itimerspec){.it_value = span}, 0) == 0 && read(fd, &word, 8) == 8);
@@ -39,7 +36,6 @@ static void *sleeper(void *way) {
 		alarm(seconds), sigemptyset(&set), sigaddset(&set, SIGALRM);
 		CHECK(sigwaitinfo(&set, 0) == SIGALRM);
 		break;
-	case 10: await_timer(CLOCK_REALTIME, TIMER_ABSTIME, SIGRTMIN + 2), dprintf(1, "wall\n"); return 0;
 	}
 	dprintf(1, "woke\n");
 	return 0;
@@ -51,7 +47,7 @@ int main(int argc, char **argv) {
 	sigfillset(&set);
 	sigprocmask(SIG_BLOCK, &set, 0);
 	pthread_t t;
-	for (long way = 0; way <= 10; way++) pthread_create(&t, 0, sleeper, (void *)way);
+	for (long way = 0; way < 10; way++) pthread_create(&t, 0, sleeper, (void *)way);
 	dprintf(1, "ready\n");
 	for (char c; read(0, &c, 1) == 1;) if (c == '\n') dprintf(1, "heard\n");
 }

@@ -77,8 +77,9 @@ func (e *estate) serve(conn int) {
 	runtime.LockOSThread()
 	defer unix.Close(conn)
 	g := &guardian{wards: map[int]*ward{}, clones: map[int]bool{}}
-	g.tracer = tracer{group: e.Group, port: direct{}, tid: unix.Gettid(), holder: unix.Gettid()}
-	hurry(g.tid)
+	g.tracer = tracer{group: e.Group, port: direct{}, holder: unix.Gettid()}
+	g.runner.Store(int64(g.holder)) // All that it does is one job.
+	hurry(g.holder)
 	message, room := messages.Get().(*[largestMessage]byte), messages.Get().(*[largestMessage]byte)
 	defer messages.Put(message)
 	defer messages.Put(room)
@@ -92,7 +93,14 @@ func (e *estate) serve(conn int) {
 		case opBegin:
 			r := &list[0]
 			e.described.Do(func() { e.options = Options{ClockOffset: time.Duration(r.addr), Filters: int(r.data)} })
-			r.result = g.tid
+			r.result = g.holder
+		case opRest:
+			if !holdsAny() {
+				list[0].result, e.described = 1, sync.Once{}
+				e.staked.Store(0)
+				clear(g.wards)
+				clear(g.clones)
+			}
 		case opStake:
 			e.staked.Store(int64(list[0].tid))
 		default:

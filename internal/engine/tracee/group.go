@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,27 +47,43 @@ func (g *Group) onTracers(f func(*tracer) error, idle func()) error {
 
 // onEach is like onTracers for some of them.
 func onEach(tracers []*tracer, f func(*tracer) error, idle func()) (first error) {
+	if len(tracers) == 0 {
+		return nil
+	}
+	if idle != nil {
+		defer repeat(2*time.Millisecond, idle)()
+	}
 	results := make(chan error, len(tracers))
-	for _, tr := range tracers {
+	for _, tr := range tracers[1:] {
 		tr.start(func() error { return f(tr) }, results)
 	}
-	var tick <-chan time.Time
-	if idle != nil {
-		ticker := time.NewTicker(2 * time.Millisecond)
-		defer ticker.Stop()
-		tick = ticker.C
-	}
-	for left := len(tracers); left > 0; {
-		select {
-		case err := <-results:
-			if left--; first == nil {
-				first = err
-			}
-		case <-tick:
-			idle()
-		}
+	first = tracers[0].do(func() error { return f(tracers[0]) })
+	for range tracers[1:] {
+		first = cmp.Or(first, <-results)
 	}
 	return first
+}
+
+// repeat calls f at intervals until stop has returned. It costs no goroutine before the first.
+func repeat(interval time.Duration, f func()) (stop func()) {
+	var mu sync.Mutex
+	var timer *time.Timer
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(interval, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if timer != nil {
+			f()
+			timer.Reset(interval)
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
 }
 
 // Each calls f for every thread of Procs, several at a time, and returns the first

@@ -36,6 +36,8 @@ const (
 	opBegin
 	// opStake has tid killed if the caller dies, or nothing for 0.
 	opStake
+	// opRest readies the only tracer of a group for another, unless it still holds something. It returns 1 if so.
+	opRest
 	// opEnd ends the tracer, and has no reply.
 	opEnd
 )
@@ -71,6 +73,7 @@ type relay struct {
 	conn    int
 	tid     int      // Of that thread.
 	deputy  *os.File // The connection that it was started through.
+	cpu     int      // That the thread is bound to, or -1.
 	message *[largestMessage]byte
 }
 
@@ -93,17 +96,20 @@ func dial(n int, o Options) (relays []*relay, err error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if n == 1 {
+		relays = takeSpare(conn)
+	}
 	var far []int
 	for len(relays) < n && err == nil {
 		var pair [2]int
 		if pair, err = unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0); err == nil {
-			relays, far = append(relays, &relay{conn: pair[0], deputy: conn, message: messages.Get().(*[largestMessage]byte)}), append(far, pair[1])
+			relays, far = append(relays, &relay{conn: pair[0], deputy: conn, cpu: -1, message: messages.Get().(*[largestMessage]byte)}), append(far, pair[1])
 			err = errors.Join(unix.SetsockoptTimeval(pair[0], unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 1000}),
 				unix.SetsockoptInt(pair[0], unix.SOL_SOCKET, unix.SO_SNDBUF, largestMessage), // The kernel doubles it.
 				unix.SetsockoptInt(pair[1], unix.SOL_SOCKET, unix.SO_SNDBUF, largestMessage))
 		}
 	}
-	if err == nil && helper.SendFDs(conn, far...) != nil {
+	if err == nil && len(far) > 0 && helper.SendFDs(conn, far...) != nil {
 		err = errNoDeputy
 	}
 	for _, fd := range far {
@@ -121,6 +127,54 @@ func dial(n int, o Options) (relays []*relay, err error) {
 		return nil, err
 	}
 	return relays, nil
+}
+
+// spares are relays to tracers that hold nothing. Starting and ending a thread would cost more than a small stop.
+var spares = make(chan *relay, 8)
+
+// takeSpare returns one relay to the deputy behind conn, or none.
+func takeSpare(conn *os.File) []*relay {
+	for {
+		select {
+		case r := <-spares:
+			if r.deputy == conn {
+				return []*relay{r}
+			}
+			r.end()
+		default:
+			return nil
+		}
+	}
+}
+
+// retire ends the tracer, or keeps it as a spare if it may be idle and turns out to be.
+func (r *relay) retire(idle bool) {
+	if idle {
+		if rested, _ := askOne(r, request{op: opRest}, nil); rested == 1 { // After an error it is ended.
+			select {
+			case spares <- r:
+				return
+			default:
+			}
+		}
+	}
+	r.end()
+}
+
+// join puts the deputy's thread and the caller's, which must be locked, on one processor until leave.
+// They take turns, and waking another processor for each would cost more than the request.
+// It only saves time, so a refusal is no error.
+func (r *relay) join() (leave func()) {
+	var here, anywhere unix.CPUSet
+	cpu := currentCPU()
+	if here.Set(cpu); cpu != r.cpu {
+		_, r.cpu = unix.SchedSetaffinity(r.tid, &here), cpu
+	}
+	if unix.SchedGetaffinity(0, &anywhere) != nil {
+		return func() {}
+	}
+	_ = unix.SchedSetaffinity(0, &here)
+	return func() { _ = unix.SchedSetaffinity(0, &anywhere) }
 }
 
 func appendHeader(message []byte, words [5]int) []byte {

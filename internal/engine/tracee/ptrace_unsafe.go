@@ -1,6 +1,7 @@
 package tracee
 
 import (
+	"errors"
 	"sync"
 	"unsafe"
 
@@ -91,6 +92,12 @@ var muteStops = sync.OnceFunc(func() {
 		_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGCHLD), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0) // It only saves time.
 	}
 })
+
+// holdsAny reports whether the calling thread has a tracee or a child.
+func holdsAny() bool {
+	const flags = unix.WEXITED | unix.WNOHANG | unix.WNOWAIT | unix.WALL | unix.WNOTHREAD
+	return !errors.Is(unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), flags, nil), unix.ECHILD)
+}
 
 // waitAny collects an event of any of the calling thread's tracees, or returns a tid of 0.
 func waitAny() (tid int, _ event) {

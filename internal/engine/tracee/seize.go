@@ -63,7 +63,7 @@ func (s *stopper) spread(list []int, f func(*tracer, []int) error) error {
 			if err != nil {
 				return
 			}
-			defer relays[0].end()
+			defer relays[0].retire(true)
 			spare = relays[0]
 		}
 		// Seizing waits for an exec, which waits for its killed siblings to be reaped.
@@ -134,10 +134,10 @@ func (s *stopper) setState(state threadState, threads ...*Thread) {
 	}
 }
 
-// chase seizes a process's threads, the newest first, until no more appear. A thread
-// that starts another and exits lives for less time than a survey takes.
+// chase seizes a process's threads, the newest first, for a moment or until no more appear.
+// A thread that starts another and exits lives for less time than a survey takes.
 func (s *stopper) chase(tr *tracer, pid int) error {
-	for again := true; again && time.Since(s.Began) < s.options.Limit; {
+	for b, again := newBackoff(), true; again && b.elapsed() < roundTime; {
 		again = false
 		for _, tid := range slices.Backward(listThreads(pid)) {
 			fresh, err := s.seizeSome(tr, []int{tid}, false)
@@ -145,6 +145,35 @@ func (s *stopper) chase(tr *tracer, pid int) error {
 				return err
 			}
 			again = again || fresh
+		}
+	}
+	return nil
+}
+
+// hunt slows the tree, and seizes the threads of the given processes and of all that are not held,
+// until no more appear. Each of a chain of forks and exits may otherwise be gone before it is seized.
+func (s *stopper) hunt(given []int) error {
+	defer s.options.Slow()()
+	for quiet := 0; quiet < 2 && time.Since(s.Began) < s.options.Limit; {
+		pids, err := s.options.Census()
+		if err != nil {
+			return err
+		}
+		var tids []int
+		for _, pid := range slices.Concat(given, pids) {
+			if t := s.threads[pid]; t == nil || t.state != stopped || slices.Contains(given, pid) {
+				tids = append(tids, listThreads(pid)...)
+			}
+		}
+		known := len(s.threads)
+		if err := s.spread(tids, func(tr *tracer, tids []int) error {
+			_, err := s.seizeSome(tr, tids, false)
+			return err
+		}); err != nil {
+			return err
+		}
+		if quiet++; len(s.threads) > known {
+			quiet = 0
 		}
 	}
 	return nil
@@ -263,7 +292,7 @@ func (s *stopper) unblock(late []*Thread) error {
 					return fmt.Errorf("pid %d is starting a child to trace: %w", status.NSTid, ErrBusy)
 				}
 				if child := s.threads[pid]; child != nil && child.state == stopped && Compare(AddressSpace, t.Tid, pid) == 0 {
-					if hurried := !child.Waiting() && time.Since(s.Began) < vforkPatience; hurried || !t.holdVforking(child) {
+					if hurried := !child.Waiting() && time.Since(s.Began) < vforkPatience; hurried || t.Tid == s.root || !t.holdVforking(child) {
 						borrowers = append(borrowers, child)
 					}
 				}

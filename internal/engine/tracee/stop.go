@@ -29,6 +29,8 @@ type Options struct {
 	// Census, if set, lists the tree's processes without going by their parents. An orphan can
 	// move from a list of children that is yet to be read to one that has been.
 	Census func() ([]int, error)
+	// Slow, if set, all but keeps the tree from running until its result is called. It needs Census.
+	Slow func() (release func())
 	// Direct does without the deputy. That is quicker, and right if no program has run yet.
 	Direct bool
 }
@@ -37,9 +39,11 @@ const (
 	// roundTime is how long tracers wait for their threads before Stop looks for the cause.
 	roundTime = 300 * time.Microsecond
 	// threadsPerTracer is about how many threads make another tracer worth its start.
-	threadsPerTracer = 3
+	threadsPerTracer = 48
 	// fewThreads is the most for which a stop looks for new children just before each seize.
 	fewThreads = 128
+	// easyRounds is how many rounds a stop takes before it slows the tree to catch the rest.
+	easyRounds = 3
 	// stragglerLimit bounds the wait for interrupted threads after a stop has failed, while
 	// the others run. Once the context has ended, stragglerPatience does.
 	stragglerLimit, stragglerPatience = 10 * time.Second, time.Second
@@ -77,7 +81,7 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 	if s.namespace == "" {
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
-	if err := s.startTracers(min(max(len(tids), 1), 2+len(tids)/threadsPerTracer, maxTracers, runtime.GOMAXPROCS(0))); err != nil {
+	if err := s.startTracers(min(1+len(tids)/threadsPerTracer, usualTracers, runtime.GOMAXPROCS(0))); err != nil {
 		return nil, err
 	}
 	var err error
@@ -154,7 +158,11 @@ func (s *stopper) converge(tids []int, whole bool) error {
 		if s.Began.IsZero() {
 			s.Began = time.Now()
 		}
-		if err := s.seize(tids, pids, whole && len(tids) <= fewThreads); err != nil {
+		err := s.seize(tids, pids, whole && len(tids) <= fewThreads)
+		if err == nil && whole && s.round > easyRounds && s.options.Slow != nil {
+			err = s.hunt(pids)
+		}
+		if err != nil {
 			return err
 		}
 		for {
@@ -183,7 +191,6 @@ func (s *stopper) converge(tids []int, whole bool) error {
 		if err := s.onTracers((*tracer).survey, nil); err != nil || !whole {
 			return err
 		}
-		var err error
 		if tids, pids, err = s.missing(); err != nil || len(tids) == 0 {
 			return err
 		}

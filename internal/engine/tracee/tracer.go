@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +14,8 @@ import (
 
 const (
 	maxTracers = 16
+	// usualTracers is the most that a stop starts. More only contend for the kernel's locks.
+	usualTracers = 4
 	// reapEvery is how often an idle tracer looks for threads that were killed. Until it
 	// has reaped them, their pid namespace cannot end.
 	reapEvery = 20 * time.Millisecond
@@ -19,21 +23,22 @@ const (
 
 var errReleased = errors.New("the process is no longer held")
 
-// A tracer is an operating system thread that holds tracees, through a thread of the deputy's.
-// When it ends, the kernel lets go of whatever it still holds.
+// A tracer holds tracees, and runs one job at a time on them. The kernel's tracer is a thread of the
+// deputy's or, for a direct group, one of this process's. When that ends, the kernel lets go of whatever it still holds.
 type tracer struct {
 	group  *Group
 	index  int
-	tid    int
 	port   port
-	holder int // The id of the thread behind the port.
-	jobs   chan func()
-	ready  chan struct{}
-	done   chan struct{}
+	holder int           // The id of the thread behind the port.
+	direct chan func()   // Takes the jobs to that thread, if it is this process's.
+	done   chan struct{} // Closed once it takes no more jobs.
+	runner atomic.Int64  // The id of the thread that runs its job, or 0.
 
-	// These belong to the tracer's own goroutine, or to Stop between jobs.
+	busy sync.Mutex // Held for a job. It guards the rest, which Stop may also use between jobs.
+
 	threads  []*Thread
 	released bool
+	reaper   *time.Timer
 	buffer   []byte   // For laying out batches.
 	errands  []errand // For askEach.
 }
@@ -46,60 +51,93 @@ func (g *Group) startTracers(n int) (err error) {
 		return err
 	}
 	for i, r := range relays {
-		tr := &tracer{group: g, index: i, jobs: make(chan func()), ready: make(chan struct{}), done: make(chan struct{})}
+		tr := &tracer{group: g, index: i, done: make(chan struct{})}
+		if r != nil {
+			tr.port, tr.holder = r, r.tid
+		} else {
+			tr.port, tr.direct = direct{}, make(chan func())
+			ready := make(chan struct{})
+			go tr.serve(ready)
+			<-ready
+		}
 		g.tracers = append(g.tracers, tr)
-		go tr.serve(r)
-	}
-	for _, tr := range g.tracers {
-		<-tr.ready
+		tr.busy.Lock()
+		tr.reaper = time.AfterFunc(reapEvery, tr.reapIdle)
+		tr.busy.Unlock()
 	}
 	return nil
 }
 
-// serve is the tracer. It holds its tracees itself if r is nil.
-func (tr *tracer) serve(r *relay) {
+// serve is the thread of a direct tracer.
+func (tr *tracer) serve(ready chan struct{}) {
 	runtime.LockOSThread()
 	if unix.Gettid() == os.Getpid() {
 		// The main thread never ends. Occupy it while another one starts.
-		go tr.serve(r)
-		<-tr.ready
+		go tr.serve(ready)
+		<-ready
 		runtime.UnlockOSThread()
 		return
 	}
-	defer close(tr.done)
-	tr.tid = unix.Gettid()
-	if tr.port, tr.holder = (direct{}), tr.tid; r != nil {
-		tr.port, tr.holder = r, r.tid
-		defer r.end()
-	}
-	hurry(tr.tid)
-	var anywhere unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &anywhere)
-	close(tr.ready)
-	tick := time.NewTicker(reapEvery)
-	defer tick.Stop()
-	for !tr.released || slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.keep && t.state == stopped }) {
-		select {
-		case job := <-tr.jobs:
-			tr.run(job, &anywhere)
-		case <-tick.C:
-			if tr.group.settled.Load() {
-				tr.reap()
-			}
-		}
+	tr.holder = unix.Gettid()
+	hurry(tr.holder)
+	close(ready)
+	for job := range tr.direct {
+		job()
 	}
 }
 
-// run does a job on one processor with the deputy's thread. They take turns, and waking
-// another processor for each would cost more than the request.
-func (tr *tracer) run(job func(), anywhere *unix.CPUSet) {
-	if tr.holder != tr.tid {
-		var here unix.CPUSet
-		here.Set(currentCPU())
-		_, _ = unix.SchedSetaffinity(0, &here), unix.SchedSetaffinity(tr.holder, &here) // It only saves time.
-		defer unix.SchedSetaffinity(0, anywhere)                                        //nolint:errcheck // It had that set before.
+// do runs f as a job, or as part of the one that the caller is in. Through the deputy it runs in the
+// caller's own thread, because handing it to another would cost more than most jobs do.
+func (tr *tracer) do(f func() error) (err error) {
+	if runner := tr.runner.Load(); runner != 0 && runner == int64(unix.Gettid()) {
+		return f()
 	}
-	job()
+	tr.busy.Lock()
+	defer tr.busy.Unlock()
+	if isClosed(tr.done) {
+		return errReleased
+	}
+	if r, ok := tr.port.(*relay); ok {
+		runtime.LockOSThread()
+		tr.runner.Store(int64(unix.Gettid()))
+		leave := r.join()
+		err = f()
+		leave()
+		tr.runner.Store(0)
+		runtime.UnlockOSThread()
+	} else {
+		over := make(chan struct{})
+		tr.runner.Store(int64(tr.holder))
+		tr.direct <- func() { err = f(); close(over) }
+		<-over
+		tr.runner.Store(0)
+	}
+	if tr.released && !slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.keep && t.state == stopped }) {
+		tr.endLocked()
+	}
+	return err
+}
+
+func (tr *tracer) endLocked() {
+	tr.reaper.Stop()
+	if r, ok := tr.port.(*relay); ok {
+		r.retire(len(tr.group.tracers) == 1 && !slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state != ended }))
+	} else {
+		close(tr.direct)
+	}
+	close(tr.done)
+}
+
+// reapIdle reaps between jobs, and takes no more than a twentieth of the tracer's time for that.
+func (tr *tracer) reapIdle() {
+	_ = tr.do(func() error { // One that has ended holds nothing.
+		began := time.Now()
+		if tr.group.settled.Load() {
+			tr.reap()
+		}
+		tr.reaper.Reset(max(reapEvery, 20*time.Since(began)))
+		return nil
+	})
 }
 
 // hurry favours the calling thread, whose id is tid. That only shortens pauses, so a refusal is no error.
@@ -117,28 +155,9 @@ func (tr *tracer) reap() {
 	}
 }
 
-// do runs f on the tracer.
-func (tr *tracer) do(f func() error) error {
-	select {
-	case <-tr.done:
-		return errReleased
-	default:
-	}
-	if unix.Gettid() == tr.tid {
-		return f()
-	}
-	result := make(chan error, 1)
-	tr.start(f, result)
-	return <-result
-}
-
 // start has the tracer run f and send its error to result, which must have room.
 func (tr *tracer) start(f func() error, result chan<- error) {
-	select {
-	case tr.jobs <- func() { result <- f() }:
-	case <-tr.done:
-		result <- errReleased
-	}
+	go func() { result <- tr.do(f) }()
 }
 
 // awaitEnd returns once the kernel has ended the tracer's thread, and so let go of its tracees.

@@ -58,11 +58,12 @@ func Create(p Paths, l Limits) (*Group, error) {
 	return Open(p, l)
 }
 
-// Open returns the existing group at p, and takes back any headroom or boost that an
+// Open returns the existing group at p, and takes back any headroom, boost or throttle that an
 // earlier process left it.
 func Open(p Paths, l Limits) (*Group, error) {
 	g := &Group{paths: p, limits: l}
 	p.weigh(ordinaryWeight)
+	p.ration("")
 	if err := g.adjust(0); err != nil {
 		return nil, fmt.Errorf("limit memory: %w", err)
 	}

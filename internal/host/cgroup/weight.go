@@ -1,6 +1,7 @@
 package cgroup
 
 import (
+	"cmp"
 	"path/filepath"
 	"strconv"
 )
@@ -15,6 +16,26 @@ const ordinaryWeight, leafWeight, boostedWeight = 100, 2800, 10000
 func (g *Group) Boost() (release func()) {
 	g.paths.weigh(boostedWeight)
 	return func() { g.paths.weigh(ordinaryWeight) }
+}
+
+// Throttle lets the group run for a hundredth of one processor until release. Unlike freezing,
+// that leaves alone the switch that fences it. Calls must not overlap.
+// It does nothing to a group that has no processor controller.
+func (g *Group) Throttle() (release func()) {
+	g.paths.ration("1000")
+	return func() { g.paths.ration("") }
+}
+
+// ration sets the microseconds that the group may run in each tenth of a second, or no limit for "".
+// It only changes who waits, so a refusal is no error.
+func (p Paths) ration(quota string) {
+	switch p.CPU {
+	case "":
+	case p.Unified:
+		_ = write(p.CPU, "cpu.max", cmp.Or(quota, "max"))
+	default:
+		_ = write(p.CPU, "cpu.cfs_quota_us", cmp.Or(quota, "-1"))
+	}
 }
 
 // weigh only changes who waits, so a refusal is no error.

@@ -17,6 +17,7 @@ import (
 type request struct {
 	name     string
 	handover *lastCut
+	routine  bool // Nobody waits for it.
 }
 
 // A saved is the outcome of a checkpoint.
@@ -60,7 +61,7 @@ func (in *Instance) saveBegun(ctx context.Context, req request) (result saved) {
 
 func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req request) (result saved) {
 	began, hold := time.Now(), req.handover != nil
-	c, err := in.takeCut(ctx, req.handover)
+	c, err := in.takeCut(ctx, req)
 	if err != nil {
 		return saved{err: err}
 	}

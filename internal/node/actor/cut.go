@@ -31,14 +31,14 @@ type cut struct {
 }
 
 // takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
-func (in *Instance) takeCut(ctx context.Context, handover *lastCut) (*cut, error) {
+func (in *Instance) takeCut(ctx context.Context, req request) (*cut, error) {
 	began := time.Now()
-	if handover != nil {
+	if req.handover != nil {
 		in.flushLimit = longestFlush // The actor has to stop anyway.
 	}
 	for cuts, wait := 1, 20*time.Millisecond; ; cuts, wait = cuts+1, min(2*wait, time.Second) {
 		limit := in.flushLimit
-		c, err := in.tryCut(ctx, handover)
+		c, err := in.tryCut(ctx, req)
 		// A cut that raised the limit on a flush has made the next more likely to work.
 		if !engine.WorthAnotherCut(err, began, cuts) && in.flushLimit <= limit || ctx.Err() != nil {
 			return c, err
@@ -47,11 +47,11 @@ func (in *Instance) takeCut(ctx context.Context, handover *lastCut) (*cut, error
 	}
 }
 
-func (in *Instance) tryCut(ctx context.Context, handover *lastCut) (_ *cut, err error) {
-	c := &cut{commands: in.commands}
+func (in *Instance) tryCut(ctx context.Context, req request) (_ *cut, err error) {
+	c, handover := &cut{commands: in.commands}, req.handover
 	release := func() {}
 	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
-		Hold: handover != nil,
+		Hold: handover != nil, Routine: req.routine,
 		Before: func(ctx context.Context) error {
 			release()
 			lift, err := in.volume.Prepare(ctx)

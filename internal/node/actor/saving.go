@@ -75,7 +75,7 @@ func (in *Instance) saveGranted() {
 		client.End(sched.Outcome{})
 		return
 	}
-	result := in.saveBegun(in.ctx, request{name: label})
+	result := in.saveBegun(in.ctx, request{name: label, routine: len(waiters) == 0})
 	for _, waiter := range waiters {
 		waiter.reply <- result
 	}
