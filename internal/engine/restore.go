@@ -48,6 +48,7 @@ func (t *Tree) RestoreOnDemand(ctx context.Context, state []byte, src page.Sourc
 		return err
 	}
 	p.restored = true
+	defer t.config.Sandbox.Cgroup().Boost()() // Each step waits for one of its threads to get a processor.
 	loader := t.newLoader(d, s)
 	if len(p.Procs) > 1 || len(t.Sessions()) > 0 {
 		err = errors.New("the sandbox has been used")

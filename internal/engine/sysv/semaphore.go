@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -37,19 +37,30 @@ func (ns *namespace) saveSemaphores(st *State, procs []*tracee.Process) error {
 	if err != nil {
 		return fmt.Errorf("list semaphores: %w", err)
 	}
+	pids := map[int]int{}
+	for _, p := range procs {
+		pids[p.Tgid] = p.NSPid
+	}
 	stat := func(index int) (int, error) { return semctl(index, 0, semStatAny, &status) }
 	err = each(last, stat, func(id int) error {
 		s := &SemaphoreSet{Object: ns.object(id, status.perm), Used: status.opTime != 0}
 		st.Semaphores = append(st.Semaphores, s)
-		return s.saveValues(int(status.count), procs)
+		return s.saveValues(int(status.count), pids)
 	})
 	if err != nil || len(st.Semaphores) == 0 {
 		return err
+	}
+	sets := map[int]*SemaphoreSet{}
+	for _, s := range st.Semaphores {
+		sets[s.ID] = s
 	}
 	// Init has no list, so those that "share" its have none either.
 	sharing := tracee.Sharing(undoLists, procs)
 	for _, p := range procs {
 		if p.NSPid == 1 || sharing[p] != nil {
+			continue
+		}
+		if readUndos(p, sets) {
 			continue
 		}
 		for _, s := range st.Semaphores {
@@ -61,20 +72,46 @@ func (ns *namespace) saveSemaphores(st *State, procs []*tracee.Process) error {
 	return nil
 }
 
-func (s *SemaphoreSet) saveValues(n int, procs []*tracee.Process) error {
+// saveValues is given the actor's id for each of the host's.
+func (s *SemaphoreSet) saveValues(n int, pids map[int]int) error {
 	s.Values, s.Pids = make([]uint16, n), make([]int, n)
 	_, err := semctl(s.ID, 0, semGetAll, &s.Values[0])
 	for i := 0; i < n && err == nil; i++ {
 		var pid int
 		pid, err = semctl[uint16](s.ID, i, semGetPid, nil)
-		if at := slices.IndexFunc(procs, func(p *tracee.Process) bool { return p.Tgid == pid }); at >= 0 {
-			s.Pids[i] = procs[at].NSPid
-		}
+		s.Pids[i] = pids[pid]
 	}
 	if err != nil {
 		return fmt.Errorf("read semaphore set %d: %w", s.ID, err)
 	}
 	return nil
+}
+
+// readUndos saves a process's undo values from the kernel's memory, and reports whether it could.
+// Asking takes calls for each pair of a process and a semaphore.
+func readUndos(p *tracee.Process, sets map[int]*SemaphoreSet) bool {
+	var r kernel.Reader
+	task := r.Task(p.Pid, 0)
+	if task.Number("sysvsem.undo_list") == 0 {
+		return r.Err == nil
+	}
+	found := map[*SemaphoreSet][]byte{}
+	for _, undo := range task.Follow("sysvsem.undo_list", "sem_undo_list").List("list_proc", "sem_undo", "list_proc") {
+		if s := sets[int(int32(undo.Number("semid")))]; s != nil {
+			found[s] = r.Block(undo.At("semadj"), 2*len(s.Values)) // The array ends the structure.
+		}
+	}
+	if r.Err != nil {
+		return false
+	}
+	for s, amounts := range found {
+		for i := range s.Values {
+			if amount := int16(binary.NativeEndian.Uint16(amounts[2*i:])); amount != 0 {
+				s.Undos = append(s.Undos, Undo{p.NSPid, i, int(amount)})
+			}
+		}
+	}
+	return true
 }
 
 // ops is an array of struct sembuf for one semaphore.

@@ -95,13 +95,18 @@ func (p *Process) queryTimers(s *script.Script) {
 	}
 }
 
-// createTimers makes the timers, unarmed. The kernel hands out ids in order, so it makes
-// and deletes those in between.
+// createTimers makes the timers, unarmed. Before Linux 6.15 the kernel hands out ids only in
+// order, so it makes and deletes those in between.
 func (p *Process) createTimers(t *tracee.Thread) error {
+	if len(p.Timers) == 0 {
+		return nil
+	}
+	const chooseIDs = 77 // PR_TIMER_CREATE_RESTORE_IDS
+	_, refusal := t.Call(unix.SYS_PRCTL, chooseIDs, 1, 0, 0, 0)
 	var s script.Script
 	var next int32
 	create := func(clock int32, event []byte) {
-		id, want := make([]byte, 4), next
+		id, want := le.AppendUint32(nil, uint32(next)), next
 		s.Try("timers", func(r tracee.Result) error {
 			if got := int32(le.Uint32(id)); r.Err == nil && got != want {
 				return fmt.Errorf("got id %d for %d", got, want)
@@ -111,6 +116,9 @@ func (p *Process) createTimers(t *tracee.Thread) error {
 		next++
 	}
 	for _, timer := range p.Timers {
+		if refusal == nil {
+			next = timer.ID
+		}
 		for next < timer.ID {
 			create(unix.CLOCK_MONOTONIC, nil)
 			s.Add("timers", unix.SYS_TIMER_DELETE, next-1)
@@ -126,6 +134,9 @@ func (p *Process) createTimers(t *tracee.Thread) error {
 		le.PutUint32(event[12:], uint32(timer.Notify))
 		le.PutUint32(event[16:], uint32(timer.Thread))
 		create(timer.Clock, event)
+	}
+	if refusal == nil {
+		s.Add("timers", unix.SYS_PRCTL, chooseIDs, 0, 0, 0, 0)
 	}
 	return run(&s, t)
 }
