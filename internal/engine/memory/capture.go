@@ -281,6 +281,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
 	t.givenUp = 0
+	c.numberLineages()
 	var names []string
 	for _, pt := range c.parts {
 		// The kernel may empty droppable memory at any time, and a copy of a
@@ -307,6 +308,22 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		}
 	}
 	return state, names, nil
+}
+
+func (c *Pending) numberLineages() {
+	if len(c.parts) < 2 {
+		return
+	}
+	numbers := map[uint64]int{0: 0}
+	for _, pt := range c.parts {
+		for i := range pt.vmas {
+			v := &pt.vmas[i]
+			if _, ok := numbers[v.root]; !ok {
+				numbers[v.root] = len(numbers)
+			}
+			v.Lineage = numbers[v.root]
+		}
+	}
 }
 
 // Abort gives up the cut. The next one loses nothing by that.

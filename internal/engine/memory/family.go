@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -42,35 +41,44 @@ type Rebuild struct {
 	tracker *Tracker
 	state   *State
 
-	plots []Mapping // in order: see findPlots
+	*estate // nil if nothing is shared
 	// bequests holds what is left to do for each process, one for each of its forks that copies memory.
 	bequests map[int][]*bequest
-	shares   map[*AddressSpace]share
+	shares   []share // in the order of the saved address spaces
 }
 
 // A bequest is what a process does before one fork.
 type bequest struct {
 	plots          []Mapping   // to map
 	pass, withhold page.Ranges // the plots that this child needs, and that it does not
-	pages          map[*AddressSpace]page.Ranges
+	pages          map[*view]page.Ranges
 }
 
 // A share is what an address space keeps of what it has when the tree is built.
-type share struct{ mappings, pages page.Ranges }
+type share struct {
+	parcels         []parcel
+	places          page.Ranges // where those are then
+	mappings, pages page.Ranges // at its own addresses
+}
 
 // Rebuild plans a restore whose tree is built by forks from init. The addresses in taken are kept free.
 func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, forks []Fork, taken page.Ranges) (*Rebuild, error) {
-	b := &Rebuild{Site: site, tracker: t, state: state}
+	b := &Rebuild{Site: site, tracker: t, state: state, shares: make([]share, len(state.Spaces))}
 	vmas, err := readMaps(site.Init.Path("maps"))
 	if err != nil {
 		return nil, err
 	}
-	candidates := b.findCandidates(taken.Union(spansOf(vmas, func(*vma) bool { return true })))
-	if candidates == nil {
+	used := slices.Concat(taken, spansOf(vmas, func(*vma) bool { return true }))
+	for i := range state.Spaces {
+		used = append(used, spans(state.Spaces[i].Mappings, nil)...)
+	}
+	free := largestGap(page.Normalize(used))
+	free.Start = page.Floor(free.Start + free.Len()/4) // A heap or the scratch memory may begin at its edge.
+	if b.estate = layOut(state, site.Source, free); b.estate == nil {
 		return b, nil
 	}
 	tree := newPedigree(state, forks)
-	if err := tree.compare(ctx, state, site.Source, candidates); err != nil {
+	if err := tree.compare(ctx, b.views); err != nil {
 		return nil, fmt.Errorf("compare the memory of forks: %w", err)
 	}
 	b.planBequests(tree)
@@ -78,118 +86,19 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, forks []
 	return b, site.Init.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))
 }
 
-// worthSharing is the least that relatives may have in common for it to be looked for.
-const worthSharing = 256 << 10
-
-// findCandidates returns each space's pages that a relative has too, or nil if those are few. It sets the plots.
-func (b *Rebuild) findCandidates(taken page.Ranges) []page.Ranges {
-	// Relatives have their stack at the same random address. A wrong guess only costs time.
-	families := map[uint64][]int{}
-	for i := range b.state.Spaces {
-		stack := b.state.Spaces[i].Layout.StartStack
-		families[stack] = append(families[stack], i)
-	}
-	fits := func(m *Mapping) bool {
-		return m.Kind.private() && m.Flags&(Droppable|WipeOnFork) == 0 && !m.meets(taken)
-	}
-	candidates := make([]page.Ranges, len(b.state.Spaces))
-	var sum uint64
-	for _, family := range families {
-		if len(family) < 2 {
-			continue
-		}
-		var seen, common page.Ranges
-		for _, i := range family {
-			as := &b.state.Spaces[i]
-			candidates[i] = b.Source.Space(as.Space).Present().Intersect(spans(as.Mappings, fits))
-			again := seen.Intersect(candidates[i])
-			common, seen, sum = common.Union(again), seen.Union(candidates[i]), sum+again.Len()
-		}
-		for _, i := range family {
-			candidates[i] = candidates[i].Intersect(common)
-		}
-	}
-	if sum < worthSharing {
-		return nil
-	}
-	b.findPlots(candidates)
-	for i := range candidates {
-		candidates[i] = candidates[i].Intersect(spans(b.state.Spaces[i].Mappings, func(m *Mapping) bool { return b.plotOf(m) >= 0 }))
-	}
-	return candidates
-}
-
-// A stock is what a mapping has from its mmap, and no later call can change.
-type stock struct {
-	file        fileref.ID
-	description int
-	base        uint64 // where the start of that file would be
-	flags       Flags
-}
-
-func (m *Mapping) stock() stock {
-	s := stock{file: m.File, description: m.Description, flags: m.Flags & (Accounted | NoReserve | GrowsDown)}
-	if m.File != 0 {
-		s.base = m.Start - m.Offset
-	}
-	return s
-}
-
-// findPlots joins the mappings that hold candidates into plots, from which each process can cut its own.
-// Where plots of different stock would overlap, the one with fewer candidates is left out.
-func (b *Rebuild) findPlots(candidates []page.Ranges) {
-	areas, weights := map[stock][]page.Range{}, map[stock]uint64{}
-	for i := range candidates {
-		for _, m := range b.state.Spaces[i].Mappings {
-			if m.meets(candidates[i]) {
-				areas[m.stock()] = append(areas[m.stock()], m.span())
-				weights[m.stock()] += candidates[i].Intersect(page.Ranges{m.span()}).Len()
-			}
-		}
-	}
-	var all []Mapping
-	for s, spans := range areas {
-		for _, r := range page.Normalize(spans) {
-			plot := Mapping{Start: r.Start, End: r.End, Flags: s.flags, File: s.file, Description: s.description}
-			if s.file != 0 {
-				plot.Kind, plot.Offset = PrivateFile, r.Start-s.base
-			}
-			all = append(all, plot)
-		}
-	}
-	slices.SortFunc(all, func(m, n Mapping) int { return cmp.Compare(m.Start, n.Start) })
-	for _, plot := range all {
-		switch last := len(b.plots) - 1; {
-		case last < 0 || b.plots[last].End <= plot.Start:
-			b.plots = append(b.plots, plot)
-		case weights[plot.stock()] > weights[b.plots[last].stock()]:
-			b.plots[last] = plot
-		}
-	}
-}
-
-// plotOf returns the index of the plot from which m can be cut, or -1.
-func (b *Rebuild) plotOf(m *Mapping) int {
-	i, _ := slices.BinarySearchFunc(b.plots, m.End, func(plot Mapping, end uint64) int { return cmp.Compare(plot.End, end) })
-	if i == len(b.plots) || b.plots[i].Start > m.Start || !m.Kind.private() || b.plots[i].stock() != m.stock() {
-		return -1
-	}
-	return i
-}
-
 // planBequests works out where each plot is mapped, and who inherits it.
 func (b *Rebuild) planBequests(tree *pedigree) {
-	b.shares, b.bequests = map[*AddressSpace]share{}, map[int][]*bequest{}
+	b.bequests = map[int][]*bequest{}
 	// All sets here are of whole plots.
 	needs := make([]page.Ranges, tree.nodes) // of a node and all that it forks, from the fork at hand on
-	for i := range b.state.Spaces {
-		as, pages, own := &b.state.Spaces[i], tree.inherits[i], &needs[tree.leaves[i]]
-		b.shares[as] = share{spans(as.Mappings, func(m *Mapping) bool { return m.meets(pages) }), pages}
-		for _, m := range as.Mappings {
-			if m.meets(pages) {
-				*own = own.Append(b.plots[b.plotOf(&m)].span())
+	for i, v := range b.views {
+		s, need := &b.shares[i], &needs[tree.leaves[i]]
+		for _, p := range v.parcels {
+			if len(tree.inherits[i].Intersect(page.Ranges{p.place})) > 0 {
+				s.parcels, s.places, *need = append(s.parcels, p), s.places.Append(p.place), need.Append(p.plot)
 			}
 		}
+		s.mappings, s.pages = v.own(s.places), v.own(tree.inherits[i])
 	}
 	wanted := make([]page.Ranges, len(tree.forks))
 	for i, f := range slices.Backward(tree.forks) {
@@ -226,13 +135,13 @@ func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) error 
 	if err := script.Steps(func() error { return p.run(parent, nil) }, func() error { return b.mapAll(parent, q.plots, nil) }); err != nil {
 		return fmt.Errorf("memory that pid %d passes on: %w", parent.NSPid, err)
 	}
-	for as, pages := range q.pages {
-		err := b.Source.Space(as.Space).Load(ctx, pages, func(p []byte, addr uint64) error {
+	for v, pages := range q.pages {
+		err := v.load(ctx, pages, func(p []byte, addr uint64) error {
 			_, err := parent.WriteAt(p, int64(addr))
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("memory that pid %d shares: %w", as.Pids[0], err)
+			return fmt.Errorf("pages that pid %d passes on: %w", parent.NSPid, err)
 		}
 	}
 	return nil
@@ -240,12 +149,12 @@ func (b *Rebuild) BeforeFork(ctx context.Context, parent *tracee.Process) error 
 
 // clearInit takes the plots out of init, once its forks have them.
 func (b *Rebuild) clearInit() error {
-	if b.bequests == nil {
+	if b.estate == nil {
 		return nil
 	}
 	var p plan
-	for _, r := range spans(b.plots, nil) {
-		p.add("unmap from init", r.Start, unix.SYS_MUNMAP, r.Start, r.Len())
+	for _, plot := range b.plots {
+		p.add("unmap from init", plot.Start, unix.SYS_MUNMAP, plot.Start, plot.End-plot.Start)
 	}
 	p.Add("allow huge pages", unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 0)
 	return p.run(b.Init, nil)

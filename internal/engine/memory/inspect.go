@@ -41,7 +41,7 @@ const (
 	wordFile
 	wordLocks // the lists of locks on the file's inode
 	wordOperations
-	wordPrivate // the anon_vma, without which it has no private page
+	wordLineage // the root of its anon_vma, without which it has no private page
 	wordName
 	recordWords
 	recordSize = 8 * recordWords
@@ -81,19 +81,19 @@ func listMappings(tid int, stopped bool) ([]vma, error) {
 }
 
 func loadInspector() (*inspector, error) {
-	var start, end, flags, offset, space, count, file, inode, locks, operations, private, name uint64
+	var start, end, flags, offset, space, count, file, inode, locks, operations, private, root, name uint64
 	if err := kernel.Offsets(map[string]*uint64{
 		"vm_area_struct.vm_start": &start, "vm_area_struct.vm_end": &end, "vm_area_struct.vm_flags": &flags,
 		"vm_area_struct.vm_pgoff": &offset, "vm_area_struct.vm_mm": &space, "mm_struct.map_count": &count,
 		"vm_area_struct.vm_file": &file, "file.f_inode": &inode, "inode.i_flctx": &locks,
-		"vm_area_struct.vm_ops": &operations, "vm_area_struct.anon_vma": &private,
+		"vm_area_struct.vm_ops": &operations, "vm_area_struct.anon_vma": &private, "anon_vma.root": &root,
 	}); err != nil {
 		return nil, err
 	}
 	// Each word is found by following these offsets from the mapping. A load through NULL gives zero.
 	paths := [recordWords][]uint64{
 		wordStart: {start}, wordEnd: {end}, wordFlags: {flags}, wordPageOffset: {offset}, wordCount: {space, count},
-		wordFile: {file}, wordLocks: {file, inode, locks}, wordOperations: {operations}, wordPrivate: {private},
+		wordFile: {file}, wordLocks: {file, inode, locks}, wordOperations: {operations}, wordLineage: {private, root},
 	}
 	if kernel.Offsets(map[string]*uint64{"vm_area_struct.anon_name": &name}) == nil {
 		paths[wordName] = []uint64{name}
@@ -226,7 +226,7 @@ func decodeFlags(bits uint64) *vma {
 
 // place completes a mapping that has its flags.
 func (v *vma) place(r record) {
-	v.Start, v.End, v.hasPrivate = r.word(wordStart), r.word(wordEnd), r.word(wordPrivate) != 0
+	v.Start, v.End, v.root, v.hasPrivate = r.word(wordStart), r.word(wordEnd), r.word(wordLineage), r.word(wordLineage) != 0
 	v.openFile, v.locks, v.nameAt = r.word(wordFile), r.word(wordLocks), r.word(wordName)
 	switch {
 	case v.openFile != 0 && r.word(wordFlags)&kernelMayShare != 0:
@@ -235,6 +235,8 @@ func (v *vma) place(r record) {
 		v.Kind, v.Offset = PrivateFile, r.word(wordPageOffset)*page.Size
 	case r.word(wordOperations) != 0:
 		v.Kind, v.obstacle = Special, ""
+	case r.word(wordPageOffset)*page.Size != v.Start:
+		v.Offset = r.word(wordPageOffset) * page.Size
 	}
 }
 

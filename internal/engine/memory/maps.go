@@ -23,7 +23,7 @@ type vma struct {
 	Mapping
 	backing
 	// Only the inspector gives these addresses in the kernel: see [fileref.Mapped].
-	openFile, locks, nameAt uint64
+	openFile, locks, nameAt, root uint64
 	// The maps file shows neither these nor the mapping's Flags.
 	hasPrivate bool   // It may have pages of its own.
 	tracked    bool   // It is registered with a userfaultfd.
@@ -121,7 +121,7 @@ func (v *vma) classify(shared bool) {
 	case v.dev != 0:
 		v.Kind = PrivateFile
 	case v.path == "" || v.path == "[heap]" || v.path == "[stack]" || v.Name != "":
-		v.Kind, v.Offset = Anonymous, 0
+		v.Kind = Anonymous
 	default:
 		v.Kind, v.Name = Special, v.path
 	}
@@ -180,7 +180,9 @@ func without(vmas []vma, holes page.Ranges) []vma {
 		for _, v := range hit {
 			for _, r := range (page.Ranges{v.span()}).Subtract(page.Ranges{hole}) {
 				piece := v // of anonymous memory: nothing else merges with the scratch
-				piece.Start, piece.End = r.Start, r.End
+				if piece.Start, piece.End = r.Start, r.End; v.Offset != 0 {
+					piece.Offset += r.Start - v.Start
+				}
 				rest = append(rest, piece)
 			}
 		}

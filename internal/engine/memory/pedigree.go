@@ -27,7 +27,7 @@ type branch struct {
 	pid           int // of the process that forks
 	parent, child int
 	// pages are those that the parent loads first, by where they are saved.
-	pages map[*AddressSpace]page.Ranges
+	pages map[*view]page.Ranges
 }
 
 func newPedigree(state *State, forks []Fork) *pedigree {
@@ -35,7 +35,7 @@ func newPedigree(state *State, forks []Fork) *pedigree {
 	nodeOf := map[int]int{} // Init has node 0.
 	for _, f := range forks {
 		if nodeOf[f.Child] = nodeOf[f.Parent]; !f.SameSpace {
-			tree.forks = append(tree.forks, branch{f.Parent, nodeOf[f.Parent], tree.nodes, map[*AddressSpace]page.Ranges{}})
+			tree.forks = append(tree.forks, branch{f.Parent, nodeOf[f.Parent], tree.nodes, map[*view]page.Ranges{}})
 			nodeOf[f.Child] = tree.nodes
 			tree.nodes++
 		}
@@ -90,29 +90,29 @@ func (tree *pedigree) route(holdings []holding) (r route) {
 	return r
 }
 
-// compare reads the candidates of each saved space, and routes those that are equal. Going by
+// compare reads the pages of each view, and routes those that are equal. Going by
 // content needs nothing of a cut, and also serves generations that earlier releases saved.
-func (tree *pedigree) compare(ctx context.Context, state *State, src page.Source, candidates []page.Ranges) error {
+func (tree *pedigree) compare(ctx context.Context, views []*view) error {
 	const hashesAtOnce = 1 << 20
-	all := page.Normalize(slices.Concat(candidates...))
-	content, seed, routes := make([]page.Space, len(candidates)), rand.Uint64(), map[string]route{}
-	for i := range content {
-		content[i] = src.Space(state.Spaces[i].Space)
+	var all []page.Range
+	for _, v := range views {
+		all = append(all, v.pages...)
 	}
-	for window := range batches(all, uint64(max(hashesAtOnce/len(candidates), 1))*page.Size) {
+	seed, routes := rand.Uint64(), map[string]route{}
+	for window := range batches(page.Normalize(all), uint64(max(hashesAtOnce/len(views), 1))*page.Size) {
 		// The pages of a window are numbered in order.
 		first := make([]uint64, len(window))
 		for i := 1; i < len(window); i++ {
 			first[i] = first[i-1] + window[i-1].Len()/page.Size
 		}
-		hashes := make([][]xxh3.Uint128, len(candidates))
-		err := each(len(candidates), func(i int) error {
-			want := candidates[i].Intersect(window)
+		hashes := make([][]xxh3.Uint128, len(views))
+		err := each(len(views), func(i int) error {
+			want := views[i].pages.Intersect(window)
 			if len(want) == 0 {
 				return nil
 			}
 			hashes[i] = make([]xxh3.Uint128, window.Len()/page.Size)
-			return content[i].Load(ctx, want, func(p []byte, addr uint64) error {
+			return views[i].load(ctx, want, func(p []byte, addr uint64) error {
 				run := sort.Search(len(window), func(i int) bool { return window[i].End > addr })
 				n := first[run] + (addr-window[run].Start)/page.Size
 				for one := range slices.Chunk(p, page.Size) {
@@ -127,7 +127,7 @@ func (tree *pedigree) compare(ctx context.Context, state *State, src page.Source
 		}
 		for run, r := range window {
 			for addr := r.Start; addr < r.End; addr += page.Size {
-				tree.note(state, addr, versions(hashes, first[run]+(addr-r.Start)/page.Size), routes)
+				tree.note(views, addr, versions(hashes, first[run]+(addr-r.Start)/page.Size), routes)
 			}
 		}
 	}
@@ -158,7 +158,7 @@ func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding) {
 }
 
 // note routes the page at addr, which lies above those noted before. Most pages go as another did.
-func (tree *pedigree) note(state *State, addr uint64, holdings []holding, routes map[string]route) {
+func (tree *pedigree) note(views []*view, addr uint64, holdings []holding, routes map[string]route) {
 	var key []byte
 	for _, h := range holdings {
 		key = append(binary.AppendUvarint(key, uint64(h.space)), byte(h.version))
@@ -170,8 +170,8 @@ func (tree *pedigree) note(state *State, addr uint64, holdings []holding, routes
 	}
 	one := page.Range{Start: addr, End: addr + page.Size}
 	for _, l := range r.loads {
-		pages, as := tree.forks[l.fork].pages, &state.Spaces[l.space]
-		pages[as] = pages[as].Append(one)
+		pages, v := tree.forks[l.fork].pages, views[l.space]
+		pages[v] = pages[v].Append(one)
 	}
 	for _, space := range r.heirs {
 		tree.inherits[space] = tree.inherits[space].Append(one)

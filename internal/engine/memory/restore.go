@@ -57,7 +57,7 @@ func (b *Rebuild) Finish(ctx context.Context, procs map[int]*tracee.Process, loa
 		if len(as.Pids) == 0 || procs[as.Pids[0]] == nil {
 			return fmt.Errorf("address space %s has no process", as.Space)
 		}
-		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], Site: b.Site, inherited: b.shares[as], procs: procs, loader: loader}
+		r := restorer{AddressSpace: as, proc: procs[as.Pids[0]], Site: b.Site, inherited: b.shares[i], procs: procs, loader: loader}
 		if spaces[i], err = r.restore(ctx, state.VDSO, b.Source.Space(as.Space)); err != nil {
 			return fmt.Errorf("memory of pid %d: %w", as.Pids[0], err)
 		}
@@ -106,7 +106,7 @@ func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space)
 	return s, nil
 }
 
-// clear unmaps what the process has inherited and cannot use, and puts the vDSO in its place.
+// clear unmaps what the process has inherited and cannot use, and puts the rest and the vDSO in their places.
 func (r *restorer) clear(vdso []byte) error {
 	vmas, err := readMaps(r.proc.Path("maps"))
 	if err != nil {
@@ -122,26 +122,25 @@ func (r *restorer) clear(vdso []byte) error {
 			kernels = append(kernels, v.Mapping)
 		}
 	}
-	keep := scratch.Union(spans(kernels, nil)).Union(r.inherited.mappings)
-	for _, gap := range (page.Ranges{everywhere}).Subtract(saved.Union(keep)) {
-		if gap.Len() > r.spare.Len() {
-			r.spare = gap
-		}
-	}
+	keep := scratch.Union(spans(kernels, nil)).Union(r.inherited.places)
+	r.spare = largestGap(saved.Union(keep))
 	r.spare.Start = page.Floor(r.spare.Start + r.spare.Len()/2)
 	var s plan
 	for _, gone := range spansOf(vmas, func(*vma) bool { return true }).Subtract(keep) {
 		s.add("unmap", gone.Start, unix.SYS_MUNMAP, gone.Start, gone.Len())
 	}
-	s.advise("pass on", r.inherited.mappings, unix.MADV_DOFORK)
-	s.advise("discard", r.inherited.mappings.Subtract(r.inherited.pages), unix.MADV_DONTNEED)
 	if err := s.run(r.proc, nil); err != nil {
 		return err
 	}
 	if err := r.placeVDSO(vdso, kernels); err != nil {
 		return fmt.Errorf("vDSO: %w", err)
 	}
-	return nil
+	s.advise("pass on", r.inherited.places, unix.MADV_DOFORK)
+	for _, p := range r.inherited.parcels {
+		s.move(p.place.Start, p.Start, p.place.Len())
+	}
+	s.advise("discard", r.inherited.mappings.Subtract(r.inherited.pages), unix.MADV_DONTNEED)
+	return s.run(r.proc, nil)
 }
 
 // A plan is the calls that rebuild some mappings.

@@ -30,19 +30,22 @@ type AddressSpace struct {
 
 // A Mapping is one line of /proc/pid/maps.
 type Mapping struct {
-	Start  uint64     `cbor:"1,keyasint"`
-	End    uint64     `cbor:"2,keyasint"`
-	Kind   Kind       `cbor:"3,keyasint,omitempty"`
-	Prot   uint8      `cbor:"4,keyasint,omitempty"`
-	Flags  Flags      `cbor:"5,keyasint,omitempty"`
-	File   fileref.ID `cbor:"6,keyasint,omitempty"`
-	Offset uint64     `cbor:"7,keyasint,omitempty"`
+	Start uint64     `cbor:"1,keyasint"`
+	End   uint64     `cbor:"2,keyasint"`
+	Kind  Kind       `cbor:"3,keyasint,omitempty"`
+	Prot  uint8      `cbor:"4,keyasint,omitempty"`
+	Flags Flags      `cbor:"5,keyasint,omitempty"`
+	File  fileref.ID `cbor:"6,keyasint,omitempty"`
+	// Offset is in the file. For anonymous memory that has been moved, it is the address at which it was made.
+	Offset uint64 `cbor:"7,keyasint,omitempty"`
 	// Segment is the id of a System V segment.
 	Segment int32 `cbor:"8,keyasint,omitempty"`
 	// Name is the kernel's name for a Special mapping, or one given with PR_SET_VMA.
 	Name string `cbor:"9,keyasint,omitempty"`
 	// Description, if not zero, is the saved open file from which the mapping was made.
 	Description int `cbor:"11,keyasint,omitempty"`
+	// Lineage, if not zero, is the same for all mappings that forks have made of one. No others can share a private page.
+	Lineage int `cbor:"12,keyasint,omitempty"`
 }
 
 func (m *Mapping) span() page.Range { return page.Range{Start: m.Start, End: m.End} }

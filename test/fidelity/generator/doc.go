@@ -2,8 +2,10 @@
 // and compare every result with a model, while cuts and restores land at random.
 //
 // testdata/calls.c covers descriptors, files, pipes, sockets, signals, threads, fork and
-// exec. The memory package's churn.c, which covers mappings, runs beside it. A seed fixes
-// the programs' choices but not where the cuts land. For a longer run:
+// exec. The memory package's churn.c, which covers mappings, runs beside it. Half of the restores
+// are under pressure: at the memory limit, on a full disk, with no inodes or descriptors left, or with
+// modes, owners and names changed. A seed fixes the programs' choices but not where the cuts land.
+// For a longer run:
 //
-//	go test ./test/fidelity/generator -seeds 100 -restores 50 -timeout 1h
+//	go test ./test/fidelity/generator -seeds 100 -restores 20 -pressure -timeout 1h
 package generator

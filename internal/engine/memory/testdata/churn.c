@@ -1,5 +1,6 @@
 // churn SEED changes its address space at random without rest, and compares it
-// with a model. It answers each line on its input with "ok" after a full check.
+// with a model. It answers each line on its input with "ok" after a full check, and waits as rest.h says.
+#include "rest.h"
 
 enum { PAGE = 4096, PAGES = 3072, OBJECT = 256, GUARD_INSTALL = 102, GUARD_REMOVE = 103 };
 enum kind { UNMAPPED, ANON, PRIVATE_FILE, SHARED_FILE, MEMFD };
@@ -146,6 +147,23 @@ static void spawn(void) {
 	stamps[MEMFD][index] = next_stamp++;
 }
 
+// A few children stay for a while, and keep the pages that they share with their parent and each other.
+static void fork_sleeper(void) {
+	static pid_t sleepers[4];
+	pid_t *slot = &sleepers[draw(4)];
+	int status;
+	if (*slot) must(kill(*slot, SIGUSR1) == 0 && waitpid(*slot, &status, 0) == *slot && status == 0);
+	sigset_t wake;
+	must(sigemptyset(&wake) == 0 && sigaddset(&wake, SIGUSR1) == 0 && sigprocmask(SIG_BLOCK, &wake, 0) == 0 && (*slot = fork()) >= 0);
+	if (*slot) return;
+	must(sigwait(&wake, &status) == 0);
+	for (int i = 0; i < PAGES; i++) {
+		if (model[i].flags & WIPEONFORK) model[i].own = model[i].guard = 0;
+		if (model[i].kind <= PRIVATE_FILE && !(model[i].flags & DONTFORK)) check_page(i);
+	}
+	_exit(0);
+}
+
 static void change_file(void) {
 	static uint64_t buf[PAGE / 8];
 	enum kind kind = SHARED_FILE + draw(2);
@@ -176,7 +194,7 @@ static void operate(void) {
 	} else if (op < 44) {
 		advise(from, mapped);
 	} else if (op < 45) {
-		spawn();
+		draw(8) ? spawn() : fork_sleeper();
 	} else if (op < 50) {
 		change_file();
 	} else {
@@ -205,7 +223,7 @@ int main(int argc, char **argv) {
 		struct pollfd in = {0, POLLIN};
 		if (ppoll(&in, 1, &(struct timespec){0, step % 4 ? 0 : 500000}, NULL) <= 0) continue;
 		if (read(0, buf, 1) != 1) return 0;
-		if (*(char *)buf != '\n') continue;
+		if (rest(*(char *)buf, 3, (const char *[]){"/tmp/private", "/tmp/shared", argv[0]})) continue;
 		check_mappings();
 		for (int i = 0; i < PAGES; i++) {
 			int hidden = model[i].kind != UNMAPPED && model[i].prot == PROT_NONE;

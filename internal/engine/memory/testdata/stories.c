@@ -372,7 +372,8 @@ static void alter(unsigned *seed) {
 	for (int n = 1 + rand_r(seed) % 20; n > 0; n--) {
 		int which = rand_r(seed) % 3, part = rand_r(seed) % PARTS, c = 1 + rand_r(seed) % 255;
 		char *p = heirlooms[which] + part * PART;
-		if (rand_r(seed) % 8) memset(p, model[which][part] = c, PART);
+		if (rand_r(seed) % 30 == 0) CHECK((heirlooms[which] = mremap(heirlooms[which], HEIRLOOM, HEIRLOOM, MREMAP_MAYMOVE | MREMAP_FIXED, map(HEIRLOOM, PROT_NONE, ANON, -1))) != MAP_FAILED);
+		else if (rand_r(seed) % 8) memset(p, model[which][part] = c, PART);
 		else CHECK((model[which][part] = madvise(p, PART, MADV_DONTNEED)) == 0);
 	}
 }
@@ -415,6 +416,7 @@ STORY(family_needs_no_more) {
 	heirlooms[2] = map(HEIRLOOM, RW, MAP_PRIVATE, fd);
 	for (int i = 0; i < 3 * PARTS; i++) memset(heirlooms[i / PARTS] + i % PARTS * PART, model[i / PARTS][i % PARTS] = 1 + i, PART);
 	branch_out(0, 7);
+	weigh_family(); // which itself writes to a few shared pages, the first time
 	long before = weigh_family();
 	const char *requests[] = {"move", "compare", "move"};
 	for (int i = 0; i < 3; i++) {

@@ -1,9 +1,10 @@
 // calls SEED DIRECTORY makes random system calls without rest, and compares each result
 // with a model. The work passes at random to children, threads and new programs.
-// It answers each line on its input with "ok" after a full check.
+// It answers each line on its input with "ok" after a full check, and waits as rest.h says.
 #include "model.h"
 #include "files.h"
 #include "channels.h"
+#include "../../../../internal/engine/memory/testdata/rest.h"
 
 enum { CARRIED_MODEL = 99, HANDED_OVER = 11, THREAD_LOST };
 
@@ -114,6 +115,8 @@ static void *work(void *unused) {
 		operations[i].run();
 		if (ppoll(&(struct pollfd){0, POLLIN}, 1, &(struct timespec){0, m.step % 8 ? 0 : 200000}, NULL) <= 0) continue;
 		must(read(0, buffer, 1) == 1);
+		const char *paths[] = {"0/0", "0/1", "1/0", "1/1", "0", "1", "/app/calls", HELD};
+		if (rest(*buffer, sizeof paths / sizeof *paths, paths)) continue;
 		check_all();
 		dprintf(1, "ok\n");
 	}

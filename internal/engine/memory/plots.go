@@ -1,0 +1,208 @@
+package memory
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/fileref"
+)
+
+// A plot is a mapping through which shared pages are passed from fork to fork. It lies where no saved
+// process has anything. At the end each process moves its parts of plots into place, which keeps their
+// pages shared. So relatives may have different mappings at one address, and one at different addresses.
+
+// worthSharing is the least that relatives may have in common for it to be looked for.
+const worthSharing = 64 << 10
+
+// A stock is what the mappings that can be cut from one plot have in common.
+type stock struct {
+	family      uint64 // Relatives have their stack at the same random address. A wrong guess only costs time.
+	lineage     int
+	file        fileref.ID
+	description int
+	flags       Flags // those that no call can change after mmap
+	layer       int   // It tells apart the mappings of one process that have the same origin.
+}
+
+// origin returns where a private mapping's pages belong, however often it has been moved:
+// their offsets in its file, or the addresses at which they were made.
+func (m *Mapping) origin() page.Range {
+	start := m.Offset
+	if m.Kind == Anonymous && start == 0 {
+		start = m.Start
+	}
+	return page.Range{Start: start, End: start + m.End - m.Start}
+}
+
+// A parcel is a saved mapping that may share pages with a relative's.
+type parcel struct {
+	*Mapping
+	space int
+	pages page.Ranges // by their origin
+	// place is its address in its plot.
+	place page.Range
+	plot  page.Range
+}
+
+func shift(pages page.Ranges, by uint64) page.Ranges {
+	out := make(page.Ranges, len(pages))
+	for i, r := range pages {
+		out[i] = page.Range{Start: r.Start + by, End: r.End + by}
+	}
+	return out
+}
+
+// findParcels returns the mappings of all processes that have relatives, by their stock.
+func findParcels(state *State, src page.Source) map[stock][]parcel {
+	members := map[uint64]int{}
+	for i := range state.Spaces {
+		members[state.Spaces[i].Layout.StartStack]++
+	}
+	found := map[stock][]parcel{}
+	for i := range state.Spaces {
+		as := &state.Spaces[i]
+		if members[as.Layout.StartStack] < 2 {
+			continue
+		}
+		var own []parcel
+		present := src.Space(as.Space).Present()
+		for n := range as.Mappings {
+			if m := &as.Mappings[n]; m.Kind.private() && m.Flags&(Droppable|WipeOnFork) == 0 && m.meets(present) {
+				own = append(own, parcel{Mapping: m, space: i, pages: shift(present.Intersect(page.Ranges{m.span()}), m.origin().Start-m.Start)})
+			}
+		}
+		// Of those with one origin, the one with the most pages has the most to lose.
+		slices.SortStableFunc(own, func(p, q parcel) int { return cmp.Compare(q.pages.Len(), p.pages.Len()) })
+		taken := map[stock][]page.Range{}
+		for _, p := range own {
+			s, r := stock{as.Layout.StartStack, p.Lineage, p.File, p.Description, p.Flags & (Accounted | NoReserve | GrowsDown), 0}, p.origin()
+			for ; ; s.layer++ {
+				at := sort.Search(len(taken[s]), func(i int) bool { return taken[s][i].End > r.Start })
+				if at == len(taken[s]) || taken[s][at].Start >= r.End {
+					taken[s], found[s] = slices.Insert(taken[s], at, r), append(found[s], p)
+					break
+				}
+			}
+		}
+	}
+	return found
+}
+
+// An estate is the plots, in order, and each saved address space as it would lie in them.
+type estate struct {
+	plots []Mapping
+	views []*view
+}
+
+// layOut makes plots in the free range for the pages that several relatives have of one origin.
+// It returns nil if those are few.
+func layOut(state *State, src page.Source, free page.Range) *estate {
+	e := &estate{views: make([]*view, len(state.Spaces))}
+	for i := range e.views {
+		e.views[i] = &view{saved: src.Space(state.Spaces[i].Space)}
+	}
+	var sum uint64
+	for s, parcels := range findParcels(state, src) {
+		common, repeated := overlaps(parcels)
+		sum += repeated
+		var origins []page.Range
+		for i := range parcels {
+			if parcels[i].pages = common.Intersect(parcels[i].pages); len(parcels[i].pages) > 0 {
+				origins = append(origins, parcels[i].origin())
+			}
+		}
+		origins = page.Normalize(origins)
+		first := len(e.plots)
+		for _, r := range origins {
+			if r.Len()+page.Size > free.Len() {
+				break
+			}
+			plot := Mapping{Start: free.Start, End: free.Start + r.Len(), Flags: s.flags, File: s.file, Description: s.description}
+			if s.file != 0 {
+				plot.Kind, plot.Offset = PrivateFile, r.Start
+			}
+			e.plots, free.Start = append(e.plots, plot), plot.End+page.Size
+		}
+		for _, p := range parcels {
+			n := sort.Search(len(origins), func(i int) bool { return origins[i].End >= p.origin().End })
+			if len(p.pages) > 0 && first+n < len(e.plots) {
+				p.plot = e.plots[first+n].span()
+				by := p.plot.Start - origins[n].Start
+				p.place = shift(page.Ranges{p.origin()}, by)[0]
+				v := e.views[p.space]
+				v.parcels, v.pages = append(v.parcels, p), append(v.pages, shift(p.pages, by)...)
+			}
+		}
+	}
+	if sum < worthSharing {
+		return nil
+	}
+	for _, v := range e.views {
+		v.pages = page.Normalize(v.pages)
+		v.byAddress = slices.SortedFunc(slices.Values(v.parcels), func(p, q parcel) int { return cmp.Compare(p.Start, q.Start) })
+		slices.SortFunc(v.parcels, func(p, q parcel) int { return cmp.Compare(p.place.Start, q.place.Start) })
+	}
+	return e
+}
+
+// overlaps returns the pages that several parcels have, and the bytes that they have beyond one copy.
+func overlaps(parcels []parcel) (common page.Ranges, repeated uint64) {
+	var all []page.Range
+	for _, p := range parcels {
+		all = append(all, p.pages...)
+	}
+	slices.SortFunc(all, func(a, b page.Range) int { return cmp.Compare(a.Start, b.Start) })
+	var end uint64
+	for _, r := range all {
+		if r.Start < end {
+			again := page.Range{Start: r.Start, End: min(r.End, end)}
+			common, repeated = common.Append(again), repeated+again.Len()
+		}
+		end = max(end, r.End)
+	}
+	return common, repeated
+}
+
+// A view shows the pages of a saved address space that may be shared, at their places in the plots.
+type view struct {
+	saved              page.Space
+	pages              page.Ranges
+	parcels, byAddress []parcel // the same, in order of their places and of their own addresses
+}
+
+// own returns the addresses in the process of pages in the plots.
+func (v *view) own(pages page.Ranges) page.Ranges {
+	var out []page.Range
+	for _, p := range v.parcels {
+		out = append(out, shift(pages.Intersect(page.Ranges{p.place}), p.Start-p.place.Start)...)
+	}
+	return page.Normalize(out)
+}
+
+// load is [page.Space.Load] for some of its pages.
+func (v *view) load(ctx context.Context, want page.Ranges, put func(p []byte, addr uint64) error) error {
+	return v.saved.Load(ctx, v.own(want), func(data []byte, addr uint64) error {
+		for len(data) > 0 {
+			p := &v.byAddress[sort.Search(len(v.byAddress), func(i int) bool { return v.byAddress[i].End > addr })]
+			n := min(uint64(len(data)), p.End-addr)
+			if err := put(data[:n], p.place.Start+addr-p.Start); err != nil {
+				return err
+			}
+			data, addr = data[n:], addr+n
+		}
+		return nil
+	})
+}
+
+// largestGap returns the longest range of addresses outside used.
+func largestGap(used page.Ranges) (largest page.Range) {
+	for _, gap := range (page.Ranges{everywhere}).Subtract(used) {
+		if gap.Len() > largest.Len() {
+			largest = gap
+		}
+	}
+	return largest
+}

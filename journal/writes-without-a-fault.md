@@ -1,0 +1,61 @@
+# Writes that take no page fault
+
+## Problem
+
+A parent that filled its child's memory with `process_vm_writev` found 35 stale blocks after two moves. The call pins pages, which takes the
+write fault, and copies later. A round that protects and stages a page in between keeps the old bytes, and the page looks clean for ever.
+We had met this for direct reads, and had answered only that case: a process with an `O_DIRECT` descriptor was stopped between protecting and copying.
+
+## Every way
+
+From Linux 6.12.124: all callers of `get_user_pages*`, `pin_user_pages*` and `iov_iter_get_pages*` or `extract_pages` outside device drivers, which an actor
+cannot open, and what else changes a page.
+
+| Path | Writes? | Lasts | Answer |
+|---|---|---|---|
+| `process_vm_writev` (`mm/process_vm_access.c`) | yes | the call, which may wait for its source | the stop |
+| `/proc/PID/mem`, `PTRACE_POKE*` (`__access_remote_vm`) | yes | the call | the stop |
+| Direct reads (`fs/iomap/direct-io.c`, `block/bio.c`) | yes | the call, unless it is asynchronous | the stop |
+| Native AIO; io_uring's rings and buffers | yes | beyond the call | `ENOSYS` |
+| Kernel TLS, decrypting into the reader's pages (`tls_sw.c`) | yes | the call | the stop; such a socket is refused by name |
+| `execve`, writing the new stack (`fs/exec.c`) | yes | the call | a new address space is untracked |
+| `vmsplice` into a pipe; `MSG_ZEROCOPY` | only reads | until the bytes are read | A cut saves the bytes as they are then. Later writes to the buffer no longer reach the pipe after a restore |
+| `vmsplice` out of a pipe, futexes, rseq, robust lists, `clear_child_tid` | yes | | ordinary user accesses, which fault |
+| TCP zero-copy receive | maps the socket's pages, read-only | the mapping | a mapped socket is refused by name |
+| `AF_XDP`, RDS, packet rings; perf and BPF buffers; `user_events`; shadow stacks | yes | beyond the call | the sandbox has no such socket, call or file |
+| `/dev/fuse`, NFS, Ceph, 9p | yes | | no such device or mount |
+| uprobes | replace a page of code | | only the host's root can set one |
+| Discards, `MADV_FREE`, truncation under a private mapping | empty the page | | the pause looks for holes |
+| KSM, huge page collapse, migration, swap | keep the content | | nothing |
+| Any write to shared memory | yes | | found by hashing, whoever wrote |
+| A pinned page of a shared file mapping | yes | the call | the kernel dirties it again as it lets go, and the pause flushes the volume |
+
+One gap is left, by reading and not by test. After a direct read *into a shared file mapping*, a page that was written back during the read is dirtied
+again by a kernel worker (`bio_check_pages_dirty`), a moment after the call has returned. A pause's flush in that moment would miss it until the next cut.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Deny `process_vm_writev` | Debuggers and MPI use it, and `/proc/PID/mem` would remain |
+| Look for the means, as for `O_DIRECT` | A descriptor can be closed while its read goes on, and a call has no descriptor |
+| Read the kernel's "has ever pinned" bit (`MMF_HAS_PINNED`), and take the address space's lock for `/proc/PID/mem` | No stop for most actors, but it rests on one bit and one lock that are no interface |
+| **Stop the whole tree between protecting and copying** | Built. It rests only on the table's third column |
+
+The stop is cheap because few cuts need it. A change that the pause can copy in about 3 ms is protected and left there, and the pause is its stop.
+Larger ones take one stop for each 128 MiB. With that stop taken out, the story `foreign_writes` failed in its first run.
+
+## Kernels
+
+The stable kernels' change logs list these faults of the tracking. We read Debian's, up to 6.12.124.
+
+| Fixed in | Fault | For us |
+|---|---|---|
+| 6.9 (6.8.10) | A scan took a page for protected, and lost dirty bits | Wrong bytes. No probe can see a race, so a worker wants 6.12, the next release with long-term support |
+| 6.12.11 | `mremap` kept protection in an untracked mapping | We unprotect whatever we register |
+| 6.12.37 | The huge zero page was not reported as zero | Zeros are saved |
+| 6.12.57 | A zero page from a split huge page lost its protection | It counts as empty |
+| 6.12.105 | Holes were not reported as written | We find holes by their absence |
+
+Guard regions came in 6.13, and `PAGEMAP_SCAN` shows them from 6.15. In between they look like swapped pages that cannot be read, so a probe refuses those kernels.
+Denying the advice would have made every actor portable, but it takes from glibc what it gains by them. Instead a generation that has one needs a kernel that has them.
