@@ -68,6 +68,5 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 // Fork starts a copy of an actor under a new name, from a kept generation or,
 // if generation is 0, from its state now. It returns once the copy runs.
 func (c *Client) Fork(ctx context.Context, name, newName string, generation uint64) (*v1.Actor, error) {
-	res, err := call(ctx, c, c.api.Fork, &v1.ForkRequest{Name: name, NewName: newName, Generation: generation})
-	return res.GetActor(), err
+	return c.ForkWith(ctx, &v1.ForkRequest{Name: name, NewName: newName, Generation: generation})
 }

@@ -41,6 +41,13 @@ type actorView struct {
 	Image          string `json:"image"`
 	IdleAfter      int64  `json:"idle_after_ms"`
 	DurableReplies bool   `json:"durable_replies"`
+
+	CPUs    float64           `json:"cpus"`
+	Expires time.Time         `json:"expires,omitzero"`
+	Labels  map[string]string `json:"labels"`
+	// Outbound is null if the actor may reach all that its worker allows.
+	Outbound []string `json:"outbound"`
+	Shared   bool     `json:"shared"`
 }
 
 type usage struct {
@@ -61,6 +68,14 @@ func newActor(m *v1.Actor) actorView {
 		ID: m.GetId(), Reason: m.GetReason(), Created: m.GetCreated().AsTime(), Command: append([]string{}, spec.GetArgs()...),
 		Interval: max(0, spec.GetInterval().AsDuration().Milliseconds()), Memory: spec.GetMemoryBytes(), Disk: spec.GetDiskBytes(),
 		Image: spec.GetImage(), IdleAfter: spec.GetIdleAfter().AsDuration().Milliseconds(), DurableReplies: spec.GetDurableReplies(),
+		CPUs: spec.GetCpus(), Labels: map[string]string{}, Shared: m.GetShared(),
+	}
+	maps.Copy(a.Labels, spec.GetLabels())
+	if m.GetExpires() != nil {
+		a.Expires = m.Expires.AsTime()
+	}
+	if spec.GetOutbound() != nil {
+		a.Outbound = append([]string{}, spec.Outbound.Allow...)
 	}
 	maps.Copy(a.URLs, m.GetUrls())
 	maps.Copy(a.Origins, m.GetOrigins())

@@ -2,27 +2,48 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
 )
 
 func (a *app) fork() *cobra.Command {
-	var from string
+	var (
+		from     string
+		template bool
+		lifetime time.Duration
+		req      v1.ForkRequest
+	)
 	cmd := &cobra.Command{
 		Use: "fork NAME NEW", Short: "Start a copy of an actor", Args: arguments(2, 2), ValidArgsFunction: completeActor,
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("lifetime") {
+				req.Lifetime = durationpb.New(lifetime)
+			}
+			return nil
+		},
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) (err error) {
-			var generation uint64
+			req.Name, req.NewName = args[0], args[1]
+			if template {
+				req.Name, req.Template = "", args[0]
+			}
 			if from != "" {
-				if generation, err = findGeneration(ctx, c, args[0], from); err != nil {
+				if req.Generation, err = findGeneration(ctx, c, args[0], from); err != nil {
 					return err
 				}
 			}
 			a.Step("forking %s", args[0])
-			return a.outcome(c.Fork(ctx, args[0], args[1], generation))
+			return a.outcome(c.ForkWith(ctx, &req))
 		}),
 	}
 	cmd.Flags().StringVar(&from, "generation", "", "the number or label of a kept generation (default: the actor as it is now)")
+	cmd.Flags().BoolVar(&template, "template", false, "NAME is an actor that an admin has shared with all tenants: start from its newest generation")
+	cmd.Flags().DurationVar(&lifetime, "lifetime", 0, "remove the copy this long from now; 0 lets it live on (default: as long as NAME was given)")
+	cmd.Flags().VarP(labelFlag{&req.Labels}, "label", "l", "add to the labels that the copy inherits")
+	cmd.MarkFlagsMutuallyExclusive("template", "generation")
 	return cmd
 }

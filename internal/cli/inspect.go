@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -41,6 +44,7 @@ func (a actorView) writeDetails(w io.Writer) {
 	}
 	row(w, "Created:", a.Created.Local().Format(time.DateTime))
 	row(w, "Limits:", fmt.Sprintf("%s of memory, %s of disk", config.Size(a.Memory), config.Size(a.Disk)))
+	a.writeControls(w)
 	row(w, "Epoch:", a.Epoch)
 	row(w, "Generation:", a.Generation)
 	if a.RestoredFrom != 0 {
@@ -66,4 +70,22 @@ func (a actorView) writeDetails(w io.Writer) {
 		row(w, "Last error:", a.LastError)
 	}
 	a.writeURLs(w)
+}
+
+func (a actorView) writeControls(w io.Writer) {
+	if a.CPUs != 0 {
+		row(w, "Processors:", a.CPUs)
+	}
+	if a.Outbound != nil {
+		row(w, "Outbound:", cmp.Or(strings.Join(a.Outbound, ", "), "none"))
+	}
+	if !a.Expires.IsZero() {
+		row(w, "Expires:", a.Expires.Local().Format(time.DateTime))
+	}
+	if a.Shared {
+		row(w, "Shared:", "with all tenants")
+	}
+	for _, key := range slices.Sorted(maps.Keys(a.Labels)) {
+		row(w, "Label:", fmt.Sprintf("%q", key+"="+a.Labels[key]))
+	}
 }

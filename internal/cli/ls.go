@@ -12,15 +12,16 @@ import (
 
 func (a *app) ls() *cobra.Command {
 	var (
-		quiet bool
-		after string
-		limit uint32
+		quiet  bool
+		after  string
+		limit  uint32
+		labels map[string]string
 	)
 	cmd := &cobra.Command{
 		Use: "ls", Aliases: []string{"list", "ps"}, Short: "List actors", Args: arguments(0, 0),
 		RunE: calling(func(ctx context.Context, c *client.Client, _ []string) error {
 			actors := []actorView{}
-			for m, err := range c.ListAfter(ctx, after, limit) {
+			for m, err := range c.ListLabelled(ctx, labels, after, limit) {
 				if err != nil {
 					return err
 				}
@@ -43,5 +44,6 @@ func (a *app) ls() *cobra.Command {
 	cmd.Flags().BoolVarP(&quiet, "quiet", "q", false, "print only names")
 	cmd.Flags().Uint32Var(&limit, "limit", 0, "list at most this many (default: all)")
 	cmd.Flags().StringVar(&after, "after", "", "begin after this `name`, such as the last of the previous list")
+	cmd.Flags().VarP(labelFlag{&labels}, "label", "l", "list only actors with this label")
 	return cmd
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -24,6 +25,7 @@ func (a *app) run() *cobra.Command {
 		s            spec.Actor
 		source, node string
 		entrypoint   *string
+		outbound     []string
 		chosen       bool // the interval
 		memory, disk = config.Size(spec.DefaultMemory), config.Size(spec.DefaultDisk)
 	)
@@ -48,6 +50,15 @@ func (a *app) run() *cobra.Command {
 			if cmd.Flags().Changed("entrypoint") {
 				entrypoint = new(cmd.Flag("entrypoint").Value.String())
 			}
+			if cmd.Flags().Changed("outbound") {
+				var err error
+				if slices.Equal(outbound, []string{"none"}) {
+					outbound = nil
+				}
+				if s.Outbound, err = spec.ParseOutbound(outbound); err != nil {
+					return err
+				}
+			}
 			check := s
 			if check.Args = (spec.ImageConfig{}).Command(entrypoint, s.Args); s.Image != "" {
 				check.Args = append([]string{"its entrypoint"}, check.Args...)
@@ -58,6 +69,10 @@ func (a *app) run() *cobra.Command {
 			m := &v1.Spec{
 				Name: s.Name, Args: s.Args, Env: s.Env, Interval: durationpb.New(s.Interval), MemoryBytes: s.Memory, DiskBytes: s.Disk, Image: s.Image,
 				IdleAfter: durationpb.New(s.IdleAfter), DurableReplies: s.DurableReplies,
+				Cpus: s.CPUs, Lifetime: durationpb.New(s.Lifetime), Labels: s.Labels,
+			}
+			if s.Outbound != nil {
+				m.Outbound = &v1.Outbound{Allow: s.Outbound.Ranges()}
 			}
 			if !chosen {
 				m.Interval = nil
@@ -93,6 +108,10 @@ func (a *app) run() *cobra.Command {
 	f.DurationVar(&s.IdleAfter, "idle-after", 0, "suspend it once it has been idle for so long, and wake it on the next request")
 	f.BoolVar(&s.DurableReplies, "durable-replies", false, "hold each reply through the gateway until the state behind it is saved")
 	f.Var(&memory, "memory", "limit of memory")
+	f.Float64Var(&s.CPUs, "cpus", 0, "limit of processor time, in processors (default: a fair share of its worker's)")
+	f.DurationVar(&s.Lifetime, "lifetime", 0, "remove it this long after its start")
+	f.VarP(labelFlag{&s.Labels}, "label", "l", "label it")
+	f.StringSliceVar(&outbound, "outbound", nil, "all the `ranges` that it may reach, or none (default: all that its worker allows)")
 	f.Var(&disk, "disk", "size of its disk")
 	f.StringVar(&s.Image, "image", "", "a registry `reference`, OCI layout, archive or id of an image, in place of the host's system directories")
 	f.String("entrypoint", "", "a `program` in place of the image's Entrypoint and Cmd")

@@ -48,8 +48,15 @@ type Spec struct {
 	IdleAfter *durationpb.Duration `protobuf:"bytes,14,opt,name=idle_after,json=idleAfter,proto3" json:"idle_after,omitempty"`
 	// What the actor sends through the gateway is held until the state behind it is committed.
 	DurableReplies bool `protobuf:"varint,15,opt,name=durable_replies,json=durableReplies,proto3" json:"durable_replies,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The processors' worth of time that it may use. Unset gives it a fair share of its worker's.
+	Cpus float64 `protobuf:"fixed64,21,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	// If set, it is removed this long after its start.
+	Lifetime *durationpb.Duration `protobuf:"bytes,22,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	Labels   map[string]string    `protobuf:"bytes,23,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If set, it narrows what the actor may reach.
+	Outbound      *Outbound `protobuf:"bytes,24,opt,name=outbound,proto3" json:"outbound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -159,6 +166,79 @@ func (x *Spec) GetDurableReplies() bool {
 	return false
 }
 
+func (x *Spec) GetCpus() float64 {
+	if x != nil {
+		return x.Cpus
+	}
+	return 0
+}
+
+func (x *Spec) GetLifetime() *durationpb.Duration {
+	if x != nil {
+		return x.Lifetime
+	}
+	return nil
+}
+
+func (x *Spec) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Spec) GetOutbound() *Outbound {
+	if x != nil {
+		return x.Outbound
+	}
+	return nil
+}
+
+type Outbound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All the IPv4 addresses and ranges that may be reached. With none, DNS is refused too.
+	Allow         []string `protobuf:"bytes,1,rep,name=allow,proto3" json:"allow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outbound) Reset() {
+	*x = Outbound{}
+	mi := &file_stet_v1_stet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outbound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outbound) ProtoMessage() {}
+
+func (x *Outbound) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outbound.ProtoReflect.Descriptor instead.
+func (*Outbound) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Outbound) GetAllow() []string {
+	if x != nil {
+		return x.Allow
+	}
+	return nil
+}
+
 type Actor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -186,14 +266,18 @@ type Actor struct {
 	Spec     *Spec                  `protobuf:"bytes,13,opt,name=spec,proto3" json:"spec,omitempty"`
 	Created  *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=created,proto3" json:"created,omitempty"`
 	// Set while it runs.
-	Usage         *Usage `protobuf:"bytes,15,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage *Usage `protobuf:"bytes,15,opt,name=usage,proto3" json:"usage,omitempty"`
+	// When it will be removed, if it has a lifetime.
+	Expires *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=expires,proto3" json:"expires,omitempty"`
+	// Every tenant may fork it.
+	Shared        bool `protobuf:"varint,26,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_stet_v1_stet_proto_msgTypes[1]
+	mi := &file_stet_v1_stet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +289,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[1]
+	mi := &file_stet_v1_stet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +302,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{1}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Actor) GetId() string {
@@ -333,6 +417,20 @@ func (x *Actor) GetUsage() *Usage {
 	return nil
 }
 
+func (x *Actor) GetExpires() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
+func (x *Actor) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
 // Usage describes one instance of an actor since it started.
 type Usage struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +446,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_stet_v1_stet_proto_msgTypes[2]
+	mi := &file_stet_v1_stet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +458,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[2]
+	mi := &file_stet_v1_stet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +471,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{2}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Usage) GetMemoryBytes() int64 {
@@ -430,7 +528,7 @@ type RunRequest struct {
 
 func (x *RunRequest) Reset() {
 	*x = RunRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[3]
+	mi := &file_stet_v1_stet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +540,7 @@ func (x *RunRequest) String() string {
 func (*RunRequest) ProtoMessage() {}
 
 func (x *RunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[3]
+	mi := &file_stet_v1_stet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +553,7 @@ func (x *RunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRequest.ProtoReflect.Descriptor instead.
 func (*RunRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{3}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RunRequest) GetSpec() *Spec {
@@ -493,7 +591,7 @@ type RunArchiveRequest struct {
 
 func (x *RunArchiveRequest) Reset() {
 	*x = RunArchiveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[4]
+	mi := &file_stet_v1_stet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +603,7 @@ func (x *RunArchiveRequest) String() string {
 func (*RunArchiveRequest) ProtoMessage() {}
 
 func (x *RunArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[4]
+	mi := &file_stet_v1_stet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +616,7 @@ func (x *RunArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RunArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{4}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunArchiveRequest) GetRun() *RunRequest {
@@ -551,7 +649,7 @@ type RunResponse struct {
 
 func (x *RunResponse) Reset() {
 	*x = RunResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[5]
+	mi := &file_stet_v1_stet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +661,7 @@ func (x *RunResponse) String() string {
 func (*RunResponse) ProtoMessage() {}
 
 func (x *RunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[5]
+	mi := &file_stet_v1_stet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +674,7 @@ func (x *RunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResponse.ProtoReflect.Descriptor instead.
 func (*RunResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{5}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunResponse) GetActor() *Actor {
@@ -589,15 +687,17 @@ func (x *RunResponse) GetActor() *Actor {
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 500 by default, and at most 1,000.
-	PageSize      uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// List only the actors that have all of these. A page may then be short, or empty.
+	Labels        map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[6]
+	mi := &file_stet_v1_stet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +709,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[6]
+	mi := &file_stet_v1_stet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +722,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{6}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRequest) GetPageSize() uint32 {
@@ -639,6 +739,13 @@ func (x *ListRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type ListResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Actors []*Actor               `protobuf:"bytes,1,rep,name=actors,proto3" json:"actors,omitempty"`
@@ -650,7 +757,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[7]
+	mi := &file_stet_v1_stet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +769,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[7]
+	mi := &file_stet_v1_stet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +782,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{7}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListResponse) GetActors() []*Actor {
@@ -701,7 +808,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[8]
+	mi := &file_stet_v1_stet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +820,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[8]
+	mi := &file_stet_v1_stet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +833,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{8}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InspectRequest) GetName() string {
@@ -745,7 +852,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[9]
+	mi := &file_stet_v1_stet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +864,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[9]
+	mi := &file_stet_v1_stet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +877,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{9}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InspectResponse) GetActor() *Actor {
@@ -792,7 +899,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[10]
+	mi := &file_stet_v1_stet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +911,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[10]
+	mi := &file_stet_v1_stet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +924,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{10}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointRequest) GetName() string {
@@ -852,7 +959,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[11]
+	mi := &file_stet_v1_stet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +971,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[11]
+	mi := &file_stet_v1_stet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +984,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointResponse) GetGeneration() uint64 {
@@ -904,7 +1011,7 @@ type TerminalSize struct {
 
 func (x *TerminalSize) Reset() {
 	*x = TerminalSize{}
-	mi := &file_stet_v1_stet_proto_msgTypes[12]
+	mi := &file_stet_v1_stet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1023,7 @@ func (x *TerminalSize) String() string {
 func (*TerminalSize) ProtoMessage() {}
 
 func (x *TerminalSize) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[12]
+	mi := &file_stet_v1_stet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1036,7 @@ func (x *TerminalSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminalSize.ProtoReflect.Descriptor instead.
 func (*TerminalSize) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TerminalSize) GetRows() uint32 {
@@ -975,7 +1082,7 @@ type ExecStart struct {
 
 func (x *ExecStart) Reset() {
 	*x = ExecStart{}
-	mi := &file_stet_v1_stet_proto_msgTypes[13]
+	mi := &file_stet_v1_stet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1094,7 @@ func (x *ExecStart) String() string {
 func (*ExecStart) ProtoMessage() {}
 
 func (x *ExecStart) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[13]
+	mi := &file_stet_v1_stet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1107,7 @@ func (x *ExecStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecStart.ProtoReflect.Descriptor instead.
 func (*ExecStart) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExecStart) GetName() string {
@@ -1097,7 +1204,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[14]
+	mi := &file_stet_v1_stet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1216,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[14]
+	mi := &file_stet_v1_stet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1229,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExecRequest) GetKind() isExecRequest_Kind {
@@ -1251,7 +1358,7 @@ type ExecResponse struct {
 
 func (x *ExecResponse) Reset() {
 	*x = ExecResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[15]
+	mi := &file_stet_v1_stet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1370,7 @@ func (x *ExecResponse) String() string {
 func (*ExecResponse) ProtoMessage() {}
 
 func (x *ExecResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[15]
+	mi := &file_stet_v1_stet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1383,7 @@ func (x *ExecResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecResponse.ProtoReflect.Descriptor instead.
 func (*ExecResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExecResponse) GetKind() isExecResponse_Kind {
@@ -1428,7 +1535,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[16]
+	mi := &file_stet_v1_stet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1547,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[16]
+	mi := &file_stet_v1_stet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1560,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogsRequest) GetName() string {
@@ -1488,7 +1595,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_stet_v1_stet_proto_msgTypes[17]
+	mi := &file_stet_v1_stet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1607,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[17]
+	mi := &file_stet_v1_stet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1620,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cursor) GetOffset() int64 {
@@ -1544,7 +1651,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_stet_v1_stet_proto_msgTypes[18]
+	mi := &file_stet_v1_stet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1663,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[18]
+	mi := &file_stet_v1_stet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1676,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Record) GetName() string {
@@ -1617,7 +1724,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[19]
+	mi := &file_stet_v1_stet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1736,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[19]
+	mi := &file_stet_v1_stet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1749,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -1667,7 +1774,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	mi := &file_stet_v1_stet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1786,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	mi := &file_stet_v1_stet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1799,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{21}
 }
 
 type MoveRequest struct {
@@ -1707,7 +1814,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[21]
+	mi := &file_stet_v1_stet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1826,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[21]
+	mi := &file_stet_v1_stet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1839,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveRequest) GetName() string {
@@ -1765,7 +1872,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[22]
+	mi := &file_stet_v1_stet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1884,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[22]
+	mi := &file_stet_v1_stet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1897,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveResponse) GetActor() *Actor {
@@ -1810,7 +1917,7 @@ type SuspendRequest struct {
 
 func (x *SuspendRequest) Reset() {
 	*x = SuspendRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[23]
+	mi := &file_stet_v1_stet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1929,7 @@ func (x *SuspendRequest) String() string {
 func (*SuspendRequest) ProtoMessage() {}
 
 func (x *SuspendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[23]
+	mi := &file_stet_v1_stet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1942,7 @@ func (x *SuspendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendRequest.ProtoReflect.Descriptor instead.
 func (*SuspendRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SuspendRequest) GetName() string {
@@ -1861,7 +1968,7 @@ type SuspendResponse struct {
 
 func (x *SuspendResponse) Reset() {
 	*x = SuspendResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[24]
+	mi := &file_stet_v1_stet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1980,7 @@ func (x *SuspendResponse) String() string {
 func (*SuspendResponse) ProtoMessage() {}
 
 func (x *SuspendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[24]
+	mi := &file_stet_v1_stet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1993,7 @@ func (x *SuspendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendResponse.ProtoReflect.Descriptor instead.
 func (*SuspendResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{24}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SuspendResponse) GetActor() *Actor {
@@ -1906,7 +2013,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[25]
+	mi := &file_stet_v1_stet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2025,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[25]
+	mi := &file_stet_v1_stet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2038,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{25}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResumeRequest) GetName() string {
@@ -1957,7 +2064,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[26]
+	mi := &file_stet_v1_stet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2076,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[26]
+	mi := &file_stet_v1_stet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2089,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{26}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResumeResponse) GetActor() *Actor {
@@ -1997,15 +2104,21 @@ type ForkRequest struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	NewName string                 `protobuf:"bytes,2,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	// A kept generation, or 0 for the actor as it is now.
-	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	RequestId  string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// In place of name: a shared actor of the default tenant, whose newest generation is then the default.
+	Template string `protobuf:"bytes,5,opt,name=template,proto3" json:"template,omitempty"`
+	// Added to the labels that the copy inherits.
+	Labels map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In place of the lifetime that it inherits, which also counts from now.
+	Lifetime      *durationpb.Duration `protobuf:"bytes,7,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[27]
+	mi := &file_stet_v1_stet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2130,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[27]
+	mi := &file_stet_v1_stet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2143,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{27}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ForkRequest) GetName() string {
@@ -2061,6 +2174,150 @@ func (x *ForkRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *ForkRequest) GetTemplate() string {
+	if x != nil {
+		return x.Template
+	}
+	return ""
+}
+
+func (x *ForkRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *ForkRequest) GetLifetime() *durationpb.Duration {
+	if x != nil {
+		return x.Lifetime
+	}
+	return nil
+}
+
+type UpdateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// More ports to publish.
+	Publish []uint32 `protobuf:"varint,2,rep,packed,name=publish,proto3" json:"publish,omitempty"`
+	// If set, the time that it has left from now. Zero lets it live on.
+	Lifetime *durationpb.Duration `protobuf:"bytes,3,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	// If set, whether every tenant may fork it. A token may not set it.
+	Shared        *bool  `protobuf:"varint,4,opt,name=shared,proto3,oneof" json:"shared,omitempty"`
+	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateRequest) Reset() {
+	*x = UpdateRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRequest) ProtoMessage() {}
+
+func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
+func (*UpdateRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *UpdateRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetPublish() []uint32 {
+	if x != nil {
+		return x.Publish
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetLifetime() *durationpb.Duration {
+	if x != nil {
+		return x.Lifetime
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetShared() bool {
+	if x != nil && x.Shared != nil {
+		return *x.Shared
+	}
+	return false
+}
+
+func (x *UpdateRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type UpdateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actor         *Actor                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateResponse) Reset() {
+	*x = UpdateResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateResponse) ProtoMessage() {}
+
+func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
+func (*UpdateResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *UpdateResponse) GetActor() *Actor {
+	if x != nil {
+		return x.Actor
+	}
+	return nil
+}
+
 type ForkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Actor         *Actor                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -2070,7 +2327,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[28]
+	mi := &file_stet_v1_stet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2339,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[28]
+	mi := &file_stet_v1_stet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2352,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{28}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ForkResponse) GetActor() *Actor {
@@ -2116,7 +2373,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	mi := &file_stet_v1_stet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2385,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	mi := &file_stet_v1_stet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2398,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{29}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RollbackRequest) GetName() string {
@@ -2174,7 +2431,7 @@ type RollbackResponse struct {
 
 func (x *RollbackResponse) Reset() {
 	*x = RollbackResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	mi := &file_stet_v1_stet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2443,7 @@ func (x *RollbackResponse) String() string {
 func (*RollbackResponse) ProtoMessage() {}
 
 func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	mi := &file_stet_v1_stet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2456,7 @@ func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackResponse.ProtoReflect.Descriptor instead.
 func (*RollbackResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{30}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RollbackResponse) GetActor() *Actor {
@@ -2218,7 +2475,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[31]
+	mi := &file_stet_v1_stet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2487,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[31]
+	mi := &file_stet_v1_stet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2500,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{31}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HistoryRequest) GetName() string {
@@ -2264,7 +2521,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_stet_v1_stet_proto_msgTypes[32]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2533,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[32]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2546,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{32}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Generation) GetGeneration() uint64 {
@@ -2323,7 +2580,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[33]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2592,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[33]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2605,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{33}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HistoryResponse) GetGenerations() []*Generation {
@@ -2367,7 +2624,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[34]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2636,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[34]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2649,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{34}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckRequest) GetName() string {
@@ -2414,7 +2671,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2683,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2696,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckResponse) GetGenerations() uint64 {
@@ -2484,7 +2741,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2753,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2766,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Node) GetName() string {
@@ -2576,7 +2833,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2845,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2858,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
 }
 
 type ListNodesResponse struct {
@@ -2613,7 +2870,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2882,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2895,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2664,7 +2921,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2933,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2946,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DrainRequest) GetNodes() []string {
@@ -2747,7 +3004,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +3016,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +3029,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DrainResponse) GetRemaining() uint32 {
@@ -2827,7 +3084,7 @@ type UncordonRequest struct {
 
 func (x *UncordonRequest) Reset() {
 	*x = UncordonRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +3096,7 @@ func (x *UncordonRequest) String() string {
 func (*UncordonRequest) ProtoMessage() {}
 
 func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3109,7 @@ func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonRequest.ProtoReflect.Descriptor instead.
 func (*UncordonRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UncordonRequest) GetNodes() []string {
@@ -2877,7 +3134,7 @@ type UncordonResponse struct {
 
 func (x *UncordonResponse) Reset() {
 	*x = UncordonResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3146,7 @@ func (x *UncordonResponse) String() string {
 func (*UncordonResponse) ProtoMessage() {}
 
 func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3159,7 @@ func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonResponse.ProtoReflect.Descriptor instead.
 func (*UncordonResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
 }
 
 type RemoveNodeRequest struct {
@@ -2915,7 +3172,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3184,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3197,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2965,7 +3222,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3234,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3247,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
 }
 
 type ScrubNodeRequest struct {
@@ -3002,7 +3259,7 @@ type ScrubNodeRequest struct {
 
 func (x *ScrubNodeRequest) Reset() {
 	*x = ScrubNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3271,7 @@ func (x *ScrubNodeRequest) String() string {
 func (*ScrubNodeRequest) ProtoMessage() {}
 
 func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3284,7 @@ func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
 func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ScrubNodeRequest) GetName() string {
@@ -3047,7 +3304,7 @@ type ScrubNodeResponse struct {
 
 func (x *ScrubNodeResponse) Reset() {
 	*x = ScrubNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3316,7 @@ func (x *ScrubNodeResponse) String() string {
 func (*ScrubNodeResponse) ProtoMessage() {}
 
 func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3329,7 @@ func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
 func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ScrubNodeResponse) GetDamaged() uint64 {
@@ -3091,7 +3348,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3360,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3373,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HaltRequest) GetRequestId() string {
@@ -3136,7 +3393,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3405,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3418,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -3180,7 +3437,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3449,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3462,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WakeRequest) GetRequestId() string {
@@ -3225,7 +3482,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3494,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3507,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -3272,7 +3529,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3541,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3554,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Token) GetId() string {
@@ -3341,7 +3598,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3610,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3623,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -3401,7 +3658,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3670,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3683,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -3453,7 +3710,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3722,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3735,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -3497,7 +3754,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3766,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3779,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3541,7 +3798,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3810,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3823,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -3584,7 +3841,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3853,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,14 +3866,14 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
 
 const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
-	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\x02\n" +
+	"\x12stet/v1/stet.proto\x12\astet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe4\x04\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -3632,8 +3889,17 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"entrypoint\x88\x01\x01\x128\n" +
 	"\n" +
 	"idle_after\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\tidleAfter\x12'\n" +
-	"\x0fdurable_replies\x18\x0f \x01(\bR\x0edurableRepliesB\r\n" +
-	"\v_entrypoint\"\xb2\x05\n" +
+	"\x0fdurable_replies\x18\x0f \x01(\bR\x0edurableReplies\x12\x12\n" +
+	"\x04cpus\x18\x15 \x01(\x01R\x04cpus\x125\n" +
+	"\blifetime\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x121\n" +
+	"\x06labels\x18\x17 \x03(\v2\x19.stet.v1.Spec.LabelsEntryR\x06labels\x12-\n" +
+	"\boutbound\x18\x18 \x01(\v2\x11.stet.v1.OutboundR\boutbound\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
+	"\v_entrypoint\" \n" +
+	"\bOutbound\x12\x14\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\x80\x06\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3654,7 +3920,9 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\texit_code\x18\f \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12!\n" +
 	"\x04spec\x18\r \x01(\v2\r.stet.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12$\n" +
-	"\x05usage\x18\x0f \x01(\v2\x0e.stet.v1.UsageR\x05usage\x1a7\n" +
+	"\x05usage\x18\x0f \x01(\v2\x0e.stet.v1.UsageR\x05usage\x124\n" +
+	"\aexpires\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x16\n" +
+	"\x06shared\x18\x1a \x01(\bR\x06shared\x1a7\n" +
 	"\tUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
@@ -3682,11 +3950,15 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\bR\x03end\"3\n" +
 	"\vRunResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"I\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xbe\x01\n" +
 	"\vListRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"^\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x128\n" +
+	"\x06labels\x18\x03 \x03(\v2 .stet.v1.ListRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
 	"\fListResponse\x12&\n" +
 	"\x06actors\x18\x01 \x03(\v2\x0e.stet.v1.ActorR\x06actors\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"$\n" +
@@ -3779,7 +4051,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"6\n" +
 	"\x0eResumeResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"{\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"\xc3\x02\n" +
 	"\vForkRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bnew_name\x18\x02 \x01(\tR\anewName\x12\x1e\n" +
@@ -3787,7 +4059,23 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\"4\n" +
+	"request_id\x18\x04 \x01(\tR\trequestId\x12\x1a\n" +
+	"\btemplate\x18\x05 \x01(\tR\btemplate\x128\n" +
+	"\x06labels\x18\x06 \x03(\v2 .stet.v1.ForkRequest.LabelsEntryR\x06labels\x125\n" +
+	"\blifetime\x18\a \x01(\v2\x19.google.protobuf.DurationR\blifetime\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbb\x01\n" +
+	"\rUpdateRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\apublish\x18\x02 \x03(\rR\apublish\x125\n" +
+	"\blifetime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x1b\n" +
+	"\x06shared\x18\x04 \x01(\bH\x00R\x06shared\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestIdB\t\n" +
+	"\a_shared\"6\n" +
+	"\x0eUpdateResponse\x12$\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"4\n" +
 	"\fForkResponse\x12$\n" +
 	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"d\n" +
 	"\x0fRollbackRequest\x12\x12\n" +
@@ -3897,7 +4185,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.stet.v1.TokenR\x06tokens\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse2\xbc\f\n" +
+	"\x13RevokeTokenResponse2\xf7\f\n" +
 	"\vStetService\x120\n" +
 	"\x03Run\x12\x13.stet.v1.RunRequest\x1a\x14.stet.v1.RunResponse\x12@\n" +
 	"\n" +
@@ -3913,7 +4201,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04Move\x12\x14.stet.v1.MoveRequest\x1a\x15.stet.v1.MoveResponse\x12<\n" +
 	"\aSuspend\x12\x17.stet.v1.SuspendRequest\x1a\x18.stet.v1.SuspendResponse\x129\n" +
 	"\x06Resume\x12\x16.stet.v1.ResumeRequest\x1a\x17.stet.v1.ResumeResponse\x123\n" +
-	"\x04Fork\x12\x14.stet.v1.ForkRequest\x1a\x15.stet.v1.ForkResponse\x12?\n" +
+	"\x04Fork\x12\x14.stet.v1.ForkRequest\x1a\x15.stet.v1.ForkResponse\x129\n" +
+	"\x06Update\x12\x16.stet.v1.UpdateRequest\x1a\x17.stet.v1.UpdateResponse\x12?\n" +
 	"\bRollback\x12\x18.stet.v1.RollbackRequest\x1a\x19.stet.v1.RollbackResponse\x12<\n" +
 	"\aHistory\x12\x17.stet.v1.HistoryRequest\x1a\x18.stet.v1.HistoryResponse\x126\n" +
 	"\x05Check\x12\x15.stet.v1.CheckRequest\x1a\x16.stet.v1.CheckResponse\x12B\n" +
@@ -3942,170 +4231,187 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
-	(*Actor)(nil),                 // 1: stet.v1.Actor
-	(*Usage)(nil),                 // 2: stet.v1.Usage
-	(*RunRequest)(nil),            // 3: stet.v1.RunRequest
-	(*RunArchiveRequest)(nil),     // 4: stet.v1.RunArchiveRequest
-	(*RunResponse)(nil),           // 5: stet.v1.RunResponse
-	(*ListRequest)(nil),           // 6: stet.v1.ListRequest
-	(*ListResponse)(nil),          // 7: stet.v1.ListResponse
-	(*InspectRequest)(nil),        // 8: stet.v1.InspectRequest
-	(*InspectResponse)(nil),       // 9: stet.v1.InspectResponse
-	(*CheckpointRequest)(nil),     // 10: stet.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),    // 11: stet.v1.CheckpointResponse
-	(*TerminalSize)(nil),          // 12: stet.v1.TerminalSize
-	(*ExecStart)(nil),             // 13: stet.v1.ExecStart
-	(*ExecRequest)(nil),           // 14: stet.v1.ExecRequest
-	(*ExecResponse)(nil),          // 15: stet.v1.ExecResponse
-	(*LogsRequest)(nil),           // 16: stet.v1.LogsRequest
-	(*Cursor)(nil),                // 17: stet.v1.Cursor
-	(*Record)(nil),                // 18: stet.v1.Record
-	(*RemoveRequest)(nil),         // 19: stet.v1.RemoveRequest
-	(*RemoveResponse)(nil),        // 20: stet.v1.RemoveResponse
-	(*MoveRequest)(nil),           // 21: stet.v1.MoveRequest
-	(*MoveResponse)(nil),          // 22: stet.v1.MoveResponse
-	(*SuspendRequest)(nil),        // 23: stet.v1.SuspendRequest
-	(*SuspendResponse)(nil),       // 24: stet.v1.SuspendResponse
-	(*ResumeRequest)(nil),         // 25: stet.v1.ResumeRequest
-	(*ResumeResponse)(nil),        // 26: stet.v1.ResumeResponse
-	(*ForkRequest)(nil),           // 27: stet.v1.ForkRequest
-	(*ForkResponse)(nil),          // 28: stet.v1.ForkResponse
-	(*RollbackRequest)(nil),       // 29: stet.v1.RollbackRequest
-	(*RollbackResponse)(nil),      // 30: stet.v1.RollbackResponse
-	(*HistoryRequest)(nil),        // 31: stet.v1.HistoryRequest
-	(*Generation)(nil),            // 32: stet.v1.Generation
-	(*HistoryResponse)(nil),       // 33: stet.v1.HistoryResponse
-	(*CheckRequest)(nil),          // 34: stet.v1.CheckRequest
-	(*CheckResponse)(nil),         // 35: stet.v1.CheckResponse
-	(*Node)(nil),                  // 36: stet.v1.Node
-	(*ListNodesRequest)(nil),      // 37: stet.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 38: stet.v1.ListNodesResponse
-	(*DrainRequest)(nil),          // 39: stet.v1.DrainRequest
-	(*DrainResponse)(nil),         // 40: stet.v1.DrainResponse
-	(*UncordonRequest)(nil),       // 41: stet.v1.UncordonRequest
-	(*UncordonResponse)(nil),      // 42: stet.v1.UncordonResponse
-	(*RemoveNodeRequest)(nil),     // 43: stet.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 44: stet.v1.RemoveNodeResponse
-	(*ScrubNodeRequest)(nil),      // 45: stet.v1.ScrubNodeRequest
-	(*ScrubNodeResponse)(nil),     // 46: stet.v1.ScrubNodeResponse
-	(*HaltRequest)(nil),           // 47: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 48: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 49: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 50: stet.v1.WakeResponse
-	(*Token)(nil),                 // 51: stet.v1.Token
-	(*CreateTokenRequest)(nil),    // 52: stet.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 53: stet.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 54: stet.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 55: stet.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 56: stet.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 57: stet.v1.RevokeTokenResponse
-	nil,                           // 58: stet.v1.Actor.UrlsEntry
-	nil,                           // 59: stet.v1.Actor.OriginsEntry
-	nil,                           // 60: stet.v1.DrainResponse.WaitingEntry
-	nil,                           // 61: stet.v1.DrainResponse.LostEntry
-	nil,                           // 62: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 63: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 64: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 65: google.protobuf.Timestamp
+	(*Outbound)(nil),              // 1: stet.v1.Outbound
+	(*Actor)(nil),                 // 2: stet.v1.Actor
+	(*Usage)(nil),                 // 3: stet.v1.Usage
+	(*RunRequest)(nil),            // 4: stet.v1.RunRequest
+	(*RunArchiveRequest)(nil),     // 5: stet.v1.RunArchiveRequest
+	(*RunResponse)(nil),           // 6: stet.v1.RunResponse
+	(*ListRequest)(nil),           // 7: stet.v1.ListRequest
+	(*ListResponse)(nil),          // 8: stet.v1.ListResponse
+	(*InspectRequest)(nil),        // 9: stet.v1.InspectRequest
+	(*InspectResponse)(nil),       // 10: stet.v1.InspectResponse
+	(*CheckpointRequest)(nil),     // 11: stet.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),    // 12: stet.v1.CheckpointResponse
+	(*TerminalSize)(nil),          // 13: stet.v1.TerminalSize
+	(*ExecStart)(nil),             // 14: stet.v1.ExecStart
+	(*ExecRequest)(nil),           // 15: stet.v1.ExecRequest
+	(*ExecResponse)(nil),          // 16: stet.v1.ExecResponse
+	(*LogsRequest)(nil),           // 17: stet.v1.LogsRequest
+	(*Cursor)(nil),                // 18: stet.v1.Cursor
+	(*Record)(nil),                // 19: stet.v1.Record
+	(*RemoveRequest)(nil),         // 20: stet.v1.RemoveRequest
+	(*RemoveResponse)(nil),        // 21: stet.v1.RemoveResponse
+	(*MoveRequest)(nil),           // 22: stet.v1.MoveRequest
+	(*MoveResponse)(nil),          // 23: stet.v1.MoveResponse
+	(*SuspendRequest)(nil),        // 24: stet.v1.SuspendRequest
+	(*SuspendResponse)(nil),       // 25: stet.v1.SuspendResponse
+	(*ResumeRequest)(nil),         // 26: stet.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 27: stet.v1.ResumeResponse
+	(*ForkRequest)(nil),           // 28: stet.v1.ForkRequest
+	(*UpdateRequest)(nil),         // 29: stet.v1.UpdateRequest
+	(*UpdateResponse)(nil),        // 30: stet.v1.UpdateResponse
+	(*ForkResponse)(nil),          // 31: stet.v1.ForkResponse
+	(*RollbackRequest)(nil),       // 32: stet.v1.RollbackRequest
+	(*RollbackResponse)(nil),      // 33: stet.v1.RollbackResponse
+	(*HistoryRequest)(nil),        // 34: stet.v1.HistoryRequest
+	(*Generation)(nil),            // 35: stet.v1.Generation
+	(*HistoryResponse)(nil),       // 36: stet.v1.HistoryResponse
+	(*CheckRequest)(nil),          // 37: stet.v1.CheckRequest
+	(*CheckResponse)(nil),         // 38: stet.v1.CheckResponse
+	(*Node)(nil),                  // 39: stet.v1.Node
+	(*ListNodesRequest)(nil),      // 40: stet.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 41: stet.v1.ListNodesResponse
+	(*DrainRequest)(nil),          // 42: stet.v1.DrainRequest
+	(*DrainResponse)(nil),         // 43: stet.v1.DrainResponse
+	(*UncordonRequest)(nil),       // 44: stet.v1.UncordonRequest
+	(*UncordonResponse)(nil),      // 45: stet.v1.UncordonResponse
+	(*RemoveNodeRequest)(nil),     // 46: stet.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 47: stet.v1.RemoveNodeResponse
+	(*ScrubNodeRequest)(nil),      // 48: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 49: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 50: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 51: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 52: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 53: stet.v1.WakeResponse
+	(*Token)(nil),                 // 54: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 55: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 56: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 57: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 58: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 59: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 60: stet.v1.RevokeTokenResponse
+	nil,                           // 61: stet.v1.Spec.LabelsEntry
+	nil,                           // 62: stet.v1.Actor.UrlsEntry
+	nil,                           // 63: stet.v1.Actor.OriginsEntry
+	nil,                           // 64: stet.v1.ListRequest.LabelsEntry
+	nil,                           // 65: stet.v1.ForkRequest.LabelsEntry
+	nil,                           // 66: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 67: stet.v1.DrainResponse.LostEntry
+	nil,                           // 68: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 69: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 70: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 71: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	64, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	64, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	64, // 2: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	58, // 3: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	59, // 4: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
-	0,  // 5: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	65, // 6: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
-	2,  // 7: stet.v1.Actor.usage:type_name -> stet.v1.Usage
-	64, // 8: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	64, // 9: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	0,  // 10: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
-	3,  // 11: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
-	1,  // 12: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	1,  // 13: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
-	1,  // 14: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
-	12, // 15: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	13, // 16: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
-	12, // 17: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	17, // 18: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	65, // 19: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
-	17, // 20: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
-	1,  // 21: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
-	1,  // 22: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
-	1,  // 23: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	1,  // 24: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	1,  // 25: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	65, // 26: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	32, // 27: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	36, // 28: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	64, // 29: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	60, // 30: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	61, // 31: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	62, // 32: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	63, // 33: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	65, // 34: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	51, // 35: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	51, // 36: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	3,  // 37: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	4,  // 38: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	6,  // 39: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	8,  // 40: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	10, // 41: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	14, // 42: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	16, // 43: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	16, // 44: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	19, // 45: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	21, // 46: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	23, // 47: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	25, // 48: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	27, // 49: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	29, // 50: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	31, // 51: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	34, // 52: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	37, // 53: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	39, // 54: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	41, // 55: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	43, // 56: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	45, // 57: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	47, // 58: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	49, // 59: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	52, // 60: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	54, // 61: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	56, // 62: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	5,  // 63: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	5,  // 64: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	7,  // 65: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	9,  // 66: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	11, // 67: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	15, // 68: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	18, // 69: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	18, // 70: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	20, // 71: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	22, // 72: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	24, // 73: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	26, // 74: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	28, // 75: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	30, // 76: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	33, // 77: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	35, // 78: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	38, // 79: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	40, // 80: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	42, // 81: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	44, // 82: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	46, // 83: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	48, // 84: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	50, // 85: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	53, // 86: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	55, // 87: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	57, // 88: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	63, // [63:89] is the sub-list for method output_type
-	37, // [37:63] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	70, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	70, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	70, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
+	61, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
+	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
+	70, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	62, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	63, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	0,  // 8: stet.v1.Actor.spec:type_name -> stet.v1.Spec
+	71, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	3,  // 10: stet.v1.Actor.usage:type_name -> stet.v1.Usage
+	71, // 11: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	70, // 12: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	70, // 13: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	0,  // 14: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
+	4,  // 15: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
+	2,  // 16: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
+	64, // 17: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	2,  // 18: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
+	2,  // 19: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
+	13, // 20: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
+	14, // 21: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
+	13, // 22: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
+	18, // 23: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
+	71, // 24: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	18, // 25: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
+	2,  // 26: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
+	2,  // 27: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
+	2,  // 28: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
+	65, // 29: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	70, // 30: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	70, // 31: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	2,  // 32: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	2,  // 33: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	2,  // 34: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	71, // 35: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	35, // 36: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	39, // 37: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	70, // 38: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	66, // 39: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	67, // 40: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	68, // 41: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	69, // 42: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	71, // 43: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	54, // 44: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	54, // 45: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	4,  // 46: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	5,  // 47: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	7,  // 48: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	9,  // 49: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	11, // 50: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	15, // 51: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	17, // 52: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	17, // 53: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	20, // 54: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	22, // 55: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	24, // 56: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	26, // 57: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	28, // 58: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	29, // 59: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	32, // 60: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	34, // 61: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	37, // 62: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	40, // 63: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	42, // 64: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	44, // 65: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	46, // 66: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	48, // 67: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	50, // 68: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	52, // 69: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	55, // 70: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	57, // 71: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	59, // 72: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	6,  // 73: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	6,  // 74: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	8,  // 75: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	10, // 76: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	12, // 77: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	16, // 78: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	19, // 79: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	19, // 80: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	21, // 81: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	23, // 82: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	25, // 83: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	27, // 84: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	31, // 85: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	30, // 86: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	33, // 87: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	36, // 88: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	38, // 89: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	41, // 90: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	43, // 91: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	45, // 92: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	47, // 93: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	49, // 94: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	51, // 95: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	53, // 96: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	56, // 97: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	58, // 98: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	60, // 99: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	73, // [73:100] is the sub-list for method output_type
+	46, // [46:73] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -4114,8 +4420,8 @@ func file_stet_v1_stet_proto_init() {
 		return
 	}
 	file_stet_v1_stet_proto_msgTypes[0].OneofWrappers = []any{}
-	file_stet_v1_stet_proto_msgTypes[1].OneofWrappers = []any{}
-	file_stet_v1_stet_proto_msgTypes[14].OneofWrappers = []any{
+	file_stet_v1_stet_proto_msgTypes[2].OneofWrappers = []any{}
+	file_stet_v1_stet_proto_msgTypes[15].OneofWrappers = []any{
 		(*ExecRequest_Start)(nil),
 		(*ExecRequest_Stdin)(nil),
 		(*ExecRequest_CloseStdin)(nil),
@@ -4123,7 +4429,7 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecRequest_Signal)(nil),
 		(*ExecRequest_Done)(nil),
 	}
-	file_stet_v1_stet_proto_msgTypes[15].OneofWrappers = []any{
+	file_stet_v1_stet_proto_msgTypes[16].OneofWrappers = []any{
 		(*ExecResponse_Attached)(nil),
 		(*ExecResponse_Stdout)(nil),
 		(*ExecResponse_Stderr)(nil),
@@ -4132,13 +4438,14 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecResponse_Moved)(nil),
 		(*ExecResponse_Gap)(nil),
 	}
+	file_stet_v1_stet_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   64,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,6 +50,16 @@ type Actor struct {
 	IdleAfter time.Duration `json:"idle_after,omitempty"`
 	// DurableReplies holds what it sends through the gateway until the state behind that is committed.
 	DurableReplies bool `json:"durable_replies,omitempty"`
+	// CPUs, if not 0, bounds its processor time.
+	CPUs float64 `json:"cpus,omitempty"`
+	// Lifetime, if not 0, is how long it and each fork may live. Expires is when it is removed.
+	Lifetime time.Duration     `json:"lifetime,omitempty"`
+	Expires  time.Time         `json:"expires,omitzero"`
+	Labels   map[string]string `json:"labels,omitempty"`
+	// Outbound is nil if it may reach all that its worker allows.
+	Outbound *Outbound `json:"outbound,omitempty"`
+	// Shared lets every tenant fork it.
+	Shared bool `json:"shared,omitempty"`
 	// Seeded says that an archive in the store fills /app at the first start.
 	Seeded bool `json:"seeded,omitempty"`
 	// URLSecret is the secret part of the actor's gateway URLs.
@@ -116,7 +126,7 @@ func (a Actor) Validate() error {
 			return fmt.Errorf("invalid port %d: use 1 to 65535", p)
 		}
 	}
-	return nil
+	return a.validateControls()
 }
 
 // ValidateCommand checks the arguments and environment of a program to run.

@@ -35,6 +35,9 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 			return nil, err
 		}
 		since, err := try.baseline(ctx, id)
+		if err == nil && req.Msg.Label != "" && try.earlier == nil { // A label keeps more in the store.
+			_, err = svc.quotas.admit(ctx, spec.Tenant(req.Msg.Name))
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -85,11 +84,16 @@ func (svc createService) runOnce(ctx context.Context, try *attempt, req *v1.RunR
 		Name: s.GetName(), Args: s.GetArgs(), Env: s.GetEnv(), Interval: max(s.GetInterval().AsDuration(), spec.Never),
 		Memory: s.GetMemoryBytes(), Disk: s.GetDiskBytes(), Image: s.GetImage(), Seeded: seed != nil,
 		IdleAfter: s.GetIdleAfter().AsDuration(), DurableReplies: s.GetDurableReplies(),
+		CPUs: s.Cpus, Lifetime: s.Lifetime.AsDuration(), Labels: s.Labels,
 		// Another maker's store charges for each request.
 		Sooner: s.GetInterval().AsDuration() == 0 && len(svc.StorePeers) > 0,
 	}.WithDefaults()
-	for _, port := range slices.Compact(slices.Sorted(slices.Values(s.GetPorts()))) {
-		actor.Ports = append(actor.Ports, int(port))
+	actor.Ports = withPorts(nil, s.Ports)
+	if s.Outbound != nil {
+		var err error
+		if actor.Outbound, err = spec.ParseOutbound(s.Outbound.Allow); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
 	}
 	if err := svc.images.chooseImage(ctx, &actor, s.Entrypoint); err != nil {
 		return nil, err
@@ -111,45 +115,6 @@ func (svc createService) runOnce(ctx context.Context, try *attempt, req *v1.RunR
 	})
 }
 
-// Fork implements the API.
-func (svc createService) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
-	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.ForkResponse, error) {
-		a, err := svc.forkOnce(ctx, try, req)
-		return &v1.ForkResponse{Actor: a}, err
-	})
-}
-
-func (svc createService) forkOnce(ctx context.Context, try *attempt, req *connect.Request[v1.ForkRequest]) (*v1.Actor, error) {
-	if try.earlier != nil {
-		return svc.awaitStart(ctx, try.earlier.Actor)
-	}
-	parent, err := svc.head(ctx, req.Msg.Name)
-	if err != nil {
-		return nil, err
-	}
-	generation, actor := req.Msg.Generation, parent.Spec
-	if generation != 0 {
-		err = checkKept(req.Msg.Name, parent, generation)
-	} else if parent.State == snapshot.Exited {
-		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited: fork one of the generations in its history", req.Msg.Name)
-	}
-	if err != nil {
-		return nil, err
-	}
-	actor.Name = req.Msg.NewName
-	return svc.create(ctx, try, actor, "", req.Msg.RequestId, func(id string, actor spec.Actor) (err error) {
-		if generation == 0 {
-			saved, err := svc.checkpoints.checkpoint(ctx, parent.ID, "")
-			if err != nil {
-				return err
-			}
-			generation = saved.Generation
-		}
-		_, err = svc.repo.Fork(ctx, parent.ID, generation, id, actor)
-		return err
-	})
-}
-
 // create reserves a name, has write make the head, and returns once the actor
 // runs. A repeated request joins the first. On failure it removes the actor.
 func (svc createService) create(ctx context.Context, try *attempt, actor spec.Actor, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
@@ -165,7 +130,7 @@ func (svc createService) create(ctx context.Context, try *attempt, actor spec.Ac
 	if err := svc.room.checkStoreRoom(ctx); err != nil {
 		return nil, err
 	}
-	actor.URLSecret = rand.Text()
+	actor.URLSecret, actor.Expires = rand.Text(), expiry(actor.Lifetime)
 	id, fresh, err := svc.reserve(ctx, placement.Record{ID: snapshot.NewID(), Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node})
 	if err != nil {
 		return nil, err
@@ -216,18 +181,28 @@ func (svc createService) reserve(ctx context.Context, r placement.Record) (id st
 	if err := svc.informed(ctx); err != nil {
 		return "", false, err
 	}
+	limit, err := svc.quotas.admit(ctx, spec.Tenant(r.Spec.Name))
+	if err != nil {
+		return "", false, err
+	}
 	for deadline := time.Now().Add(time.Second); ; {
+		var overQuota error
 		var other placement.View
 		taken, full := false, svc.leader.Load().etcdFull.Load()
 		svc.do(func(now time.Duration) {
-			if other, taken = svc.sched.View(now, svc.sched.Lookup(r.Spec.Name)); !taken && !full {
-				if err = svc.sched.Room(now, r.FirstNode); err == nil {
-					svc.sched.Create(r)
-				}
+			other, taken = svc.sched.View(now, svc.sched.Lookup(r.Spec.Name))
+			if taken || full {
+				return
+			}
+			overQuota, err = svc.quotas.admitActorLocked(now, limit, r.Spec), svc.sched.Room(now, r.FirstNode)
+			if overQuota == nil && err == nil {
+				svc.sched.Create(r)
 			}
 		})
 		same := r.RequestID != "" && other.RequestID == r.RequestID
 		switch {
+		case overQuota != nil:
+			return "", false, overQuota
 		case !taken && full:
 			return "", false, errEtcdFull()
 		case !taken && err == nil:

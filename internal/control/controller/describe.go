@@ -25,6 +25,8 @@ import (
 
 const (
 	defaultPage, maxPage = 500, 1000
+	// maxLooked bounds the actors that one page filters, so that renewals of leases do not wait.
+	maxLooked = 10 * maxPage
 	// describeTimeout bounds the wait for workers, and then for the store.
 	describeTimeout = 2 * time.Second
 )
@@ -42,36 +44,22 @@ func (svc describeService) List(ctx context.Context, req *connect.Request[v1.Lis
 		return nil, err
 	}
 	var views []placement.View
-	svc.look(func(now time.Duration) {
-		views = svc.pageLocked(ctx, now, req.Msg.PageToken, size+1)
-	})
 	res := &v1.ListResponse{}
-	if len(views) > size {
-		views, res.NextPageToken = views[:size], strings.TrimPrefix(views[size-1].Spec.Name, spec.Qualify(tenantOf(ctx), ""))
-	}
+	svc.look(func(now time.Duration) {
+		last, looked := "", 0
+		for v := range svc.actorsLocked(now, tenantOf(ctx), req.Msg.PageToken, callerOf(ctx).role != tenantRole) {
+			if len(views) == size || looked == maxLooked {
+				res.NextPageToken = strings.TrimPrefix(last, spec.Qualify(tenantOf(ctx), ""))
+				return
+			}
+			last, looked = v.Spec.Name, looked+1
+			if v.Spec.HasLabels(req.Msg.Labels) {
+				views = append(views, v)
+			}
+		}
+	})
 	res.Actors = svc.describe(ctx, views...)
 	return connect.NewResponse(res), nil
-}
-
-// pageLocked returns up to limit of the actors that the caller may see, from the first whose name comes after the given one.
-func (svc describeService) pageLocked(ctx context.Context, now time.Duration, after string, limit int) (views []placement.View) {
-	tenant, all := tenantOf(ctx), callerOf(ctx).role != tenantRole
-	for after = spec.Qualify(tenant, after); len(views) < limit; {
-		ids := svc.sched.Page(after, 1)
-		if len(ids) == 0 {
-			break
-		}
-		v, _ := svc.sched.View(now, ids[0])
-		switch other := spec.Tenant(v.Spec.Name); {
-		case all || other == tenant:
-			views, after = append(views, v), v.Spec.Name
-		case tenant == "": // The default tenant's names lie between the others'.
-			after = spec.Qualify(other, "\xff")
-		default:
-			return views
-		}
-	}
-	return views
 }
 
 // Inspect implements the API.
@@ -132,7 +120,15 @@ func actorOf(v placement.View, gateway member) *v1.Actor {
 			Name: v.Spec.Name, Args: v.Spec.Args, Interval: durationpb.New(v.Spec.Interval),
 			MemoryBytes: v.Spec.Memory, DiskBytes: v.Spec.Disk, Image: v.Spec.ImageID(),
 			IdleAfter: durationpb.New(v.Spec.IdleAfter), DurableReplies: v.Spec.DurableReplies,
+			Cpus: v.Spec.CPUs, Lifetime: durationpb.New(v.Spec.Lifetime), Labels: v.Spec.Labels,
 		},
+		Shared: v.Spec.Shared,
+	}
+	if v.Spec.Outbound != nil {
+		a.Spec.Outbound = &v1.Outbound{Allow: v.Spec.Outbound.Ranges()}
+	}
+	if !v.Spec.Expires.IsZero() {
+		a.Expires = timestamppb.New(v.Spec.Expires)
 	}
 	if !v.Created.IsZero() {
 		a.Created = timestamppb.New(v.Created)

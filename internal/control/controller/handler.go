@@ -23,6 +23,7 @@ func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	allow := func(path string, h http.Handler, roles ...pki.Role) { mux.Handle(path, only(h, roles...)) }
 	allow("/"+api.StetServiceName+"/", leader, pki.Admin)
+	allow("/"+api.QuotaServiceName+"/", leader, pki.Admin)
 	allow("/"+api.ImageServiceName+"/", leader, pki.Admin)
 	allow(api.StetServiceExecProcedure, connect.NewBidiStreamHandler(api.StetServiceExecProcedure, s.Exec, handlerOptions), pki.Admin)
 	path, service := api.NewCommandServiceHandler(commands{s}, handlerOptions)

@@ -34,6 +34,9 @@ func (svc imageService) importer(ctx context.Context, seed uint64) (api.ImageSer
 	if err := svc.informed(ctx); err != nil {
 		return nil, err
 	}
+	if _, err := svc.quotas.admit(ctx, tenantOf(ctx)); err != nil {
+		return nil, err
+	}
 	var address string
 	var best uint64
 	look := func(now time.Duration) {

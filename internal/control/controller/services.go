@@ -20,6 +20,7 @@ type services struct {
 	drainService
 	leaseService
 	tokenService
+	updateService
 }
 
 // serve starts the term's background work, and returns the handler of the calls that are the leader's.
@@ -28,7 +29,9 @@ func (t *term) serve() http.Handler {
 	all := services{
 		t, createService{lifecycleService{describe}, checkpointService{t}, imageService{t}, roomKeeper{t}},
 		checkpointService{t}, haltService{t}, imageService{t}, nodeService{t}, drainService{t}, leaseService{t}, tokenService{t, token.NewRing(t.store)},
+		updateService{describe},
 	}
+	go reaper{t}.run()
 	go all.pollVoters()
 	go all.collectImages()
 	go all.room.shedHistory()
@@ -40,6 +43,7 @@ func (t *term) serve() http.Handler {
 	mux.Handle(api.NewStetServiceHandler(all, options))
 	mux.Handle(api.NewImageServiceHandler(all, options))
 	mux.Handle(api.NewControlServiceHandler(all, options))
+	mux.Handle(api.NewQuotaServiceHandler(t.quotas, options))
 	mux.Handle(api.NewRelayServiceHandler(all, options))
 	(&overviews{describeService: describe, fleet: all.nodeService}).monitor(mux, options)
 	return mux

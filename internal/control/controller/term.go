@@ -24,6 +24,9 @@ type term struct {
 	timer    *time.Timer
 	requests requests
 	checks   *checker
+	quotas   *quotaService
+	// headTurns orders the changes that users make to one head, by its actor's ID.
+	headTurns turns
 
 	mu    sync.Mutex // Guards the rest.
 	sched *placement.Scheduler
@@ -31,10 +34,11 @@ type term struct {
 	// inFlight cancels commands by their tokens.
 	inFlight map[uint64]context.CancelFunc
 	// changes holds, by actor, a channel that is closed at its next change.
-	changes  map[string]chan struct{}
-	watchers map[*routeWatcher]bool
-	members  map[string]*presence
-	strays   strays
+	changes   map[string]chan struct{}
+	watchers  map[*routeWatcher]bool
+	members   map[string]*presence
+	lifetimes lifetimes
+	strays    strays
 }
 
 // A batch is writes to the index, and what waits for them.
@@ -59,6 +63,10 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, strays: strays{},
+	}
+	t.quotas, t.lifetimes.start = &quotaService{term: t}, t.start
+	for _, r := range x.Actors {
+		t.lifetimes.note(r)
 	}
 	t.checks = newChecker(ctx, s.store, t.observe)
 	for _, m := range x.members {
@@ -102,6 +110,9 @@ func (t *term) do(f func(now time.Duration)) {
 	}
 	for _, w := range ready.Writes {
 		t.next.entries = append(t.next.entries, entryOf(w))
+		if w.Actor != nil {
+			t.lifetimes.note(*w.Actor)
+		}
 	}
 	for _, c := range ready.Commands {
 		ctx, cancel := context.WithCancel(t.ctx)

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"iter"
 	"time"
 
 	"connectrpc.com/connect"
@@ -139,4 +140,28 @@ func (t *term) headOf(ctx context.Context, id string) (snapshot.Head, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	return t.repo.Head(ctx, id)
+}
+
+// actorsLocked gives the actors of a tenant, or with all set those of every tenant, from the first whose name comes after the given one.
+func (t *term) actorsLocked(now time.Duration, tenant, after string, all bool) iter.Seq[placement.View] {
+	return func(yield func(placement.View) bool) {
+		for after := spec.Qualify(tenant, after); ; {
+			ids := t.sched.Page(after, 1)
+			if len(ids) == 0 {
+				return
+			}
+			v, _ := t.sched.View(now, ids[0])
+			switch other := spec.Tenant(v.Spec.Name); {
+			case all || other == tenant:
+				if !yield(v) {
+					return
+				}
+				after = v.Spec.Name
+			case tenant == "": // The default tenant's names lie between the others'.
+				after = spec.Qualify(other, "\xff")
+			default:
+				return
+			}
+		}
+	}
 }

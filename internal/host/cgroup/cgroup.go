@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,6 +32,7 @@ type Limits struct {
 type Group struct {
 	paths  Paths
 	limits Limits
+	cpus   atomic.Pointer[float64] // nil without a limit
 
 	mu       sync.Mutex
 	headroom int64 // guarded by mu

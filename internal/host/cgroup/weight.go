@@ -15,7 +15,11 @@ const ordinaryWeight, leafWeight, boostedWeight = 100, 2800, 10000
 // It does nothing to a group that has no processor controller.
 func (g *Group) Boost() (release func()) {
 	g.paths.weigh(boostedWeight)
-	return func() { g.paths.weigh(ordinaryWeight) }
+	g.lift(true)
+	return func() {
+		g.lift(false)
+		g.paths.weigh(ordinaryWeight)
+	}
 }
 
 // Throttle lets the group run for a hundredth of one processor until release. Unlike freezing,

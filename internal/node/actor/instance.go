@@ -67,6 +67,8 @@ type Instance struct {
 	tree         *engine.Tree
 	logs, events *outlog.Log
 	commands     *command.Set
+	// confined applies its limits, once.
+	confined func() error
 
 	// writer is nil until Open.
 	writer atomic.Pointer[snapshot.Writer]
@@ -113,6 +115,7 @@ func (h *Host) newInstance(r record) *Instance {
 		host: h, record: r, dir: filepath.Join(h.actorsDir(), r.ID),
 		removed: make(chan struct{}), exited: make(chan int, 1), tasks: make(chan func()),
 	}
+	in.confined = sync.OnceValue(in.confine)
 	in.ctx, in.cancel = context.WithCancelCause(context.Background())
 	in.initSaving()
 	return in
@@ -174,6 +177,9 @@ func (in *Instance) event(kind, format string, args ...any) {
 
 // admit lets the actor run and talk while a lease lasts, and under "" not at all.
 func (in *Instance) admit(lease string) error {
+	if err := in.confined(); err != nil {
+		return err
+	}
 	return in.host.config.Fence.Admit(in.ID(), in.sandbox.Cgroup().UnifiedPath(), in.link, lease)
 }
 

@@ -62,6 +62,9 @@ type Node struct {
 	ns     *os.File
 	dns    *Resolver
 
+	// restricted holds the slots that have rules of their own.
+	restricted sync.Map
+
 	mu    sync.Mutex
 	links map[string]int // slots, by actor
 	taken map[int]bool
@@ -239,6 +242,9 @@ func (n *Node) Disconnect(id string) error {
 		return nil
 	}
 	err := Netlink(n.ns, func(h *netlink.Handle) error { return RemoveLink(h, linkName(slot)) })
+	if err == nil {
+		err = n.unrestrict(slot)
+	}
 	if err != nil {
 		return fmt.Errorf("disconnect network: %w", err)
 	}

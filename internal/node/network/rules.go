@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -111,7 +112,15 @@ const (
 
 func removeRules() error {
 	conn := new(nftables.Conn)
-	conn.DelTable(conn.AddTable(table()))
+	tables, err := conn.ListTablesOfFamily(nftables.TableFamilyINet)
+	if err != nil {
+		return err
+	}
+	for _, t := range tables {
+		if t.Name == table().Name || strings.HasPrefix(t.Name, linkPrefix) {
+			conn.DelTable(t)
+		}
+	}
 	return conn.Flush()
 }
 

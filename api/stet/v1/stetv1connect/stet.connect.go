@@ -61,6 +61,8 @@ const (
 	StetServiceResumeProcedure = "/stet.v1.StetService/Resume"
 	// StetServiceForkProcedure is the fully-qualified name of the StetService's Fork RPC.
 	StetServiceForkProcedure = "/stet.v1.StetService/Fork"
+	// StetServiceUpdateProcedure is the fully-qualified name of the StetService's Update RPC.
+	StetServiceUpdateProcedure = "/stet.v1.StetService/Update"
 	// StetServiceRollbackProcedure is the fully-qualified name of the StetService's Rollback RPC.
 	StetServiceRollbackProcedure = "/stet.v1.StetService/Rollback"
 	// StetServiceHistoryProcedure is the fully-qualified name of the StetService's History RPC.
@@ -118,6 +120,8 @@ type StetServiceClient interface {
 	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 	// Fork starts a copy of an actor and returns once it runs.
 	Fork(context.Context, *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error)
+	// Update changes what an actor has been asked to be.
+	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// Rollback commits a kept generation again, under a higher number, and runs it.
 	Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error)
 	// History lists the generations that are kept.
@@ -237,6 +241,12 @@ func NewStetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(stetServiceMethods.ByName("Fork")),
 			connect.WithClientOptions(opts...),
 		),
+		update: connect.NewClient[v1.UpdateRequest, v1.UpdateResponse](
+			httpClient,
+			baseURL+StetServiceUpdateProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("Update")),
+			connect.WithClientOptions(opts...),
+		),
 		rollback: connect.NewClient[v1.RollbackRequest, v1.RollbackResponse](
 			httpClient,
 			baseURL+StetServiceRollbackProcedure,
@@ -333,6 +343,7 @@ type stetServiceClient struct {
 	suspend     *connect.Client[v1.SuspendRequest, v1.SuspendResponse]
 	resume      *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
 	fork        *connect.Client[v1.ForkRequest, v1.ForkResponse]
+	update      *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
 	rollback    *connect.Client[v1.RollbackRequest, v1.RollbackResponse]
 	history     *connect.Client[v1.HistoryRequest, v1.HistoryResponse]
 	check       *connect.Client[v1.CheckRequest, v1.CheckResponse]
@@ -411,6 +422,11 @@ func (c *stetServiceClient) Resume(ctx context.Context, req *connect.Request[v1.
 // Fork calls stet.v1.StetService.Fork.
 func (c *stetServiceClient) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
 	return c.fork.CallUnary(ctx, req)
+}
+
+// Update calls stet.v1.StetService.Update.
+func (c *stetServiceClient) Update(ctx context.Context, req *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
+	return c.update.CallUnary(ctx, req)
 }
 
 // Rollback calls stet.v1.StetService.Rollback.
@@ -507,6 +523,8 @@ type StetServiceHandler interface {
 	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 	// Fork starts a copy of an actor and returns once it runs.
 	Fork(context.Context, *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error)
+	// Update changes what an actor has been asked to be.
+	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// Rollback commits a kept generation again, under a higher number, and runs it.
 	Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error)
 	// History lists the generations that are kept.
@@ -622,6 +640,12 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(stetServiceMethods.ByName("Fork")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stetServiceUpdateHandler := connect.NewUnaryHandler(
+		StetServiceUpdateProcedure,
+		svc.Update,
+		connect.WithSchema(stetServiceMethods.ByName("Update")),
+		connect.WithHandlerOptions(opts...),
+	)
 	stetServiceRollbackHandler := connect.NewUnaryHandler(
 		StetServiceRollbackProcedure,
 		svc.Rollback,
@@ -728,6 +752,8 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 			stetServiceResumeHandler.ServeHTTP(w, r)
 		case StetServiceForkProcedure:
 			stetServiceForkHandler.ServeHTTP(w, r)
+		case StetServiceUpdateProcedure:
+			stetServiceUpdateHandler.ServeHTTP(w, r)
 		case StetServiceRollbackProcedure:
 			stetServiceRollbackHandler.ServeHTTP(w, r)
 		case StetServiceHistoryProcedure:
@@ -813,6 +839,10 @@ func (UnimplementedStetServiceHandler) Resume(context.Context, *connect.Request[
 
 func (UnimplementedStetServiceHandler) Fork(context.Context, *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Fork is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Update is not implemented"))
 }
 
 func (UnimplementedStetServiceHandler) Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/rpc"
+)
+
+// Update publishes more ports of an actor, gives it a new lifetime, or shares it.
+func (c *Client) Update(ctx context.Context, req *v1.UpdateRequest) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Update, req)
+	return res.GetActor(), err
+}
+
+// ForkWith is [Client.Fork] with all the options.
+func (c *Client) ForkWith(ctx context.Context, req *v1.ForkRequest) (*v1.Actor, error) {
+	res, err := call(ctx, c, c.api.Fork, req)
+	return res.GetActor(), err
+}
+
+func (c *Client) quotas() stetv1connect.QuotaServiceClient {
+	return stetv1connect.NewQuotaServiceClient(c.controllers, rpc.ControllersURL)
+}
+
+// SetQuota replaces a tenant's limits.
+func (c *Client) SetQuota(ctx context.Context, tenant string, limit *v1.Amounts) (*v1.Quota, error) {
+	return call(ctx, c, c.quotas().SetQuota, &v1.SetQuotaRequest{Tenant: tenant, Limit: limit})
+}
+
+// Quotas describes the tenants that have limits, or with a token its own.
+func (c *Client) Quotas(ctx context.Context) ([]*v1.Quota, error) {
+	res, err := call(ctx, c, c.quotas().ListQuotas, &v1.ListQuotasRequest{})
+	return res.GetQuotas(), err
+}

@@ -1,0 +1,78 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// Fork implements the API.
+func (svc createService) Fork(ctx context.Context, req *connect.Request[v1.ForkRequest]) (*connect.Response[v1.ForkResponse], error) {
+	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.ForkResponse, error) {
+		a, err := svc.forkOnce(ctx, try, req.Msg)
+		return &v1.ForkResponse{Actor: a}, err
+	})
+}
+
+func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.ForkRequest) (*v1.Actor, error) {
+	if try.earlier != nil {
+		return svc.awaitStart(ctx, try.earlier.Actor)
+	}
+	parent, generation, err := svc.source(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	actor := parent.Spec
+	actor.Name, actor.Shared, actor.Labels = req.NewName, false, map[string]string{}
+	maps.Copy(actor.Labels, parent.Spec.Labels)
+	maps.Copy(actor.Labels, req.Labels)
+	if req.Lifetime != nil {
+		actor.Lifetime = req.Lifetime.AsDuration()
+	}
+	return svc.create(ctx, try, actor, "", req.RequestId, func(id string, actor spec.Actor) error {
+		if generation == 0 && req.Template == "" {
+			saved, err := svc.checkpoints.checkpoint(ctx, parent.ID, "")
+			if err != nil {
+				return err
+			}
+			generation = saved.Generation
+		}
+		// Forks that raced for their parent's head would each swap it many times.
+		end, err := svc.headTurns.take(ctx, parent.ID)
+		if err != nil {
+			return err
+		}
+		defer end()
+		_, err = svc.repo.Fork(ctx, parent.ID, generation, id, actor)
+		return err
+	})
+}
+
+// source returns the head to fork, and the generation that is asked for.
+func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h snapshot.Head, generation uint64, err error) {
+	name := cmp.Or(req.Template, req.Name)
+	if req.Template != "" && req.Name != "" {
+		return h, 0, rpc.Errorf(connect.CodeInvalidArgument, "both an actor and a template are named: leave one out")
+	}
+	h, err = svc.head(ctx, name)
+	if req.Template != "" && (connect.CodeOf(err) == connect.CodeNotFound || err == nil && !h.Spec.Shared) {
+		err = rpc.Errorf(connect.CodeNotFound, "no shared actor is named %s: an admin shares one with stet update --shared", name)
+	}
+	switch {
+	case err != nil:
+	case req.Generation != 0:
+		err = checkKept(name, h, req.Generation)
+	case h.State == snapshot.Exited:
+		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited: fork one of the generations in its history", name)
+	case req.Template != "" && h.Generation == 0:
+		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has not been saved yet: try again", name)
+	}
+	return h, req.Generation, err
+}

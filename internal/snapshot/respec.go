@@ -1,0 +1,18 @@
+package snapshot
+
+import (
+	"context"
+
+	"github.com/stet-run/stet/internal/base/spec"
+)
+
+// Respec replaces an actor's spec with what change makes of it, which may be called several times. Its owner carries on.
+func (r *Repo) Respec(ctx context.Context, id string, change func(spec.Actor) (spec.Actor, error)) (Head, error) {
+	return r.update(ctx, id, func(h *Head, _ bool) (err error) {
+		if h.State == Removed {
+			return ErrNotFound
+		}
+		h.Spec, err = change(h.Spec)
+		return err
+	})
+}

@@ -1,0 +1,150 @@
+package e2e
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/node/network/networktest"
+)
+
+// reach prints which of DNS, TCP and UDP get an answer. A refusal must come at once.
+const reach = `
+import socket, sys
+def attempt(name, call):
+    try:
+        call()
+        print(name, end=" ")
+    except TimeoutError:
+        print("silence", end=" ")
+    except OSError:
+        pass
+def exchange(kind):
+    with socket.socket(socket.AF_INET, kind) as s:
+        s.settimeout(20)
+        s.connect((sys.argv[1], 8000))
+        s.send(b"x")
+        s.recv(1)
+attempt("dns", lambda: socket.gethostbyname("far.example"))
+attempt("tcp", lambda: exchange(socket.SOCK_STREAM))
+attempt("udp", lambda: exchange(socket.SOCK_DGRAM))
+`
+
+func TestOutboundRulesFollowTheActor(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
+	far := networktest.Public.String()
+	url := runCounter(c, "none", "--node", "worker-1", "--outbound", "none")
+	for name, flags := range map[string][]string{"free": nil, "there": {"--outbound", far}, "elsewhere": {"--outbound", "203.0.113.0/24"}} {
+		c.Run(append(append([]string{"run", "--name", name, "--node", "worker-1"}, flags...), "--", "sleep", "infinity")...)
+	}
+	want := map[string]string{"none": "", "free": "dns tcp udp", "there": "dns tcp udp", "elsewhere": "dns"}
+	hold := func(when string) {
+		for name, want := range want {
+			if got := strings.TrimSpace(c.Run("exec", name, "--", "python3", "-c", reach, far)); got != want {
+				t.Errorf("%s, %s reaches %q, want %q", when, name, got, want)
+			}
+		}
+	}
+	hold("at first")
+	expect(t, url+"/add", 1)
+	c.Run("fault", "restart", "worker-1")
+	hold("after a restart")
+	c.Run("node", "drain", "worker-1")
+	c.Run("fork", "none", "copy")
+	want["copy"] = ""
+	hold("after a drain")
+	expect(t, url+"/add", 2)
+	fails(t, c, "invalid outbound range", "run", "--name", "bad", "--outbound", "example.com", "--", "true")
+}
+
+func TestAProcessorLimitFollowsTheActor(t *testing.T) {
+	const burn = `
+import time
+began = time.monotonic()
+while time.monotonic() - began < 2: pass
+print(time.process_time() / (time.monotonic() - began) < 0.4)`
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--cpus", "0.2", "--", "sleep", "infinity")
+	for _, when := range []string{"at first", "after a move"} {
+		if got := c.Run("exec", "a", "--", "python3", "-c", burn); !strings.HasPrefix(got, "True") {
+			t.Errorf("%s it used more than its limit", when)
+		}
+		c.Run("move", "a")
+	}
+	fails(t, c, "out of range", "run", "--name", "bad", "--cpus", "0.001", "--", "true")
+}
+
+func TestLabelsLifetimesAndLatePorts(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	listed := func(labels ...string) string {
+		return strings.Join(strings.Fields(c.Run(append([]string{"ls", "-q"}, labels...)...)), " ")
+	}
+	c.Run("run", "--name", "a", "--copy", "testdata/counter", "-l", "team=red,blue", "-l", "kind=web", "--", "python3", "server.py")
+	c.Run("fork", "a", "b", "-l", "kind=copy", "--lifetime", "1h")
+	c.Run("run", "--name", "c", "--lifetime", "1h", "--", "sleep", "infinity")
+	if got := fmt.Sprint(listed("-l", "team=red,blue"), "|", listed("-l", "team=red,blue", "-l", "kind=copy"), "|", listed("-l", "team=")); got != "a b|b|" {
+		t.Errorf("the filters give %q", got)
+	}
+
+	c.Run("publish", "a", "8000")
+	url := c.Inspect("a").URLs[8000]
+	expect(t, url+"/add", 1)
+	c.Run("move", "a")
+	expect(t, url+"/add", 2)
+	fails(t, c, "invalid port", "publish", "a", "0")
+
+	c.Run("update", "b", "--lifetime", "0")
+	c.Run("suspend", "c")
+	c.Run("update", "c", "--lifetime", "1s")
+	c.Eventually(func() error {
+		if got := listed(); got != "a b" {
+			return fmt.Errorf("the actors are %s", got)
+		}
+		return nil
+	})
+}
+
+func TestQuotasAndSharedActors(t *testing.T) {
+	c := localtest.Start(t, "--workers", "1")
+	acme, other := c.Tenant("acme"), c.Tenant("other")
+	c.Run("run", "--name", "base", "--memory", "256MiB", "--", "sleep", "infinity")
+	c.Run("exec", "base", "--", "sh", "-c", "echo prepared >note")
+	c.Run("suspend", "base")
+	other.Run("run", "--name", "private", "--", "sleep", "infinity")
+	for _, name := range []string{"base", "other/private", "missing"} {
+		fails(t, acme, "no shared actor", "fork", "--template", name, "a")
+	}
+	fails(t, other, "may not share", "update", "private", "--shared")
+	fails(t, c, "is a tenant's", "update", "other/private", "--shared")
+	c.Run("update", "base", "--shared")
+
+	c.Run("quota", "set", "acme", "--actors", "2", "--memory", "1GiB")
+	fails(t, acme, "may not call", "quota", "set", "acme")
+	acme.Run("fork", "--template", "base", "a")
+	if got := acme.Run("exec", "a", "--", "cat", "note"); !strings.HasPrefix(got, "prepared") {
+		t.Errorf("the copy has the note %q", got)
+	}
+	fails(t, other, "no shared actor", "fork", "--template", "acme/a", "stolen")
+	fails(t, acme, "the quota is 1.0 GiB", "run", "--name", "big", "--", "true")
+	acme.Run("fork", "a", "b")
+	fails(t, acme, "quota of 2 actors", "fork", "a", "c")
+	if got := other.Run("quota", "ls", "-o", "json"); strings.Contains(got, "acme") {
+		t.Errorf("a tenant is shown another's quota: %s", got)
+	}
+
+	acme.Run("exec", "a", "--", "sh", "-c", "head -c 8M /dev/urandom >data")
+	acme.Checkpoint("a")
+	c.Run("quota", "set", "acme", "--stored", "4MiB")
+	c.Eventually(func() error {
+		if _, err := acme.Try("checkpoint", "a", "--label", "kept"); err == nil || !strings.Contains(err.Error(), "the quota is 4.0 MiB") {
+			return fmt.Errorf("a label beyond the quota: %w", err)
+		}
+		return nil
+	})
+	acme.Checkpoint("a")
+	c.Run("quota", "set", "acme")
+	acme.Run("fork", "a", "c")
+}
