@@ -52,6 +52,7 @@ type fakeHost struct {
 	instances map[string]*fakeInstance
 }
 
+func (h *fakeHost) Disk() (size, spare int64)          { return 0, 0 }
 func (h *fakeHost) SetFloor(int)                       {}
 func (h *fakeHost) CPU() (f engine.Features)           { return f }
 func (h *fakeHost) Extend(string, time.Duration) error { return nil }

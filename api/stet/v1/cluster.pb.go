@@ -206,6 +206,9 @@ type RenewRequest struct {
 	StoreAway bool `protobuf:"varint,9,opt,name=store_away,json=storeAway,proto3" json:"store_away,omitempty"`
 	// The worker's host is shutting down: drain it for as long as it says so.
 	Leaving bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The size of its disk, or zero if it does not say, and the room there for further actors' files.
+	DiskBytes     int64 `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	DiskFreeBytes int64 `protobuf:"varint,41,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	// The highest level of actor that the worker can run. Unset means 1.
 	Level uint32 `protobuf:"varint,30,opt,name=level,proto3" json:"level,omitempty"`
 	// The highest floor that a leader has told it of.
@@ -312,6 +315,20 @@ func (x *RenewRequest) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *RenewRequest) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetDiskFreeBytes() int64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
 }
 
 func (x *RenewRequest) GetLevel() uint32 {
@@ -1704,6 +1721,8 @@ type Report_Instance struct {
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Epoch       uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	MemoryBytes int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// What its files take of the worker's disk.
+	DiskBytes int64 `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// The cores that it keeps busy.
 	Cpu float32 `protobuf:"fixed32,4,opt,name=cpu,proto3" json:"cpu,omitempty"`
 	// Whether it changes much more than a typical actor. Unset until the instance knows.
@@ -1761,6 +1780,13 @@ func (x *Report_Instance) GetEpoch() uint64 {
 func (x *Report_Instance) GetMemoryBytes() int64 {
 	if x != nil {
 		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Report_Instance) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
 	}
 	return 0
 }
@@ -1864,7 +1890,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x15stet/v1/cluster.proto\x12\astet.v1\x1a\x12stet/v1/stet.proto\"1\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xf8\x02\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\"\xbf\x03\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12\x1b\n" +
 	"\tstore_seq\x18\x02 \x01(\x04R\bstoreSeq\x12\x18\n" +
@@ -1877,24 +1903,29 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"store_away\x18\t \x01(\bR\tstoreAway\x12\x18\n" +
 	"\aleaving\x18\n" +
-	" \x01(\bR\aleaving\x12\x14\n" +
+	" \x01(\bR\aleaving\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12&\n" +
+	"\x0fdisk_free_bytes\x18) \x01(\x03R\rdiskFreeBytes\x12\x14\n" +
 	"\x05level\x18\x1e \x01(\rR\x05level\x12\x14\n" +
 	"\x05floor\x18\x1f \x01(\rR\x05floor\"~\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
-	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xdb\x03\n" +
+	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xfa\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
 	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x12.\n" +
 	"\x05spent\x18\x04 \x03(\v2\x18.stet.v1.Report.InstanceR\x05spent\x127\n" +
-	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x1a\x9e\x01\n" +
+	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x1a\xbd\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
-	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12\x10\n" +
+	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12\x10\n" +
 	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\x12\x15\n" +
 	"\x03hot\x18\x05 \x01(\bH\x00R\x03hot\x88\x01\x01\x12\x18\n" +
 	"\astarved\x18\x06 \x01(\bR\astarvedB\x06\n" +

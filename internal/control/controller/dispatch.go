@@ -85,7 +85,7 @@ func reportOf(r *v1.Report) *placement.Report {
 	}
 	report := &placement.Report{Lease: r.Lease, Version: r.Version}
 	for _, in := range r.Instances {
-		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, CPU: float64(in.Cpu), Hot: in.Hot, Starved: in.Starved})
+		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot, Starved: in.Starved})
 	}
 	for _, in := range r.Spent {
 		report.Spent = append(report.Spent, placement.Instance{ID: in.Id, Epoch: in.Epoch})

@@ -171,7 +171,7 @@ func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 func renewalOf(m *v1.RenewRequest) placement.Renewal {
 	return placement.Renewal{
 		Owner: lease.Owner{Node: m.Owner.GetNode(), Lease: m.Owner.GetLease()}, Seq: m.StoreSeq, Address: m.Address,
-		Capacity: placement.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Level: int(m.Level)},
+		Capacity: placement.Capacity{Memory: m.MemoryBytes, MemoryFree: m.MemoryFreeBytes, Disk: m.DiskBytes, DiskFree: m.DiskFreeBytes, CPUs: int(m.Cpus), StoreAway: m.StoreAway, Leaving: m.Leaving, Level: int(m.Level)},
 		Report:   reportOf(m.Report), Features: string(m.Features), Floor: int(m.Floor),
 	}
 }

@@ -68,9 +68,9 @@ type actor struct {
 	// lastOn is the worker that last stopped reporting it.
 	lastOn *node
 	// epoch is the highest seen.
-	epoch  uint64
-	memory int64
-	hot    bool
+	epoch        uint64
+	memory, disk int64
+	hot          bool
 	// starved says that its instance waits for pages which its worker cannot fetch.
 	starved bool
 	standby *standby

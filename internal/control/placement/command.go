@@ -62,7 +62,7 @@ type Command struct {
 
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
-	memory         int64
+	memory, disk   int64
 	hot            bool
 }
 
@@ -110,6 +110,7 @@ func (s *Scheduler) post(a *actor, c Command) Command {
 	}
 	if c.target != nil {
 		c.To, c.ToAddress, c.memory, c.hot = c.target.owner, c.target.node.Address, a.need().memory, a.hot
+		c.disk = a.disk
 	}
 	if a.head != nil {
 		c.HeadToken = a.head.Token
@@ -121,6 +122,7 @@ func (s *Scheduler) post(a *actor, c Command) Command {
 // expect adds the actor of a command to what is on its way to the node, or with -1 takes it away.
 func (n *node) expect(c *Command, by int) {
 	n.incoming += by
+	n.incomingDisk += int64(by) * c.disk
 	n.incomingMemory += int64(by) * c.memory
 	if c.hot {
 		n.incomingHot += by
@@ -224,6 +226,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 	case Start:
 		a.lastError = ""
 		c.target.node.doubtUntil = 0
+		c.target.node.DiskFree -= c.disk
 		c.target.node.MemoryFree -= c.memory // Until its next renewal says more.
 		if a.at == nil {
 			s.backOff(a, time.Second)

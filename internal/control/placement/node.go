@@ -33,6 +33,7 @@ type node struct {
 
 	// The load that it reported, and what is on its way there.
 	memory, incomingMemory int64
+	incomingDisk           int64
 	cpu                    float64
 	hot, incomingHot       int
 	incoming, outgoing     int
@@ -76,7 +77,9 @@ type tenure struct {
 // Capacity is what a worker has to offer.
 type Capacity struct {
 	Memory, MemoryFree int64
-	CPUs               int
+	// Disk is zero if the worker does not say. DiskFree is the room for further actors' files.
+	Disk, DiskFree int64
+	CPUs           int
 	// StoreAway says that it cannot reach the store.
 	StoreAway bool
 	// Leaving says that its host is shutting down. Unlike a cordon, that ends with the worker's process.
@@ -113,12 +116,16 @@ type Instance struct {
 	ID     string
 	Epoch  uint64
 	Memory int64
+	Disk   int64
 	CPU    float64
 	// Hot says whether it changes much more than a typical actor. It is nil until the instance knows.
 	Hot *bool
 	// Starved says that it has long been waiting for pages which its worker cannot fetch.
 	Starved bool
 }
+
+// lacksDisk reports whether an actor's files would run out of room on the node.
+func (n *node) lacksDisk(need int64) bool { return n.Disk > 0 && n.DiskFree-n.incomingDisk <= need }
 
 // draining reports whether the node's actors should move away.
 func (n *node) draining() bool { return n.Cordoned || n.Leaving }
@@ -259,7 +266,7 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 			s.touch(a)
 		}
 		delete(gone, a)
-		a.epoch, a.memory = in.Epoch, in.Memory
+		a.epoch, a.memory, a.disk = in.Epoch, in.Memory, in.Disk
 		s.locate(a, t)
 		a.starved = in.Starved
 	}

@@ -41,8 +41,8 @@ type kind struct {
 // A need is what an actor asks of a worker.
 type need struct {
 	kind
-	memory int64
-	hot    bool
+	memory, disk int64
+	hot          bool
 	// fresh says that it is a new actor, and may not have the reserve.
 	fresh bool
 	// resident says that it is in the worker's memory already.
@@ -55,7 +55,7 @@ type need struct {
 }
 
 func (a *actor) need() need {
-	n := need{memory: max(a.memory, leastMemory), hot: a.hot, avoid: a.failedOn}
+	n := need{memory: max(a.memory, leastMemory), disk: a.disk, hot: a.hot, avoid: a.failedOn}
 	n.level = a.Spec.Level()
 	if a.at != nil {
 		n.features, n.not = a.at.node.features, a.at.node
@@ -88,6 +88,8 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "cannot reach the store"
 	case need.not != nil && s.now < n.shunUntil:
 		return "has left a command unanswered"
+	case (need.not != nil || need.fresh) && n.lacksDisk(need.disk):
+		return "has too little free disk"
 	case !need.resident && n.MemoryFree-n.incomingMemory-n.Memory/50 < need.memory:
 		return "has too little free memory"
 	case need.fresh && n.MemoryFree-n.incomingMemory-n.Memory/50-n.Memory/reserve < need.memory:
@@ -111,6 +113,9 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 	}
 	if need.not != nil && n.busy() {
 		cost += 0.2 // A drain would wait for it.
+	}
+	if n.lacksDisk(need.disk) {
+		cost += 1000
 	}
 	if need.hot {
 		cost += float64(n.hot + n.incomingHot)

@@ -18,8 +18,6 @@ import (
 type Usage struct {
 	// Used is what its files have, dirty or unfetched, Unused the rest, and Held what the host's disk has.
 	Used, Unused, Held int64
-	// Available is what the actor may still write.
-	Available int64
 }
 
 // Usage never waits for a block.
@@ -29,7 +27,7 @@ func (v *Volume) Usage() (Usage, error) {
 	err := errors.Join(
 		withFD(v.root, func(fd int) error { return unix.Fstatfs(fd, &fs) }),
 		withFD(v.blocks.file, func(fd int) error { return unix.Fstat(fd, &blocks) }))
-	return Usage{int64(fs.Blocks-fs.Bfree) * fs.Bsize, int64(fs.Bfree) * fs.Bsize, blocks.Blocks * 512, int64(fs.Bavail) * fs.Bsize}, err
+	return Usage{int64(fs.Blocks-fs.Bfree) * fs.Bsize, int64(fs.Bfree) * fs.Bsize, blocks.Blocks * 512}, err
 }
 
 // Withhold has the file system keep n bytes of its free space from the actor, whose writes then fail with ENOSPC as

@@ -85,7 +85,7 @@ func (h *Host) limitVolumes() (spare int64) {
 func (in *Instance) limitVolume(u volume.Usage, more int64) {
 	const little = 4 << 20
 	_ = in.volume.Withhold(u.Unused - more) // It fails only as the instance ends.
-	short := more < little && u.Unused > more+u.Used/16+little
+	short := more < little && u.Unused > more+(u.Used+u.Unused)/32
 	if !in.short.Swap(short) && short {
 		in.event("disk", shortOfDisk)
 	}

@@ -30,6 +30,7 @@ type Host interface {
 	Extend(lease string, deadline time.Duration) error
 	CPU() engine.Features
 	SetFloor(level int)
+	Disk() (size, spare int64)
 }
 
 // An Instance is what a worker needs of [actor.Instance].
@@ -122,6 +123,8 @@ func (h *realHost) close() (err error) {
 }
 
 func (h *realHost) SetFloor(level int) { h.actors.SetFloor(level) }
+
+func (h *realHost) Disk() (size, spare int64) { return h.actors.Disk() }
 
 func (h *realHost) CPU() engine.Features { return engine.LocalCPU() }
 

@@ -149,6 +149,7 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 		MemoryBytes: memory.total, MemoryFreeBytes: memory.free, Cpus: uint32(runtime.GOMAXPROCS(0)), StoreAway: w.storeAway.Load(),
 		Leaving: w.leaving.Load(), Level: spec.Level, Floor: w.floor.Load(),
 	}
+	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	w.mu.Lock()
 	if w.known != w.version && w.tenure.lease == a.Lease {
 		req.Report = w.reportLocked()

@@ -22,12 +22,12 @@ type memory struct{ total, free int64 }
 
 // A usage is an instance's load as last reported, and its CPU time and checkpoints as last sampled.
 type usage struct {
-	memory      int64
-	cpu         float64
-	cpuTime     time.Duration
-	checkpoints uint64
-	changed     uint64
-	hot         *bool
+	memory, disk int64
+	cpu          float64
+	cpuTime      time.Duration
+	checkpoints  uint64
+	changed      uint64
+	hot          *bool
 	// fed is when it last needed nothing that the worker could not fetch.
 	fed     time.Time
 	starved bool
@@ -55,7 +55,7 @@ func (w *worker) reportLocked() *v1.Report {
 	for _, e := range running {
 		r := w.lives.built[e.ID]
 		report.Instances = append(report.Instances, &v1.Report_Instance{
-			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
+			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
 		})
 	}
 	for _, e := range spent {
@@ -111,6 +111,10 @@ func (w *worker) watchUsage() error {
 			u.cpuTime, u.checkpoints, u.changed, u.sampled = s.CPUTime, s.Checkpoints, s.ChangedBytes, now
 			if math.Abs(float64(s.Memory-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
 				u.memory, u.cpu = s.Memory, cpu
+				w.version++
+			}
+			if max(s.Disk-u.disk, u.disk-s.Disk) > u.disk/8+16<<20 {
+				u.disk = s.Disk
 				w.version++
 			}
 			w.mu.Unlock()
