@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,13 +19,12 @@ import (
 // Protecting in slices, each just before it is copied, wastes fewer faults and copies. Each costs a stop.
 const sliceSize = 128 << 20
 
-// Ahead protects the pages that the running actor has written, and stages them round after
+// Ahead follows a Ready that was false. It protects the pages that the running actor has written, and stages them round after
 // round until few are left or their number stops falling. If it is the last before a pause,
 // which should then follow at once, it slows an actor for which that would be long.
 func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
 	_, _ = hostInspector() // the first call is too slow for a pause
 	t.dropExited()
-	t.allow()
 	pace := pacer{last: t.stalledAt}
 	if last && t.Method == Auto {
 		pace.level, pace.highest = t.Level(), Crawling
@@ -53,9 +53,6 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
 		}
 	}
 }
-
-// Ready reports whether Ahead has left so little, and so recently, that the pause may follow without another.
-func (t *Tracker) Ready() bool { return time.Since(t.calm) < shortPause }
 
 // A round goes once through the memory of every tracked space.
 type round struct {
@@ -229,15 +226,18 @@ func withGaps(vmas []vma, keep func(*vma) bool) page.Ranges {
 	return out
 }
 
-// each calls f for 0 to n-1 in parallel, waits for all, and returns the first error.
+// each calls f for 0 to n-1 in parallel, waits for all, and returns the first error. The caller's goroutine takes part.
 func each(n int, f func(i int) error) error {
-	if n == 1 {
-		return f(0)
+	var next atomic.Int64
+	work := func() (first error) {
+		for i := next.Add(1); i <= int64(n); i = next.Add(1) {
+			first = cmp.Or(first, f(int(i-1)))
+		}
+		return first
 	}
-	var g errgroup.Group
-	g.SetLimit(2 * runtime.GOMAXPROCS(0))
-	for i := range n {
-		g.Go(func() error { return f(i) })
+	var others errgroup.Group
+	for range min(n, 2*runtime.GOMAXPROCS(0)) - 1 {
+		others.Go(work)
 	}
-	return g.Wait()
+	return cmp.Or(work(), others.Wait())
 }

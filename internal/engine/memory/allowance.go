@@ -1,6 +1,9 @@
 package memory
 
-import "github.com/stet-run/stet/internal/host/stage"
+import (
+	"github.com/stet-run/stet/internal/host/cgroup"
+	"github.com/stet-run/stet/internal/host/stage"
+)
 
 // A cut may take one allowance of extra memory, for its stage and its twin together: a fifth of
 // what the actor has. Rounds that have to spill anyway get a third of that, which is all that a
@@ -8,9 +11,8 @@ import "github.com/stet-run/stet/internal/host/stage"
 const allowanceShare = 5
 
 // allow sizes the allowance for the cut that begins.
-func (t *Tracker) allow() {
-	private, shared, _ := t.cgroup.Resident() // A group that cannot be read is ending.
-	t.allowance = max(stage.DefaultAllowance, (private+shared)/allowanceShare)
+func (t *Tracker) allow(has cgroup.Resident) {
+	t.allowance = max(stage.DefaultAllowance, (has.Private+has.Shared)/allowanceShare)
 	t.stage.SetLimits(t.allowance/3, t.allowance)
 }
 

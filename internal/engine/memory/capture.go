@@ -40,6 +40,8 @@ type part struct {
 	dirty  page.Ranges // those of them that must be copied
 	unsure page.Ranges // those of them that may turn out to have been discarded
 	twin   *twin
+	// unprotectedBytes is how much the next pause will copy too, unless Ahead comes between.
+	unprotectedBytes uint64
 }
 
 // Stats describes how a cut was held.
@@ -218,7 +220,9 @@ func (pt *part) findDirty(all, inFiles *survey) {
 	owed := pt.owed.Union(pt.doubted)
 	pt.unsure = inFiles.unsure.Intersect(pt.saved.Intersect(files).Union(owed))
 	pt.data = anonymous.Subtract(all.empty).Union(files.Subtract(inFiles.empty).Subtract(inFiles.unsure.Subtract(pt.unsure)))
-	pt.dirty = page.Normalize(slices.Concat(all.written.Intersect(anonymous), inFiles.written, pt.unsure, owed.Intersect(pt.data)))
+	written := slices.Concat(all.written.Intersect(anonymous), inFiles.written)
+	pt.unprotectedBytes = written.Len()
+	pt.dirty = page.Normalize(slices.Concat(written, pt.unsure, owed.Intersect(pt.data)))
 	pt.state.Guards = all.guards
 }
 
@@ -290,6 +294,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		held := pt.saved.Union(pt.dirty)
 		t.stage.Discard(pt.name, held.Subtract(data)...)
 		pt.saved, pt.owed, pt.doubted = held.Intersect(data), nil, nil
+		t.recopied += int64(pt.unprotectedBytes)
 		if pt.uffd < 0 {
 			pt.recopied += pt.data.Len()
 		}

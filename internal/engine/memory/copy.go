@@ -1,13 +1,15 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -34,18 +36,21 @@ func copiers() int { return min(runtime.GOMAXPROCS(0), 8) }
 func copyPages(ctx context.Context, st *stage.Stage, name string, mem int, pages page.Ranges, turn func()) (page.Ranges, error) {
 	var mu sync.Mutex
 	var unread []page.Range
-	g, failed := errgroup.WithContext(ctx)
-	g.SetLimit(copiers())
-	for batch := range batches(pages, batchSize) {
-		if failed.Err() != nil {
-			break
-		}
-		g.Go(func() error {
+	all := slices.Collect(batches(pages, batchSize))
+	var next atomic.Int64
+	// Waking a thread costs as much as copying a hundred pages.
+	err := each(min(copiers(), (len(all)+1)/2), func(int) error {
+		buf := buffers.Get().(*[]byte)
+		defer buffers.Put(buf)
+		for n := next.Add(1); n <= int64(len(all)) && ctx.Err() == nil; n = next.Add(1) {
 			turn()
-			buf := buffers.Get().(*[]byte)
-			defer buffers.Put(buf)
+			batch := all[n-1]
 			read, err := readBatch(mem, batch, *buf)
+			if err == nil {
+				err = st.WritePages(name, read, (*buf)[:read.Len()])
+			}
 			if err != nil {
+				next.Store(int64(len(all)))
 				return err
 			}
 			if read.Len() < batch.Len() {
@@ -53,13 +58,10 @@ func copyPages(ctx context.Context, st *stage.Stage, name string, mem int, pages
 				unread = append(unread, batch.Subtract(read)...)
 				mu.Unlock()
 			}
-			return st.WritePages(name, read, (*buf)[:read.Len()])
-		})
-	}
-	if err := g.Wait(); err != nil {
-		return nil, err
-	}
-	return page.Normalize(unread), ctx.Err()
+		}
+		return nil
+	})
+	return page.Normalize(unread), cmp.Or(err, ctx.Err())
 }
 
 // batches splits pages into sets of at most size bytes.

@@ -62,8 +62,12 @@ type Tracker struct {
 	// allowance is how much extra memory the present cut may take.
 	allowance int64
 
+	// seen is from the last Ahead, and recopied is what pauses have copied since.
+	seen     cgroup.Resident
+	recopied int64
+
 	// These tell of the time since the last cut.
-	calm      time.Time // when Ahead last found too little for a round
+	calm      time.Time // when too little for a round was last found
 	stalledAt uint64    // what it left when its rounds gained no more, unless that was the last time
 	givenUp   int       // pauses
 

@@ -45,7 +45,7 @@ func (t *Tracker) Begin() *Set { return &Set{tracker: t, byKey: map[key]ID{}} }
 // so that the pause has little to copy. It is only a head start: what it misses,
 // Capture finds. A cut or Close must follow.
 func (t *Tracker) Ahead(ctx context.Context, pids []int) error {
-	if _, size, err := t.sandbox.Cgroup().Resident(); err == nil && size < minView {
+	if has, err := t.sandbox.Cgroup().Resident(); err == nil && has.Shared < minView {
 		return nil // Looking for so little would take longer than the pause needs to copy it.
 	}
 	s := t.Begin()
