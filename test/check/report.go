@@ -92,7 +92,10 @@ func report(w io.Writer, h *history.History, v *judge.Verdict) {
 	for _, row := range []struct {
 		name   string
 		sorted []time.Duration
-	}{{"pauses as actors saw them", v.Pauses}, {"pauses as workers reported them", v.OwnPauses}, {"silences around failovers", v.Recoveries}} {
+	}{
+		{"pauses as actors saw them", v.Pauses}, {"pauses as workers reported them", v.OwnPauses},
+		{"longest stops in outages", v.Stops}, {"silences around failovers", v.Recoveries},
+	} {
 		at := func(q float64) time.Duration { return judge.Quantile(row.sorted, q).Round(100 * time.Microsecond) }
 		fmt.Fprintf(w, "%d %s: median %v, p99 %v, longest %v\n", len(row.sorted), row.name, at(0.5), at(0.99), at(1))
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"time"
 
@@ -39,7 +38,7 @@ func watchCommand(o *options) *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&admin, "admin", "", "the admin `bundle`")
 	flags.StringVar(&store, "store", "", "a `file` with the store's address and keys, such as cluster.yaml; adds the checks of heads and of the store")
-	flags.StringVar(&outside, "outside", "", "an `IP:port` of this machine that actors can reach by UDP; adds the outside service")
+	flags.StringVar(&outside, "outside", "", "an `IP:port` of this machine that actors can reach by UDP and TCP; adds the outside service")
 	flags.StringVar(&faultFile, "fault-file", "", "a `file` of the faults' times, read at the end")
 	flags.DurationVar(&duration, "duration", 5*time.Minute, "how long faults may go on; every node must be back soon afterwards")
 	flags.StringVar(&node, "node", "", "start all actors on this worker, and make no routine moves")
@@ -67,7 +66,7 @@ func findTarget(admin, store, outside string) (t record.Target, err error) {
 		if at, _ := netip.ParseAddrPort(outside); !at.Addr().Is4() || at.Addr().IsUnspecified() {
 			return t, fmt.Errorf("invalid outside address %.80q: write it like 10.0.0.9:7400", outside)
 		}
-		t.Outside, err = net.ListenPacket("udp4", outside)
+		err = t.Listen(outside)
 	}
 	return t, err
 }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -72,6 +71,7 @@ func (c *Cluster) Close() error {
 	err := c.janitor.Wait()
 	if c.Target.Outside != nil {
 		c.Target.Outside.Close()
+		c.Target.Calls.Close()
 	}
 	c.world.Host.Close()
 	c.world.Outside.Close()
@@ -90,10 +90,7 @@ func (c *Cluster) buildOutside(context.Context) (err error) {
 	if err := c.world.Join(); err != nil {
 		return err
 	}
-	return network.Enter(c.world.Outside, func() (err error) {
-		c.Target.Outside, err = net.ListenPacket("udp", netip.AddrPortFrom(networktest.Public, 0).String())
-		return err
-	})
+	return network.Enter(c.world.Outside, func() error { return c.Target.Listen(netip.AddrPortFrom(networktest.Public, 0).String()) })
 }
 
 func (c *Cluster) up(ctx context.Context) error {

@@ -1,13 +1,11 @@
 package chaos
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -15,7 +13,6 @@ import (
 
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/test/check/history"
-	"github.com/stet-run/stet/test/check/record"
 )
 
 // blockServer is the program that runs for as long as an instance exists.
@@ -34,40 +31,6 @@ func (c *Cluster) kill(node, program string) error {
 		}
 	}
 	return err
-}
-
-// leftovers returns a check that complains until each worker has been seen to hold no more
-// instances than run on it. Moves and forks add some for a while, so they need not all be at once.
-func (c *Cluster) leftovers(ctx context.Context, r *record.Recorder) func() []string {
-	var clean [workers]bool
-	return func() (list []string) {
-		running, err := r.Running(ctx)
-		if err != nil {
-			return []string{err.Error()}
-		}
-		for i := range workers {
-			node := fmt.Sprint("worker-", i+1)
-			pids, err := c.find(node, blockServer)
-			if err != nil {
-				return []string{err.Error()}
-			}
-			pids = slices.DeleteFunc(pids, standsBy)
-			if clean[i] = clean[i] || len(pids) <= running[node]; !clean[i] {
-				list = append(list, fmt.Sprintf("%s holds %d instances, and runs %d actors", node, len(pids), running[node]))
-			}
-		}
-		return list
-	}
-}
-
-// standsBy reports whether a block server has no file of a volume open. A move starts one ahead,
-// which stays for some minutes if the move is called off.
-func standsBy(pid int) bool {
-	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is sound.
-	return !slices.ContainsFunc(links, func(link string) bool {
-		target, _ := os.Readlink(link) // One that has been closed is none.
-		return strings.Contains(target, "/volume/")
-	})
 }
 
 // find lists the processes of a program in a node's cgroup and below. Those that end meanwhile are left out.

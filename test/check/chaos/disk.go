@@ -14,7 +14,7 @@ import (
 )
 
 // fillable are the nodes whose disks are in memory, so that they can be made full.
-var fillable = []string{"store-3", "controller-3", "worker-4"}
+var fillable = []string{"store-2", "store-3", "controller-3", "worker-4"}
 
 const roomy = "size=8g,mode=700"
 
@@ -32,14 +32,14 @@ func (c *Cluster) mountDisks(context.Context) error {
 	return nil
 }
 
-// fill shrinks a node's disk to what it holds.
-func (c *Cluster) fill(node string) (err error) {
+// fill shrinks a node's disk until it has only so many bytes free.
+func (c *Cluster) fill(node string, free int64) (err error) {
 	for range 1000 { // It is refused if the node has written since the count.
 		var s unix.Statfs_t
 		if err := unix.Statfs(c.disk(node), &s); err != nil {
 			return err
 		}
-		if err = c.resize(node, fmt.Sprint("nr_blocks=", max(1, s.Blocks-s.Bfree))); !errors.Is(err, unix.EINVAL) {
+		if err = c.resize(node, fmt.Sprint("nr_blocks=", max(1, s.Blocks-s.Bfree+uint64(free/s.Bsize)))); !errors.Is(err, unix.EINVAL) {
 			break
 		}
 	}

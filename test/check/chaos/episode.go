@@ -222,6 +222,9 @@ func (s *scene) victim() (actor int, node string) {
 	return actor, s.r.Node(actor)
 }
 
+// host returns the worker of the first actor of a kind.
+func (s *scene) host(kind history.Kind) string { return s.r.Node(s.r.Find(kind)) }
+
 // replaced waits until all actors run without the nodes.
 func (s *scene) replaced(nodes ...string) {
 	s.do(func() error { return s.r.Replaced(s.ctx, nodes...) })

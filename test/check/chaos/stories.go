@@ -19,7 +19,10 @@ var stories = []story{
 	{"death-in-restore", onWorkers, 2, func(s *scene) { inRestore(s, "kill") }},
 	{"stall-in-restore", onWorkers, 2, func(s *scene) { inRestore(s, s.pick("pause", "hang", "isolate")) }},
 	{"death-in-drain", onWorkers, 3, deathInDrain},
-	{"death-after-drain", onWorkers, 3, deathAfterDrain},
+	{"death-after-drain", onWorkers, 3, func(s *scene) { _, node := s.victim(); deathAfterDrain(s, node, record.Patience) }},
+	{"drain-of-streams", onWorkers, 2, func(s *scene) { deathAfterDrain(s, s.host(history.Streaming), record.Patience) }},
+	{"hasty-drain", onWorkers, 1, func(s *scene) { deathAfterDrain(s, s.host(history.Streaming), 1500*time.Millisecond) }},
+	{"forwarder-fails", onWorkers, 3, forwarderFails},
 	{"reboot", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("kill", node) }},
 	{"pause", onWorkers, 1, func(s *scene) { pastLease(s, "pause") }},
 	{"hang", onWorkers, 1, func(s *scene) { pastLease(s, "hang") }},
@@ -30,8 +33,16 @@ var stories = []story{
 	{"only-store", onWorkers, 1, func(s *scene) { cutOff(s, "both", 7, "controller", "gateway", "client") }},
 	{"only-controllers", onWorkers, 1, func(s *scene) { cutOff(s, "both", 7, "store", "gateway", "client") }},
 	{"lost-replies", onWorkers, 2, func(s *scene) { cutOff(s, "in", 2, s.pick("store", "controller", "store-1")) }},
-	{"near-lease", onWorkers, 3, func(s *scene) { interrupt(s, 3.5, 5.5) }},
-	{"blip", onWorkers, 4, func(s *scene) { interrupt(s, 0.2, 1.4) }},
+	{"near-lease", onWorkers, 3, func(s *scene) { interrupt(s, 1, 1.8) }},
+	{"near-long-grant", onWorkers, 2, func(s *scene) { interrupt(s, 3.5, 5.5) }},
+	{"blip", onWorkers, 4, func(s *scene) { interrupt(s, 0.3, 0.9) }},
+	{"false-alarm", onWorkers, 2, falseAlarm},
+	{"successor-dies", onWorkers, 2, successorDies},
+	{"death-in-call", onWorkers, 4, deathInCall},
+	{"death-at-rest", onWorkers, 2, deathAtRest},
+	{"target-fails", onWorkers, 4, targetFails},
+	{"greedy-neighbour", onWorkers, 1, greedyNeighbour},
+	{"neighbour-fills-disk", onWorkers, 1, neighbourFillsDisk},
 	{"restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("restart", node) }},
 	{"fault-in-move", onWorkers, 4, faultInMove},
 	{"fault-in-nap", onWorkers, 3, faultInNap},
@@ -63,6 +74,8 @@ var stories = []story{
 	{"gateway-fault", onGateway, 6, oneNode},
 
 	{"death-in-takeover", onAll, 4, deathInTakeover},
+	{"voters-forget", onAll, 3, votersForget},
+	{"stores-fill-up", onAll, 1, storesFillUp},
 	{"leader-cut-off", onAll, 3, leaderCutOff},
 	{"double-outage", onAll, 2, doubleOutage},
 	{"power-cut", onAll, 3, powerCut},
@@ -175,7 +188,7 @@ func inRestore(s *scene, kind string) {
 func deathInTakeover(s *scene) {
 	_, node := s.victim()
 	s.fail("kill", node)
-	s.wait(3.8, 5)
+	s.wait(0.3, 2)
 	s.fail("kill", s.nodes(onControllers)[0], s.nodes(onStores)[0])
 	s.replaced(node)
 }
@@ -183,7 +196,7 @@ func deathInTakeover(s *scene) {
 // deathInDrain kills the drained worker, or one that takes its actors.
 func deathInDrain(s *scene) {
 	_, node := s.victim()
-	drained := beside(func() { _ = s.r.Drain(s.ctx, node) }) // The history has its error.
+	drained := beside(func() { _ = s.r.Drain(s.ctx, node, record.Patience) }) // The history has its error.
 	s.wait(0, 0.3)
 	dead := s.pick(node, s.nodes(onWorkers)[0])
 	s.fail("kill", dead)
@@ -193,9 +206,8 @@ func deathInDrain(s *scene) {
 	s.do(func() error { return s.r.Uncordon(s.ctx, node) })
 }
 
-func deathAfterDrain(s *scene) {
-	_, node := s.victim()
-	if s.r.Drain(s.ctx, node) == nil {
+func deathAfterDrain(s *scene, node string, timeout time.Duration) {
+	if s.r.Drain(s.ctx, node, timeout) == nil {
 		s.fail("wipe", node)
 		s.replaced(node)
 		s.mend()
@@ -205,7 +217,7 @@ func deathAfterDrain(s *scene) {
 
 func faultInMove(s *scene) {
 	actor, node := s.victim()
-	defer beside(func() { s.r.Move(s.ctx, actor) })()
+	defer beside(func() { s.r.Move(s.ctx, actor, "") })()
 	s.wait(0, 0.15)
 	s.fail(s.pick("restart", "restart", "deaf", "pause", "kill"), s.pick(node, node, s.nodes(onWorkers)[0]))
 	s.wait(0.2, 1)
@@ -224,7 +236,7 @@ func faultInNap(s *scene) {
 
 func stallInMove(s *scene) {
 	actor, node := s.victim()
-	defer beside(func() { s.r.Move(s.ctx, actor) })()
+	defer beside(func() { s.r.Move(s.ctx, actor, "") })()
 	s.wait(0, 0.2)
 	node = s.pick(node, s.nodes(onWorkers)[0])
 	s.fail(s.pick("pause", "hang", "isolate"), node)
@@ -294,13 +306,6 @@ func downAndUp(s *scene) {
 	s.inflict(history.Fault{Kind: "down", Node: "gateway-1"}, func() error { return nil }, func() error { return s.c.up(s.ctx) })
 }
 
-func fullDisk(s *scene) {
-	nodes := s.nodes(s.lane)
-	node := nodes[slices.IndexFunc(nodes, func(n string) bool { return slices.Contains(fillable, n) })]
-	s.inflict(history.Fault{Kind: "full", Node: node}, func() error { return s.c.fill(node) }, func() error { return s.c.resize(node, roomy) })
-	s.wait(3, 6)
-}
-
 // flippedData always damages the same store, since no store can survive the same flip in every copy.
 func flippedData(s *scene) {
 	const node = "store-2"
@@ -316,7 +321,7 @@ func flippedMetadata(s *scene) {
 
 // oldDisk has a store come back with its disk as it was a few seconds ago.
 func oldDisk(s *scene) {
-	node := s.pick("store-1", "store-2")
+	const node = "store-1" // The others' disks are mounts.
 	disk := s.c.disk(node)
 	s.fail("kill", node)
 	s.do(func() error { return s.c.run(s.ctx, "cp", "-a", disk, disk+".old") })

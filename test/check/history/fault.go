@@ -18,6 +18,8 @@ const (
 	Restart = "restart"
 	// Tracer kills the process that holds threads in a pause.
 	Tracer = "tracer"
+	// Neighbour runs an actor that takes all it can get.
+	Neighbour = "neighbour"
 )
 
 // Wipe empties a node's disk, and Recover rebuilds the store from a node's last copy.

@@ -34,6 +34,8 @@ type History struct {
 	Accesses  []Access
 	Probes    []Probe
 	Faults    []Fault
+	// ImageRemovals are the calls that succeeded in removing an image which an actor had.
+	ImageRemovals []Span
 	// Mended are the times at which the whole cluster was seen to work.
 	Mended []time.Duration
 	// Stuck says what did not come back by itself once all faults had ended.
@@ -63,6 +65,7 @@ type Actor struct {
 	Repeats  []Repeat
 	Forks    []Fork
 	Commands []Command
+	Streams  []Stream
 }
 
 // An Instance is what the program noted when it found itself in a new epoch.
@@ -98,7 +101,7 @@ type Reply struct {
 // An Ack is an acknowledged checkpoint.
 type Ack struct {
 	Span
-	Generation uint64
+	Generation, Epoch uint64
 }
 
 // A View is an answer of inspect.
@@ -110,6 +113,8 @@ type View struct {
 	Live bool
 	// Pause is its last pause by its worker's own account.
 	Pause time.Duration
+	// Age is that of its last committed cut, if it has one.
+	Age *time.Duration `json:",omitempty"`
 }
 
 // A Head is a read of the actor's head from the store.
@@ -132,6 +137,8 @@ type Beat struct {
 	Epoch uint64
 	// After is the time in the last answer that the program had when it sent this.
 	After time.Duration
+	// Carried says that it was a line on a connection, which a later instance may deliver.
+	Carried bool `json:",omitempty"`
 }
 
 // A Handover is a call that may replace instances but must lose nothing: a move,
@@ -142,6 +149,14 @@ type Handover struct {
 	Verb, Actor, Node string
 	Err               string `json:",omitempty"`
 	Target            *Mark  `json:",omitempty"`
+	// To is the worker that a move asked for, if any.
+	To string `json:",omitempty"`
+	// Retried is the start of the last attempt, for a caller that does not say how long it has been trying.
+	Retried time.Duration `json:",omitempty"`
+	// Aborted says that the call ran to its end and reported a loss.
+	Aborted bool `json:",omitempty"`
+	// Ended are the connections that a drain said it had to end.
+	Ended []string `json:",omitempty"`
 }
 
 // An Outcome is how a call on the store ended.

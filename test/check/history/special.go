@@ -20,10 +20,18 @@ const (
 	Branching Kind = "branching"
 	// Tenant belongs to a tenant, who runs commands in it while others try to.
 	Tenant Kind = "tenant"
+	// Resting runs only for a request, so most of its routine checkpoints find nothing to do.
+	Resting Kind = "resting"
+	// Cramped has filled its disk with a deleted file, and fits its memory only while its processes share pages.
+	Cramped Kind = "cramped"
+	// Imaged runs on an image that an admin keeps trying to remove.
+	Imaged Kind = "image"
+	// Streaming always has one connection open from the gateway, and one to the outside.
+	Streaming Kind = "streaming"
 )
 
 // Special lists every kind but the plain one.
-var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Branching, Tenant}
+var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Branching, Tenant, Resting, Cramped, Imaged, Streaming}
 
 // IdleAfter is the setting of a [Sleeper].
 const IdleAfter = time.Second
@@ -84,6 +92,17 @@ type Command struct {
 	Gaps                   []string
 	ExitCode               int
 	Err                    string `json:",omitempty"`
+}
+
+// A Stream is a connection on which both sides send numbered blocks for some seconds.
+type Stream struct {
+	Span
+	Outbound bool
+	Blocks   int
+	// Bad describes a wrong byte at either end, and Err why it ended early.
+	Bad, Err string `json:",omitempty"`
+	// Orderly says that the early end looked like a close, and Silent that the client gave up waiting.
+	Orderly, Silent bool `json:",omitempty"`
 }
 
 // A Probe is a call that its token must not be able to make.

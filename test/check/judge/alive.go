@@ -18,7 +18,7 @@ const (
 func (s *subject) handovers(node string, span history.Span) (calls []history.Handover) {
 	for _, h := range s.calls {
 		effect := h.Span
-		if h.Err != "" {
+		if h.Err != "" && !h.Aborted {
 			effect.End += afterlife
 		}
 		if (h.Actor == "" || h.Actor == s.name) && (h.Node == "" || h.Node == node) && effect.Overlaps(span) {
@@ -39,24 +39,21 @@ func (s *subject) forgets(next, old life) bool {
 
 // endsHaveCauses requires a call or a fault behind the end of each instance, and a fault behind any lost write.
 func (s *subject) endsHaveCauses() {
-	spent := map[history.Handover]bool{} // the moves that alone explain an end
+	spent := map[history.Span]bool{} // the moves that alone explain an end
 	for i := 1; i < len(s.lives); i++ {
 		old, next := s.lives[i-1], s.lives[i]
 		between := history.Span{Start: old.last.Start, End: next.first.End}
-		calls, blamed := s.handovers(old.Node, between), between
-		for _, call := range calls {
-			if call.Err == "" && call.Verb != "move" && call.Verb != rollback && call.End > old.last.Start {
-				blamed.End = min(blamed.End, call.End) // The node may be switched off from then on.
-			}
-		}
-		switch excused, lost := s.mayEnd(old.Node, blamed) || s.killedLoading(old, next), s.forgets(next, old); {
+		calls := slices.DeleteFunc(s.handovers(old.Node, between), refusedByTarget)
+		switch excused, lost := s.mayEnd(old.Node, between) || s.killedLoading(old, next), s.forgets(next, old); {
 		case slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb == rollback }):
 			s.Handovers++
+		case lost && !excused && s.crowded(old.Node, between):
+			s.require(false, Isolated, between.End, "epoch %d lost work on %s, where nothing failed but a neighbour was greedy", old.Epoch, old.Node)
 		case len(calls) > 0 && (!excused || !lost):
 			s.Handovers++
 			if c := calls[0]; len(calls) == 1 && c.Verb == "move" && !excused && s.Kind != history.Sleeper && !s.forgetful(c.Span) {
-				s.require(!spent[c], Once, between.End, "the move at %v also replaced epoch %d", c.Start, old.Epoch)
-				spent[c] = true
+				s.require(!spent[c.Span], Once, between.End, "the move at %v also replaced epoch %d", c.Start, old.Epoch)
+				spent[c.Span] = true
 			}
 			s.require(!lost, Lossless, between.End, "a %s from %s lost work: epoch %d answered write %d, and epoch %d began from write %d of epoch %d",
 				calls[0].Verb, old.Node, old.Epoch, old.last.Writes, next.Epoch, next.Writes, next.Parent)
@@ -65,10 +62,17 @@ func (s *subject) endsHaveCauses() {
 			s.require(excused || between.Length() >= history.IdleAfter, Sleeps, between.End, "epoch %d was suspended while in use", old.Epoch)
 		case !excused && slices.ContainsFunc(s.Repeats, func(r history.Repeat) bool { return r.Overlaps(between) }):
 			s.require(false, Once, between.End, "epoch %d was replaced when a call was repeated", old.Epoch)
+		case !excused && slices.ContainsFunc(s.handovers(old.Node, between), refusedByTarget):
+			s.require(false, Lossless, between.End, "a move failed at its target, and epoch %d did not run on", old.Epoch)
 		default:
 			s.Failovers++
 			s.Recoveries = append(s.Recoveries, next.first.End-old.last.End)
 			s.require(excused, Unharmed, between.End, "epoch %d on %s was replaced after %v, with no call or fault to cause it", old.Epoch, old.Node, old.last.End)
+		}
+	}
+	for _, l := range s.lives {
+		if s.crowded(l.Node, history.Span{Start: l.first.End, End: l.last.End}) {
+			s.Checked[Isolated]++
 		}
 	}
 	if i := slices.IndexFunc(s.Views, func(v history.View) bool { return v.State == "exited" }); i >= 0 {
@@ -114,10 +118,11 @@ func (s *subject) outlastsOutages() {
 			continue
 		}
 		held := role == store && s.Kind == history.DurableReplies
-		if late, ok := firstAfter(s.Replies, storm.Start+lease); storm.Length() > lease+blip && !held {
+		if late, ok := firstAfter(s.Replies, storm.Start+lease); storm.Length() > lease+2*time.Second && !held {
 			s.require(ok && late.End < storm.End, Unharmed, storm.End, "it fell silent in an outage of the %ss alone", role)
 		}
 		longest := s.longestGap(storm.Span)
+		s.Stops = append(s.Stops, longest)
 		s.require(s.limits.Stop == 0 || longest <= s.limits.Stop, Unharmed, storm.End, "it stood still for %v in an outage of the %ss alone", longest, role)
 	}
 }
@@ -135,7 +140,7 @@ func (s *subject) longestGap(span history.Span) (longest time.Duration) {
 
 // measurePauses takes the longest stop around each checkpoint that no fault or handover was near.
 func (s *subject) measurePauses() {
-	if s.Kind == history.Sleeper { // It reads its clock too seldom.
+	if s.Kind == history.Sleeper || s.Kind == history.Resting { // They read their clocks too seldom.
 		return
 	}
 	for _, ack := range s.Acks {

@@ -47,13 +47,32 @@ func (s *subject) mayFail(call history.Span) bool {
 
 func holds(m *history.Mark, writes uint64) bool { return m.Least <= writes && writes <= m.Most }
 
+// renumbered reports whether a commit is the one that the recovery of a store makes: the generation that was
+// newest until then, a million higher, and first seen in a head after that recovery had begun.
+func (s *subject) renumbered(c history.Commit) bool {
+	was := c
+	if was.Generation -= skipped; c.Generation <= skipped || !slices.Contains(s.Commits, was) {
+		return false
+	}
+	between := func(generation uint64) bool { return was.Generation < generation && generation < c.Generation }
+	if slices.ContainsFunc(s.Commits, func(o history.Commit) bool { return between(o.Generation) }) {
+		return false
+	}
+	after := s.Heads[max(0, slices.IndexFunc(s.Heads, func(h history.Head) bool { return h.Generation >= c.Generation }))]
+	var before history.Head
+	for _, h := range s.Heads {
+		if h.Generation <= was.Generation {
+			before = h
+		}
+	}
+	return slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+		return f.Kind == history.Recover && f.Overlaps(history.Span{Start: before.Start, End: after.End})
+	})
+}
+
 // rollbacksAreExact requires that after a rollback only what began from its target answers, and that it commits once.
 func (s *subject) rollbacksAreExact() {
-	recovered := slices.ContainsFunc(s.storms, func(s storm) bool { return s.has(history.Recover) })
-	s.commits = slices.DeleteFunc(slices.Clone(s.Commits), func(c history.Commit) bool {
-		c.Generation -= skipped
-		return recovered && slices.Contains(s.Commits, c)
-	})
+	s.commits = slices.DeleteFunc(slices.Clone(s.Commits), s.renumbered)
 	for _, call := range s.h.Handovers {
 		m := call.Target
 		if m == nil || call.Actor != s.name {

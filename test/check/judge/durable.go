@@ -19,6 +19,10 @@ func (s *subject) acksHold() {
 	}
 	for _, ack := range s.Acks {
 		h, _ := lastBefore(s.Heads, ack.Start)
+		before, _ := lastBefore(s.Replies, ack.Start)
+		if after, ok := firstAfter(s.Replies, ack.End); ok && ack.Epoch != 0 {
+			s.require(before.Epoch <= ack.Epoch && ack.Epoch <= after.Epoch, OneCommitter, ack.End, "a checkpoint named epoch %d, between answers of %d and %d", ack.Epoch, before.Epoch, after.Epoch)
+		}
 		prior, _ := lastBefore(s.Acks, ack.Start)
 		known := max(h.Generation, prior.Generation)
 		s.require(ack.Generation > known || ack.Generation == known && s.rested(ack), OneCommitter, ack.End, "a checkpoint returned generation %d, but %d was committed before the call", ack.Generation, known)
@@ -28,7 +32,8 @@ func (s *subject) acksHold() {
 
 // rested reports whether the actor was suspended in the acknowledged generation, which
 // then is its present state: it was told to stop or may sleep, and its next instance began from
-// there, or its head says so and a rollback or the end of the run came next.
+// there, or its head says so and the end of the run came next. A rollback stops the actor too, but then
+// the old instance must have been silent since before the call, and the rollback must have been under way.
 func (s *subject) rested(ack history.Ack) bool {
 	before, _ := lastBefore(s.Replies, ack.Start)
 	asleep := history.Span{Start: before.Start, End: ack.End}
@@ -37,7 +42,10 @@ func (s *subject) rested(ack history.Ack) bool {
 	last := !slices.ContainsFunc(s.instances(), func(in history.Instance) bool { return in.Epoch > before.Epoch })
 	calls := s.handovers("", asleep)
 	told := slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb != "move" })
-	undone := slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb == rollback })
+	silent := !slices.ContainsFunc(s.Replies, func(r history.Reply) bool { return r.Epoch <= before.Epoch && r.Start > ack.Start })
+	undone := silent && slices.ContainsFunc(calls, func(h history.Handover) bool {
+		return h.Verb == rollback && h.Start < ack.End && (h.Err != "" || ack.Start < h.End)
+	})
 	return (told || s.Kind == history.Sleeper) && (next || seen && (last || undone))
 }
 
@@ -103,16 +111,35 @@ func (s *subject) restoresAreLatest() {
 	}
 }
 
-// savedWorkSurvives requires every later instance to remember each write that was
-// answered before an acknowledged checkpoint of the same instance was asked for.
+// savedWorkSurvives requires every later instance to remember each write that was answered before
+// an acknowledged checkpoint was asked for, by the instance that took it or that still had the actor then.
 func (s *subject) savedWorkSurvives() {
 	saved := map[uint64]uint64{} // writes, by epoch
 	for i, epoch := range s.committers() {
-		if before, ok := lastBefore(s.Replies, s.Acks[i].Start); ok && before.Epoch == epoch {
-			saved[epoch] = max(saved[epoch], before.Writes)
+		if before, ok := lastBefore(s.Replies, s.Acks[i].Start); ok && (before.Epoch == epoch || s.heldAt(s.life(before.Epoch), s.Acks[i].Start)) {
+			saved[before.Epoch] = max(saved[before.Epoch], before.Writes)
 		}
 	}
 	s.survive(saved, Durable)
+}
+
+// ageIsTrue requires every later instance to remember what was answered before the cut whose age inspect gave.
+// A worker may take that age from the wall clock.
+func (s *subject) ageIsTrue() {
+	saved := map[uint64]uint64{}
+	for _, v := range s.Views {
+		if v.Age == nil || !v.Live {
+			continue
+		}
+		cut := v.Start - *v.Age - *v.Age/100
+		jumped := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+			return f.Kind == history.Clock && f.Overlaps(history.Span{Start: v.Start - afterlife, End: v.End})
+		})
+		if before, ok := lastBefore(s.Replies, cut); ok && before.Epoch == v.Epoch && !jumped {
+			saved[v.Epoch] = max(saved[v.Epoch], before.Writes)
+		}
+	}
+	s.survive(saved, Fresh)
 }
 
 // survive requires every later instance to remember so many writes of each epoch, but for a rollback.

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// lease is how long a worker may go unheard, with a second to spare.
+	// lease is how long a worker's longest grant lasts, with a second to spare.
 	lease = 6 * time.Second
-	// blip is the longest interruption of a worker that must cause no failover.
-	blip = 2 * time.Second
+	// blip is the longest interruption of a worker that must cause no failover: two thirds of its default lease.
+	blip = time.Second
 )
 
 // The roles of nodes.
@@ -48,6 +48,11 @@ func (s storm) has(kind string) bool {
 	return slices.ContainsFunc(s.faults, func(f history.Fault) bool { return f.Kind == kind })
 }
 
+// crowded reports whether a greedy actor ran on the node during the span.
+func (t *trial) crowded(node string, span history.Span) bool {
+	return slices.ContainsFunc(t.h.Faults, func(f history.Fault) bool { return f.Kind == history.Neighbour && f.Node == node && f.Overlaps(span) })
+}
+
 // hits counts the storm's faults on a role.
 func (t *trial) hits(s storm, role string) (n int) {
 	for _, f := range s.faults {
@@ -79,7 +84,7 @@ func (t *trial) mayEnd(node string, span history.Span) bool {
 			return true
 		}
 		for _, f := range s.faults {
-			if f.Node != node || !f.Overlaps(span) {
+			if f.Node != node || !f.Overlaps(span) || f.Kind == history.Neighbour {
 				continue
 			}
 			passing := slices.Contains([]string{history.Clock, history.Isolate, history.Pause, history.Hang, history.Restart, history.Tracer}, f.Kind)

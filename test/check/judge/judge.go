@@ -13,7 +13,7 @@ import (
 	"github.com/stet-run/stet/test/check/history"
 )
 
-// A Promise is one of the eight, that of the store beneath them, or that of a feature.
+// A Promise is one of the ten, that of the store beneath them, or that of a feature.
 type Promise int
 
 // The promises.
@@ -26,6 +26,8 @@ const (
 	Fenced
 	Lossless
 	Unharmed
+	Restorable
+	Isolated
 	Linearizable
 	Answered
 	SelfSaved
@@ -35,6 +37,8 @@ const (
 	Delivered
 	Output
 	Private
+	Fresh
+	Connected
 	// Promises is one more than the last.
 	Promises
 )
@@ -42,9 +46,11 @@ const (
 func (p Promise) String() string {
 	return [...]string{
 		"", "1 nothing acknowledged is lost", "2 no torn cut", "3 one committer", "4 short pauses", "5 back in time",
-		"6 old instances are silent", "7 drains lose nothing", "8 no needless stop", "the store is linearizable",
+		"6 old instances are silent", "7 drains lose nothing", "8 no needless stop",
+		"9 what is saved restores", "10 neighbours do no harm", "the store is linearizable",
 		"durable replies stand", "checkpoints from inside stand", "sleep loses nothing", "calls take effect once",
 		"forks and rollbacks are exact", "requests arrive once", "commands' output is whole", "tenants stay apart",
+		"a checkpoint's age is true", "connections survive",
 	}[p]
 }
 
@@ -59,7 +65,7 @@ type Limits struct {
 }
 
 // Promised are the limits that Stet promises.
-var Promised = Limits{Pause: 100 * time.Millisecond, Recovery: time.Minute, Stop: 2 * time.Second}
+var Promised = Limits{Pause: 100 * time.Millisecond, Recovery: time.Minute, Stop: time.Second}
 
 // A Violation is one broken promise.
 type Violation struct {
@@ -75,9 +81,9 @@ type Verdict struct {
 	Checked map[Promise]int
 	// Failovers counts the instances that a fault ended, and Handovers those that a call did.
 	Failovers, Handovers int
-	// Pauses are what actors saw, OwnPauses what workers reported, and Recoveries
-	// the silences around failovers. All are sorted.
-	Pauses, OwnPauses, Recoveries []time.Duration
+	// Pauses are what actors saw, OwnPauses what workers reported, Stops the longest of each actor
+	// in each outage, and Recoveries the silences around failovers. All are sorted.
+	Pauses, OwnPauses, Stops, Recoveries []time.Duration
 }
 
 // Broken reports whether the promise has a violation.
@@ -130,6 +136,7 @@ func Judge(h *history.History, limits Limits) *Verdict {
 			s.forksAreExact, s.repliesStand, s.claimsHold, s.requestsWake, s.requestsArriveOnce, s.outputIsWhole,
 			s.acksHold, s.restoresAreLatest, s.savedWorkSurvives, s.cutsAreWhole, s.headsRise, s.oneCommitter, s.oneInstance,
 			s.measurePauses, s.comesBack, s.reportsItsOrigin, s.oldOnesAreSilent, s.endsHaveCauses, s.drainsFinish, s.outlastsOutages,
+			s.successLosesNothing, s.movesSucceed, s.ageIsTrue, s.streamsSurvive,
 		} {
 			rule()
 		}
@@ -137,7 +144,10 @@ func Judge(h *history.History, limits Limits) *Verdict {
 	for _, text := range h.Stuck {
 		t.fail(Back, h.Ended, "stuck: %s", text)
 	}
-	for _, list := range [][]time.Duration{t.Pauses, t.OwnPauses, t.Recoveries} {
+	for _, call := range h.ImageRemovals {
+		t.fail(Restorable, call.End, "an image was removed while an actor had it")
+	}
+	for _, list := range [][]time.Duration{t.Pauses, t.OwnPauses, t.Stops, t.Recoveries} {
 		slices.Sort(list)
 	}
 	t.pausesAreShort()

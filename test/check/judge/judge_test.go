@@ -129,10 +129,86 @@ func (s *script) claim() {
 	s.a.Claims = append(s.a.Claims, history.Claim{Span: span, Epoch: s.in.Epoch, Generation: s.generation, Writes: s.writes})
 }
 
+// dieIn has the worker die during a call that succeeds.
+func (s *script) dieIn(verb string) {
+	s.work(ms)
+	s.hand(verb)
+	s.fail("kill", "w1", time.Second)
+	last(s.Handovers).End = s.Ended
+	s.restore("w2")
+}
+
+func (s *script) abort(why string) { last(s.Handovers).Err, last(s.Handovers).Aborted = why, true }
+
+// wakeAndDie sends a request during a suspension that loses so many writes. The next instance answers it, and dies unsaved.
+func (s *script) wakeAndDie(lost uint64) {
+	s.checkpoint()
+	s.a.Acks, s.saved.Writes = nil, s.saved.Writes-lost
+	sent := s.span(ms).Start
+	s.hand("suspend")
+	s.restore("w1")
+	s.a.Replies, s.a.Beats = s.a.Replies[:len(s.a.Replies)-39], nil
+	last(s.a.Replies).Start, s.Ended = sent, last(s.a.Replies).End+8*ms
+	s.fail("kill", "w1", time.Second)
+	s.restore("w2")
+}
+
+func (s *script) failAtTarget() {
+	s.checkpoint()
+	s.during(history.Fault{Kind: "full", Node: "w2"}, func() { s.hand("move") })
+	last(s.Handovers).Err = "w2 could not take it"
+}
+
+func (s *script) showAge(age time.Duration) {
+	v := *last(s.a.Views)
+	v.Span, v.Age = s.span(ms), &age
+	s.a.Views = append(s.a.Views, v)
+}
+
+// restInRollback has a checkpoint return the generation in which a rollback has stopped the actor, and calls meanwhile.
+func (s *script) restInRollback(meanwhile func()) {
+	s.rollBack()
+	resting := last(s.Handovers).Target.Passed
+	s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: resting})
+	meanwhile()
+	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1, Generation: resting, Suspended: true})
+	last(s.Handovers).End = s.Ended
+	s.span(ms)
+	s.restore("w1")
+}
+
+// renumber commits the generation that is so many before the newest again, a million higher, in a later epoch and during a fault.
+func (s *script) renumber(kind string, back int) {
+	s.checkpoint()
+	c := s.a.Commits[len(s.a.Commits)-1-back]
+	c.Generation += skipped
+	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: s.in.Epoch + 1, Generation: s.generation})
+	s.fail(kind, "s", ms)
+	s.a.Commits = append(s.a.Commits, c)
+	s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: s.in.Epoch + skipped, Generation: c.Generation})
+}
+
+// stream notes a connection that lasts as long as f.
+func (s *script) stream(c history.Stream, f func()) {
+	c.Start = s.span(ms).Start
+	f()
+	c.End = s.Ended
+	s.a.Streams = append(s.a.Streams, c)
+}
+
+func (s *script) drainAndDie(ended ...string) {
+	s.checkpoint()
+	s.hand("drain")
+	last(s.Handovers).Ended = ended
+	s.fail("wipe", "w1", ms)
+	s.restore("w2")
+}
+
 func last[T any](list []T) *T { return &list[len(list)-1] }
 
 func TestVerdicts(t *testing.T) {
 	const kept Promise = 0
+	reset := history.Stream{Outbound: true, Err: "reset"}
 	outage := func(s *script, node string, f func()) { s.during(history.Fault{Kind: "kill", Node: node}, f) }
 	for _, c := range []struct {
 		name   string
@@ -156,6 +232,19 @@ func TestVerdicts(t *testing.T) {
 			s.a.Acks = append(s.a.Acks, history.Ack{Span: s.span(ms), Generation: 1})
 			s.restore("w1")
 		}},
+		{"the same while a rollback has it stopped", kept, func(s *script) { s.restInRollback(func() {}) }},
+		{"the same while it still answers", OneCommitter, func(s *script) { s.restInRollback(func() { s.work(ms) }) }},
+		{"the same after the rollback", OneCommitter, func(s *script) {
+			s.restInRollback(func() {})
+			last(s.a.Acks).Span = history.Span{Start: last(s.Handovers).End + 1, End: last(s.Handovers).End + 2}
+			s.a.Heads = s.a.Heads[:len(s.a.Heads)-1]
+			last(s.a.Heads).Suspended = true
+		}},
+		{"a checkpoint names an old epoch", OneCommitter, func(s *script) { s.failover(); s.checkpoint(); last(s.a.Acks).Epoch = 1; s.work(ms) }},
+		{"a recovery renumbers the newest generation", kept, func(s *script) { s.renumber(history.Recover, 0) }},
+		{"it brings back an older one", OneCommitter, func(s *script) { s.renumber(history.Recover, 1) }},
+		{"the same without a recovery", OneCommitter, func(s *script) { s.renumber(history.Wipe, 0) }},
+		{"the same long after one", OneCommitter, func(s *script) { s.fail(history.Recover, "s", ms); s.checkpoint(); s.renumber(history.Wipe, 0) }},
 		{"a head goes back", OneCommitter, func(s *script) { s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1}) }},
 		{"a generation is used twice", OneCommitter, func(s *script) {
 			s.a.Commits = append(s.a.Commits, history.Commit{Generation: 1, Epoch: 1, Manifest: "x"})
@@ -195,11 +284,46 @@ func TestVerdicts(t *testing.T) {
 		{"a move", kept, func(s *script) { s.hand("move"); s.restore("w2") }},
 		{"a move loses a write", Lossless, func(s *script) { s.work(ms); s.hand("move"); s.restore("w2") }},
 		{"a death after a drain loses one", Lossless, func(s *script) { s.work(ms); s.hand("drain"); s.fail("kill", "w1", ms); s.restore("w2") }},
-		{"a death before its end does", kept, func(s *script) { s.work(ms); s.fail("kill", "w1", ms); s.hand("drain"); s.restore("w2") }},
+		{"a failover before a drain does", kept, func(s *script) { s.work(ms); s.fail("kill", "w1", lease); s.hand("drain"); s.restore("w2") }},
+		{"a drain succeeds though its worker dies", Lossless, func(s *script) { s.dieIn("drain") }},
+		{"a move does", Lossless, func(s *script) { s.dieIn("move") }},
+		{"a suspension does", Lossless, func(s *script) { s.dieIn("suspend") }},
+		{"a drain names the loss", kept, func(s *script) { s.dieIn("drain"); s.abort("a lost its instance") }},
+		{"it names only another", Lossless, func(s *script) { s.dieIn("drain"); s.abort("b lost its instance") }},
+		{"a move succeeds through a failover that was under way", Lossless, func(s *script) {
+			s.work(ms)
+			s.fail("kill", "w1", ms)
+			s.hand("move")
+			s.span(time.Second)
+			s.a.Heads = append(s.a.Heads, history.Head{Span: s.span(ms), Epoch: 1, Generation: 1, Node: "w1"})
+			last(s.Handovers).End = s.Ended
+			s.restore("w2")
+		}},
+		{"a checkpoint succeeds through a failover", Durable, func(s *script) {
+			s.work(ms)
+			asked := s.span(ms).Start
+			s.fail("kill", "w1", time.Second)
+			s.restore("w2")
+			s.checkpoint()
+			last(s.a.Acks).Start = asked
+		}},
+		{"a request outlasts a suspension and wakes it, and then its worker dies", kept, func(s *script) { s.wakeAndDie(0) }},
+		{"the same, if the suspension did lose a write", Lossless, func(s *script) { s.wakeAndDie(1) }},
+		{"a move fails at its target", kept, func(s *script) { s.failAtTarget(); s.work(ms) }},
+		{"the actor does not run on", Lossless, func(s *script) { s.failAtTarget(); s.restore("w1") }},
+		{"a move fails for no reason", Restorable, func(s *script) {
+			s.hand("move")
+			last(s.Handovers).Actor, last(s.Handovers).Err = "a", "no"
+			s.Mended = append(s.Mended, s.Ended+ms)
+		}},
+		{"an image in use is removed", Restorable, func(s *script) { s.ImageRemovals = append(s.ImageRemovals, s.span(ms)) }},
+		{"a neighbour costs a write", Isolated, func(s *script) { s.work(ms); s.fail(history.Neighbour, "w1", lease); s.restore("w2") }},
+		{"the age of a cut", kept, func(s *script) { s.showAge(5 * time.Second); s.failover() }},
+		{"one that is too young", Fresh, func(s *script) { s.work(time.Second); s.showAge(0); s.failover() }},
 		{"an instance outlives its drain", Lossless, func(s *script) { s.hand("drain"); s.work(ms) }},
 
 		{"a failover without cause", Unharmed, func(s *script) { s.restore("w2") }},
-		{"a failover after a blip", Unharmed, func(s *script) { s.fail(history.Isolate, "w1", time.Second); s.restore("w2") }},
+		{"a failover after a blip", Unharmed, func(s *script) { s.fail(history.Isolate, "w1", 900*ms); s.restore("w2") }},
 		{"a failover after a partition", kept, func(s *script) { s.fail(history.Isolate, "w1", lease); s.restore("w2") }},
 		{"the same, from the store alone", Unharmed, func(s *script) { s.fail(history.Isolate, "w1", lease, store); s.restore("w2") }},
 		{"it works through an outage", kept, func(s *script) { outage(s, "s", func() { s.work(10 * time.Second) }) }},
@@ -300,6 +424,22 @@ func TestVerdicts(t *testing.T) {
 		{"a command", kept, func(s *script) { s.command("abc", "abc") }},
 		{"its output repeats", Output, func(s *script) { s.command("abbc", "abc") }},
 		{"it lacks a piece", Output, func(s *script) { s.command("ac", "ac") }},
+
+		{"a connection outlasts a move", kept, func(s *script) {
+			s.stream(history.Stream{}, func() { s.checkpoint(); s.hand("move"); s.restore("w2") })
+		}},
+		{"it has a wrong byte", Connected, func(s *script) { s.stream(history.Stream{Bad: "x"}, s.failover) }},
+		{"a move breaks it", Connected, func(s *script) { s.stream(reset, func() { s.checkpoint(); s.hand("move"); s.restore("w2") }) }},
+		{"a failover does", kept, func(s *script) { s.stream(reset, s.failover) }},
+		{"another worker's death does", Connected, func(s *script) { s.stream(reset, func() { s.fail("kill", "w2", ms) }) }},
+		{"a death after a drain does", Connected, func(s *script) { s.stream(reset, func() { s.drainAndDie() }) }},
+		{"the same, if the drain named it", kept, func(s *script) { s.stream(reset, func() { s.drainAndDie("it") }) }},
+		{"it is cut, and looks complete", Connected, func(s *script) { s.stream(history.Stream{Err: "EOF", Orderly: true}, s.failover) }},
+		{"an old line is carried", kept, func(s *script) { s.failover(); last(s.a.Beats).Epoch, last(s.a.Beats).Carried = 1, true }},
+		{"one is sent after the new", Fenced, func(s *script) {
+			s.failover()
+			*last(s.a.Beats) = history.Beat{At: s.Ended, After: s.Ended, Epoch: 1, Carried: true}
+		}},
 
 		{"a stranger gets through", Private, func(s *script) { s.Probes = []history.Probe{{}} }},
 	} {

@@ -9,6 +9,8 @@ import (
 
 func times(n int, stories ...string) []string { return slices.Repeat(stories, n) }
 
+var hideLosses = Edit{"internal/control/controller/loss.go", "if b.covers(l) {", "if false {"}
+
 // Bugs has one or more for each promise.
 var Bugs = []Bug{
 	{"ack-before-commit", judge.Durable, history.Plain, times(1, "death-after-ack"), []Edit{{
@@ -60,6 +62,40 @@ var Bugs = []Bug{
 		{"internal/control/lease/lease.go", "wait = TTL + TTL/100", "wait = 1200 * time.Millisecond"},
 		{"internal/control/lease/lease.go", "silence = 2 * time.Second", "silence = wait"},
 	}},
+	{"forgetful-voters", judge.Fenced, history.Plain, times(4, "voters-forget"), []Edit{{
+		"internal/control/lease/beat.go", "s.met > h.proved", "false",
+	}}},
+	{"stale-standby", judge.Durable, history.Plain, times(4, "false-alarm"), []Edit{
+		{"internal/node/life/step.go", "p.From.Generation == from.Generation && p.From.Manifest == from.Manifest", "true"},
+		{"internal/node/life/start.go", "len(l.queue) == 0 && (named(l.order)", "o.Cut.Generation != 0 && len(l.queue) == 0 && (named(l.order)"},
+	}},
+	{"swap-without-pack", judge.Durable, history.Plain, times(1, "calm"), []Edit{{
+		"internal/snapshot/writer.go", "cur, with := w.head, u.deferred",
+		`cur, with := w.head, u.deferred; if u.Generation%50 == 9 && with.PackKey != "" { with.PackKey += "0" }`,
+	}}},
+	{"checkpoint-hides-loss", judge.Durable, history.Plain, times(8, "death-in-call"), []Edit{hideLosses}},
+	{"move-hides-loss", judge.Lossless, history.Plain, times(8, "death-in-call"), []Edit{hideLosses}},
+	{"drain-hides-loss", judge.Lossless, history.Plain, times(6, "death-in-drain"), []Edit{{
+		"internal/control/controller/drain.go", "l.Node == node && l.Epoch >= epoch", "epoch == 0",
+	}}},
+	{"failed-move-ends-source", judge.Lossless, history.Plain, times(6, "target-fails"), []Edit{{
+		"internal/node/life/handover.go", "h.thaw(func() { h.finish(err) })", "h.fail(err)",
+	}}},
+	{"old-instance-stays", judge.Back, history.Plain, times(1, "partition"), []Edit{{
+		"internal/node/life/life.go", "if l.cause != nil {\n\t\treturn", "if l.cause != nil || l.state == Fenced {\n\t\tl.retryAt = l.node.now + time.Hour\n\t\treturn",
+	}}},
+	{"history-stays", judge.Back, history.Plain, times(1, "stores-fill-up"), []Edit{{
+		"internal/snapshot/collect.go", "c.repo.store.Room(ctx) >= blob.Short", "false",
+	}}},
+	{"forks-share-nothing", judge.Restorable, history.Cramped, times(2, "calm"), []Edit{{
+		"internal/engine/memory/family.go", "site.Source, free); b.estate == nil {", "site.Source, free); true { b.estate = nil",
+	}}},
+	{"image-removed-in-use", judge.Restorable, history.Imaged, times(1, "calm"), []Edit{{
+		"internal/control/controller/images.go", `users[e.Build]; user != ""`, "users[e.Build]; false",
+	}}},
+	{"disk-is-not-shared", judge.Isolated, history.Plain, times(2, "neighbour-fills-disk"), []Edit{{
+		"internal/base/room/room.go", "const mostKept = 16 << 30", "const mostKept = 16 << 30; d.Free += 1 << 40",
+	}}},
 	{"stale-reads", judge.Linearizable, history.Plain, times(8, "store-split"), []Edit{{
 		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
 	}}},
@@ -111,6 +147,15 @@ var Bugs = []Bug{
 	}}},
 	{"output-repeats", judge.Output, history.Tenant, times(3, "death"), []Edit{{
 		"internal/node/command/read.go", "if at.Len < had.Len {", "if false {",
+	}}},
+	{"age-is-zero", judge.Fresh, history.Resting, times(4, "death-at-rest"), []Edit{{
+		"internal/node/worker/overview.go", "time.Since(s.CutAt)", "0*time.Since(s.CutAt)",
+	}}},
+	{"move-resets-connections", judge.Connected, history.Streaming, times(1, "calm"), []Edit{{
+		"internal/node/worker/steps.go", "r.Carry(r.connections.Depart())", "r.connections.Depart()",
+	}}},
+	{"drain-leaves-connections", judge.Connected, history.Streaming, times(3, "drain-of-streams"), []Edit{{
+		"internal/control/placement/forwarded.go", "slices.Clone(n.forwarded)", "slices.Clone(n.forwarded[:0])",
 	}}},
 	{"list-shows-all", judge.Private, history.Tenant, times(1, "calm"), []Edit{{
 		"internal/control/controller/describe.go", "callerOf(ctx).role != tenantRole", "true",

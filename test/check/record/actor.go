@@ -25,13 +25,13 @@ const (
 	requestTimeout, callTimeout = 2 * time.Second, 10 * time.Second
 )
 
-//go:embed witness/witness.c
+//go:embed witness/*.c
 var witness embed.FS
 
 // A temper is the size and pace of a witness.
 type temper struct {
 	pages, pagesPerTurn, turnMs, tickMs, askMs int
-	// interval is that of routine checkpoints.
+	// interval is that of routine checkpoints, or 0 for the default.
 	interval time.Duration
 }
 
@@ -39,7 +39,7 @@ const never = -time.Second
 
 var (
 	idle    = temper{64, 1, 200, 5, 0, 5 * time.Second}
-	typical = temper{256, 1, 25, 5, 0, 2 * time.Second}
+	typical = temper{256, 1, 25, 5, 0, 0}
 	hot     = temper{2048, 2, 5, 5, 0, 500 * time.Millisecond}
 	// mix is dealt out to the plain actors in turn.
 	mix = []temper{hot, typical, idle, typical, idle, idle, typical, idle, idle, idle, typical, idle}
@@ -51,6 +51,10 @@ var (
 		history.Large:          {20 << 10, 1, 10, 5, 0, time.Second},
 		history.Branching:      typical,
 		history.Tenant:         typical,
+		history.Resting:        {64, 1, 0, 0, 0, 0},
+		history.Cramped:        {256, 1, 25, 5, 0, 2 * time.Second},
+		history.Imaged:         typical,
+		history.Streaming:      typical,
 	}
 )
 
@@ -59,8 +63,8 @@ type actor struct {
 	*history.Actor
 	r *Recorder
 	// name is the one that an admin uses.
-	name, id, url string
-	temper        temper
+	name, id, url, echoURL string
+	temper                 temper
 	// requests counts those sent. Only the writing client uses it.
 	requests uint64
 	// wanted cuts a sleeper's rest short.
@@ -94,6 +98,7 @@ func (r *Recorder) launch(ctx context.Context, load Load, outside net.PacketConn
 			archive := tar.NewWriter(w)
 			return errors.Join(archive.AddFS(witness), archive.Close())
 		})
+		a.echoURL = made.GetUrls()[echoPort]
 		if a.id, a.url = made.GetId(), made.GetUrls()[witnessPort]; err == nil && a.url == "" {
 			return errors.New("it has no URL: start a gateway")
 		}
@@ -105,8 +110,20 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 	t := a.temper
 	spec := &v1.Spec{
 		Name: path.Base(a.name), Args: []string{"sh", "-c", `cc -O2 -pthread -o run witness/witness.c && exec ./run "$@"`, "sh", a.name},
-		Ports: []uint32{witnessPort}, Interval: durationpb.New(t.interval), MemoryBytes: 256 << 20, DiskBytes: 256 << 20,
+		Ports: []uint32{witnessPort}, MemoryBytes: 256 << 20, DiskBytes: 256 << 20,
 		DurableReplies: a.Kind == history.DurableReplies,
+	}
+	if t.interval != 0 {
+		spec.Interval = durationpb.New(t.interval)
+	}
+	switch a.Kind {
+	case history.Cramped:
+		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"CRAMPED=1"}, 96<<20, 64<<20
+	case history.Streaming: // The service has one port for both protocols.
+		spec.Args[2] = `cc -O2 -o streams witness/streams.c && (./streams "$1" $7 $8 &) && ` + spec.Args[2]
+		spec.Ports = append(spec.Ports, echoPort)
+	case history.Imaged:
+		spec.Image, spec.Args = a.r.image, []string{a.name}
 	}
 	for _, n := range []int{t.pages, t.pagesPerTurn, t.turnMs, t.tickMs, t.askMs} {
 		spec.Args = append(spec.Args, fmt.Sprint(n))
@@ -115,6 +132,7 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 	case a.Kind == history.Sleeper: // Datagrams would keep it awake.
 		spec.IdleAfter = durationpb.New(history.IdleAfter)
 	case a.Kind == history.Branching: // Its forks would send them in its name.
+	case a.Kind == history.Resting: // It has no timer to send them by.
 	case outside != nil:
 		host, port, _ := net.SplitHostPort(outside.LocalAddr().String())
 		spec.Args = append(spec.Args, host, port)
@@ -130,14 +148,20 @@ func (a *actor) clients(n int) []func(context.Context) {
 	switch a.Kind {
 	case history.DurableReplies, history.SelfSaving:
 		return loops(write, read)
-	case history.Sleeper:
-		return loops(a.disturb, read, every(8*time.Second, a.save))
+	case history.Sleeper: // The gateway keeps its connection open for 1.5 s, so requests come before, while and after it falls asleep.
+		return loops(a.sometimes(history.IdleAfter+1400*time.Millisecond), read, every(8*time.Second, a.save))
 	case history.Large: // Only a resumption loads memory on demand. The history says if one is stuck.
 		return loops(write, read, save, every(6*time.Second, func(ctx context.Context) { _ = a.r.Nap(ctx, n) }))
 	case history.Branching:
 		return loops(write, read, save, every(time.Second, (&brancher{actor: a}).step))
 	case history.Tenant:
 		return loops(write, read, save, every(300*time.Millisecond, a.command), every(200*time.Millisecond, a.probe))
+	case history.Resting:
+		return loops(a.sometimes(600*time.Millisecond), read)
+	case history.Streaming: // It is moved so often that some connections see two moves.
+		return loops(write, read, save, every(20*time.Millisecond, a.stream), every(3*time.Second, func(ctx context.Context) { a.r.Move(ctx, n, "") }))
+	case history.Imaged:
+		return loops(write, read, save, every(time.Second, a.r.removeImageInUse))
 	default:
 		return loops(write, read, save)
 	}
@@ -174,17 +198,17 @@ func (a *actor) node() string {
 
 func (r *Recorder) actor(n int) *actor { return r.actors[n%len(r.actors)] }
 
-// Running counts the actors that run on each worker, forks included.
-func (r *Recorder) Running(ctx context.Context) (map[string]int, error) {
+// Running lists the ids of the actors that run on each worker, forks included.
+func (r *Recorder) Running(ctx context.Context) (map[string][]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	running := map[string]int{}
+	running := map[string][]string{}
 	for v, err := range r.api.List(ctx) {
 		if err != nil {
 			return nil, err
 		}
 		if v.State == "running" {
-			running[v.Node]++
+			running[v.Node] = append(running[v.Node], v.Id)
 		}
 	}
 	return running, nil
@@ -214,16 +238,31 @@ func (a *actor) checkpoint(ctx context.Context, label string) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	start := a.r.Now()
-	generation, err := a.r.api.Checkpoint(ctx, a.name, label)
+	res, err := a.r.api.Save(ctx, a.name, label)
 	if err != nil {
 		return 0
 	}
-	a.r.note(start, func(s history.Span) { a.Acks = append(a.Acks, history.Ack{Span: s, Generation: generation}) })
-	return generation
+	a.r.note(start, func(s history.Span) {
+		a.Acks = append(a.Acks, history.Ack{Span: s, Generation: res.Generation, Epoch: res.Epoch})
+	})
+	return res.Generation
 }
 
 // Checkpoint returns the moment that a checkpoint of the nth actor is acknowledged or fails.
 func (r *Recorder) Checkpoint(ctx context.Context, n int) { r.actor(n).checkpoint(ctx, "") }
+
+// SavedByItself waits until inspect gives the nth actor a checkpoint that is younger than its next answer.
+func (r *Recorder) SavedByItself(ctx context.Context, n int) error {
+	a := r.actor(n)
+	answered := a.fresh(ctx).End
+	return r.Await(ctx, func() []string {
+		r.inspect(ctx)
+		return r.lagging("gets no routine checkpoint", func(o *actor) bool {
+			v := last(a.Views)
+			return o != a || v.Age != nil && v.Start-*v.Age > answered
+		})
+	})
+}
 
 func (r *Recorder) inspect(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -238,9 +277,13 @@ func (r *Recorder) inspect(ctx context.Context) {
 		for _, a := range r.actors {
 			if v := seen[a.name]; v != nil {
 				a.said = strings.TrimSpace(fmt.Sprintf("%s on %q in epoch %d %s %s", v.State, v.Node, v.Epoch, v.Reason, v.LastError))
+				var age *time.Duration
+				if v.CheckpointAge != nil && v.Generation != 0 {
+					age = new(v.CheckpointAge.AsDuration())
+				}
 				a.Views = append(a.Views, history.View{
 					Span: s, State: v.State, Epoch: v.Epoch, Generation: v.Generation, RestoredFrom: v.RestoredFrom,
-					Live: v.Usage != nil, Pause: v.Usage.GetLastPause().AsDuration(),
+					Live: v.Usage != nil, Pause: v.Usage.GetLastPause().AsDuration(), Age: age,
 				})
 			}
 		}

@@ -139,8 +139,12 @@ func (b *brancher) call(ctx context.Context, verb, fork string, try attempt) (*v
 }
 
 func (b *brancher) hand(ctx context.Context, verb string, target *history.Mark, try attempt) {
-	_ = b.r.Handover(ctx, history.Handover{Verb: verb, Actor: b.name, Target: target}, func(ctx context.Context) error {
-		_, err := b.call(ctx, verb, "", try)
+	h := &history.Handover{Verb: verb, Actor: b.name, Target: target}
+	_ = b.r.handover(ctx, h, func(ctx context.Context) error {
+		_, err := b.call(ctx, verb, "", func(ctx context.Context) (*v1.Actor, error) {
+			h.Retried = b.r.Now()
+			return try(ctx)
+		})
 		return err
 	})
 }
@@ -160,14 +164,14 @@ func (b *brancher) again(ctx context.Context, c doneCall) {
 	}
 	b.r.note(start, func(s history.Span) { c.Span = s; b.Repeats = append(b.Repeats, c.Repeat) })
 	if c.fork != "" {
-		_ = b.r.removeFork(ctx, c.fork) // The history says if it is stuck.
+		_ = b.r.Discard(ctx, c.fork) // The history says if it is stuck.
 	}
 }
 
 // fork copies a mark, or with nil the present state, looks at the copy, and removes it.
 func (b *brancher) fork(ctx context.Context, of *history.Mark) {
 	req := &v1.ForkRequest{Name: b.name, NewName: fmt.Sprint(b.name, "-fork-", b.steps), RequestId: rand.Text()}
-	defer func() { _ = b.r.removeFork(ctx, req.NewName) }() // The history says if it is stuck.
+	defer func() { _ = b.r.Discard(ctx, req.NewName) }() // The history says if it is stuck.
 	if of != nil {
 		req.Generation = of.Generation
 	}
@@ -203,7 +207,8 @@ func (b *brancher) fork(ctx context.Context, of *history.Mark) {
 	b.r.note(start, func(s history.Span) { f.Span = s; b.Forks = append(b.Forks, f) })
 }
 
-func (r *Recorder) removeFork(ctx context.Context, name string) error {
+// Discard removes an actor, if there is one of that name.
+func (r *Recorder) Discard(ctx context.Context, name string) error {
 	return r.insist(ctx, "remove "+name, func(ctx context.Context) error {
 		if err := r.api.Remove(ctx, name); connect.CodeOf(err) != connect.CodeNotFound {
 			return err

@@ -2,28 +2,39 @@ package record
 
 import (
 	"context"
+	"strings"
+	"time"
 
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/test/check/history"
 )
 
 // Handover notes a call that must lose nothing, and returns its error.
 func (r *Recorder) Handover(ctx context.Context, h history.Handover, call func(context.Context) error) error {
+	return r.handover(ctx, &h, call)
+}
+
+// handover lets call add to h.
+func (r *Recorder) handover(ctx context.Context, h *history.Handover, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	start := r.Now()
 	err := call(ctx)
 	if err != nil {
-		h.Err = err.Error()
+		h.Err, h.Aborted = err.Error(), connect.CodeOf(err) == connect.CodeAborted && strings.Contains(err.Error(), " lost its instance ")
 	}
-	r.note(start, func(s history.Span) { h.Span = s; r.h.Handovers = append(r.h.Handovers, h) })
+	r.note(start, func(s history.Span) { h.Span = s; r.h.Handovers = append(r.h.Handovers, *h) })
 	return err
 }
 
-// Move tries to move the nth actor. A refusal is only noted.
-func (r *Recorder) Move(ctx context.Context, n int) {
+// Move tries to move the nth actor to a worker, or with "" to any. A refusal is only noted.
+func (r *Recorder) Move(ctx context.Context, n int, to string) {
 	name := r.actor(n).name
-	_ = r.Handover(ctx, history.Handover{Verb: "move", Actor: name}, func(ctx context.Context) error {
-		_, err := r.api.Move(ctx, name, "")
+	_ = r.Handover(ctx, history.Handover{Verb: "move", Actor: name, To: to}, func(ctx context.Context) error {
+		_, err := r.api.Move(ctx, name, to)
 		return err
 	})
 }
@@ -42,9 +53,10 @@ func (r *Recorder) Nap(ctx context.Context, n int) error {
 }
 
 // Drain returns nil once the worker may be switched off.
-func (r *Recorder) Drain(ctx context.Context, node string) error {
-	return r.Handover(ctx, history.Handover{Verb: "drain", Node: node}, func(ctx context.Context) error {
-		return r.api.Drain(ctx, []string{node}, nil)
+func (r *Recorder) Drain(ctx context.Context, node string, timeout time.Duration) error {
+	h := &history.Handover{Verb: "drain", Node: node}
+	return r.handover(ctx, h, func(ctx context.Context) error {
+		return r.api.DrainWith(ctx, &v1.DrainRequest{Nodes: []string{node}, Timeout: durationpb.New(timeout)}, func(p *v1.DrainResponse) { h.Ended = p.Ended })
 	})
 }
 

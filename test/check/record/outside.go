@@ -10,6 +10,17 @@ import (
 	"github.com/stet-run/stet/test/check/history"
 )
 
+// Listen opens the outside service at an address.
+func (t *Target) Listen(address string) (err error) {
+	if t.Calls, err = net.Listen("tcp4", address); err != nil {
+		return err
+	}
+	if t.Outside, err = net.ListenPacket("udp4", t.Calls.Addr().String()); err != nil {
+		t.Calls.Close()
+	}
+	return err
+}
+
 // listen is the outside service. It answers each datagram with the time.
 func (r *Recorder) listen(ctx context.Context, conn net.PacketConn) {
 	defer context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })()

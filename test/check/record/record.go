@@ -37,6 +37,8 @@ type Target struct {
 	Store blob.Config
 	// Outside, if not nil, is where actors send datagrams. They must reach its address.
 	Outside net.PacketConn
+	// Calls is where they connect. It has the same address, and Run closes it.
+	Calls net.Listener
 }
 
 // A Load says what to run.
@@ -60,6 +62,7 @@ type Recorder struct {
 	web     *http.Client
 	repo    *snapshot.Repo // nil without a store
 	prefix  string
+	image   string // the id of the witness's image, if an actor has it
 	actors  []*actor
 	// pace stretches the clients' rests, so that many actors do not swamp the checker.
 	pace time.Duration
@@ -99,6 +102,11 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 			return nil, err
 		}
 	}
+	if slices.Contains(load.Special, history.Imaged) {
+		if r.image, err = r.importImage(ctx); err != nil {
+			return nil, fmt.Errorf("make the witness's image: %w", err)
+		}
+	}
 	if err := r.launch(ctx, load, target.Outside); err != nil {
 		return nil, errors.Join(err, r.remove(ctx))
 	}
@@ -117,13 +125,14 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 	running.Go(func() { r.repeat(clients, 500*time.Millisecond, r.inspect) })
 	if target.Outside != nil {
 		running.Go(func() { r.listen(clients, target.Outside) })
+		running.Go(func() { r.answerCalls(clients, target.Calls) })
 	}
 	if random := mathrand.New(mathrand.NewPCG(load.Seed, 0)); load.Node == "" {
 		running.Go(func() {
 			r.repeat(clients, 4*time.Second, func(ctx context.Context) {
 				// A move that a sleeping actor refuses would still explain its next minute.
 				if n := random.IntN(len(r.actors)); r.actors[n].Kind != history.Sleeper {
-					r.Move(ctx, n)
+					r.Move(ctx, n, "")
 				}
 			})
 		})
@@ -247,7 +256,19 @@ func (r *Recorder) Settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = r.Await(ctx, func() []string {
+	if err := r.Saved(ctx, since); err != nil {
+		return err
+	}
+	if err := r.Replaced(ctx); err != nil {
+		return err
+	}
+	r.note(0, func(s history.Span) { r.h.Mended = append(r.h.Mended, s.End) })
+	return nil
+}
+
+// Saved waits until all that every actor did up to a time has been saved.
+func (r *Recorder) Saved(ctx context.Context, since time.Duration) error {
+	return r.Await(ctx, func() []string {
 		var saves sync.WaitGroup
 		saved := func(a *actor) bool { return a.saved(since) }
 		r.lagging("", func(a *actor) bool {
@@ -259,14 +280,6 @@ func (r *Recorder) Settle(ctx context.Context) error {
 		saves.Wait()
 		return r.lagging("cannot be saved", saved)
 	})
-	if err != nil {
-		return err
-	}
-	if err := r.Replaced(ctx); err != nil {
-		return err
-	}
-	r.note(0, func(s history.Span) { r.h.Mended = append(r.h.Mended, s.End) })
-	return nil
 }
 
 func settle(ctx context.Context, r *Recorder) error { return r.Settle(ctx) }
@@ -319,9 +332,12 @@ func (r *Recorder) remove(ctx context.Context) error {
 	errs := []error{r.each(ctx, func(ctx context.Context, a *actor) error { return r.api.Remove(ctx, a.name) })}
 	for fork, err := range r.api.List(ctx) {
 		if err == nil && strings.HasPrefix(fork.Name, r.prefix) {
-			err = r.removeFork(ctx, fork.Name)
+			err = r.Discard(ctx, fork.Name)
 		}
 		errs = append(errs, err)
+	}
+	if r.image != "" {
+		errs = append(errs, r.api.RemoveImage(ctx, r.image))
 	}
 	for _, id := range r.tenants.tokens {
 		errs = append(errs, r.api.RevokeToken(ctx, id))

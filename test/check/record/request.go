@@ -98,23 +98,25 @@ func (a *actor) noteClaim(c history.Claim, heard time.Duration) {
 	a.Claims = append(a.Claims, c)
 }
 
-// disturb writes to a sleeper before, while and after it falls asleep. The gateway keeps its connection open for 1.5 s.
-func (a *actor) disturb(ctx context.Context) {
-	for ctx.Err() == nil {
-		a.write(ctx)
-		select {
-		case <-a.wanted: // That was before this write.
-		default:
-		}
-		select {
-		case <-ctx.Done():
-		case <-a.wanted:
-		case <-time.After(history.IdleAfter + 1400*time.Millisecond + rand.N(1200*time.Millisecond)):
+// sometimes returns a loop that writes after rests of up to 1.2 s more than the least.
+func (a *actor) sometimes(least time.Duration) func(context.Context) {
+	return func(ctx context.Context) {
+		for ctx.Err() == nil {
+			a.write(ctx)
+			select {
+			case <-a.wanted: // That was before this write.
+			default:
+			}
+			select {
+			case <-ctx.Done():
+			case <-a.wanted:
+			case <-time.After(least + rand.N(1200*time.Millisecond)):
+			}
 		}
 	}
 }
 
-// want has a sleeper's next request sent at once.
+// want has the next of those writes sent at once.
 func (a *actor) want() {
 	select {
 	case a.wanted <- struct{}{}:

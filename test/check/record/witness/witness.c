@@ -6,6 +6,8 @@
 // usage: witness NAME PAGES PAGES_PER_TURN TURN_MS TICK_MS ASK_MS [OUTSIDE_IP OUTSIDE_PORT]
 //
 // It reads the clock every TICK_MS, and asks for a checkpoint every ASK_MS unless that is 0.
+// With a TURN_MS of 0 it has no timer, and takes a turn for each request.
+// CRAMPED in its environment has it live at its limits, and CONSTANT names a file of its image.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
@@ -36,6 +38,11 @@ static int data, counter, journal, to_child[2], from_child[2];
 static char bad[200], status[256], lineage[LINEAGE][400], claim[128] = "null";
 static const char *mapped_epoch;
 static atomic_long gap;
+
+// A cramped witness has SHARERS more processes, all with one copy of its ballast, and a deleted file that fills its disk.
+enum { BALLAST = 56 << 20, SHARERS = 2 };
+static long *ballast, filler_pages;
+static int filler;
 
 static void expect(long got, long want, const char *what) {
   if (got != want && !bad[0]) snprintf(bad, sizeof bad, "%s is %ld and not %ld, in turn %ld of epoch %ld", what, got, want, turn, epoch);
@@ -121,9 +128,26 @@ static void child(void) {
   char c;
   for (long own = 1; read(to_child[0], &c, 1) == 1; own++) {
     *shared = own;
+    long place = random() % (BALLAST / PAGE);
+    if (ballast && ballast[place * WORDS] != place + 1) own = -1;
     must(write(from_child[1], &own, sizeof own), "child");
   }
   exit(1);
+}
+
+static void check_filler(void) {
+  for (long place = 0, seen; place < filler_pages; place += 1 + random() % 512) {
+    expect(pread(filler, &seen, sizeof seen, place * PAGE), sizeof seen, "a read of the deleted file");
+    expect(seen, place, "a page of the deleted file");
+  }
+}
+
+static void check_constant(const char *path) {
+  unsigned char part[PAGE];
+  int fd = must(open(path, O_RDONLY), path);
+  for (long at = 0, n; (n = must(read(fd, part, PAGE), path)); at += n)
+    for (long i = 0; i < n; i++) expect(part[i], (at + i) % 251, "a byte of the image");
+  close(fd);
 }
 
 // notice notes a new epoch, and then compares everything.
@@ -141,6 +165,8 @@ static void notice(void) {
   struct stat s;
   must(fstat(journal, &s), "journal");
   expect(s.st_size, writes, "the count of requests in a file");
+  check_filler();
+  if (getenv("CONSTANT")) check_constant(getenv("CONSTANT"));
   unchecked = pages + blocks;
   if (pages <= SMALL) check_more(unchecked);
 }
@@ -210,7 +236,23 @@ static void beat(int fd, const char *name) {
 
 static void *map(long size, int prot, int flags, int fd) { return (void *)must((long)mmap(0, size, prot, flags, fd, 0), "mmap"); }
 
+static void share_ballast(void) {
+  ballast = map(BALLAST, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+  for (long place = 0; place < BALLAST / PAGE; place++) ballast[place * WORDS] = place + 1;
+  for (int i = 0; i < SHARERS; i++)
+    if (!must(fork(), "fork"))
+      for (;;) pause();
+}
+
+static void fill_disk(void) {
+  must(fallocate(journal, FALLOC_FL_KEEP_SIZE, 0, 1 << 20), "journal");
+  must(chmod("run", 0), "program");
+  filler = must(open(".", O_TMPFILE | O_RDWR, 0600), "filler");
+  for (long page[WORDS] = {}; write(filler, page, PAGE) == PAGE;) page[0] = ++filler_pages;
+}
+
 static void prepare(void) {
+  if (getenv("CRAMPED")) share_ballast();
   must(getrandom(&salt, sizeof salt, 0), "getrandom");
   mapped_epoch = map(PAGE, PROT_READ, MAP_SHARED, must(open("/run/stet/epoch", O_RDONLY), "epoch"));
   shared = map(PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1);
@@ -225,8 +267,9 @@ static void prepare(void) {
   must(write(counter, &turn, sizeof turn), "counter");
   for (long i = 0; i < pages; i++) fill(heap[i], i, page_turn[i]);
   for (long i = 0; i < blocks; i++) write_block(i);
+  if (ballast) fill_disk();
   pthread_t thread;
-  must(-pthread_create(&thread, 0, watch_gaps, 0), "thread");
+  if (tick_us) must(-pthread_create(&thread, 0, watch_gaps, 0), "thread");
   signal(SIGPIPE, SIG_IGN);
 }
 
@@ -249,7 +292,7 @@ int main(int argc, char **argv) {
     if (now >= next_turn) notice(), take_turn(rate), check_more(SMALL / 4), next_turn = now + turn_us;
     if (ask_us) ask(now, ask_us);
     if (now >= next_beat) beat(outside, argv[1]), next_beat = now + BEAT_US;
-    long ready = poll(fds, open_fds, ((next_turn < next_beat ? next_turn : next_beat) - now) / 1000 + 1);
+    long ready = poll(fds, open_fds, !turn_us ? -1 : ((next_turn < next_beat ? next_turn : next_beat) - now) / 1000 + 1);
     if (ready < 0) {
       expect(errno, EINTR, "the error of poll");
       interrupted++;

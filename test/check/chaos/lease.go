@@ -1,0 +1,51 @@
+package chaos
+
+import "slices"
+
+// falseAlarm has successors rebuild a worker's actors, which then go on and are saved again. At its death those copies are stale.
+func falseAlarm(s *scene) {
+	actor, node := s.victim()
+	s.fail(s.pick("pause", "hang"), node)
+	s.wait(0.7, 0.9)
+	s.mend()
+	s.wait(0.1, 0.5)
+	s.r.Checkpoint(s.ctx, actor)
+	s.fail("kill", node)
+	s.replaced(node)
+}
+
+// successorDies fails a second worker while it holds frozen copies of the first one's actors.
+func successorDies(s *scene) {
+	_, node := s.victim()
+	s.fail("kill", node)
+	s.wait(0.5, 1.5)
+	heir := s.other(node)
+	s.fail(s.pick("kill", "restart", "isolate"), heir)
+	s.wait(0.5, 2)
+	s.replaced(node)
+}
+
+// votersForget restarts most controllers at about the end of a cut-off worker's lease, and then lets it reach them, but no store.
+// They have forgotten their seals, and there is no leader to refuse it.
+func votersForget(s *scene) {
+	_, node := s.victim()
+	s.wait(5, 5.5) // Its last long grant runs out.
+	for _, store := range s.nodes(onStores) {
+		s.cut(store, "both", node)
+	}
+	lasting := s.open
+	s.open = nil
+	s.cut(node, "both", "controller", "gateway")
+	s.wait(1.2, 2.2)
+	for _, controller := range s.nodes(onControllers)[s.IntN(2):] {
+		s.fail("kill", controller)
+	}
+	s.mend()
+	s.wait(2, 3)
+	s.open = lasting
+}
+
+// other draws any worker but one.
+func (s *scene) other(node string) string {
+	return slices.DeleteFunc(s.nodes(onWorkers), func(n string) bool { return n == node })[0]
+}

@@ -1,0 +1,59 @@
+package chaos
+
+import (
+	"slices"
+
+	"github.com/stet-run/stet/test/check/history"
+)
+
+func fullDisk(s *scene) {
+	nodes := s.nodes(s.lane)
+	s.shrink("full", nodes[slices.IndexFunc(nodes, func(n string) bool { return slices.Contains(fillable, n) })], 0)
+	s.wait(3, 6)
+}
+
+func (s *scene) shrink(kind, node string, free int64) {
+	s.inflict(history.Fault{Kind: kind, Node: node}, func() error { return s.c.fill(node, free) }, func() error { return s.c.resize(node, roomy) })
+}
+
+// neighbour runs a script beside the actors of a worker, until the scene is mended.
+func (s *scene) neighbour(node, script string) (name string) {
+	s.inflict(history.Fault{Kind: history.Neighbour, Node: node},
+		func() error { name = s.r.Neighbour(s.ctx, node, script); return nil }, func() error { return s.r.Discard(s.ctx, name) })
+	return name
+}
+
+// greedyNeighbour takes all the memory, processor time or log that it can get.
+func greedyNeighbour(s *scene) {
+	_, node := s.victim()
+	s.neighbour(node, s.pick(
+		"while :; do tail /dev/zero; done",
+		"for i in 1 2 3 4; do while :; do (:); done & done; wait",
+		"yes",
+	))
+	s.wait(4, 6)
+}
+
+// neighbourFillsDisk writes, within its own limit, more than its worker has room for.
+func neighbourFillsDisk(s *scene) {
+	const node = "worker-4"
+	if actor, at := s.victim(); at != node {
+		s.r.Move(s.ctx, actor, node)
+	}
+	s.shrink(history.Neighbour, node, 512<<20)
+	s.neighbour(node, "yes | head -c 900M > big; sync big; sleep 600")
+	s.wait(8, 10)
+}
+
+// storesFillUp leaves most stores room for the live data, but not for a minute's history. Every actor must still be saved.
+func storesFillUp(s *scene) {
+	const reserve, room = 260 << 20, 200 << 20
+	_, node := s.victim()
+	hog := s.neighbour(node, "while :; do dd if=/dev/urandom of=noise bs=1M count=24 conv=notrunc 2>/dev/null; curl -s -X POST --unix-socket /run/stet/socket http://stet/checkpoint; sleep 0.3; done")
+	for _, store := range []string{"store-2", "store-3"} {
+		s.shrink("short-of-room", store, reserve+room)
+	}
+	s.wait(12, 14)
+	s.do(func() error { return s.r.Saved(s.ctx, s.r.Now()) })
+	s.do(func() error { return s.r.SaveNeighbour(s.ctx, hog) })
+}

@@ -1,0 +1,63 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stet-run/stet/test/check/history"
+)
+
+// arrival is how long a call may take to reach a leader before it must account for that time.
+const arrival = 250 * time.Millisecond
+
+func (s *subject) life(epoch uint64) life {
+	return s.lives[slices.IndexFunc(s.lives, func(l life) bool { return l.Epoch == epoch })]
+}
+
+// heldAt reports whether the actor is known to have been l's still when a call that began at start arrived, so that
+// a failover from l cannot have been over by then: l was seen afterwards, or nothing had yet happened to its worker.
+func (s *subject) heldAt(l life, start time.Duration) bool {
+	if h, ok := firstAfter(s.Heads, start+arrival); ok && h.Epoch == l.Epoch && h.Node == l.Node || l.last.Start > start {
+		return true
+	}
+	quiet := history.Span{Start: l.last.Start, End: start}
+	struck := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool { return f.Node == l.Node && f.Overlaps(quiet) })
+	return !struck && !s.mayEnd(l.Node, quiet)
+}
+
+// successLosesNothing requires that a move, suspension or drain which succeeds has kept all that the instance it found had answered,
+// whatever failed meanwhile. A drain that reports losses must name every one.
+func (s *subject) successLosesNothing() {
+	for i := 1; i < len(s.lives); i++ {
+		old, next := s.lives[i-1], s.lives[i]
+		if s.rewound(old.Epoch, next.Epoch) || s.killedLoading(old, next) {
+			continue
+		}
+		for _, call := range s.handovers(old.Node, history.Span{Start: old.first.End, End: next.first.End}) {
+			found := old.first.End < call.Start // Otherwise it may be the instance that the call left.
+			if call.Actor == "" {
+				found = old.first.End < call.End
+			}
+			unnamed := call.Verb == "drain" && call.Aborted && !strings.Contains(call.Err, s.name+" ")
+			if call.Verb != rollback && found && (call.Err == "" || unnamed) && s.heldAt(old, max(call.Start, call.Retried)) {
+				s.require(!s.forgets(next, old), Lossless, call.End, "a %s from %s reported no loss, but epoch %d answered write %d, and epoch %d began from write %d of epoch %d",
+					call.Verb, old.Node, old.Epoch, old.last.Writes, next.Epoch, next.Writes, next.Parent)
+			}
+		}
+	}
+}
+
+// refusedByTarget reports whether a move failed before its handover. The actor must then run on where it was.
+func refusedByTarget(call history.Handover) bool {
+	return call.Verb == "move" && strings.Contains(call.Err, "could not take it")
+}
+
+// movesSucceed requires that, while nothing fails, some worker can restore what the actor has become.
+func (s *subject) movesSucceed() {
+	for _, call := range s.h.Handovers {
+		if call.Verb == "move" && call.Actor == s.name && call.To == "" && (call.Err == "" || !s.mayFail(call.Span)) {
+			s.require(call.Err == "", Restorable, call.End, "with no fault near, a move failed: %s", call.Err)
+		}
+	}
+}

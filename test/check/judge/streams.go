@@ -1,0 +1,76 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/stet-run/stet/test/check/history"
+)
+
+// streamsSurvive requires every byte of a connection once and in order, and a cause for each one that breaks.
+// Nobody may take a broken one for a complete one, unless a killed program's kernel closed it.
+func (s *subject) streamsSurvive() {
+	for _, c := range s.Streams {
+		way := map[bool]string{false: "an inbound", true: "an outbound"}[c.Outbound]
+		if !s.require(c.Bad == "", Connected, c.End, "on %s connection, %s", way, c.Bad) {
+			return // It repeats its complaint from then on.
+		}
+		if c.Err == "" {
+			continue
+		}
+		s.require(s.mayBreak(c), Connected, c.End, "%s connection from %v broke after %d blocks: %s", way, c.Start, c.Blocks, c.Err)
+		killed := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+			role := s.h.Roles[f.Node]
+			return f.Overlaps(c.Span) && (role == gateway && !c.Outbound || role == worker && c.Outbound && f.Kind == "kill")
+		})
+		s.require(!c.Orderly || killed, Connected, c.End, "%s connection from %v was cut after %d blocks, and ended as if complete", way, c.Start, c.Blocks)
+	}
+}
+
+// mayBreak reports whether a call or a fault explains the end of a connection. A move or a worker's quick restart does not,
+// and neither does the death of a worker after the start of a drain that reported nothing.
+func (s *subject) mayBreak(c history.Stream) bool {
+	if c.Silent && !s.calm(c.Span) || slices.ContainsFunc(s.handovers("", c.Span), func(h history.Handover) bool { return h.Verb != "move" }) {
+		return true
+	}
+	near := history.Span{Start: c.Start - lease, End: c.End}
+	for _, node := range s.hosts(c.Span) {
+		blamed := c.Span
+		for _, call := range s.handovers(node, c.Span) {
+			if call.Verb == "drain" && len(call.Ended) > 0 {
+				return true
+			} else if call.Verb == "drain" && call.Err == "" {
+				blamed.End = min(blamed.End, call.Start)
+			}
+		}
+		if s.mayEnd(node, blamed) {
+			return true
+		}
+		if !c.Outbound && slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+			return f.Overlaps(near) && (s.h.Roles[f.Node] == gateway || f.Node == node && f.Kind == history.Isolate && f.Length() > blip && s.cuts(f, gateway))
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// hosts returns the workers that may have had the actor during the span. An epoch that never answered may have been on any.
+func (s *subject) hosts(span history.Span) (nodes []string) {
+	for i := 1; i <= len(s.lives); i++ {
+		l, until := s.lives[i-1], s.h.Ended
+		if i < len(s.lives) {
+			until = s.lives[i].first.End
+		}
+		if since := s.lives[max(i-2, 0)].last.Start; span.Overlaps(history.Span{Start: min(since, l.first.Start), End: until}) {
+			nodes = append(nodes, l.Node)
+		}
+		if i < len(s.lives) && s.lives[i].Epoch > l.Epoch+1 && span.Overlaps(history.Span{Start: l.last.Start, End: until}) {
+			for node, role := range s.h.Roles {
+				if role == worker {
+					nodes = append(nodes, node)
+				}
+			}
+		}
+	}
+	return nodes
+}
