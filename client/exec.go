@@ -35,6 +35,8 @@ type Exec struct {
 	Args, Env []string
 	// Dir and User are the actor's by default.
 	Dir, User string
+	// SavedFiles runs the command on a throwaway copy of the files of an actor that has exited, is suspended or waits to be restored.
+	SavedFiles bool
 	// Terminal, if not nil, gives the command a terminal of this size.
 	Terminal *v1.TerminalSize
 	// Stdin may be nil. A read from it may still be under way when Exec returns.
@@ -140,7 +142,7 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 	send := func(r *v1.ExecRequest) { _ = stream.Send(r) }
 	send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: &v1.ExecStart{
 		Name: s.Actor, Session: s.Session, RequestId: s.requestID, Args: s.Args, Env: s.Env, Dir: s.Dir, Terminal: s.Terminal, Stdin: s.Stdin != nil,
-		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral,
+		User: s.User, Cursor: s.Cursor, Ephemeral: s.ephemeral, SavedFiles: s.SavedFiles,
 	}}})
 	rpc.EndWith(ctx, stream)
 	first, err := stream.Receive()

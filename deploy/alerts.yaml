@@ -12,6 +12,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.actor }} would lose {{ $value | humanizeDuration }} if {{ $labels.node }} died."
+      - alert: StetActorRolledBack
+        expr: time() - stet_actor_last_loss_timestamp_seconds < 600
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.actor }} has lost work; 'stet inspect {{ $labels.actor }}' says how much."
       - alert: StetPausesLong
         expr: histogram_quantile(0.99, rate(stet_worker_pause_seconds_bucket[10m])) > 0.1
         for: 10m

@@ -21,7 +21,7 @@ type actorView struct {
 	Epoch        uint64 `json:"epoch"`
 	Generation   uint64 `json:"generation"`
 	RestoredFrom uint64 `json:"restored_from"`
-	// CheckpointAge is 0 until the first generation.
+	// CheckpointAge counts from the start of a running actor that has no generation.
 	CheckpointAge int64             `json:"checkpoint_age_ms"`
 	LastError     string            `json:"last_error"`
 	URLs          map[uint32]string `json:"urls"`
@@ -36,6 +36,7 @@ type actorView struct {
 	Memory   int64     `json:"memory_bytes"`
 	Disk     int64     `json:"disk_bytes"`
 	Usage    *usage    `json:"usage,omitempty"`
+	LastLoss *loss     `json:"last_loss,omitempty"`
 
 	// Image is an image's ID, or empty.
 	Image          string `json:"image"`
@@ -48,6 +49,21 @@ type actorView struct {
 	// Outbound is null if the actor may reach all that its worker allows.
 	Outbound []string `json:"outbound"`
 	Shared   bool     `json:"shared"`
+}
+
+type loss struct {
+	Time       time.Time `json:"time"`
+	Node       string    `json:"node"`
+	Generation uint64    `json:"generation"`
+	CutTime    time.Time `json:"cut_time,omitzero"`
+}
+
+func (l *loss) String() string {
+	what := "started again from scratch"
+	if l.Generation > 0 {
+		what = fmt.Sprintf("went back to generation %d, of %v earlier", l.Generation, l.Time.Sub(l.CutTime).Round(100*time.Millisecond))
+	}
+	return fmt.Sprintf("%s: it lost its instance on %s, and %s", l.Time.Local().Format(time.DateTime), l.Node, what)
 }
 
 type usage struct {
@@ -81,6 +97,12 @@ func newActor(m *v1.Actor) actorView {
 	maps.Copy(a.Origins, m.GetOrigins())
 	if m != nil {
 		a.ExitCode = m.ExitCode
+	}
+	if l := m.GetLastLoss(); l != nil {
+		a.LastLoss = &loss{Time: l.Time.AsTime(), Node: l.Node, Generation: l.Generation}
+		if l.CutTime != nil {
+			a.LastLoss.CutTime = l.CutTime.AsTime()
+		}
 	}
 	if u := m.GetUsage(); u != nil {
 		ms := func(d *durationpb.Duration) float64 { return float64(d.AsDuration().Microseconds()) / 1000 }

@@ -27,7 +27,8 @@ func (a *app) cp() *cobra.Command {
 
 As with cp -r, the copy goes inside a destination that is a directory, and a
 source that ends in /. stands for its contents. Paths in the actor start at its working directory.
-Write a local path that holds a colon as ./a:b. The actor needs tar.`,
+Write a local path that holds a colon as ./a:b. The actor needs tar.
+From an actor that does not run, files are copied as they were at its exit or its last checkpoint.`,
 		Args: arguments(2, 2),
 		PreRunE: func(_ *cobra.Command, args []string) error {
 			// TENANT/NAME:PATH could be a local path too, so that reading comes second.
@@ -115,14 +116,14 @@ func (a *app) copyOut(ctx context.Context, c *client.Client, from, to location) 
 		}
 		dest = filepath.Join(dest, name)
 	} else if refusal := to.wantsDirectory(); refusal != nil {
-		if code, err := c.Exec(ctx, client.Exec{Actor: from.actor, User: "0:0", Args: []string{"test", "-d", from.path}}); err != nil || code != 0 {
+		if code, err := c.Exec(ctx, client.Exec{Actor: from.actor, SavedFiles: true, User: "0:0", Args: []string{"test", "-d", from.path}}); err != nil || code != 0 {
 			return cmp.Or(err, refusal)
 		}
 	}
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() {
-		w.CloseWithError(runTar(ctx, c, client.Exec{Actor: from.actor, Stdout: io.MultiWriter(w, a.meter())}, dir, "-cf", "-", "./"+name))
+		w.CloseWithError(runTar(ctx, c, client.Exec{Actor: from.actor, SavedFiles: true, Stdout: io.MultiWriter(w, a.meter())}, dir, "-cf", "-", "./"+name))
 	}()
 	if err := archive.Unpack(r, name, dest, a.skipped); err != nil {
 		return err

@@ -50,6 +50,9 @@ func (a actorView) writeDetails(w io.Writer) {
 	if a.RestoredFrom != 0 {
 		row(w, "Restored from:", a.RestoredFrom)
 	}
+	if a.LastLoss != nil {
+		row(w, "Last loss:", a.LastLoss)
+	}
 	if a.Interval == 0 {
 		row(w, "Saved:", a.saved()+"; only on request")
 	} else {

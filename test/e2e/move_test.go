@@ -47,6 +47,9 @@ func TestAnActorThatWasNeverSavedShowsItsAgeAndItsRestart(t *testing.T) {
 	if got := c.Run("events", "a"); !strings.Contains(got, "from scratch") {
 		t.Errorf("its events say only: %s", got)
 	}
+	if got := c.Run("inspect", "a"); !strings.Contains(got, "lost its instance on worker-1, and started again from scratch") {
+		t.Errorf("inspect says only: %s", got)
+	}
 }
 
 func TestAWorkerThatIsKilledDuringALoadOnDemandKeepsItsOtherActors(t *testing.T) {
@@ -64,4 +67,41 @@ func TestAWorkerThatIsKilledDuringALoadOnDemandKeepsItsOtherActors(t *testing.T)
 	c.Run("fault", "restart", "worker-1")
 	must(t, a.Check(t.Context()))
 	c.Run("exec", "neighbour", "--", "test", "-e", "unsaved")
+}
+
+func TestAnActorThatNoGatewayReachesMoves(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	url := runCounter(c, "a", "--node", "worker-1")
+	c.Run("run", "--name", "private", "--node", "worker-1", "--", "sleep", "600")
+	expect(t, url+"/add", 1)
+	c.Run("fault", "isolate", "worker-1", "--from", "gateway")
+	time.Sleep(100 * time.Millisecond) // The gateway trusts its last probe for less than that.
+	expect(t, url+"/add", 2)
+	if a, private := c.Inspect("a"), c.Inspect("private"); a.Node != "worker-2" || private.Epoch != 1 {
+		t.Errorf("got %+v and %+v", a, private)
+	}
+}
+
+func TestFilesAreCopiedOutOfAnActorThatDoesNotRun(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "sh", "-c",
+		"echo draft >result; until [ -e go ]; do sleep 0.05; done; (while :; do date >noise; done) & echo final >result")
+	holds := func(want string) {
+		t.Helper()
+		path := filepath.Join(t.TempDir(), "result")
+		c.Run("cp", "a:result", path)
+		if got, err := os.ReadFile(path); string(got) != want {
+			t.Errorf("got %q, %v; want %q", got, err, want)
+		}
+	}
+	c.Eventually(func() error { _, err := c.Try("exec", "a", "--", "test", "-s", "result"); return err })
+	c.Run("suspend", "a")
+	holds("draft\n")
+	c.Run("resume", "a")
+	_, _ = c.Try("exec", "a", "--", "touch", "go") // The actor may end before the command is seen to.
+	c.Await("a", func(now localtest.Actor) bool { return now.State == "exited" })
+	c.Run("fault", "kill", "worker-1")
+	holds("final\n")
+	fails(t, c, "No such file", "cp", "a:missing", t.TempDir())
+	fails(t, c, "has exited", "exec", "a", "--", "true")
 }

@@ -1138,7 +1138,9 @@ type AnnounceRequest struct {
 	// For a gateway, the host:port of its metrics.
 	PeerAddress string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// For a gateway, the origins that browsers are given, with * for a port's label. Empty if it serves none.
-	Origins       string `protobuf:"bytes,3,opt,name=origins,proto3" json:"origins,omitempty"`
+	Origins string `protobuf:"bytes,3,opt,name=origins,proto3" json:"origins,omitempty"`
+	// For a gateway, the addresses of the workers that it has tried in vain for some time.
+	Unreachable   []string `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,8 +1196,17 @@ func (x *AnnounceRequest) GetOrigins() string {
 	return ""
 }
 
+func (x *AnnounceRequest) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
+}
+
 type AnnounceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The workers that some gateway cannot reach, which this one should try too.
+	Suspects      []string `protobuf:"bytes,1,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,6 +1239,13 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
 	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AnnounceResponse) GetSuspects() []string {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
 }
 
 type RejoinRequest struct {
@@ -1503,6 +1521,7 @@ type LocateRequest struct {
 	Id   string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Count an actor that is pending as at rest, and let one that is asleep sleep on.
 	Pending       bool `protobuf:"varint,3,opt,name=pending,proto3" json:"pending,omitempty"`
+	Reader        bool `protobuf:"varint,4,opt,name=reader,proto3" json:"reader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1554,6 +1573,13 @@ func (x *LocateRequest) GetId() string {
 func (x *LocateRequest) GetPending() bool {
 	if x != nil {
 		return x.Pending
+	}
+	return false
+}
+
+func (x *LocateRequest) GetReader() bool {
+	if x != nil {
+		return x.Reader
 	}
 	return false
 }
@@ -1646,7 +1672,9 @@ type LocateResponse struct {
 	Epoch   uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Rest    string `protobuf:"bytes,4,opt,name=rest,proto3" json:"rest,omitempty"`
 	// Unset by earlier releases.
-	Route         *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
+	Route *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
+	// If asked for, and the actor does not run: the address of a worker that can open its saved files.
+	Reader        string `protobuf:"bytes,6,opt,name=reader,proto3" json:"reader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1714,6 +1742,13 @@ func (x *LocateResponse) GetRoute() *Route {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *LocateResponse) GetReader() string {
+	if x != nil {
+		return x.Reader
+	}
+	return ""
 }
 
 type Report_Instance struct {
@@ -1985,12 +2020,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x13AuthenticateRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\".\n" +
 	"\x14AuthenticateResponse\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"h\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\x8a\x01\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
-	"\aorigins\x18\x03 \x01(\tR\aorigins\"\x12\n" +
-	"\x10AnnounceResponse\"*\n" +
+	"\aorigins\x18\x03 \x01(\tR\aorigins\x12 \n" +
+	"\vunreachable\x18\x04 \x03(\tR\vunreachable\".\n" +
+	"\x10AnnounceResponse\x12\x1a\n" +
+	"\bsuspects\x18\x01 \x03(\tR\bsuspects\"*\n" +
 	"\rRejoinRequest\x12\x19\n" +
 	"\bpeer_url\x18\x01 \x01(\tR\apeerUrl\"*\n" +
 	"\x0eRejoinResponse\x12\x18\n" +
@@ -2008,20 +2045,22 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
 	"\x13WatchRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.stet.v1.RouteR\x06routes\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"M\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"e\n" +
 	"\rLocateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
-	"\apending\x18\x03 \x01(\bR\apending\"\x1d\n" +
+	"\apending\x18\x03 \x01(\bR\apending\x12\x16\n" +
+	"\x06reader\x18\x04 \x01(\bR\x06reader\"\x1d\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
-	"\fDozeResponse\"\x8a\x01\n" +
+	"\fDozeResponse\"\xa2\x01\n" +
 	"\x0eLocateResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\tR\x04rest\x12$\n" +
-	"\x05route\x18\x05 \x01(\v2\x0e.stet.v1.RouteR\x05route2\xcd\x03\n" +
+	"\x05route\x18\x05 \x01(\v2\x0e.stet.v1.RouteR\x05route\x12\x16\n" +
+	"\x06reader\x18\x06 \x01(\tR\x06reader2\xcd\x03\n" +
 	"\x0eControlService\x126\n" +
 	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12J\n" +
 	"\vWatchRoutes\x12\x1b.stet.v1.WatchRoutesRequest\x1a\x1c.stet.v1.WatchRoutesResponse0\x01\x129\n" +

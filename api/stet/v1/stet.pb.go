@@ -253,7 +253,7 @@ type Actor struct {
 	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The generation that this instance began from, or 0 before any restore.
 	RestoredFrom uint64 `protobuf:"varint,8,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
-	// The time since the last committed cut. Unset if there is none.
+	// The time since the last committed cut or, if it runs and has none, since its start.
 	CheckpointAge *durationpb.Duration `protobuf:"bytes,9,opt,name=checkpoint_age,json=checkpointAge,proto3" json:"checkpoint_age,omitempty"`
 	// Why the last checkpoint or start failed. Empty after a success.
 	LastError string `protobuf:"bytes,10,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
@@ -267,6 +267,8 @@ type Actor struct {
 	Created  *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=created,proto3" json:"created,omitempty"`
 	// Set while it runs.
 	Usage *Usage `protobuf:"bytes,15,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The last time that it was rolled back unasked. Unset if it never was.
+	LastLoss *Loss `protobuf:"bytes,40,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// When it will be removed, if it has a lifetime.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Every tenant may fork it.
@@ -417,6 +419,13 @@ func (x *Actor) GetUsage() *Usage {
 	return nil
 }
 
+func (x *Actor) GetLastLoss() *Loss {
+	if x != nil {
+		return x.LastLoss
+	}
+	return nil
+}
+
 func (x *Actor) GetExpires() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Expires
@@ -429,6 +438,77 @@ func (x *Actor) GetShared() bool {
 		return x.Shared
 	}
 	return false
+}
+
+// A Loss is the end of an instance that had not been saved to its last moment.
+type Loss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	// The worker that ran the instance.
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// What the actor went back to, and the instant that it holds. Both are unset if it started again from scratch.
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	CutTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=cut_time,json=cutTime,proto3" json:"cut_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_stet_v1_stet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Loss) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Loss) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Loss) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Loss) GetCutTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CutTime
+	}
+	return nil
 }
 
 // Usage describes one instance of an actor since it started.
@@ -446,7 +526,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_stet_v1_stet_proto_msgTypes[3]
+	mi := &file_stet_v1_stet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +538,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[3]
+	mi := &file_stet_v1_stet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +551,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{3}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Usage) GetMemoryBytes() int64 {
@@ -528,7 +608,7 @@ type RunRequest struct {
 
 func (x *RunRequest) Reset() {
 	*x = RunRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[4]
+	mi := &file_stet_v1_stet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +620,7 @@ func (x *RunRequest) String() string {
 func (*RunRequest) ProtoMessage() {}
 
 func (x *RunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[4]
+	mi := &file_stet_v1_stet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +633,7 @@ func (x *RunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRequest.ProtoReflect.Descriptor instead.
 func (*RunRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{4}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunRequest) GetSpec() *Spec {
@@ -591,7 +671,7 @@ type RunArchiveRequest struct {
 
 func (x *RunArchiveRequest) Reset() {
 	*x = RunArchiveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[5]
+	mi := &file_stet_v1_stet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +683,7 @@ func (x *RunArchiveRequest) String() string {
 func (*RunArchiveRequest) ProtoMessage() {}
 
 func (x *RunArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[5]
+	mi := &file_stet_v1_stet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +696,7 @@ func (x *RunArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RunArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{5}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunArchiveRequest) GetRun() *RunRequest {
@@ -649,7 +729,7 @@ type RunResponse struct {
 
 func (x *RunResponse) Reset() {
 	*x = RunResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[6]
+	mi := &file_stet_v1_stet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +741,7 @@ func (x *RunResponse) String() string {
 func (*RunResponse) ProtoMessage() {}
 
 func (x *RunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[6]
+	mi := &file_stet_v1_stet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +754,7 @@ func (x *RunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunResponse.ProtoReflect.Descriptor instead.
 func (*RunResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{6}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunResponse) GetActor() *Actor {
@@ -697,7 +777,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[7]
+	mi := &file_stet_v1_stet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +789,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[7]
+	mi := &file_stet_v1_stet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +802,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{7}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRequest) GetPageSize() uint32 {
@@ -757,7 +837,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[8]
+	mi := &file_stet_v1_stet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +849,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[8]
+	mi := &file_stet_v1_stet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +862,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{8}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListResponse) GetActors() []*Actor {
@@ -808,7 +888,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[9]
+	mi := &file_stet_v1_stet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +900,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[9]
+	mi := &file_stet_v1_stet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +913,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{9}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InspectRequest) GetName() string {
@@ -852,7 +932,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[10]
+	mi := &file_stet_v1_stet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +944,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[10]
+	mi := &file_stet_v1_stet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +957,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{10}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InspectResponse) GetActor() *Actor {
@@ -899,7 +979,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[11]
+	mi := &file_stet_v1_stet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +991,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[11]
+	mi := &file_stet_v1_stet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1004,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointRequest) GetName() string {
@@ -959,7 +1039,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[12]
+	mi := &file_stet_v1_stet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1051,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[12]
+	mi := &file_stet_v1_stet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1064,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointResponse) GetGeneration() uint64 {
@@ -1011,7 +1091,7 @@ type TerminalSize struct {
 
 func (x *TerminalSize) Reset() {
 	*x = TerminalSize{}
-	mi := &file_stet_v1_stet_proto_msgTypes[13]
+	mi := &file_stet_v1_stet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1103,7 @@ func (x *TerminalSize) String() string {
 func (*TerminalSize) ProtoMessage() {}
 
 func (x *TerminalSize) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[13]
+	mi := &file_stet_v1_stet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1116,7 @@ func (x *TerminalSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminalSize.ProtoReflect.Descriptor instead.
 func (*TerminalSize) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TerminalSize) GetRows() uint32 {
@@ -1075,14 +1155,17 @@ type ExecStart struct {
 	// As in StartCommandRequest.
 	RequestId string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// As in StartCommandRequest.
-	Ephemeral     bool `protobuf:"varint,11,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	Ephemeral bool `protobuf:"varint,11,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	// If the actor has exited, is suspended or waits to be restored, run the command on a throwaway copy of its newest
+	// generation's files, with no network. That ends with the call.
+	SavedFiles    bool `protobuf:"varint,12,opt,name=saved_files,json=savedFiles,proto3" json:"saved_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecStart) Reset() {
 	*x = ExecStart{}
-	mi := &file_stet_v1_stet_proto_msgTypes[14]
+	mi := &file_stet_v1_stet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1177,7 @@ func (x *ExecStart) String() string {
 func (*ExecStart) ProtoMessage() {}
 
 func (x *ExecStart) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[14]
+	mi := &file_stet_v1_stet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1190,7 @@ func (x *ExecStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecStart.ProtoReflect.Descriptor instead.
 func (*ExecStart) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExecStart) GetName() string {
@@ -1187,6 +1270,13 @@ func (x *ExecStart) GetEphemeral() bool {
 	return false
 }
 
+func (x *ExecStart) GetSavedFiles() bool {
+	if x != nil {
+		return x.SavedFiles
+	}
+	return false
+}
+
 type ExecRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1204,7 +1294,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[15]
+	mi := &file_stet_v1_stet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1306,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[15]
+	mi := &file_stet_v1_stet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1319,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExecRequest) GetKind() isExecRequest_Kind {
@@ -1358,7 +1448,7 @@ type ExecResponse struct {
 
 func (x *ExecResponse) Reset() {
 	*x = ExecResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[16]
+	mi := &file_stet_v1_stet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1460,7 @@ func (x *ExecResponse) String() string {
 func (*ExecResponse) ProtoMessage() {}
 
 func (x *ExecResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[16]
+	mi := &file_stet_v1_stet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1473,7 @@ func (x *ExecResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecResponse.ProtoReflect.Descriptor instead.
 func (*ExecResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExecResponse) GetKind() isExecResponse_Kind {
@@ -1535,7 +1625,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[17]
+	mi := &file_stet_v1_stet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1637,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[17]
+	mi := &file_stet_v1_stet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1650,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogsRequest) GetName() string {
@@ -1595,7 +1685,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_stet_v1_stet_proto_msgTypes[18]
+	mi := &file_stet_v1_stet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1697,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[18]
+	mi := &file_stet_v1_stet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1710,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cursor) GetOffset() int64 {
@@ -1651,7 +1741,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_stet_v1_stet_proto_msgTypes[19]
+	mi := &file_stet_v1_stet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1753,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[19]
+	mi := &file_stet_v1_stet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1766,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Record) GetName() string {
@@ -1724,7 +1814,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	mi := &file_stet_v1_stet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1826,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[20]
+	mi := &file_stet_v1_stet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1839,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -1774,7 +1864,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[21]
+	mi := &file_stet_v1_stet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1876,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[21]
+	mi := &file_stet_v1_stet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1889,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{22}
 }
 
 type MoveRequest struct {
@@ -1814,7 +1904,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[22]
+	mi := &file_stet_v1_stet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1916,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[22]
+	mi := &file_stet_v1_stet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1929,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveRequest) GetName() string {
@@ -1872,7 +1962,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[23]
+	mi := &file_stet_v1_stet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1974,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[23]
+	mi := &file_stet_v1_stet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1987,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveResponse) GetActor() *Actor {
@@ -1917,7 +2007,7 @@ type SuspendRequest struct {
 
 func (x *SuspendRequest) Reset() {
 	*x = SuspendRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[24]
+	mi := &file_stet_v1_stet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2019,7 @@ func (x *SuspendRequest) String() string {
 func (*SuspendRequest) ProtoMessage() {}
 
 func (x *SuspendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[24]
+	mi := &file_stet_v1_stet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2032,7 @@ func (x *SuspendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendRequest.ProtoReflect.Descriptor instead.
 func (*SuspendRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{24}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SuspendRequest) GetName() string {
@@ -1968,7 +2058,7 @@ type SuspendResponse struct {
 
 func (x *SuspendResponse) Reset() {
 	*x = SuspendResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[25]
+	mi := &file_stet_v1_stet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2070,7 @@ func (x *SuspendResponse) String() string {
 func (*SuspendResponse) ProtoMessage() {}
 
 func (x *SuspendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[25]
+	mi := &file_stet_v1_stet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2083,7 @@ func (x *SuspendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendResponse.ProtoReflect.Descriptor instead.
 func (*SuspendResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{25}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SuspendResponse) GetActor() *Actor {
@@ -2013,7 +2103,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[26]
+	mi := &file_stet_v1_stet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2115,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[26]
+	mi := &file_stet_v1_stet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2128,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{26}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResumeRequest) GetName() string {
@@ -2064,7 +2154,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[27]
+	mi := &file_stet_v1_stet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2166,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[27]
+	mi := &file_stet_v1_stet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2179,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{27}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResumeResponse) GetActor() *Actor {
@@ -2118,7 +2208,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[28]
+	mi := &file_stet_v1_stet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2220,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[28]
+	mi := &file_stet_v1_stet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2233,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{28}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ForkRequest) GetName() string {
@@ -2211,7 +2301,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	mi := &file_stet_v1_stet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2313,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[29]
+	mi := &file_stet_v1_stet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2326,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{29}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UpdateRequest) GetName() string {
@@ -2283,7 +2373,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	mi := &file_stet_v1_stet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2385,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[30]
+	mi := &file_stet_v1_stet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2398,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{30}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateResponse) GetActor() *Actor {
@@ -2327,7 +2417,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[31]
+	mi := &file_stet_v1_stet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2429,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[31]
+	mi := &file_stet_v1_stet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2442,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{31}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ForkResponse) GetActor() *Actor {
@@ -2373,7 +2463,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[32]
+	mi := &file_stet_v1_stet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2475,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[32]
+	mi := &file_stet_v1_stet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2488,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{32}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RollbackRequest) GetName() string {
@@ -2431,7 +2521,7 @@ type RollbackResponse struct {
 
 func (x *RollbackResponse) Reset() {
 	*x = RollbackResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[33]
+	mi := &file_stet_v1_stet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2533,7 @@ func (x *RollbackResponse) String() string {
 func (*RollbackResponse) ProtoMessage() {}
 
 func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[33]
+	mi := &file_stet_v1_stet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2546,7 @@ func (x *RollbackResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackResponse.ProtoReflect.Descriptor instead.
 func (*RollbackResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{33}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RollbackResponse) GetActor() *Actor {
@@ -2475,7 +2565,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[34]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2577,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[34]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2590,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{34}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HistoryRequest) GetName() string {
@@ -2521,7 +2611,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2623,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2636,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Generation) GetGeneration() uint64 {
@@ -2580,7 +2670,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2682,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2695,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HistoryResponse) GetGenerations() []*Generation {
@@ -2624,7 +2714,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2726,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2739,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckRequest) GetName() string {
@@ -2671,7 +2761,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2773,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2786,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckResponse) GetGenerations() uint64 {
@@ -2741,7 +2831,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2843,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2856,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Node) GetName() string {
@@ -2833,7 +2923,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2935,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2948,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
 }
 
 type ListNodesResponse struct {
@@ -2870,7 +2960,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2972,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2985,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2921,7 +3011,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3023,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3036,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DrainRequest) GetNodes() []string {
@@ -3004,7 +3094,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3106,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3119,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DrainResponse) GetRemaining() uint32 {
@@ -3084,7 +3174,7 @@ type UncordonRequest struct {
 
 func (x *UncordonRequest) Reset() {
 	*x = UncordonRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3186,7 @@ func (x *UncordonRequest) String() string {
 func (*UncordonRequest) ProtoMessage() {}
 
 func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3199,7 @@ func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonRequest.ProtoReflect.Descriptor instead.
 func (*UncordonRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *UncordonRequest) GetNodes() []string {
@@ -3134,7 +3224,7 @@ type UncordonResponse struct {
 
 func (x *UncordonResponse) Reset() {
 	*x = UncordonResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3236,7 @@ func (x *UncordonResponse) String() string {
 func (*UncordonResponse) ProtoMessage() {}
 
 func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3249,7 @@ func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonResponse.ProtoReflect.Descriptor instead.
 func (*UncordonResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
 }
 
 type RemoveNodeRequest struct {
@@ -3172,7 +3262,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3274,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3287,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3222,7 +3312,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3324,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3337,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
 }
 
 type ScrubNodeRequest struct {
@@ -3259,7 +3349,7 @@ type ScrubNodeRequest struct {
 
 func (x *ScrubNodeRequest) Reset() {
 	*x = ScrubNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3361,7 @@ func (x *ScrubNodeRequest) String() string {
 func (*ScrubNodeRequest) ProtoMessage() {}
 
 func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3374,7 @@ func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
 func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ScrubNodeRequest) GetName() string {
@@ -3304,7 +3394,7 @@ type ScrubNodeResponse struct {
 
 func (x *ScrubNodeResponse) Reset() {
 	*x = ScrubNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3406,7 @@ func (x *ScrubNodeResponse) String() string {
 func (*ScrubNodeResponse) ProtoMessage() {}
 
 func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3419,7 @@ func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
 func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ScrubNodeResponse) GetDamaged() uint64 {
@@ -3348,7 +3438,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3450,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3463,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HaltRequest) GetRequestId() string {
@@ -3393,7 +3483,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3495,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3508,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -3437,7 +3527,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3539,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3552,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WakeRequest) GetRequestId() string {
@@ -3482,7 +3572,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3584,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3597,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -3529,7 +3619,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3631,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3644,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Token) GetId() string {
@@ -3598,7 +3688,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3700,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3713,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -3658,7 +3748,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3760,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3773,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -3710,7 +3800,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3812,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3825,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -3754,7 +3844,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3856,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3869,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3798,7 +3888,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +3900,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3913,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -3841,7 +3931,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3943,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3956,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
@@ -3899,7 +3989,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_entrypoint\" \n" +
 	"\bOutbound\x12\x14\n" +
-	"\x05allow\x18\x01 \x03(\tR\x05allow\"\x80\x06\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xac\x06\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3920,7 +4010,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\texit_code\x18\f \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12!\n" +
 	"\x04spec\x18\r \x01(\v2\r.stet.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12$\n" +
-	"\x05usage\x18\x0f \x01(\v2\x0e.stet.v1.UsageR\x05usage\x124\n" +
+	"\x05usage\x18\x0f \x01(\v2\x0e.stet.v1.UsageR\x05usage\x12*\n" +
+	"\tlast_loss\x18( \x01(\v2\r.stet.v1.LossR\blastLoss\x124\n" +
 	"\aexpires\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x16\n" +
 	"\x06shared\x18\x1a \x01(\bR\x06shared\x1a7\n" +
 	"\tUrlsEntry\x12\x10\n" +
@@ -3930,7 +4021,14 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_exit_code\"\x94\x02\n" +
+	"_exit_code\"\xa1\x01\n" +
+	"\x04Loss\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x125\n" +
+	"\bcut_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\"\x94\x02\n" +
 	"\x05Usage\x12!\n" +
 	"\fmemory_bytes\x18\x01 \x01(\x03R\vmemoryBytes\x12 \n" +
 	"\vcheckpoints\x18\x02 \x01(\x04R\vcheckpoints\x12-\n" +
@@ -3978,7 +4076,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"6\n" +
 	"\fTerminalSize\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x12\n" +
-	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xa3\x02\n" +
+	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xc4\x02\n" +
 	"\tExecStart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\tR\asession\x12\x12\n" +
@@ -3992,7 +4090,9 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\n" +
 	" \x01(\tR\trequestId\x12\x1c\n" +
-	"\tephemeral\x18\v \x01(\bR\tephemeral\"\xdd\x01\n" +
+	"\tephemeral\x18\v \x01(\bR\tephemeral\x12\x1f\n" +
+	"\vsaved_files\x18\f \x01(\bR\n" +
+	"savedFiles\"\xdd\x01\n" +
 	"\vExecRequest\x12*\n" +
 	"\x05start\x18\x01 \x01(\v2\x12.stet.v1.ExecStartH\x00R\x05start\x12\x16\n" +
 	"\x05stdin\x18\x02 \x01(\fH\x00R\x05stdin\x12!\n" +
@@ -4231,187 +4331,191 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Outbound)(nil),              // 1: stet.v1.Outbound
 	(*Actor)(nil),                 // 2: stet.v1.Actor
-	(*Usage)(nil),                 // 3: stet.v1.Usage
-	(*RunRequest)(nil),            // 4: stet.v1.RunRequest
-	(*RunArchiveRequest)(nil),     // 5: stet.v1.RunArchiveRequest
-	(*RunResponse)(nil),           // 6: stet.v1.RunResponse
-	(*ListRequest)(nil),           // 7: stet.v1.ListRequest
-	(*ListResponse)(nil),          // 8: stet.v1.ListResponse
-	(*InspectRequest)(nil),        // 9: stet.v1.InspectRequest
-	(*InspectResponse)(nil),       // 10: stet.v1.InspectResponse
-	(*CheckpointRequest)(nil),     // 11: stet.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),    // 12: stet.v1.CheckpointResponse
-	(*TerminalSize)(nil),          // 13: stet.v1.TerminalSize
-	(*ExecStart)(nil),             // 14: stet.v1.ExecStart
-	(*ExecRequest)(nil),           // 15: stet.v1.ExecRequest
-	(*ExecResponse)(nil),          // 16: stet.v1.ExecResponse
-	(*LogsRequest)(nil),           // 17: stet.v1.LogsRequest
-	(*Cursor)(nil),                // 18: stet.v1.Cursor
-	(*Record)(nil),                // 19: stet.v1.Record
-	(*RemoveRequest)(nil),         // 20: stet.v1.RemoveRequest
-	(*RemoveResponse)(nil),        // 21: stet.v1.RemoveResponse
-	(*MoveRequest)(nil),           // 22: stet.v1.MoveRequest
-	(*MoveResponse)(nil),          // 23: stet.v1.MoveResponse
-	(*SuspendRequest)(nil),        // 24: stet.v1.SuspendRequest
-	(*SuspendResponse)(nil),       // 25: stet.v1.SuspendResponse
-	(*ResumeRequest)(nil),         // 26: stet.v1.ResumeRequest
-	(*ResumeResponse)(nil),        // 27: stet.v1.ResumeResponse
-	(*ForkRequest)(nil),           // 28: stet.v1.ForkRequest
-	(*UpdateRequest)(nil),         // 29: stet.v1.UpdateRequest
-	(*UpdateResponse)(nil),        // 30: stet.v1.UpdateResponse
-	(*ForkResponse)(nil),          // 31: stet.v1.ForkResponse
-	(*RollbackRequest)(nil),       // 32: stet.v1.RollbackRequest
-	(*RollbackResponse)(nil),      // 33: stet.v1.RollbackResponse
-	(*HistoryRequest)(nil),        // 34: stet.v1.HistoryRequest
-	(*Generation)(nil),            // 35: stet.v1.Generation
-	(*HistoryResponse)(nil),       // 36: stet.v1.HistoryResponse
-	(*CheckRequest)(nil),          // 37: stet.v1.CheckRequest
-	(*CheckResponse)(nil),         // 38: stet.v1.CheckResponse
-	(*Node)(nil),                  // 39: stet.v1.Node
-	(*ListNodesRequest)(nil),      // 40: stet.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 41: stet.v1.ListNodesResponse
-	(*DrainRequest)(nil),          // 42: stet.v1.DrainRequest
-	(*DrainResponse)(nil),         // 43: stet.v1.DrainResponse
-	(*UncordonRequest)(nil),       // 44: stet.v1.UncordonRequest
-	(*UncordonResponse)(nil),      // 45: stet.v1.UncordonResponse
-	(*RemoveNodeRequest)(nil),     // 46: stet.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 47: stet.v1.RemoveNodeResponse
-	(*ScrubNodeRequest)(nil),      // 48: stet.v1.ScrubNodeRequest
-	(*ScrubNodeResponse)(nil),     // 49: stet.v1.ScrubNodeResponse
-	(*HaltRequest)(nil),           // 50: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 51: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 52: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 53: stet.v1.WakeResponse
-	(*Token)(nil),                 // 54: stet.v1.Token
-	(*CreateTokenRequest)(nil),    // 55: stet.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 56: stet.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 57: stet.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 58: stet.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 59: stet.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 60: stet.v1.RevokeTokenResponse
-	nil,                           // 61: stet.v1.Spec.LabelsEntry
-	nil,                           // 62: stet.v1.Actor.UrlsEntry
-	nil,                           // 63: stet.v1.Actor.OriginsEntry
-	nil,                           // 64: stet.v1.ListRequest.LabelsEntry
-	nil,                           // 65: stet.v1.ForkRequest.LabelsEntry
-	nil,                           // 66: stet.v1.DrainResponse.WaitingEntry
-	nil,                           // 67: stet.v1.DrainResponse.LostEntry
-	nil,                           // 68: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 69: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 70: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 71: google.protobuf.Timestamp
+	(*Loss)(nil),                  // 3: stet.v1.Loss
+	(*Usage)(nil),                 // 4: stet.v1.Usage
+	(*RunRequest)(nil),            // 5: stet.v1.RunRequest
+	(*RunArchiveRequest)(nil),     // 6: stet.v1.RunArchiveRequest
+	(*RunResponse)(nil),           // 7: stet.v1.RunResponse
+	(*ListRequest)(nil),           // 8: stet.v1.ListRequest
+	(*ListResponse)(nil),          // 9: stet.v1.ListResponse
+	(*InspectRequest)(nil),        // 10: stet.v1.InspectRequest
+	(*InspectResponse)(nil),       // 11: stet.v1.InspectResponse
+	(*CheckpointRequest)(nil),     // 12: stet.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),    // 13: stet.v1.CheckpointResponse
+	(*TerminalSize)(nil),          // 14: stet.v1.TerminalSize
+	(*ExecStart)(nil),             // 15: stet.v1.ExecStart
+	(*ExecRequest)(nil),           // 16: stet.v1.ExecRequest
+	(*ExecResponse)(nil),          // 17: stet.v1.ExecResponse
+	(*LogsRequest)(nil),           // 18: stet.v1.LogsRequest
+	(*Cursor)(nil),                // 19: stet.v1.Cursor
+	(*Record)(nil),                // 20: stet.v1.Record
+	(*RemoveRequest)(nil),         // 21: stet.v1.RemoveRequest
+	(*RemoveResponse)(nil),        // 22: stet.v1.RemoveResponse
+	(*MoveRequest)(nil),           // 23: stet.v1.MoveRequest
+	(*MoveResponse)(nil),          // 24: stet.v1.MoveResponse
+	(*SuspendRequest)(nil),        // 25: stet.v1.SuspendRequest
+	(*SuspendResponse)(nil),       // 26: stet.v1.SuspendResponse
+	(*ResumeRequest)(nil),         // 27: stet.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 28: stet.v1.ResumeResponse
+	(*ForkRequest)(nil),           // 29: stet.v1.ForkRequest
+	(*UpdateRequest)(nil),         // 30: stet.v1.UpdateRequest
+	(*UpdateResponse)(nil),        // 31: stet.v1.UpdateResponse
+	(*ForkResponse)(nil),          // 32: stet.v1.ForkResponse
+	(*RollbackRequest)(nil),       // 33: stet.v1.RollbackRequest
+	(*RollbackResponse)(nil),      // 34: stet.v1.RollbackResponse
+	(*HistoryRequest)(nil),        // 35: stet.v1.HistoryRequest
+	(*Generation)(nil),            // 36: stet.v1.Generation
+	(*HistoryResponse)(nil),       // 37: stet.v1.HistoryResponse
+	(*CheckRequest)(nil),          // 38: stet.v1.CheckRequest
+	(*CheckResponse)(nil),         // 39: stet.v1.CheckResponse
+	(*Node)(nil),                  // 40: stet.v1.Node
+	(*ListNodesRequest)(nil),      // 41: stet.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 42: stet.v1.ListNodesResponse
+	(*DrainRequest)(nil),          // 43: stet.v1.DrainRequest
+	(*DrainResponse)(nil),         // 44: stet.v1.DrainResponse
+	(*UncordonRequest)(nil),       // 45: stet.v1.UncordonRequest
+	(*UncordonResponse)(nil),      // 46: stet.v1.UncordonResponse
+	(*RemoveNodeRequest)(nil),     // 47: stet.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 48: stet.v1.RemoveNodeResponse
+	(*ScrubNodeRequest)(nil),      // 49: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 50: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 51: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 52: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 53: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 54: stet.v1.WakeResponse
+	(*Token)(nil),                 // 55: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 56: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 57: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 58: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 59: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 60: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 61: stet.v1.RevokeTokenResponse
+	nil,                           // 62: stet.v1.Spec.LabelsEntry
+	nil,                           // 63: stet.v1.Actor.UrlsEntry
+	nil,                           // 64: stet.v1.Actor.OriginsEntry
+	nil,                           // 65: stet.v1.ListRequest.LabelsEntry
+	nil,                           // 66: stet.v1.ForkRequest.LabelsEntry
+	nil,                           // 67: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 68: stet.v1.DrainResponse.LostEntry
+	nil,                           // 69: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 70: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 71: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 72: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	70, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	70, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	70, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
-	61, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
+	71, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	71, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	71, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
+	62, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
 	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
-	70, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	62, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	63, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	71, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	63, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	64, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
 	0,  // 8: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	71, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
-	3,  // 10: stet.v1.Actor.usage:type_name -> stet.v1.Usage
-	71, // 11: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
-	70, // 12: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	70, // 13: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	0,  // 14: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
-	4,  // 15: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
-	2,  // 16: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	64, // 17: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
-	2,  // 18: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
-	2,  // 19: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
-	13, // 20: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	14, // 21: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
-	13, // 22: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	18, // 23: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	71, // 24: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
-	18, // 25: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
-	2,  // 26: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
-	2,  // 27: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
-	2,  // 28: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	65, // 29: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	70, // 30: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	70, // 31: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
-	2,  // 32: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
-	2,  // 33: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	2,  // 34: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	71, // 35: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	35, // 36: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	39, // 37: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	70, // 38: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	66, // 39: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	67, // 40: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	68, // 41: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	69, // 42: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	71, // 43: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	54, // 44: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	54, // 45: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	4,  // 46: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	5,  // 47: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	7,  // 48: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	9,  // 49: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	11, // 50: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	15, // 51: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	17, // 52: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	17, // 53: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	20, // 54: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	22, // 55: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	24, // 56: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	26, // 57: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	28, // 58: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	29, // 59: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	32, // 60: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	34, // 61: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	37, // 62: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	40, // 63: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	42, // 64: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	44, // 65: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	46, // 66: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	48, // 67: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	50, // 68: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	52, // 69: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	55, // 70: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	57, // 71: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	59, // 72: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	6,  // 73: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	6,  // 74: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	8,  // 75: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	10, // 76: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	12, // 77: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	16, // 78: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	19, // 79: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	19, // 80: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	21, // 81: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	23, // 82: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	25, // 83: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	27, // 84: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	31, // 85: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	30, // 86: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	33, // 87: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	36, // 88: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	38, // 89: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	41, // 90: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	43, // 91: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	45, // 92: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	47, // 93: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	49, // 94: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	51, // 95: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	53, // 96: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	56, // 97: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	58, // 98: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	60, // 99: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	73, // [73:100] is the sub-list for method output_type
-	46, // [46:73] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	72, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	4,  // 10: stet.v1.Actor.usage:type_name -> stet.v1.Usage
+	3,  // 11: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
+	72, // 12: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	72, // 13: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
+	72, // 14: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
+	71, // 15: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	71, // 16: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	0,  // 17: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
+	5,  // 18: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
+	2,  // 19: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
+	65, // 20: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	2,  // 21: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
+	2,  // 22: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
+	14, // 23: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
+	15, // 24: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
+	14, // 25: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
+	19, // 26: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
+	72, // 27: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	19, // 28: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
+	2,  // 29: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
+	2,  // 30: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
+	2,  // 31: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
+	66, // 32: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	71, // 33: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	71, // 34: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	2,  // 35: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	2,  // 36: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	2,  // 37: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	72, // 38: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	36, // 39: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	40, // 40: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	71, // 41: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	67, // 42: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	68, // 43: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	69, // 44: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	70, // 45: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	72, // 46: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	55, // 47: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	55, // 48: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	5,  // 49: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 50: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 51: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 52: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 53: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 54: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 55: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 56: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	21, // 57: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	23, // 58: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	25, // 59: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	27, // 60: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	29, // 61: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	30, // 62: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	33, // 63: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	35, // 64: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	38, // 65: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	41, // 66: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	43, // 67: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	45, // 68: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	47, // 69: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	49, // 70: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	51, // 71: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	53, // 72: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	56, // 73: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	58, // 74: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	60, // 75: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 76: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 77: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 78: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 79: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 80: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 81: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	20, // 82: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	20, // 83: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	22, // 84: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	24, // 85: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	26, // 86: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	28, // 87: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	32, // 88: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	31, // 89: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	34, // 90: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	37, // 91: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	39, // 92: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	42, // 93: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	44, // 94: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	46, // 95: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	48, // 96: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	50, // 97: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	52, // 98: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	54, // 99: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	57, // 100: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	59, // 101: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	61, // 102: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	76, // [76:103] is the sub-list for method output_type
+	49, // [49:76] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -4421,7 +4525,7 @@ func file_stet_v1_stet_proto_init() {
 	}
 	file_stet_v1_stet_proto_msgTypes[0].OneofWrappers = []any{}
 	file_stet_v1_stet_proto_msgTypes[2].OneofWrappers = []any{}
-	file_stet_v1_stet_proto_msgTypes[15].OneofWrappers = []any{
+	file_stet_v1_stet_proto_msgTypes[16].OneofWrappers = []any{
 		(*ExecRequest_Start)(nil),
 		(*ExecRequest_Stdin)(nil),
 		(*ExecRequest_CloseStdin)(nil),
@@ -4429,7 +4533,7 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecRequest_Signal)(nil),
 		(*ExecRequest_Done)(nil),
 	}
-	file_stet_v1_stet_proto_msgTypes[16].OneofWrappers = []any{
+	file_stet_v1_stet_proto_msgTypes[17].OneofWrappers = []any{
 		(*ExecResponse_Attached)(nil),
 		(*ExecResponse_Stdout)(nil),
 		(*ExecResponse_Stderr)(nil),
@@ -4438,14 +4542,14 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecResponse_Moved)(nil),
 		(*ExecResponse_Gap)(nil),
 	}
-	file_stet_v1_stet_proto_msgTypes[29].OneofWrappers = []any{}
+	file_stet_v1_stet_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -170,7 +170,7 @@ func (svc describeService) addStatus(ctx context.Context, address string, actors
 	for _, live := range res.Msg.Actors {
 		if a := actors[live.Id]; a != nil {
 			a.Epoch, a.Generation, a.RestoredFrom, a.CheckpointAge = live.Epoch, live.Generation, live.RestoredFrom, live.CheckpointAge
-			a.LastError, a.Usage = live.LastError, live.Usage
+			a.LastError, a.Usage, a.LastLoss = live.LastError, live.Usage, live.LastLoss
 		}
 	}
 }
@@ -181,7 +181,7 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 		a.LastError = "its generation is not known: " + err.Error()
 		return
 	}
-	a.Epoch, a.Generation = h.Epoch, h.Generation
+	a.Epoch, a.Generation, a.LastLoss = h.Epoch, h.Generation, wire.LastLoss(h)
 	if at := h.Latest().CutAt; !at.IsZero() {
 		a.CheckpointAge = durationpb.New(max(time.Since(at), 0))
 	}

@@ -22,6 +22,8 @@ const present = 3 * time.Second
 type presence struct {
 	member
 	heard time.Time
+	// unreachable has the addresses of the workers that a gateway cannot reach.
+	unreachable []string
 }
 
 // A nodeService lists and removes the nodes of every role.
@@ -30,13 +32,33 @@ type nodeService struct{ *term }
 // Announce implements the API.
 func (svc nodeService) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
 	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress, Origins: req.Msg.Origins}
+	res := &v1.AnnounceResponse{}
 	svc.do(func(time.Duration) {
 		if old := svc.members[m.Name]; old == nil || old.member != m {
 			svc.next.entries = append(svc.next.entries, entry{key: memberKeys + m.Name, value: m})
 		}
-		svc.members[m.Name] = &presence{m, time.Now()}
+		svc.members[m.Name] = &presence{m, time.Now(), req.Msg.Unreachable}
+		if m.Role == pki.Gateway {
+			res.Suspects = svc.compareGatewaysLocked()
+		}
 	})
-	return connect.NewResponse(&v1.AnnounceResponse{}), svc.sync(ctx)
+	return connect.NewResponse(res), svc.sync(ctx)
+}
+
+// compareGatewaysLocked tells the scheduler of the workers that no gateway reaches, and returns those that some do not.
+func (svc nodeService) compareGatewaysLocked() (suspects []string) {
+	gateways, votes := 0, map[string]int{}
+	for _, m := range svc.members {
+		if m.Role == pki.Gateway && time.Since(m.heard) < present {
+			gateways++
+			for _, address := range m.unreachable {
+				votes[address]++
+			}
+		}
+	}
+	suspects = svc.sched.Answering(slices.Sorted(maps.Keys(votes)))
+	svc.sched.Hide(slices.DeleteFunc(slices.Clone(suspects), func(address string) bool { return votes[address] < gateways }))
+	return suspects
 }
 
 // gateway returns the one whose addresses users are given: that whose name comes first, if there is any.

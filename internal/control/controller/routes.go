@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -97,6 +98,12 @@ func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest
 	res := &v1.LocateResponse{Id: v.ID, Address: v.Address, Epoch: v.Epoch, Route: routeOf(v)}
 	if v.State != placement.StateRunning {
 		res.Rest = string(v.State)
+		if req.Msg.Reader && err == nil {
+			t.look(func(now time.Duration) { res.Reader, err = t.sched.Reader(now) })
+			if err != nil {
+				err = rpc.Errorf(connect.CodeFailedPrecondition, "%s is %s, and %w", v.Spec.Name, v.State, err)
+			}
+		}
 	}
 	return connect.NewResponse(res), err
 }

@@ -144,7 +144,7 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 	}
 	name := start.Name
 	var ending error
-	err = s.atWorker(ctx, &start.Name, func(address string) error {
+	try := func(address string) error {
 		attached, err := relayExec(ctx, s.worker(address), first, user)
 		if !attached {
 			return err
@@ -153,8 +153,34 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 			ending = rpc.Errorf(connect.CodeUnavailable, "lost the worker of %s: %s", name, rpc.Message(err))
 		}
 		return nil
-	})
+	}
+	if start.SavedFiles {
+		err = s.atFiles(ctx, start, try)
+	} else {
+		err = s.atWorker(ctx, &start.Name, try)
+	}
 	return cmp.Or(err, ending)
+}
+
+// atFiles is atWorker for a command that an actor's saved files will do for, if it does not run.
+func (s *server) atFiles(ctx context.Context, start *v1.ExecStart, try func(address string) error) error {
+	var retries retrier
+	for where := (&v1.LocateRequest{Name: start.Name, Pending: true, Reader: true}); ; {
+		at, err := s.locate(ctx, where)
+		if err != nil {
+			return err
+		}
+		start.Name, start.SavedFiles = at.Id, at.Reader != ""
+		if at.Rest != "" && at.Reader == "" { // The leader is of an earlier release.
+			return errAtRest(where.Name, placement.State(at.Rest))
+		}
+		if err = try(cmp.Or(at.Reader, at.Address)); err == nil {
+			return nil
+		}
+		if err := retries.after(ctx, err); err != nil {
+			return err
+		}
+	}
 }
 
 func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, first *v1.ExecRequest, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) (attached bool, _ error) {

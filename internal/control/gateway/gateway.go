@@ -58,6 +58,7 @@ type gateway struct {
 	probes      *http.Transport
 	tunnelTLS   *tls.Config
 	log         *log.Logger
+	reach       reach
 	origins     origins
 	// loaded says that every route has been received once.
 	loaded         atomic.Bool
@@ -105,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
 		routes: map[string]*route{}, log: rpc.DebugLog(), failures: newFailures(), origins: origins,
+		reach: reach{ctx: ctx, since: map[string]time.Time{}},
 	}
 	defer g.probes.CloseIdleConnections()
 	g.tunnelTLS.NextProtos = []string{"http/1.1"}

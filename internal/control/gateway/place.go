@@ -67,6 +67,7 @@ func (p *place) probe() <-chan singleflight.Result {
 		sent := time.Now()
 		res, err := p.gateway.probes.RoundTrip(req)
 		if err != nil {
+			p.gateway.doubt(p.Address)
 			return nil, err
 		}
 		res.Body.Close()

@@ -150,10 +150,16 @@ func (g *gateway) announce(ctx context.Context, config Config) {
 		pause := 50 * time.Millisecond
 		if g.loaded.Load() {
 			call, cancel := context.WithTimeout(ctx, 2*time.Second)
-			_, err := g.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: config.URL, PeerAddress: config.PeerAdvertise, Origins: g.origins.pattern()}))
+			res, err := g.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{
+				Address: config.URL, PeerAddress: config.PeerAdvertise, Origins: g.origins.pattern(), Unreachable: g.reach.unreachable(),
+			}))
 			cancel()
 			if pause = time.Second; err != nil {
 				pause = 200 * time.Millisecond
+			} else {
+				for _, address := range res.Msg.Suspects {
+					g.doubt(address)
+				}
 			}
 		}
 		_ = timers.Sleep(ctx, pause)

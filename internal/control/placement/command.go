@@ -148,7 +148,7 @@ func (s *Scheduler) count(a *actor, by int) {
 	c.target.node.expect(c, by)
 	if c.Kind == Stop {
 		c.worker.node.outgoing += by
-		if by < 0 && c.worker.node.draining() {
+		if by < 0 && (c.worker.node.draining() || c.worker.node.shunned) {
 			s.touchAll(c.worker.running)
 		}
 	}

@@ -42,6 +42,8 @@ type node struct {
 	// forwarded is from its last report, which came at the time forwardedAt.
 	forwarded   []Forwarded
 	forwardedAt time.Duration
+	// hidden says that no gateway reaches it, and shunned that its published actors should leave for that.
+	hidden, shunned bool
 	// shunUntil is set when it fails a command.
 	shunUntil time.Duration
 	// doubtUntil is set when a start fails there. A worker that can restore nothing stays empty, and would draw every move.
@@ -216,7 +218,7 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 			a.retryAt = 0
 		}
 		s.touchAll(t.running, t.held)
-	} else if n.draining() {
+	} else if n.draining() || n.shunned {
 		s.touchAll(t.running)
 	}
 	return state, t.version

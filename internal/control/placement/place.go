@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
 )
 
 const (
@@ -47,6 +49,10 @@ type need struct {
 	fresh bool
 	// resident says that it is in the worker's memory already.
 	resident bool
+	// anywhere says that it is brief, and may go to a worker that is being drained.
+	anywhere bool
+	// published says that gateways must reach it.
+	published bool
 	// not is the worker that it is leaving.
 	not *node
 	// warm is the worker on which it was suspended, which may have kept its data.
@@ -55,7 +61,7 @@ type need struct {
 }
 
 func (a *actor) need() need {
-	n := need{memory: max(a.memory, leastMemory), disk: a.disk, hot: a.hot, avoid: a.failedOn}
+	n := need{memory: max(a.memory, leastMemory), disk: a.disk, hot: a.hot, avoid: a.failedOn, published: len(a.Spec.Ports) > 0}
 	n.level = a.Spec.Level()
 	if a.at != nil {
 		n.features, n.not = a.at.node.features, a.at.node
@@ -71,7 +77,7 @@ func (a *actor) need() need {
 // misfit says why a worker cannot take an actor, or returns "".
 func (s *Scheduler) misfit(n *node, need need) string {
 	switch {
-	case n == need.not && !n.draining():
+	case n == need.not && !n.draining() && !n.hidden:
 		return "already runs it"
 	case len(n.tenures) == 0:
 		return "is down"
@@ -79,13 +85,15 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "does not answer"
 	case max(need.level, s.floor) > max(n.Level, 1):
 		return "runs a release that is too old for it"
-	case n.Cordoned:
+	case n.Cordoned && !need.anywhere:
 		return "is cordoned"
 	case n.Leaving:
 		return "is shutting down"
 	// An actor that runs has much to lose on a doubtful worker. One that does not may as well try.
 	case need.not != nil && n.StoreAway:
 		return "cannot reach the store"
+	case need.not != nil && need.published && n.hidden:
+		return "cannot be reached by any gateway"
 	case need.not != nil && s.now < n.shunUntil:
 		return "has left a command unanswered"
 	case (need.not != nil || need.fresh) && n.lacksDisk(need.disk):
@@ -108,7 +116,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 func (s *Scheduler) cost(n *node, need need) float64 {
 	cost := float64(n.memory+n.incomingMemory)/float64(max(n.Memory, 1)) + n.cpu/float64(max(n.CPUs, 1)) +
 		0.01*float64(len(n.current.running)+3*n.incoming)
-	if s.now < n.shunUntil || n.StoreAway || need.not != nil && s.now < n.doubtUntil {
+	if s.now < n.shunUntil || n.StoreAway || need.published && n.hidden || need.not != nil && s.now < n.doubtUntil {
 		cost += 1000
 	}
 	if need.not != nil && n.busy() {
@@ -132,7 +140,7 @@ func (s *Scheduler) place(need need) (*node, error) {
 	if len(s.nodeList) == 0 {
 		return nil, errors.New("no worker has joined: start one")
 	}
-	if known := s.noRoom[need.kind]; need.not == nil && !need.fresh && s.now < known.until && need.memory >= known.memory {
+	if known := s.noRoom[need.kind]; need.not == nil && !need.fresh && !need.anywhere && s.now < known.until && need.memory >= known.memory {
 		return nil, known.reason
 	}
 	var best *node
@@ -196,4 +204,14 @@ func (s *Scheduler) placeOn(name string, need need) (*node, error) {
 		}
 	}
 	return nil, fmt.Errorf("%.80s %s: choose another node", name, why)
+}
+
+// Reader returns the address of a worker that can open an actor's saved files.
+func (s *Scheduler) Reader(now time.Duration) (string, error) {
+	s.now = now
+	n, err := s.place(need{memory: leastMemory, kind: kind{level: spec.Level}, anywhere: true})
+	if err != nil {
+		return "", err
+	}
+	return n.Address, nil
 }

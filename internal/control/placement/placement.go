@@ -97,6 +97,8 @@ type Scheduler struct {
 	began, warmAt time.Duration
 	floor         int
 	noRoom        map[kind]noRoom
+	// hidden is what Hide was last given.
+	hidden []string
 	// covers limits the silent workers whose actors get standbys.
 	covers *rate.Limiter
 	// unwanted has, by token, each Prepare under way whose standby has been dismissed.

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stet-run/stet/internal/control/lease"
@@ -78,6 +79,8 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 	switch {
 	case v.State == StateUnreachable:
 		v.Reason = v.Node + " does not answer"
+	case a.at != nil && a.hiddenOn(a.at.node):
+		v.Reason = strings.TrimSuffix("no gateway reaches "+a.at.node.Name+"; "+a.reason, "; ")
 	case v.State == StateSuspended && a.Phase != Suspended:
 		v.Reason = "the cluster is halted"
 	}
@@ -220,6 +223,9 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 	}
 	if n.Next {
 		v.Reason = cmp.Or(v.Reason, "next in line")
+	}
+	if s.answers(n.current) && n.hidden {
+		v.Reason = "no gateway reaches it"
 	}
 	if s.answers(n.current) && n.StoreAway {
 		v.Reason = "it cannot reach the store"

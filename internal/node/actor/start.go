@@ -85,6 +85,9 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := helpers.await(); err != nil {
 		return err
 	}
+	if plan.Why == life.Browse {
+		return in.browse(ctx, plan, saved, helpers)
+	}
 	if err := in.build(ctx, plan, saved, helpers); err != nil {
 		return err
 	}
@@ -142,7 +145,7 @@ func (in *Instance) build(ctx context.Context, plan life.Plan, saved *snapshot.G
 	config, actor, from := in.host.config, in.record.Spec, plan.From
 	disk := volume.Config{ID: in.ID(), Epoch: plan.Epoch, Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
 	var needs engine.Needs
-	if from.Generation > 0 {
+	if from.Generation > 0 && plan.Why != life.Browse {
 		if needs, err = engine.Describe(saved.State); err != nil {
 			return err
 		}

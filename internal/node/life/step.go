@@ -88,6 +88,7 @@ const (
 	Recovery Occasion = iota // its last instance was lost, or it is new
 	Move                     // its last owner hands it over
 	Resume                   // it was suspended, or is a fork
+	Browse                   // its files are wanted, and the instance is no part of its life
 )
 
 // A Plan says what an instance is made of.

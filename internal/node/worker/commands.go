@@ -31,7 +31,10 @@ const (
 
 // startCommand starts a command, or finds the one with its ID. If its request has run before, it returns the instance with the error.
 func (w *worker) startCommand(req *v1.StartCommandRequest, background bool) (*running, *command.Command, error) {
-	r := w.find(req.Name)
+	return w.find(req.Name).startCommand(req, background)
+}
+
+func (r *running) startCommand(req *v1.StartCommandRequest, background bool) (*running, *command.Command, error) {
 	if !r.live() {
 		return nil, nil, errGone
 	}

@@ -37,7 +37,15 @@ func (w *worker) Exec(ctx context.Context, stream *execStream) error {
 	if len(start.GetArgs()) == 0 {
 		a.running, a.command, err = w.findCommand(start.GetName(), start.GetSession())
 	} else {
-		a.running, a.command, err = w.startCommand(&v1.StartCommandRequest{
+		r := w.find(start.Name)
+		if start.SavedFiles {
+			var end func()
+			if r, end, err = w.browse(ctx, start.Name); err != nil {
+				return err
+			}
+			defer end()
+		}
+		a.running, a.command, err = r.startCommand(&v1.StartCommandRequest{
 			Name: start.Name, Id: start.Session, Args: start.Args, Env: start.Env, Dir: start.Dir, Terminal: start.Terminal, Stdin: start.Stdin, User: start.User,
 			RequestId: start.RequestId, Ephemeral: start.Ephemeral,
 		}, false)

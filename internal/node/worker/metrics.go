@@ -11,6 +11,7 @@ import (
 	"github.com/stet-run/stet/internal/base/monitor"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 func actorMetric(name, help string) monitor.Metric {
@@ -20,7 +21,8 @@ func actorMetric(name, help string) monitor.Metric {
 var (
 	ageMetric        = actorMetric("checkpoint_age_seconds", "Age of the last committed cut or, before the first, of the instance.")
 	intervalMetric   = actorMetric("checkpoint_interval_seconds", "Time wanted between checkpoints; 0 if only on request.")
-	blockedMetric    = actorMetric("checkpoint_blocked", "1 if the last checkpoint failed, or the present one is stalled.")
+	blockedMetric    = actorMetric("checkpoint_blocked", "1 if the last checkpoint failed, the present one is stalled, or the actor cannot get its pages.")
+	lossMetric       = actorMetric("last_loss_timestamp_seconds", "When it was last rolled back unasked, if ever.")
 	generationMetric = actorMetric("generation", "The last committed generation.")
 	epochMetric      = actorMetric("epoch", "Rises with each new instance.")
 	commitsMetric    = actorMetric("checkpoints_total", "Committed checkpoints.")
@@ -33,6 +35,7 @@ var (
 	stagedMetric     = actorMetric("staged_bytes", "Memory of the worker that holds the actor's changed pages.")
 	cpuMetric        = actorMetric("cpu_seconds_total", "Processor time of the actor.")
 
+	instancesMetric = monitor.New("stet_worker_instances", "Instances in each state of their life.", "state")
 	storeAwayMetric = monitor.New("stet_worker_store_unreachable", "1 if the worker's last read of the store failed.")
 	freeMetric      = monitor.New("stet_worker_memory_free_bytes", "Memory left for further actors.")
 )
@@ -47,11 +50,20 @@ func newPauses() prometheus.Histogram {
 func (w *worker) readMetrics(report monitor.Report) {
 	report(storeAwayMetric, monitor.Bool(w.storeAway.Load()))
 	report(freeMetric, float64(w.memory.Load().free))
+	w.mu.Lock()
+	census := w.lives.node.Census()
+	w.mu.Unlock()
+	for state := life.Starting; state <= life.Ending; state++ {
+		report(instancesMetric, float64(census[state]), state.String())
+	}
 	for _, r := range w.all() {
 		if r.ctx.Err() != nil {
 			continue
 		}
-		s, spec := r.Status(), r.Spec()
+		s, spec := w.status(r), r.Spec()
+		if loss := r.lastLoss.Load(); loss != nil {
+			report(lossMetric, float64(loss.Time.Seconds), spec.Name, r.ID())
+		}
 		if s.CutAt.IsZero() {
 			s.CutAt = time.Now() // It has outlived the last worker, and its head is yet to be read.
 		}

@@ -9,6 +9,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/control/status"
+	"github.com/stet-run/stet/internal/node/actor"
 )
 
 // Status implements the API.
@@ -16,7 +17,7 @@ func (w *worker) Status(_ context.Context, req *connect.Request[v1.StatusRequest
 	res := &v1.StatusResponse{}
 	for _, id := range req.Msg.Ids {
 		if r := w.find(id); r != nil && r.ctx.Err() == nil {
-			res.Actors = append(res.Actors, r.describe())
+			res.Actors = append(res.Actors, w.describe(r))
 		}
 	}
 	return connect.NewResponse(res), nil
@@ -29,7 +30,7 @@ func (w *worker) Overview(context.Context, *connect.Request[v1.OverviewRequest])
 		if r.ctx.Err() != nil {
 			continue
 		}
-		a := r.describe()
+		a := w.describe(r)
 		a.Name, a.State, a.Node = r.Spec().Name, "running", w.Name
 		risk := &v1.Risk{Unsaved: a.CheckpointAge, Oldest: a.CheckpointAge, Pause: a.Usage.LastPause}
 		if a.LastError != "" {
@@ -42,10 +43,10 @@ func (w *worker) Overview(context.Context, *connect.Request[v1.OverviewRequest])
 }
 
 // describe returns the fields that the instance knows.
-func (r *running) describe() *v1.Actor {
-	s := r.Status()
+func (w *worker) describe(r *running) *v1.Actor {
+	s := w.status(r)
 	a := &v1.Actor{
-		Id: r.ID(), Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(s.LastError),
+		Id: r.ID(), Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(s.LastError), LastLoss: r.lastLoss.Load(),
 		Usage: &v1.Usage{
 			MemoryBytes: s.Memory, Checkpoints: s.Checkpoints, FailedCheckpoints: s.Failed,
 			LastPause: durationpb.New(s.LastPause), MaxPause: durationpb.New(s.MaxPause), UploadedBytes: int64(s.StoredBytes),
@@ -55,4 +56,13 @@ func (r *running) describe() *v1.Actor {
 		a.CheckpointAge = durationpb.New(max(time.Since(s.CutAt), 0))
 	}
 	return a
+}
+
+// status adds to an instance's own what only its worker knows.
+func (w *worker) status(r *running) actor.Status {
+	s := r.Status()
+	if w.storeAway.Load() && s.Waiting {
+		s.LastError = "it waits for its pages, and its worker cannot reach the store"
+	}
+	return s
 }

@@ -30,8 +30,9 @@ type running struct {
 	// handedOver is set before ctx ends, if nothing was lost.
 	handedOver atomic.Bool
 	// tenure is the lease that its head names, or nil until that is one of this process.
-	tenure atomic.Pointer[tenure]
-	usage  usage // Guarded by worker.mu.
+	tenure   atomic.Pointer[tenure]
+	lastLoss atomic.Pointer[v1.Loss]
+	usage    usage // Guarded by worker.mu.
 	traffic
 	idleness idleness
 

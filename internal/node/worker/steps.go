@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
 )
@@ -106,6 +107,7 @@ func (l *lives) thaw(ctx context.Context, r *running, head snapshot.Head) error 
 	}
 	r.connections.Start()
 	r.phase.Store(open)
+	r.lastLoss.Store(wire.LastLoss(head))
 	w.adopt(r)
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -70,6 +71,7 @@ type worker struct {
 	control     stetv1connect.ControlServiceClient
 	// news tells the lease's goroutine that the report has changed, and lingers that the worker is about to stop.
 	news, lingers chan struct{}
+	browsers      *semaphore.Weighted
 	lives         *lives
 	relay         *relay.Node
 	memory        atomic.Pointer[memory]
@@ -141,7 +143,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		news: make(chan struct{}, 1), lingers: make(chan struct{}, 1),
 		tenure: newTenure(""), version: 1, pauses: newPauses(),
-		running: map[string]*running{},
+		running: map[string]*running{}, browsers: semaphore.NewWeighted(maxBrowsers),
 	}
 	if err := w.openRelay(); err != nil {
 		return err
@@ -159,10 +161,14 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		stop()
 	})()
 	group.Go(func() error {
+		if err := w.sampleMemory(); err != nil {
+			return err
+		}
+		// After a crash, a new lease tells the leader to wait for the actors. It must not wait for them itself.
+		group.Go(w.holdLease)
 		if err := w.prepare(); err != nil {
 			return err
 		}
-		group.Go(w.holdLease)
 		group.Go(w.forwardUnderLease)
 		group.Go(w.watchUsage)
 		group.Go(w.watchStore)
@@ -184,9 +190,6 @@ func (w *worker) prepare() error {
 		w.lives.recovered(in)
 	}
 	w.relay.Recovered()
-	if err := w.sampleMemory(); err != nil {
-		return err
-	}
 	for try := 0; ; try++ {
 		ctx, cancel := context.WithTimeout(w.ctx, storeTimeout)
 		err := blob.Probe(ctx, w.store)

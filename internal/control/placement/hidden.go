@@ -1,0 +1,33 @@
+package placement
+
+import "slices"
+
+// Answering returns those of the addresses at which a worker answers.
+func (s *Scheduler) Answering(addresses []string) (answering []string) {
+	for _, address := range addresses {
+		if slices.ContainsFunc(s.nodeList, func(n *node) bool { return n.Address == address && s.answers(n.current) }) {
+			answering = append(answering, address)
+		}
+	}
+	return answering
+}
+
+// Hide takes the addresses of the workers that no gateway reaches. Their actors with a published port move away,
+// unless that concerns over a twentieth of the fleet: the fault is then likely the gateways' own.
+func (s *Scheduler) Hide(addresses []string) {
+	if slices.Equal(addresses, s.hidden) {
+		return
+	}
+	s.hidden = addresses
+	few := len(addresses) <= max(1, len(s.nodeList)/20)
+	for _, n := range s.nodeList {
+		hidden := slices.Contains(addresses, n.Address)
+		if (hidden || n.hidden) && n.current != nil {
+			s.touchAll(n.current.running)
+		}
+		n.hidden, n.shunned = hidden, hidden && few
+	}
+}
+
+// hiddenOn reports whether users cannot reach the actor on a worker.
+func (a *actor) hiddenOn(n *node) bool { return n.hidden && len(a.Spec.Ports) > 0 }

@@ -1,0 +1,25 @@
+package wire
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// LastLoss returns the last time that h went back without a user's asking, or nil.
+func LastLoss(h snapshot.Head) *v1.Loss {
+	for _, l := range slices.Backward(h.Losses) {
+		if l.Requested() {
+			continue
+		}
+		loss := &v1.Loss{Time: timestamppb.New(l.At), Node: l.Node, Generation: l.Generation}
+		if !l.CutAt.IsZero() {
+			loss.CutTime = timestamppb.New(l.CutAt)
+		}
+		return loss
+	}
+	return nil
+}

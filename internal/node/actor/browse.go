@@ -1,0 +1,23 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// browse builds the files of saved and none of its processes. Commands can be started there. With no
+// lease and no writer, they reach no network and nothing of them is kept.
+func (in *Instance) browse(ctx context.Context, plan life.Plan, saved *snapshot.Generation, with *helpers) error {
+	if !slices.Contains(saved.Spaces(), volume.Space) {
+		if plan.From.Final {
+			return &StartError{errors.New("it exited under an earlier release, which kept no files: fork one of its earlier generations")}
+		}
+		return &StartError{errors.New("it has never been saved")}
+	}
+	return in.build(ctx, plan, saved, with)
+}
