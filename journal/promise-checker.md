@@ -1,7 +1,7 @@
 # An independent checker for the promises
 
 Each package had its own fault tests, written by whoever wrote the package. Nothing held the whole system, under mixed faults, against
-what a client was told. The checker was written from the design and the docs by a model that had not written the system, and extended to the later features by another.
+what a client was told. The checker was written from the design and the docs by a model that had not written the system, and extended to the later features by two others.
 All local figures come from a shared 32-core VM.
 
 ## Decisions
@@ -70,6 +70,31 @@ Every test that differs from ddd961b was read for a weaker assertion, limit, tim
 | Promise 8's exception for a worker killed while memory loads | A real narrowing of the promise. The judge allows it only for the large actor, within 3 s of its first reply, and only back to the same generation. |
 | `TestARushTakesBreathersAndEndsWithItsLastUser` | Now skips on a small host, where no rush is granted. Its check of `Reset` is skipped with it. |
 | The API's port answers 401 to a stranger, in place of a TLS alert | Follows from tokens. The other ports are tested as before. |
+
+The second review, of what changed after 5cecbc3:
+
+| Test or rule | Finding |
+|---|---|
+| The count of leftover instances, `<=` where it had been `==` | Weaker. A search that found no process at all passed, as did a leftover in the place of an actor that had just left. It now compares actors' ids, and requires exactly one volume and one tree of processes for each. `old-instance-stays` plants the bug. |
+| A repeated generation during a rollback | Weaker. Any rollback since the last reply excused it, also if the old instance went on answering or the rollback had long returned. Both are violations again, each with a scripted history. |
+| The commit that `node recover` renumbers | Weaker. One recovery excused any generation that came back a million higher, at any time in the run, and so a return to an older one. It must now be the newest, and appear during the recovery. |
+| `TestCallsWaitThroughAFailover`, `TestADrainEndsWithOneInstanceOfEachWhoeverDies` | Stricter. They expected success through a loss, and now expect `aborted` with its text. Every later assertion stands. |
+| The planned restart in `TestALiveWorkerIsNeitherFrozenNorFailedOver` waits 50 ms for its grant, not 10 | Sound. The simulation moves in steps of 10 ms, so a grant takes 30 ms, and the real worker waits for it. |
+| The tolerated interruption is 1 s, not 2 | Follows the lease, as the changelog says. The bound on a stop in an outage went from 2 s to 1 s with it. |
+| The short lease's safety argument | No hole found by reading. A sealed majority meets every majority of votes; a voter that has forgotten its seal counts only after a grant that was asked for since, which neither the leader nor the store gives; and one testimony must know the store's last renewal. It assumes that no two running controllers have one name. |
+
+## Seed 302: "a suspend lost work"
+
+The judge was wrong. A request was sent while a suspension was under way, and the gateway held it. The suspension returned, the request woke the actor, the
+new instance answered it, and its worker was killed 8 ms later. That write was never saved, and nothing had promised that it would be.
+
+The rule took a call as concerning an instance if it returned after that instance's last request was *sent*, and looked for faults only until the call's return. So it
+blamed the suspension for an instance that came after it, and missed the kill. The run's history was not kept. A scripted one with that order of events
+gets the same complaint from the old judge, and none from the new one; the same script with a suspension that does lose a write is still caught.
+
+A call now vouches for the instance that had answered before the call began, and no fault excuses a loss. The one exception is a failover that may have been
+over before the call arrived, which no client can tell from an earlier one. The judge rules that out if the instance answered again, if the head
+still named it 250 ms into the call, or if nothing had happened to its worker yet.
 
 ## Counts
 
