@@ -16,6 +16,8 @@ var cycles = [...]struct{ hold, run time.Duration }{
 	memory.Crawling: {20 * time.Millisecond, 400 * time.Microsecond},
 }
 
+const longestHold = 75 * time.Millisecond
+
 // A brake slows a tree by stopping it again and again. Unlike a limit on its cgroup, that
 // ends with the worker. It is a [memory.Brake].
 type brake struct {
@@ -57,13 +59,13 @@ func (b *brake) AwaitTurn() {
 
 func (b *brake) Settle() error { return b.settle() }
 
-// hold stops the tree while during runs, which is told when the stop began.
-func (b *brake) hold(during func(began time.Time)) error {
+// hold stops the tree while during runs, which is told how long that took.
+func (b *brake) hold(during func(stopping time.Duration)) error {
 	p, err := b.tree.stop(b.ctx, 0, tracee.Options{Limit: firstLimit})
 	if err != nil {
 		return err
 	}
-	during(p.Began)
+	during(time.Since(p.Began))
 	err = p.end(false)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -75,19 +77,28 @@ func (b *brake) hold(during func(began time.Time)) error {
 
 func (b *brake) cycle() {
 	defer b.giveTurn(true)
-	for {
+	relax := func() {}
+	defer func() { relax() }()
+	for began := time.Now(); ; {
 		b.mu.Lock()
 		level := b.level
 		b.mu.Unlock()
-		work := func(began time.Time) {
+		c := cycles[level]
+		work := func(stopping time.Duration) {
+			relax()
 			b.giveTurn(true)
-			b.wait(cycles[level].hold - time.Since(began))
+			// On a busy host the tree has run for longer than it should, which a longer hold makes up for.
+			b.wait(min(max(c.hold, 3*time.Since(began)), longestHold) - stopping)
 			b.giveTurn(level < memory.Crawling)
+			if level == memory.Crawling && priority.Contended() {
+				relax, _ = priority.Rush()
+			}
+			began = time.Now()
 		}
 		if b.hold(work) != nil {
-			work(time.Now()) // The tree runs on, and so must the copying.
+			work(0) // The tree runs on, and so must the copying.
 		}
-		if !b.wait(cycles[level].run) {
+		if !b.wait(c.run) {
 			return
 		}
 	}

@@ -101,7 +101,7 @@ func perGiB(cost time.Duration, n int64) time.Duration {
 func (t *Tracker) checkCopy(bytes uint64, ready int64) error {
 	limit, reason := longPause+shortPause*time.Duration(min(t.givenUp, 1)), ErrTooMuch
 	if t.Leaving { // It may copy more only once the strongest brake has failed twice.
-		limit, reason = max(limit, longPause*time.Duration(t.givenUp-int(Crawling))), ErrNotYet
+		limit, reason = max(limit, longPause<<min(max(t.givenUp-int(Crawling)-1, 0), 20)), ErrNotYet
 	}
 	if t.Method != Auto || copyTime(bytes, ready) <= limit {
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -96,6 +97,7 @@ func TestFailedCutsLoseNoPage(t *testing.T) {
 // A flat-out writer that no twin can hold must not leave its memory for the pause to copy.
 func TestWritersBeyondATwinLeaveLittleForThePause(t *testing.T) {
 	const size = 384 << 20
+	_ = priority.Raise() // As a worker does. Without it, a busy host lets the writer run on between stops.
 	program := enginetest.CompileC(t, "testdata/writer.c")
 	for _, kind := range []string{"unforked", "adopter"} {
 		t.Run(kind, func(t *testing.T) {
