@@ -256,7 +256,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	var lastPid int
 	parts.Go(func() (err error) {
 		defer k.splits.note("threads")
-		k.Tasks, err = task.Capture(p.Group, k.table, c.config.Sandbox.HostID(), &c.tasks)
+		k.Tasks, err = task.Capture(p.Group, k.table, c.config.Sandbox, &c.tasks)
 		return err
 	})
 	parts.Go(func() (err error) {

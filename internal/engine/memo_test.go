@@ -27,7 +27,7 @@ func settingsIn(t *testing.T, cut *engine.Cut) []*task.Process {
 			thread.Regs, thread.Extended, thread.Pending = unix.PtraceRegs{}, task.Extended{}, nil
 			thread.Directories = nil // Its files are numbered in any order.
 		}
-		p.Pending = nil
+		p.Pending, p.Past = nil, nil
 	}
 	return s.Tasks.Processes
 }

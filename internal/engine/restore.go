@@ -113,6 +113,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		name string
 		run  func() error
 	}{
+		{"start times", func() error { return t.keepStarts(s.Tasks) }},
 		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
 		{"memory", func() error { return spaces.Finish(ctx, tree.Procs, loader) }},
 		{"directories", func() error { return tree.EnterDirectories(opener) }},
@@ -120,7 +121,9 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"directories", func() error { return tree.EnterRoots(opener) }},
 		{"shared memory", objects.Finish},
 		{"attaches", func() error { return t.returnTurnstile(init) }},
+		{"start times", func() error { return t.lendStarts(init) }},
 		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
+		{"processor time", func() error { return carryUsage(s, tree.Procs, opener) }},
 		{"boot id", func() error { return t.announceFork(s) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
 	} {

@@ -22,6 +22,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -65,7 +66,8 @@ type Tree struct {
 	rest  atomic.Pointer[rest] // Of the last cut, while it may still describe the tree.
 	moved atomic.Uint64        // Counts what the worker has done to init and the streams.
 
-	turnstile *os.File // Where the programs' own attaches wait for the token, or nil.
+	starts    *procstat.Server // Shows restored processes their start times, or is nil.
+	turnstile *os.File         // Where the programs' own attaches wait for the token, or nil.
 
 	mu       sync.Mutex
 	held     *pause
@@ -102,7 +104,7 @@ func Attach(c Config) (*Tree, error) {
 		sessions: map[string]*Session{}, alarms: map[int]*time.Timer{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	if err := script.Steps(t.openTurnstile, t.openSessions); err != nil {
+	if err := script.Steps(t.openTurnstile, t.reopenStarts, t.openSessions); err != nil {
 		return nil, errors.Join(fmt.Errorf("attach to init: %w", err), t.Close())
 	}
 	return t, nil
@@ -134,6 +136,7 @@ func (t *Tree) Close() error {
 	t.shared.Close()
 	t.initMem.Close()
 	t.turnstile.Close()
+	t.starts.Close()
 	return err
 }
 

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -42,13 +40,7 @@ func attachFilter() (code []byte, err error) {
 // openTurnstile starts to let attaches through. A new sandbox gets the filter first. One that an
 // earlier release started goes without.
 func (t *Tree) openTurnstile() error {
-	pid, number := t.config.Sandbox.Pid(), noFD
-	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-	for _, link := range links {
-		if target, _ := os.Readlink(link); target == "anon_inode:seccomp notify" {
-			number, _ = strconv.Atoi(filepath.Base(link))
-		}
-	}
+	pid, number := t.config.Sandbox.Pid(), t.findInInit("anon_inode:seccomp notify")
 	if number == noFD {
 		if children, err := tracee.Children(pid); err != nil || len(children) > 0 {
 			return err
@@ -67,17 +59,12 @@ func (t *Tree) openTurnstile() error {
 		}
 		t.filters++
 	}
-	init, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(init)
-	own, err := unix.PidfdGetfd(init, number, 0)
+	own, err := t.takeFromInit(number)
 	if err != nil {
 		return err
 	}
 	err = unix.SetNonblock(own, true)
-	t.turnstile, t.files.LeaveOut = os.NewFile(uintptr(own), "turnstile"), number
+	t.turnstile, t.files.LeaveOut = os.NewFile(uintptr(own), "turnstile"), []int{number}
 	go t.admitAttaches()
 	return err
 }
@@ -90,7 +77,7 @@ func (t *Tree) returnTurnstile(init *tracee.Process) error {
 			return err
 		}
 		lowest, err := init.Call(unix.SYS_DUP, given[0]) // Where it was, unless an earlier release saved the table.
-		t.files.LeaveOut = int(lowest)
+		t.files.LeaveOut = []int{int(lowest)}
 		return errors.Join(err, script.Close(init, given))
 	})
 }

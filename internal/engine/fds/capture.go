@@ -21,8 +21,8 @@ import (
 
 // A Tracker captures one actor's descriptors, cut after cut. It serves one cut at a time.
 type Tracker struct {
-	// LeaveOut is a descriptor of init's that is the engine's own, or -1.
-	LeaveOut int
+	// LeaveOut lists the descriptors of init's that are the engine's own.
+	LeaveOut []int
 
 	sb       *sandbox.Sandbox
 	patience patience
@@ -46,7 +46,7 @@ func (t *Tracker) Network() *sockets.Tracker { return &t.network }
 // NewTracker returns a tracker for the actor in sb.
 func NewTracker(sb *sandbox.Sandbox) *Tracker {
 	Warm()
-	return &Tracker{LeaveOut: -1, sb: sb}
+	return &Tracker{sb: sb}
 }
 
 // HoldForks keeps this process from forking until release is called, which may be done

@@ -120,7 +120,7 @@ func (c *capture) scan(tables []*table) ([]*slot, error) {
 		}
 		return nil
 	})
-	closed := func(s *slot) bool { return !s.open || s.table == tables[0] && s.fd == c.LeaveOut }
+	closed := func(s *slot) bool { return !s.open || s.table == tables[0] && slices.Contains(c.LeaveOut, s.fd) }
 	for _, t := range tables {
 		t.slots = slices.DeleteFunc(t.slots, closed)
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
@@ -168,6 +169,10 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 	if shmem.OnDevice(st.Dev) {
 		e.file.Shared, err = t.shared.Add(fd)
 		return err
+	}
+	if path, ok := procstat.Abandoned(link, st); ok {
+		e.file = File{Path: Path(path), Dead: true}
+		return nil
 	}
 	if !strings.HasPrefix(link, "/") {
 		kind, _, _ := strings.Cut(link, ":")

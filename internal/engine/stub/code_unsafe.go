@@ -8,14 +8,16 @@ func initMain() //nolint:unused // Assembly takes its address.
 // initAddress returns the address of initMain's first instruction.
 func initAddress() unsafe.Pointer
 
-// endMark follows initMain's last instruction.
-const endMark = 0x646e652d74657473
+// EndMark follows the last instruction of a function that is copied into actors.
+const EndMark = 0x646e652d74657473
 
-// machineCode returns the instructions of initMain, which refer to nothing outside it.
-func machineCode() []byte {
-	start, n := initAddress(), 0
-	for *(*uint64)(unsafe.Add(start, n)) != endMark {
+// CodeAt returns the instructions of such a function, which refer to nothing outside it.
+func CodeAt(start unsafe.Pointer) []byte {
+	n := 0
+	for *(*uint64)(unsafe.Add(start, n)) != EndMark {
 		n++
 	}
 	return unsafe.Slice((*byte)(start), n)
 }
+
+func machineCode() []byte { return CodeAt(initAddress()) }

@@ -93,7 +93,7 @@ sleep:
 	SYSCALL
 	TESTQ AX, AX // Always taken: the assembler would drop a mark that it cannot reach.
 	JNZ   peek
-	QUAD  $const_endMark
+	QUAD  $const_EndMark
 
 TEXT ·initAddress(SB), NOSPLIT, $0-8
 	LEAQ ·initMain(SB), AX

@@ -12,8 +12,10 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 const (
@@ -39,16 +41,15 @@ type capturer struct {
 	initRoot  fileref.ID
 	initOOM   int
 	initLogin int
-	hostID    int
+	sb        *sandbox.Sandbox
 }
 
-// Capture saves the tasks of a stopped tree whose root is the actor's init. hostID is
-// the host's id for the actor's root.
+// Capture saves the tasks of a stopped tree whose root is the actor's init.
 // It asks the threads only what memo cannot tell, and updates that.
-func Capture(g *tracee.Group, files *fileref.Table, hostID int, memo *Memo) (*State, error) {
+func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *Memo) (*State, error) {
 	c := &capturer{
 		earlier: memo.threads, learnt: map[int]*recall{},
-		state: &State{}, files: files, init: g.Procs[0], hostID: hostID,
+		state: &State{}, files: files, init: g.Procs[0], sb: sb,
 		procs: map[int]*Process{}, parents: map[int]*tracee.Thread{}, threads: map[*tracee.Thread]*Thread{},
 	}
 	var rootErr, oomErr error
@@ -136,7 +137,7 @@ func (c *capturer) family(g *tracee.Group) error {
 		}
 	}
 	for _, z := range g.Zombies {
-		if err := add(z).readStat(z.Tgid, true); err != nil {
+		if err := c.readStat(add(z), z.Tgid, true); err != nil {
 			return err
 		}
 	}
@@ -156,8 +157,9 @@ func (c *capturer) checkSharing(procs []*tracee.Process) error {
 }
 
 // readStat reads what only the stat file tells.
-func (p *Process) readStat(tgid int, exited bool) error {
+func (c *capturer) readStat(p *Process, tgid int, exited bool) error {
 	stat, err := tracee.ReadStat(tgid)
+	p.Start = procstat.Start(c.sb, p.Pid, uint64(stat.Start))
 	if p.ExitSignal = stat.ExitSignal; exited {
 		p.Exited = &Exited{Status: unix.WaitStatus(stat.ExitCode), Name: stat.Name}
 	}
@@ -192,6 +194,7 @@ func (c *capturer) thread(t *tracee.Thread) (tracee.Query, error) {
 	saved, now, old := c.threads[t], c.learnt[t.Tid], cmp.Or(c.earlier[t.Tid], &recall{})
 	task := r.Task(t.Tid, old.address)
 	now.address, now.threadFrom = task.Address, threadSources(&r, task)
+	now.tally = tallyOf(task, "se.sum_exec_runtime")
 	if t == p.Caller() {
 		if err := c.process(&s, p, &r, task, old); err != nil {
 			return tracee.Query{}, err
@@ -264,9 +267,9 @@ func (c *capturer) readProcess(p *tracee.Process) error {
 		saved.OOMScoreAdjust = &oom
 	}
 	if login := readLogin(p); login != c.initLogin {
-		saved.LoginUID = new(login - c.hostID)
+		saved.LoginUID = new(login - c.sb.HostID())
 	}
-	return saved.readStat(p.Tgid, p.Pid != p.Tgid)
+	return c.readStat(saved, p.Tgid, p.Pid != p.Tgid)
 }
 
 func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) error {
@@ -281,12 +284,13 @@ func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) error {
 	return c.readProcess(p)
 }
 
-// readReport finds out whether a process's parent could wait for it as stopped or continued.
+// readReport finds out whether a process's parent could wait for it as stopped or continued, and how long it has run.
 func (c *capturer) readReport(p *tracee.Process) error {
 	const stopped, continued = 1, 2
 	var r kernel.Reader
 	signal := r.Task(p.Pid, c.learnt[p.Pid].address).Follow("signal", "signal_struct")
 	flags := signal.Number("flags")
+	c.noteUsage(p, signal)
 	c.procs[p.Tgid].Unreported = flags&continued != 0 || flags&stopped != 0 && signal.Number("group_exit_code") != 0
 	if errors.Is(r.Err, unix.ESRCH) {
 		return tracee.ErrBusy

@@ -22,6 +22,7 @@ type Memo struct {
 type recall struct {
 	address                 uint64 // Of its task_struct.
 	threadFrom, processFrom []byte // Empty if they could not be read, or do not settle the answers.
+	tally                   tally
 	thread                  *Thread
 	process                 *Process
 }
@@ -92,5 +93,5 @@ func (t *Thread) recallThread(old *Thread) {
 // recallProcess takes from an earlier cut the answers of [capturer.queryProcess].
 func (p *Process) recallProcess(old *Process) {
 	p.OOMScoreAdjust, p.LoginUID, p.Actions, p.Limits, p.ExitSignal = old.OOMScoreAdjust, old.LoginUID, old.Actions, old.Limits, old.ExitSignal
-	p.Subreaper, p.Dumpable, p.Membarrier, p.Tiles = old.Subreaper, old.Dumpable, old.Membarrier, old.Tiles
+	p.Subreaper, p.Dumpable, p.Membarrier, p.Tiles, p.Start = old.Subreaper, old.Dumpable, old.Membarrier, old.Tiles, old.Start
 }

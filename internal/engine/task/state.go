@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -34,6 +35,10 @@ type Process struct {
 	ExitSignal           int
 	// Shares holds clone's flags for what it shares with its parent.
 	Shares uint64 `cbor:",omitempty"`
+	// Start is the time of its start, in ticks since the boot.
+	Start uint64 `cbor:",omitempty"`
+	// Past is the processor time that it has used.
+	Past *cputime.Past `cbor:",omitempty"`
 	// Exited is set if the first thread has exited.
 	Exited *Exited `cbor:",omitempty"`
 	// Threads are the live threads, the first one first.

@@ -27,6 +27,7 @@ func (c *capturer) vforking(t *tracee.Thread) error {
 		return fmt.Errorf("pid %d waits for the exec of a child that has changed too much: %w", t.NSTid, tracee.ErrBusy)
 	}
 	saved.recallThread(child)
+	c.learnt[t.Tid].tally = tallyOf(task, "se.sum_exec_runtime")
 	saved.Extended, saved.Filters = child.Extended, child.Filters[:filters] // No vector register outlives a call.
 	saved.Vforked, saved.Regs, saved.Mask, saved.NoNewPrivs = child.Tid, t.Regs, t.Mask, t.Status.NoNewPrivs
 	saved.Name, _, _ = bytes.Cut(task.Bytes("comm"), []byte{0})

@@ -26,5 +26,5 @@ int main(void) {
 	long long away = now(CLOCK_REALTIME) - now(CLOCK_MONOTONIC) - lag;
 	CHECK(llabs(due(&at, CLOCK_REALTIME) - wall) < 300);
 	CHECK(due(&after, CLOCK_MONOTONIC) - span > -away / 2);
-	CHECK(llabs(due(0, CLOCK_REALTIME) - boot) < away);
+	CHECK(llabs(due(0, CLOCK_REALTIME) - boot) < away + 30000);
 }

@@ -25,8 +25,14 @@ const (
 	recordMark              = "stetrest"
 )
 
-// Sequels is where a process may have the sequel and its records, which a stop reads and writes.
-var Sequels = page.Ranges{{Start: sequelPage - mostRecords*recordSize, End: sequelPage + page.Size}}
+// Annex is where a restore may leave code and data of its own in a process.
+const (
+	Annex     = sequelPage - mostRecords*recordSize - 2*AnnexSize
+	AnnexSize = 64 * page.Size
+)
+
+// Sequels is where a process may have the sequel, its records and the annex, which the engine reads and writes.
+var Sequels = page.Ranges{{Start: Annex, End: sequelPage + page.Size}}
 
 // The offsets in a record.
 const (

@@ -211,6 +211,12 @@ var ownVDSO = sync.OnceValues(func() ([]byte, error) {
 	return image, nil
 })
 
+// VDSOStart returns where the process has this kernel's vDSO.
+func (p *Process) VDSOStart() (uint64, error) {
+	r, err := mappedVDSO(p.Pid)
+	return r.Start, err
+}
+
 func mappedVDSO(pid int) (page.Range, error) {
 	proc, err := procfs.NewProc(pid)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,7 +43,11 @@ type victim struct {
 func startVictim(t *testing.T, source string) *victim {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "victim")
-	must(t, os.WriteFile(path, enginetest.CompileC(t, source), 0o700))
+	program := enginetest.CompileC(t, source)
+	syscall.ForkLock.RLock() // Another test's child would keep the file open for writing.
+	err := os.WriteFile(path, program, 0o700)
+	syscall.ForkLock.RUnlock()
+	must(t, err)
 	cmd := exec.Command(path)
 	input, err := cmd.StdinPipe()
 	must(t, err)

@@ -2,7 +2,6 @@ package tracee
 
 import (
 	"errors"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/helper"
 )
 
 const (
@@ -57,7 +58,7 @@ func (g *Group) startTracers(n int) (err error) {
 		} else {
 			tr.port, tr.direct = direct{}, make(chan func())
 			ready := make(chan struct{})
-			go tr.serve(ready)
+			go helper.OnOwnThread(func() error { return tr.serve(ready) }) //nolint:errcheck // It has none.
 			<-ready
 		}
 		g.tracers = append(g.tracers, tr)
@@ -69,21 +70,14 @@ func (g *Group) startTracers(n int) (err error) {
 }
 
 // serve is the thread of a direct tracer.
-func (tr *tracer) serve(ready chan struct{}) {
-	runtime.LockOSThread()
-	if unix.Gettid() == os.Getpid() {
-		// The main thread never ends. Occupy it while another one starts.
-		go tr.serve(ready)
-		<-ready
-		runtime.UnlockOSThread()
-		return
-	}
+func (tr *tracer) serve(ready chan struct{}) error {
 	tr.holder = unix.Gettid()
 	hurry(tr.holder)
 	close(ready)
 	for job := range tr.direct {
 		job()
 	}
+	return nil
 }
 
 // do runs f as a job, or as part of the one that the caller is in. Through the deputy it runs in the

@@ -12,6 +12,15 @@ import (
 // can subtract from the present.
 const freshUptime = time.Hour
 
+// Tick is the unit of the times in /proc.
+const Tick = 10 * time.Millisecond
+
+// BootOffset returns how far the sandbox's time since the boot is ahead of the caller's. It is
+// a number of ticks, so that a time in /proc can be converted exactly.
+func (s *Sandbox) BootOffset() time.Duration {
+	return s.state.Offsets.Boottime - s.state.OwnOffsets.Boottime
+}
+
 // clocks are readings or offsets of the two clocks that a time namespace shifts.
 type clocks struct{ Monotonic, Boottime time.Duration }
 

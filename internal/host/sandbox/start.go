@@ -155,7 +155,9 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 		return nil, err
 	}
 	want := clocks{cmp.Or(c.Monotonic, freshUptime), cmp.Or(c.Boottime, freshUptime)}
-	st.Offsets = want.sub(readClocks()).add(st.OwnOffsets)
+	ahead := want.sub(readClocks())
+	ahead.Boottime = ahead.Boottime.Round(Tick) + Tick
+	st.Offsets = ahead.add(st.OwnOffsets)
 
 	b, err := runBuilder(ctx, plan{Config: c, HostID: st.HostID, Offsets: st.Offsets, Paths: st.Cgroup})
 	if err != nil {

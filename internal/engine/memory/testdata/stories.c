@@ -203,7 +203,9 @@ STORY(vdso) {
 		struct timespec coarse, fine;
 		ask(requests[i]);
 		long now = syscall(SYS_time, NULL);
-		CHECK(clock_gettime(CLOCK_REALTIME_COARSE, &coarse) == 0 && clock_gettime(CLOCK_REALTIME, &fine) == 0);
+		// Under its usual name, a restore would replace it, and the saved vDSO would go unused.
+		extern int __clock_gettime(clockid_t, struct timespec *);
+		CHECK(__clock_gettime(CLOCK_REALTIME_COARSE, &coarse) == 0 && __clock_gettime(CLOCK_REALTIME, &fine) == 0);
 		CHECK(labs(coarse.tv_sec - now) < 600 && labs(fine.tv_sec - now) < 600 && labs(time(NULL) - now) < 600);
 		CHECK(!memcmp((void *)getauxval(AT_SYSINFO_EHDR), "\177ELF", 4));
 	}

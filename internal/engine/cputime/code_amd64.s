@@ -1,0 +1,188 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+#define SYS_getpid 39
+#define SYS_getrusage 98
+#define SYS_times 100
+#define SYS_gettid 186
+#define SYS_clock_gettime 228
+
+// Each replacement keeps the count of restores in R8 from before its system call until it has
+// copied an entry to R9, R10 and R11. It starts again if that count has changed.
+#define BEGIN MOVQ $const_restoresAt, R8; MOVQ (R8), R8
+#define AGAIN_IF_RESTORED MOVQ $const_restoresAt, AX; CMPQ R8, (AX); JNE start
+
+// FIND copies the entry whose key is in DX, or zeros.
+#define FIND(loop, found) \
+	MOVQ $const_entriesAt-const_entrySize, CX \
+loop: \
+	ADDQ $const_entrySize, CX \
+	CMPQ DX, (CX) \
+	JEQ  found \
+	CMPQ (CX), $0 \
+	JNE  loop \
+found: \
+	MOVQ 8(CX), R9 \
+	MOVQ 16(CX), R10 \
+	MOVQ 24(CX), R11
+
+// ADD adds AX to the seconds and the fraction at an offset from SI.
+#define ADD(offset, perSecond) \
+	ADDQ offset+8(SI), AX \
+	XORL DX, DX \
+	MOVL $perSecond, CX \
+	DIVQ CX \
+	ADDQ AX, offset(SI) \
+	MOVQ DX, offset+8(SI)
+
+// SCALE sets AX to a register's nanoseconds in a coarser unit.
+#define SCALE(from, unit) MOVQ from, AX; ADDQ $unit-1, AX; XORL DX, DX; MOVL $unit, CX; DIVQ CX
+
+// PLAIN has the library's syscall function make a call with the two arguments. The jump is
+// always taken: the assembler would drop a mark that it cannot reach.
+#define PLAIN(nr) \
+	MOVQ SI, DX \
+	MOVQ DI, SI \
+	MOVL $nr, DI \
+	MOVQ $const_syscallAt, AX \
+	MOVQ (AX), AX \
+	TESTQ AX, AX \
+	JZ   2(PC) \
+	JMP  AX \
+	QUAD $const_endMark
+
+TEXT ·clockGettime(SB), NOSPLIT|NOFRAME, $0-0
+	CMPL DI, $11
+	JHI  start
+	MOVL $0x8f3, AX // The clocks that the vDSO always has.
+	BTL  DI, AX
+	JCC  start
+	MOVQ $const_vdsoAt, AX
+	MOVQ (AX), AX
+	JMP  AX
+
+start:
+	BEGIN
+	XORL DX, DX // The id, or 0 for the caller's.
+	MOVL $const_ofProcess, R9
+	CMPL DI, $2
+	JEQ  identify
+	MOVL $const_ofThread, R9
+	CMPL DI, $3
+	JEQ  identify
+	TESTL DI, DI
+	JGE  plain
+
+	// As from clock_getcpuclockid: an id, a bit for a thread, and 2 for the scheduler's time.
+	MOVL DI, AX
+	ANDL $3, AX
+	CMPL AX, $2
+	JNE  plain
+	MOVL DI, DX
+	NOTL DX
+	SHRL $3, DX
+	BTL  $2, DI
+	JCS  identify
+	MOVL $const_ofProcess, R9
+
+identify:
+	TESTL DX, DX
+	JNZ  read
+	MOVL $SYS_getpid, AX
+	CMPL R9, $const_ofProcess
+	JEQ  2(PC)
+	MOVL $SYS_gettid, AX
+	SYSCALL
+	MOVL AX, DX
+
+read:
+	SHLQ $const_kindBits, DX
+	ORQ  R9, DX
+	MOVL $SYS_clock_gettime, AX
+	SYSCALL
+	TESTQ AX, AX
+	JNZ  plain
+	FIND(next, found)
+	AGAIN_IF_RESTORED
+	MOVQ R9, AX
+	ADD(0, 1000000000)
+	XORL AX, AX
+	RET
+
+plain:
+	PLAIN(SYS_clock_gettime)
+
+TEXT ·getrusage(SB), NOSPLIT|NOFRAME, $0-0
+start:
+	BEGIN
+	MOVL $SYS_getpid, AX
+	MOVL $const_ofProcess, R9
+	TESTL DI, DI
+	JEQ  read
+	MOVL $const_ofChildren, R9
+	JLT  read
+	MOVL $SYS_gettid, AX
+	MOVL $const_ofThread, R9
+
+read:
+	SYSCALL
+	LEAQ (R9)(AX*4), DX
+	MOVL $SYS_getrusage, AX
+	SYSCALL
+	TESTQ AX, AX
+	JNZ  plain
+	FIND(next, found)
+	AGAIN_IF_RESTORED
+	SCALE(R10, 1000)
+	ADD(0, 1000000)
+	SCALE(R11, 1000)
+	ADD(16, 1000000)
+	XORL AX, AX
+	RET
+
+plain:
+	PLAIN(SYS_getrusage)
+
+// The result of times may be any number, so the library has no error to report.
+TEXT ·times(SB), NOSPLIT|NOFRAME, $0-0
+start:
+	BEGIN
+	MOVL $SYS_times, AX
+	SYSCALL
+	MOVQ AX, SI
+	TESTQ DI, DI
+	JZ   done
+	CMPQ AX, $-14 // EFAULT
+	JEQ  done
+	MOVL $SYS_getpid, AX
+	SYSCALL
+	LEAQ const_ofProcess(AX*4), DX
+	FIND(next, found)
+	MOVQ DX, R9
+	SCALE(R10, 10000000)
+	ADDQ AX, 0(DI)
+	SCALE(R11, 10000000)
+	ADDQ AX, 8(DI)
+	LEAQ const_ofChildren-const_ofProcess(R9), DX
+	FIND(nextChild, foundChild)
+	SCALE(R10, 10000000)
+	ADDQ AX, 16(DI)
+	SCALE(R11, 10000000)
+	ADDQ AX, 24(DI)
+	AGAIN_IF_RESTORED
+
+done:
+	MOVQ SI, AX
+	TESTQ R8, R8 // Never zero.
+	JZ   2(PC)
+	RET
+	QUAD $const_endMark
+
+TEXT ·addresses(SB), NOSPLIT, $0-24
+	LEAQ ·clockGettime(SB), AX
+	MOVQ AX, clock+0(FP)
+	LEAQ ·getrusage(SB), AX
+	MOVQ AX, usage+8(FP)
+	LEAQ ·times(SB), AX
+	MOVQ AX, ticks+16(FP)
+	RET

@@ -1,0 +1,108 @@
+// Package procstat keeps the start times of restored processes.
+//
+// Programs tell a process from a later one with its pid by the start time in /proc/PID/stat, and
+// the kernel cannot be made to show an earlier one. So a restore mounts a file over each such file,
+// and the worker serves it through FUSE: the kernel's own line, with the old time in it.
+// The kernel removes that mount with the process. See journal/what-programs-read-of-themselves.md.
+package procstat
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/host/sandbox"
+)
+
+// Device is what a [Server]'s connection is open on.
+const Device = "/dev/fuse"
+
+// A node is the number of a served file. It says all that there is to know of it, so
+// that a worker which has restarted can serve the files of the last.
+type node uint64
+
+const pidBits = 22
+
+func nodeOf(pid int, start uint64) node { return node(start<<pidBits | uint64(pid)) }
+
+func (n node) pid() int      { return int(n & (1<<pidBits - 1)) }
+func (n node) start() uint64 { return uint64(n >> pidBits) }
+
+// Start returns the start time that the actor sees for its process pid, in ticks. own is the one that the caller sees.
+func Start(sb *sandbox.Sandbox, pid int, own uint64) uint64 {
+	var st unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, fmt.Sprintf("%s/root/proc/%d/stat", sb.ProcPath(), pid), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &st)
+	if err == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+		return node(st.Ino).start()
+	}
+	return own + uint64(sb.BootOffset()/sandbox.Tick)
+}
+
+// Abandoned returns the path that an open file had, if it is one of those that Cover mounts and
+// its process has gone. link is the name that the kernel shows for it now.
+func Abandoned(link string, st *unix.Stat_t) (path string, ok bool) {
+	if link != "/" || st.Mode&unix.S_IFMT != unix.S_IFREG {
+		return "", false
+	}
+	return fmt.Sprintf("/proc/%d/stat", node(st.Ino).pid()), true
+}
+
+// Cover makes the stopped processes of a restore show the given start times, by their pids.
+// Something that outlives the caller must hold the server's connection.
+func Cover(sb *sandbox.Sandbox, starts map[int]uint64) (s *Server, err error) {
+	conn, err := unix.Open(Device, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", Device, err)
+	}
+	err = inMounts(sb, func() (err error) {
+		const beside = "/.stet" // Any mount point will do for a moment.
+		options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other", conn)
+		if err := unix.Mount("proc", beside, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, options); err != nil {
+			return errors.Join(fmt.Errorf("mount: %w", err), unix.Close(conn))
+		}
+		defer func() { err = errors.Join(err, unix.Unmount(beside, unix.MNT_DETACH)) }()
+		if s, err = serve(conn, sb.HostID()); err != nil {
+			return err
+		}
+		for pid, start := range starts {
+			name := strconv.FormatUint(uint64(nodeOf(pid, start)), 10)
+			if err := unix.Mount(beside+"/"+name, fmt.Sprintf("/proc/%d/stat", pid), "", unix.MS_BIND, ""); err != nil {
+				return fmt.Errorf("cover the stat file of pid %d: %w", pid, err)
+			}
+		}
+		return nil
+	})
+	return s, err
+}
+
+// Reopen serves the connection of an earlier process's server, and takes over the descriptor.
+func Reopen(sb *sandbox.Sandbox, conn int) (s *Server, err error) {
+	err = inMounts(sb, func() (err error) {
+		if s, err = serve(conn, sb.HostID()); err == nil {
+			s.askAgain()
+		}
+		return err
+	})
+	return s, err
+}
+
+// inMounts runs f on a thread of its own, which has the sandbox's mounts and root.
+func inMounts(sb *sandbox.Sandbox, f func() error) error {
+	mounts, err := sb.Namespace("mnt")
+	if err != nil {
+		return err
+	}
+	defer mounts.Close()
+	return helper.OnOwnThread(func() error {
+		if err := unix.Unshare(unix.CLONE_FS); err != nil {
+			return err
+		}
+		if err := unix.Setns(int(mounts.Fd()), unix.CLONE_NEWNS); err != nil {
+			return fmt.Errorf("enter the mount namespace: %w", err)
+		}
+		return f()
+	})
+}

@@ -1,0 +1,43 @@
+package task
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/cputime"
+	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// A tally is processor time as the kernel keeps it: an exact total, and the ticks that say how it is split.
+type tally struct {
+	total, userTicks, systemTicks uint64
+	// user and system are the last split that it has reported. Neither part may shrink.
+	user, system uint64
+}
+
+func tallyOf(s kernel.Struct, total string) tally {
+	return tally{s.Number(total), s.Number("utime"), s.Number("stime"), s.Number("prev_cputime.utime"), s.Number("prev_cputime.stime")}
+}
+
+// usage splits the total as getrusage would.
+func (t tally) usage() cputime.Usage {
+	system := t.system
+	if t.systemTicks > 0 {
+		system = max(system, uint64(float64(t.total)*float64(t.systemTicks)/float64(t.userTicks+t.systemTicks)))
+	}
+	user := max(t.user, t.total-min(system, t.total))
+	return cputime.Usage{Total: time.Duration(t.total), User: time.Duration(user), System: time.Duration(max(t.system, t.total-min(user, t.total)))}
+}
+
+// noteUsage completes the past of a process from the tallies of its threads, and of those that have ended.
+func (c *capturer) noteUsage(p *tracee.Process, signal kernel.Struct) {
+	saved, all := c.procs[p.Tgid], tallyOf(signal, "sum_sched_runtime")
+	saved.Past = &cputime.Past{Threads: map[int]cputime.Usage{}}
+	for _, t := range p.Threads {
+		known := c.learnt[t.Tid]
+		saved.Past.Threads[known.thread.Tid] = known.tally.usage()
+		all.total, all.userTicks, all.systemTicks = all.total+known.tally.total, all.userTicks+known.tally.userTicks, all.systemTicks+known.tally.systemTicks
+	}
+	saved.Past.Process = all.usage()
+	saved.Past.Children = cputime.Usage{User: time.Duration(signal.Number("cutime")), System: time.Duration(signal.Number("cstime"))}
+}
