@@ -63,6 +63,8 @@ type Actor struct {
 	began, saved time.Time
 	// asked says that somebody waits, hurried that the cut is for a move, and first that none has committed.
 	asked, hurried, first bool
+	// answering says that somebody asked for the present or last cut.
+	answering bool
 	// probe is when to look again whether it has changed less than its last cut makes expected.
 	probe time.Time
 	// quiet says that the actor has stopped working since its last cut.
@@ -113,7 +115,8 @@ func (a *Actor) due(affordable time.Duration) time.Time {
 }
 
 // funded reports whether the budget allows a cut of the expected size.
-func (a *Actor) funded() bool { return a.lack() < 1 || a.asked && a.credit >= 0 }
+// A request overdraws the account, unless the last cut was one too and has not been paid for.
+func (a *Actor) funded() bool { return a.lack() < 1 || a.asked && (a.credit >= 0 || !a.answering) }
 
 // backlog returns the bytes that a large cut has still to send.
 func (a *Actor) backlog(now time.Time) uint64 {

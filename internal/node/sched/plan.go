@@ -66,7 +66,7 @@ func (p *Plan) Begin(a *Actor) bool {
 	if a.phase != admitted {
 		return false
 	}
-	a.phase, a.asked = cutting, false
+	a.phase, a.answering, a.asked = cutting, a.asked, false
 	return true
 }
 

@@ -194,6 +194,15 @@ func TestRequestsAreAnsweredAtOnceBesideHotActors(t *testing.T) {
 	}
 }
 
+func TestAHotActorsRequestDoesNotWaitForItsDebts(t *testing.T) {
+	w := settled(t, 1, reference(budgetRate/10), 0, 0, 1)
+	p := w.programs[0]
+	p.ask()
+	if w.run(3 * time.Second); len(p.answers) != 1 || p.actor.credit >= 0 {
+		t.Errorf("%d answers, with a credit of %.0f", len(p.answers), p.actor.credit)
+	}
+}
+
 func TestAMoveOvertakesAGrantAndIsNotCharged(t *testing.T) {
 	w := settled(t, 1, reference(budgetRate), 0, 0, 3)
 	p := w.add(steady(1e5), automatic)
