@@ -189,3 +189,14 @@ func unpack(s extents, span []byte, put func([]byte, uint64) error) (err error) 
 	}
 	return nil
 }
+
+// Recent returns how many bytes of a space were written in the last few generations. It tells a busy actor from an idle one.
+func (g *Generation) Recent(space string) (size uint64) {
+	const few = 8
+	for _, e := range slices.Concat(g.index[space], g.index[patchPrefix+space]) {
+		if e.frame.stored() && g.manifest.Packs[e.frame.Key].Generation+few > g.manifest.Generation {
+			size += e.Len()
+		}
+	}
+	return size
+}

@@ -96,7 +96,7 @@ func TestAnActorReachesNoCredentialNodeOrNeighbour(t *testing.T) {
 
 func TestACrowdOfProcessesFailsOnlyItsOwnCheckpoints(t *testing.T) {
 	c := localtest.Start(t, "--workers", "1")
-	c.Run("run", "--name", "neighbour", "--interval", "20ms", "--", "sleep", "infinity")
+	c.Run("run", "--name", "neighbour", "--interval", "20ms", "--", "sh", "-c", "while sleep 0.01; do :; done")
 	c.Run("run", "--name", "crowd", "--interval", "0", "--", "sleep", "infinity")
 	if err := unix.Prlimit(c.Node("worker-1").Pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1600, Max: 1600}, nil); err != nil {
 		t.Fatal(err)

@@ -61,6 +61,7 @@ func (in *Instance) saveBegun(ctx context.Context, req request) (result saved) {
 
 func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req request) (result saved) {
 	began, hold := time.Now(), req.handover != nil
+	in.committedCut.Store(0)
 	c, err := in.takeCut(ctx, req)
 	if err != nil {
 		return saved{err: err}
@@ -103,6 +104,7 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 		s.ChangedBytes += upload.ChangedBytes
 		s.StoredBytes += upload.StoredBytes
 	})
+	in.committedCut.Store(upload.Generation)
 	in.event("commit", "generation %d: paused %v, cut in %v, stored %d of %d changed bytes in %v", upload.Generation,
 		round(c.Pause), round(captured.Sub(began)), upload.StoredBytes, upload.ChangedBytes, round(time.Since(captured)))
 	return saved{generation: upload.Generation, head: head, stats: upload.Stats, pause: c.Pause}

@@ -37,7 +37,7 @@ func (in *Instance) Open(ctx context.Context, head snapshot.Head) error {
 
 // run is the instance's goroutine. It returns when the instance should end.
 func (in *Instance) run() {
-	defer in.beginSaving()()
+	in.beginSaving()
 	for in.ctx.Err() == nil {
 		// On a slow store a routine checkpoint is always due, and would win half the draws below.
 		select {

@@ -21,6 +21,8 @@ type saving struct {
 	// mayLoad is closed when it is the volume's turn to load.
 	mayLoad  chan struct{}
 	requests requests
+	// committedCut is the generation of the last cut that was begun, or 0 if that is not committed.
+	committedCut atomic.Uint64
 	// flushLimit bounds the flush in a pause. Only the instance's goroutine uses it.
 	flushLimit time.Duration
 }
@@ -35,12 +37,14 @@ func (in *Instance) initSaving() {
 	})
 }
 
-// beginSaving has a running instance saved, loaded and collected until it ends, when the caller calls end.
-func (in *Instance) beginSaving() (end func()) {
+// beginSaving has a running instance saved, loaded and collected until it ends.
+func (in *Instance) beginSaving() {
 	in.client()
 	go in.loadFiles()
 	go in.collect()
-	return func() {}
+	if s := in.record.Spec; s.Interval > time.Second && !s.Sooner {
+		go in.watchQuiet(min(s.Interval/8, time.Second))
+	}
 }
 
 // granted delivers checkpoints, which the instance's goroutine must run while the actor is running.
@@ -70,6 +74,10 @@ func (in *Instance) saveGranted() {
 	label, waiters, more := in.requests.take(in.writer.Load().Head().CheckName)
 	if more {
 		client.Ask()
+	}
+	if len(waiters) == 0 && !in.writer.Load().Compacted() && in.resting() {
+		client.End(sched.Outcome{Unchanged: true})
+		return
 	}
 	if limit := in.limit.Load(); len(waiters) == 0 && (in.record.Spec.Interval < 0 || limit > 0 && in.exceeds(limit)) {
 		client.End(sched.Outcome{})

@@ -68,6 +68,8 @@ type Set struct {
 	marks    map[*Command]outlog.Mark // of the open cut
 	past     *outlog.Log              // nil while it is empty
 	pastMark *outlog.Mark
+	// dropped says that a command has been removed since the last cut.
+	dropped bool
 }
 
 // NewSet returns an empty set, which works until ctx ends.
@@ -318,6 +320,7 @@ func (s *Set) drop(c *Command) {
 		return
 	}
 	delete(s.commands, c.ID)
+	s.dropped = true
 	if err := errors.Join(s.rememberLocked(c), c.tape.Remove()); err != nil && s.ctx.Err() == nil {
 		s.config.Fail(err)
 	}
@@ -331,7 +334,7 @@ func (s *Set) Mark(last bool) {
 	s.Settle(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.marks = make(map[*Command]outlog.Mark, len(s.commands))
+	s.marks, s.dropped = make(map[*Command]outlog.Mark, len(s.commands)), false
 	if s.past != nil {
 		s.pastMark = new(s.past.Mark())
 	}
@@ -343,6 +346,19 @@ func (s *Set) Mark(last bool) {
 		s.marks[c] = c.tape.Mark()
 		c.mu.Unlock()
 	}
+}
+
+// Changed reports whether the set differs from its last cut. Precondition: that was committed.
+func (s *Set) Changed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	changed := s.dropped
+	for _, c := range s.commands {
+		c.mu.Lock()
+		changed = changed || c.unnoted || c.tape.Unsaved()
+		c.mu.Unlock()
+	}
+	return changed
 }
 
 // Changes returns the spaces of the open cut.

@@ -109,7 +109,7 @@ func (a *Actor) due(affordable time.Duration) time.Time {
 	case a.first:
 		period -= time.Duration(0.8 * a.Phase * float64(period))
 	case a.quiet: // The pause is free now, and the state stays saved for as long as the actor waits.
-		period /= 4
+		period /= 2
 	}
 	return a.saved.Add(period)
 }

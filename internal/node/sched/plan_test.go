@@ -131,7 +131,7 @@ func TestAnActorThatGoesQuietIsCutEarlyAndThenLeftAlone(t *testing.T) {
 	w := newWorld(1, reference(budgetRate))
 	p := w.add(steady(1e6), Terms{Interval: time.Minute})
 	p.ask()
-	w.run(20 * time.Second)
+	w.run(35 * time.Second)
 	w.plan.Quiet(p.actor, true)
 	w.step()
 	w.run(time.Second)

@@ -35,7 +35,7 @@ func TestASchedulerGrantsOnItsOwnClock(t *testing.T) {
 		c.Ask()
 		next(Cut, 0)
 		c.Quiet(true)
-		next(Cut, 15*time.Second)
+		next(Cut, 30*time.Second)
 		time.AfterFunc(2*time.Second, s.Restoring())
 		c.Want(Compact)
 		next(Compact, 2*time.Second)

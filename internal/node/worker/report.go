@@ -32,6 +32,7 @@ type usage struct {
 	fed     time.Time
 	starved bool
 	sampled time.Time
+	counted time.Time // when checkpoints last rose
 }
 
 // hotRate is the bytes a second from which an actor counts as hot: twice the most that a typical one changes.
@@ -94,10 +95,12 @@ func (w *worker) watchUsage() error {
 			w.mu.Lock()
 			u := &r.usage
 			cpu := max(0, float64(s.CPUTime-u.cpuTime)/float64(now.Sub(u.sampled)))
-			if s.Checkpoints != u.checkpoints {
+			interval := r.Spec().Interval
+			if count := s.Checkpoints - u.checkpoints; count > 0 {
+				interval, u.counted = min(interval, now.Sub(u.counted)/time.Duration(count)), now
 				w.pauses.Observe(s.LastPause.Seconds())
 			}
-			if hot, known := u.heat(s, r.Spec().Interval); known && (u.hot == nil || *u.hot != hot) {
+			if hot, known := u.heat(s, interval); known && (u.hot == nil || *u.hot != hot) {
 				u.hot = &hot
 				w.version++
 			}

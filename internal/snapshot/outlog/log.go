@@ -233,3 +233,10 @@ func (m Mark) Committed() {
 	defer m.tape.mu.Unlock()
 	m.tape.saved, m.tape.marked = m.end, Mark{}
 }
+
+// Unsaved reports whether anything has been added since the last committed mark.
+func (t *Log) Unsaved() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.end != t.saved
+}

@@ -1,0 +1,38 @@
+package actor
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+)
+
+// resting reports whether the last commit still holds all of the actor, and if so sets its age to zero.
+// Only the actor's own processes change its volume.
+func (in *Instance) resting() bool {
+	cut, now := in.committedCut.Load(), time.Now()
+	if cut == 0 || !in.tree.Unchanged() || in.logs.Unsaved() || in.commands.Changed() || in.committedCut.Load() != cut {
+		return false
+	}
+	in.updateStatus(func(s *Status) {
+		if now.After(s.CutAt) {
+			s.CutAt = now
+		}
+	})
+	return true
+}
+
+// An actor has gone quiet when it uses under one part in quietShare of a processor, after it has used over one in busyShare.
+const busyShare, quietShare = 10, 100
+
+// watchQuiet tells the scheduler when the actor stops working, as when it begins to wait for its model.
+func (in *Instance) watchQuiet(period time.Duration) {
+	var last time.Duration
+	for busy := false; timers.Sleep(in.ctx, period) == nil; {
+		used, _ := in.sandbox.Cgroup().CPUTime() // It fails only as the instance ends.
+		if now := used-last > period/busyShare || busy && used-last >= period/quietShare; now != busy {
+			busy = now
+			in.client().Quiet(!busy)
+		}
+		last = used
+	}
+}
