@@ -15,8 +15,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // patience is how long calls may keep failing in passing. It outlasts an election.
@@ -64,36 +64,35 @@ type notText interface {
 // retry repeats try while it fails in passing. An attempt that lasted for
 // some time was being served, and renews the patience.
 func (c *Client) retry(ctx context.Context, try func() error) error {
-	giveUp := time.Now().Add(patience)
-	for attempt := 0; ; attempt++ {
+	giveUp, attempts := time.Now().Add(patience), 0
+	return retry.Do(ctx, 10*time.Millisecond, 250*time.Millisecond, func() error {
 		began := time.Now()
+		attempts++
 		err := try()
 		if err == nil {
 			return nil
 		}
 		if local, ok := errors.AsType[localError](err); ok {
-			return local.error
+			return retry.Stop(local.error)
 		}
 		if _, ok := errors.AsType[notText](err); ok {
-			return errors.New("a name or path is not UTF-8: check the arguments")
+			return retry.Stop(errors.New("a name or path is not UTF-8: check the arguments"))
 		}
 		if ctx.Err() != nil {
-			return context.Cause(ctx)
+			return retry.Stop(context.Cause(ctx))
 		}
 		if time.Since(began) > patience/3 {
 			giveUp = time.Now().Add(patience)
 		}
 		// Timeouts may mean a busy machine. Refusals from all at the outset mean no cluster.
 		down, ok := errors.AsType[*rpc.UnreachableError](err)
-		refused := ok && attempt == 0 && !slices.ContainsFunc(down.Errs, isTimeout)
+		refused := ok && attempts == 1 && !slices.ContainsFunc(down.Errs, isTimeout)
 		if !rpc.Passing(err) || refused || time.Now().After(giveUp) {
-			return plainError{err}
+			return retry.Stop(plainError{err})
 		}
 		c.controllers.Rotate()
-		if err := timers.Sleep(ctx, time.Duration(min(attempt, 5))*50*time.Millisecond); err != nil {
-			return err
-		}
-	}
+		return err
+	})
 }
 
 func isTimeout(err error) bool { return errors.Is(err, context.DeadlineExceeded) }

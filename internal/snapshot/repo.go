@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -180,20 +181,16 @@ func (r *Repo) update(ctx context.Context, id string, change edit) (Head, error)
 
 // insist repeats step until it succeeds, its condition fails, it gives up or ctx ends.
 func insist(ctx context.Context, stalled func(error), step func() error) error {
-	for {
+	return retry.Do(ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
 		err := step()
 		if err == nil || errors.Is(err, blob.ErrPrecondition) || errors.Is(err, ErrNotCommitted) {
-			return err
+			return retry.Stop(err)
 		}
 		if stalled != nil {
 			stalled(err)
 		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(100 * time.Millisecond):
-		}
-	}
+		return err
+	})
 }
 
 // put uploads an immutable object.

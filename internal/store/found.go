@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -78,20 +78,18 @@ func (n *node) findStore() error {
 		n.roster.Store(saved)
 		return err
 	}
-	for {
+	return retry.Do(n.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
 		answers, failure := n.greet()
 		r, err := choose(n.me.ID, answers, n.cfg.Groups)
 		if err == nil {
-			return n.enter(r)
+			return retry.Stop(n.enter(r))
 		}
 		if failure != nil {
 			err = fmt.Errorf("%w: %w", err, failure)
 		}
 		n.await(err)
-		if timers.Sleep(n.ctx, 100*time.Millisecond) != nil {
-			return context.Cause(n.ctx)
-		}
-	}
+		return err
+	})
 }
 
 func (n *node) greet() ([]*hello, error) {

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/groups"
 	"github.com/stet-run/stet/internal/store/peer"
@@ -212,11 +212,7 @@ func (n *node) serveRebuild(ctx context.Context, _ struct{}) (Damage, error) {
 func persist(ctx context.Context, step func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	for {
-		if err := step(); err == nil || timers.Sleep(ctx, 200*time.Millisecond) != nil {
-			return err
-		}
-	}
+	return retry.Do(ctx, 200*time.Millisecond, 200*time.Millisecond, step)
 }
 
 // outrankLostRosters returns the newest roster known, under a version that no lost disk has seen.

@@ -14,8 +14,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/controller/ledger"
 )
 
@@ -37,27 +37,28 @@ type requests struct {
 }
 
 func (t *term) loadRequests() {
-	for {
-		var entries []ledger.Entry
+	var entries []ledger.Entry
+	err := retry.Do(t.ctx, 200*time.Millisecond, 200*time.Millisecond, func() error {
+		entries = nil
 		err := t.scan(t.ctx, requestKeys, func(_ string, value []byte) error { return appendJSON(&entries, value) })
-		if err == nil {
-			slices.SortFunc(entries, func(a, b ledger.Entry) int { return a.At.Compare(b.At) })
-			l, dropped := ledger.New(ledger.Capacity), []string(nil)
-			for _, e := range entries {
-				dropped = append(dropped, l.Put(e)...)
-			}
-			t.do(func(time.Duration) {
-				t.requests.ledger, t.requests.serving = l, map[string]chan struct{}{}
-				t.dropRequestsLocked(dropped)
-			})
-			close(t.requests.loaded)
-			return
+		if err != nil && t.ctx.Err() == nil {
+			slog.Warn("cannot read the request ids", "error", err)
 		}
-		if timers.Sleep(t.ctx, 200*time.Millisecond) != nil {
-			return
-		}
-		slog.Warn("cannot read the request ids", "error", err)
+		return err
+	})
+	if err != nil {
+		return
 	}
+	slices.SortFunc(entries, func(a, b ledger.Entry) int { return a.At.Compare(b.At) })
+	l, dropped := ledger.New(ledger.Capacity), []string(nil)
+	for _, e := range entries {
+		dropped = append(dropped, l.Put(e)...)
+	}
+	t.do(func(time.Duration) {
+		t.requests.ledger, t.requests.serving = l, map[string]chan struct{}{}
+		t.dropRequestsLocked(dropped)
+	})
+	close(t.requests.loaded)
 }
 
 func (t *term) dropRequestsLocked(keys []string) {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/retry"
 )
 
 // A Loader brings in anonymous memory while its processes run: each page when it is first
@@ -139,22 +139,24 @@ func (s *lazySpace) install(p []byte, addr uint64) error {
 
 // need loads the saved pages in r, and reports whether it could before ctx ended.
 func (s *lazySpace) need(ctx context.Context, r page.Range) bool {
-	for wait := 20 * time.Millisecond; ctx.Err() == nil; wait = min(2*wait, time.Second) {
+	err := retry.Do(ctx, 20*time.Millisecond, time.Second, func() error {
 		want := s.missing(r)
-		if len(want) == 0 {
-			return true
+		if len(want) == 0 || ctx.Err() != nil {
+			return ctx.Err()
 		}
 		if bundled, ok := s.content.(page.Bundled); ok && r != everywhere {
 			want = bundled.Together(want)
 		}
-		if err := s.content.Load(ctx, want, s.install); err != nil && ctx.Err() == nil {
-			if !s.loader.passing(err) {
-				s.loader.fail(err)
-			}
-			_ = timers.Sleep(ctx, wait)
+		err := s.content.Load(ctx, want, s.install)
+		if err != nil && ctx.Err() == nil && !s.loader.passing(err) {
+			s.loader.fail(err)
 		}
-	}
-	return false
+		if err == nil && len(s.missing(r)) > 0 {
+			return errors.New("pages are still missing")
+		}
+		return err
+	})
+	return err == nil
 }
 
 func (s *lazySpace) loadAll() {

@@ -6,6 +6,7 @@
 package cgroup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/retry"
 )
 
 // removeTimeout bounds the wait for killed processes to end.
@@ -144,17 +147,17 @@ func Remove(p Paths) error {
 	if err := kill(p); err != nil {
 		return err
 	}
-	deadline := time.Now().Add(removeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), removeTimeout)
+	defer cancel()
 	for _, dir := range slices.Backward(p.all()) {
-		for wait := time.Millisecond; ; wait = min(2*wait, 20*time.Millisecond) {
-			err := os.Remove(dir)
-			if err == nil || gone(err) {
-				break
+		err := retry.Do(ctx, time.Millisecond, 20*time.Millisecond, func() error {
+			if err := os.Remove(dir); !gone(err) {
+				return err
 			}
-			if time.Now().After(deadline) {
-				return fmt.Errorf("killed processes do not end: %w", err)
-			}
-			time.Sleep(wait)
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("killed processes do not end: %w", err)
 		}
 	}
 	return nil
