@@ -68,6 +68,7 @@ var Bugs = []Bug{
 	{"stale-standby", judge.Durable, history.Plain, times(4, "false-alarm"), []Edit{
 		{"internal/node/life/step.go", "p.From.Generation == from.Generation && p.From.Manifest == from.Manifest", "true"},
 		{"internal/node/life/start.go", "len(l.queue) == 0 && (named(l.order)", "o.Cut.Generation != 0 && len(l.queue) == 0 && (named(l.order)"},
+		{"internal/node/life/start.go", "r.Rehearsal && l.order == nil", "r.Rehearsal && l.order == nil && plan.Why == Move"}, // As between machines.
 	}},
 	{"swap-without-pack", judge.Durable, history.Plain, times(1, "calm"), []Edit{{
 		"internal/snapshot/writer.go", "cur, with := w.head, u.deferred",
