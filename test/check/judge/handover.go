@@ -53,6 +53,25 @@ func refusedByTarget(call history.Handover) bool {
 	return call.Verb == "move" && strings.Contains(call.Err, "could not take it")
 }
 
+// lossesHaveCauses requires a fault on the worker of which a call says that it lost the actor. One on a move's target is none for its source.
+func (s *subject) lossesHaveCauses() {
+	for _, call := range s.h.Handovers {
+		_, rest, told := strings.Cut(call.Err, s.name+" lost its instance on ")
+		if !told {
+			continue
+		}
+		node, _, _ := strings.Cut(rest, " ")
+		before, _ := lastBefore(s.Replies, call.Start)
+		span := history.Span{Start: before.Start, End: call.End}
+		// An instance dies with its worker's process until it has been rebuilt and loaded.
+		loading := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+			last, _ := lastBefore(s.Replies, f.Start)
+			return f.Kind == history.Restart && f.Node == node && f.Overlaps(span) && (s.Kind == history.Large || s.Instances[last.Epoch].Node != node)
+		})
+		s.require(s.mayEnd(node, span) || loading, Lossless, call.End, "a %s lost the instance on %s, where nothing had failed", call.Verb, node)
+	}
+}
+
 // movesSucceed requires that, while nothing fails, some worker can restore what the actor has become.
 func (s *subject) movesSucceed() {
 	for _, call := range s.h.Handovers {

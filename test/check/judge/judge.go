@@ -136,7 +136,7 @@ func Judge(h *history.History, limits Limits) *Verdict {
 			s.forksAreExact, s.repliesStand, s.claimsHold, s.requestsWake, s.requestsArriveOnce, s.outputIsWhole,
 			s.acksHold, s.restoresAreLatest, s.savedWorkSurvives, s.cutsAreWhole, s.headsRise, s.oneCommitter, s.oneInstance,
 			s.measurePauses, s.comesBack, s.reportsItsOrigin, s.oldOnesAreSilent, s.endsHaveCauses, s.drainsFinish, s.outlastsOutages,
-			s.successLosesNothing, s.movesSucceed, s.ageIsTrue, s.streamsSurvive,
+			s.successLosesNothing, s.lossesHaveCauses, s.movesSucceed, s.ageIsTrue, s.streamsSurvive,
 		} {
 			rule()
 		}

@@ -288,7 +288,7 @@ func TestVerdicts(t *testing.T) {
 		{"a drain succeeds though its worker dies", Lossless, func(s *script) { s.dieIn("drain") }},
 		{"a move does", Lossless, func(s *script) { s.dieIn("move") }},
 		{"a suspension does", Lossless, func(s *script) { s.dieIn("suspend") }},
-		{"a drain names the loss", kept, func(s *script) { s.dieIn("drain"); s.abort("a lost its instance") }},
+		{"a drain names the loss", kept, func(s *script) { s.dieIn("drain"); s.abort("a lost its instance on w1") }},
 		{"it names only another", Lossless, func(s *script) { s.dieIn("drain"); s.abort("b lost its instance") }},
 		{"a move succeeds through a failover that was under way", Lossless, func(s *script) {
 			s.work(ms)
@@ -311,6 +311,7 @@ func TestVerdicts(t *testing.T) {
 		{"the same, if the suspension did lose a write", Lossless, func(s *script) { s.wakeAndDie(1) }},
 		{"a move fails at its target", kept, func(s *script) { s.failAtTarget(); s.work(ms) }},
 		{"the actor does not run on", Lossless, func(s *script) { s.failAtTarget(); s.restore("w1") }},
+		{"the source is lost with the target", Lossless, func(s *script) { s.failAtTarget(); s.abort("a lost its instance on w1"); s.restore("w1") }},
 		{"a move fails for no reason", Restorable, func(s *script) {
 			s.hand("move")
 			last(s.Handovers).Actor, last(s.Handovers).Err = "a", "no"

@@ -95,7 +95,7 @@ var Bugs = []Bug{
 		"internal/control/controller/images.go", `users[e.Build]; user != ""`, "users[e.Build]; false",
 	}}},
 	{"disk-is-not-shared", judge.Isolated, history.Plain, times(2, "neighbour-fills-disk"), []Edit{{
-		"internal/base/room/room.go", "const mostKept = 16 << 30", "const mostKept = 16 << 30; d.Free += 1 << 40",
+		"internal/base/room/room.go", "int64(st.Bavail) * st.Bsize}", "1 << 40}",
 	}}},
 	{"stale-reads", judge.Linearizable, history.Plain, times(8, "store-split"), []Edit{{
 		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
@@ -151,6 +151,9 @@ var Bugs = []Bug{
 	}}},
 	{"age-is-zero", judge.Fresh, history.Resting, times(4, "death-at-rest"), []Edit{{
 		"internal/node/worker/overview.go", "time.Since(s.CutAt)", "0*time.Since(s.CutAt)",
+	}}},
+	{"rest-hides-writes", judge.Fresh, history.Resting, times(2, "death-at-rest"), []Edit{{
+		"internal/node/actor/rest.go", "!in.tree.Unchanged() || ", "",
 	}}},
 	{"move-resets-connections", judge.Connected, history.Streaming, times(1, "calm"), []Edit{{
 		"internal/node/worker/steps.go", "r.Carry(r.connections.Depart())", "r.connections.Depart()",
