@@ -84,7 +84,7 @@ await withSandbox("options are honoured or refused", async (sandbox) => {
   const { commands, files } = sandbox;
   const untyped = (value: unknown): never => value as never;
   for (const call of [
-    () => Sandbox.create(untyped({ allowInternetAccess: false })),
+    () => Sandbox.create(untyped({ autoPause: true })),
     () => Sandbox.create(untyped(undefined), untyped({ secure: true })),
     () => Sandbox.create({ memoryMB: NaN }),
     () => Sandbox.create({ envs: untyped(new Map([["A", "1"]])) }),
@@ -115,3 +115,13 @@ await withSandbox("options are honoured or refused", async (sandbox) => {
   await cat.closeStdin();
   assert.deepEqual([(await ended).stdout, first, second], ["both", "both", "both"]);
 });
+
+{
+  const metadata = { test: "typescript" };
+  const sandbox = await Sandbox.create({ metadata, timeoutMs: 3_600_000, allowInternetAccess: false });
+  assert.deepEqual((await Sandbox.list({ query: { metadata } })).map((s) => [s.sandboxId, s.endAt instanceof Date]), [[sandbox.sandboxId, true]]);
+  await assert.rejects(sandbox.commands.run("getent hosts far.example"));
+  assert.ok((await sandbox.publish(81)).urls[81]);
+  await sandbox.setTimeout(1000);
+  while (await sandbox.isRunning()) await new Promise((done) => setTimeout(done, 100));
+}

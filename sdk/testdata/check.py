@@ -1,12 +1,26 @@
 """Tests the Python package on a cluster."""
 
+import asyncio
 import io
 import os
 import time
 import unittest
 import urllib.request
 
-from stet import AuthenticationException, CommandExitException, Connection, NotFoundException, Sandbox, SandboxException, TimeoutException
+from stet import (
+    AsyncSandbox,
+    AuthenticationException,
+    CommandExitException,
+    Connection,
+    FileNotFoundException,
+    FilesystemEvent,
+    NotFoundException,
+    PtySize,
+    Sandbox,
+    SandboxException,
+    SandboxQuery,
+    TimeoutException,
+)
 
 
 class Package(unittest.TestCase):
@@ -61,6 +75,69 @@ class Package(unittest.TestCase):
         self.assertEqual(run("cat ~/b ./~/b").stdout, "home here")
         self.assertRaisesRegex(SandboxException, "not a directory", files.list, "t")
 
+    def test_listings_streams_and_watches(self) -> None:
+        files, run, data = self.sandbox.files, self.sandbox.commands.run, os.urandom(100000) * 30
+        written = files.write_files([{"path": "d/\n/a", "data": "first"}, {"path": "d/b", "data": data}, {"path": "./d/\n/a", "data": "last"}], gzip=True)
+        self.assertEqual(([w.path for w in written], files.read("d/\n/a")), (["/app/d/\n/a", "/app/d/b", "/app/d/\n/a"], "last"))
+        for gzip in (False, True):
+            self.assertTrue(b"".join(files.read("d/b", "stream", gzip=gzip)) == data)
+            with files.read("d/b", "stream", gzip=gzip) as stream:
+                self.assertTrue(data.startswith(next(iter(stream))))
+            self.assertRaises(FileNotFoundException, files.read, "none", "stream", gzip=gzip)
+        run("ln -s d/b link; chown 4321 d/b")
+        self.assertEqual([(e.path, e.permissions[0], e.owner) for e in files.list("d", 2)], [("/app/d/\n", "d", "root"), ("/app/d/\n/a", "-", "root"), ("/app/d/b", "-", "4321")])
+        self.assertEqual((files.get_info("link").symlink_target, files.get_info("/").path, files.make_dir("d")), ("/app/d/b", "/", False))
+
+        watch = files.watch_dir("d", recursive=True)
+        run("echo 1 >d/new; chmod 600 d/b; rm 'd/\n/a'")
+        self.assertEqual([(e.name, e.type.value) for e in watch.get_new_events()], [("\n/a", "remove"), ("b", "chmod"), ("new", "create"), ("new", "write")])
+        run("echo 2 >d/new; mv d/b d/c")
+        self.assertEqual([(e.name, e.type.value) for e in watch.get_new_events()], [("b", "rename"), ("c", "create"), ("c", "write"), ("new", "write")])
+        self.assertEqual(watch.get_new_events(), [])
+
+    def test_terminals(self) -> None:
+        pty, seen = self.sandbox.pty, list[bytes]()
+        shell = pty.create(PtySize(24, 80), envs={"B": "2"})
+        pty.resize(shell.pid, PtySize(30, 100))
+        pty.send_stdin(shell.pid, "echo $A$B $(stty size); exit\n")
+        pty.connect(shell.pid).wait(on_pty=seen.append)
+        self.assertIn(b"12 30 100", b"".join(seen))
+
+    def test_limits(self) -> None:
+        sandbox = Sandbox.create(metadata={"test": "python"}, timeout=3600, allow_internet_access=False)
+        found = Sandbox.list(query=SandboxQuery(metadata={"test": "python"})).next_items()
+        self.assertEqual([(s.sandbox_id, s.end_at is not None) for s in found], [(sandbox.sandbox_id, True)])
+        self.assertRaises(CommandExitException, sandbox.commands.run, "getent hosts far.example")
+        self.assertRegex(sandbox.get_host(81), r"^81-[-0-9a-f]+\.localhost:")
+        sleeper = sandbox.commands.run("sleep 1000", background=True)
+        sandbox.set_timeout(1)
+        self.assertRaisesRegex(TimeoutException, "end of life", sleeper.wait)
+
+    def test_asyncio(self) -> None:
+        async def use() -> None:
+            sandbox, seen, events = await AsyncSandbox.connect(self.sandbox.sandbox_id), list[str](), list[FilesystemEvent]()
+
+            async def note(text: str) -> None:
+                seen.append(text)
+
+            watch = await sandbox.files.watch_dir(".", events.append)
+            waits = [sandbox.commands.run(f"until [ -e go ]; do sleep .1; done; printf {n}", on_stdout=note) for n in range(40)]
+            *results, _ = await asyncio.gather(*waits, sandbox.files.write("go", "now"))
+            self.assertEqual((len(results), sorted(map(int, seen))), (40, list(range(40))))
+            await watch.stop()
+            self.assertIn("go", [e.name for e in events])
+            self.assertEqual([piece async for piece in await sandbox.files.read("go", "stream")], [b"now"])
+
+            started = asyncio.Event()
+            running = asyncio.create_task(sandbox.commands.run("echo; sleep 1000", on_stdout=lambda _: started.set()))
+            await started.wait()
+            running.cancel()
+            await asyncio.wait([running])
+            while await sandbox.commands.list():
+                await asyncio.sleep(0.05)
+
+        asyncio.run(use())
+
     def test_saved_states(self) -> None:
         sandbox = self.sandbox
         sandbox.commands.run("python3 -m http.server 8000", background=True)
@@ -84,11 +161,11 @@ class Package(unittest.TestCase):
         self.assertRaises(NotFoundException, copy.files.exists, "n")
         self.assertRaises(NotFoundException, sandbox.get_url, 1)
         self.assertRegex(sandbox.get_origin(8000), r"^http://8000-[-0-9a-f]+\.localhost:")
-        self.assertRaises(TypeError, Sandbox.create, allow_internet_access=False)
-        self.assertRaisesRegex(SandboxException, "has no timeout", sandbox.commands.run, "true", background=True, timeout=1)
+        self.assertRaises(TypeError, Sandbox.create, auto_pause=True)
+        self.assertRaises(TimeoutException, sandbox.commands.run("sleep 1000", background=True, timeout=0.2).wait)
         self.assertRaisesRegex(SandboxException, "set background", sandbox.commands.run, "true", stdin=True)
         self.assertRaisesRegex(SandboxException, "must be a string", sandbox.commands.run, "true", envs={"A": None})
-        self.assertRaisesRegex(SandboxException, "invalid format", sandbox.files.read, "n", format="stream")
+        self.assertRaisesRegex(SandboxException, "invalid format", sandbox.files.read, "n", format="lines")
         sandbox.files.write("n", io.StringIO("é€"))
         self.assertEqual(sandbox.files.read("n"), "é€")
         self.assertRaises(AuthenticationException, Sandbox.create, connection=Connection(api_key="stet_WRONG"))

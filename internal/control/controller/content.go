@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -40,12 +41,14 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 	if query.Has("durable") {
 		req.Durable, err = strconv.ParseBool(query.Get("durable"))
 	}
-	if err != nil || r.Method != http.MethodGet && r.Method != http.MethodPut {
-		err = rpc.Errorf(connect.CodeInvalidArgument, "use GET or PUT, and true or false for durable")
-	} else if err = (scope{}).in(r.Context(), req); err == nil && r.Method == http.MethodGet {
-		err = f.read(r.Context(), req, w)
-	} else if err == nil {
-		err = f.write(r.Context(), req, r.Body)
+	compressed := query.Get("encoding") == "gzip"
+	if err != nil || r.Method != http.MethodGet && r.Method != http.MethodPut || query.Has("encoding") && !compressed {
+		err = rpc.Errorf(connect.CodeInvalidArgument, "use GET or PUT, true or false for durable, and gzip for an encoding")
+	} else {
+		err = scope{}.in(r.Context(), req)
+	}
+	if err == nil {
+		err = f.transfer(w, r, req, compressed)
 	}
 	// An answer that comes before the body's end resets the stream, which curl takes for a failure.
 	if r.ContentLength > 0 && (err == nil || r.ContentLength <= writeChunk) {
@@ -57,14 +60,35 @@ func (f files) serveContent(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func (f files) transfer(w http.ResponseWriter, r *http.Request, req *v1.FileRequest, compressed bool) error {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	switch ctx := r.Context(); {
+	case r.Method == http.MethodGet && compressed:
+		packer, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // The level is valid.
+		if err := f.read(ctx, req, packer); err != nil {
+			return err
+		}
+		return packer.Close()
+	case r.Method == http.MethodGet:
+		return f.read(ctx, req, w)
+	case compressed:
+		body, err := gzip.NewReader(r.Body)
+		if err != nil {
+			return rpc.Errorf(connect.CodeInvalidArgument, "the body is not in gzip format: %w", err)
+		}
+		return f.write(ctx, req, body)
+	default:
+		return f.write(ctx, req, r.Body)
+	}
+}
+
 // read returns an error only if it has sent nothing.
-func (f files) read(ctx context.Context, req *v1.FileRequest, w http.ResponseWriter) error {
+func (f files) read(ctx context.Context, req *v1.FileRequest, w io.Writer) error {
 	s, err := f.script(req, readScript, false)
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
 	sent := false
 	err = s.run(ctx, func(p []byte) (err error) {
 		if len(p) > 0 {

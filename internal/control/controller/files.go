@@ -8,15 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
-	"syscall"
-	"time"
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -31,17 +27,13 @@ const (
 	mustExist   = `[ -e "$1" ] || [ -L "$1" ] || exit 44; `
 	// expandHome goes before each script, and lets either path start at the user's home.
 	expandHome = `case $1 in "./~"|"./~/"*) set -- "${HOME:?}${1#???}" "$2";; esac; case $2 in "./~"|"./~/"*) set -- "$1" "${HOME:?}${2#???}";; esac; `
-	// A name holds no slash, so one ends each record.
-	statFormat = `'%f %s %Y %n/'`
 
-	statScript   = mustExist + `exec stat -c '%f %s %Y .//' "$1"`
-	listScript   = mustExist + `[ -d "$1" ] || { echo "not a directory" >&2; exit 1; }; cd "$1/" && exec find . -mindepth 1 -maxdepth 1 -exec stat -c ` + statFormat + ` {} +`
 	mkdirScript  = `exec mkdir -p "$1"`
 	renameScript = mustExist + `exec mv -fT "$1" "$2"`
 	removeScript = mustExist + `exec rm -rf "$1"`
 
-	// maxListing bounds the bytes of a script's output that are collected, and maxComplaint those of its errors.
-	maxListing, maxComplaint = 8 << 20, 1 << 10
+	// maxComplaint bounds the bytes of a script's errors that are collected.
+	maxComplaint = 1 << 10
 )
 
 // files serves the FileService with commands.
@@ -163,66 +155,4 @@ func (f files) RenameFile(ctx context.Context, req *connect.Request[v1.FileReque
 // RemoveFile implements the API.
 func (f files) RemoveFile(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.FileResponse], error) {
 	return f.change(ctx, req.Msg, removeScript)
-}
-
-// StatFile implements the API.
-func (f files) StatFile(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.File], error) {
-	found, err := f.describe(ctx, req.Msg, statScript)
-	if err != nil || len(found) != 1 {
-		return nil, cmp.Or(err, errStat)
-	}
-	found[0].Name = path.Base(req.Msg.Path)
-	return connect.NewResponse(found[0]), nil
-}
-
-// ListFiles implements the API.
-func (f files) ListFiles(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.ListFilesResponse], error) {
-	found, err := f.describe(ctx, req.Msg, listScript)
-	slices.SortFunc(found, func(a, b *v1.File) int { return strings.Compare(a.Name, b.Name) })
-	return connect.NewResponse(&v1.ListFilesResponse{Files: found}), err
-}
-
-func (f files) describe(ctx context.Context, req *v1.FileRequest, text string) ([]*v1.File, error) {
-	s, err := f.script(req, text, false)
-	if err != nil {
-		return nil, err
-	}
-	var listing []byte
-	err = s.run(ctx, func(p []byte) error {
-		if listing = append(listing, p...); len(listing) > maxListing {
-			return connect.NewWireError(connect.CodeResourceExhausted, errors.New("the directory holds too many files: list it with a command"))
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return parseStats(string(listing))
-}
-
-var (
-	errStat   = rpc.Errorf(connect.CodeFailedPrecondition, "the actor's stat is not that of GNU or BusyBox")
-	fileTypes = map[uint32]string{syscall.S_IFREG: "file", syscall.S_IFDIR: "dir", syscall.S_IFLNK: "link"}
-)
-
-// parseStats reads records in statFormat, whose names start with "./".
-func parseStats(listing string) (found []*v1.File, _ error) {
-	for listing != "" {
-		numbers, rest, _ := strings.Cut(listing, " ./")
-		name, rest, whole := strings.Cut(rest, "/\n")
-		var mode uint32
-		var size, seconds int64
-		if _, err := fmt.Sscanf(numbers, "%x %d %d", &mode, &size, &seconds); err != nil || !whole {
-			return nil, errStat
-		}
-		file := &v1.File{
-			Name: strings.ToValidUTF8(name, "\uFFFD"), Type: cmp.Or(fileTypes[mode&syscall.S_IFMT], "other"),
-			Size: size, Mode: mode &^ syscall.S_IFMT, Modified: timestamppb.New(time.Unix(seconds, 0)),
-		}
-		if !file.Modified.IsValid() {
-			file.Modified = nil
-		}
-		found, listing = append(found, file), rest
-	}
-	return found, nil
 }

@@ -3,13 +3,29 @@
 Calls wait while a sandbox moves or fails over, and take effect once however often they are repeated.
 """
 
-from .commands import CommandExitException, CommandHandle, CommandResult, Commands, ProcessInfo
+from .aio import AsyncCommandHandle, AsyncSandbox, AsyncWatchHandle
+from .commands import Commands, ProcessInfo
 from .connection import Connection
-from .errors import AuthenticationException, NotFoundException, SandboxException, TimeoutException
-from .files import EntryInfo, Filesystem
-from .sandbox import Sandbox, SandboxInfo
+from .entries import EntryInfo, FileType, WriteEntry, WriteInfo
+from .errors import (
+    AuthenticationException,
+    FileNotFoundException,
+    InvalidArgumentException,
+    NotFoundException,
+    SandboxException,
+    TimeoutException,
+)
+from .files import FileStream, Filesystem
+from .handle import CommandExitException, CommandHandle, CommandResult
+from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, SandboxState
+from .pty import Pty, PtySize
+from .sandbox import Sandbox
+from .watch import FilesystemEvent, FilesystemEventType, WatchHandle
 
 __all__ = [
+    "AsyncCommandHandle",
+    "AsyncSandbox",
+    "AsyncWatchHandle",
     "AuthenticationException",
     "CommandExitException",
     "CommandHandle",
@@ -17,11 +33,25 @@ __all__ = [
     "Commands",
     "Connection",
     "EntryInfo",
+    "FileNotFoundException",
+    "FileStream",
+    "FileType",
     "Filesystem",
+    "FilesystemEvent",
+    "FilesystemEventType",
+    "InvalidArgumentException",
     "NotFoundException",
     "ProcessInfo",
+    "Pty",
+    "PtySize",
     "Sandbox",
     "SandboxException",
     "SandboxInfo",
+    "SandboxPaginator",
+    "SandboxQuery",
+    "SandboxState",
     "TimeoutException",
+    "WatchHandle",
+    "WriteEntry",
+    "WriteInfo",
 ]

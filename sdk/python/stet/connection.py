@@ -11,6 +11,7 @@ import time
 import weakref
 from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
+from datetime import datetime, timezone
 from typing import IO, Any, TypeVar, cast
 from urllib.parse import urlsplit
 
@@ -31,6 +32,19 @@ _END_OF_STREAM = 2
 def new_id() -> str:
     """Returns a request id that has never been used."""
     return secrets.token_hex(12)
+
+
+def moment(text: str | None) -> datetime | None:
+    """Reads a time of the API, to the microsecond."""
+    if text is None:
+        return None
+    whole, _, part = text.rstrip("Z").partition(".")
+    return datetime.fromisoformat(whole).replace(microsecond=int(part.ljust(6, "0")[:6]), tzinfo=timezone.utc)
+
+
+def duration(seconds: float) -> str:
+    """Writes a length of time for the API."""
+    return f"{seconds:f}s"
 
 
 class _Socket(ssl.SSLSocket):
@@ -121,7 +135,7 @@ class Connection:
 
     @contextmanager
     def request(
-        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None
+        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, waited: float = 0
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one attempt and gives its reply. A break, also while the reply is read, raises "unavailable"."""
         index, link = self._take()
@@ -134,8 +148,9 @@ class Connection:
         try:
             sock.on_silence = on_silence
             sock.settimeout(_time_left(deadline))
+            headers = {"Authorization": f"Bearer {self._key}", "Content-Type": kind, "Stet-Waited": str(int(waited * 1000))}
             try:
-                link.request(method, path, body, {"Authorization": f"Bearer {self._key}", "Content-Type": kind})
+                link.request(method, path, body, headers)
             except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 pass  # A refusal may have come before the body was sent.
             with link.getresponse() as reply:
@@ -145,7 +160,7 @@ class Connection:
                 reply.read()
         except BaseException as cause:
             link.close()
-            broken = isinstance(cause, (OSError, http.client.HTTPException))
+            broken = isinstance(cause, (OSError, EOFError, http.client.HTTPException))
             if broken or isinstance(cause, SandboxException) and cause.code == "unavailable":
                 self._first = (index + 1) % len(self._addresses)
                 self.close()
@@ -164,11 +179,13 @@ class Connection:
             except SandboxException as error:
                 retries.after(error)
 
-    def call(self, procedure: str, message: Message) -> Message:
+    def call(self, procedure: str, message: Message, timeout: float | None = None) -> Message:
         """Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing."""
+        body, began = json.dumps(message).encode(), time.monotonic()
+        deadline = began + timeout if timeout else None
 
         def attempt() -> Message:
-            with self.request("POST", f"/stet.v1.{procedure}", json.dumps(message).encode(), "application/json") as reply:
+            with self.request("POST", f"/stet.v1.{procedure}", body, "application/json", deadline, time.monotonic() - began) as reply:
                 answer: Message = json.loads(reply.read())
                 return answer
 
@@ -202,7 +219,7 @@ def _time_left(deadline: float | None) -> float:
     """Returns how long a socket may be silent."""
     left = _SILENCE if deadline is None else deadline - time.monotonic()
     if left <= 0:
-        raise failure("deadline_exceeded", "the command has run out of time")
+        raise failure("deadline_exceeded", "the call has run out of time")
     return min(left, _SILENCE)
 
 

@@ -13,6 +13,14 @@ class NotFoundException(SandboxException):
     """There is no such sandbox, command or file."""
 
 
+class FileNotFoundException(NotFoundException):
+    """The sandbox has no such file or directory."""
+
+
+class InvalidArgumentException(SandboxException):
+    """The call cannot be honoured as it was made."""
+
+
 class AuthenticationException(SandboxException):
     """The key is missing, unknown or revoked."""
 
@@ -21,10 +29,15 @@ class TimeoutException(SandboxException):
     """A command or a call has run out of time."""
 
 
+class KilledException(NotFoundException, TimeoutException):
+    """The sandbox has gone while a command was awaited. E2B's users catch that as a timeout."""
+
+
 def failure(code: str, message: str) -> SandboxException:
     """Returns the exception for a Connect code."""
     kinds: dict[str, type[SandboxException]] = {
         "not_found": NotFoundException,
+        "invalid_argument": InvalidArgumentException,
         "unauthenticated": AuthenticationException,
         "deadline_exceeded": TimeoutException,
     }

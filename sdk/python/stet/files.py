@@ -2,32 +2,51 @@
 
 from __future__ import annotations
 
+import builtins
 import io
 import posixpath
-from collections.abc import Sequence
-from dataclasses import dataclass
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from gzip import GzipFile
 from typing import IO, Literal, overload
 from urllib.parse import urlencode
 
 from .connection import Connection, Message, new_id
-from .errors import NotFoundException, failure
+from .entries import Data, EntryInfo, FileType, WriteEntry, WriteInfo, entry
+from .errors import FileNotFoundException, NotFoundException, SandboxException, failure
+from .watch import WatchHandle
 
 _BYTES = "application/octet-stream"
+_PIECE = 1 << 16
+# An upload that must be copied first stays in memory up to this size.
+_IN_MEMORY = 16 << 20
+_WRITES_AT_ONCE = 8
+_ANY_DEPTH = 4096
 
 
-@dataclass(frozen=True)
-class EntryInfo:
-    """A file. Its type is "file", "dir", "link" or "other"."""
+class FileStream:
+    """The pieces of a file. A failover in the middle raises "unavailable"."""
 
-    name: str
-    path: str
-    type: str
-    size: int
-    mode: int
+    def __init__(self, source: IO[bytes] | GzipFile, opened: ExitStack) -> None:
+        self._source, self._opened = source, opened
 
+    def __iter__(self) -> Iterator[bytes]:
+        with self._opened:  # It turns a break into the right exception.
+            while piece := self._source.read(_PIECE):
+                yield piece
 
-def _entry(file: Message, path: str) -> EntryInfo:
-    return EntryInfo(file["name"], path, file["type"], int(file.get("size", 0)), file.get("mode", 0))
+    def close(self) -> None:
+        """Leaves the rest unread."""
+        self._opened.__exit__(GeneratorExit, GeneratorExit(), None)
+
+    def __enter__(self) -> FileStream:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
 
 
 class Filesystem:
@@ -35,74 +54,148 @@ class Filesystem:
 
     def __init__(self, connection: Connection, name: str, durable: bool) -> None:
         self._connection, self._name, self._durable = connection, name, durable
+        self._starts: dict[str, str] = {}
 
-    def _call(self, method: str, path: str, to: str = "") -> Message:
-        request = {"name": self._name, "path": path, "to": to, "requestId": new_id(), "durable": self._durable}
-        return self._connection.call(f"FileService/{method}", request)
+    @contextmanager
+    def _about_a_file(self) -> Iterator[None]:
+        try:
+            yield
+        except NotFoundException as error:
+            if str(error).endswith("no such file or directory"):
+                raise FileNotFoundException(error.code, str(error)) from None
+            raise
 
-    def _content(self, path: str) -> str:
+    def _call(self, method: str, path: str, **fields: object) -> Message:
+        request = {"name": self._name, "path": path, "requestId": new_id(), "durable": self._durable, **fields}
+        with self._about_a_file():
+            return self._connection.call(f"FileService/{method}", request)
+
+    def _content(self, path: str, gzip: bool) -> str:
         query = {"name": self._name, "path": path, "request_id": new_id(), "durable": str(self._durable).lower()}
-        return "/stet.v1.FileService/Content?" + urlencode(query)
+        return "/stet.v1.FileService/Content?" + urlencode(query) + ("&encoding=gzip" if gzip else "")
+
+    def _absolute(self, path: str) -> str:
+        if path.startswith("/"):
+            return path
+        start, rest = ("~", path[2:]) if path.startswith("~/") else (".", path)
+        if start not in self._starts:
+            self._starts[start] = self.get_info(start).path
+        return posixpath.join(self._starts[start], *(part for part in rest.split("/") if part not in ("", ".")))
+
+    def _open(self, path: str, gzip: bool) -> FileStream:
+        opened = ExitStack()
+        reply = opened.enter_context(self._connection.request("GET", self._content(path, gzip), None, _BYTES))
+        return FileStream(GzipFile(fileobj=reply) if gzip else reply, opened)
 
     @overload
-    def read(self, path: str, format: Literal["text"] = "text") -> str: ...
+    def read(self, path: str, format: Literal["text"] = "text", *, gzip: bool = False) -> str: ...
 
     @overload
-    def read(self, path: str, format: Literal["bytes"]) -> bytes: ...
+    def read(self, path: str, format: Literal["bytes"], *, gzip: bool = False) -> bytes: ...
 
-    def read(self, path: str, format: Literal["text", "bytes"] = "text") -> str | bytes:
-        """Returns a file's contents."""
-        if format not in ("text", "bytes"):
-            raise failure("invalid_argument", f"invalid format {format!r}: give text or bytes")
+    @overload
+    def read(self, path: str, format: Literal["stream"], *, gzip: bool = False) -> FileStream: ...
 
-        def attempt() -> bytes:
-            with self._connection.request("GET", self._content(path), None, _BYTES) as reply:
-                return reply.read()
-
-        data = self._connection.retry(attempt)
+    def read(self, path: str, format: Literal["text", "bytes", "stream"] = "text", *, gzip: bool = False) -> str | bytes | FileStream:
+        """Returns a file's contents. With `gzip` they travel compressed."""
+        if format not in ("text", "bytes", "stream"):
+            raise failure("invalid_argument", f"invalid format {format!r}: give text, bytes or stream")
+        with self._about_a_file():
+            if format == "stream":
+                return self._connection.retry(lambda: self._open(path, gzip))
+            data = self._connection.retry(lambda: b"".join(self._open(path, gzip)))
         return data if format == "bytes" else data.decode()
 
-    def write(self, path: str, data: str | bytes | IO[bytes] | io.TextIOBase) -> None:
-        """Replaces a file at once, and makes the directories above it."""
-        if isinstance(data, io.TextIOBase):
-            data = data.read()
-        if isinstance(data, str):
-            data = data.encode()
-        source = io.BytesIO(data) if isinstance(data, bytes) else data if data.seekable() else io.BytesIO(data.read())
-        url, start = self._content(path), source.tell()
+    def write(self, path: str, data: Data, *, gzip: bool = False, use_octet_stream: bool = True) -> WriteInfo:
+        """Replaces a file at once, and makes the directories above it. With `gzip` the contents travel compressed."""
+        if not use_octet_stream:
+            raise failure("invalid_argument", "contents always travel as an octet stream: leave use_octet_stream out")
+        url = self._content(path, gzip)
+        with _repeatable(data, gzip) as source:
+            start = source.tell()
 
-        def attempt() -> None:
-            source.seek(start)
-            with self._connection.request("PUT", url, source, _BYTES):
-                pass
+            def attempt() -> None:
+                source.seek(start)
+                with self._connection.request("PUT", url, source, _BYTES):
+                    pass
 
-        self._connection.retry(attempt)
+            self._connection.retry(attempt)
+        return WriteInfo(posixpath.basename(path), self._absolute(path), FileType.FILE)
 
-    def list(self, path: str = ".") -> Sequence[EntryInfo]:
-        """Describes what is in a directory."""
-        return [_entry(file, posixpath.join(path, file["name"])) for file in self._call("ListFiles", path).get("files", [])]
+    def write_files(self, files: Iterable[WriteEntry], *, gzip: bool = False) -> builtins.list[WriteInfo]:
+        """Writes several files side by side. Of those with one path, the last stands."""
+        files = [*files]
+        last = {self._absolute(file["path"]): file for file in files}
+        with ThreadPoolExecutor(_WRITES_AT_ONCE) as pool:
+            written = {info.path: info for info in pool.map(lambda file: self.write(file["path"], file["data"], gzip=gzip), last.values())}
+        return [written[self._absolute(file["path"])] for file in files]
+
+    def list(self, path: str = ".", depth: int | None = 1) -> Sequence[EntryInfo]:
+        """Describes what is in a directory, down to a depth."""
+        if depth is not None and depth < 1:
+            raise failure("invalid_argument", "depth should be at least 1")
+        return [entry(file) for file in self._call("ListFiles", path, depth=depth or 1).get("files", [])]
 
     def get_info(self, path: str) -> EntryInfo:
         """Describes a file, or a link itself."""
-        return _entry(self._call("StatFile", path), path)
+        return entry(self._call("StatFile", path))
 
     def exists(self, path: str) -> bool:
         """Tells whether there is a file or directory. A missing sandbox is an error."""
         try:
             self.get_info(path)
-        except NotFoundException:
-            self._connection.call("StetService/Inspect", {"name": self._name})
+        except FileNotFoundException:
             return False
         return True
 
-    def make_dir(self, path: str) -> None:
-        """Makes a directory and those above it, unless they exist."""
+    def make_dir(self, path: str) -> bool:
+        """Makes a directory and those above it, and tells whether it was missing."""
+        missing = not self.exists(path)
         self._call("MakeDirectory", path)
+        return missing
 
-    def rename(self, old_path: str, new_path: str) -> None:
-        """Moves a file or directory."""
-        self._call("RenameFile", old_path, new_path)
+    def rename(self, old_path: str, new_path: str) -> EntryInfo:
+        """Moves a file or directory, and describes it."""
+        self._call("RenameFile", old_path, to=new_path)
+        return self.get_info(new_path)
 
     def remove(self, path: str) -> None:
-        """Removes a file, or a directory with all in it."""
-        self._call("RemoveFile", path)
+        """Removes a file, or a directory with all in it, if there is one."""
+        try:
+            self._call("RemoveFile", path)
+        except FileNotFoundException:
+            pass
+
+    def watch_dir(self, path: str, *, recursive: bool = False, include_entry: bool = False, allow_network_mounts: bool = False) -> WatchHandle:
+        """Watches a directory from now on. It may lie on any file system, whatever `allow_network_mounts` says."""
+        root = self.get_info(path).path
+        return WatchHandle(root, lambda: self._look(root, _ANY_DEPTH if recursive else 1), include_entry)
+
+    def _look(self, root: str, depth: int) -> Sequence[EntryInfo]:
+        try:
+            return self.list(root, depth)
+        except SandboxException as error:
+            if "not a directory" in str(error):
+                raise failure("invalid_argument", f"{root} is not a directory: watch the one that holds it") from None
+            raise
+
+
+@contextmanager
+def _repeatable(data: Data, gzip: bool) -> Iterator[IO[bytes]]:
+    """Gives the body of an upload, which a repetition can read again."""
+    if isinstance(data, io.TextIOBase):
+        data = data.read()
+    if isinstance(data, str):
+        data = data.encode()
+    source = io.BytesIO(data) if isinstance(data, (bytes, bytearray)) else data
+    if source.seekable() and not gzip:
+        yield source
+        return
+    with tempfile.SpooledTemporaryFile(_IN_MEMORY) as copy:
+        if gzip:
+            with GzipFile(fileobj=copy, mode="wb", compresslevel=1) as packer:
+                shutil.copyfileobj(source, packer)
+        else:
+            shutil.copyfileobj(source, copy)
+        copy.seek(0)
+        yield copy

@@ -2,30 +2,15 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from urllib.parse import urlsplit
 
 from .commands import Commands, arguments, environment
-from .connection import Connection, Message, new_id
-from .errors import NotFoundException
+from .connection import Connection, Message, duration, new_id
+from .errors import NotFoundException, failure
 from .files import Filesystem
-
-
-@dataclass(frozen=True)
-class SandboxInfo:
-    """A sandbox at one moment. The state of a paused one is "suspended"."""
-
-    sandbox_id: str
-    state: str
-    epoch: int
-    generation: int
-    urls: Mapping[int, str]
-    origins: Mapping[int, str]
-
-
-def _info(actor: Message) -> SandboxInfo:
-    urls, origins = ({int(port): url for port, url in actor.get(kind, {}).items()} for kind in ("urls", "origins"))
-    return SandboxInfo(actor["name"], actor["state"], int(actor.get("epoch", 0)), int(actor.get("generation", 0)), urls, origins)
+from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, info
+from .pty import Pty
 
 
 class Sandbox:
@@ -40,6 +25,7 @@ class Sandbox:
         self.sandbox_id = sandbox_id
         self.commands = Commands(connection, sandbox_id, durable)
         self.files = Filesystem(connection, sandbox_id, durable)
+        self.pty = Pty(self.commands)
         self._connection, self._durable = connection, durable
 
     @classmethod
@@ -53,14 +39,21 @@ class Sandbox:
         ports: Sequence[int] = (),
         memory_mb: int = 0,
         disk_mb: int = 0,
+        cpus: float = 0,
         idle_after: float = 0,
+        timeout: float | None = None,
+        metadata: Mapping[str, str] | None = None,
+        allow_internet_access: bool = True,
+        secure: bool = True,
         durable: bool = True,
         connection: Connection | None = None,
     ) -> Sandbox:
         """Starts a sandbox on an OCI image or, with no template, on the host's system directories.
 
-        It lives until it is killed or `cmd` ends. After `idle_after` idle seconds it sleeps until its next use.
+        It lives until it is killed, `cmd` ends or `timeout` seconds have passed. After `idle_after` idle seconds it sleeps until its next use.
         """
+        if not secure:
+            raise failure("invalid_argument", "every call needs a key: leave secure out")
         sandbox = cls(name or f"sandbox-{new_id()}", connection or Connection(), durable)
         spec = {
             "name": sandbox.sandbox_id,
@@ -71,7 +64,11 @@ class Sandbox:
             "ports": [*ports],
             "memoryBytes": memory_mb << 20,
             "diskBytes": disk_mb << 20,
-            "idleAfter": f"{idle_after:f}s",
+            "idleAfter": duration(idle_after),
+            "lifetime": duration(timeout or 0),
+            "cpus": cpus,
+            "labels": dict(metadata or {}),
+            "outbound": None if allow_internet_access else {},
         }
         sandbox._call("Run", spec=spec)
         return sandbox
@@ -84,34 +81,42 @@ class Sandbox:
         return sandbox
 
     @staticmethod
-    def list(connection: Connection | None = None) -> Iterator[SandboxInfo]:
-        """Yields the tenant's sandboxes, in the order of their ids."""
-        connection, token = connection or Connection(), ""
-        while True:
-            page = connection.call("StetService/List", {"pageToken": token})
-            yield from map(_info, page.get("actors", []))
-            if not (token := page.get("nextPageToken", "")):
-                return
+    def list(connection: Connection | None = None, *, query: SandboxQuery | None = None, limit: int = 0) -> SandboxPaginator:
+        """Gives the tenant's sandboxes, in the order of their ids. `limit` bounds a page."""
+        return SandboxPaginator(connection or Connection(), query or SandboxQuery(), limit)
 
-    def _call(self, method: str, **fields: object) -> Message:
-        return self._connection.call(f"StetService/{method}", {"name": self.sandbox_id, "requestId": new_id(), **fields})
+    def _call(self, method: str, timeout: float | None = None, **fields: object) -> Message:
+        return self._connection.call(f"StetService/{method}", {"name": self.sandbox_id, "requestId": new_id(), **fields}, timeout)
 
-    def get_info(self) -> SandboxInfo:
+    def get_info(self, request_timeout: float | None = None) -> SandboxInfo:
         """Describes the sandbox."""
-        return _info(self._call("Inspect")["actor"])
+        return info(self._call("Inspect", request_timeout)["actor"])
 
-    def is_running(self) -> bool:
+    def is_running(self, request_timeout: float | None = None) -> bool:
         """Tells whether it runs, or is on its way to another host."""
         try:
-            return self.get_info().state not in ("suspended", "exited", "removing")
+            return self.get_info(request_timeout).running
         except NotFoundException:
             return False
+
+    def set_timeout(self, timeout: float) -> None:
+        """Has the sandbox killed so many seconds from now. With 0 it lives on."""
+        self._call("Update", lifetime=duration(timeout))
+
+    def publish(self, port: int) -> SandboxInfo:
+        """Gives a port a URL, unless it has one."""
+        return info(self._call("Update", publish=[port])["actor"])
+
+    def get_host(self, port: int) -> str:
+        """Publishes a port, and returns the host of its origin."""
+        self.publish(port)
+        return urlsplit(self.get_origin(port)).netloc
 
     def get_url(self, port: int) -> str:
         """Returns the lasting URL of a published port. It holds its own secret."""
         if url := self.get_info().urls.get(port):
             return url
-        raise NotFoundException("not_found", f"port {port} is not published: create the sandbox with ports=[{port}]")
+        raise NotFoundException("not_found", f"port {port} is not published: call publish({port})")
 
     def get_origin(self, port: int) -> str:
         """Returns the lasting origin of a published port, for a browser. Its host name is its secret."""

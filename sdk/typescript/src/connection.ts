@@ -95,10 +95,10 @@ export class Connection {
    * Makes one attempt, and yields the pieces of its reply. A break throws "unavailable".
    * @internal
    */
-  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal): AsyncGenerator<Buffer> {
+  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal, waitedMs = 0): AsyncGenerator<Buffer> {
     const index = this.first;
     const at = this.addresses[index] as Address;
-    const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, "Content-Length": body?.length ?? 0 };
+    const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, "Content-Length": body?.length ?? 0, "Stet-Waited": Math.round(waitedMs) };
     const sent = request({ ...at, agent: this.agent, method, path, headers, signal });
     const watch = setInterval(() => {
       const dead = (): void => void sent.destroy(new Error("it does not answer"));
@@ -130,7 +130,8 @@ export class Connection {
   /** Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing. */
   async call<Answer>(procedure: string, message: object): Promise<Answer> {
     const body = Buffer.from(JSON.stringify(message));
-    const reply = await retry(() => collect(this.request("POST", `/stet.v1.${procedure}`, "application/json", body)));
+    const began = performance.now();
+    const reply = await retry(() => collect(this.request("POST", `/stet.v1.${procedure}`, "application/json", body, undefined, performance.now() - began)));
     return JSON.parse(reply.toString()) as Answer;
   }
 

@@ -12,6 +12,9 @@ export interface SandboxInfo {
   generation: number;
   urls: Record<number, string>;
   origins: Record<number, string>;
+  metadata: Record<string, string>;
+  /** When it is killed, if it has a timeout. */
+  endAt: Date | undefined;
 }
 
 export interface ConnectOptions {
@@ -35,6 +38,13 @@ export interface SandboxOptions extends ConnectOptions {
   diskMB?: number;
   /** After so long without work it sleeps until its next use. */
   idleAfterMs?: number;
+  /** After so long it is killed. By default it lives on. */
+  timeoutMs?: number;
+  /** The processors' worth of time that it may use. */
+  cpus?: number;
+  metadata?: Record<string, string>;
+  /** With false it reaches nothing, not even DNS. */
+  allowInternetAccess?: boolean;
 }
 
 const connectKinds = { durable: "boolean", connection: "object" } as const;
@@ -47,6 +57,10 @@ const createKinds = {
   memoryMB: "number",
   diskMB: "number",
   idleAfterMs: "number",
+  timeoutMs: "number",
+  cpus: "number",
+  metadata: "object",
+  allowInternetAccess: "boolean",
 } as const;
 
 interface Actor {
@@ -56,10 +70,17 @@ interface Actor {
   generation?: string;
   urls?: Record<number, string>;
   origins?: Record<number, string>;
+  spec?: { labels?: Record<string, string> };
+  expires?: string;
 }
 
-function info({ name, state, epoch, generation, urls = {}, origins = {} }: Actor): SandboxInfo {
-  return { sandboxId: name, state, epoch: Number(epoch ?? 0), generation: Number(generation ?? 0), urls, origins };
+function info({ name, state, epoch, generation, urls = {}, origins = {}, spec, expires }: Actor): SandboxInfo {
+  const [metadata, endAt] = [spec?.labels ?? {}, expires ? new Date(expires) : undefined];
+  return { sandboxId: name, state, epoch: Number(epoch ?? 0), generation: Number(generation ?? 0), urls, origins, metadata, endAt };
+}
+
+function duration(ms = 0): string {
+  return `${(ms / 1000).toFixed(3)}s`;
 }
 
 /** A running program with its files, which outlives its host. The rest of Stet calls it an actor. */
@@ -95,7 +116,11 @@ export class Sandbox {
       ports: options.ports,
       memoryBytes: (options.memoryMB ?? 0) * 2 ** 20,
       diskBytes: (options.diskMB ?? 0) * 2 ** 20,
-      idleAfter: `${((options.idleAfterMs ?? 0) / 1000).toFixed(3)}s`,
+      idleAfter: duration(options.idleAfterMs),
+      lifetime: duration(options.timeoutMs),
+      cpus: options.cpus,
+      labels: options.metadata,
+      outbound: options.allowInternetAccess === false ? {} : undefined,
     };
     await sandbox.call("Run", { spec });
     return sandbox;
@@ -109,14 +134,15 @@ export class Sandbox {
     return sandbox;
   }
 
-  /** Lists the tenant's sandboxes, in the order of their ids. */
-  static async list(options: Pick<ConnectOptions, "connection"> = {}): Promise<SandboxInfo[]> {
-    checkOptions(options, { connection: "object" });
+  /** Lists the tenant's sandboxes, in the order of their ids. A query leaves those that have all of its metadata. */
+  static async list(options: Pick<ConnectOptions, "connection"> & { query?: { metadata?: Record<string, string> } } = {}): Promise<SandboxInfo[]> {
+    checkOptions(options, { connection: "object", query: "object" });
+    checkOptions(options.query, { metadata: "object" });
     const { connection = new Connection() } = options;
     const all: SandboxInfo[] = [];
     let pageToken: string | undefined;
     do {
-      const page: { actors?: Actor[]; nextPageToken?: string } = await connection.call("StetService/List", { pageToken });
+      const page: { actors?: Actor[]; nextPageToken?: string } = await connection.call("StetService/List", { pageToken, labels: options.query?.metadata });
       all.push(...(page.actors ?? []).map(info));
       pageToken = page.nextPageToken;
     } while (pageToken);
@@ -139,11 +165,23 @@ export class Sandbox {
     return this.getInfo().then(({ state }) => !["suspended", "exited", "removing"].includes(state), falseIfMissing);
   }
 
+  /** Has the sandbox killed so long from now. With 0 it lives on. */
+  async setTimeout(timeoutMs: number, options?: NoOptions): Promise<void> {
+    checkOptions({ timeoutMs, ...options }, { timeoutMs: "number" });
+    await this.call("Update", { lifetime: duration(timeoutMs) });
+  }
+
+  /** Gives a port a URL, unless it has one. */
+  async publish(port: number, options?: NoOptions): Promise<SandboxInfo> {
+    checkOptions(options, {});
+    return info((await this.call<{ actor: Actor }>("Update", { publish: [port] })).actor);
+  }
+
   /** Gives the lasting URL of a published port. It holds its own secret. */
   async getUrl(port: number, options?: NoOptions): Promise<string> {
     checkOptions(options, {});
     const url = (await this.getInfo()).urls[port];
-    if (!url) throw failure("not_found", `port ${String(port)} is not published: create the sandbox with it in ports`);
+    if (!url) throw failure("not_found", `port ${String(port)} is not published: call publish`);
     return url;
   }
 

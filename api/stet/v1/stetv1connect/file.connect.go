@@ -52,7 +52,7 @@ const (
 type FileServiceClient interface {
 	// StatFile describes a file, or a link itself.
 	StatFile(context.Context, *connect.Request[v1.FileRequest]) (*connect.Response[v1.File], error)
-	// ListFiles describes what is in a directory, in the order of the names.
+	// ListFiles describes what is in a directory, in the order of the paths.
 	ListFiles(context.Context, *connect.Request[v1.FileRequest]) (*connect.Response[v1.ListFilesResponse], error)
 	// MakeDirectory makes a directory and those above it, unless they exist.
 	MakeDirectory(context.Context, *connect.Request[v1.FileRequest]) (*connect.Response[v1.FileResponse], error)
@@ -144,7 +144,7 @@ func (c *fileServiceClient) RemoveFile(ctx context.Context, req *connect.Request
 type FileServiceHandler interface {
 	// StatFile describes a file, or a link itself.
 	StatFile(context.Context, *connect.Request[v1.FileRequest]) (*connect.Response[v1.File], error)
-	// ListFiles describes what is in a directory, in the order of the names.
+	// ListFiles describes what is in a directory, in the order of the paths.
 	ListFiles(context.Context, *connect.Request[v1.FileRequest]) (*connect.Response[v1.ListFilesResponse], error)
 	// MakeDirectory makes a directory and those above it, unless they exist.
 	MakeDirectory(context.Context, *connect.Request[v1.FileRequest]) (*connect.Response[v1.FileResponse], error)

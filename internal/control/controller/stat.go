@@ -1,0 +1,131 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+)
+
+// Each script prints its working directory and $1, then the target of a link or nothing, each followed by a NUL, and then records.
+const (
+	// No path that find prints has two slashes in a row, so they end each record.
+	statFields = `%f/%s/%i/%u/%g/%U/%G/%y/%Y/`
+	whereFrom  = `printf '%s\0%s\0' "$PWD" "$1"; `
+	statScript = mustExist + whereFrom + `[ ! -L "$1" ] || readlink -f "$1"; printf '\0'; exec stat -c '` + statFields + `.//' "$1"`
+	// A file that goes meanwhile is left out.
+	listScript = mustExist + `[ -d "$1" ] || { echo "not a directory" >&2; exit 1; }; ` + whereFrom + `printf '\0'; cd "$1/" || exit
+{ e=$(LC_ALL=C find . -mindepth 1 -maxdepth "${2#./}" -exec stat -c '` + statFields + `%n//' {} + 2>&1 >&3) && exit; } 3>&1
+while IFS= read -r line; do case $line in *"No such file or directory") ;; *) echo "$line" >&2; exit 1;; esac; done <<EOF
+$e
+EOF`
+
+	// maxListing bounds the bytes of a script's output that are collected.
+	maxListing = 16 << 20
+)
+
+// StatFile implements the API.
+func (f files) StatFile(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.File], error) {
+	found, err := f.describe(ctx, req.Msg, statScript)
+	if err != nil || len(found) != 1 {
+		return nil, cmp.Or(err, errStat)
+	}
+	return connect.NewResponse(found[0]), nil
+}
+
+// ListFiles implements the API.
+func (f files) ListFiles(ctx context.Context, req *connect.Request[v1.FileRequest]) (*connect.Response[v1.ListFilesResponse], error) {
+	req.Msg.To = fmt.Sprint(max(req.Msg.Depth, 1))
+	found, err := f.describe(ctx, req.Msg, listScript)
+	slices.SortFunc(found, func(a, b *v1.File) int { return strings.Compare(a.Path, b.Path) })
+	return connect.NewResponse(&v1.ListFilesResponse{Files: found}), err
+}
+
+func (f files) describe(ctx context.Context, req *v1.FileRequest, text string) ([]*v1.File, error) {
+	s, err := f.script(req, text, false)
+	if err != nil {
+		return nil, err
+	}
+	var listing []byte
+	err = s.run(ctx, func(p []byte) error {
+		if listing = append(listing, p...); len(listing) > maxListing {
+			return connect.NewWireError(connect.CodeResourceExhausted, errors.New("the directory holds too many files: list it with a command"))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return parseStats(string(listing))
+}
+
+var (
+	errStat   = rpc.Errorf(connect.CodeFailedPrecondition, "the actor's stat is not that of GNU or BusyBox")
+	fileTypes = map[uint32]string{syscall.S_IFREG: "file", syscall.S_IFDIR: "dir", syscall.S_IFLNK: "link"}
+)
+
+// parseStats reads the output of statScript or listScript.
+func parseStats(output string) (found []*v1.File, _ error) {
+	parts := strings.SplitN(strings.ToValidUTF8(output, "\uFFFD"), "\x00", 4)
+	if len(parts) < 4 {
+		return nil, errStat
+	}
+	root, target := parts[1], strings.TrimSuffix(parts[2], "\n")
+	if !path.IsAbs(root) {
+		root = parts[0] + "/" + root
+	}
+	if !slices.Contains(strings.Split(root, "/"), "..") { // After a link, that leads elsewhere than it seems to.
+		root = path.Clean(root)
+	}
+	for record := range strings.SplitSeq(parts[3], "//\n") {
+		if record == "" {
+			continue
+		}
+		file, name, err := parseStat(record)
+		if err != nil {
+			return nil, err
+		}
+		file.Path = cmp.Or(strings.TrimSuffix(root, "/")+strings.TrimPrefix(name, "."), "/")
+		file.Name, file.Target = path.Base(file.Path), target
+		found = append(found, file)
+	}
+	return found, nil
+}
+
+// parseStat reads statFields and the name after them.
+func parseStat(record string) (_ *v1.File, name string, _ error) {
+	fields := strings.SplitN(record, "/", 10)
+	if len(fields) < 10 {
+		return nil, "", errStat
+	}
+	var mode uint32
+	var seconds int64
+	file := &v1.File{Owner: fields[5], Group: fields[6]}
+	if _, err := fmt.Sscanf(strings.Join([]string{fields[0], fields[1], fields[2], fields[8]}, " "), "%x %d %d %d", &mode, &file.Size, &file.Inode, &seconds); err != nil {
+		return nil, "", errStat
+	}
+	file.Type, file.Mode = cmp.Or(fileTypes[mode&syscall.S_IFMT], "other"), mode&^syscall.S_IFMT
+	const nameless = "UNKNOWN"
+	if file.Owner == nameless {
+		file.Owner = fields[3]
+	}
+	if file.Group == nameless {
+		file.Group = fields[4]
+	}
+	exact, _ := time.Parse("2006-01-02 15:04:05 -0700", fields[7]) // Only the fraction is wanted, and it may have none.
+	if modified := timestamppb.New(time.Unix(seconds, int64(exact.Nanosecond()))); modified.IsValid() {
+		file.Modified = modified
+	}
+	return file, fields[9], nil
+}
