@@ -25,7 +25,7 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 	for _, p := range s.Tasks.Processes {
 		scratches = append(scratches, page.Range{Start: p.Scratch, End: p.Scratch + site.Init.Reserved().Len()})
 	}
-	site.Forked = t.forked(s)
+	site.Forked, site.Hollow = t.forked(s), t.hollow
 	return t.memory.Rebuild(ctx, s.Memory, site, forks, page.Normalize(scratches))
 }
 
@@ -43,3 +43,7 @@ func (t *Tree) announceFork(s *state) error {
 // rebuildRoom returns how far a rebuild may go over the actor's limit: for helpers, scratch memory,
 // the page tables of what is passed on to forks, and files that are read on the way.
 func rebuildRoom(s *state) int64 { return 64<<20 + int64(len(s.Tasks.Processes))<<20 }
+
+// LeaveHollow has the Restore that follows leave most anonymous memory empty. That tries all
+// the rest of a restore in a fraction of the time, and Resume refuses the result.
+func (t *Tree) LeaveHollow() { t.hollow = true }

@@ -66,8 +66,10 @@ type Tree struct {
 	rest  atomic.Pointer[rest] // Of the last cut, while it may still describe the tree.
 	moved atomic.Uint64        // Counts what the worker has done to init and the streams.
 
-	starts    *procstat.Server // Shows restored processes their start times, or is nil.
-	turnstile *os.File         // Where the programs' own attaches wait for the token, or nil.
+	starts *procstat.Server // Shows restored processes their start times, or is nil.
+	hollow bool             // See LeaveHollow.
+
+	turnstile *os.File // Where the programs' own attaches wait for the token, or nil.
 
 	mu       sync.Mutex
 	held     *pause
@@ -142,6 +144,9 @@ func (t *Tree) Close() error {
 
 // Resume lets a tree that a cut or a restore holds run. It does nothing to a running one.
 func (t *Tree) Resume() error {
+	if t.hollow {
+		return errors.New("the tree was rebuilt without its memory")
+	}
 	if p := t.takeHeld(); p != nil && p.load != nil {
 		go func() { p.load.end(t.escort(p)) }()
 	} else if p != nil {

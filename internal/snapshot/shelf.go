@@ -75,14 +75,32 @@ const Unlimited = math.MaxUint64
 // Stock fetches what the shelf lacks of the actor's newest generation, drops the packs that this
 // does not read, and returns the most that the shelf can then hold. It fetches no page if that is over limit.
 func (s *Shelf) Stock(ctx context.Context, limit uint64) (size uint64, _ error) {
+	h, g, err := s.newest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return s.stockUpTo(ctx, h, g, limit)
+}
+
+// StockAll is Stock without a limit. It returns the head and the generation that it has fetched.
+func (s *Shelf) StockAll(ctx context.Context) (Head, *Generation, error) {
+	h, g, err := s.newest(ctx)
+	if err == nil {
+		_, err = s.stockUpTo(ctx, h, g, Unlimited)
+	}
+	return h, g, err
+}
+
+func (s *Shelf) newest(ctx context.Context) (Head, *Generation, error) {
 	h, err := s.repo.Head(ctx, s.id)
 	if err != nil {
-		return 0, err
+		return h, nil, err
 	}
 	g, err := s.repo.Open(ctx, h.Latest().Manifest)
-	if err != nil {
-		return 0, err
-	}
+	return h, g, err
+}
+
+func (s *Shelf) stockUpTo(ctx context.Context, h Head, g *Generation, limit uint64) (size uint64, _ error) {
 	live := map[string]bool{shelfPath(s.repo.shelf, h.Latest().Manifest.Key): true}
 	for key, pack := range g.manifest.Packs {
 		live[shelfPath(s.repo.shelf, key)], size = true, size+pack.Size

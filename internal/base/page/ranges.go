@@ -57,7 +57,16 @@ func (s Ranges) Contains(off uint64) bool {
 }
 
 // Union returns the bytes that are in s or t.
-func (s Ranges) Union(t Ranges) Ranges { return Normalize(slices.Concat(s, t)) }
+func (s Ranges) Union(t Ranges) Ranges {
+	out := slices.Grow(Ranges(nil), len(s)+len(t))
+	for len(s)+len(t) > 0 {
+		if len(s) == 0 || len(t) > 0 && t[0].Start < s[0].Start {
+			s, t = t, s
+		}
+		out, s = out.Append(s[0]), s[1:]
+	}
+	return out
+}
 
 // Intersect returns the bytes that are in both s and t.
 func (s Ranges) Intersect(t Ranges) (out Ranges) {

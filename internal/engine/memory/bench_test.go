@@ -139,3 +139,34 @@ func measureCuts(b *testing.B, a *enginetest.Actor, out *enginetest.Output) {
 		}
 	}
 }
+
+// BenchmarkMappings times the cuts and the restore of a program with many mappings, for each of them.
+func BenchmarkMappings(b *testing.B) {
+	program := enginetest.CompileC(b, "testdata/mappings.c")
+	for _, kind := range []string{"anonymous", "guarded", "forked", "file", "files"} {
+		for _, count := range []int{6000, 60000} {
+			if kind == "files" {
+				count /= 4
+			}
+			b.Run(fmt.Sprint(kind, "/", count), func(b *testing.B) {
+				a, out := start(b, memory.Auto, program, kind, fmt.Sprint(count))
+				out.Expect("ready\n")
+				timed := func(name string, f func()) {
+					began := time.Now()
+					f()
+					b.ReportMetric(float64(time.Since(began).Microseconds())/float64(count), name+"-µs")
+				}
+				cut := func() {
+					_, err := a.TryCut(engine.CutOptions{}, false)
+					check(b, err)
+				}
+				timed("first", cut)
+				timed("next", cut)
+				a.Cut()
+				a.Reboot()
+				timed("restore", func() { check(b, a.Tree.Restore(b.Context(), a.Last.State, a.Store)) })
+				b.ReportMetric(0, "ns/op")
+			})
+		}
+	}
+}

@@ -290,10 +290,11 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 	for _, pt := range c.parts {
 		// The kernel may empty droppable memory at any time, and a copy of a
 		// process must not repeat its random numbers, which are kept there.
-		data := pt.data.Subtract(flagged(pt.vmas, Droppable))
+		data := less(pt.data, flagged(pt.vmas, Droppable))
 		held := pt.saved.Union(pt.dirty)
-		t.stage.Discard(pt.name, held.Subtract(data)...)
-		pt.saved, pt.owed, pt.doubted = held.Intersect(data), nil, nil
+		gone := held.Subtract(data)
+		t.stage.Discard(pt.name, gone...)
+		pt.saved, pt.owed, pt.doubted = less(held, gone), nil, nil
 		t.recopied += int64(pt.unprotectedBytes)
 		if pt.uffd < 0 {
 			pt.recopied += pt.data.Len()
@@ -306,6 +307,8 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		}
 		state.Spaces, names, live[pt.space] = append(state.Spaces, pt.state), append(names, pt.name), true
 		t.keep(pt.space)
+		recycle(pt.vmas)
+		pt.vmas = nil
 	}
 	for pid, s := range t.spaces {
 		if !live[s] {
@@ -313,6 +316,14 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		}
 	}
 	return state, names, nil
+}
+
+// less is Subtract, which may return s itself.
+func less(s, t page.Ranges) page.Ranges {
+	if len(t) == 0 {
+		return s
+	}
+	return s.Subtract(t)
 }
 
 func (c *Pending) numberLineages() {

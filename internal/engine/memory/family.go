@@ -31,6 +31,8 @@ type Site struct {
 	Source page.Source
 	// Forked says that the tree is a copy, in which memory under MADV_WIPEONFORK begins empty.
 	Forked bool
+	// Hollow says that the tree will never run, so that memory which could be loaded on demand is left out.
+	Hollow bool
 	// Mapped may add calls for each descriptor through which a process has mapped a file.
 	Mapped func(*script.Script, fileref.ID, int)
 }

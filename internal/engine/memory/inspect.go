@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/cilium/ebpf"
@@ -62,6 +63,15 @@ var hostInspector = sync.OnceValues(func() (*inspector, error) {
 	}
 	return in, nil
 })
+
+// listings are the largest garbage that a quiet cut would make.
+var listings = sync.Pool{New: func() any { return new([]vma) }}
+
+// recycle takes a listing that nothing refers to any more.
+func recycle(vmas []vma) {
+	vmas = vmas[:0]
+	listings.Put(&vmas)
+}
 
 // listMappings returns the mappings of the thread tid, with their flags. Unless it is stopped, the
 // list may lack some, and has neither names nor the identities of files.
@@ -181,23 +191,22 @@ func (in *inspector) list(tid int) (vmas []vma, whole bool, err error) {
 		return nil, false, fmt.Errorf("iterate over mappings: %w", err)
 	}
 	defer unix.Close(fd)
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
 	const readSize = 256 * recordSize // The kernel gives up to 32 KiB at once.
+	buf := make([]byte, readSize)
 	decoded := map[uint64]*vma{}
 	for end, count := uint64(0), -1; ; {
-		n, err := unix.Read(fd, (*buf)[:readSize])
+		n, err := unix.Read(fd, buf)
 		if errors.Is(err, unix.EINTR) {
 			continue
 		} else if err != nil {
 			return nil, false, fmt.Errorf("iterate over mappings: %w", err)
 		}
-		for r := record((*buf)[:n]); len(r) >= recordSize; r = r[recordSize:] {
+		for r := record(buf[:n]); len(r) >= recordSize; r = r[recordSize:] {
 			if r.word(wordEnd) <= end { // The file has no end: after the last mapping, it starts again.
 				return vmas, len(vmas) == count, nil
 			}
 			if count = int(r.word(wordCount)); vmas == nil {
-				vmas = make([]vma, 0, count+1)
+				vmas = slices.Grow(*listings.Get().(*[]vma), count+1)
 			}
 			bits := r.word(wordFlags)
 			if decoded[bits] == nil {
@@ -248,7 +257,7 @@ func identify(tid int, vmas []vma) error {
 	}
 	defer unix.Close(maps)
 	type identity struct{ file, name uint64 }
-	known := map[identity]backing{}
+	known, name := map[identity]backing{}, make([]byte, unix.PathMax)
 	for i := range vmas {
 		v := &vmas[i]
 		if v.Kind == Anonymous && v.nameAt == 0 {
@@ -257,7 +266,7 @@ func identify(tid int, vmas []vma) error {
 		id := identity{v.openFile, v.nameAt}
 		b, ok := known[id]
 		if !ok || v.Kind == Special {
-			if b, err = queryMapping(maps, v.Start); err != nil {
+			if b, err = queryMapping(maps, v.Start, name); err != nil {
 				return fmt.Errorf("identify the mapping at %#x: %w", v.Start, err)
 			}
 			known[id] = b

@@ -168,16 +168,14 @@ func scanOnce(pagemap int, r page.Range, q query, out []region) (n int, end uint
 }
 
 // queryMapping returns what the maps file would show of the file or name of the mapping at addr.
-func queryMapping(maps int, addr uint64) (backing, error) {
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
+func queryMapping(maps int, addr uint64, buf []byte) (backing, error) {
 	arg := struct {
 		size, flags, addr            uint64
 		_                            [5]uint64
 		inode                        uint64
 		major, minor, nameSize, skip uint32
 		name, buildID                *byte
-	}{size: 104, addr: addr, nameSize: unix.PathMax, name: &(*buf)[0]}
+	}{size: 104, addr: addr, nameSize: uint32(len(buf)), name: &buf[0]}
 	_, err := ioctl(maps, procmapQuery, &arg)
 	switch {
 	case errors.Is(err, unix.ENAMETOOLONG):
@@ -185,7 +183,7 @@ func queryMapping(maps int, addr uint64) (backing, error) {
 	case errors.Is(err, unix.ESRCH):
 		return backing{}, errGone
 	}
-	return backing{unix.Mkdev(arg.major, arg.minor), arg.inode, string((*buf)[:max(arg.nameSize, 1)-1])}, err
+	return backing{unix.Mkdev(arg.major, arg.minor), arg.inode, string(buf[:max(arg.nameSize, 1)-1])}, err
 }
 
 // iterate starts a BPF iterator on one thread, and returns the file of its output.

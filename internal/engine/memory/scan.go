@@ -162,14 +162,14 @@ const surveyShare = 512 << 20
 // divide splits all addresses into pieces that take about equally long to survey,
 // going by the pages that held data earlier.
 func divide(data page.Ranges) (pieces []page.Range) {
-	var start uint64
-	for batch := range batches(data, page.Ceil(max(surveyShare, data.Len()/uint64(copiers())))) {
-		end := batch[len(batch)-1].End
-		pieces, start = append(pieces, page.Range{Start: start, End: end}), end
+	size := page.Ceil(max(surveyShare, data.Len()/uint64(copiers())))
+	start, room := uint64(0), size
+	for _, r := range data {
+		for ; r.Len() > room; room = size {
+			r.Start += room
+			pieces, start = append(pieces, page.Range{Start: start, End: r.Start}), r.Start
+		}
+		room -= r.Len()
 	}
-	if len(pieces) == 0 {
-		return []page.Range{everywhere}
-	}
-	pieces[len(pieces)-1].End = top
-	return pieces
+	return append(pieces, page.Range{Start: start, End: top})
 }
