@@ -23,6 +23,8 @@ type POSIXQueue struct {
 	UID, GID          int
 	MaxCount, MaxSize int64
 	Messages          []Message `cbor:",omitempty"`
+	// Times are those of its last access and change.
+	Times []unix.Timespec `cbor:",omitempty"`
 }
 
 // QueueName returns the name by which the mq_open system call finds the queue behind fd
@@ -104,12 +106,17 @@ func (ns *namespace) withQueue(q *POSIXQueue, f func(q *POSIXQueue, fd int) erro
 	return nil
 }
 
-func (ns *namespace) savePOSIXQueue(q *POSIXQueue, fd int) error {
+func (ns *namespace) savePOSIXQueue(q *POSIXQueue, fd int) (err error) {
 	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		return err
+	}
+	q.Times = []unix.Timespec{st.Atim, st.Mtim}
+	defer func() { err = errors.Join(err, q.setTimes(fd)) }() // Reading it changes them.
 	status := make([]byte, 128)
 	_, errRead := unix.Pread(fd, status, 0)
 	attrs, err := mqAttributes(fd)
-	if err := errors.Join(err, errRead, unix.Fstat(fd, &st)); err != nil {
+	if err := errors.Join(err, errRead); err != nil {
 		return err
 	}
 	var size, how, signal, pid int
@@ -176,6 +183,13 @@ func (ns *namespace) restorePOSIXQueue(q *POSIXQueue) error {
 		for _, m := range q.Messages {
 			err = errors.Join(err, mqSend(fd, m))
 		}
-		return err
+		return errors.Join(err, q.setTimes(fd))
 	})
+}
+
+func (q *POSIXQueue) setTimes(fd int) error {
+	if len(q.Times) == 0 {
+		return nil
+	}
+	return unix.UtimesNano(ownPath(fd), q.Times)
 }

@@ -50,13 +50,14 @@ static void posix_queue(void) {
 	struct mq_attr a = {.mq_maxmsg = 4, .mq_msgsize = 16};
 	mqd_t q = mq_open("/jobs", O_RDWR | O_CREAT | O_NONBLOCK, 0640, &a);
 	CHECK(!mq_send(q, "low", 3, 1) && !mq_send(q, "high", 4, 7) && !mq_send(q, "", 0, 1) && !mq_send(q, "last", 4, 1));
+	CHECK(!futimens(q, (struct timespec[]){{5, 6}, {7, 8}}));
 	checkpoint();
 	const char *want[] = {"high", "low", "", "last"};
 	char b[16];
 	unsigned priority;
 	struct stat st;
 	CHECK(!mq_getattr(q, &a) && a.mq_maxmsg == 4 && a.mq_msgsize == 16 && a.mq_curmsgs == 4 && a.mq_flags == O_NONBLOCK);
-	CHECK(!stat("/dev/mqueue/jobs", &st) && (st.st_mode & 0777) == 0640);
+	CHECK(!stat("/dev/mqueue/jobs", &st) && (st.st_mode & 0777) == 0640 && st.st_atime == 5 && st.st_mtime == 7);
 	for (int i = 0; i < 4; i++)
 		CHECK(mq_receive(q, b, 16, &priority) == (ssize_t)strlen(want[i]) && !memcmp(b, want[i], strlen(want[i])) && priority == (i ? 1 : 7));
 }
