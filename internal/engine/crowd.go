@@ -21,3 +21,9 @@ func checkCrowd(processes int) error {
 	}
 	return nil
 }
+
+// checkCensus is checkCrowd for a running tree.
+func (t *Tree) checkCensus() error {
+	pids, _ := t.config.Sandbox.Cgroup().Procs() // A group that cannot be read is ending, which the stop reports.
+	return checkCrowd(len(pids))
+}

@@ -191,6 +191,9 @@ type capture struct {
 }
 
 func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
+	if err := c.checkCensus(); err != nil {
+		return nil, err
+	}
 	if err := c.prepare(ctx); err != nil {
 		return nil, err
 	}

@@ -215,9 +215,7 @@ func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pa
 	switch err = t.checkRunnable(); {
 	case err != nil:
 	case p.whole:
-		// A group that cannot be read is ending, which the stop reports.
-		pids, _ := t.config.Sandbox.Cgroup().Procs()
-		if err = checkCrowd(len(pids)); err == nil {
+		if err = t.checkCensus(); err == nil {
 			options.Census, options.Slow = t.config.Sandbox.Cgroup().Procs, t.config.Sandbox.Cgroup().Throttle
 			p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
 		}

@@ -211,8 +211,11 @@ func (t *Tracker) WorthArming(pids []int) bool {
 		if s := t.spaces[pid]; s != nil {
 			sum += s.recopied
 		}
+		if sum > armAbove { // Each look waits for a process that is forking.
+			return true
+		}
 	}
-	return sum > armAbove
+	return false
 }
 
 func (t *Tracker) dropExited() {

@@ -130,12 +130,14 @@ func (l *loan) halt() (sent unix.Signal, err error) {
 		d.Seized, d.Options = flags&seized != 0, flags>>optionShift&unix.PTRACE_O_MASK
 		// It cannot be interrupted now, or is on its way to a stop that the debugger must see.
 		leave := trapping || work&emulatesOrSteps != 0 || status.State == 'D' || status.Pending&^status.Blocked != 0
+		// One that runs with its signals blocked is likely to be starting a thread, and so about to stop for that event.
+		risky := !d.Seized && status.State == 'R' && harmlessSignal(status) == unix.SIGSTOP && b.elapsed() < vforkPatience
 		switch {
 		case status.State == 't':
 			return sent, nil
 		case d.Resume == 0 && leave && b.elapsed() > vforkPatience, b.elapsed() > stragglerPatience:
 			return sent, fmt.Errorf("it does not stop: %w", ErrBusy)
-		case d.Resume != 0 || leave:
+		case d.Resume != 0 || leave || risky:
 			continue
 		}
 		if d.Resume = unix.PTRACE_CONT; work&syscallTrace != 0 {
