@@ -5,12 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
+
+	"github.com/stet-run/stet/internal/base/pool"
 )
 
 // maxRecord bounds a state, a layer or a manifest, compressed or not.
@@ -18,12 +19,12 @@ const maxRecord = 1 << 30
 
 // The options below are constant, so their errors are impossible.
 var (
-	encoders = sync.Pool{New: func() any {
+	encoders = pool.Pool[zstd.Encoder]{New: func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1),
 			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(frameBytes), zstd.WithLowerEncoderMem(true))
 		return e
 	}}
-	decoders = sync.Pool{New: func() any {
+	decoders = pool.Pool[zstd.Decoder]{New: func() *zstd.Decoder {
 		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxRecord))
 		return d
 	}}
@@ -34,13 +35,13 @@ var (
 // compress appends plain, compressed, to dst. The library's own sharing would keep an
 // encoder's buffers for each processor, however few are in use.
 func compress(plain, dst []byte) []byte {
-	e := encoders.Get().(*zstd.Encoder)
+	e := encoders.Get()
 	defer encoders.Put(e)
 	return e.EncodeAll(plain, dst)
 }
 
 func decompress(stored, dst []byte) ([]byte, error) {
-	d := decoders.Get().(*zstd.Decoder)
+	d := decoders.Get()
 	defer decoders.Put(d)
 	return d.DecodeAll(stored, dst)
 }

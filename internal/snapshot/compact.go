@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -89,6 +90,15 @@ func (c *compaction) layer(x index) index {
 	return still
 }
 
+// live returns the bytes that g's pages and layers take of each pack.
+func (g *Generation) live() map[string]int64 {
+	live := maps.Clone(g.weight.packs)
+	for i := 0; live != nil && i < len(g.layers); i++ {
+		live[g.layers[i].ref.Key] += int64(g.layers[i].ref.Length)
+	}
+	return live
+}
+
 // victims chooses the packs whose live bytes should move. It takes the emptiest, and enough of
 // them that the next compaction is some way off. It tolerates less waste if the store is short of room.
 func (g *Generation) victims(short bool) map[string]bool {
@@ -98,9 +108,10 @@ func (g *Generation) victims(short bool) map[string]bool {
 	}
 	var settled []pack
 	var waste, live int64
+	reads := g.live()
 	small := 0
 	for key, info := range g.manifest.Packs {
-		p := pack{key, int64(g.live[key]), int64(info.Size)}
+		p := pack{key, reads[key], int64(info.Size)}
 		if live += p.live; p.live > 0 && info.Generation+settle <= g.manifest.Generation {
 			settled, waste = append(settled, p), waste+p.size-p.live
 			if p.live < smallPack {
@@ -117,7 +128,7 @@ func (g *Generation) victims(short bool) map[string]bool {
 			}
 		}
 	}
-	allowed := min(int64(g.pages)/wasteShare, 2*live)
+	allowed := min(g.weight.pages/wasteShare, 2*live)
 	if short {
 		allowed /= 4
 	}

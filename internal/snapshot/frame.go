@@ -31,7 +31,7 @@ type framer struct {
 }
 
 func newFramer(name string, old extents) *framer {
-	return &framer{name: name, old: old, frame: &frame{}, plain: frameBuffers.Get().(*frameBuffer)}
+	return &framer{name: name, old: old, frame: &frame{}, plain: frameBuffers.Get()}
 }
 
 func (f *framer) size() uint64 { return uint64(len(f.frame.hashes)) * page.Size }
@@ -112,7 +112,7 @@ func (p *packer) seal(f *framer) error {
 		if err := p.repo.compressors.Acquire(p.ctx, 1); err != nil {
 			return err
 		}
-		packed := frameBuffers.Get().(*frameBuffer)
+		packed := frameBuffers.Get()
 		defer frameBuffers.Put(packed)
 		stored := compress(f.plain[:size], packed[:0])
 		p.repo.compressors.Release(1)

@@ -97,7 +97,7 @@ func (s extents) ranges() (out page.Ranges) {
 
 // under returns s with top laid over it.
 func (s extents) under(top extents) extents {
-	out := make(extents, 0, len(s)+len(top))
+	out := make(extents, 0, len(s)+2*len(top))
 	var done uint64
 	showUntil := func(end uint64) {
 		for ; len(s) > 0 && s[0].Start < end; s = s[1:] {
@@ -106,6 +106,10 @@ func (s extents) under(top extents) extents {
 			}
 			if s[0].End > end {
 				return
+			}
+			if s[0].End > done { // Those that follow and end in time are untouched.
+				n := len(s) - len(s.from(end)) - 1
+				out, s = append(out, s[1:1+n]...), s[n:]
 			}
 		}
 	}
@@ -125,9 +129,10 @@ func (x index) under(top index, bottom bool) index {
 	out := make(index, len(x))
 	maps.Copy(out, x)
 	for name, s := range top {
-		s = x[name].under(s)
-		if bottom {
-			s = slices.DeleteFunc(s, func(e extent) bool { return e.frame == absent })
+		isAbsent := func(e extent) bool { return e.frame == absent }
+		removes := bottom && slices.ContainsFunc(s, isAbsent)
+		if s = x[name].under(s); removes {
+			s = slices.DeleteFunc(s, isAbsent)
 		}
 		if out[name] = s; len(s) == 0 {
 			delete(out, name)
@@ -146,8 +151,8 @@ func (x index) format() int {
 	return firstFormat
 }
 
-// weight estimates the cost of writing x.
-func (x index) weight() int {
+// cost estimates the work of writing x.
+func (x index) cost() int {
 	n := 64
 	for _, s := range x {
 		n += len(s)
@@ -155,21 +160,47 @@ func (x index) weight() int {
 	return n
 }
 
-// weigh notes how much of each pack g's pages take, and returns the sum.
-func (g *Generation) weigh() (stored uint64) {
-	byFrame := map[*frame]uint64{}
-	for _, s := range g.index {
-		for _, e := range s {
-			if e.frame.stored() {
-				byFrame[e.frame] += e.Len()
-			}
+// A weight is what an index reads.
+type weight struct {
+	// packs has the stored bytes that it reads of each, and stored their sum.
+	packs  map[string]int64
+	stored int64
+	// pages is the size of those bytes as pages.
+	pages int64
+}
+
+// add counts extents, or with a sign of -1 takes them out. Every page of a frame weighs the same and more than nothing,
+// so a pack is listed exactly while the index reads it.
+func (w *weight) add(s extents, sign int64) {
+	for _, e := range s {
+		if !e.frame.stored() {
+			continue
+		}
+		share := sign * int64(e.Len()/page.Size*max(1, e.frame.Length/uint64(e.frame.pages)))
+		w.stored, w.pages = w.stored+share, w.pages+sign*int64(e.Len())
+		if w.packs[e.frame.Key] += share; w.packs[e.frame.Key] == 0 {
+			delete(w.packs, e.frame.Key)
 		}
 	}
-	g.live = map[string]uint64{}
-	for f, size := range byFrame {
-		share := max(1, size/page.Size*f.Length/uint64(f.pages))
-		g.live[f.Key] += share
-		g.pages, stored = g.pages+size, stored+share
+}
+
+func weightOf(x index) weight {
+	w := weight{packs: map[string]int64{}}
+	for _, s := range x {
+		w.add(s, 1)
 	}
-	return stored
+	return w
+}
+
+// weightUnder returns the weight of g's index with change laid over it, in time that follows the change.
+func (g *Generation) weightUnder(change index) weight {
+	w := g.weight
+	if w.packs = maps.Clone(w.packs); w.packs == nil {
+		w = weightOf(g.index)
+	}
+	for name, s := range change {
+		w.add(g.index[name].within(s.ranges()), -1)
+		w.add(s, 1)
+	}
+	return w
 }

@@ -20,7 +20,7 @@ func stack(layers []layer, change index, dirty int) []layer {
 	if len(change) == 0 && dirty >= n {
 		return layers
 	}
-	for ; n > 0 && (n > dirty || layers[n-1].index.weight() < 4*change.weight()); n-- {
+	for ; n > 0 && (n > dirty || layers[n-1].index.cost() < 4*change.cost()); n-- {
 		change = layers[n-1].index.under(change, n == 1)
 	}
 	return append(layers[:n:n], layer{index: change})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"strings"
 	"sync"
 	"time"
@@ -140,7 +141,11 @@ func (a *instance) upload(ctx context.Context) (*Upload, error) {
 		c.Data = a.now[name]
 		cut.Changes = append(cut.Changes, c)
 	}
-	return a.Upload(ctx, cut)
+	u, err := a.Upload(ctx, cut)
+	if err == nil && !reflect.DeepEqual(u.next.weight, weightOf(u.next.index)) {
+		panic("a generation's weight is not that of its index")
+	}
+	return u, err
 }
 
 func (a *instance) commit(ctx context.Context, opts CommitOptions) (Head, error) {

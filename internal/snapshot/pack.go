@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pool"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	parallelFrames  = 8
 )
 
-var packBuffers = sync.Pool{New: func() any { return new([packBytes + frameBytes]byte) }}
+var packBuffers = pool.Pool[[packBytes + frameBytes]byte]{}
 
 // A packer turns the pages and records of one generation into packs, and uploads each when it is full.
 type packer struct {
@@ -51,7 +52,7 @@ func (p *packer) add(stored []byte) Ref {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.key == "" {
-		p.buffer = packBuffers.Get().(*[packBytes + frameBytes]byte)
+		p.buffer = packBuffers.Get()
 		p.key, p.open = p.newKey(), p.buffer[:0]
 	}
 	ref := Ref{Key: p.key, Offset: uint64(len(p.open)), Length: uint64(len(stored)), Sum: sum}

@@ -120,7 +120,7 @@ func (s patchedSpace) loadWindow(ctx context.Context, want page.Ranges, patches 
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			buffer := frameBuffers.Get().(*frameBuffer)
+			buffer := frameBuffers.Get()
 			defer frameBuffers.Put(buffer)
 			pages := append(buffer[:0], bases...)
 			for i := uint64(0); i < uint64(len(pages)); i += page.Size {

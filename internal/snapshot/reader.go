@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pool"
 )
 
 const (
@@ -24,8 +24,8 @@ const (
 type frameBuffer [frameBytes + 64]byte
 
 var (
-	spanBuffers  = sync.Pool{New: func() any { return new([maxSpan]byte) }}
-	frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
+	spanBuffers  = pool.Pool[[maxSpan]byte]{}
+	frameBuffers = pool.Pool[frameBuffer]{}
 	zeroFrame    [frameBytes]byte
 )
 
@@ -40,10 +40,9 @@ type Generation struct {
 	layers   []layer
 	index    index
 
-	// Only a writer's generations have these: the stored bytes that it reads of each pack, the size
-	// of its pages, and the most stored bytes that they or an earlier generation's have taken.
-	live           map[string]uint64
-	pages, largest uint64
+	// Only the generations that a writer has made have these. Largest is the most stored bytes that its pages or an earlier one's have taken.
+	weight  weight
+	largest int64
 }
 
 // Open reads the state and index of the generation whose manifest is at ref.
@@ -152,7 +151,7 @@ func (r *Repo) fetchSpan(ctx context.Context, s extents, use func(stored []byte)
 	for _, e := range s {
 		end = max(end, e.frame.end())
 	}
-	buffer := spanBuffers.Get().(*[maxSpan]byte)
+	buffer := spanBuffers.Get()
 	defer spanBuffers.Put(buffer)
 	span := buffer[:end-first.Offset]
 	err := r.fetch(ctx, first.Key, span, first.Offset, func() (err error) {
@@ -171,7 +170,7 @@ func (r *Repo) fetchSpan(ctx context.Context, s extents, use func(stored []byte)
 
 // unpack passes the pages of a span's extents to put.
 func unpack(s extents, span []byte, put func([]byte, uint64) error) (err error) {
-	scratch := frameBuffers.Get().(*frameBuffer)
+	scratch := frameBuffers.Get()
 	defer frameBuffers.Put(scratch)
 	var pages []byte
 	for i, e := range s {

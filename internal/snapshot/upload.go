@@ -134,7 +134,7 @@ func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upl
 			dirty = i
 		}
 	}
-	size := next.weigh()
+	next.weight = base.weightUnder(change)
 	next.layers = stack(base.layers, change, dirty)
 
 	m := manifest{Version: next.index.format(), Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
@@ -146,12 +146,11 @@ func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upl
 			}
 		}
 		m.Layers = append(m.Layers, l.ref)
-		next.live[l.ref.Key] += l.ref.Length
 	}
 	if m.State, err = p.addRecord(cut.State); err != nil {
 		return nil, err
 	}
-	for key := range next.live {
+	for key := range next.live() {
 		m.Packs[key] = base.manifest.Packs[key]
 		if c != nil && c.sizes[key] > 0 {
 			m.Packs[key] = packInfo{Size: c.sizes[key], Generation: number}
@@ -162,8 +161,8 @@ func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upl
 	}
 	next.manifest = m
 	ref, err := p.addRecord(m)
-	next.largest = max(size, base.largest)
-	p.stats.GrownBytes = min(next.largest-base.largest, p.stats.StoredBytes)
+	next.largest = max(next.weight.stored, base.largest)
+	p.stats.GrownBytes = min(uint64(next.largest-base.largest), p.stats.StoredBytes)
 	return &Upload{Stats: p.stats, Generation: number, next: next, ref: ref, compaction: c}, err
 }
 

@@ -13,12 +13,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pool"
 )
 
 const readSize = 1 << 20
 
 // buffers are for appending and reading, which would otherwise make garbage of every byte of output.
-var buffers = sync.Pool{New: func() any { return new([readSize]byte) }}
+var buffers = pool.Pool[[readSize]byte]{}
 
 // A Log is a stream in a local file that keeps its newest bytes. Goroutines may share it.
 type Log struct {
@@ -85,7 +86,7 @@ func (t *Log) Append(stream Stream, data []byte) error {
 	if t.closed {
 		return os.ErrClosed
 	}
-	buffer := buffers.Get().(*[readSize]byte)
+	buffer := buffers.Get()
 	defer buffers.Put(buffer)
 	p := buffer[:0]
 	for len(data) > 0 {
@@ -145,7 +146,7 @@ func (t *Log) Follow(ctx context.Context, from int64, follow bool, each func(Rec
 		t.mu.Lock()
 		from = max(from, t.start)
 		off := int64(page.Floor(uint64(from)))
-		buffer := buffers.Get().(*[readSize]byte)
+		buffer := buffers.Get()
 		pages := buffer[:min(t.end-off, readSize)]
 		_, err := t.file.ReadAt(pages, off)
 		atEnd, closed, grown := off+int64(len(pages)) == t.end, t.closed, t.grown
