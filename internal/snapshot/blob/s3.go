@@ -26,6 +26,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"golang.org/x/time/rate"
+
+	"github.com/stet-run/stet/internal/base/cork"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -62,7 +64,7 @@ func NewS3(cfg Config) (Store, error) {
 	for _, url := range cfg.Endpoints {
 		transport := &http.Transport{
 			DialContext:         dial,
-			TLSClientConfig:     tlsConfig,
+			DialTLSContext:      cork.Dialer(dial, tlsConfig),
 			MaxIdleConnsPerHost: 64,
 			IdleConnTimeout:     time.Minute,
 			DisableCompression:  true,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/store/catalog"
 )
@@ -254,6 +255,8 @@ func (l *segmentLog) seal(a *appender) {
 	if l.sync(t, t.size) == nil {
 		_, _ = t.file.WriteAt(t.trailer(t.entries), t.size)
 	}
+	// Few of its blobs will ever be read, and the kernel is quicker to reuse these pages than to find new ones.
+	_ = unix.Fadvise(int(t.file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	_ = t.file.Close()
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -27,10 +27,11 @@ import (
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
-// A group notices a lost leader after 6 to 11 ticks.
+// A group notices a lost leader after 8 to 15 ticks. Short ticks make it rare that two stand at once.
 const (
-	tick          = 80 * time.Millisecond
-	electionTicks = 6
+	tick           = 40 * time.Millisecond
+	heartbeatTicks = 2
+	electionTicks  = 8
 )
 
 // A Transport carries Raft's messages to the node of their addressee.

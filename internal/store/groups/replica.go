@@ -68,7 +68,7 @@ func (h *Host) add(group int, saved savedReplica) (*replica, error) {
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.id,
 		ElectionTick:              electionTicks,
-		HeartbeatTick:             1,
+		HeartbeatTick:             heartbeatTicks,
 		Storage:                   storage{r.log, r},
 		Applied:                   saved.position.Index,
 		AsyncStorageWrites:        true,

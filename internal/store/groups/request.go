@@ -56,7 +56,7 @@ func (r *replica) answerLocked(results map[catalog.Ticket]catalog.Code) {
 	}
 }
 
-const readRetryTicks = 3
+const readRetryTicks = 3 * heartbeatTicks
 
 // A round is one question to the leader, shared by all reads that began before it was asked.
 type round struct {

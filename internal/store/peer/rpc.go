@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/cork"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
 )
@@ -37,9 +38,7 @@ func NewClient(conf *tls.Config, dial DialFunc) *Client {
 		dial = (&net.Dialer{Timeout: 2 * time.Second}).DialContext
 	}
 	return &Client{&http.Transport{
-		DialContext:         dial,
-		TLSClientConfig:     conf,
-		TLSHandshakeTimeout: 5 * time.Second,
+		DialTLSContext:      cork.Dialer(dial, conf),
 		MaxIdleConnsPerHost: 128,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
