@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 const (
@@ -66,7 +67,7 @@ func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 	w.mu.Unlock()
 
 	var moved index
-	p, err := w.withPacker(ctx, false, func(p *packer) (err error) {
+	p, err := w.withPacker(blob.Patient(ctx), false, func(p *packer) (err error) {
 		moved, err = p.move(base.index.in(c.victims))
 		return err
 	})

@@ -60,6 +60,7 @@ func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 		CacheSize:                   128 << 20,
 		MemTableSize:                16 << 20,
 		MemTableStopWritesThreshold: 4,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		L0StopWritesThreshold:       48,
 		Logger:                      groups.Logger{Log: cfg.Log},
 		EventListener: &pebble.EventListener{

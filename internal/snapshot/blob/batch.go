@@ -24,14 +24,15 @@ const (
 	// A batch takes no further commit from batchBytes on.
 	batchBytes = 1 << 20
 	// batchWait is the longest that commits gather behind a batch that has not been answered.
+	// It doubles with each further one, so that a stall does not open a connection for every commit.
 	batchWait = 10 * time.Millisecond
 )
 
 // A parcel is a commit that waits for its batch.
 type parcel struct {
-	ctx    context.Context
-	entry  BatchEntry
-	result chan<- commitResult
+	deadline time.Time
+	entry    BatchEntry
+	result   chan<- commitResult
 }
 
 type commitResult struct {
@@ -45,6 +46,8 @@ type outbox struct {
 	mu      sync.Mutex
 	waiting []parcel
 	sending bool
+	// unanswered counts the batches that are under way.
+	unanswered atomic.Int32
 }
 
 func (b *bucket) post(e *endpoint, p parcel) {
@@ -58,15 +61,16 @@ func (b *bucket) post(e *endpoint, p parcel) {
 	o.sending = true
 	go func() {
 		for batch, more := o.take(); batch != nil; batch, more = o.take() {
-			answered := make(chan struct{})
+			answered, wait := make(chan struct{}), batchWait<<min(o.unanswered.Add(1)-1, 4)
 			go func() {
 				defer close(answered)
+				defer o.unanswered.Add(-1)
 				b.send(e, batch)
 			}()
 			if !more {
 				select {
 				case <-answered:
-				case <-time.After(batchWait):
+				case <-time.After(wait):
 				}
 			}
 		}
@@ -89,45 +93,36 @@ func (o *outbox) take() (batch []parcel, more bool) {
 	return batch, len(o.waiting) > 0
 }
 
-// send gives each commit of a batch its result. The call lasts while any of them is waited for.
+// send gives each commit of a batch its result. The call goes on when its callers leave, up to their
+// last deadline: cutting it off would cost a new connection, and most so when the store is slow.
 func (b *bucket) send(e *endpoint, batch []parcel) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	var abandoned atomic.Int64
-	entries := make([]BatchEntry, len(batch))
-	unwatch := make([]func() bool, len(batch))
+	entries, last := make([]BatchEntry, len(batch)), time.Time{}
 	for i, p := range batch {
-		entries[i] = p.entry
-		unwatch[i] = context.AfterFunc(p.ctx, func() {
-			if abandoned.Add(1) == int64(len(batch)) {
-				cancel()
-			}
-		})
+		if entries[i] = p.entry; p.deadline.After(last) {
+			last = p.deadline
+		}
 	}
+	ctx, cancel := context.WithDeadline(context.Background(), last)
+	defer cancel()
 	left := len(batch)
 	answer := func(i int, r commitResult) {
-		if i < 0 || i >= len(batch) || batch[i].result == nil {
-			return
+		if i >= 0 && i < len(batch) && batch[i].result != nil {
+			left--
+			e.inFlight.Add(-1)
+			batch[i].result <- r
+			batch[i].result = nil
 		}
-		if left--; left == 0 { // The end of the answer is still to be read, which keeps the connection.
-			unwatch[i]()
-			time.AfterFunc(attemptTime, cancel)
-		}
-		e.inFlight.Add(-1)
-		batch[i].result <- r
-		batch[i].result = nil
 	}
 	err := b.exchange(ctx, e, entries, func(o Outcome) {
 		err := o.err()
-		e.observe(err)
+		e.suspect.Store(!definite(err))
 		answer(o.Index, commitResult{e, o.ETag, err})
 	})
-	if left > 0 && ctx.Err() == nil {
+	if left > 0 {
 		e.observe(err)
 	}
 	for i := range batch {
 		answer(i, commitResult{from: e, err: err})
-		unwatch[i]()
 	}
 }
 

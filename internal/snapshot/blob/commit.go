@@ -14,7 +14,7 @@ const MaxCarried = 1 << 20
 // MaxDrop is the most deletions that travel with one commit.
 const MaxDrop = 256
 
-// commitHedge is how long a commit waits for one node alone.
+// commitHedge is how long a commit waits for one node alone, unless hedgeFactor times the usual is longer.
 const commitHedge = 250 * time.Millisecond
 
 // ErrUnsent marks a failed [Store.Commit] whose swap can never land.
@@ -89,10 +89,17 @@ func (b *bucket) Commit(ctx context.Context, c Commit) (string, error) {
 // commitHedged sends a commit to a second node if the first is slow, as one that has just died is.
 // The store answers a repetition as it did the first, for as long as the head stays.
 func (b *bucket) commitHedged(ctx context.Context, key string, entry BatchEntry) (string, error) {
-	results := make(chan commitResult, 2)
-	first := b.pick(key, nil)
-	b.post(first, parcel{ctx, entry, results})
-	hedge := time.NewTimer(commitHedge)
+	if err := ctx.Err(); err != nil {
+		return "", Unsent(err)
+	}
+	began, results := time.Now(), make(chan commitResult, 2)
+	deadline, limited := ctx.Deadline()
+	if !limited {
+		deadline = began.Add(time.Minute)
+	}
+	first, p := b.pick(key, nil), parcel{deadline, entry, results}
+	b.post(first, p)
+	hedge := time.NewTimer(max(commitHedge, hedgeFactor*time.Duration(b.usualCommit.Load())))
 	defer hedge.Stop()
 	var failure error
 	for waiting := 1; waiting > 0; {
@@ -100,8 +107,9 @@ func (b *bucket) commitHedged(ctx context.Context, key string, entry BatchEntry)
 		case r := <-results:
 			if waiting--; r.err == nil || errors.Is(r.err, ErrPrecondition) {
 				if r.from != first && waiting > 0 {
-					first.observe(context.DeadlineExceeded)
+					first.suspect.Store(true)
 				}
+				b.usualCommit.Add((int64(time.Since(began)) - b.usualCommit.Load()) / 64)
 				return r.etag, r.err
 			}
 			if failure == nil || errors.Is(failure, ErrUnsent) {
@@ -110,12 +118,9 @@ func (b *bucket) commitHedged(ctx context.Context, key string, entry BatchEntry)
 		case <-hedge.C:
 			if len(b.endpoints) > 1 && b.hedges.Allow() {
 				waiting++
-				b.post(b.pick(key, first), parcel{ctx, entry, results})
+				b.post(b.pick(key, first), p)
 			}
 		case <-ctx.Done():
-			if !errors.Is(ctx.Err(), context.Canceled) {
-				first.observe(ctx.Err())
-			}
 			return "", ctx.Err()
 		}
 	}

@@ -19,6 +19,11 @@ const (
 	handicap = time.Second
 )
 
+type patientKey struct{}
+
+// Patient marks reads that nobody waits for. They go to one server only: the loser of a race loses its connection.
+func Patient(ctx context.Context) context.Context { return context.WithValue(ctx, patientKey{}, true) }
+
 // read gets an object from the first of up to two servers that begins to answer.
 // Only that one's answer is passed to consume, which has returned when read does.
 func (b *bucket) read(ctx context.Context, verb string, in s3.GetObjectInput, consume func(*s3.GetObjectOutput) error) error {
@@ -46,7 +51,7 @@ func (b *bucket) read(ctx context.Context, verb string, in s3.GetObjectInput, co
 	defer stopSecond()
 	first, second := b.pick(*in.Key, nil), make(chan error, 1)
 	hedge := time.AfterFunc(max(hedgeFloor, hedgeFactor*time.Duration(b.usualWait.Load())), func() {
-		if len(b.endpoints) == 1 || answered.Load() || !b.hedges.Allow() {
+		if len(b.endpoints) == 1 || answered.Load() || ctx.Value(patientKey{}) != nil || !b.hedges.Allow() {
 			return
 		}
 		if won, err := try(secondCtx, b.pick(*in.Key, first), stopFirst); won {

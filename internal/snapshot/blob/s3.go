@@ -33,12 +33,13 @@ import (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type bucket struct {
-	name      *string
-	endpoints []*endpoint
-	hedges    *rate.Limiter
-	usualWait atomic.Int64 // for a read's answer to begin, in nanoseconds
-	room      roomNews
-	batches   atomic.Bool // the store has said that it takes them
+	name        *string
+	endpoints   []*endpoint
+	hedges      *rate.Limiter
+	usualWait   atomic.Int64 // for a read's answer to begin, in nanoseconds
+	usualCommit atomic.Int64 // likewise
+	room        roomNews
+	batches     atomic.Bool // the store has said that it takes them
 }
 
 // NewS3 returns the bucket that cfg names. It sends no request.

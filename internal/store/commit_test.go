@@ -1,0 +1,92 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+// batching returns a client of these nodes that has heard that they take batches.
+func (c *cluster) batching(nodes ...int) blob.Store {
+	s := must(blob.NewS3(c.clientConfig(nodes...)))
+	c.eventually("hear of batches", func() error {
+		if _, _, err := s.Get(c.t.Context(), "none"); s.Group("none") == blob.NoGroup {
+			return fmt.Errorf("not yet: %w", err)
+		}
+		return nil
+	})
+	return s
+}
+
+func commitOf(s blob.Store, head string, n int, cond blob.Condition) blob.Commit {
+	return blob.Commit{PackKey: blobtest.Beside(s, head, fmt.Sprint(head, "/", n)), Pack: content(n, 20_000), Key: head, Data: fmt.Append(nil, head, n), Condition: cond}
+}
+
+func TestARepeatedCommitLandsOnceAndARefusedOneLeavesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	first := commitOf(c.batching(0), "head", 1, blob.Condition{Absent: true})
+	etag := must(c.batching(0).Commit(t.Context(), first))
+	if again, err := c.batching(1).Commit(t.Context(), first); again != etag {
+		t.Fatalf("through another node: tag %s, not %s: %v", again, etag, err)
+	}
+	s := c.batching(2)
+	if _, err := s.Commit(t.Context(), commitOf(s, "head", 2, blob.Condition{Absent: true})); !errors.Is(err, blob.ErrPrecondition) {
+		t.Fatalf("a rival: %v", err)
+	}
+	c.waitBlobs(3, c.all()...)
+	c.expect(1, map[string][]byte{"head": first.Data, first.PackKey: first.Pack})
+}
+
+// The node takes requests, and never answers them.
+func TestACommitGoesRoundANodeThatHangs(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var hang sync.RWMutex
+	c.nodes[0].env.fs = hangable(c.nodes[0].disk, &hang)
+	for i := range 3 {
+		c.start(i)
+	}
+	c.waitReady()
+	s := c.batching(c.all()...)
+	hang.Lock()
+	defer hang.Unlock()
+	objects := map[string][]byte{}
+	for n := range 8 {
+		commit := commitOf(s, fmt.Sprint("head", n), n, blob.Condition{Absent: true})
+		if _, err := s.Commit(t.Context(), commit); err != nil {
+			t.Fatal(err)
+		}
+		objects[commit.Key], objects[commit.PackKey] = commit.Data, commit.Pack
+	}
+	c.expect(1, objects)
+}
+
+func TestACommitThatReachesNoQuorumSaysThatItIsUnsent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	s := c.batching(0)
+	commit := commitOf(s, "head", 1, blob.Condition{Absent: true})
+	for _, down := range [][]int{{1, 2}, {0}} {
+		for _, i := range down {
+			c.shutDown(i)
+		}
+		c.eventually("refuse", func() error {
+			if _, err := s.Commit(t.Context(), commit); !errors.Is(err, blob.ErrUnsent) {
+				return fmt.Errorf("got %w", err)
+			}
+			return nil
+		})
+	}
+	for i := range 3 {
+		c.start(i)
+	}
+	c.waitReady()
+	if _, _, err := c.batching(1).Get(t.Context(), "head"); !errors.Is(err, blob.ErrNotFound) {
+		t.Fatalf("the head: %v", err)
+	}
+}
