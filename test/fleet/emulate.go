@@ -2,15 +2,15 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strconv"
 	"sync"
-	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,15 +18,11 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/engine"
-	"github.com/stet-run/stet/internal/engine/sockets"
-	"github.com/stet-run/stet/internal/node/actor"
-	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/fence"
-	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -34,6 +30,7 @@ import (
 )
 
 // emulate runs real workers with hollow actors, one on each of count ports. Dir is the cluster's STET_DIR.
+// It logs how they do each period. SIGUSR1 stops them, and has their heads checked.
 func emulate(ctx context.Context, dir, host string, port, count int) error {
 	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})))
 	cluster, err := config.OpenCluster(dir)
@@ -46,6 +43,8 @@ func emulate(ctx context.Context, dir, host string, port, count int) error {
 	}
 	defer blank.Close()
 	group, ctx := errgroup.WithContext(ctx)
+	tally := newTally()
+	go watch(ctx, tally)
 	for i := range count {
 		address := net.JoinHostPort(host, strconv.Itoa(port+i))
 		bundle, err := cluster.Issue(pki.Worker, hollowName(host, port+i), host)
@@ -61,11 +60,31 @@ func emulate(ctx context.Context, dir, host string, port, count int) error {
 		if err != nil {
 			return err
 		}
+		scheduler := sched.New(sched.Config{Bandwidth: bandwidth / int64(*shrink), Processors: processors, Policy: sched.EqualShares})
+		repo := snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches)
 		group.Go(func() error {
-			return worker.RunOn(ctx, settings, hollowHost{snapshot.NewRepo(store), blank, new(time.Duration)}, store)
+			return worker.RunOn(ctx, settings, hollowHost{repo, scheduler, tally, blank, new(time.Duration)}, store)
 		})
 	}
 	return group.Wait()
+}
+
+// An emulated worker's bandwidth before it is scaled down, and its processors.
+const bandwidth, processors = 100e6, 16
+
+func watch(ctx context.Context, t *tally) {
+	check := make(chan os.Signal, 1)
+	signal.Notify(check, syscall.SIGUSR1)
+	for reports := time.Tick(*period); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-reports:
+			t.report()
+		case <-check:
+			t.check(ctx)
+		}
+	}
 }
 
 func hollowName(host string, port int) string { return fmt.Sprint("hollow-", host, "-", port) }
@@ -86,9 +105,11 @@ func crowd(ctx context.Context, c *client.Client, count int) error {
 	return group.Wait()
 }
 
-// A hollowHost has actors with no process. They commit for real, but only when asked or moved.
+// A hollowHost has actors with no process.
 type hollowHost struct {
-	repo *snapshot.Repo
+	repo      *snapshot.Repo
+	scheduler *sched.Scheduler
+	tally     *tally
 	// blank is the logs and events of them all.
 	blank    *outlog.Log
 	deadline *time.Duration
@@ -102,9 +123,9 @@ func (hollowHost) CPU() engine.Features                               { return l
 
 var localCPU = sync.OnceValue(engine.LocalCPU)
 
-// Extend logs each time that actors came nearer to being frozen than a timely renewal allows.
+// Extend logs each time that actors came near to being frozen.
 func (h hollowHost) Extend(_ string, deadline time.Duration) error {
-	if left := *h.deadline - fence.Now(); *h.deadline != 0 && left < lease.TTL*7/10 {
+	if left := *h.deadline - fence.Now(); *h.deadline != 0 && left < lease.DefaultTerm/3 {
 		slog.Warn(lateRenewal, "left", left)
 	}
 	*h.deadline = deadline
@@ -112,96 +133,3 @@ func (h hollowHost) Extend(_ string, deadline time.Duration) error {
 }
 
 const lateRenewal = "a renewal was late"
-
-func (h hollowHost) Rebuild(_ context.Context, plan life.Plan) (worker.Instance, error) {
-	in := &hollow{host: h, plan: plan, saving: make(chan struct{}, 1)}
-	in.ctx, in.end = context.WithCancelCause(context.Background())
-	return in, nil
-}
-
-type hollow struct {
-	host   hollowHost
-	plan   life.Plan
-	writer atomic.Pointer[snapshot.Writer]
-	last   *snapshot.Upload
-	saving chan struct{}
-	ctx    context.Context
-	end    context.CancelCauseFunc
-}
-
-var errHollow = errors.New("an emulated actor has no process")
-
-func (in *hollow) ID() string                                  { return in.plan.Head.ID }
-func (in *hollow) Spec() spec.Actor                            { return in.plan.Head.Spec }
-func (in *hollow) Done() <-chan struct{}                       { return in.ctx.Done() }
-func (in *hollow) Err() error                                  { return context.Cause(in.ctx) }
-func (in *hollow) End(cause error)                             { in.end(cause) }
-func (in *hollow) Exited() <-chan int                          { return nil }
-func (in *hollow) Logs() *outlog.Log                           { return in.host.blank }
-func (in *hollow) Events() *outlog.Log                         { return in.host.blank }
-func (in *hollow) Dial(context.Context, int) (net.Conn, error) { return nil, errHollow }
-
-func (in *hollow) Now() actor.Moment                        { return 0 }
-func (in *hollow) Save(context.Context, actor.Moment) error { return errHollow }
-func (in *hollow) Activity() (actor.Activity, error)        { return actor.Activity{}, nil }
-
-func (in *hollow) Commands() *command.Set {
-	return command.NewSet(in.ctx, command.Config{Spawn: func(context.Context, command.Spec) (command.Process, error) { return nil, errHollow }})
-}
-
-func (in *hollow) Status() actor.Status {
-	s := actor.Status{Epoch: in.plan.Epoch, Generation: in.plan.From.Generation, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20}
-	if writer := in.writer.Load(); writer != nil {
-		s.Generation = writer.Head().Generation
-	}
-	return s
-}
-
-func (in *hollow) save(ctx context.Context, opts snapshot.CommitOptions) (snapshot.Head, error) {
-	in.saving <- struct{}{}
-	defer func() { <-in.saving }()
-	writer := in.writer.Load()
-	if writer == nil {
-		return snapshot.Head{}, errors.New("it has only just started")
-	}
-	upload, err := writer.Upload(ctx, snapshot.Cut{At: time.Now()})
-	if err != nil {
-		return snapshot.Head{}, err
-	}
-	head, err := writer.Commit(in.ctx, upload, opts)
-	if err != nil {
-		in.end(err)
-	}
-	return head, err
-}
-
-func (in *hollow) Checkpoint(ctx context.Context, name string) (uint64, error) {
-	head, err := in.save(ctx, snapshot.CommitOptions{Name: name})
-	return head.Generation, err
-}
-
-func (in *hollow) Open(ctx context.Context, head snapshot.Head) error {
-	writer, _, err := in.host.repo.NewWriter(ctx, head)
-	in.writer.Store(writer)
-	return err
-}
-
-func (in *hollow) Carry(*sockets.Carry)                      {}
-func (in *hollow) Arrived() []sockets.End                    { return nil }
-func (in *hollow) NetNS() (*os.File, error)                  { return nil, errors.ErrUnsupported }
-func (in *hollow) Rehearsal() bool                           { return false }
-func (in *hollow) Thaw(context.Context, snapshot.Head) error { return nil }
-func (in *hollow) Round(context.Context, bool) error         { return nil }
-func (in *hollow) Fence(context.Context) error               { return nil }
-func (in *hollow) Exit(context.Context, int) error           { return errHollow }
-
-func (in *hollow) Cut(ctx context.Context, _ func()) (kept snapshot.Kept, err error) {
-	if in.last, err = in.writer.Load().Upload(ctx, snapshot.Cut{At: time.Now()}); err != nil {
-		return kept, err
-	}
-	return in.last.Kept(), nil
-}
-
-func (in *hollow) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
-	return in.writer.Load().Commit(ctx, in.last, snapshot.CommitOptions{Handover: &to})
-}

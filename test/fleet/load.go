@@ -102,7 +102,7 @@ func (l *loader) write(ctx context.Context, repo *snapshot.Repo, clients float64
 
 	memory := make([]byte, *packKiB<<10)
 	rand.Read(memory)
-	cut := snapshot.Cut{At: time.Now(), Defer: true, Changes: []page.Change{{Space: "mem", Data: bytes.NewReader(memory), Written: page.Ranges{{End: uint64(len(memory))}}}}}
+	cut := snapshot.Cut{At: time.Now(), Defer: true, Changes: []page.Change{{Space: memorySpace, Data: bytes.NewReader(memory), Written: page.Ranges{{End: uint64(len(memory))}}}}}
 	var every time.Duration
 	if *rate > 0 {
 		every = time.Duration(clients / *rate * float64(time.Second))
@@ -154,17 +154,12 @@ func readBack(ctx context.Context, repo *snapshot.Repo, acknowledged snapshot.He
 	if err != nil {
 		return err
 	}
+	if head.Generation != acknowledged.Generation {
+		return fmt.Errorf("%s has generation %d, not %d", head.ID, head.Generation, acknowledged.Generation)
+	}
 	saved, err := repo.Open(ctx, head.Latest().Manifest)
 	if err != nil {
 		return err
 	}
-	got := make([]byte, len(want))
-	err = saved.Space("mem").Load(ctx, page.All(), func(p []byte, off uint64) error {
-		copy(got[off:], p)
-		return nil
-	})
-	if err == nil && (head.Generation != acknowledged.Generation || !bytes.Equal(got, want)) {
-		err = fmt.Errorf("%s does not hold generation %d as it was committed", head.ID, acknowledged.Generation)
-	}
-	return err
+	return holds(ctx, saved, want)
 }

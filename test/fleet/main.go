@@ -8,8 +8,9 @@
 //	fleet --admin admin.yaml restore acks.json
 //	fleet --admin admin.yaml drain WORKER...
 //
-// To load only the controllers, emulate runs real workers whose actors have no process,
-// and crowd creates such actors. Emulate needs a copy of STET_DIR and this machine's name.
+// To load the controllers and the store, emulate runs real workers whose actors have no process but commit
+// as the usual mix does, and crowd creates such actors. Emulate needs a copy of STET_DIR and this machine's name.
+// It logs their figures, and on SIGUSR1 stops them and checks every head.
 //
 //	fleet --workers 250 emulate DIR HOST
 //	fleet --admin admin.yaml crowd 150000
@@ -51,7 +52,7 @@ var (
 	cores    = pflag.Int("cores", 4, "scale: the processors that each controller may use")
 	port     = pflag.Int("port", 8000, "emulate: the first worker's port")
 	clients  = pflag.Int("clients", 32, "load: how many commit at once")
-	period   = pflag.Duration("period", 15*time.Second, "load: for how long")
+	period   = pflag.Duration("period", 15*time.Second, "load: for how long; emulate, scale: the time between reports")
 	label    = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
 	calm     = pflag.Duration("calm", 30*time.Second, "calm, drain, scale: how long to watch a fleet that is left alone")
 	doomed   = pflag.StringSlice("doomed", nil, "drain: the `workers` that you will kill")

@@ -34,6 +34,8 @@ type rig struct {
 	started time.Time
 	// leastLeft is the least that was left of a lease at a late renewal.
 	leastLeft time.Duration
+	// checked counts the heads that emulators have read back, and wrong those that failed.
+	checked, wrong int
 }
 
 // The last bytes of the addresses of each role's first node, less one.
@@ -76,7 +78,8 @@ func (r *rig) startNode(role pki.Role, n int) error {
 // startWorkers starts the nth process of emulated workers, which is known by the name of its first.
 func (r *rig) startWorkers(n, count int) (string, error) {
 	host := r.host(pki.Worker, n)
-	cmd := exec.Command("/proc/self/exe", fmt.Sprint("--workers=", count), fmt.Sprint("--port=", *port), "emulate", r.dir, host)
+	cmd := exec.Command("/proc/self/exe", fmt.Sprint("--workers=", count), fmt.Sprint("--port=", *port),
+		fmt.Sprint("--shrink=", *shrink), fmt.Sprint("--period=", *period), "emulate", r.dir, host)
 	// Each worker reports the processors of its process as its own.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=4")
 	return hollowName(host, *port), r.start(hollowName(host, *port), cmd)
@@ -112,6 +115,7 @@ func (r *rig) note(line []byte) {
 		Msg, Node, Error string
 		State            lease.State
 		Left             time.Duration
+		Heads, Wrong     int
 	}
 	if json.Unmarshal(line, &e) != nil {
 		return
@@ -123,6 +127,8 @@ func (r *rig) note(line []byte) {
 		r.ended[e.Node] = e.Time
 	case e.Msg == "start" && e.Time.After(r.started):
 		r.started = e.Time
+	case e.Msg == checkMessage:
+		r.checked, r.wrong = r.checked+e.Heads, r.wrong+e.Wrong
 	case e.Msg == lateRenewal:
 		r.leastLeft = min(r.leastLeft, e.Left)
 	}

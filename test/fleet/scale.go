@@ -54,9 +54,10 @@ func scale(ctx context.Context, stet, dir string) error {
 		patience time.Duration
 		do       func(context.Context) (string, error)
 	}{
-		{"found", time.Minute, t.found}, {"join", time.Minute, t.join}, {"create", time.Hour, t.create}, {"calm", time.Minute, t.calm},
+		{"found", time.Minute, t.found}, {"join", time.Minute, t.join}, {"create", time.Hour, t.create}, {"calm", *calm + time.Minute, t.calm},
 		{"gateway", time.Minute, t.addGateway}, {"deaths", 2 * time.Minute, t.kill}, {"drain", 15 * time.Minute, t.drain},
 		{"new leader", time.Minute, t.depose}, {"stall", 2 * time.Minute, t.stall}, {"list", 5 * time.Minute, t.list},
+		{"check", 10 * time.Minute, t.check},
 	} {
 		if err := t.measure(ctx, step.name, step.patience, step.do); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
@@ -266,4 +267,20 @@ func (t *trial) list(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("%d actors are listed as running", running)
 	}
 	return fmt.Sprintf("first page in %d ms", first.Milliseconds()), nil
+}
+
+// check has every actor's head and newest generation read back.
+func (t *trial) check(ctx context.Context) (string, error) {
+	t.signal("hollow", syscall.SIGUSR1)
+	for {
+		t.mu.Lock()
+		checked, wrong := t.checked, t.wrong
+		t.mu.Unlock()
+		if wrong > 0 {
+			return "", fmt.Errorf("%d heads are wrong: see the emulators' logs", wrong)
+		}
+		if err := timers.Sleep(ctx, 200*time.Millisecond); err != nil || checked >= *workers**actors {
+			return fmt.Sprint(checked, " heads"), err
+		}
+	}
 }

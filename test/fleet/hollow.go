@@ -1,0 +1,205 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine/sockets"
+	"github.com/stet-run/stet/internal/node/actor"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/node/worker"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// A hollow is an instance with no process. Its worker's scheduler has it commit, compact and collect as a real one does.
+type hollow struct {
+	host   hollowHost
+	plan   life.Plan
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	writer atomic.Pointer[snapshot.Writer]
+	client func() *sched.Client
+
+	mu     sync.Mutex // held for a checkpoint; guards the rest
+	memory *pages
+	held   bool
+	// saved is the last time at which its last commit held all that it had done.
+	saved time.Time
+	last  *snapshot.Upload
+}
+
+func (h hollowHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance, error) {
+	from, err := h.repo.Open(ctx, plan.From.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	in := &hollow{host: h, plan: plan, memory: newPages(plan.Head.ID, from.State), held: true, saved: time.Now()}
+	in.ctx, in.end = context.WithCancelCause(context.Background())
+	in.client = sync.OnceValue(func() *sched.Client {
+		client := h.scheduler.Join(sched.Terms{Interval: max(in.Spec().Interval, 0), Sooner: in.Spec().Sooner, Phase: rand.Float64()}, in.grant)
+		h.tally.instances.Store(in, nil)
+		context.AfterFunc(in.ctx, func() {
+			client.Leave()
+			h.tally.instances.Delete(in)
+		})
+		return client
+	})
+	return in, nil
+}
+
+var errHollow = errors.New("an emulated actor has no process")
+
+func (in *hollow) ID() string                                  { return in.plan.Head.ID }
+func (in *hollow) Spec() spec.Actor                            { return in.plan.Head.Spec }
+func (in *hollow) Done() <-chan struct{}                       { return in.ctx.Done() }
+func (in *hollow) Err() error                                  { return context.Cause(in.ctx) }
+func (in *hollow) End(cause error)                             { in.end(cause) }
+func (in *hollow) Exited() <-chan int                          { return nil }
+func (in *hollow) Logs() *outlog.Log                           { return in.host.blank }
+func (in *hollow) Events() *outlog.Log                         { return in.host.blank }
+func (in *hollow) Dial(context.Context, int) (net.Conn, error) { return nil, errHollow }
+func (in *hollow) Now() actor.Moment                           { return 0 }
+func (in *hollow) Save(context.Context, actor.Moment) error    { return errHollow }
+func (in *hollow) Activity() (actor.Activity, error)           { return actor.Activity{}, nil }
+func (in *hollow) Carry(*sockets.Carry)                        {}
+func (in *hollow) Arrived() []sockets.End                      { return nil }
+func (in *hollow) NetNS() (*os.File, error)                    { return nil, errors.ErrUnsupported }
+func (in *hollow) Rehearsal() bool                             { return false }
+func (in *hollow) Round(context.Context, bool) error           { return nil }
+func (in *hollow) Fence(context.Context) error                 { return nil }
+func (in *hollow) Exit(context.Context, int) error             { return errHollow }
+
+func (in *hollow) Commands() *command.Set {
+	return command.NewSet(in.ctx, command.Config{Spawn: func(context.Context, command.Spec) (command.Process, error) { return nil, errHollow }})
+}
+
+func (in *hollow) Status() actor.Status {
+	s := actor.Status{Epoch: in.plan.Epoch, Generation: in.plan.From.Generation, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20}
+	if writer := in.writer.Load(); writer != nil {
+		s.Generation = writer.Head().Generation
+	}
+	return s
+}
+
+func (in *hollow) Open(ctx context.Context, head snapshot.Head) error {
+	writer, _, err := in.host.repo.NewWriter(ctx, head)
+	if err == nil && in.writer.CompareAndSwap(nil, writer) {
+		go writer.Collect(in.ctx, func() []uint64 { return nil })
+		in.client()
+	}
+	return err
+}
+
+func (in *hollow) Thaw(context.Context, snapshot.Head) error {
+	if in.hold(false); in.plan.Why == life.Recovery && in.plan.From.Generation > 0 && paceOf(in.ID()) == typical {
+		in.host.tally.sample(timeLost, time.Since(in.plan.From.CutAt))
+	}
+	return nil
+}
+
+// hold stops or resumes the actor's routine checkpoints.
+func (in *hollow) hold(held bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.held = held
+}
+
+func (in *hollow) grant(job sched.Job) {
+	if job.Kind == sched.Compact {
+		go in.compact()
+	} else {
+		go in.saveGranted(job.Limit)
+	}
+}
+
+func (in *hollow) compact() {
+	stored, err := in.writer.Load().Compact(sched.InBackground(in.ctx))
+	in.host.tally.count(stored, err)
+	in.client().Finish(sched.Compact, stored)
+}
+
+func (in *hollow) saveGranted(limit uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	client, m := in.client(), in.memory
+	if !client.Begin() {
+		return
+	}
+	if !in.held {
+		m.run()
+	}
+	size := m.dirty.Len() / uint64(m.ratio)
+	if in.held || size == 0 {
+		in.saved = time.Now()
+		client.End(sched.Outcome{Unchanged: true})
+		return
+	}
+	if limit > 0 && size >= limit {
+		client.End(sched.Outcome{})
+		return
+	}
+	stats, err := in.saveLocked(client.Captured(in.ctx, size), "")
+	client.End(sched.Outcome{Committed: err == nil, Failed: err != nil, Stored: stats.StoredBytes, Grown: stats.GrownBytes})
+	if err == nil && in.writer.Load().Wasteful() {
+		client.Want(sched.Compact)
+	}
+}
+
+func (in *hollow) saveLocked(ctx context.Context, name string) (stats snapshot.Stats, err error) {
+	writer, cut, began := in.writer.Load(), in.memory.cut(), time.Now()
+	cut.Defer = true
+	upload, err := writer.Upload(ctx, cut)
+	if err == nil {
+		stats = upload.Stats
+		if _, err = writer.Commit(in.ctx, upload, snapshot.CommitOptions{Name: name}); err != nil && !errors.Is(err, snapshot.ErrNotCommitted) {
+			in.end(err)
+		}
+	}
+	if in.host.tally.count(stats.StoredBytes, err); err != nil {
+		slog.Info("checkpoint failed", "error", err)
+		return stats, err
+	}
+	in.host.tally.sample(commitTime, time.Since(began))
+	in.host.tally.sample(in.memory.name, time.Since(in.saved))
+	in.memory.dirty, in.saved = nil, cut.At
+	return stats, nil
+}
+
+func (in *hollow) Checkpoint(ctx context.Context, name string) (uint64, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.held || in.writer.Load() == nil {
+		return 0, errors.New("it does not run")
+	}
+	in.memory.run()
+	_, err := in.saveLocked(ctx, name)
+	return in.Status().Generation, err
+}
+
+func (in *hollow) Cut(ctx context.Context, _ func()) (kept snapshot.Kept, err error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.held = true
+	in.memory.run()
+	if in.last, err = in.writer.Load().Upload(ctx, in.memory.cut()); err != nil {
+		return kept, err
+	}
+	return in.last.Kept(), nil
+}
+
+func (in *hollow) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.writer.Load().Commit(ctx, in.last, snapshot.CommitOptions{Handover: &to})
+}
