@@ -129,6 +129,11 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process) error {
 	if len(saved.Threads) == 0 {
 		return nil
 	}
+	if saved.Shares&unix.CLONE_VM == 0 {
+		if err := first.Process.Spread(); err != nil {
+			return err
+		}
+	}
 	// The program may have lowered its limits below what it already holds.
 	var s script.Script
 	for resource, l := range tree.ceilings {

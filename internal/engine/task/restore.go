@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -33,9 +35,20 @@ func (tree *Tree) eachLive(f func(*Process, *tracee.Process) error) error {
 	return nil
 }
 
+// allLive is like eachLive, for several at a time and in any order.
+func (tree *Tree) allLive(f func(*Process, *tracee.Process) error) error {
+	var g errgroup.Group
+	g.SetLimit(4 * runtime.GOMAXPROCS(0))                             // Neighbours share a tracer.
+	_ = tree.eachLive(func(saved *Process, p *tracee.Process) error { // The group has the errors.
+		g.Go(func() error { return f(saved, p) })
+		return nil
+	})
+	return g.Wait()
+}
+
 // EnterDirectories gives the threads their working directories and umasks.
 func (tree *Tree) EnterDirectories(files *fileref.Opener) error {
-	return tree.eachLive(func(saved *Process, _ *tracee.Process) error {
+	return tree.allLive(func(saved *Process, _ *tracee.Process) error {
 		for _, t := range saved.Threads {
 			if t.Directories == nil {
 				continue
@@ -88,11 +101,11 @@ func (tree *Tree) Finish(cut Clocks, now func() Clocks) error {
 	if err := tree.eachLive(tree.stopJob); err != nil {
 		return err
 	}
-	if err := tree.eachLive(tree.finishProcess); err != nil {
+	if err := tree.allLive(tree.finishProcess); err != nil {
 		return err
 	}
 	// Whatever changes credentials in a shared address space undoes this for all.
-	if err := tree.eachLive(func(saved *Process, p *tracee.Process) error {
+	if err := tree.allLive(func(saved *Process, p *tracee.Process) error {
 		var s script.Script
 		s.Add("dumpable", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, flag(saved.Dumpable))
 		saved.armTimers(&s, cut, now())

@@ -51,22 +51,27 @@ func (g *Group) startTracers(n int) (err error) {
 	} else if relays, err = dial(n, g.options); err != nil {
 		return err
 	}
-	for i, r := range relays {
-		tr := &tracer{group: g, index: i, done: make(chan struct{})}
-		if r != nil {
-			tr.port, tr.holder = r, r.tid
-		} else {
-			tr.port, tr.direct = direct{}, make(chan func())
-			ready := make(chan struct{})
-			go helper.OnOwnThread(func() error { return tr.serve(ready) }) //nolint:errcheck // It has none.
-			<-ready
-		}
-		g.tracers = append(g.tracers, tr)
-		tr.busy.Lock()
-		tr.reaper = time.AfterFunc(reapEvery, tr.reapIdle)
-		tr.busy.Unlock()
+	for _, r := range relays {
+		g.addTracer(r)
 	}
 	return nil
+}
+
+// addTracer starts a tracer, which is direct if r is nil.
+func (g *Group) addTracer(r *relay) {
+	tr := &tracer{group: g, index: len(g.tracers), done: make(chan struct{})}
+	if r != nil {
+		tr.port, tr.holder = r, r.tid
+	} else {
+		tr.port, tr.direct = direct{}, make(chan func())
+		ready := make(chan struct{})
+		go helper.OnOwnThread(func() error { return tr.serve(ready) }) //nolint:errcheck // It has none.
+		<-ready
+	}
+	g.tracers = append(g.tracers, tr)
+	tr.busy.Lock()
+	defer tr.busy.Unlock()
+	tr.reaper = time.AfterFunc(reapEvery, tr.reapIdle)
 }
 
 // serve is the thread of a direct tracer.
