@@ -2,6 +2,7 @@ package fds
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -24,19 +25,21 @@ type Tracker struct {
 	// LeaveOut lists the descriptors of init's that are the engine's own.
 	LeaveOut []int
 
-	sb       *sandbox.Sandbox
-	patience patience
-	shapes   map[watchKey]fileref.Shape
-	long     longFiles // the garbage collector closes the last ones
-	network  sockets.Tracker
-	ranks    ranks
-	cursors  cursors
+	sb        *sandbox.Sandbox
+	patience  patience
+	shapes    map[watchKey]fileref.Shape
+	long      longFiles // the garbage collector closes the last ones
+	network   sockets.Tracker
+	ranks     ranks
+	cursors   cursors
+	lastCount int // of descriptions
 }
 
 // Warm does the work that is too slow for a pause, and is needed once in a process.
 func Warm() {
 	growOwnTable()
 	_, _ = lockOffsets()
+	_, _ = directView()
 	sockets.Warm()
 }
 
@@ -64,7 +67,7 @@ type description struct {
 	index int
 	slot  *slot // one of its descriptors
 	inode inode
-	// address is the kernel's for a regular file's description, if the host shows it.
+	// address is the kernel's for the description, if the host shows it.
 	address uint64
 	// hidden is the size of an inotify queue that could not be read.
 	hidden int
@@ -79,6 +82,9 @@ type capture struct {
 	files    *fileref.Table
 	families map[likeness]*family
 	descs    []*description
+	// byAddress and epollRoots are nil unless the kernel's memory is read.
+	byAddress  map[uint64]*description
+	epollRoots map[*description]uint64
 
 	mu        sync.Mutex // guards the rest while descriptions are read in parallel
 	kept      []int      // copies of the actor's descriptors, to close at the end
@@ -102,15 +108,27 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	if err != nil {
 		return nil, err
 	}
-	slots, err := c.scan(tables)
+	var rest []*description
+	view, _ := directView()
+	if view != nil {
+		rest, err = c.readDirectly(view, tables)
+	} else {
+		err = c.readProc(tables)
+		rest = c.descs
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := c.group(slots); err != nil {
+	describeRest := func() error { return parallel(rest, 32, c.describe) }
+	if err := script.Steps(c.checkCount, describeRest, c.checkCount, c.captureSocketsAndEpolls); err != nil {
 		return nil, err
 	}
-	describeAll := func() error { return parallel(c.descs, 16, c.describe) }
-	if err := script.Steps(c.checkCount, describeAll, c.checkCount, c.captureSocketsAndEpolls, c.captureInotifies, c.capturePipes, c.captureTerminals); err != nil {
+	if view != nil && CrossCheck {
+		if err := c.crossCheck(tables, rest); err != nil {
+			return nil, err
+		}
+	}
+	if err := script.Steps(c.captureInotifies, c.capturePipes, c.captureTerminals); err != nil {
 		return nil, err
 	}
 	for _, t := range tables {
@@ -120,16 +138,12 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 			if err != nil {
 				return nil, fmt.Errorf("%v: %w", s, err)
 			}
-			saved.Slots = append(saved.Slots, Slot{s.fd, s.desc.index, s.info.flags&unix.O_CLOEXEC != 0, locks})
+			saved.Slots = append(saved.Slots, Slot{s.fd, s.desc.index, s.closesOnExec(), locks})
 		}
 		c.state.Tables = append(c.state.Tables, saved)
 	}
 	c.state.Descs = make([]Desc, len(c.descs))
-	var root unix.Stat_t
-	if err := unix.Stat(procs[0].Path("root"), &root); err != nil {
-		return nil, fmt.Errorf("stat the root: %w", err)
-	}
-	c.state.volume = root.Dev
+	c.state.volume = c.sb.Devices().Root
 	for i, d := range c.descs {
 		if c.state.Descs[i] = d.Desc; d.Kind == KindFile {
 			c.state.files = append(c.state.files, d)
@@ -166,12 +180,26 @@ func (c *capture) inFlight(fd int) (index int, err error) {
 	if s.info, err = ownFdinfo(fd); err != nil {
 		return 0, err
 	}
-	fresh, err := c.familyOf(s).adopt(s)
+	fresh, err := c.adopt(s)
 	if err == nil && fresh {
 		c.number(s.desc)
 		err = c.describe(s.desc)
 	}
 	return s.desc.index, err
+}
+
+// adopt sets s.desc for a descriptor of this process, and reports whether that description is new.
+func (c *capture) adopt(s *slot) (fresh bool, err error) {
+	if c.byAddress == nil {
+		return c.familyOf(s).adopt(s)
+	}
+	var r kernel.Reader
+	address := r.File(s.fd)
+	if s.desc = c.byAddress[address]; s.desc == nil {
+		s.desc, fresh = &description{slot: s, address: address}, true
+		c.byAddress[address] = s.desc
+	}
+	return fresh, r.Err
 }
 
 // describe saves as much of d as does not depend on other descriptions.
@@ -258,7 +286,7 @@ func (c *capture) describeFile(d *description, fd int, st *unix.Stat_t, link str
 			return c.describeQueue(d, fd)
 		}
 	}
-	if st.Mode&unix.S_IFMT == unix.S_IFREG && kernel.Load() == nil {
+	if st.Mode&unix.S_IFMT == unix.S_IFREG && d.address == 0 && kernel.Load() == nil {
 		var r kernel.Reader
 		if d.address = r.File(fd); r.Err != nil {
 			return r.Err
@@ -316,19 +344,29 @@ func (c *capture) addSocket(d *description, fd int) {
 // captureSocketsAndEpolls does the two slow kinds at once. Sockets bring the
 // descriptions that are in flight, so if there are any, epoll has to start again.
 func (c *capture) captureSocketsAndEpolls() (err error) {
-	inTables := c.descs
-	var epolls errgroup.Group
-	epolls.Go(func() error { return captureEpolls(inTables) })
 	var one sync.Mutex
-	c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, func(fd int) (int, error) {
-		one.Lock()
-		defer one.Unlock()
-		return c.inFlight(fd)
-	})
+	captureSockets := func() (err error) {
+		c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, func(fd int) (int, error) {
+			one.Lock()
+			defer one.Unlock()
+			return c.inFlight(fd)
+		})
+		return err
+	}
+	inTables := c.descs
+	if view, _ := directView(); view != nil {
+		if err := captureSockets(); err != nil {
+			return err
+		}
+		return errors.Join(c.readEpolls(view), captureEpolls(c.descs[len(inTables):], c.descs))
+	}
+	var epolls errgroup.Group
+	epolls.Go(func() error { return captureEpolls(inTables, inTables) })
+	err = captureSockets()
 	if first := epolls.Wait(); err != nil || len(c.descs) == len(inTables) {
 		return cmp.Or(err, first)
 	}
-	return captureEpolls(c.descs)
+	return captureEpolls(c.descs, c.descs)
 }
 
 // ofKind returns the descriptions of one kind.

@@ -15,6 +15,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/host/volume"
 )
 
@@ -22,6 +23,7 @@ func TestMain(m *testing.M) {
 	if err := flag.Set("rapid.seed", "1"); err != nil {
 		panic(err)
 	}
+	fds.CrossCheck = !slices.ContainsFunc(os.Args, func(arg string) bool { return strings.HasPrefix(arg, "-test.bench=") })
 	enginetest.Main(m)
 }
 
@@ -117,6 +119,20 @@ func TestLocksOnMappedFilesWithoutBTF(t *testing.T) {
 	a.StartC("testdata/mapped_lock.c", "open").Expect("<<")
 	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); err == nil || !strings.Contains(err.Error(), "without BTF") {
 		t.Fatalf("the cut gave %v", err)
+	}
+}
+
+// Not parallel, for the same reason.
+func TestTablesWithoutBTF(t *testing.T) {
+	if err := fds.ReadsDirectly(); err != nil && kernel.Load() == nil {
+		t.Errorf("this host has BTF, and yet its cuts read /proc: %v", err)
+	}
+	fds.HideKernel(t)
+	for file, name := range map[string]string{"files": "in_flight", "events": "many"} {
+		a, out := start(t, enginetest.CompileC(t, "testdata/"+file+".c"), name)
+		a.Move()
+		out.Send("x")
+		out.Succeed()
 	}
 }
 

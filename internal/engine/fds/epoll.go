@@ -27,9 +27,10 @@ type Interest struct {
 // spent reports whether it is a one-shot entry that has fired. Every other has EPOLLHUP.
 func (in Interest) spent() bool { return in.Events&unix.EPOLLHUP == 0 }
 
-func captureEpolls(all []*description) error {
+// captureEpolls fills the instances among some from /proc.
+func captureEpolls(some, all []*description) error {
 	var byInode map[inode][]*description
-	epolls := ofKind(all, KindEpoll)
+	epolls := ofKind(some, KindEpoll)
 	if len(epolls) > 0 {
 		byInode = make(map[inode][]*description, len(all))
 		for _, d := range all {

@@ -22,11 +22,15 @@ func nodeOf(d *description, fd int, st *unix.Stat_t) (n *Node, err error) {
 	if !memfd && d.Kind != KindPipe && (d.Kind != KindTerminal || unix.Major(st.Rdev) != slaveMajor) {
 		return nil, nil
 	}
-	n = &Node{Atime: [2]int64{st.Atim.Sec, st.Atim.Nsec}, Mtime: [2]int64{st.Mtim.Sec, st.Mtim.Nsec}}
+	n = timesOf(st)
 	if memfd {
 		n.Xattrs, err = fileref.ReadXattrs(fd)
 	}
 	return n, err
+}
+
+func timesOf(st *unix.Stat_t) *Node {
+	return &Node{Atime: [2]int64{st.Atim.Sec, st.Atim.Nsec}, Mtime: [2]int64{st.Mtim.Sec, st.Mtim.Nsec}}
 }
 
 // restoreNodes comes after everything that reads or writes them.

@@ -53,6 +53,19 @@ func (c *capture) addPipeEnd(d *description, fd int, st *unix.Stat_t) (err error
 			return err
 		}
 	}
+	p, known := c.joinPipe(d, st)
+	if known {
+		return nil
+	}
+	if p.Capacity, err = unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0); err != nil {
+		return fmt.Errorf("F_GETPIPE_SZ: %w", err)
+	}
+	p.unread, err = unix.IoctlGetInt(fd, unix.TIOCINQ)
+	return err
+}
+
+// joinPipe adds d to the ends of its pipe, and reports whether that had any.
+func (c *capture) joinPipe(d *description, st *unix.Stat_t) (*livePipe, bool) {
 	c.mu.Lock()
 	p, known := c.pipes[d.inode]
 	if !known {
@@ -65,14 +78,7 @@ func (c *capture) addPipeEnd(d *description, fd int, st *unix.Stat_t) (err error
 		p.reader = d
 	}
 	c.mu.Unlock()
-	if known {
-		return nil
-	}
-	if p.Capacity, err = unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0); err != nil {
-		return fmt.Errorf("F_GETPIPE_SZ: %w", err)
-	}
-	p.unread, err = unix.IoctlGetInt(fd, unix.TIOCINQ)
-	return err
+	return p, known
 }
 
 func (c *capture) capturePipes() error {

@@ -38,6 +38,8 @@ func (s *slot) String() string {
 	return fmt.Sprintf("descriptor %d of pid %d", s.fd, s.table.proc.NSPid)
 }
 
+func (s *slot) closesOnExec() bool { return s.info.flags&unix.O_CLOEXEC != 0 }
+
 // take returns a copy of the descriptor, which the caller closes.
 func (s *slot) take() (int, error) {
 	if s.table == nil {
@@ -97,6 +99,15 @@ func (t *table) list() error {
 	return nil
 }
 
+// readProc fills the tables from /proc, and numbers their descriptions.
+func (c *capture) readProc(tables []*table) error {
+	slots, err := c.scan(tables)
+	if err != nil {
+		return err
+	}
+	return c.group(slots)
+}
+
 // scan reads the fdinfo of every descriptor in tables, and returns them all.
 func (c *capture) scan(tables []*table) ([]*slot, error) {
 	defer func() {
@@ -147,6 +158,9 @@ func (l longFiles) read(s *slot) (fdinfo, error) {
 			s.long = true
 			return info, nil
 		}
+	}
+	if s.table.dir < 0 {
+		return readFdinfo(unix.AT_FDCWD, s.table.proc.Path("fdinfo/"+strconv.Itoa(s.fd)))
 	}
 	return readFdinfo(s.table.dir, strconv.Itoa(s.fd))
 }

@@ -116,6 +116,15 @@ func (c *Cache) carried(st *unix.Stat_t) (HostFile, bool) {
 	return h, ok
 }
 
+// known is identify for the usual case: a build that has been read before, and that the host still has.
+func (c *Cache) known(v version) (HostFile, bool) {
+	c.mu.Lock()
+	hash, ok := c.hashes[v]
+	c.mu.Unlock()
+	var st unix.Stat_t
+	return HostFile{Path: v.path, Hash: hash, Size: v.size}, ok && unix.Stat(v.path, &st) == nil && versionOf(v.path, &st) == v
+}
+
 // identify names the content behind handle, a host file that an actor sees at
 // path, and makes sure that Open can supply it.
 func (c *Cache) identify(handle int, path string) (HostFile, error) {

@@ -60,7 +60,8 @@ type entry struct {
 	err  error
 	file File
 	// host is a handle on a host file that Finish must identify, or -1.
-	host int
+	host    int
+	version version
 }
 
 // A ghostRef is a ghost's number, and the first file that led to it.
@@ -104,20 +105,31 @@ func (t *Table) AddFD(fd int) (ID, error) {
 
 // AddKnown is like AddFD for a caller that has the results of fstat and [Readlink].
 func (t *Table) AddKnown(fd int, st *unix.Stat_t, link string) (ID, error) {
-	key := name{inodeOf(st), link}
-	t.mu.Lock()
-	e := t.byName[key]
-	if e == nil {
-		e = &entry{id: ID(len(t.entries) + 1), host: -1}
-		t.entries, t.byName[key] = append(t.entries, e), e
-	}
-	t.mu.Unlock()
+	e := t.entry(name{inodeOf(st), link})
 	e.once.Do(func() {
 		if err := t.classify(e, fd, st, link); err != nil {
 			e.err = fmt.Errorf("file %q: %w", link, err)
 		}
 	})
 	return e.id, e.err
+}
+
+// AddPlain names a regular file directly on the volume, which has that path.
+func (t *Table) AddPlain(dev, ino uint64, path string) ID {
+	e := t.entry(name{inode{dev, ino}, path})
+	e.once.Do(func() { e.file.Path = Path(path) })
+	return e.id
+}
+
+func (t *Table) entry(key name) *entry {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := t.byName[key]
+	if e == nil {
+		e = &entry{id: ID(len(t.entries) + 1), host: -1}
+		t.entries, t.byName[key] = append(t.entries, e), e
+	}
+	return e
 }
 
 // Deleted returns a file whose name is deleted and whose inode has this device
@@ -198,6 +210,7 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 		if !strings.HasPrefix(path, "/etc/") { // Some there are the sandbox's own, and none is a library.
 			e.file.Inode = uint32(st.Ino)
 		}
+		e.version = versionOf(path, st)
 		e.host, err = unix.Open(SelfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0)
 	case place == sandbox.Elsewhere && inProc:
 		e.file.Dead = processEntry.MatchString(path) && (deleted || !t.leadsTo(path, st))
@@ -234,6 +247,10 @@ func (t *Table) Finish() (*State, error) {
 	for i, e := range t.entries {
 		s.Files[i] = e.file
 		if e.host < 0 {
+			continue
+		}
+		if h, ok := t.cache.known(e.version); ok {
+			s.Files[i].Host = &h
 			continue
 		}
 		g.Go(func() error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/memory"
 )
 
@@ -20,7 +21,10 @@ var (
 	pressed  = flag.Bool("pressure", false, "restore under pressure every time, and not half of the time")
 )
 
-func TestMain(m *testing.M) { enginetest.Main(m) }
+func TestMain(m *testing.M) {
+	fds.CrossCheck = true
+	enginetest.Main(m)
+}
 
 // disk is small, so that its inodes are soon used up.
 const disk = 128 << 20
