@@ -76,7 +76,7 @@ func (r *Reader) run(program *ebpf.Program, request []byte) {
 	}
 	if r.Err == nil {
 		var status uint32
-		if status, r.Err = program.Run(&ebpf.RunOptions{Context: request, ContextOut: request}); status != 0 {
+		if status, r.Err = runInPlace(program, request); status != 0 {
 			r.Err = errors.New("bad address in the kernel")
 		}
 	}
