@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/moby/sys/reexec"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -38,7 +38,6 @@ var hostFiles *fileref.Cache
 
 // Main runs the tests, or the child process that the binary was started as.
 func Main(m *testing.M) {
-	reexec.Register(volume.ServerName, func() { volume.Serve(openSpace) })
 	if reexec.Init() {
 		return
 	}
@@ -132,7 +131,7 @@ func (a *Actor) hostPath(name string) string {
 	return filepath.Join(a.dir, fmt.Sprint("host", a.hosts), name)
 }
 
-func (a *Actor) boot(needs engine.Needs, base []byte) {
+func (a *Actor) boot(needs engine.Needs, base volume.Opener) {
 	a.t.Helper()
 	ctx, cancel := a.context()
 	defer cancel()
@@ -265,9 +264,8 @@ func (a *Actor) Reboot() {
 	if a.Later {
 		needs = needs.Later()
 	}
-	base, err := json.Marshal(a.Store.Space(volume.Space))
-	a.must(err)
-	a.boot(needs, base)
+	base := a.Store.Space(volume.Space)
+	a.boot(needs, func(context.Context) (page.Space, error) { return base, nil })
 }
 
 // TryRestore reboots the actor and restores its last committed cut, which stays stopped until Tree.Resume.

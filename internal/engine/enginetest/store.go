@@ -2,7 +2,6 @@ package enginetest
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/url"
 	"os"
@@ -57,16 +56,11 @@ func (s *Store) Space(name string) page.Space {
 	return &space{}
 }
 
-// A space encodes as JSON for the block server. An address space is larger than any
+// A space encodes as JSON. An address space is larger than any
 // file, so it is a directory with a file for each gigabyte in use.
 type space struct {
 	Path  string
 	Pages page.Ranges
-}
-
-func openSpace(_ context.Context, base []byte) (page.Space, error) {
-	sp := &space{}
-	return sp, json.Unmarshal(base, sp)
 }
 
 // eachChunk calls f for pieces of rs, with the file that holds the piece and its offset there.

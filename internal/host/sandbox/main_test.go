@@ -21,7 +21,6 @@ import (
 func init() { runtime.LockOSThread() }
 
 func TestMain(m *testing.M) {
-	reexec.Register(volume.ServerName, func() { volume.Serve(nil) })
 	if !reexec.Init() {
 		os.Exit(m.Run())
 	}

@@ -1,11 +1,13 @@
 package volume
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -15,9 +17,31 @@ import (
 // A Cut is the volume's content at one instant. Goroutines may share it.
 type Cut struct {
 	volume *Volume
+	// empty says that it has nothing, and that the server does not know of it.
+	empty bool
+	// counted is the server's counter before the mark, and layout what the mark brought, if anything.
+	counted uint64
+	layout  *layout
 
 	mu     sync.RWMutex // held shared while blocks are read
 	closed bool
+}
+
+// saved is what a volume knows of its last committed cut.
+type saved struct {
+	// counted is that cut's, if known.
+	counted atomic.Pointer[uint64]
+	// untold says that the server takes it to be open still. A small cut costs it no second request then.
+	untold atomic.Bool
+	// history has not been committed.
+	history atomic.Pointer[[]byte]
+}
+
+// unchanged reports whether the device has had nothing since the last committed cut.
+func (v *Volume) unchanged() bool {
+	n, known := v.changes.load()
+	last := v.saved.counted.Load()
+	return known && last != nil && *last == n
 }
 
 // Cut is CutContext with no limit on its time.
@@ -36,11 +60,23 @@ func (v *Volume) CutContext(ctx context.Context) (*Cut, error) {
 	if err := v.flush(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := v.request(ctx, requestMark); err != nil {
-		return nil, err // if the mark still lands, the next one takes its place
+	c := &Cut{volume: v, empty: v.unchanged(), layout: new(layout)}
+	if !c.empty {
+		r := requestMark
+		if v.saved.untold.Swap(false) { // Never twice. If it is lost, this cut holds that one again.
+			r = requestCommitAndMark
+		}
+		c.counted, _ = v.changes.load()
+		answer, err := v.request(ctx, r)
+		if err != nil {
+			return nil, err // if the mark still lands, the next one takes its place
+		}
+		if c.layout = nil; answer.HasLayout {
+			c.layout = &answer.Layout
+		}
 	}
 	v.cutOpen.Store(true)
-	return &Cut{volume: v}, nil
+	return c, nil
 }
 
 // Dirty flushes, and estimates the bytes that have changed since the last cut.
@@ -67,18 +103,33 @@ func (c *Cut) Change() (page.Change, error) {
 		return page.Change{}, errNoCut
 	}
 	v := c.volume
-	reply, err := v.request(context.Background(), requestLayout)
-	if err != nil {
-		return page.Change{}, err
+	l := c.layout
+	if l == nil {
+		answer, err := v.request(context.Background(), requestLayout)
+		if err != nil {
+			return page.Change{}, err
+		}
+		l = &answer.Layout
 	}
-	if err := ext4Errors(v.state.Loop); err != nil {
+	if err := v.ext4Errors(); err != nil {
 		return page.Change{}, v.fail(err)
+	}
+	if l.History != nil {
+		v.saved.history.Store(&l.History)
 	}
 	if written, err := v.written(); err == nil {
 		v.atCut.Store(written)
 	}
-	l := reply.Layout
-	return withZeros(page.Change{Space: Space, Written: l.Written, Discarded: l.Discarded, Data: cutData{c, l}}, l.Zeroed), nil
+	return withZeros(page.Change{Space: Space, Written: l.Written, Discarded: l.Discarded, Data: cutData{c, *l}}, l.Zeroed), v.Err()
+}
+
+// History returns the change of [HistorySpace]. It follows Change.
+func (c *Cut) History() page.Change {
+	change := page.Change{Space: HistorySpace}
+	if history := c.volume.saved.history.Load(); history != nil {
+		change.Written, change.Data = page.Ranges{span(*history, 0)}, bytes.NewReader(*history)
+	}
+	return change
 }
 
 // cutData reads a cut's blocks straight from the server's file.
@@ -114,10 +165,20 @@ func (c *Cut) Close(committed bool) error {
 	}
 	c.closed = true
 	defer c.volume.cutOpen.Store(false)
-	r := requestAbandon
+	v, r := c.volume, requestAbandon
 	if committed {
-		r = requestCommit
+		v.saved.history.Store(nil)
 	}
-	_, err := c.volume.request(context.Background(), r)
+	if c.empty {
+		return v.Err()
+	}
+	if committed {
+		v.saved.counted.Store(&c.counted)
+		if r = requestCommit; c.layout != nil {
+			v.saved.untold.Store(true)
+			return v.Err()
+		}
+	}
+	_, err := v.request(context.Background(), r)
 	return err
 }

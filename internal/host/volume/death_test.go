@@ -3,15 +3,20 @@ package volume
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/moby/sys/reexec"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/host/cgroup"
 )
 
@@ -62,7 +67,7 @@ func TestVolumeOutlivesItsWorker(t *testing.T) {
 	_ = worker.Process.Kill()
 	_ = worker.Wait()
 	for _, dir := range dirs {
-		v, err := Attach(dir)
+		v, err := Attach(dir, nil)
 		check(t, err)
 		t.Cleanup(func() { check(t, v.Close()) })
 		if strict, _ := os.ReadFile(fmt.Sprintf("/sys/block/loop%d/bdi/strict_limit", v.state.Loop)); string(strict) != "0\n" {
@@ -98,4 +103,45 @@ func TestDeadNodeLetsGoOfItsDevices(t *testing.T) {
 			return err != nil
 		})
 	}
+}
+
+const stuckName = "test-stuck-worker"
+
+// stuckWorker restores a volume, and then looks for a file while the store is down.
+func stuckWorker() {
+	im := new(image)
+	must(json.Unmarshal([]byte(os.Args[2]), im))
+	v, err := Open(context.Background(), Config{
+		ID: rand.Text(), Dir: os.Args[1], Size: im.Size, LoadAfter: time.Hour,
+		Base: func(context.Context) (page.Space, error) { return im, nil },
+	})
+	must(errors.Join(err, os.WriteFile(im.Path+".down", nil, 0o600)))
+	fmt.Println()
+	_, _ = os.Stat(filepath.Join(v.Path(), "a/b/c"))
+	select {}
+}
+
+// Until it has ended no other worker can start, and supply the block.
+func TestAKilledWorkerEndsThoughItWaitsForABlock(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	shell(t, v.Path(), "mkdir -p a/b/c")
+	im.commit(t, v)
+	saved, err := json.Marshal(im)
+	check(t, err)
+	dir := t.TempDir()
+	defer func() { check(t, Destroy(dir)) }()
+	worker := reexec.Command(stuckName, dir, string(saved))
+	ready, err := worker.StdoutPipe()
+	check(t, err, worker.Start())
+	_, err = ready.Read(make([]byte, 1))
+	check(t, err)
+	eventually(t, "a fetch fails", func() bool {
+		log, _ := os.ReadFile(filepath.Join(dir, logFile))
+		return strings.Contains(string(log), "attempt=2")
+	})
+	check(t, worker.Process.Kill())
+	ended := make(chan error, 1)
+	go func() { ended <- worker.Wait() }()
+	eventually(t, "the worker ends", func() bool { return len(ended) > 0 })
 }

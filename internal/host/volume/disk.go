@@ -46,6 +46,8 @@ type layout struct {
 	Second page.Ranges
 	// Zeroed is the part of Discarded that must be saved as zeros.
 	Zeroed page.Ranges
+	// History, if not nil, is to be saved with the cut.
+	History []byte
 }
 
 func newDisk(size uint64, store storage, base page.Ranges) *disk {

@@ -179,7 +179,7 @@ func TestAnImageNeverShowsThroughWhatWasWrittenOrDiscarded(t *testing.T) {
 		}
 		for life := range byte(4) {
 			base, store := NewOnImage(own, image), make(memoryStorage, 2*len(want))
-			f := &fetcher{base: base, disk: newDisk(uint64(len(want)), store, base.Present())}
+			f := &fetcher{image: image.Present(), shown: base.shown, disk: newDisk(uint64(len(want)), store, base.Present())}
 			got := make([]byte, len(want))
 			if err := base.Read(t.Context(), got, 0); err != nil || !bytes.Equal(got, want) {
 				t.Fatalf("life %d begins with other content: %v", life, err)

@@ -70,14 +70,17 @@ func mountExt4(dev, path string) error {
 	return os.NewSyscallError("mount "+dev, err)
 }
 
-// ext4Errors reports whether the kernel has found fault with the file system on loop
-// device n. From then on it writes nothing, yet syncfs succeeds.
-func ext4Errors(n int) error {
-	count, err := os.ReadFile(fmt.Sprintf("/sys/fs/ext4/loop%d/errors_count", n))
-	if err == nil && string(count) != "0\n" {
-		return fmt.Errorf("the file system has errors: see the kernel's log for loop%d", n)
+// ext4Errors reports whether the kernel has found fault with the file system.
+// From then on it writes nothing, yet syncfs succeeds.
+func (v *Volume) ext4Errors() error {
+	var count [16]byte
+	n, err := v.errors.ReadAt(count[:], 0)
+	if n == 0 {
+		return fmt.Errorf("count the file system's errors: %w", err)
+	} else if string(count[:n]) != "0\n" {
+		return fmt.Errorf("the file system has errors: see the kernel's log for loop%d", v.state.Loop)
 	}
-	return err
+	return nil
 }
 
 // shutDown makes the file system drop its dirty data in place of writing it.

@@ -1,11 +1,15 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 
 	"github.com/stet-run/stet/internal/base/page"
 )
@@ -16,6 +20,7 @@ const (
 	aheadUnits   = 16        // how far ahead of a sequential reader to fetch
 	maxAhead     = 64        // no fetch ahead starts while this many units are in flight
 	loadBatch    = 1 << 30   // the span of one background load
+	recentBatch  = 128 << 20 // how much of what was last used is one load
 	fetchTimeout = time.Minute
 	loadTimeout  = 10 * time.Minute
 	longestRest  = 100 * time.Millisecond
@@ -25,9 +30,14 @@ const (
 // that the actor waits through an outage and sees no error.
 type fetcher struct {
 	disk *disk
-	base page.Space
-	fail func(error) // for errors of the disk; does not return
-	done atomic.Bool // nothing is missing any more
+	base interface {
+		order(o order, put func([]byte, uint64) error) error
+		watch() (stop func())
+	}
+	// image is the blocks of the volume's image, and shown those that it has not saved others over.
+	image, shown page.Ranges
+	fail         func(error) // for errors of the disk; does not return
+	done         atomic.Bool // nothing is missing any more
 	// hurried is set once the reader loses more by its misses than a load at full speed would cost it.
 	hurried atomic.Bool
 	began   atomic.Bool // the load
@@ -82,34 +92,67 @@ func (f *fetcher) startLocked(unit uint64) chan struct{} {
 
 // fetch brings the missing blocks of r, and those that come with them.
 func (f *fetcher) fetch(r page.Range) {
-	retry("fetch blocks", fetchTimeout, func(ctx context.Context) error {
-		want := f.disk.missing(r)
-		if len(want) == 0 {
-			return nil
+	f.get(true, func() page.Ranges { return f.disk.missing(r) })
+}
+
+// fetchAhead brings blocks that a restore is likely to ask for, one after another, all at once.
+func (f *fetcher) fetchAhead(early page.Ranges) {
+	f.get(true, func() (all page.Ranges) {
+		for _, r := range early {
+			all = append(all, f.disk.missing(r)...)
 		}
-		if base, ok := f.base.(page.Bundled); ok {
-			want = base.Together(want)
-		}
-		return f.base.Load(ctx, want, f.put)
+		return all
 	})
 }
 
-// loadAll fetches everything that is missing. Until it is hurried it takes one unit at a
-// time and rests as long again, so that a reader's misses do not queue behind it.
-func (f *fetcher) loadAll() {
+// get orders blocks until missing returns none.
+func (f *fetcher) get(together bool, missing func() page.Ranges) {
+	defer f.base.watch()()
+	retry("fetch blocks", func() error {
+		want := missing()
+		if len(want) == 0 {
+			return nil
+		}
+		return f.base.order(order{want, together}, f.put)
+	})
+}
+
+// loadAll fetches everything that is missing, beginning with the units of first. Until it is hurried it takes
+// one unit at a time and rests as long again, so that a reader's misses do not queue behind it.
+func (f *fetcher) loadAll(first []uint32) {
 	f.began.Store(true)
-	for off := uint64(0); off < f.disk.size; off += loadBatch {
-		for batch := (page.Range{Start: off, End: off + loadBatch}); len(f.eager(batch)) > 0; {
-			for unit := batch.Start; unit < batch.End && !f.hurried.Load(); unit += fetchUnit {
-				if r := (page.Range{Start: unit, End: unit + fetchUnit}); len(f.eager(r)) > 0 {
-					began := time.Now()
-					f.fetch(r)
-					time.Sleep(min(time.Since(began), longestRest))
+	load := func(units []page.Range) {
+		for _, r := range units {
+			if !f.hurried.Load() && len(f.eager(r)) > 0 {
+				began := time.Now()
+				f.fetch(r)
+				time.Sleep(min(time.Since(began), longestRest))
+			}
+		}
+		slices.SortFunc(units, func(a, b page.Range) int { return cmp.Compare(a.Start, b.Start) })
+		f.get(false, func() (all page.Ranges) {
+			for _, unit := range slices.Compact(slices.Clone(units)) {
+				for _, r := range f.eager(unit) {
+					all = all.Append(r)
 				}
 			}
-			retry("load blocks", loadTimeout, func(ctx context.Context) error {
-				return f.base.Load(ctx, f.eager(batch), f.put)
-			})
+			return all
+		})
+	}
+	var units []page.Range
+	for _, unit := range first {
+		units = append(units, page.Range{Start: uint64(unit) * fetchUnit, End: uint64(unit+1) * fetchUnit})
+	}
+	for some := range slices.Chunk(units, recentBatch/fetchUnit) {
+		load(some)
+	}
+	for off := uint64(0); off < f.disk.size; off += loadBatch {
+		for len(f.eager(page.Range{Start: off, End: off + loadBatch})) > 0 {
+			units = units[:0]
+			for unit := off; unit < off+loadBatch; unit += fetchUnit {
+				units = append(units, page.Range{Start: unit, End: unit + fetchUnit})
+			}
+			load(units)
 		}
 	}
 	f.done.Store(true)
@@ -123,19 +166,14 @@ func (f *fetcher) put(p []byte, off uint64) error {
 }
 
 // retry calls try until it succeeds, and logs ever fewer of its failures.
-func retry(what string, timeout time.Duration, try func(context.Context) error) {
-	wait := 20 * time.Millisecond
-	for n := 1; ; n++ {
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		err := try(ctx)
-		cancel()
-		if err == nil {
-			return
-		}
-		if n&(n-1) == 0 {
-			slog.Warn("cannot "+what+", retrying", "attempt", n, "error", err)
-		}
-		time.Sleep(wait)
-		wait = min(2*wait, time.Second)
-	}
+func retry(what string, try func() error) {
+	attempt := 0
+	_, _ = backoff.Retry(context.Background(), func() (struct{}, error) { return struct{}{}, try() },
+		backoff.WithBackOff(&backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, Multiplier: 2, MaxInterval: 250 * time.Millisecond}),
+		backoff.WithMaxElapsedTime(0),
+		backoff.WithNotify(func(err error, _ time.Duration) {
+			if attempt++; attempt&(attempt-1) == 0 {
+				slog.Warn("cannot "+what+", retrying", "attempt", attempt, "error", err)
+			}
+		}))
 }

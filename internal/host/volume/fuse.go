@@ -19,10 +19,13 @@ type diskFS struct {
 	fuse.RawFileSystem
 	disk    *disk
 	fetcher *fetcher
+	history *history
+	changes *counter
 }
 
-func mountDisk(path string, d *disk, f *fetcher) (*fuse.Server, error) {
-	return fuse.NewServer(&diskFS{fuse.NewDefaultRawFileSystem(), d, f}, path, &fuse.MountOptions{
+func (fs *diskFS) mount(path string) (*fuse.Server, error) {
+	fs.RawFileSystem = fuse.NewDefaultRawFileSystem()
+	return fuse.NewServer(fs, path, &fuse.MountOptions{
 		Name:              ServerName,
 		DirectMountStrict: true,
 		DisableXAttrs:     true,
@@ -71,6 +74,7 @@ func (fs *diskFS) check(off, n uint64) {
 func (fs *diskFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	fs.check(in.Offset, uint64(in.Size))
 	p := buf[:in.Size]
+	fs.history.note(span(p, in.Offset))
 	err := fs.disk.read(p, in.Offset)
 	if errors.Is(err, errRemote) {
 		fs.fetcher.need(span(p, in.Offset))
@@ -82,7 +86,9 @@ func (fs *diskFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.Rea
 
 func (fs *diskFS) Write(_ <-chan struct{}, in *fuse.WriteIn, p []byte) (uint32, fuse.Status) {
 	fs.check(in.Offset, uint64(len(p)))
+	fs.history.note(span(p, in.Offset))
 	must(fs.disk.write(p, in.Offset))
+	fs.changes.add(uint64(len(p)))
 	return uint32(len(p)), fuse.OK
 }
 
@@ -93,5 +99,6 @@ func (fs *diskFS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status
 	}
 	fs.check(in.Offset, in.Length)
 	must(fs.disk.discard(page.Range{Start: in.Offset, End: in.Offset + in.Length}))
+	fs.changes.add(1)
 	return fuse.OK
 }

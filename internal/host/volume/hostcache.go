@@ -27,6 +27,8 @@ const (
 type hostCache struct {
 	*blockFile
 	guard growthGuard
+	// busy has a value once there has been traffic.
+	busy chan struct{}
 
 	mu      sync.Mutex
 	dirty   map[uint64]struct{} // the stripes that have been written to, by offset
@@ -39,11 +41,12 @@ type traffic struct{ reads, written int }
 func newHostCache(f *blockFile) (*hostCache, error) {
 	// The volume's file system reads ahead by itself.
 	err := os.NewSyscallError("advise on blocks", unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_RANDOM))
-	return &hostCache{blockFile: f, guard: growthGuard{file: f.file}, dirty: map[uint64]struct{}{}}, err
+	return &hostCache{blockFile: f, busy: make(chan struct{}, 1), guard: growthGuard{file: f.file}, dirty: map[uint64]struct{}{}}, err
 }
 
 func (c *hostCache) read(p []byte, off uint64) error {
 	c.mu.Lock()
+	c.wakeLocked()
 	c.traffic.reads++
 	c.mu.Unlock()
 	return c.blockFile.read(p, off)
@@ -53,6 +56,7 @@ func (c *hostCache) write(p []byte, off uint64) error {
 	err := cmp.Or(c.blockFile.write(p, off), c.guard.note(len(p)))
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.wakeLocked()
 	c.traffic.written += len(p)
 	for at := off - off%stripeSize; at < off+uint64(len(p)); at += stripeSize {
 		c.dirty[at] = struct{}{}
@@ -60,11 +64,24 @@ func (c *hostCache) write(p []byte, off uint64) error {
 	return err
 }
 
+func (c *hostCache) wakeLocked() {
+	if c.traffic == (traffic{}) {
+		select {
+		case c.busy <- struct{}{}:
+		default:
+		}
+	}
+}
+
 // tend writes pages back and evicts them, until that fails.
 func (c *hostCache) tend() error {
 	const tick = 250 * time.Millisecond
 	policy := cachePolicy{since: time.Now()}
 	for {
+		if !policy.used {
+			<-c.busy
+			policy.since = time.Now()
+		}
 		time.Sleep(tick)
 		c.mu.Lock()
 		served := c.traffic

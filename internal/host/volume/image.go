@@ -152,17 +152,17 @@ func (o *OnImage) Together(want page.Ranges) page.Ranges {
 // eager returns the part of r that is fetched even if nobody reads it.
 func (f *fetcher) eager(r page.Range) page.Ranges {
 	missing := f.disk.missing(r)
-	if base, ok := f.base.(*OnImage); ok {
-		return missing.Subtract(base.shown)
+	if len(missing) == 0 {
+		return nil
 	}
-	return missing
+	return missing.Subtract(f.shown)
 }
 
 // coverImage marks the blocks that a cut discards from an image. If they were
 // absent from the cut, they would show the image again instead of zeros.
 func (f *fetcher) coverImage(l *layout) {
-	if base, ok := f.base.(*OnImage); ok && len(l.Discarded) > 0 {
-		l.Zeroed = l.Discarded.Intersect(base.image.Present())
+	if len(l.Discarded) > 0 {
+		l.Zeroed = l.Discarded.Intersect(f.image)
 	}
 }
 

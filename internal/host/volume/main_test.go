@@ -3,7 +3,6 @@ package volume
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -20,8 +19,8 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	reexec.Register(ServerName, func() { Serve(openImage) })
 	reexec.Register(workerName, testWorker)
+	reexec.Register(stuckName, stuckWorker)
 	if !reexec.Init() {
 		os.Exit(m.Run())
 	}
@@ -39,11 +38,6 @@ func newImage(t testing.TB, size int64) *image {
 	im := &image{Path: filepath.Join(t.TempDir(), "image"), Size: size}
 	check(t, os.WriteFile(im.Path, nil, 0o600), os.Truncate(im.Path, size))
 	return im
-}
-
-func openImage(_ context.Context, base []byte) (page.Space, error) {
-	im := new(image)
-	return im, errors.Join(json.Unmarshal(base, im), im.reachable())
 }
 
 func (im *image) reachable() error {
@@ -116,9 +110,8 @@ func (im *image) commit(t testing.TB, v *Volume) page.Change {
 }
 
 func (im *image) config(t testing.TB) Config {
-	base, err := json.Marshal(im)
-	check(t, err)
-	return Config{ID: rand.Text(), Dir: t.TempDir(), Size: im.Size, Base: base}
+	saved := *im
+	return Config{ID: rand.Text(), Dir: t.TempDir(), Size: im.Size, Base: func(context.Context) (page.Space, error) { return &saved, saved.reachable() }}
 }
 
 // fsck fails the test unless the image is a sound file system with nothing leaked.

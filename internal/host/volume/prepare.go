@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"os"
@@ -25,7 +26,7 @@ const flushEvery = 10 * time.Millisecond
 // and flushes until little is left, and keeps it so until that cut. An actor that writes
 // about as fast as that is slowed until release, which the caller runs after the cut.
 func (v *Volume) Prepare(ctx context.Context) (release func(), err error) {
-	if err := v.trim(ctx); err != nil {
+	if err := v.trimIfWorthIt(ctx); err != nil {
 		return nil, err
 	}
 	outrun, dirty, err := v.catchUp(ctx)
@@ -38,15 +39,45 @@ func (v *Volume) Prepare(ctx context.Context) (release func(), err error) {
 		lift()
 		return nil, err
 	}
-	ctx, stop := context.WithCancel(ctx)
-	v.stopFlushing.Store(&stop)
-	go func() {
+	ctx, cancel := context.WithCancel(ctx)
+	flusher := time.AfterFunc(flushEvery, func() {
 		// The cut may be seconds away. It reports any failure.
-		for timers.Sleep(ctx, flushEvery) == nil && v.flush(ctx) == nil {
+		for v.flush(ctx) == nil && timers.Sleep(ctx, flushEvery) == nil {
 			continue
 		}
-	}()
+	})
+	stop := context.CancelFunc(func() { flusher.Stop(); cancel() })
+	v.stopFlushing.Store(&stop)
 	return sync.OnceFunc(func() { stop(); lift() }), nil
+}
+
+// trimmed is how things stood at the last trim. Only Prepare uses it.
+type trimmed struct {
+	at      time.Time
+	written int64
+	// leastFree is the least free space that has been seen since.
+	leastFree int64
+}
+
+// trimIfWorthIt trims at once if much may have been freed, and otherwise now and then while there are changes.
+func (v *Volume) trimIfWorthIt(ctx context.Context) error {
+	const much, every = 1 << 20, 30 * time.Second
+	t := &v.trimmed
+	usage, err := v.Usage()
+	written, statErr := v.written()
+	if err := cmp.Or(err, statErr); err != nil {
+		return cmp.Or(v.Err(), err)
+	}
+	if t.leastFree == 0 || usage.Unused < t.leastFree {
+		t.leastFree = usage.Unused
+	}
+	if usage.Unused-t.leastFree < much && written-v.atCut.Load() < much && (written == t.written || time.Since(t.at) < every) {
+		return nil
+	}
+	err = v.trim(ctx)
+	written, _ = v.written()
+	*t = trimmed{time.Now(), written, usage.Unused}
+	return err
 }
 
 // catchUp flushes until little is left, or until the actor outruns that with so many dirty bytes.

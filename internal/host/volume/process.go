@@ -2,7 +2,7 @@ package volume
 
 import (
 	"context"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +13,8 @@ import (
 
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // A Server is the process of a block server that has no volume yet. Until it is given to
@@ -28,7 +30,7 @@ type Server struct {
 // It does not wait for the process to load, which takes as long as the rest of Open.
 func Launch(dir string) (s *Server, err error) {
 	cmd := reexec.Command(ServerName, dir)
-	cmd.Env, cmd.Dir = append(os.Environ(), "GOMAXPROCS=4"), "/"
+	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=4"}, "/"
 	// The server's mount namespace never holds its own volume. If it did, its exit could
 	// be what unmounts the volume, and would wait for itself.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Unshareflags: syscall.CLONE_NEWNS}
@@ -57,7 +59,7 @@ func (s *Server) Close() {
 }
 
 // startServer configures the block server, and returns once it serves the disk.
-func startServer(ctx context.Context, c Config, st *state) (err error) {
+func startServer(ctx context.Context, c Config, base page.Space, st *state) (err error) {
 	s := c.Server
 	if s == nil {
 		if s, err = Launch(c.Dir); err != nil {
@@ -75,7 +77,14 @@ func startServer(ctx context.Context, c Config, st *state) (err error) {
 	if err := st.save(c.Dir); err != nil {
 		return err
 	}
-	if err = json.NewEncoder(s.config).Encode(c); err == nil {
+	told := serverConfig{Dir: c.Dir, Size: c.Size, History: c.History, LoadAfter: c.LoadAfter}
+	if base != nil {
+		told.Present = base.Present()
+	}
+	if on, ok := base.(*OnImage); ok {
+		told.Image, told.Shown = on.image.Present(), on.shown
+	}
+	if err = gob.NewEncoder(s.config).Encode(told); err == nil {
 		_, err = s.ready.Read(make([]byte, 1))
 	}
 	if err != nil {
@@ -85,8 +94,8 @@ func startServer(ctx context.Context, c Config, st *state) (err error) {
 }
 
 // configure waits for the server's configuration, and sends its standard error to the volume's log.
-func configure() (c Config, err error) {
-	if err := json.NewDecoder(os.Stdin).Decode(&c); err != nil {
+func configure() (c serverConfig, err error) {
+	if err := gob.NewDecoder(os.Stdin).Decode(&c); err != nil {
 		return c, err
 	}
 	log, err := os.OpenFile(filepath.Join(c.Dir, logFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

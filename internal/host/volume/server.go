@@ -1,80 +1,100 @@
 package volume
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/rpc"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
-// ServerName is the reexec name under which the program must register a call of [Serve].
+// ServerName is the name under which any program with this package becomes a block server.
 const ServerName = "stet-volume"
 
-// An Opener opens the saved blocks that [Config.Base] names. It is called until it
-// succeeds, and the Space must outlast ctx.
-type Opener = func(ctx context.Context, base []byte) (page.Space, error)
+// init does not wait for main, because the packages that are initialized after this one
+// would take most of the server's time to start, and of its memory.
+func init() {
+	if os.Args[0] == ServerName {
+		serve()
+	}
+}
 
 const failurePrefix = "failed: "
 
-// Serve is the body of the block server process. It does not return.
-func Serve(open Opener) {
+// A serverConfig is what a block server is told.
+type serverConfig struct {
+	Dir  string
+	Size int64
+	// Present is the blocks of the base. Image and Shown are as in a fetcher.
+	Present, Image, Shown page.Ranges
+	History               []byte
+	LoadAfter             time.Duration
+}
+
+// serve is the body of the block server process. It does not return.
+func serve() {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	_ = priority.Raise() // The worker has warned of a refusal.
+	debug.SetGCPercent(50)
 	c, err := configure()
 	must(err)
 	file, err := openBlockFile(filepath.Join(c.Dir, blocksFile), os.O_RDWR|os.O_CREATE|os.O_EXCL)
 	must(err)
 	cache, err := newHostCache(file)
 	must(err)
-
-	f := &fetcher{fail: die, inFlight: map[uint64]chan struct{}{}}
-	var present page.Ranges
-	if c.Base != nil {
-		retry("open the base", fetchTimeout, func(ctx context.Context) (err error) {
-			f.base, err = open(ctx, c.Base)
-			return err
-		})
-		present = f.base.Present()
-	}
-	if n := len(present); n > 0 && present[n-1].End > uint64(c.Size) {
+	if n := len(c.Present); n > 0 && c.Present[n-1].End > uint64(c.Size) {
 		die(errors.New("the saved volume is larger than its size"))
 	}
-	f.disk = newDisk(uint64(c.Size), cache, present)
+	early, recent := parseHistory(c.History)
+	fs := &diskFS{disk: newDisk(uint64(c.Size), cache, c.Present), history: newHistory(recent)}
+	ctl := &control{diskFS: fs}
+	f := &fetcher{
+		disk: fs.disk, base: &customer{dir: c.Dir, stuck: ctl.freeWorker}, image: c.Image, shown: c.Shown,
+		fail: die, inFlight: map[uint64]chan struct{}{},
+	}
+	fs.fetcher = f
 	f.done.Store(len(f.eager(page.Range{End: f.disk.size})) == 0)
-	load := sync.OnceFunc(func() { go f.loadAll() })
-	time.AfterFunc(c.LoadAfter, load)
-	go f.hurryWhenStarved(load)
+	go f.fetchAhead(early)
+	ctl.load = sync.OnceFunc(func() { go f.loadAll(recent) })
+	time.AfterFunc(c.LoadAfter, ctl.load)
+	go f.hurryWhenStarved(ctl.load)
 	go func() { die(cache.tend()) }()
+
+	ctl.counterFD, err = unix.MemfdCreate("changes", unix.MFD_CLOEXEC)
+	must(errors.Join(err, unix.Ftruncate(ctl.counterFD, page.Size)))
+	shared, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", ctl.counterFD), os.O_RDWR, 0)
+	must(err)
+	fs.changes, err = mapCounter(shared)
+	must(errors.Join(err, shared.Close()))
 
 	// The mount is in this process's own namespace, and goes when the process does.
 	var mount *fuse.Server
 	must(devnum.Guard(func() (err error) {
-		mount, err = mountDisk(filepath.Join(c.Dir, fuseDir), f.disk, f)
+		mount, err = fs.mount(filepath.Join(c.Dir, fuseDir))
 		return err
 	}))
-	must(withSocketPath(c.Dir, func(path string) error {
-		l, err := net.Listen("unix", path)
-		if err == nil {
-			go (&control{disk: f.disk, fetcher: f, load: load}).serve(l)
-		}
-		return err
-	}))
+	l, err := listen(c.Dir, socketFile)
+	must(err)
+	go ctl.accept(l)
 	_, err = os.Stdout.WriteString("\n")
 	must(err)
-	mount.Serve()
-	die(errors.New("the FUSE connection was closed"))
+	// This goroutine is tied to its thread until the initialization ends, which would cost each request a switch.
+	go func() {
+		mount.Serve()
+		die(errors.New("the FUSE connection was closed"))
+	}()
+	select {}
 }
 
 // die ends the server, which fails the volume. The worker finds err in the log.
@@ -89,28 +109,31 @@ func must(err error) {
 	}
 }
 
-// withSocketPath gives f a name of the control socket that is short enough for one.
-func withSocketPath(dir string, f func(path string) error) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer d.Close()
-	return f(fmt.Sprintf("/proc/self/fd/%d/%s", d.Fd(), socketFile))
-}
-
 // control answers one worker at a time. A new connection ends the one before it,
 // and gives up any cut that it left open.
 type control struct {
-	disk    *disk
-	fetcher *fetcher
-	load    func()
+	*diskFS
+	load      func()
+	counterFD int
 
-	mu      sync.Mutex
-	current net.Conn // guarded by mu
+	mu      sync.Mutex // guards what follows
+	current *wire
+	marks   int
+	marked  uint64 // the counter when the oldest change of the open cut was still to come
+	last    uint64 // and at the last mark
 }
 
-func (c *control) serve(l net.Listener) {
+// freeWorker ends the volume for the sake of a killed worker that may be waiting for it. Most likely that
+// was restoring an actor, so a volume that has been cut, and has work to lose, lets the others go first.
+func (c *control) freeWorker(stuckFor time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.marks == 0 || stuckFor > 500*time.Millisecond {
+		die(errors.New("the worker was killed while it waited for a block"))
+	}
+}
+
+func (c *control) accept(l net.Listener) {
 	for {
 		conn, err := l.Accept()
 		must(err)
@@ -118,59 +141,70 @@ func (c *control) serve(l net.Listener) {
 		if c.current != nil {
 			c.current.Close()
 		}
-		c.current = conn
+		c.current = newWire(conn)
 		must(c.disk.release(false))
+		go c.serve(c.current)
 		c.mu.Unlock()
-		server := rpc.NewServer()
-		must(server.RegisterName("Volume", session{c, conn}))
-		go server.ServeConn(conn)
 	}
 }
 
-// A Request asks the block server for one thing. Only this package makes them.
-type Request int
-
-const (
-	requestStatus Request = iota
-	requestMark
-	requestLayout
-	requestCommit
-	requestAbandon
-	requestLoad
-)
-
-// A Reply is the block server's answer to a [Request].
-type Reply struct {
-	Fetching bool
-	Layout   layout
-}
-
-type session struct {
-	*control
-	conn net.Conn
-}
-
-// Do carries out a request.
-func (s session) Do(r Request, reply *Reply) (err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.current != s.conn {
-		return errors.New("another worker has attached")
+func (c *control) serve(w *wire) {
+	for {
+		var h header
+		var r request
+		if w.dec.Decode(&h) != nil || w.dec.Decode(&r) != nil {
+			return
+		}
+		answer, err := c.do(w, r)
+		if err != nil {
+			h.Error = err.Error()
+		}
+		if w.send(h, answer) != nil {
+			return
+		}
 	}
-	reply.Fetching = !s.fetcher.done.Load()
+}
+
+// smallCut is how much a cut may have for its mark to bring its layout, in the pause.
+const smallCut = 8 << 20
+
+func (c *control) do(w *wire, r request) (answer reply, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current != w {
+		return answer, errors.New("another worker has attached")
+	}
+	answer.Fetching, answer.Counter = !c.fetcher.done.Load(), c.counterFD
+	if r == requestCommit || r == requestCommitAndMark {
+		must(c.disk.release(true))
+		c.marked = c.last
+	}
 	switch r {
-	case requestStatus:
+	case requestStatus, requestCommit:
 	case requestLoad:
-		s.load()
-	case requestMark:
-		must(s.disk.mark())
+		c.load()
+	case requestMark, requestCommitAndMark:
+		must(c.disk.mark())
+		c.last, _ = c.changes.load()
+		c.marks++
+		if due := c.history.seal(); !due && c.last-c.marked <= smallCut {
+			answer.Layout, err = c.layout()
+			answer.HasLayout = true
+		}
 	case requestLayout:
-		reply.Layout, err = s.disk.layout()
-		s.fetcher.coverImage(&reply.Layout)
-	case requestCommit, requestAbandon:
-		must(s.disk.release(r == requestCommit))
+		if answer.Layout, err = c.layout(); c.history.seal() {
+			answer.Layout.History = c.history.save()
+		}
+	case requestAbandon:
+		must(c.disk.release(false))
 	default:
 		err = fmt.Errorf("unknown request %d", r)
 	}
-	return err
+	return answer, err
+}
+
+func (c *control) layout() (layout, error) {
+	l, err := c.disk.layout()
+	c.fetcher.coverImage(&l)
+	return l, err
 }

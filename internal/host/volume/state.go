@@ -10,13 +10,14 @@ import (
 
 // What a volume keeps in its directory.
 const (
-	stateFile  = "volume.json"
-	blocksFile = "blocks"
-	socketFile = "blocks.sock"
-	logFile    = "blocks.log"
-	fuseDir    = "fuse"
-	mountDir   = "mnt"
-	rootDir    = "root" // inside the file system, apart from lost+found
+	stateFile      = "volume.json"
+	blocksFile     = "blocks"
+	socketFile     = "blocks.sock"
+	baseSocketFile = "base.sock"
+	logFile        = "blocks.log"
+	fuseDir        = "fuse"
+	mountDir       = "mnt"
+	rootDir        = "root" // inside the file system, apart from lost+found
 )
 
 // state is what Attach and Destroy need. Each part is saved before the thing that it

@@ -66,7 +66,11 @@ func (v *Volume) deviceStat() (s deviceStat, err error) {
 	return s, err
 }
 
+// written counts the bytes that the device has taken.
 func (v *Volume) written() (int64, error) {
+	if n, known := v.changes.load(); known {
+		return int64(n), nil
+	}
 	s, err := v.deviceStat()
 	return s.written, err
 }

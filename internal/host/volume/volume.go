@@ -6,14 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/rpc"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -50,8 +49,10 @@ type Config struct {
 	Dir string
 	// Size is in bytes, and never changes for an actor.
 	Size int64
-	// Base is passed to the [Opener], and written nowhere. Nil makes a new file system.
-	Base []byte
+	// Base opens the saved blocks. Nil makes a new file system.
+	Base Opener
+	// History is the content of [HistorySpace] beside them, if any.
+	History []byte
 	// Grow says that the base is an [Image] alone, whose file system is to be extended to Size.
 	Grow bool
 	// Revive lists inodes that were deleted but in use at the base's cut. Files
@@ -61,7 +62,7 @@ type Config struct {
 	// [Volume.Load] comes first.
 	LoadAfter time.Duration
 	// Server, if not nil, has been launched for Dir.
-	Server *Server `json:"-"`
+	Server *Server
 }
 
 // A Volume is a mounted file system and its block server. Goroutines may share it,
@@ -71,12 +72,17 @@ type Volume struct {
 	state        state
 	root         *os.File // opened before any write, so that syncfs reports every failed one
 	blocks       *blockFile
-	server       *rpc.Client
+	errors       *os.File // the file system's count of them
+	server       *wire
+	supplier     *supplier
+	changes      *counter
 	local        chan struct{} // closed, in the turn for asking, once the server needs its base no more
 	cutOpen      atomic.Bool
 	withheld     atomic.Int64                       // the blocks of the last Withhold
 	atCut        atomic.Int64                       // the bytes that the device had taken at the last cut
 	stopFlushing atomic.Pointer[context.CancelFunc] // of the latest Prepare
+	saved        saved
+	trimmed      trimmed
 	// Turns for calls on the file system and on the server, which may have been abandoned.
 	syncing, asking chan struct{}
 
@@ -117,19 +123,34 @@ func Resolve(dir string) (string, error) {
 	return filepath.EvalSymlinks(abs)
 }
 
-func open(ctx context.Context, c Config) (*Volume, error) {
+func open(ctx context.Context, c Config) (_ *Volume, err error) {
 	mount := filepath.Join(c.Dir, mountDir)
 	if err := errors.Join(os.Mkdir(mount, 0o700), os.Mkdir(filepath.Join(c.Dir, fuseDir), 0o700)); err != nil {
 		return nil, err
 	}
+	var base page.Space
+	if c.Base != nil {
+		if base, err = backoff.Retry(ctx, func() (page.Space, error) { return c.Base(ctx) }, backoff.WithMaxElapsedTime(0)); err != nil {
+			return nil, err
+		}
+	}
+	v, err := newVolumeIn(c.Dir, c.Base, base)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			v.cancel(err)
+		}
+	}()
 	st := state{Size: c.Size}
-	if err := startServer(ctx, c, &st); err != nil {
+	if err := startServer(ctx, c, base, &st); err != nil {
 		return nil, err
 	}
 	// Only the server's end wakes a call that waits for a block.
 	pid := st.Pid
 	stop := context.AfterFunc(ctx, func() { _ = killServer(pid, c.Dir) })
-	err := mountDevice(ctx, c, &st, mount)
+	err = mountDevice(ctx, c, &st, mount)
 	if !stop() {
 		return nil, ctx.Err()
 	}
@@ -140,7 +161,16 @@ func open(ctx context.Context, c Config) (*Volume, error) {
 	if err := st.save(c.Dir); err != nil {
 		return nil, err
 	}
-	return attach(c.Dir, st)
+	return v, v.attach(st)
+}
+
+// newVolumeIn returns a volume that only supplies blocks so far.
+func newVolumeIn(dir string, open Opener, base page.Space) (v *Volume, err error) {
+	v = &Volume{dir: dir, local: make(chan struct{}), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1)}
+	v.failed, v.cancel = context.WithCancelCause(context.Background())
+	v.trimmed.at = time.Now() // The first trim reads every group's bitmap, which a restore can do without.
+	v.supplier, err = supply(v.failed, dir, open, base)
+	return v, err
 }
 
 func mountDevice(ctx context.Context, c Config, st *state, mount string) error {
@@ -175,8 +205,8 @@ func mountDevice(ctx context.Context, c Config, st *state, mount string) error {
 }
 
 // Attach takes over the volume that an earlier process opened in dir. The next cut
-// includes any that was left open. After [ErrGone], call [Destroy].
-func Attach(dir string) (*Volume, error) {
+// includes any that was left open. base is as in its [Config]. After [ErrGone], call [Destroy].
+func Attach(dir string, base Opener) (*Volume, error) {
 	dir, err := Resolve(dir)
 	if err != nil {
 		return nil, errors.Join(ErrGone, err)
@@ -188,65 +218,84 @@ func Attach(dir string) (*Volume, error) {
 	if !st.Mounted {
 		return nil, ErrGone
 	}
-	v, err := attach(dir, st)
+	v, err := newVolumeIn(dir, base, nil)
+	if err == nil {
+		err = v.attach(st)
+	}
 	if err != nil {
+		v.cancel(err)
 		return nil, errors.Join(ErrGone, err)
 	}
 	return v, nil
 }
 
-func attach(dir string, st state) (_ *Volume, err error) {
-	v := &Volume{dir: dir, state: st, local: make(chan struct{}), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1)}
-	v.failed, v.cancel = context.WithCancelCause(context.Background())
-	var conn net.Conn
-	if err := withSocketPath(dir, func(path string) (err error) {
-		conn, err = net.Dial("unix", path)
-		return err
-	}); err != nil {
-		return nil, explain(dir, err)
+func (v *Volume) attach(st state) (err error) {
+	v.state = st
+	if v.server, err = dial(v.dir, socketFile); err != nil {
+		return explain(v.dir, err)
 	}
-	var rootErr, blocksErr error
+	var rootErr, blocksErr, errorsErr error
 	v.root, rootErr = os.Open(v.Path())
-	v.blocks, blocksErr = openBlockFile(filepath.Join(dir, blocksFile), os.O_RDONLY)
-	v.server = rpc.NewClient(watchedConn{conn, func() { v.cancel(explain(dir, errServerEnded)) }})
+	v.blocks, blocksErr = openBlockFile(filepath.Join(v.dir, blocksFile), os.O_RDONLY)
+	v.errors, errorsErr = os.Open(fmt.Sprintf("/sys/fs/ext4/loop%d/errors_count", st.Loop))
+	process, processErr := v.watchServer()
 	release := func() {
 		v.server.Close()
 		v.root.Close()
 		v.blocks.file.Close()
+		v.errors.Close()
+		process.Close()
 	}
-	if err := errors.Join(rootErr, blocksErr, ext4Errors(st.Loop), v.limitDirty(0), v.greet()); err != nil {
+	if err := errors.Join(rootErr, blocksErr, errorsErr, processErr, v.ext4Errors(), v.limitDirty(0), v.greet()); err != nil {
 		release()
-		return nil, err
+		return err
 	}
 	v.close = sync.OnceValue(func() error {
 		v.Abort()
 		release()
-		return Destroy(dir)
+		return Destroy(v.dir)
 	})
 	go v.watchFetching()
-	return v, nil
+	return nil
 }
 
-// greet checks that the server answers, which one that is dying or stopped does not.
+// watchServer fails the volume when the server ends, unless the result has been closed.
+func (v *Volume) watchServer() (*os.File, error) {
+	fd, err := unix.PidfdOpen(v.state.Pid, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return nil, explain(v.dir, errServerEnded)
+	}
+	process := os.NewFile(uintptr(fd), "block server")
+	conn, err := process.SyscallConn()
+	if err == nil {
+		go func() {
+			ended := func(fd uintptr) bool {
+				n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+				return n > 0
+			}
+			if conn.Read(ended) == nil {
+				v.cancel(explain(v.dir, errServerEnded))
+			}
+		}()
+	}
+	return process, err
+}
+
+// greet checks that the server answers, which one that is dying or stopped does not, and maps its counter.
 func (v *Volume) greet() error {
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	_, err := v.request(ctx, requestStatus)
-	return err
-}
-
-// A watchedConn reports its end. The RPC client is always reading it.
-type watchedConn struct {
-	net.Conn
-	ended func()
-}
-
-func (c watchedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if err != nil {
-		c.ended()
+	answer, err := v.request(ctx, requestStatus)
+	if err != nil || answer.Counter == 0 {
+		return err
 	}
-	return n, err
+	f, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", v.state.Pid, answer.Counter), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	v.changes, err = mapCounter(f)
+	return err
 }
 
 // Destroy removes whatever is left of the volume in dir, at any stage, from any mount
@@ -286,7 +335,7 @@ func Destroy(dir string) error {
 	if err != nil {
 		return err
 	}
-	return remove(blocksFile, socketFile, logFile, stateFile+statefile.Draft, stateFile)
+	return remove(blocksFile, socketFile, baseSocketFile, logFile, stateFile+statefile.Draft, stateFile)
 }
 
 // Path returns the directory that holds the actor's files.
@@ -344,12 +393,13 @@ func (v *Volume) watchFetching() {
 		_, _ = v.request(context.Background(), requestStatus)
 		time.Sleep(100 * time.Millisecond)
 	}
+	v.supplier.rest()
 }
 
-func (v *Volume) request(ctx context.Context, r Request) (*Reply, error) {
-	reply := new(Reply)
+func (v *Volume) request(ctx context.Context, r request) (*reply, error) {
+	reply := new(reply)
 	err := v.await(ctx, v.asking, func() error {
-		if err := v.server.Call("Volume.Do", r, reply); err != nil {
+		if err := v.server.call(r, reply); err != nil {
 			return fmt.Errorf("block server: %w", err)
 		}
 		if !reply.Fetching && v.Fetching() {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 const smallSize = 256 << 20
@@ -240,7 +243,7 @@ func TestKilledServerIsFinal(t *testing.T) {
 			t.Error("a cut succeeded")
 		}
 	}
-	if _, err := Attach(v.dir); !errors.Is(err, ErrGone) {
+	if _, err := Attach(v.dir, nil); !errors.Is(err, ErrGone) {
 		t.Errorf("attach: %v", err)
 	}
 }
@@ -251,8 +254,8 @@ func TestCutGivesUpOnAStoppedServer(t *testing.T) {
 	im.commit(t, v)
 	var want []byte
 	for _, dirty := range []bool{true, false} { // stuck in the flush, then in the mark
-		if dirty {
-			want = writeRandom(t, v, "a", 1<<20)
+		if want = writeRandom(t, v, "a", 1<<20); !dirty {
+			check(t, v.flush(t.Context()))
 		}
 		check(t, unix.Kill(v.state.Pid, unix.SIGSTOP))
 		eventually(t, "the server stops", func() bool {
@@ -400,9 +403,100 @@ func TestBadInput(t *testing.T) {
 		}
 	}
 	for _, dir := range []string{t.TempDir(), filepath.Join(t.TempDir(), "missing")} {
-		if _, err := Attach(dir); !errors.Is(err, ErrGone) {
+		if _, err := Attach(dir, nil); !errors.Is(err, ErrGone) {
 			t.Errorf("attach: %v", err)
 		}
 		check(t, Destroy(dir))
+	}
+}
+
+// Whatever mix of idle, small, large and abandoned cuts comes, the committed ones add up to the files.
+func TestCutsAddUpWhateverIsLeftUnsaid(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	r, want := mathrand.New(mathrand.NewPCG(1, 1)), map[string][]byte{}
+	for step := range 120 {
+		name, idle := fmt.Sprint(r.IntN(6)), r.IntN(3) == 0
+		if !idle {
+			want[name] = writeRandom(t, v, name, []int{1, 5000, 100 << 10, 9 << 20}[r.IntN(4)])
+		}
+		if r.IntN(4) == 0 {
+			cut, _ := takeCut(t, v)
+			check(t, cut.Close(false))
+			continue
+		}
+		im.commit(t, v)
+		if step%10 != 0 {
+			continue
+		}
+		restored := openVolume(t, im.config(t))
+		for name, content := range want {
+			expectFile(t, restored, name, content)
+		}
+		check(t, restored.Close())
+	}
+}
+
+func TestAnIdleVolumeIsCutWithoutItsServer(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	writeRandom(t, v, "a", 100)
+	im.commit(t, v)
+	check(t, unix.Kill(v.state.Pid, unix.SIGSTOP))
+	if change := im.commit(t, v); len(change.Written)+len(change.Discarded) > 0 {
+		t.Errorf("the cut has %v and %v", change.Written, change.Discarded)
+	}
+}
+
+// A recorder notes the order in which blocks are asked for.
+type recorder struct {
+	*image
+	mu    sync.Mutex
+	asked []page.Ranges
+}
+
+func (r *recorder) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
+	r.mu.Lock()
+	r.asked = append(r.asked, want)
+	r.mu.Unlock()
+	return r.image.Load(ctx, want, put)
+}
+
+func TestWhatWasLastUsedIsLoadedFirst(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	writeRandom(t, v, "old", 20<<20)
+	check(t, v.flush(t.Context()))
+	writeRandom(t, v, "new", 2<<20)
+	cut, change := takeCut(t, v)
+	im.apply(t, change)
+	c, base := im.config(t), &recorder{image: im}
+	c.Base, c.History = func(context.Context) (page.Space, error) { return base, nil }, make([]byte, historySize)
+	_, err := cut.History().Data.ReadAt(c.History, 0)
+	check(t, err, openVolume(t, c).Load(t.Context()))
+
+	// The new file's blocks are the last that the volume has.
+	last, before := im.Blocks[len(im.Blocks)-1].End-page.Size, uint64(0)
+	for _, want := range base.asked {
+		if want.Contains(last) {
+			break
+		}
+		before += want.Len()
+	}
+	if before > 8<<20 {
+		t.Errorf("%d MiB were loaded before the newest file", before>>20)
+	}
+}
+
+func TestAnotherWorkerSuppliesTheBase(t *testing.T) {
+	t.Parallel()
+	v, im, want, read := lazyVolume(t)
+	v.cancel(ErrClosed) // as its worker's end does
+	check(t, v.root.Close())
+	next, err := Attach(v.dir, im.config(t).Base)
+	check(t, err)
+	defer next.Close()
+	if im.setDown(t, false); string(<-read) != string(want) {
+		t.Error("read other content")
 	}
 }

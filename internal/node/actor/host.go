@@ -39,7 +39,7 @@ const (
 	DefaultStageMemory = 2 << 30
 )
 
-// gcPercent keeps the garbage of a worker and its block servers small. Their heaps are
+// gcPercent keeps the garbage of a worker small. Its heap is
 // mostly large buffers without pointers, so collecting often costs little.
 const gcPercent = 30
 

@@ -131,7 +131,7 @@ func (in *Instance) holdImage() error {
 }
 
 // useImage puts the actor's image under its volume, which grows to have the actor's disk free.
-func (in *Instance) useImage(ctx context.Context, disk *volume.Config, base *volumeBase) error {
+func (in *Instance) useImage(ctx context.Context, disk *volume.Config) error {
 	actor := in.record.Spec
 	m, err := in.host.repo.Build(ctx, actor.ImageBuild())
 	if err = errors.Join(err, in.holdImage()); err != nil {
@@ -140,9 +140,8 @@ func (in *Instance) useImage(ctx context.Context, disk *volume.Config, base *vol
 	if in.record.Image = m.Config; actor.Seeded {
 		in.record.Image.Dir = workDir
 	}
-	in.record.ImageSize = m.Size
-	base.Image, base.ImageShelf = m.Manifest, in.host.images.shelf(m.Build)
+	in.record.ImageSize, in.record.ImageManifest = m.Size, m.Manifest
 	disk.Size = min(max(m.DiskSize, m.Size+actor.Disk), volume.MaxSize)
-	disk.Grow = base.Manifest == snapshot.Ref{}
+	disk.Grow = in.record.Manifest == snapshot.Ref{}
 	return nil
 }

@@ -32,6 +32,9 @@ type record struct {
 	Spec         spec.Actor `json:"spec"`
 	// Started is when it first ran.
 	Started time.Time `json:"started"`
+	// Manifest is that of RestoredFrom, and ImageManifest that of the image. The release before kept neither.
+	Manifest      snapshot.Ref `json:"manifest,omitzero"`
+	ImageManifest snapshot.Ref `json:"image_manifest,omitzero"`
 	// ImageSize is how much of its volume the image takes.
 	ImageSize int64 `json:"image_size,omitempty"`
 	// Image is zero for an actor on the host's files.

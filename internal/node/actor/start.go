@@ -45,7 +45,7 @@ func (e *StartError) Unwrap() error { return e.Err }
 // Rebuild makes the instance that plan describes. It has no lease and runs nothing until its first
 // [Instance.Thaw], and by then all that can fail in a restore has been done. ctx bounds only the call.
 func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
-	in := h.newInstance(record{ID: plan.Head.ID, Epoch: plan.Epoch, RestoredFrom: plan.From.Generation, Spec: plan.Head.Spec})
+	in := h.newInstance(record{ID: plan.Head.ID, Epoch: plan.Epoch, RestoredFrom: plan.From.Generation, Manifest: plan.From.Manifest, Spec: plan.Head.Spec})
 	if err := h.claim(ctx, in); err != nil {
 		return nil, err
 	}
@@ -157,17 +157,12 @@ func (in *Instance) build(ctx context.Context, plan life.Plan, saved *snapshot.G
 		}
 		disk.Revive, disk.Device, disk.Older = needs.Revive, needs.Devices.Root, olderCopy(plan)
 	}
-	base := volumeBase{Store: config.Store, Manifest: from.Manifest, Shelf: in.shelf()}
 	if actor.Image != "" {
-		if err := in.useImage(ctx, &disk, &base); err != nil {
+		if err := in.useImage(ctx, &disk); err != nil {
 			return err
 		}
 	}
-	if from.Generation > 0 || actor.Image != "" {
-		if disk.Base, err = json.Marshal(base); err != nil {
-			return err
-		}
-	}
+	disk.Base, disk.History = in.base(saved), historyOf(ctx, saved)
 	if err := in.writeRunDir(); err != nil {
 		return err
 	}
@@ -298,7 +293,7 @@ func (in *Instance) attach() error {
 		return err
 	}
 	in.record.Started = cmp.Or(in.record.Started, time.Now()) // An earlier release kept none.
-	if in.volume, err = volume.Attach(in.path(volumeDir)); err != nil {
+	if in.volume, err = volume.Attach(in.path(volumeDir), in.base(nil)); err != nil {
 		return err
 	}
 	if in.sandbox, err = sandbox.Attach(in.path(sandboxDir)); err != nil {

@@ -156,14 +156,13 @@ func (in *Instance) dropWarm(unlessKept bool) {
 	}
 }
 
-// topUp fetches the blocks that a move's last cut has changed. The block server would first
-// have to connect to the store, and does not know which of its servers are down.
+// topUp fetches the blocks that a move's last cut has changed, all at once. They are the likeliest to be read next.
 func (w *warmCopy) topUp(ctx context.Context, saved *snapshot.Generation) {
 	if w.stocking.TryLock() {
 		defer w.stocking.Unlock()
 		if w.stocked {
 			w.stocked = false
-			_ = w.shelf.TopUp(ctx, saved, volume.Space) // The block server fetches what is left.
+			_ = w.shelf.TopUp(ctx, saved, volume.Space) // The volume asks for what is left.
 		}
 	}
 }

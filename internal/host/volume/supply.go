@@ -1,0 +1,258 @@
+package volume
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+)
+
+// The worker supplies a block server with the blocks of its base. So the server needs no connection,
+// credentials or index, and the worker's limits hold for all that a node fetches. See journal/block-server.md.
+
+// An Opener opens the saved blocks of a volume. It is called until it succeeds, and the Space must outlast ctx.
+type Opener = func(ctx context.Context) (page.Space, error)
+
+// An order asks for blocks. The answer is pieces, each an offset, a length and the bytes, and then
+// the offset endOfPieces with the length and text of any error.
+type order struct {
+	Want page.Ranges
+	// Together asks also for what comes at no further cost.
+	Together bool
+}
+
+const endOfPieces = ^uint64(0)
+
+// A supplier is the worker's side.
+type supplier struct {
+	listener *net.UnixListener
+	open     Opener
+
+	mu   sync.Mutex
+	base page.Space
+}
+
+// supply answers the server in dir until ctx ends. base is nil if it has not been opened.
+func supply(ctx context.Context, dir string, open Opener, base page.Space) (*supplier, error) {
+	l, err := listen(dir, baseSocketFile)
+	if err != nil {
+		return nil, err
+	}
+	s := &supplier{listener: l, open: open, base: base}
+	context.AfterFunc(ctx, func() { l.Close() })
+	go func() {
+		for ctx.Err() == nil {
+			if conn, err := l.Accept(); err == nil {
+				go s.serve(ctx, newWire(conn))
+			} else {
+				time.Sleep(10 * time.Millisecond) // It may be out of descriptors.
+			}
+		}
+	}()
+	return s, nil
+}
+
+// rest lets go of the base's index. An image's blocks are asked for at any time.
+func (s *supplier) rest() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, onImage := s.base.(*OnImage); !onImage {
+		s.base = nil
+	}
+}
+
+func (s *supplier) opened(ctx context.Context) (_ page.Space, err error) {
+	s.mu.Lock()
+	base := s.base
+	if s.mu.Unlock(); base != nil {
+		return base, nil
+	}
+	if s.open == nil {
+		return nil, errors.New("the volume has no base")
+	}
+	if base, err = s.open(ctx); err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.base = base
+	}
+	return base, err
+}
+
+func (s *supplier) serve(ctx context.Context, w *wire) {
+	defer w.Close()
+	defer context.AfterFunc(ctx, func() { w.Close() })()
+	var mu sync.Mutex
+	put := func(p []byte, off uint64) error {
+		mu.Lock()
+		defer mu.Unlock()
+		head := binary.NativeEndian.AppendUint64(binary.NativeEndian.AppendUint64(nil, off), uint64(len(p)))
+		_, err := (&net.Buffers{head, p}).WriteTo(w.Conn)
+		return err
+	}
+	for {
+		var o order
+		if w.dec.Decode(&o) != nil {
+			return
+		}
+		var problem []byte
+		if err := s.load(ctx, o, put); err != nil {
+			problem = []byte(err.Error())
+		}
+		if put(problem, endOfPieces) != nil {
+			return
+		}
+	}
+}
+
+func (s *supplier) load(ctx context.Context, o order, put func([]byte, uint64) error) error {
+	limit := loadTimeout
+	if o.Together {
+		limit = fetchTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	base, err := s.opened(ctx)
+	if err != nil {
+		return err
+	}
+	if bundled, ok := base.(page.Bundled); ok && o.Together {
+		o.Want = bundled.Together(o.Want)
+	}
+	return base.Load(ctx, o.Want, put)
+}
+
+// A customer is the server's side. Goroutines may share it.
+type customer struct {
+	dir string
+	// stuck is called, again and again, while an order waits and its worker is killed but cannot end.
+	stuck func(since time.Duration)
+
+	mu     sync.Mutex
+	idle   []*wire
+	worker int // the last that answered
+}
+
+var pieceBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
+
+// order passes the blocks to put.
+func (c *customer) order(o order, put func([]byte, uint64) error) error {
+	w, err := c.connect()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(w.enc.Encode(o), w.out.Flush()); err != nil {
+		w.Close()
+		return err
+	}
+	if err := receive(w.in, put); err != nil {
+		w.Close()
+		return err
+	}
+	const mostIdle = 4
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.idle) == mostIdle {
+		return w.Close()
+	}
+	c.idle = append(c.idle, w)
+	return nil
+}
+
+func receive(in io.Reader, put func([]byte, uint64) error) error {
+	for head := make([]byte, 16); ; {
+		if _, err := io.ReadFull(in, head); err != nil {
+			return err
+		}
+		off, left := binary.NativeEndian.Uint64(head), binary.NativeEndian.Uint64(head[8:])
+		if off == endOfPieces && left == 0 {
+			return nil
+		} else if off == endOfPieces {
+			problem, _ := io.ReadAll(io.LimitReader(in, int64(left)))
+			return errors.New(string(problem))
+		}
+		buffer := pieceBuffers.Get().(*[256 << 10]byte)
+		for n := uint64(0); left > 0; off, left = off+n, left-n {
+			n = min(left, uint64(len(buffer)))
+			if _, err := io.ReadFull(in, buffer[:n]); err != nil {
+				return err
+			}
+			if err := put(buffer[:n], off); err != nil {
+				return err
+			}
+		}
+		pieceBuffers.Put(buffer)
+	}
+}
+
+func (c *customer) connect() (*wire, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n := len(c.idle) - 1; n >= 0 {
+		w := c.idle[n]
+		c.idle = c.idle[:n]
+		return w, nil
+	}
+	w, err := dial(c.dir, baseSocketFile)
+	if err != nil {
+		return nil, fmt.Errorf("reach the worker: %w", err)
+	}
+	if raw, err := w.Conn.(*net.UnixConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if peer, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+				c.worker = int(peer.Pid)
+			}
+		})
+	}
+	return w, nil
+}
+
+// watch looks after the worker until stop is called. A worker's thread that waits for a block cannot be
+// killed, and its successor cannot start, so nobody would ever supply that block.
+func (c *customer) watch() (stop func()) {
+	const period = 100 * time.Millisecond
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(period, func() {
+		for since := time.Now(); ctx.Err() == nil; time.Sleep(period) {
+			c.mu.Lock()
+			worker := c.worker
+			if c.mu.Unlock(); cannotEnd(worker) {
+				c.stuck(time.Since(since))
+			} else {
+				since = time.Now()
+			}
+		}
+	})
+	return func() { timer.Stop(); cancel() }
+}
+
+// cannotEnd reports whether a process is ending, and has a thread in an uninterruptible wait.
+func cannotEnd(pid int) bool {
+	const exiting, killPending = 0x4, 1 << (unix.SIGKILL - 1) // PF_EXITING
+	read := func(thread string) (state byte, ending bool) {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/stat", pid, thread))
+		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+		if len(fields) < 29 {
+			return 0, false
+		}
+		flags, _ := strconv.ParseUint(string(fields[6]), 10, 64)
+		pending, _ := strconv.ParseUint(string(fields[28]), 10, 64)
+		return fields[0][0], flags&exiting != 0 || pending&killPending != 0
+	}
+	if _, ending := read(strconv.Itoa(pid)); !ending {
+		return false
+	}
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	return slices.ContainsFunc(threads, func(t os.DirEntry) bool { state, _ := read(t.Name()); return state == 'D' })
+}
