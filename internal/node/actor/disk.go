@@ -14,6 +14,10 @@ import (
 
 const shortOfDisk = "its worker's disk is nearly full, so its writes fail with ENOSPC before it has used its --disk: remove files, or move it"
 
+// Together the actors may write fastest bytes a second into their caches. They are looked at before
+// they could have filled the disk, and at least after longestLook.
+const fastest, longestLook = 8e9, 2 * time.Second
+
 // disk is the instances that share the worker's disk. See journal/worker-disk.md.
 type disk struct {
 	joined      chan struct{}
@@ -46,15 +50,13 @@ func (h *Host) Disk() (size, spare int64) { return h.disk.size.Load(), h.disk.sp
 
 // shareDisk keeps the volumes, which are promised more than there is, from filling the disk.
 func (h *Host) shareDisk() {
-	// Together they may write this many bytes a second into their caches.
-	const fastest = 8e9
 	for {
 		wait := time.Duration(float64(h.limitVolumes()) / fastest * float64(time.Second))
 		select {
 		case <-h.ctx.Done():
 			return
 		case <-h.disk.joined:
-		case <-time.After(min(max(wait, 50*time.Millisecond), 2*time.Second)):
+		case <-time.After(min(max(wait, 50*time.Millisecond), longestLook)):
 		}
 	}
 }
@@ -66,6 +68,9 @@ func (h *Host) limitVolumes() (spare int64) {
 	for i, in := range instances {
 		usages[i], _ = in.volume.Usage() // It fails only as the instance ends.
 		volumes[i] = room.Volume{Held: usages[i].Held, Owed: max(0, usages[i].Used-in.record.ImageSize-usages[i].Held)}
+		if !in.volume.Fetching() { // No more can be dirty. The rest was only asked for, with fallocate.
+			volumes[i].Owed = min(volumes[i].Owed, in.record.Spec.Memory)
+		}
 	}
 	d := room.Of(h.config.Dir)
 	more, spare := d.Share(volumes)
@@ -84,6 +89,9 @@ func (h *Host) limitVolumes() (spare int64) {
 // limitVolume lets the actor's files grow by more bytes.
 func (in *Instance) limitVolume(u volume.Usage, more int64) {
 	const little = 4 << 20
+	if float64(more) > fastest*longestLook.Seconds() {
+		more = u.Unused // So it sees all its disk.
+	}
 	_ = in.volume.Withhold(u.Unused - more) // It fails only as the instance ends.
 	short := more < little && u.Unused > more+(u.Used+u.Unused)/32
 	if !in.short.Swap(short) && short {

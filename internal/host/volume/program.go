@@ -1,0 +1,24 @@
+package volume
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// unmapProgram lets go of the program's pages that were mapped while the server started, nearly none of
+// which it needs again. The host's cache keeps them for as long as it has no better use for the memory.
+var unmapProgram = sync.OnceFunc(func() {
+	maps, _ := os.ReadFile("/proc/self/maps")
+	for line := range strings.Lines(string(maps)) {
+		var start, end uintptr
+		var access string
+		if n, _ := fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); n < 3 || access[1] == 'w' {
+			return // Its code and constants come first.
+		}
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_DONTNEED)
+	}
+})
