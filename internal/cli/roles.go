@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/store"
 )
@@ -27,6 +28,7 @@ func (a *app) roles() []*cobra.Command {
 		role(a, pki.Store, "Run a node of the replicated store", config.File.Store, store.Run),
 		role(a, pki.Controller, "Run a controller: the API, placement and failover", config.File.Controller, controller.Run),
 		role(a, pki.Gateway, "Route requests to actors' published ports", config.File.Gateway, gateway.Run),
+		role(a, pki.Egress, "Make actors' connections to the outside, so that no drain waits for them", config.File.EgressNode, relay.RunEgress),
 	}
 }
 

@@ -53,6 +53,7 @@ The directory remembers the flags. On a running cluster, this ends every fault.`
 	f.StringSliceVar(&given.Deny, "deny", nil, "further `ranges` that actors may not reach")
 	f.StringSliceVar(&given.Resolvers, "resolvers", nil, "name `servers` for actors (default: the host's)")
 	f.StringVar(&given.Egress, "egress-netns", "", "`path` of a network namespace from which actors' connections leave (default: the host's)")
+	f.BoolVar(&given.Direct, "direct", false, "use no egress node: a worker then forwards the connections of actors that have left, and its drain waits for them")
 	f.Var(&given.Bandwidth, "bandwidth", "each worker's bytes a second for routine checkpoints")
 	f.Var(&given.StageMemory, "stage-memory", "each worker's memory for changed pages before they spill to disk")
 	f.DurationVar(&given.Lease, "lease", lease.DefaultTerm, "silence after which a worker counts as dead, from 500ms to 5s")
@@ -69,6 +70,7 @@ func overrideSettings(flags *pflag.FlagSet, s *local.Settings, given local.Setti
 		"deny":         func() { s.Deny = list(given.Deny) },
 		"resolvers":    func() { s.Resolvers = list(given.Resolvers) },
 		"egress-netns": func() { s.Egress = given.Egress },
+		"direct":       func() { s.Direct = given.Direct },
 		"bandwidth":    func() { s.Bandwidth = given.Bandwidth },
 		"lease":        func() { s.Lease = given.Lease },
 		"stage-memory": func() { s.StageMemory = given.StageMemory },

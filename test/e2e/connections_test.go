@@ -262,9 +262,10 @@ func awaitGone(c *localtest.Cluster, node string) localtest.Actor {
 }
 
 func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
-	for name, flags := range map[string][]string{"plain": nil, "durable": {"--durable-replies"}} {
+	for name, flags := range map[string][]string{"direct": nil, "egress and durable replies": {"--durable-replies"}} {
 		t.Run(name, func(t *testing.T) {
-			c := localtest.Start(t)
+			direct := flags == nil
+			c := localtest.Start(t, fmt.Sprint("--direct=", direct))
 			outbound, inbound := newCrowd(t), newCrowd(t)
 			outbound.talkOn("outbound", runEchoer(t, c, 5, flags...))
 			inbound.talkInbound(c.Inspect("a").URLs, 50)
@@ -276,27 +277,31 @@ func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
 				inbound.awaitAll(c)
 				outbound.awaitAll(c)
 				awaitAllReady(c)
-				t.Log(step)
+				t.Log(time.Now().Format("15:04:05.0"), step)
 				c.Run(strings.Fields(step)...)
 			}
-			// The worker that only runs the actor is soon done. The one on which it connected has to wait.
+			// The worker that only runs the actor is soon done. The one on which it connected directly has to wait.
 			c.Run("node", "drain", "worker-2")
 			c.Run("fault", "kill", "worker-2")
 			drained := startDrain(c, "worker-1")
-			awaitGone(c, "worker-1")
-			inbound.awaitAll(c)
-			outbound.awaitAll(c)
-			select {
-			case err := <-drained:
-				t.Fatalf("the drain has returned %v while connections are forwarded", err)
-			default:
+			if awaitGone(c, "worker-1"); direct {
+				outbound.awaitAll(c)
+				select {
+				case err := <-drained:
+					t.Fatalf("the drain has returned %v while connections are forwarded", err)
+				default:
+				}
+				outbound.end()
 			}
-			outbound.end()
 			must(t, <-drained)
 			c.Run("fault", "kill", "worker-1")
-			inbound.awaitAll(c)
+			if inbound.awaitAll(c); !direct {
+				outbound.awaitAll(c)
+			}
 			inbound.end()
-			if log := c.Run("logs", "a"); strings.Contains(log, "Error") || strings.Count(log, "outbound ended") != 5 {
+			outbound.end()
+			awaitOutput(c, "outbound ended")
+			if log := c.Run("logs", "a"); strings.Contains(log, "Error") {
 				t.Errorf("the actor has seen a connection fail:\n%s", log)
 			}
 		})
@@ -322,7 +327,7 @@ func awaitOutput(c *localtest.Cluster, want string) {
 }
 
 func TestBothEndsAreToldOfAConnectionThatHasToEnd(t *testing.T) {
-	c := localtest.Start(t)
+	c := localtest.Start(t, "--direct")
 	remote := netip.AddrPortFrom(networktest.Public, 8000).String()
 	const seen = "outbound ConnectionResetError"
 	scene := func(name string, play func(t *testing.T, far net.Conn)) {
@@ -382,6 +387,30 @@ func TestBothEndsAreToldOfAConnectionThatHasToEnd(t *testing.T) {
 	})
 }
 
+// Through an egress node a connection is refused, reset and fenced as any other.
+func TestEgressTellsTheTruth(t *testing.T) {
+	c := localtest.Start(t, "--workers=2")
+	far := runEchoer(t, c, 2)
+	const probe = `
+import errno, socket
+print(*(errno.errorcode[socket.socket().connect_ex(to)] for to in [("far.example", 1), ("10.1.2.3", 8000)]))`
+	if got := c.Run("exec", "a", "--", "python3", "-c", probe); got != "ECONNREFUSED ECONNREFUSED\n" {
+		t.Errorf("a closed port and a private address gave %q, want both refused", got)
+	}
+	must(t, errors.Join(far[0].SetLinger(0), far[0].Close()))
+	awaitOutput(c, "outbound ConnectionResetError")
+	awaitEcho(t, far[1])
+	c.Checkpoint("a")
+	c.Run("fault", "kill", "worker-1")
+	awaitGone(c, "worker-1")
+	// The old instance's connection is over before the outside hears of the new one.
+	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8001))
+	c.Run("exec", "a", "--", "python3", "-c", `import socket; socket.create_connection(("far.example", 8001))`)
+	if _, err := far[1].Write([]byte("x")); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the far end got %v, want a reset", err)
+	}
+}
+
 func awaitEcho(t *testing.T, conn net.Conn) {
 	t.Helper()
 	must(t, conn.SetDeadline(time.Now().Add(localtest.Patience)))
@@ -392,7 +421,12 @@ func awaitEcho(t *testing.T, conn net.Conn) {
 
 // The program's last write is far larger than the far end has taken when it closes its socket.
 func TestAClosedSocketIsFlushedBeforeADrainReturns(t *testing.T) {
-	c := localtest.Start(t, "--workers", "2")
+	for _, flag := range []string{"--direct", "--direct=false"} {
+		t.Run(flag, func(t *testing.T) { flushClosedSocket(t, localtest.Start(t, "--workers=2", flag)) })
+	}
+}
+
+func flushClosedSocket(t *testing.T, c *localtest.Cluster) {
 	l := networktest.Listen(t, c.World.Outside, ":8000")
 	defer l.Close()
 	c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", `

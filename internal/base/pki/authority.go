@@ -33,10 +33,11 @@ const (
 	Worker     Role = "worker"
 	Store      Role = "store"
 	Gateway    Role = "gateway"
+	Egress     Role = "egress"
 )
 
 // Roles lists every role.
-var Roles = []Role{Admin, Monitor, Controller, Worker, Store, Gateway}
+var Roles = []Role{Admin, Monitor, Controller, Worker, Store, Gateway, Egress}
 
 // IsNode reports whether holders of the role are nodes, and not users.
 func (r Role) IsNode() bool { return r != Admin && r != Monitor && r != Joiner }

@@ -105,6 +105,13 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 	return err
 }
 
+// Refuse resets a stream that has not been run, and closes conn.
+func Refuse(conn net.Conn) {
+	_ = conn.SetWriteDeadline(time.Now().Add(lastWords))                        // A conn that is closed fails the write too.
+	_, _ = conn.Write(append([]byte{kindReset}, make([]byte, headerSize-1)...)) // A peer that misses it waits in vain.
+	innermost(conn).Close()
+}
+
 // A session is one Run.
 type session struct {
 	ctx     context.Context

@@ -1,5 +1,5 @@
 // Package tunnel carries one TCP connection of an actor between two nodes: from a gateway to the
-// actor's worker, or from that to the worker on which the connection was made.
+// actor's worker, or from that to the egress node or worker on which the connection was made.
 //
 // One node upgrades an HTTP/1.1 connection under mutual TLS. The worker agrees only once it has
 // connected to the port, so a tunnel that fails to open has delivered nothing. The bytes then form
@@ -18,7 +18,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -32,7 +34,13 @@ const (
 	ResumePattern = "GET /streams/{id}/{epoch}/{stream}"
 	// ForwardPattern is the same for a connection that was made on that worker. The epoch is the caller's.
 	ForwardPattern = "GET /forwarded/{id}/{epoch}/{stream}"
+	// ConnectPattern is answered by an egress node, as is ForwardPattern: with 101 once the far end has answered,
+	// with 502 if it has not, with 410 if the instance has been replaced, and with 503 if the node is stopping.
+	ConnectPattern = "GET /connect/{id}/{epoch}/{to}"
 )
+
+// Heirless is the query of a request to connect from an instance that has inherited no connection.
+const Heirless = "heirless"
 
 // StreamHeader names the stream that a gateway opens. A worker that knows streams answers with the same header.
 const StreamHeader = "Stet-Stream"
@@ -52,7 +60,7 @@ const Fresh = 10 * time.Millisecond
 // LastReplies is how long replies may still pass through a tunnel after its instance has ended.
 const LastReplies = time.Second
 
-// ErrRefused means that the actor runs, and nothing listens on the port.
+// ErrRefused means that the node is well, and that nothing answers at the port.
 var ErrRefused = errors.New("nothing listens on the port")
 
 // A Conn is a connection whose directions end apart, as those of TCP and TLS do.
@@ -92,13 +100,26 @@ func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stre
 	return conn, err
 }
 
+// Connect has the egress node at Address connect the instance to a far end, and returns the connection to Run the stream on.
+func (in Instance) Connect(ctx context.Context, config *tls.Config, stream string, to netip.AddrPort, heirless bool) (Conn, error) {
+	name := to.String()
+	if heirless {
+		name += "?" + Heirless
+	}
+	conn, _, err := in.upgrade(ctx, config, "connect", name, stream)
+	return conn, err
+}
+
+// dialTimeout bounds the wait for a node itself, as against its answer.
+const dialTimeout = 3 * time.Second
+
 func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, stream string) (_ Conn, _ http.Header, err error) {
 	req, err := http.NewRequest(http.MethodGet, fmt.Sprintf("https://%s/%s/%s/%d/%s", in.Address, kind, in.ID, in.Epoch, name), nil)
 	if err != nil {
 		return nil, nil, err
 	}
 	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, StreamHeader: {stream}}
-	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", in.Address)
+	conn, err := (&tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: dialTimeout}}).DialContext(ctx, "tcp", in.Address)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -140,6 +161,27 @@ func Accept(w http.ResponseWriter, reply string) (Conn, error) {
 		return nil, err
 	}
 	return withBuffered(conn, rw.Reader), nil
+}
+
+// An Accepter agrees to a peer's request, and returns its connection.
+type Accepter func() (Conn, error)
+
+// Serve lets join take over a request's connection with reply. If it does not, its error is the answer.
+func Serve(w http.ResponseWriter, reply string, join func(Accepter) error) {
+	taken := false
+	err := join(func() (Conn, error) {
+		taken = true
+		return Accept(w, reply)
+	})
+	switch {
+	case taken:
+	case errors.Is(err, ErrRefused) || errors.Is(err, syscall.ECONNREFUSED):
+		w.WriteHeader(http.StatusBadGateway)
+	case errors.Is(err, ErrReset):
+		w.WriteHeader(http.StatusGone)
+	default:
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
 }
 
 // A bufferedConn begins with bytes that were read ahead.

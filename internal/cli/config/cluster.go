@@ -121,14 +121,14 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 	}
 	s := c.Shared
 	f := File{Identity: string(id.PEM())}
-	if role.IsNode() && role != pki.Gateway {
+	if role.IsNode() && role != pki.Gateway && role != pki.Egress {
 		f.S3Bucket, f.S3AccessKey, f.S3SecretKey = s.S3Bucket, s.S3AccessKey, s.S3SecretKey
 	}
 	if role == pki.Controller || role == pki.Worker {
 		f.S3Endpoints, f.S3Region, f.S3CA = s.S3Endpoints, s.S3Region, s.S3CA
 	}
 	switch role {
-	case pki.Admin, pki.Monitor:
+	case pki.Admin, pki.Monitor, pki.Egress:
 		f.Controllers = s.Controllers
 	case pki.Controller:
 		f.Advertise, f.Controllers = hostPort(hosts[0], ControllerPort), s.Controllers
@@ -140,7 +140,7 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 		f.PeerAdvertise, f.StorePeers = hostPort(hosts[0], StorePeerPort), s.StorePeers
 	case pki.Worker:
 		f.Advertise, f.Controllers = hostPort(hosts[0], WorkerPort), s.Controllers
-		f.Allow, f.Deny, f.Resolvers, f.Hide = s.Allow, s.Deny, s.Resolvers, s.Hide
+		f.Allow, f.Deny, f.Resolvers, f.Egress, f.Hide = s.Allow, s.Deny, s.Resolvers, s.Egress, s.Hide
 		f.Memory, f.Bandwidth, f.StageMemory, f.Lease = s.Memory, s.Bandwidth, s.StageMemory, s.Lease
 	case pki.Gateway:
 		f.Controllers, f.URL, f.TLSCert, f.TLSKey = s.Controllers, s.URL, s.TLSCert, s.TLSKey

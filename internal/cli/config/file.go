@@ -26,6 +26,7 @@ const (
 	StorePeerPort      = 7304
 	WorkerPort         = 7305
 	GatewayPeerPort    = 7306
+	EgressPort         = 7307
 )
 
 // DefaultDir is the cluster's directory when STET_DIR names none.
@@ -35,7 +36,7 @@ const DefaultDir = "/var/lib/stet"
 // that have a flag for the key.
 type File struct {
 	Dir           string `yaml:"dir,omitempty" for:"controller store worker" help:"directory for the node's data (default /var/lib/stet/nodes/NAME)"`
-	Listen        string `yaml:"listen,omitempty" for:"controller gateway store worker" help:"host:port to bind (default: the role's port on every address)"`
+	Listen        string `yaml:"listen,omitempty" for:"controller egress gateway store worker" help:"host:port to bind (default: the role's port on every address)"`
 	Advertise     string `yaml:"advertise,omitempty" for:"controller worker" help:"host:port by which other nodes reach this one"`
 	PeerListen    string `yaml:"peer-listen,omitempty" for:"controller gateway store" help:"host:port to bind for other nodes"`
 	PeerAdvertise string `yaml:"peer-advertise,omitempty" for:"gateway store" help:"host:port by which other nodes reach peer-listen"`
@@ -58,10 +59,11 @@ type File struct {
 	Domain         string `yaml:"domain,omitempty" for:"gateway" help:"wildcard domain under which each published port gets a host name (default: localhost if url is on the loopback)"`
 	DomainUnlisted bool   `yaml:"domain-unlisted,omitempty" for:"gateway" help:"serve a domain that is not on this release's Public Suffix List"`
 
-	StopTimeout time.Duration `yaml:"stop-timeout,omitempty" for:"gateway" help:"how long open connections get to finish when it is asked to stop (default 5m)"`
+	StopTimeout time.Duration `yaml:"stop-timeout,omitempty" for:"egress gateway" help:"how long open connections get to finish when it is asked to stop (default 5m)"`
 
 	Allow       []string      `yaml:"allow,omitempty" for:"worker" help:"private ranges that actors may reach"`
 	Deny        []string      `yaml:"deny,omitempty" for:"worker" help:"further ranges that actors may not reach"`
+	Egress      []string      `yaml:"egress,omitempty" for:"worker" help:"host:port of each egress node, through which actors connect to the outside (default: from the worker itself)"`
 	Resolvers   []string      `yaml:"resolvers,omitempty" for:"worker" help:"name servers for actors (default: the host's)"`
 	Hide        []string      `yaml:"hide,omitempty" for:"worker" help:"host paths that actors must not see, beyond the node's own"`
 	Memory      Size          `yaml:"memory,omitempty" for:"worker" help:"memory in use by actors up to which the node takes more"`

@@ -18,6 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/control/gateway"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store"
@@ -59,6 +60,9 @@ func (f File) Worker() (worker.Config, error) {
 		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory), Lease: f.Lease,
 	}
 	c.Network, err = f.Network()
+	if c.Egress = f.Egress; len(c.Egress) > 0 {
+		err = errors.Join(err, addresses("egress", c.Egress...))
+	}
 	return c, errors.Join(err, addresses("advertise", c.Advertise), addresses("controllers", c.Controllers...), f.checkS3(), lease.CheckTerm(f.Lease))
 }
 
@@ -91,6 +95,12 @@ func (f File) Gateway() (gateway.Config, error) {
 		Domain: f.Domain, DomainUnlisted: f.DomainUnlisted, StopTimeout: f.StopTimeout,
 		PeerListen: cmp.Or(f.PeerListen, hostPort("", GatewayPeerPort)), PeerAdvertise: f.PeerAdvertise,
 	}, errors.Join(err, addresses("peer-advertise", f.PeerAdvertise), urls("url", f.URL), addresses("controllers", f.Controllers...))
+}
+
+// EgressNode returns an egress node's settings.
+func (f File) EgressNode() (relay.EgressConfig, error) {
+	id, err := f.identity(pki.Egress)
+	return relay.EgressConfig{Identity: id, Listen: cmp.Or(f.Listen, hostPort("", EgressPort)), StopTimeout: f.StopTimeout}, err
 }
 
 // S3 returns how to reach the bucket.

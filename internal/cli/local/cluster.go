@@ -44,7 +44,9 @@ const stateFile = "local.json"
 var (
 	subnet  = netip.MustParsePrefix("10.213.0.0/16")
 	hubAddr = netip.MustParseAddr("10.213.0.1")
-	roles   = map[pki.Role]struct {
+	// The hub is also the egress node.
+	egressAddr = netip.AddrPortFrom(hubAddr, config.EgressPort)
+	roles      = map[pki.Role]struct {
 		octet byte
 		port  uint16
 	}{
@@ -90,6 +92,8 @@ type Settings struct {
 	// Egress is the path of a network namespace from which actors' outbound
 	// connections are made. Empty means the host's.
 	Egress string `json:"egress,omitempty"`
+	// Direct has workers use no egress node.
+	Direct bool `json:"direct,omitempty"`
 	// FirstPort is where the search for free ports begins. Zero takes any.
 	FirstPort int `json:"first_port"`
 }

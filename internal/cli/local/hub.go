@@ -23,6 +23,7 @@ const (
 	readyFD, egressFD, firstListenerFD = hubFD + 1, hubFD + 2, hubFD + 3
 
 	forwardTimeout = 3 * time.Second
+	streamBuffer   = 1 << 20
 	portSearch     = 200
 )
 
@@ -124,6 +125,9 @@ func runHub(c *cluster) error {
 	if err := serveOutbound(ns, egress, policy); err != nil {
 		return fmt.Errorf("provide outbound connections: %w", err)
 	}
+	if err := c.serveEgress(ns, egress, policy); err != nil {
+		return fmt.Errorf("run the egress node: %w", err)
+	}
 	for i, n := range published() {
 		f := os.NewFile(uintptr(firstListenerFD+i), n.name)
 		l, err := net.FileListener(f)
@@ -172,6 +176,8 @@ type stream struct {
 
 func kernelStream(conn net.Conn) stream {
 	tcp := conn.(*net.TCPConn)
+	// Left to grow, the buffers of a stalled stream would take tens of megabytes.
+	_ = errors.Join(tcp.SetReadBuffer(streamBuffer), tcp.SetWriteBuffer(streamBuffer)) // It is open.
 	return stream{tcp, func() { _ = errors.Join(tcp.SetLinger(0), tcp.Close()) }}
 }
 

@@ -1,16 +1,17 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 	"time"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -22,7 +23,10 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/relay"
 )
 
 const (
@@ -87,36 +91,56 @@ func serveOutbound(ns, egress *os.File, policy network.Config) error {
 	return nil
 }
 
-// dial connects to a flow's destination, if actors may reach it. Workers apply
+// dial connects to an address, if actors may reach it. Workers apply
 // the same policy, but only the hub knows the host's addresses.
-func (o *outbound) dial(proto string, id stack.TransportEndpointID) (net.Conn, error) {
-	addr := netip.AddrFrom4(id.LocalAddress.As4())
-	if !o.policy.Permits(addr) {
+func (o *outbound) dial(ctx context.Context, proto string, to netip.AddrPort) (net.Conn, error) {
+	if !o.policy.Permits(to.Addr()) {
 		return nil, os.ErrPermission
 	}
 	for _, ns := range []*os.File{nil, o.egress} {
-		err := network.Netlink(ns, func(h *netlink.Handle) error {
-			routes, err := h.RouteGet(addr.AsSlice())
-			if errors.Is(err, unix.ENETUNREACH) {
-				return nil
-			} else if err == nil && routes[0].Type != unix.RTN_UNICAST {
-				return os.ErrPermission
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
+		if own, err := network.IsOwn(ns, to.Addr()); err != nil || own {
+			return nil, cmp.Or(err, os.ErrPermission)
 		}
 	}
+	return network.DialFrom(ctx, o.egress, proto, to)
+}
+
+func (o *outbound) dialFlow(proto string, id stack.TransportEndpointID) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 	defer cancel()
-	return network.DialFrom(ctx, o.egress, proto, netip.AddrPortFrom(addr, id.LocalPort))
+	return o.dial(ctx, proto, netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
+}
+
+// serveEgress runs the cluster's egress node, for the life of the process.
+func (c *cluster) serveEgress(ns, egress *os.File, policy network.Config) error {
+	authority, err := config.OpenCluster(c.dir)
+	if err != nil {
+		return err
+	}
+	f, err := authority.Issue(pki.Egress, config.NodeName(pki.Egress, 1), hubAddr.String())
+	if err != nil {
+		return err
+	}
+	node, err := f.EgressNode()
+	if err != nil {
+		return err
+	}
+	o := &outbound{egress: egress, policy: policy}
+	node.Dial = func(ctx context.Context, to netip.AddrPort) (net.Conn, error) { return o.dial(ctx, "tcp", to) }
+	err = network.Enter(ns, func() (err error) {
+		node.Listener, err = net.Listen("tcp4", egressAddr.String())
+		return err
+	})
+	if err == nil {
+		go func() { slog.Error("the egress node has failed", "error", relay.RunEgress(context.Background(), node)) }()
+	}
+	return err
 }
 
 // carryTCP answers the handshake only once the far end has, so that a refusal
 // is seen as one.
 func (o *outbound) carryTCP(r *tcp.ForwarderRequest) {
-	far, err := o.dial("tcp", r.ID())
+	far, err := o.dialFlow("tcp", r.ID())
 	if err != nil {
 		r.Complete(true)
 		return
@@ -151,7 +175,7 @@ func (o *outbound) carryUDP(r *udp.ForwarderRequest) {
 	go func() {
 		defer func() { <-o.flows }()
 		defer near.Close()
-		far, err := o.dial("udp", id)
+		far, err := o.dialFlow("udp", id)
 		if err != nil {
 			return
 		}

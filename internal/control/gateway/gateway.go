@@ -53,6 +53,7 @@ type Config struct {
 type gateway struct {
 	// ctx ends once the gateway has stopped waiting for its connections.
 	ctx         context.Context
+	reset       context.CancelCauseFunc
 	controllers *rpc.Controllers
 	control     stetv1connect.ControlServiceClient
 	probes      *http.Transport
@@ -102,7 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(tunnel.ErrReset)
 	g := &gateway{
-		ctx:         lasting,
+		ctx: lasting, reset: stop,
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
 		routes: map[string]*route{}, log: rpc.DebugLog(), failures: newFailures(), origins: origins,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/http/httputil"
@@ -170,7 +171,9 @@ type sender struct {
 
 func (s sender) RoundTrip(r *http.Request) (res *http.Response, err error) {
 	var sent atomic.Bool
+	var actor net.Conn
 	r = r.WithContext(httptrace.WithClientTrace(trackSending(r.Context(), &sent), &httptrace.ClientTrace{
+		GotConn: func(got httptrace.GotConnInfo) { actor = got.Conn },
 		// It runs before the proxy's own hook, which passes the reply on.
 		Got1xxResponse: func(_ int, h textproto.MIMEHeader) error { s.confine(http.Header(h)); return nil },
 	}))
@@ -186,6 +189,8 @@ func (s sender) RoundTrip(r *http.Request) (res *http.Response, err error) {
 		res.Trailer.Del("Set-Cookie")
 		if res.StatusCode != http.StatusSwitchingProtocols {
 			res.Body = cookielessTrailer{res.Body, res}
+		} else if body, ok := res.Body.(io.ReadWriteCloser); ok {
+			res.Body = &upgraded{ReadWriteCloser: body, client: clientOf(r), actor: actor}
 		}
 	}
 	return res, err

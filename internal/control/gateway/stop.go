@@ -11,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
 // DefaultStopTimeout is how long a gateway that is asked to stop waits for its connections.
@@ -23,6 +24,7 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 		defer g.busy.Add(-1)
 		g.ServeHTTP(w, r)
 	}))
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, clientKey{}, c) }
 	defer server.Close()
 	failed := make(chan error, 1)
 	go func() { failed <- rpc.ServeOn(server, l) }()
@@ -34,11 +36,18 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 	waiting, cancel := context.WithTimeout(g.ctx, cmp.Or(timeout, DefaultStopTimeout))
 	defer cancel()
 	err := server.Shutdown(waiting)
-	for err == nil && g.busy.Load() > 0 {
-		err = timers.Sleep(waiting, 20*time.Millisecond)
-	}
-	if err != nil {
+	if err != nil || !g.awaitIdle(waiting) {
 		slog.Warn("the time to stop is up: resetting the connections that are left")
+		g.reset(tunnel.ErrReset)
+		told, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+		defer cancel()
+		g.awaitIdle(told)
 	}
 	return nil
+}
+
+func (g *gateway) awaitIdle(ctx context.Context) bool {
+	for g.busy.Load() > 0 && timers.Sleep(ctx, 20*time.Millisecond) == nil {
+	}
+	return g.busy.Load() == 0
 }

@@ -28,14 +28,14 @@ type Tracker struct {
 // A capture is one call of Capture.
 type capture struct {
 	*Tracker
-	sb     *sandbox.Sandbox
-	procs  []*tracee.Process
-	diag   diagSocket
-	nsPids map[int]int // by host pid
-	passed func(fd int) (int, error)
-	shield nscall.Shield
-	carry  *Carry
-	notes  map[uint64][]byte // of the relayed sockets, by inode
+	sb      *sandbox.Sandbox
+	procs   []*tracee.Process
+	diag    diagSocket
+	nsPids  map[int]int // by host pid
+	passed  func(fd int) (int, error)
+	shield  nscall.Shield
+	carry   *Carry
+	relayed map[uint64]End // by inode
 
 	state    State
 	todo     []Socket
@@ -69,7 +69,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 		return &State{}, nil
 	}
 	c := &capture{
-		Tracker: t, sb: sb, procs: procs, passed: passed, lastID: firstCapturedID, shield: procs[0].Shield, carry: carry, notes: map[uint64][]byte{},
+		Tracker: t, sb: sb, procs: procs, passed: passed, lastID: firstCapturedID, shield: procs[0].Shield, carry: carry, relayed: map[uint64]End{},
 		nsPids: map[int]int{}, holders: map[uint64]int{}, inFlight: map[uint64]int{},
 		fresh: map[kind][][]byte{}, dumps: map[kind][]inetEntry{},
 	}

@@ -16,6 +16,8 @@ type End struct {
 	FD int
 	// Note is the worker's own, and comes back from a restore. It must not be empty.
 	Note []byte
+	// Local and Remote are set for a socket outside the actor's namespace: its addresses as the actor sees them.
+	Local, Remote netip.AddrPort
 }
 
 // A Carry has a cut keep the actor's connections to the outside, for a move.
@@ -24,7 +26,7 @@ type End struct {
 // ends and their bytes. Of a direct one the cut saves only what the program can see, and leaves the
 // bytes where they are: that socket stays behind, for the caller to relay to its restored likeness.
 type Carry struct {
-	// Relayed holds the worker's sockets in the actor's namespace. Nothing may use them during the cut.
+	// Relayed holds the worker's sockets. Nothing may use them during the cut.
 	Relayed []End
 	// Note describes a direct connection.
 	Note func(remote netip.AddrPort) []byte
@@ -46,7 +48,7 @@ func (c *capture) enqueueRelayed() error {
 		if err := unix.Fstat(e.FD, &st); err != nil {
 			return err
 		}
-		c.notes[st.Ino] = e.Note
+		c.relayed[st.Ino] = e
 		c.enqueue(Socket{Inode: st.Ino, FD: e.FD, NSPid: 1})
 	}
 	return nil
@@ -80,7 +82,7 @@ func (c *capture) takeDirect() error {
 			return fmt.Errorf("keep the connection to %v: %w", t.Remote, err)
 		}
 		t.Note = c.carry.Note(t.Remote)
-		c.carry.Direct = append(c.carry.Direct, End{fd, t.Note})
+		c.carry.Direct = append(c.carry.Direct, End{FD: fd, Note: t.Note})
 	}
 	return nil
 }
@@ -137,7 +139,7 @@ func dropped(saved []*TCP) (all []*TCP) {
 func (r *Restored) takeRelayed() (ends []End) {
 	for _, t := range r.tcp {
 		if t.relayed() {
-			ends = append(ends, End{r.fds[t.ID], t.Note})
+			ends = append(ends, End{FD: r.fds[t.ID], Note: t.Note})
 			delete(r.fds, t.ID)
 		}
 	}

@@ -91,7 +91,11 @@ func (c *capture) addTCP(fd int, com Common) error {
 	if err != nil {
 		return err
 	}
-	saved := &TCP{Common: com, Local: t.local, Remote: t.remote, Marked: mark == OutsideMark, Note: c.notes[com.ID]}
+	end := c.relayed[com.ID]
+	if end.Local.IsValid() {
+		t = tuple{end.Local, end.Remote}
+	}
+	saved := &TCP{Common: com, Local: t.local, Remote: t.remote, Marked: mark == OutsideMark, Note: end.Note}
 	c.tcp = append(c.tcp, &tcpSocket{TCP: saved, fd: fd, info: info})
 	_, err = c.freshOptions(com.kind()) // while this thread is in the namespace
 	return err
@@ -223,8 +227,8 @@ func (c *capture) saveUnconnected(t *tcpSocket) error {
 func (c *capture) saveSingle(t *tcpSocket) error {
 	var peer inetEntry
 	var err error
-	direct := !t.tuple().inside() && !t.Marked
-	outside := t.Note == nil && (direct || t.Marked)
+	direct := t.Note == nil && !t.Marked && !t.tuple().inside()
+	outside := direct || t.Note == nil && t.Marked
 	if !outside {
 		if peer, err = c.findTCP(t.tuple().reverse()); err != nil {
 			return err

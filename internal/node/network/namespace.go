@@ -96,6 +96,19 @@ func Netlink(ns *os.File, f func(*netlink.Handle) error) error {
 	return f(h)
 }
 
+// IsOwn reports whether the namespace ns takes an address for its own, or for a broadcast.
+func IsOwn(ns *os.File, addr netip.Addr) (own bool, err error) {
+	err = Netlink(ns, func(h *netlink.Handle) error {
+		routes, err := h.RouteGet(addr.AsSlice())
+		if errors.Is(err, unix.ENETUNREACH) {
+			return nil
+		}
+		own = err == nil && routes[0].Type != unix.RTN_UNICAST
+		return err
+	})
+	return own, err
+}
+
 // RemoveLink deletes the named link, if it exists.
 func RemoveLink(h *netlink.Handle, name string) error {
 	link, err := h.LinkByName(name)

@@ -51,6 +51,8 @@ type Config struct {
 	Deny []netip.Prefix
 	// Resolvers answer actors' DNS queries. Empty means the host's.
 	Resolvers []netip.AddrPort
+	// Intercept has actors' TCP connections wait for the worker: see Node.Intercept.
+	Intercept bool
 	// Namespace is the worker's network namespace. Nil means the caller's.
 	Namespace *os.File
 }
@@ -61,6 +63,8 @@ type Node struct {
 	config Config
 	ns     *os.File
 	dns    *Resolver
+	// interceptor is nil unless the configuration asks for it.
+	interceptor *interceptor
 
 	// restricted holds the slots that have rules of their own.
 	restricted sync.Map
@@ -100,13 +104,19 @@ func Open(c Config) (*Node, error) {
 	if n.dns, err = ServeDNS(n.ns, netip.AddrPortFrom(gateway, 0), n.ns, c.Resolvers); err != nil {
 		return nil, err
 	}
+	if c.Intercept {
+		if n.interceptor, err = newInterceptor(n); err != nil {
+			return nil, errors.Join(err, n.dns.Close())
+		}
+	}
 	err = Enter(n.ns, func() error {
-		if err := installRules(c, n.dns); err != nil {
+		if err := installRules(c, n.dns, n.interceptor); err != nil {
 			return fmt.Errorf("install nftables rules: %w", err)
 		}
 		return EnableForwarding()
 	})
 	if err != nil {
+		n.interceptor.close()
 		return nil, errors.Join(err, n.dns.Close())
 	}
 	return n, nil
@@ -202,6 +212,7 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 		raise(inside, far, netip.PrefixFrom(Address, 30)),
 		outside.RouteAdd(&netlink.Route{LinkIndex: near.Index, Scope: netlink.SCOPE_LINK, Dst: IPNet(netip.PrefixFrom(slotAddr(slot), 32))}),
 		inside.RouteAdd(&netlink.Route{LinkIndex: far.Attrs().Index, Gw: gateway.AsSlice()}),
+		Enter(netns, boundReceiveBuffers),
 		// Last, so that a link that carries its actor's name is whole.
 		outside.LinkSetAlias(near, id),
 	)
@@ -209,6 +220,12 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 		return nil, err
 	}
 	return &Link{Name: near.Name, Index: near.Index, node: n, slot: slot}, nil
+}
+
+// boundReceiveBuffers keeps the calling thread's namespace to the limit that Linux had before 6.16,
+// which is a fifth of the present one. A download that stalls holds that much of the host's socket memory.
+func boundReceiveBuffers() error {
+	return os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", []byte("4096 131072 6291456"), 0)
 }
 
 // raise brings up one end of a link with addr as its only address.
@@ -261,6 +278,7 @@ func (n *Node) Close() error {
 	if err == nil && len(links) == 0 {
 		err = Enter(n.ns, removeRules)
 	}
+	n.interceptor.close()
 	return errors.Join(err, n.dns.Close())
 }
 

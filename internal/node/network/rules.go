@@ -24,7 +24,7 @@ func table() *nftables.Table {
 }
 
 // installRules replaces the table in the calling thread's namespace at once.
-func installRules(c Config, dns *Resolver) error {
+func installRules(c Config, dns *Resolver, intercept *interceptor) error {
 	conn, t := new(nftables.Conn), table()
 	conn.AddTable(t)
 	conn.DelTable(t)
@@ -82,6 +82,8 @@ func installRules(c Config, dns *Resolver) error {
 			exprs{&expr.Immediate{Register: 1, Data: port}, &expr.Redir{RegisterProtoMin: 1}})
 		rule(fromActor, toGateway, matchProto(proto), matchTransport(2, port...), accept)
 	}
+	// An intercepted connection may lead to the port of an earlier worker.
+	rule(fromActor, toGateway, matchConntrack(expr.CtKeySTATUS, translatedDestination), accept)
 	rule(fromActor, refuse)
 
 	policy := chain("policy", "", nil, 0)
@@ -100,6 +102,19 @@ func installRules(c Config, dns *Resolver) error {
 	rule(toActor, drop)
 
 	rule = chain("outbound", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, *nftables.ChainPriorityNATSource)
+	if intercept != nil {
+		marked := func(mark uint32) exprs {
+			return matchMeta(expr.MetaKeyMARK, binary.NativeEndian.AppendUint32(nil, mark)...)
+		}
+		rule(fromActor, ipv4, matchProto(unix.IPPROTO_TCP), matchSYN(),
+			exprs{&expr.Log{Key: 1<<unix.NFTA_LOG_GROUP | 1<<unix.NFTA_LOG_QTHRESHOLD, Group: logGroup, QThreshold: 1}}, drop)
+		rule(marked(markPass), ipv4, exprs{&expr.Masq{}})
+		chain("intercepted", nftables.ChainTypeNAT, nftables.ChainHookOutput, *nftables.ChainPriorityNATDest)(marked(markRelay), ipv4, exprs{
+			&expr.Immediate{Register: 1, Data: gateway.AsSlice()},
+			&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, intercept.port)},
+			&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1, RegProtoMin: 2},
+		})
+	}
 	rule(fromActor, ipv4, exprs{&expr.Masq{}})
 	return conn.Flush()
 }
@@ -147,10 +162,26 @@ func matchTransport(offset uint32, want ...byte) exprs {
 	}
 }
 
-func matchState(states uint32) exprs {
+// matchSYN matches the first packet of a TCP connection.
+func matchSYN() exprs {
+	const flags, fin, syn, rst, ack = 13, 0x1, 0x2, 0x4, 0x10
 	return exprs{
-		&expr.Ct{Key: expr.CtKeySTATE, Register: 1},
-		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: binary.NativeEndian.AppendUint32(nil, states), Xor: make([]byte, 4)},
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: flags, Len: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{fin | syn | rst | ack}, Xor: []byte{0}},
+		&expr.Cmp{Register: 1, Data: []byte{syn}},
+	}
+}
+
+// translatedDestination is IPS_DST_NAT, a bit of a connection's status.
+const translatedDestination = 1 << 5
+
+func matchState(states uint32) exprs { return matchConntrack(expr.CtKeySTATE, states) }
+
+// matchConntrack matches packets whose connection has any of the bits.
+func matchConntrack(key expr.CtKey, bits uint32) exprs {
+	return exprs{
+		&expr.Ct{Key: key, Register: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: binary.NativeEndian.AppendUint32(nil, bits), Xor: make([]byte, 4)},
 		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: make([]byte, 4)},
 	}
 }

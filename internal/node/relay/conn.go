@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -28,7 +29,7 @@ type role string
 
 const (
 	inbound   role = "inbound"   // a gateway, which calls this worker
-	outbound  role = "outbound"  // the worker that forwards it, which this one calls
+	outbound  role = "outbound"  // the egress node or worker that forwards it, which this one calls
 	forwarded role = "forwarded" // the actor's present worker, which calls this one
 )
 
@@ -43,6 +44,9 @@ type record struct {
 	// Remote is the far end of a connection that is not inbound, and Forwarder the address of the worker that has it.
 	Remote    netip.AddrPort `cbor:",omitzero"`
 	Forwarder string         `cbor:",omitempty"`
+	// Egress says that Forwarder is an egress node, and Port is then the actor's own.
+	Egress bool   `cbor:",omitempty"`
+	Port   uint16 `cbor:",omitempty"`
 	// Kept and Delivered were the stream's offsets when the socket's counters were At.
 	Kept, Delivered uint64
 	At              counters
@@ -63,6 +67,11 @@ type conn struct {
 	end tunnel.End
 	// calls takes the connections on which the peer wants to carry on.
 	calls chan net.Conn
+	// first, if not nil, is the connection for its first session.
+	first net.Conn
+
+	// waiting says that it has no session.
+	waiting atomic.Bool
 
 	// stop ends serve, which then closes stopped. The conn's owner guards both.
 	stop    context.CancelCauseFunc
@@ -140,7 +149,8 @@ func (c *conn) start(ctx context.Context, wait time.Duration, dial func(context.
 }
 
 func (c *conn) serve(ctx context.Context, wait time.Duration, dial func(context.Context) (net.Conn, error)) (err error) {
-	for next := net.Conn(nil); ; {
+	next := c.first
+	for c.first = nil; ; {
 		if next == nil {
 			if next, err = c.awaitPeer(ctx, wait, dial); err != nil {
 				return err
@@ -166,6 +176,8 @@ func (c *conn) serve(ctx context.Context, wait time.Duration, dial func(context.
 func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, wait, errAbandoned)
 	defer cancel()
+	c.waiting.Store(true)
+	defer c.waiting.Store(false)
 	if dial != nil {
 		return dial(ctx)
 	}
@@ -197,7 +209,7 @@ func (c *conn) run(ctx context.Context, transport net.Conn) (next net.Conn, err 
 }
 
 // answer gives the connection to a peer that has called. Stopped is the conn's at the time of the call.
-func (c *conn) answer(stopped <-chan struct{}, accept Accept) error {
+func (c *conn) answer(stopped <-chan struct{}, accept tunnel.Accepter) error {
 	transport, err := accept()
 	if err != nil {
 		return err

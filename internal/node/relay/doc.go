@@ -4,15 +4,15 @@
 //
 //	inbound    gateway ══ stream ══ socket ── actor
 //	outbound   far end ── socket ══ stream ══ socket ── actor
-//	                     (forwarded, on the worker where the actor made the connection)
+//	                     (forwarded, on the node where the connection was made)
 //
-// A connection that an actor makes is direct, and unknown here, until the actor first moves.
-// Its old worker then keeps the actor's own socket, and forwards it for as long as it lasts.
+// That node is an egress node, if the worker has one that answers. Otherwise the connection is direct,
+// and unknown here until the actor first moves. Its old worker then keeps the actor's own socket.
 //
 // All of a connection's state is in the kernel. A byte stays in the socket that it arrived at
 // until the other node has put it into its own, and the socket's counters give the offsets. So a
 // cut for a move saves the worker's socket like any of the actor's, and a process that merely
 // holds the sockets is enough for the next worker to carry on after a crash.
 //
-// Lock order: Node.mu, Set.mu, then any other.
+// Lock order: Set.joining, Node.mu, Set.mu, then any other.
 package relay

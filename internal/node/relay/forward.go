@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -49,6 +50,7 @@ func (r reason) Is(target error) bool { return target == tunnel.ErrReset }
 
 const (
 	errDeadline reason = "it was still open at the drain's deadline"
+	errOrphaned reason = "the actor was lost or stopped while it moved"
 	errLapsed   reason = "the worker that forwarded it lost its lease"
 )
 
@@ -146,7 +148,10 @@ func (n *Node) keepLocked(k *keptLink, netns *os.File, wait time.Duration) {
 		for closing && timers.Sleep(n.ctx, flushStep) == nil {
 			closing = n.stillClosing(k, netns)
 		}
+		served, done := context.WithCancel(n.ctx)
+		go n.watchOrphans(served, k)
 		serving.Wait()
+		done()
 		n.mu.Lock()
 		unused := len(k.conns) == 0
 		if unused {
@@ -160,6 +165,27 @@ func (n *Node) keepLocked(k *keptLink, netns *os.File, wait time.Duration) {
 			slog.Error("remove the link of a moved actor", "actor", k.actor, "error", err)
 		}
 	})
+}
+
+// watchOrphans resets the connections that wait for an instance which will never come.
+func (n *Node) watchOrphans(ctx context.Context, k *keptLink) {
+	for timers.Sleep(ctx, silence) == nil {
+		waiting := map[uint64][]*conn{}
+		n.mu.Lock()
+		for _, c := range k.conns {
+			if c.waiting.Load() {
+				waiting[c.caller] = append(waiting[c.caller], c.conn)
+			}
+		}
+		n.mu.Unlock()
+		for epoch, conns := range waiting {
+			if n.config.Lost(ctx, k.actor, epoch) {
+				for _, c := range conns {
+					c.stop(errOrphaned)
+				}
+			}
+		}
+	}
 }
 
 // stillClosing looks at the sockets that the actor had closed, and reports whether any is left.
@@ -228,7 +254,7 @@ func (n *Node) Forwarded() []Forwarded {
 
 // ResumeForwarded carries a forwarded stream on, for an instance of its actor.
 // The error is tunnel.ErrReset if it is gone or a later instance has called, or ErrLater.
-func (n *Node) ResumeForwarded(id string, epoch uint64, stream string, accept Accept) error {
+func (n *Node) ResumeForwarded(id string, epoch uint64, stream string, accept tunnel.Accepter) error {
 	c, err := n.findForwarded(id, epoch, stream)
 	if err != nil {
 		return err

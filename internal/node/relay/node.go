@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -21,11 +22,16 @@ type Config struct {
 	// Address is where other workers reach it, and TLS how it calls them.
 	Address string
 	TLS     *tls.Config
+	// Egress lists the host:port of egress nodes, and EgressTLS is how it calls them. Network must then intercept.
+	Egress    []string
+	EgressTLS *tls.Config
 	// Network and Fence have the links of its actors. Without them nothing is forwarded.
 	Network *network.Node
 	Fence   *fence.Fence
 	// Live reports whether it has the lease at this instant.
 	Live func(lease string) bool
+	// Lost reports whether it is certain that no instance carries on from that epoch of an actor.
+	Lost func(ctx context.Context, id string, epoch uint64) bool
 	// Changed is called when Forwarded would return something else.
 	Changed func()
 }
@@ -34,6 +40,7 @@ type Config struct {
 type Node struct {
 	config Config
 	holder *holder
+	egress *egressList
 	// ctx ends, with tunnel.ErrPaused as its cause, when the worker stops.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -54,6 +61,7 @@ type Node struct {
 // The program's main function must call reexec.Init.
 func Open(config Config) (_ *Node, err error) {
 	n := &Node{config: config, sets: map[*Set]bool{}, links: map[string]*keptLink{}}
+	n.egress = &egressList{addresses: config.Egress, shunned: map[string]time.Time{}}
 	var found []held
 	if config.Dir != "" {
 		if n.holder, found, err = openHolder(config.Dir); err != nil {
@@ -75,6 +83,9 @@ func Open(config Config) (_ *Node, err error) {
 		}
 	}
 	n.recoverLinks(forwarding)
+	if config.Network != nil {
+		config.Network.Intercept(n.intercepted)
+	}
 	return n, nil
 }
 

@@ -25,9 +25,6 @@ import (
 // ErrLater means that a stream cannot be carried on here at present.
 var ErrLater = errors.New("the connection is on its way")
 
-// An Accept agrees to a peer's request, and returns its connection.
-type Accept func() (tunnel.Conn, error)
-
 // An Actor is the instance that a Set belongs to.
 type Actor interface {
 	// Heard reports whether the instance may act and be heard at this instant.
@@ -47,6 +44,11 @@ type Set struct {
 	// ctx ends, with tunnel.ErrReset as its cause, when the connections must.
 	ctx   context.Context
 	reset context.CancelCauseFunc
+
+	// heirless says that it began with no connection.
+	heirless bool
+	// joining is held for reading while a connection of the actor's is completed.
+	joining sync.RWMutex
 
 	// left says that the node has its direct connections. Node.mu guards it.
 	left bool
@@ -85,6 +87,7 @@ func (n *Node) NewSet(id string, epoch uint64, actor Actor, durable bool, arrive
 			slog.Error("a connection is lost in a move", "actor", id, "error", err)
 		}
 	}
+	s.heirless = len(s.conns) == 0
 	return s
 }
 
@@ -169,6 +172,10 @@ func (s *Set) remove(c *conn, orderly bool) {
 
 func (s *Set) callForwarder(ctx context.Context, c *conn) (net.Conn, error) {
 	forwarder := tunnel.Instance{Address: c.Forwarder, ID: s.id, Epoch: s.epoch}
+	config := s.node.config.TLS
+	if c.Egress {
+		config = s.node.config.EgressTLS
+	}
 	pace := &backoff.ExponentialBackOff{InitialInterval: 5 * time.Millisecond, MaxInterval: 200 * time.Millisecond, Multiplier: 2, RandomizationFactor: 0.3}
 	return backoff.Retry(ctx, func() (net.Conn, error) {
 		if !s.actor.Heard() {
@@ -176,7 +183,7 @@ func (s *Set) callForwarder(ctx context.Context, c *conn) (net.Conn, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, silence)
 		defer cancel()
-		transport, err := forwarder.ResumeForwarded(ctx, s.node.config.TLS, c.Stream)
+		transport, err := forwarder.ResumeForwarded(ctx, config, c.Stream)
 		if errors.Is(err, tunnel.ErrReset) {
 			err = backoff.Permanent(err)
 		}
@@ -186,7 +193,7 @@ func (s *Set) callForwarder(ctx context.Context, c *conn) (net.Conn, error) {
 
 // Open takes over a new connection to the actor, and joins it to the gateway that has asked for it.
 // For a gateway that names no stream, it returns only once the connection has ended.
-func (s *Set) Open(stream string, toActor net.Conn, accept Accept) error {
+func (s *Set) Open(stream string, toActor net.Conn, accept tunnel.Accepter) error {
 	fd, err := release(toActor)
 	if err != nil {
 		return err
@@ -224,7 +231,7 @@ func release(conn net.Conn) (fd int, err error) {
 	return fd, errors.Join(closed, err)
 }
 
-func (s *Set) joinBare(c *conn, accept Accept) error {
+func (s *Set) joinBare(c *conn, accept tunnel.Accepter) error {
 	s.node.holder.drop(c.key)
 	s.gate(c)
 	gateway, err := accept()
@@ -239,7 +246,7 @@ func (s *Set) joinBare(c *conn, accept Accept) error {
 }
 
 // Resume carries an inbound stream on. The error is tunnel.ErrReset if that is gone, or ErrLater.
-func (s *Set) Resume(stream string, accept Accept) error {
+func (s *Set) Resume(stream string, accept tunnel.Accepter) error {
 	s.mu.Lock()
 	c, running := s.conns[stream], s.running
 	if !running || c == nil || c.Role != inbound {
@@ -256,6 +263,8 @@ func (s *Set) Resume(stream string, accept Accept) error {
 
 // pause stops every connection, and tells its peer to wait.
 func (s *Set) pause() {
+	s.joining.Lock()
+	defer s.joining.Unlock()
 	s.mu.Lock()
 	var stopping []chan struct{}
 	for _, c := range s.conns {
@@ -293,7 +302,11 @@ func (s *Set) Pack() {
 		r.Epoch, r.At = s.epoch+1, counters{}
 		r.Kept, r.Delivered = c.socket.Offsets()
 		_ = c.socket.control(func(fd int) error { // It stays open until the set starts or ends.
-			s.carry.Relayed = append(s.carry.Relayed, sockets.End{FD: fd, Note: r.encode()})
+			end := sockets.End{FD: fd, Note: r.encode()}
+			if r.Egress {
+				end.Local, end.Remote = r.Remote, netip.AddrPortFrom(network.Address, r.Port)
+			}
+			s.carry.Relayed = append(s.carry.Relayed, end)
 			return nil
 		})
 	}

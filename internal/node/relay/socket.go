@@ -73,6 +73,20 @@ func (s *socket) fixBuffers(receive int) error {
 	})
 }
 
+// boundFar fixes how much a socket that faces another host holds for a peer that has stalled. The window can only grow.
+func (s *socket) boundFar(window int) error {
+	return s.control(func(fd int) error {
+		const receiveLocked = 2
+		// Without privilege, only a high low-water mark enlarges the buffer beyond the host's small limit.
+		return errors.Join(
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, window),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, receiveLocked),
+			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, sendBuffer))
+	})
+}
+
 // undoOptions takes from a socket that was the actor's whatever would hold bytes back or hide them.
 func (s *socket) undoOptions() error {
 	return s.control(func(fd int) error {

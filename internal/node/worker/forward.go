@@ -4,22 +4,30 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/node/relay"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // openRelay takes over the connections that the last worker has left.
 func (w *worker) openRelay() (err error) {
 	config := w.Config.relay
 	config.Address, config.TLS, config.Changed = w.Advertise, w.Identity.ClientTLS(pki.Worker), w.changed
-	config.TLS.NextProtos = []string{"http/1.1"}
+	config.EgressTLS = w.Identity.ClientTLS(pki.Egress)
 	config.Live = func(lease string) bool {
 		t := w.currentTenure()
 		return t.lease == lease && t.live()
+	}
+	config.Lost = func(ctx context.Context, id string, epoch uint64) bool {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		h, err := w.repo.Head(ctx, id)
+		return err == nil && (h.State != snapshot.Active || slices.ContainsFunc(h.Losses, func(l snapshot.Loss) bool { return l.Epoch >= epoch }))
 	}
 	w.relay, err = relay.Open(config)
 	return err

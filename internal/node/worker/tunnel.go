@@ -2,11 +2,9 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -107,7 +105,7 @@ func (w *worker) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 	if stream == "" || w.Config.relay.Network == nil { // One side or the other could not carry it on.
 		stream, reply = "", tunnel.Switching
 	}
-	upgrade(rw, reply, func(accept relay.Accept) error {
+	tunnel.Serve(rw, reply, func(accept tunnel.Accepter) error {
 		toActor, err := r.Dial(req.Context(), int(port))
 		if err != nil {
 			return err
@@ -118,31 +116,13 @@ func (w *worker) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 
 func (w *worker) serveResume(rw http.ResponseWriter, req *http.Request) {
 	if r := w.admit(rw, req); r != nil {
-		upgrade(rw, tunnel.Streaming, func(accept relay.Accept) error { return r.connections.Resume(req.PathValue("stream"), accept) })
+		tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error { return r.connections.Resume(req.PathValue("stream"), accept) })
 	}
 }
 
 func (w *worker) serveForwarded(rw http.ResponseWriter, req *http.Request) {
 	epoch, _ := strconv.ParseUint(req.PathValue("epoch"), 10, 64) // No stream is for epoch 0.
-	upgrade(rw, tunnel.Streaming, func(accept relay.Accept) error {
+	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
 		return w.relay.ResumeForwarded(req.PathValue("id"), epoch, req.PathValue("stream"), accept)
 	})
-}
-
-// upgrade lets join take over a request's connection, and answers with its error if it does not.
-func upgrade(rw http.ResponseWriter, reply string, join func(relay.Accept) error) {
-	taken := false
-	err := join(func() (tunnel.Conn, error) {
-		taken = true
-		return tunnel.Accept(rw, reply)
-	})
-	switch {
-	case taken:
-	case errors.Is(err, syscall.ECONNREFUSED):
-		rw.WriteHeader(http.StatusBadGateway)
-	case errors.Is(err, tunnel.ErrReset):
-		rw.WriteHeader(http.StatusGone)
-	default:
-		rw.WriteHeader(http.StatusServiceUnavailable)
-	}
 }

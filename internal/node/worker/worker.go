@@ -45,6 +45,8 @@ type Config struct {
 	Store       blob.Config
 	Identity    *pki.Identity
 	Network     network.Config
+	// Egress lists the host:port of the egress nodes through which actors connect to the outside.
+	Egress []string
 	// Hide lists host paths, besides Dir, that actors must not see, such as those of credentials.
 	Hide []string
 	// Memory, if not 0, bounds the bytes in use by actors up to which the node takes more.
@@ -99,11 +101,12 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	config.Network.Intercept = len(config.Egress) > 0
 	host, err := openHost(config)
 	if err != nil {
 		return err
 	}
-	config.relay = relay.Config{Dir: config.Dir, Network: host.network, Fence: host.Fence}
+	config.relay = relay.Config{Dir: config.Dir, Egress: config.Egress, Network: host.network, Fence: host.Fence}
 	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(store), host.network); err == nil {
 		err = RunOn(ctx, config, host, store)
 	}

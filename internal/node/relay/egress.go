@@ -1,0 +1,251 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/network"
+)
+
+const (
+	// DefaultStopTimeout is how long an egress node that is asked to stop waits for its connections.
+	DefaultStopTimeout = 5 * time.Minute
+	// connectTime is how long it waits for a far end to answer.
+	connectTime = 10 * time.Second
+	// A far end may be a usualWindow ahead of its actor. Up to maxBulk connections of an actor that
+	// have carried as much get a bulkWindow. So an actor that stops reading holds little of the node's memory.
+	usualWindow, bulkWindow, maxBulk = tunnel.Window, 8 << 20, 4
+	// rememberFor is how long the epoch of an actor without connections is kept. Every lease has ended by then.
+	rememberFor = time.Minute
+)
+
+// EgressConfig describes one egress node.
+type EgressConfig struct {
+	// Listen is the host:port to bind, unless Listener is set.
+	Listen   string
+	Listener net.Listener
+	Identity *pki.Identity
+	// Dial, if not nil, connects in place of this host.
+	Dial func(ctx context.Context, to netip.AddrPort) (net.Conn, error)
+	// StopTimeout is 0 for the default.
+	StopTimeout time.Duration
+}
+
+// An egress makes actors' connections from an address that outlives their workers.
+type egress struct {
+	EgressConfig
+	// ctx ends once it has stopped waiting for its connections, and stopping when it begins to.
+	ctx, stopping context.Context
+	node          *Node // has no holder
+
+	mu     sync.Mutex
+	actors map[string]*egressActor
+}
+
+// An egressActor is what an egress node knows of an actor.
+type egressActor struct {
+	// floor is an epoch before which all instances are dead, with their connections.
+	floor uint64
+	conns map[string]*forwardedConn
+	bulk  int
+	// idle is when its last connection ended.
+	idle time.Time
+}
+
+// RunEgress serves workers until ctx ends, and then lets its connections finish.
+func RunEgress(ctx context.Context, config EgressConfig) (err error) {
+	if id := config.Identity; id == nil || id.Role != pki.Egress {
+		return errors.New("an egress node needs a certificate of role egress")
+	}
+	if config.Listener == nil {
+		if config.Listener, err = net.Listen("tcp", config.Listen); err != nil {
+			return err
+		}
+	}
+	if config.Dial == nil {
+		config.Dial = dialFromHost
+	}
+	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	e := &egress{EgressConfig: config, ctx: lasting, stopping: ctx, node: &Node{}, actors: map[string]*egressActor{}}
+	mux := http.NewServeMux()
+	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)
+	mux.HandleFunc(tunnel.ForwardPattern, e.serveResume)
+	go func() {
+		for timers.Sleep(ctx, rememberFor) == nil {
+			e.count()
+		}
+		giveUp := time.Now().Add(cmp.Or(config.StopTimeout, DefaultStopTimeout))
+		for e.count() > 0 && time.Now().Before(giveUp) {
+			time.Sleep(50 * time.Millisecond)
+		}
+		stop(reason("its egress node has stopped"))
+	}()
+	err = rpc.Serve(lasting, config.Listener, config.Identity.ServerTLS(pki.Worker), mux)
+	for stop(reason("its egress node has failed")); e.count() > 0; { // Both ends of each are being told.
+		time.Sleep(10 * time.Millisecond)
+	}
+	return err
+}
+
+// dialFromHost leaves the policy to the worker, except for what only this host can know.
+func dialFromHost(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+	anywhere := network.Config{Allow: []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0)}}
+	if own, err := network.IsOwn(nil, to.Addr()); err != nil || own || !anywhere.Permits(to.Addr()) {
+		return nil, cmp.Or(err, fmt.Errorf("actors may not reach %v", to))
+	}
+	return network.DialFrom(ctx, nil, "tcp", to)
+}
+
+// count returns the number of connections, and forgets the actors that have long had none.
+func (e *egress) count() (n int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for id, a := range e.actors {
+		if n += len(a.conns); len(a.conns) == 0 && time.Since(a.idle) > rememberFor {
+			delete(e.actors, id)
+		}
+	}
+	return n
+}
+
+func (e *egress) actorLocked(id string) *egressActor {
+	if e.actors[id] == nil {
+		e.actors[id] = &egressActor{conns: map[string]*forwardedConn{}, idle: time.Now()}
+	}
+	return e.actors[id]
+}
+
+// admit reports whether an instance may connect. If it has inherited
+// no connection, those of all earlier ones are reset before it is heard.
+func (e *egress) admit(id string, epoch uint64, heirless bool) bool {
+	e.mu.Lock()
+	a := e.actorLocked(id)
+	var stopping []chan struct{}
+	if a.idle = time.Now(); heirless {
+		a.floor = max(a.floor, epoch)
+	}
+	for _, c := range a.conns {
+		if c.caller < a.floor {
+			c.stop(tunnel.ErrReset)
+			stopping = append(stopping, c.stopped)
+		}
+	}
+	admitted := epoch >= a.floor
+	e.mu.Unlock()
+	for _, stopped := range stopping {
+		<-stopped
+	}
+	return admitted
+}
+
+func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {
+	id, epoch := caller(req)
+	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
+		to, err := netip.ParseAddrPort(req.PathValue("to"))
+		switch {
+		case err != nil:
+			return tunnel.ErrRefused
+		case e.stopping.Err() != nil:
+			return ErrLater
+		case !e.admit(id, epoch, req.URL.Query().Has(tunnel.Heirless)):
+			return tunnel.ErrReset
+		}
+		c, err := e.connect(req.Context(), record{Role: forwarded, Stream: req.Header.Get(tunnel.StreamHeader), Actor: id, Epoch: epoch, Remote: to})
+		if err != nil {
+			return err
+		}
+		return c.answer(c.stopped, accept)
+	})
+}
+
+func caller(req *http.Request) (id string, epoch uint64) {
+	epoch, _ = strconv.ParseUint(req.PathValue("epoch"), 10, 64) // No stream is for epoch 0.
+	return req.PathValue("id"), epoch
+}
+
+func (e *egress) connect(ctx context.Context, r record) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTime)
+	defer cancel()
+	far, err := e.Dial(ctx, r.Remote)
+	if err != nil {
+		return nil, tunnel.ErrRefused
+	}
+	fd, err := release(far)
+	if err != nil {
+		return nil, err
+	}
+	c, err := e.node.newConn(r, fd)
+	if err != nil {
+		return nil, err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	a := e.actorLocked(r.Actor)
+	if err := c.socket.boundFar(usualWindow); err != nil || r.Epoch < a.floor || a.conns[r.Stream] != nil {
+		c.close(false)
+		return nil, cmp.Or(err, tunnel.ErrReset)
+	}
+	end := &farSocket{socket: c.socket, egress: e, actor: a}
+	a.conns[r.Stream], c.end = &forwardedConn{c, r.Epoch}, end
+	c.start(e.ctx, patience, nil, func(err error) {
+		if _, named := errors.AsType[reason](err); named || errors.Is(err, errAbandoned) {
+			slog.Warn("reset a connection", "actor", r.Actor, "remote", r.Remote, "cause", err)
+		}
+		c.close(err == nil)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(a.conns, r.Stream)
+		if a.idle = time.Now(); end.bulk {
+			a.bulk--
+		}
+	})
+	return c, nil
+}
+
+func (e *egress) serveResume(rw http.ResponseWriter, req *http.Request) {
+	id, epoch := caller(req)
+	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
+		e.mu.Lock()
+		c := e.actorLocked(id).conns[req.PathValue("stream")]
+		if c == nil || epoch < c.caller {
+			e.mu.Unlock()
+			return tunnel.ErrReset
+		}
+		c.caller = epoch
+		e.mu.Unlock()
+		return c.answer(c.stopped, accept)
+	})
+}
+
+// A farSocket gets a bulkWindow once it has shown that it needs one, if its actor may have another.
+type farSocket struct {
+	*socket
+	egress *egress
+	actor  *egressActor
+	bulk   bool
+}
+
+func (f *farSocket) Discard(offset uint64) error {
+	if offset > usualWindow && !f.bulk {
+		f.egress.mu.Lock()
+		if f.actor.bulk < maxBulk && f.boundFar(bulkWindow) == nil {
+			f.bulk = true
+			f.actor.bulk++
+		}
+		f.egress.mu.Unlock()
+	}
+	return f.socket.Discard(offset)
+}

@@ -1,0 +1,157 @@
+package relay
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/network"
+)
+
+const (
+	// maxOutbound bounds the connections that one actor has through egress nodes. Further ones are direct.
+	maxOutbound = 1024
+	// shunFor is how long an egress node that does not answer is left alone.
+	shunFor = 5 * time.Second
+	// handshakeTime bounds the wait for an actor that may have given up its attempt.
+	handshakeTime = 2 * time.Second
+)
+
+// An egressList is the egress nodes that a worker may use.
+type egressList struct {
+	addresses []string
+
+	mu      sync.Mutex
+	shunned map[string]time.Time
+}
+
+// candidates returns those that are worth a try, in random order.
+func (l *egressList) candidates() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	all := slices.DeleteFunc(slices.Clone(l.addresses), func(a string) bool { return time.Since(l.shunned[a]) < shunFor })
+	mathrand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+func (l *egressList) shun(address string, why error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.shunned[address]) > time.Minute {
+		slog.Warn("an egress node takes no connections", "address", address, "error", why)
+	}
+	l.shunned[address] = time.Now()
+}
+
+// intercepted makes an actor's connection through an egress node. If that
+// fails for any reason the actor connects by itself, and so learns the true answer.
+func (n *Node) intercepted(a *network.Attempt) {
+	s := n.runningSet(a.Actor)
+	if s == nil {
+		return
+	}
+	for _, address := range n.egress.candidates() {
+		if s.countOutbound() >= maxOutbound {
+			break
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, connectTime+patience)
+		stream, egress := rand.Text(), tunnel.Instance{Address: address, ID: s.id, Epoch: s.epoch}
+		transport, err := egress.Connect(ctx, n.config.EgressTLS, stream, a.To, s.heirless)
+		cancel()
+		switch {
+		case err == nil:
+			s.join(a, stream, transport)
+			return
+		case s.ctx.Err() != nil || errors.Is(err, tunnel.ErrReset): // A later instance has replaced it.
+			return
+		case errors.Is(err, tunnel.ErrRefused):
+			a.Pass()
+			return
+		}
+		n.egress.shun(address, err)
+	}
+	a.Pass()
+}
+
+// runningSet returns the set of an actor, which may have been thawed only just now. It is nil if there is none.
+func (n *Node) runningSet(id string) *Set {
+	for range 100 {
+		n.mu.Lock()
+		var found *Set
+		for s := range n.sets {
+			if s.id == id && !s.left {
+				found = s
+			}
+		}
+		n.mu.Unlock()
+		if found != nil && found.isRunning() && found.actor.Heard() {
+			return found
+		}
+		if timers.Sleep(n.ctx, 5*time.Millisecond) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *Set) isRunning() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.running
+}
+
+func (s *Set) countOutbound() (n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.conns {
+		if c.Role == outbound {
+			n++
+		}
+	}
+	return n
+}
+
+// join completes an attempt whose far end has answered. One that a move has overtaken is made again from the next worker.
+func (s *Set) join(a *network.Attempt, stream string, transport net.Conn) {
+	// No cut for a move may find the actor connected to a socket that the set lacks.
+	s.joining.RLock()
+	defer s.joining.RUnlock()
+	c, err := s.accept(a, record{
+		Role: outbound, Stream: stream, Actor: s.id, Epoch: s.epoch, Remote: a.To, Port: a.From,
+		Forwarder: transport.RemoteAddr().String(), Egress: true,
+	})
+	if err != nil {
+		tunnel.Refuse(transport)
+		return
+	}
+	c.first = transport
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.addLocked(c)
+	s.startLocked(c, patience)
+}
+
+func (s *Set) accept(a *network.Attempt, r record) (*conn, error) {
+	if !s.isRunning() {
+		return nil, ErrLater
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, handshakeTime)
+	defer cancel()
+	toActor, err := a.Accept(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fd, err := release(toActor)
+	if err != nil {
+		return nil, err
+	}
+	return s.node.newConn(r, fd)
+}
