@@ -32,8 +32,8 @@ func (a *app) issue() *cobra.Command {
 		Use:   "issue ROLE NAME [HOST...]",
 		Short: "Make the bundle with which a node joins, or a user connects",
 		Long: `Make a bundle: one private file with credentials and settings. ROLE is worker,
-store, gateway, controller, admin, or monitor, who can read only metrics. Other
-nodes reach a node at its first HOST.`,
+store, gateway, egress, controller, admin, or monitor, who can read only metrics.
+Other nodes reach a node at its first HOST.`,
 		Example: "  stet issue worker worker-9 10.0.0.9 --token\n  stet issue admin ci --file ci.yaml",
 		Args:    arguments(2, many),
 		RunE: func(cmd *cobra.Command, args []string) error {
