@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer g.probes.CloseIdleConnections()
 	g.tunnelTLS.NextProtos = []string{"http/1.1"}
-	l, err := net.Listen("tcp", config.Listen)
+	l, err := (&net.ListenConfig{Control: boundUnsent}).Listen(ctx, "tcp", config.Listen)
 	if err != nil {
 		return err
 	}

@@ -90,8 +90,8 @@ func (s *socket) boundFar(window int) error {
 // undoOptions takes from a socket that was the actor's whatever would hold bytes back or hide them.
 func (s *socket) undoOptions() error {
 	return s.control(func(fd int) error {
-		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, -1) // TCP lacks it before Linux 6.9.
 		return errors.Join(
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, -1),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1),
 			unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_CORK, 0))
