@@ -94,8 +94,8 @@ var Bugs = []Bug{
 	{"image-removed-in-use", judge.Restorable, history.Imaged, times(1, "calm"), []Edit{{
 		"internal/control/controller/images.go", `users[e.Build]; user != ""`, "users[e.Build]; false",
 	}}},
-	{"disk-is-not-shared", judge.Isolated, history.Plain, times(2, "neighbour-fills-disk"), []Edit{{
-		"internal/base/room/room.go", "int64(st.Bavail) * st.Bsize}", "1 << 40}",
+	{"shortage-ends-oldest", judge.Isolated, history.Plain, times(2, "neighbour-fills-disk"), []Edit{{
+		"internal/node/actor/disk.go", "if spare < d.Floor() {", "if spare < d.Floor() { if len(instances) > 1 { instances[0].cancel(context.DeadlineExceeded) }",
 	}}},
 	{"stale-reads", judge.Linearizable, history.Plain, times(8, "store-split"), []Edit{{
 		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
