@@ -450,9 +450,9 @@ const file_stet_v1_vote_proto_rawDesc = "" +
 	"\tTestimony\x12$\n" +
 	"\x05owner\x18\x01 \x01(\v2\x0e.stet.v1.OwnerR\x05owner\x12*\n" +
 	"\apromise\x18\x02 \x01(\v2\x10.stet.v1.PromiseR\apromise\x12\x16\n" +
-	"\x06sealed\x18\x03 \x01(\bR\x06sealed2w\n" +
-	"\vVoteService\x123\n" +
-	"\x04Beat\x12\x14.stet.v1.BeatRequest\x1a\x15.stet.v1.BeatResponse\x123\n" +
+	"\x06sealed\x18\x03 \x01(\bR\x06sealed2{\n" +
+	"\vVoteService\x127\n" +
+	"\x04Beat\x12\x14.stet.v1.BeatRequest\x1a\x15.stet.v1.BeatResponse(\x010\x01\x123\n" +
 	"\x04Poll\x12\x14.stet.v1.PollRequest\x1a\x15.stet.v1.PollResponseB-Z+github.com/stet-run/stet/api/stet/v1;stetv1b\x06proto3"
 
 var (

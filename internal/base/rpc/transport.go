@@ -29,7 +29,7 @@ type Credentials interface {
 // NewTransport returns an HTTP/2 transport to servers of one role.
 func NewTransport(id Credentials, peer pki.Role) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout, Control: Thin}).DialContext,
 		TLSClientConfig:     id.ClientTLS(peer),
 		TLSHandshakeTimeout: dialTimeout,
 		ForceAttemptHTTP2:   true,

@@ -102,7 +102,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer s.workers.CloseIdleConnections()
 	s.setLeader("", nil)
 
-	l, err := net.Listen("tcp", config.Listen)
+	l, err := (&net.ListenConfig{Control: rpc.Thin}).Listen(ctx, "tcp", config.Listen)
 	if err != nil {
 		return err
 	}

@@ -14,10 +14,15 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 )
 
+// A witness is a controller's voter, this one's or another's.
+type witness interface {
+	Poll(context.Context, *connect.Request[v1.PollRequest]) (*connect.Response[v1.PollResponse], error)
+}
+
 // pollVoters keeps asking every controller about the leases that are in doubt, one batch at a time for each.
 func (svc leaseService) pollVoters() {
 	var busy sync.Map
-	clients := map[string]stetv1connect.VoteServiceClient{svc.Advertise: svc.voter}
+	clients := map[string]witness{svc.Advertise: svc.voter}
 	for timers.Sleep(svc.ctx, lease.PollEvery) == nil {
 		req := &v1.PollRequest{}
 		var asked time.Duration
@@ -41,7 +46,7 @@ func (svc leaseService) pollVoters() {
 				clients[address] = stetv1connect.NewVoteServiceClient(svc.peers, "https://"+address)
 			}
 			if _, waits := busy.LoadOrStore(address, true); !waits {
-				go func(client stetv1connect.VoteServiceClient) {
+				go func(client witness) {
 					defer busy.Delete(address)
 					svc.poll(client, asked, req)
 				}(clients[address])
@@ -50,7 +55,7 @@ func (svc leaseService) pollVoters() {
 	}
 }
 
-func (svc leaseService) poll(client stetv1connect.VoteServiceClient, asked time.Duration, req *v1.PollRequest) {
+func (svc leaseService) poll(client witness, asked time.Duration, req *v1.PollRequest) {
 	ctx, cancel := context.WithTimeout(svc.ctx, lease.DefaultTerm)
 	defer cancel()
 	res, err := client.Poll(ctx, connect.NewRequest(req))

@@ -26,13 +26,21 @@ func newVoter(config Config) *voter {
 }
 
 // Beat implements the API.
-func (v *voter) Beat(ctx context.Context, req *connect.Request[v1.BeatRequest]) (*connect.Response[v1.BeatResponse], error) {
-	p := req.Msg.Promise
-	beat := lease.Beat{Lease: req.Msg.Lease, Term: time.Duration(p.GetTerm()), Voters: p.GetVoters(), Seq: p.GetStoreSeq(), Left: time.Duration(p.GetLeft())}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	vote := v.votes.Vote(time.Since(v.start), callerOf(ctx).node, beat)
-	return connect.NewResponse(&v1.BeatResponse{Voter: vote.Voter, Boot: vote.Boot, Sealed: vote.Sealed}), nil
+func (v *voter) Beat(ctx context.Context, stream *connect.BidiStream[v1.BeatRequest, v1.BeatResponse]) error {
+	for {
+		req, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		p := req.Promise
+		beat := lease.Beat{Lease: req.Lease, Term: time.Duration(p.GetTerm()), Voters: p.GetVoters(), Seq: p.GetStoreSeq(), Left: time.Duration(p.GetLeft())}
+		v.mu.Lock()
+		vote := v.votes.Vote(time.Since(v.start), callerOf(ctx).node, beat)
+		v.mu.Unlock()
+		if err := stream.Send(&v1.BeatResponse{Voter: vote.Voter, Boot: vote.Boot, Sealed: vote.Sealed}); err != nil {
+			return err
+		}
+	}
 }
 
 // Poll implements the API.

@@ -54,8 +54,7 @@ type verdict struct {
 func (w *worker) holdLease() error {
 	holder, verdicts := lease.NewHolder(rand.Text()[:12]), make(chan verdict)
 	holder.Shorten(cmp.Or(w.Lease, lease.DefaultTerm), len(w.Controllers))
-	heart := newHeart(w.Config)
-	defer heart.pool.CloseIdleConnections()
+	heart := newHeart(w.ctx, w.Config)
 	var failing [3]bool
 	for {
 		for _, a := range holder.Tick(fence.Now()) {
@@ -68,7 +67,7 @@ func (w *worker) holdLease() error {
 			}()
 		}
 		if beat, due := holder.Beat(fence.Now()); due {
-			heart.send(w.ctx, beat)
+			heart.send(beat)
 		}
 		select {
 		case v := <-heart.votes:

@@ -43,8 +43,8 @@ const (
 
 // VoteServiceClient is a client for the stet.v1.VoteService service.
 type VoteServiceClient interface {
-	// Beat takes a worker's heartbeat.
-	Beat(context.Context, *connect.Request[v1.BeatRequest]) (*connect.Response[v1.BeatResponse], error)
+	// Beat answers each of a worker's heartbeats, in order.
+	Beat(context.Context) *connect.BidiStreamForClient[v1.BeatRequest, v1.BeatResponse]
 	// Poll tells the leader what this controller has heard of some leases.
 	Poll(context.Context, *connect.Request[v1.PollRequest]) (*connect.Response[v1.PollResponse], error)
 }
@@ -82,8 +82,8 @@ type voteServiceClient struct {
 }
 
 // Beat calls stet.v1.VoteService.Beat.
-func (c *voteServiceClient) Beat(ctx context.Context, req *connect.Request[v1.BeatRequest]) (*connect.Response[v1.BeatResponse], error) {
-	return c.beat.CallUnary(ctx, req)
+func (c *voteServiceClient) Beat(ctx context.Context) *connect.BidiStreamForClient[v1.BeatRequest, v1.BeatResponse] {
+	return c.beat.CallBidiStream(ctx)
 }
 
 // Poll calls stet.v1.VoteService.Poll.
@@ -93,8 +93,8 @@ func (c *voteServiceClient) Poll(ctx context.Context, req *connect.Request[v1.Po
 
 // VoteServiceHandler is an implementation of the stet.v1.VoteService service.
 type VoteServiceHandler interface {
-	// Beat takes a worker's heartbeat.
-	Beat(context.Context, *connect.Request[v1.BeatRequest]) (*connect.Response[v1.BeatResponse], error)
+	// Beat answers each of a worker's heartbeats, in order.
+	Beat(context.Context, *connect.BidiStream[v1.BeatRequest, v1.BeatResponse]) error
 	// Poll tells the leader what this controller has heard of some leases.
 	Poll(context.Context, *connect.Request[v1.PollRequest]) (*connect.Response[v1.PollResponse], error)
 }
@@ -106,7 +106,7 @@ type VoteServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewVoteServiceHandler(svc VoteServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	voteServiceMethods := v1.File_stet_v1_vote_proto.Services().ByName("VoteService").Methods()
-	voteServiceBeatHandler := connect.NewUnaryHandler(
+	voteServiceBeatHandler := connect.NewBidiStreamHandler(
 		VoteServiceBeatProcedure,
 		svc.Beat,
 		connect.WithSchema(voteServiceMethods.ByName("Beat")),
@@ -133,8 +133,8 @@ func NewVoteServiceHandler(svc VoteServiceHandler, opts ...connect.HandlerOption
 // UnimplementedVoteServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedVoteServiceHandler struct{}
 
-func (UnimplementedVoteServiceHandler) Beat(context.Context, *connect.Request[v1.BeatRequest]) (*connect.Response[v1.BeatResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.VoteService.Beat is not implemented"))
+func (UnimplementedVoteServiceHandler) Beat(context.Context, *connect.BidiStream[v1.BeatRequest, v1.BeatResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.VoteService.Beat is not implemented"))
 }
 
 func (UnimplementedVoteServiceHandler) Poll(context.Context, *connect.Request[v1.PollRequest]) (*connect.Response[v1.PollResponse], error) {
