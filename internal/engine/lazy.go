@@ -28,6 +28,9 @@ type Demand struct {
 	Least uint64
 	// Passing reports whether an error of the source is worth another try. Those never end.
 	Passing func(error) bool
+	// Turn, if not nil, holds back the load of the pages that nothing has touched until it returns.
+	// Its context ends when something waits for them.
+	Turn func(context.Context)
 	// Ended is called once for each restore, when its memory is loaded or that is given up.
 	// After an error the tree waits for ever, and must be killed.
 	Ended func(error)
@@ -67,7 +70,7 @@ func beginLoad(loader *memory.Loader, d *Demand, p *pause) error {
 	for _, fd := range given {
 		p.load.held = append(p.load.held, int32(fd))
 	}
-	loader.Start()
+	loader.Start(d.Turn)
 	return nil
 }
 

@@ -54,10 +54,16 @@ func (l *Loader) Userfaults() (fds []int) {
 	return fds
 }
 
-// Start begins the load in the background.
-func (l *Loader) Start() {
+// Start begins the load in the background: once turn returns, unless that is nil. Its context ends when someone waits for the load.
+func (l *Loader) Start(turn func(context.Context)) {
 	l.work.Go(func() {
 		defer close(l.done)
+		if turn != nil {
+			ctx, cancel := context.WithCancel(l.ctx)
+			context.AfterFunc(l.hurried, cancel)
+			turn(ctx)
+			cancel()
+		}
 		for _, s := range l.all {
 			s.loadAll()
 		}

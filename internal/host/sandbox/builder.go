@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/priority"
-	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 const (
@@ -65,11 +64,7 @@ func build(p plan, secrets []string) error {
 		return fmt.Errorf("make the mounts private: %w", err)
 	}
 	p.Hide = append(p.Hide, secrets...)
-	var child child
-	err := devnum.Guard(func() (err error) { // An IPC namespace comes with a file system.
-		child, err = startChild(p)
-		return err
-	})
+	child, err := startChild(p)
 	if err != nil {
 		return fmt.Errorf("create namespaces: %w", err)
 	}
@@ -129,7 +124,7 @@ func startChild(p plan) (c child, err error) {
 		Env:   helperEnv,
 		Files: files,
 		Sys: &syscall.SysProcAttr{
-			Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS,
+			Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWUTS,
 			UidMappings: ids, GidMappings: ids, GidMappingsEnableSetgroups: true,
 			// The child keeps the host's root id for now, since this program may be private to it.
 			AmbientCaps: []uintptr{unix.CAP_SETUID, unix.CAP_SETGID, unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SYS_TIME, unix.CAP_DAC_OVERRIDE},

@@ -76,6 +76,7 @@ func changeRoot(devices devnum.Lock) error {
 	err := devices.Guard(func() error {
 		const inert = unix.MS_NOSUID | unix.MS_NOEXEC
 		return errors.Join(
+			unix.Unshare(unix.CLONE_NEWIPC), // It comes with a file system.
 			mountAt("proc", newRoot+"/proc", "proc", inert|unix.MS_NODEV, ""),
 			mountAt("sysfs", newRoot+"/sys", "sysfs", inert|unix.MS_NODEV|unix.MS_RDONLY, ""),
 			mountAt("devpts", newRoot+"/dev/pts", "devpts", inert, "newinstance,ptmxmode=0666,mode=0620,gid=5,max=1024"),

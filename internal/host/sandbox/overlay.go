@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
@@ -108,9 +109,18 @@ func (a *assembly) mountSystemDirs() error {
 	if err != nil {
 		return err
 	}
+	if err := devnum.Guard(func() error { return each(func(_ int, dir string) error { return mountInner(dir) }) }); err != nil {
+		return err
+	}
+	// Every other start on the machine waits for this step, so it is spared the disk and the run queue.
+	for _, dir := range dirs {
+		touchWork(plainRoot + privateDir + "/" + layerName(dir))
+	}
+	done, _ := priority.Rush()
 	err = numbers.Use(func(release func(uint64)) error {
-		return each(func(i int, dir string) error { return a.mountOverlays(dir, spacers, func() { release(devices[i]) }) })
+		return each(func(i int, dir string) error { return a.mountOuter(dir, spacers, func() { release(devices[i]) }) })
 	})
+	done()
 	if err != nil {
 		return err
 	}
@@ -146,16 +156,28 @@ func (a *assembly) makeLowerLayers(dir string) error {
 		a.writeMask(dir, benchPath("mask", dir)), os.WriteFile(filepath.Join(benchPath("mask", dir), a.probe), nil, 0o644))
 }
 
-// mountOverlays calls release right before the outer overlay takes its device number.
-func (a *assembly) mountOverlays(dir, spacers string, release func()) error {
+func mountInner(dir string) error {
 	// An overlay needs two layers. One that is for data alone leaves the host's inode numbers as they are.
-	err := withFileCreds(0, 0, 1<<unix.CAP_SYS_ADMIN, func() error {
+	return withFileCreds(0, 0, 1<<unix.CAP_SYS_ADMIN, func() error {
 		return mountAt("host", benchPath("public", dir), "overlay", unix.MS_RDONLY,
 			"metacopy=on,lowerdir="+benchPath("host", dir)+"::"+benchPath("empty", dir))
 	})
-	if err != nil {
-		return err
+}
+
+// touchWork brings in the blocks that mounting an overlay on upper will touch. It may fail, as on a full disk.
+func touchWork(upper string) {
+	_, _ = os.ReadDir(upper)
+	_, _ = os.ReadDir(upper + ".work/work")
+	if fd, err := unix.Open(upper+".work/work", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0); err == nil {
+		unix.Close(fd)
 	}
+	if dir := upper + ".work/work/probe"; os.Mkdir(dir, 0) == nil {
+		_ = os.Remove(dir) // Otherwise the mount does.
+	}
+}
+
+// mountOuter calls release right before the overlay takes its device number.
+func (a *assembly) mountOuter(dir, spacers string, release func()) error {
 	// Without CAP_DAC_READ_SEARCH the overlay stores no handle of a host's file in the volume.
 	// With xino every file has the overlay's device, and the inode number of the layer that it began in.
 	upper := mappedDir + "/" + layerName(dir)

@@ -24,6 +24,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/host/stage"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -123,6 +124,7 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	go engine.Prepare()
+	go func() { _ = devnum.Hold() }() // The first start reports a failure.
 	if h.images, err = openImageCache(filepath.Join(config.Dir, "images"), h.repo); err != nil {
 		return nil, err
 	}
