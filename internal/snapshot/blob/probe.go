@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -23,25 +24,37 @@ var (
 	errVersioned = fmt.Errorf("%w: the bucket has versioning, so it would keep every head and deleted pack: suspend that, or add a lifecycle rule that expires all noncurrent versions and allow s3:GetLifecycleConfiguration", ErrUnfit)
 )
 
-// A probe has so many writers race for one condition, so many times.
-const racers, races = 8, 6
+// A probe races on so many keys, so many writers on each. A store may make each further writer wait a second for its lock.
+const races, racers = 10, 2
 
 // Probe checks that s refuses each kind of write that fencing needs it to refuse, also in a race, and
 // that it frees what is deleted. It returns [ErrUnfit] if s does not; any other error leaves that open.
 func Probe(ctx context.Context, s Store) error {
-	key := "probe/" + rand.Text()
-	defer func() { _ = Retry(ctx, 0, func(ctx context.Context) error { return s.Delete(ctx, key) }) }()
-	err := probeConditions(ctx, s, key)
-	if b, ok := s.(*bucket); ok && err == nil {
-		err = b.probeVersions(ctx, key)
+	var errs [races]error
+	var wg sync.WaitGroup
+	for i := range races {
+		wg.Go(func() {
+			key := "probe/" + rand.Text()
+			defer func() { _ = Retry(ctx, 0, func(ctx context.Context) error { return s.Delete(ctx, key) }) }()
+			errs[i] = probeConditions(ctx, s, key, i == 0)
+			if b, ok := s.(*bucket); ok && i == 0 && errs[i] == nil {
+				errs[i] = b.probeVersions(ctx, key)
+			}
+		})
 	}
-	if err != nil && !errors.Is(err, ErrUnfit) {
+	wg.Wait()
+	err := cmp.Or(errs[:]...)
+	if i := slices.IndexFunc(errs[:], func(err error) bool { return errors.Is(err, ErrUnfit) }); i >= 0 {
+		return errs[i]
+	}
+	if err != nil {
 		return fmt.Errorf("probe the store: %w", err)
 	}
-	return err
+	return nil
 }
 
-func probeConditions(ctx context.Context, s Store, key string) error {
+// probeConditions races to create a key and to swap it. If thorough, it also tries the conditions that must fail.
+func probeConditions(ctx context.Context, s Store, key string, thorough bool) error {
 	put := func(cond Condition) (etag string, err error) {
 		body := []byte(rand.Text())
 		err = Retry(ctx, 0, func(ctx context.Context) error {
@@ -51,6 +64,9 @@ func probeConditions(ctx context.Context, s Store, key string) error {
 		return etag, err
 	}
 	refused := func(cond Condition) error {
+		if !thorough {
+			return nil
+		}
 		_, err := put(cond)
 		if err == nil {
 			return ErrUnconditional
@@ -63,16 +79,14 @@ func probeConditions(ctx context.Context, s Store, key string) error {
 	if err := refused(Condition{ETag: `"00000000000000000000000000000000"`}); err != nil {
 		return err
 	}
-	var stale Condition
-	next := Condition{Absent: true}
-	for range races {
-		etag, err := race(func() (string, error) { return put(next) })
-		if err != nil {
-			return err
-		}
-		stale, next = next, Condition{ETag: etag}
+	stale, err := race(func() (string, error) { return put(Condition{Absent: true}) })
+	if err == nil {
+		_, err = race(func() (string, error) { return put(Condition{ETag: stale}) })
 	}
-	return errors.Join(refused(stale), refused(Condition{Absent: true}))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(refused(Condition{ETag: stale}), refused(Condition{Absent: true}))
 }
 
 // race makes one conditional write several times at once, and returns the winner's tag.

@@ -19,13 +19,13 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
-// A foreignS3 holds one object, and like Ceph's gateway compares If-Match with its tag as it stands.
+// A foreignS3 keeps only tags, and like Ceph's gateway compares If-Match with them as it stands.
 type foreignS3 struct {
 	version, lifecycle string
 	flip               bool
 
 	mu  sync.Mutex
-	tag string
+	tags map[string]string
 }
 
 func (s *foreignS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -46,14 +46,14 @@ func (s *foreignS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Query().Has("lifecycle"):
 		fmt.Fprintf(w, "<LifecycleConfiguration><Rule>%s</Rule></LifecycleConfiguration>", s.lifecycle)
 	case r.Method == http.MethodDelete:
-		s.tag = ""
+		delete(s.tags, r.URL.Path)
 	case claimed != "" && claimed != base64.StdEncoding.EncodeToString(sum[:]):
 		refuse(http.StatusBadRequest, "BadDigest")
-	case match != "" && match != s.tag, r.Header.Get("If-None-Match") != "" && s.tag != "":
+	case match != "" && match != s.tags[r.URL.Path], r.Header.Get("If-None-Match") != "" && s.tags[r.URL.Path] != "":
 		refuse(http.StatusPreconditionFailed, "PreconditionFailed")
 	default:
-		s.tag = fmt.Sprintf("%x", sum)
-		w.Header().Set("ETag", `"`+s.tag+`"`)
+		s.tags[r.URL.Path] = fmt.Sprintf("%x", sum)
+		w.Header().Set("ETag", `"`+s.tags[r.URL.Path]+`"`)
 		w.Header().Set("X-Amz-Version-Id", s.version)
 	}
 }
@@ -78,7 +78,7 @@ func TestProbeRefusesABucketThatKeepsOldVersions(t *testing.T) {
 		{"v1", "<Status>Disabled</Status>" + expiry, blob.ErrUnfit},
 		{"v1", "<Status>Enabled</Status><Filter><Prefix>logs/</Prefix></Filter>" + expiry, blob.ErrUnfit},
 	} {
-		s := bucketOn(t, (&foreignS3{version: c.version, lifecycle: c.lifecycle}).ServeHTTP)
+		s := bucketOn(t, (&foreignS3{version: c.version, lifecycle: c.lifecycle, tags: map[string]string{}}).ServeHTTP)
 		if err := blob.Probe(t.Context(), s); !errors.Is(err, c.want) {
 			t.Errorf("%+v: got %v", c, err)
 		}

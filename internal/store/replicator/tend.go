@@ -39,6 +39,9 @@ func (k *Keeper) tend(ctx context.Context, group int) {
 				k.Log.Warn("audit failed", "group", group, "err", err)
 			}
 			nextAudit = time.Now().Add(max(k.Pace.Audit, min(time.Duration(files)*restPerFile, time.Hour)))
+			if !audited && len(orphans) > 0 { // A start brings back the deleted blobs of segments, which hold on to room.
+				nextAudit = time.Now().Add(min(k.Pace.Audit, 2*linger))
+			}
 		}
 		wait := time.Until(nextAudit)
 		if k.repair(ctx, group) {
