@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/cli/config"
@@ -45,7 +46,8 @@ type loader struct {
 
 // load has writers commit and collect as actors' do, prints their rate and latency, and reads back
 // each one's last generation. It removes them at the end. Dir is the cluster's STET_DIR.
-func load(ctx context.Context, dir string, clients int, period time.Duration) error {
+// If cpu is not nil, it returns the processor seconds that the store has taken so far.
+func load(ctx context.Context, dir string, clients int, period time.Duration, cpu func() float64) error {
 	if *packKiB < 4 || *packKiB%4 != 0 || *history < 1 {
 		return errUsage
 	}
@@ -72,6 +74,12 @@ func load(ctx context.Context, dir string, clients int, period time.Duration) er
 	l.until.Store(time.Now().Add(period).UnixNano())
 	l.from.Store(time.Now().UnixNano())
 	fmt.Println("measuring")
+	var cores float64
+	if cpu != nil {
+		before := cpu()
+		_ = timers.Sleep(ctx, period) // The writers say why it ended early.
+		cores = (cpu() - before) / period.Seconds()
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -82,7 +90,28 @@ func load(ctx context.Context, dir string, clients int, period time.Duration) er
 	n, perSecond := len(l.took), float64(len(l.took))/period.Seconds()
 	fmt.Printf("%.1f commits a second, %.1f MB/s, p50 %d ms, p99 %d ms, longest %d ms, %d failed\n", perSecond, perSecond*float64(*packKiB<<10)/1e6,
 		l.took[n/2].Milliseconds(), l.took[n*99/100].Milliseconds(), l.took[n-1].Milliseconds(), l.failed)
+	if cpu != nil {
+		fmt.Printf("%.2f cores; for each, %.0f commits a second and %.1f MB/s\n", cores, perSecond/cores, perSecond/cores*float64(*packKiB<<10)/1e6)
+	}
 	return nil
+}
+
+// loadOwn runs the load on three store nodes of its own, in the new directory dir.
+func loadOwn(ctx context.Context, stet, dir string) error {
+	r, err := newRig(stet, dir)
+	defer r.close()
+	for n := 1; n <= 3 && err == nil; n++ {
+		err = r.startNode(pki.Store, n)
+	}
+	if err != nil {
+		return err
+	}
+	return load(ctx, dir, *clients, *period, func() (seconds float64) {
+		for name := range r.processes {
+			seconds += r.use(name).cpuSeconds
+		}
+		return seconds
+	})
 }
 
 func (l *loader) write(ctx context.Context, repo *snapshot.Repo, clients float64) error {

@@ -22,7 +22,11 @@
 //
 // To load only the store, run this on several machines at once, and add up their rates.
 //
-//	fleet --clients 32 load DIR
+//	fleet --clients 300 load DIR
+//
+// With a binary, it starts three store nodes of its own on loopback, and also prints their processor time.
+//
+//	fleet --clients 300 load bin/stet NEW_DIR
 package main
 
 import (
@@ -74,7 +78,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -96,7 +100,10 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 		return nil, scale(ctx, args[1], args[2])
 	}
 	if len(args) == 2 && args[0] == "load" {
-		return nil, load(ctx, args[1], *clients, *period)
+		return nil, load(ctx, args[1], *clients, *period, nil)
+	}
+	if len(args) == 3 && args[0] == "load" {
+		return nil, loadOwn(ctx, args[1], args[2])
 	}
 	if len(args) < 2 || *admin == "" {
 		return nil, errUsage

@@ -24,7 +24,7 @@ type foreignS3 struct {
 	version, lifecycle string
 	flip               bool
 
-	mu  sync.Mutex
+	mu   sync.Mutex
 	tags map[string]string
 }
 

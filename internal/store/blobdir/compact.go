@@ -18,9 +18,9 @@ type Policy struct {
 	Live float64
 }
 
-// Thrifty outwaits an actor's minute of history, and Eager is for a store that is short of room.
+// Thrifty outwaits the use of most packs and their minute of history, and Eager is for a store that is short of room.
 var (
-	Thrifty = Policy{After: 90 * time.Second, Live: 0.5}
+	Thrifty = Policy{After: 2 * time.Minute, Live: 0.5}
 	Eager   = Policy{After: 4 * time.Second, Live: 0.8}
 )
 
