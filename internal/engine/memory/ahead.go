@@ -36,6 +36,9 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
 			return nil
 		}
 		left := t.weigh(r.left(), r.unforkable())
+		if pace.stalled(left) && t.diskBound && t.overdraw() {
+			pace.last, left = 0, t.weigh(r.left(), r.unforkable())
+		}
 		if !pace.next(left) {
 			if left.slight {
 				t.calm = time.Now()
@@ -48,9 +51,11 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
 			return nil
 		}
 		brake.Set(pace.level)
+		began := time.Now()
 		if err := r.run(ctx, brake); err != nil {
 			return fmt.Errorf("copy memory ahead: %w", err)
 		}
+		t.diskBound = !left.cheap && time.Since(began) > perGiB(coldPerGiB, int64(left.bytes))
 	}
 }
 

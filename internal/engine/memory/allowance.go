@@ -13,7 +13,21 @@ const allowanceShare = 5
 // allow sizes the allowance for the cut that begins.
 func (t *Tracker) allow(has cgroup.Resident) {
 	t.allowance = max(stage.DefaultAllowance, (has.Private+has.Shared)/allowanceShare)
+	if t.overdrawn {
+		t.allowance *= 3 * allowanceShare
+	}
 	t.stage.SetLimits(t.allowance/3, t.allowance)
+}
+
+// overdraw lets this cut keep all its pages in memory, as far as the node's budget goes, and reports whether that is news.
+// It is for a disk that the actor outruns: slowed to that disk's pace, it would lose most of its time.
+func (t *Tracker) overdraw() bool {
+	if t.overdrawn {
+		return false
+	}
+	t.overdrawn = true
+	t.allow(t.seen)
+	return true
 }
 
 // weigh judges what a round would have to copy, and gives the stage room for it.

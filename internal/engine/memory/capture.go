@@ -284,7 +284,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		return nil, nil, err
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
-	t.givenUp = 0
+	t.givenUp, t.diskBound, t.overdrawn = 0, false, false
 	c.numberLineages()
 	var names []string
 	for _, pt := range c.parts {

@@ -5,6 +5,22 @@ import (
 	"testing"
 )
 
+// Listings returns the mappings of a stopped thread as a cut lists them, and as smaps does.
+func Listings(tid int) (quick, full []Mapping, err error) {
+	listed, err := listMappings(tid, true)
+	for _, v := range listed {
+		if v.Kind == Anonymous {
+			v.Offset = 0 // smaps does not show it
+		}
+		quick = append(quick, v.Mapping)
+	}
+	read, failure := readMaps(pidDir(tid) + "/smaps")
+	for _, v := range read {
+		full = append(full, v.Mapping)
+	}
+	return quick, full, errors.Join(err, failure)
+}
+
 // Inspected returns why this host's mappings are listed from smaps, if they are.
 func Inspected() error {
 	_, err := hostInspector()

@@ -59,6 +59,12 @@ func TestStories(t *testing.T) {
 	}
 }
 
+// Only the usual method ever leaves out the scan ahead of a pause.
+func TestQuietCutsMissNothing(t *testing.T) {
+	t.Parallel()
+	play(t, memory.Auto, enginetest.CompileC(t, "testdata/stories.c"), "quiet")
+}
+
 func TestAKernelWithTypesIsInspected(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/btf/vmlinux"); err != nil {
 		t.Skip(err)
@@ -72,6 +78,7 @@ func TestMappingsAreListedOnAKernelWithoutTypes(t *testing.T) {
 	play(t, memory.Twin, program, "large")
 	play(t, memory.Auto, program, "locks")
 	play(t, memory.Auto, program, "discard")
+	play(t, memory.Auto, program, "keeps_sharing")
 }
 
 func play(t *testing.T, method memory.Method, program []byte, story string) {
@@ -164,13 +171,16 @@ func eachPage(t *testing.T, pid int, want func(m *procfs.ProcMap, addr uint64) b
 	}
 }
 
-// compareWithStore checks the private pages of a held actor against its last commit.
+// compareWithStore checks the private pages of a held actor against its last commit, and its mappings against smaps.
 // It touches only pages that are in one of the two, so it does not disturb the tracking.
 func compareWithStore(t *testing.T, a *enginetest.Actor) {
 	var state struct{ Memory memory.State }
 	check(t, cbor.Unmarshal(a.Last.State, &state))
 	for _, as := range state.Memory.Spaces {
 		pid, space := processes(a)[as.Pids[0]], a.Store.Space(as.Space)
+		if quick, full, err := memory.Listings(pid); err != nil || !slices.Equal(quick, full) {
+			t.Fatalf("pid %d has the mappings\n%v, which are listed as\n%v (%v)", as.Pids[0], full, quick, err)
+		}
 		pagemap, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", pid))
 		check(t, err)
 		defer pagemap.Close()

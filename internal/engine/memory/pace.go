@@ -59,9 +59,11 @@ type pacer struct {
 	excused        bool
 }
 
+func (p *pacer) stalled(b backlog) bool { return p.last > 0 && b.bytes > p.last-p.last/4 }
+
 // next reports whether there should be another round.
 func (p *pacer) next(b backlog) bool {
-	stalled := p.last > 0 && b.bytes > p.last-p.last/4
+	stalled := p.stalled(b)
 	p.last = b.bytes
 	switch {
 	case b.slight, !b.long && (stalled || p.level > Free):

@@ -69,7 +69,9 @@ type Tracker struct {
 	// These tell of the time since the last cut.
 	calm      time.Time // when too little for a round was last found
 	stalledAt uint64    // what it left when its rounds gained no more, unless that was the last time
-	givenUp   int       // pauses
+	diskBound bool      // The last round was slower than spilling should be.
+	overdrawn bool
+	givenUp   int // pauses
 
 }
 

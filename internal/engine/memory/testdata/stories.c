@@ -104,6 +104,26 @@ STORY(incremental) {
 	CHECK(all(p, 5 * MIB, 1) && all(shared, MIB, 2));
 }
 
+// Each cut follows one small change, of every kind that a shortcut could miss.
+STORY(quiet) {
+	char *p = filled(16 * MIB, 1), filter[16];
+	for (int i = 0; i < 48; i++) {
+		char *at = p + i * 64 * PAGE;
+		switch (i % 6) {
+		case 0: *at = 2; break;
+		case 1: CHECK(madvise(at, PAGE, MADV_DONTNEED) == 0); break;
+		case 2: *(char *)mmap(at, PAGE, RW, ANON | MAP_FIXED, -1, 0) = 3; break;
+		case 3: CHECK(mremap(at, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, at - 128 * PAGE) != MAP_FAILED); break;
+		case 4: CHECK(prctl(PR_SET_THP_DISABLE, i / 6 % 2, 0, 0, 0) == 0 && sbrk(100) != MAP_FAILED); break;
+		case 5: CHECK(dprintf(open("/proc/self/coredump_filter", O_WRONLY), "%d", i) > 0); break;
+		}
+		void *end = sbrk(0);
+		ask(i % 12 == 11 ? "move" : "compare");
+		CHECK(i < 4 || (prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == (i - 4) / 6 % 2 && (void *)syscall(SYS_brk, 0) == end));
+		CHECK(i % 6 != 5 || (slurp("/proc/self/coredump_filter", filter, sizeof filter) && strtol(filter, NULL, 16) == i));
+	}
+}
+
 STORY(reservation) {
 	size_t size = (size_t)1 << 44;
 	char *p = map(size, PROT_NONE, ANON | MAP_NORESERVE, -1), *data = p + size / 2;
