@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -32,14 +33,11 @@ const (
 )
 
 // restoreTree rebuilds the processes, and leaves their memory to be loaded on demand if it can.
-func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
+func (in *Instance) restoreTree(ctx context.Context, state []byte, saved page.Source, why life.Occasion) error {
 	h := in.host
-	if why == life.Move {
-		in.tree.Receive(in.ctx)
-	}
 	// After a failure the next restore loads everything first, and so reports what is wrong.
 	if _, failed := h.failedLoads.LoadAndDelete(in.ID()); failed || leastOnDemand(why) == 0 || !h.onDemand.TryAcquire(1) {
-		return in.tree.Restore(ctx, saved.State, saved)
+		return in.tree.Restore(ctx, state, saved)
 	}
 	in.loading.Add(1)
 	in.updateStatus(func(s *Status) { s.Waiting = true })
@@ -48,7 +46,7 @@ func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation,
 		h.onDemand.Release(1)
 		in.loading.Done()
 	}
-	err := in.tree.RestoreOnDemand(ctx, saved.State, saved, &engine.Demand{
+	err := in.tree.RestoreOnDemand(ctx, state, saved, &engine.Demand{
 		Least:   leastOnDemand(why),
 		Passing: func(err error) bool { return !errors.Is(err, snapshot.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) },
 		Ended: func(err error) {

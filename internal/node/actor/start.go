@@ -252,7 +252,7 @@ func (in *Instance) restore(ctx context.Context, saved *snapshot.Generation, why
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(outlog.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(outlog.EventSpace)) })
 	group.Go(func() error { return in.commands.Load(ctx, saved) })
-	group.Go(func() error { return in.restoreTree(ctx, saved, why) })
+	group.Go(func() error { return in.restoreProcesses(ctx, saved, why) })
 	return group.Wait()
 }
 

@@ -36,6 +36,8 @@ type warmCopy struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	memory preloaded
+
 	stocking sync.Mutex // guards the two fields below, and is held while the directory is removed
 	shelf    *snapshot.Shelf
 	stocked  bool // by the last Warm
@@ -63,8 +65,10 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	defer h.warmCopyOf(id) // The wait for the actor begins again.
 	w.stocking.Lock()
 	defer w.stocking.Unlock()
-	_, err := w.shelf.Stock(ctx, snapshot.Unlimited)
-	w.stocked = err == nil
+	head, saved, err := w.shelf.StockAll(ctx)
+	if w.stocked = err == nil; w.stocked {
+		w.memory.update(ctx, saved, head.Spec.Memory)
+	}
 	return err
 }
 
@@ -120,6 +124,7 @@ func (h *Host) drop(w *warmCopy) {
 		}
 		w.stocking.Lock()
 		defer w.stocking.Unlock()
+		w.memory.drop()
 		removeShelf(w.dir)
 	}()
 }

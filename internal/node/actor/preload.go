@@ -1,0 +1,122 @@
+package actor
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/preload"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// preloadFor is how long preloaded pages wait for the next round of a move that may have been called off.
+const preloadFor = time.Minute
+
+// A preloaded is the memory of an actor that is about to move here. The zero value has none.
+type preloaded struct {
+	mu     sync.Mutex
+	pages  *preload.Copy
+	of     *snapshot.Generation // in which all those pages are the same
+	expiry *time.Timer
+}
+
+// memorySpaces returns the spaces that a restore loads into processes, and their size.
+func memorySpaces(g *snapshot.Generation) (names []string, size uint64) {
+	for _, name := range g.Spaces() {
+		if strings.HasPrefix(name, "mem/") || strings.HasPrefix(name, "shm/") {
+			names, size = append(names, name), size+g.Space(name).Present().Len()
+		}
+	}
+	return names, size
+}
+
+// update brings the pages up to a generation, and reports whether it holds all of its memory.
+// It holds none of an actor whose forks make that more than its limit, or that the host can hardly spare.
+func (p *preloaded) update(ctx context.Context, g *snapshot.Generation, limit int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	names, size := memorySpaces(g)
+	if p.pages == nil {
+		p.pages, p.expiry = &preload.Copy{}, time.AfterFunc(preloadFor, p.drop)
+	}
+	defer p.expiry.Reset(preloadFor)
+	p.forgetChangesLocked(g, names)
+	// Pages that were replaced leave gaps, so the copy can be larger than what it holds.
+	if held := p.pages.Size(); size > uint64(limit) || held > 2*uint64(limit) || 2*(size-min(size, held)) > availableMemory() {
+		p.pages.Retain(nil)
+		return false
+	}
+	return !slices.ContainsFunc(names, func(name string) bool { return p.pages.Fill(ctx, name, g.Space(name)) != nil })
+}
+
+func (p *preloaded) forgetChangesLocked(g *snapshot.Generation, names []string) {
+	if p.pages.Retain(names); p.of != nil {
+		for _, name := range names {
+			p.pages.Discard(name, g.Since(p.of, name))
+		}
+	}
+	p.of = g
+}
+
+// handOver returns a generation's spaces, with the pages that have not changed in it taken from here.
+// It gives those up for good, and the caller must call done once it has no more use for them.
+func (p *preloaded) handOver(g *snapshot.Generation) (src page.Source, done func()) {
+	if !p.mu.TryLock() { // The round of a move that was called off must not hold up a restore.
+		return g, func() {}
+	}
+	defer p.mu.Unlock()
+	pages := p.pages
+	if pages == nil {
+		return g, func() {}
+	}
+	names, _ := memorySpaces(g)
+	p.forgetChangesLocked(g, names)
+	p.expiry.Stop()
+	p.pages, p.of = nil, nil
+	return pages.Over(g), func() { pages.Retain(nil) }
+}
+
+func (p *preloaded) drop() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pages != nil {
+		p.expiry.Stop()
+		p.pages.Retain(nil)
+		p.pages, p.of = nil, nil
+	}
+}
+
+func availableMemory() uint64 {
+	fs, _ := procfs.NewDefaultFS()
+	if info, err := fs.Meminfo(); err == nil && info.MemAvailableBytes != nil {
+		return *info.MemAvailableBytes
+	}
+	return 0
+}
+
+// restoreProcesses rebuilds the tree of a generation, with what has been preloaded of it.
+func (in *Instance) restoreProcesses(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
+	memory, limit := &in.warmCopy.memory, in.record.Spec.Memory
+	if why == life.Move {
+		in.tree.Receive(in.ctx)
+	}
+	// A rehearsal need not fill memory that has just been read whole, and would fit even if no page were
+	// shared. That is most of what it, and its end, would add to the blackout.
+	if why == life.Move && in.Rehearsal() && memory.update(ctx, saved, limit-limit/8) {
+		in.tree.LeaveHollow()
+		return in.tree.Restore(ctx, saved.State, saved)
+	}
+	src, done := memory.handOver(saved)
+	err := in.restoreTree(ctx, saved.State, src, why)
+	go func() {
+		in.loading.Wait()
+		done()
+	}()
+	return err
+}
