@@ -67,9 +67,9 @@ func (t *trial) run(parts []string) (err error) {
 			return err
 		}
 	}
-	all := map[string]func() (string, error){"agents": t.agents, "transfers": t.transfers, "websockets": t.webSockets}
+	all := map[string]func() (string, error){"agents": t.agents, "transfers": t.transfers, "websockets": t.webSockets, "cost": t.cost}
 	if len(parts) == 0 {
-		parts = []string{"agents", "transfers", "websockets"}
+		parts = []string{"agents", "transfers", "websockets", "cost"}
 	}
 	for _, name := range parts {
 		if all[name] == nil {

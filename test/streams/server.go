@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/node/network"
 )
 
@@ -75,7 +76,7 @@ func serve(address, netns, dir string) (*server, error) {
 	s.mux.HandleFunc("POST /v1/chat/completions", s.answerAsOpenAI)
 	s.mux.HandleFunc("POST /v1/messages", s.answerAsAnthropic)
 	s.http = &http.Server{
-		Handler: s.mux, ReadHeaderTimeout: time.Minute,
+		Handler: s.mux, ReadHeaderTimeout: time.Minute, ErrorLog: rpc.DebugLog(),
 		TLSConfig: &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}}},
 	}
 	go s.http.ServeTLS(l, "", "") //nolint:errcheck // It ends with close.

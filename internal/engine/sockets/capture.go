@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/nscall"
@@ -22,7 +23,8 @@ type Tracker struct {
 	// Arrivals is where its caller keeps what has arrived.
 	Arrivals chan []End
 
-	failingSince time.Time // zero after a success
+	failingSince time.Time         // zero after a success
+	fresh        map[kind][][]byte // the options of new sockets
 }
 
 // A capture is one call of Capture.
@@ -41,8 +43,7 @@ type capture struct {
 	todo     []Socket
 	holders  map[uint64]int // by inode
 	inFlight map[uint64]int // our descriptors for sockets that were found in queues
-	fresh    map[kind][][]byte
-	queued   atomic.Int64 // bytes saved so far
+	queued   atomic.Int64   // bytes saved so far
 	lastID   uint64
 	scratch  []byte
 
@@ -68,10 +69,13 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 		t.failingSince = time.Time{}
 		return &State{}, nil
 	}
+	if t.fresh == nil {
+		t.fresh = map[kind][][]byte{}
+	}
 	c := &capture{
 		Tracker: t, sb: sb, procs: procs, passed: passed, lastID: firstCapturedID, shield: procs[0].Shield, carry: carry, relayed: map[uint64]End{},
 		nsPids: map[int]int{}, holders: map[uint64]int{}, inFlight: map[uint64]int{},
-		fresh: map[kind][][]byte{}, dumps: map[kind][]inetEntry{},
+		dumps: map[kind][]inetEntry{},
 	}
 	for _, p := range procs {
 		c.nsPids[p.Tgid] = p.NSPid
@@ -103,9 +107,11 @@ func (c *capture) run() (err error) {
 			return err
 		}
 	}
-	for i := 0; i < len(c.todo); i++ { // reading a queue may add more
-		if err := c.add(c.todo[i]); err != nil {
-			return fmt.Errorf("socket of pid %d: %w", c.todo[i].NSPid, err)
+	for len(c.todo) > 0 { // reading a queue may add more
+		socks := c.todo
+		c.todo = nil
+		if err := c.addAll(socks); err != nil {
+			return err
 		}
 	}
 	c.linkUnix()
@@ -125,23 +131,75 @@ func (c *capture) enqueue(s Socket) bool {
 	return true
 }
 
-func (c *capture) add(s Socket) error {
-	com, err := c.identify(s)
-	if err != nil {
-		return err
+// addAll adds sockets. Most of the work is reading options, which many threads can do at once.
+func (c *capture) addAll(socks []Socket) error {
+	commons := make([]Common, len(socks))
+	step := func(do func(s Socket, com *Common) error) func(int) error {
+		return func(i int) error {
+			if err := do(socks[i], &commons[i]); err != nil {
+				return fmt.Errorf("socket of pid %d: %w", socks[i].NSPid, err)
+			}
+			return nil
+		}
 	}
-	inet := com.Family == unix.AF_INET || com.Family == unix.AF_INET6
+	err := inParallel(len(socks), step(func(s Socket, com *Common) (err error) {
+		*com, err = c.identify(s)
+		return err
+	}))
+	for i := 0; i < len(socks) && err == nil; i++ { // while this thread is in the namespace
+		err = step(func(_ Socket, com *Common) error { return c.learnKind(com.kind()) })(i)
+	}
+	if err == nil {
+		err = inParallel(len(socks), step(func(s Socket, com *Common) error {
+			if com.Protocol == unix.IPPROTO_TCP { // Those that will only be reset need none.
+				return nil
+			}
+			return c.saveOptions(s.FD, com)
+		}))
+	}
+	for i := 0; i < len(socks) && err == nil; i++ {
+		err = step(func(s Socket, com *Common) error { return c.add(s, *com) })(i)
+	}
+	return err
+}
+
+// inParallel calls do with each number below n, on a few goroutines if that pays, and gives up at the first error.
+func inParallel(n int, do func(int) error) error {
+	const most, worthOne = 8, 32
+	var group errgroup.Group
+	var next atomic.Int64
+	work := func() error {
+		for i := int(next.Add(1)); i <= n; i = int(next.Add(1)) {
+			if err := do(i - 1); err != nil {
+				next.Store(int64(n))
+				return err
+			}
+		}
+		return nil
+	}
+	for range min(n/worthOne, most-1) {
+		group.Go(work)
+	}
+	return cmp.Or(work(), group.Wait())
+}
+
+func (c *capture) add(s Socket, com Common) error {
 	switch {
 	case com.Family == unix.AF_UNIX:
 		return c.addUnix(s, com)
 	case com.Family == unix.AF_NETLINK:
 		return c.addNetlink(s.FD, com)
-	case inet && com.Type == unix.SOCK_STREAM && com.Protocol == unix.IPPROTO_TCP:
+	case com.Type == unix.SOCK_STREAM:
 		return c.addTCP(s.FD, com)
-	case inet && com.Type == unix.SOCK_DGRAM && com.Protocol == unix.IPPROTO_UDP:
-		return c.addUDP(s.FD, com)
 	}
-	return tracee.Unsupported("socket of family %d, type %d, protocol %d", com.Family, com.Type, com.Protocol)
+	return c.addUDP(s.FD, com)
+}
+
+// supported reports whether sockets of a kind can be saved.
+func (k kind) supported() bool {
+	inet := k.family == unix.AF_INET || k.family == unix.AF_INET6
+	return k.family == unix.AF_UNIX || k.family == unix.AF_NETLINK ||
+		inet && (k.typ == unix.SOCK_STREAM && k.protocol == unix.IPPROTO_TCP || k.typ == unix.SOCK_DGRAM && k.protocol == unix.IPPROTO_UDP)
 }
 
 func (c *capture) identify(s Socket) (Common, error) {

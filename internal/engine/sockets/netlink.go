@@ -40,7 +40,7 @@ func (c *capture) addNetlink(fd int, com Common) error {
 		}
 	}
 	c.state.Netlink = append(c.state.Netlink, n)
-	return c.saveOptions(fd, &n.Common)
+	return nil
 }
 
 func (r *Restored) restoreNetlink(n *Netlink) error {

@@ -104,27 +104,29 @@ func readOptions(fd int, k kind, f func(optionName, []byte)) error {
 	return nil
 }
 
-// freshOptions returns the options of a new socket, in readOptions's order.
-func (c *capture) freshOptions(k kind) ([][]byte, error) {
-	if values, ok := c.fresh[k]; ok {
-		return values, nil
+// learnKind reads the options of a new socket, in readOptions's order, unless they are known.
+func (c *capture) learnKind(k kind) error {
+	if c.fresh[k] != nil {
+		return nil
+	} else if !k.supported() {
+		return tracee.Unsupported("socket of family %d, type %d, protocol %d", k.family, k.typ, k.protocol)
 	}
 	fd, err := newSocket(k)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer unix.Close(fd)
-	err = readOptions(fd, k, func(_ optionName, v []byte) { c.fresh[k] = append(c.fresh[k], bytes.Clone(v)) })
-	return c.fresh[k], err
+	var values [][]byte
+	if err = readOptions(fd, k, func(_ optionName, v []byte) { values = append(values, bytes.Clone(v)) }); err == nil {
+		c.fresh[k] = values
+	}
+	return err
 }
 
 // saveOptions fills in com's options, buffers and filter.
 func (c *capture) saveOptions(fd int, com *Common) error {
-	fresh, err := c.freshOptions(com.kind())
-	if err != nil {
-		return err
-	}
-	err = readOptions(fd, com.kind(), func(o optionName, v []byte) {
+	fresh := c.fresh[com.kind()]
+	err := readOptions(fd, com.kind(), func(o optionName, v []byte) {
 		if !bytes.Equal(v, fresh[0]) {
 			com.Options = append(com.Options, Option{o.level, o.name, bytes.Clone(v)})
 		}

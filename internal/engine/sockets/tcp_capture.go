@@ -6,10 +6,8 @@ import (
 	"math"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -97,8 +95,7 @@ func (c *capture) addTCP(fd int, com Common) error {
 	}
 	saved := &TCP{Common: com, Local: t.local, Remote: t.remote, Marked: mark == OutsideMark, Note: end.Note}
 	c.tcp = append(c.tcp, &tcpSocket{TCP: saved, fd: fd, info: info})
-	_, err = c.freshOptions(com.kind()) // while this thread is in the namespace
-	return err
+	return nil
 }
 
 // linkTCP saves the TCP sockets, now that all are known.
@@ -132,7 +129,7 @@ func (c *capture) linkTCP() error {
 			return nil
 		})
 	}
-	if err := inParallel(todo); err != nil {
+	if err := inParallel(len(todo), func(i int) error { return todo[i]() }); err != nil {
 		return err
 	}
 	if err := c.saveClosedClients(connected); err != nil {
@@ -158,26 +155,6 @@ func (c *capture) planTCP(t, peer *tcpSocket) func() error {
 		return func() error { return c.savePair(t, peer) }
 	}
 	return func() error { return c.saveSingle(t) }
-}
-
-// inParallel calls the functions on a few goroutines, and gives up at the first error.
-func inParallel(todo []func() error) error {
-	const most = 8
-	var group errgroup.Group
-	var next atomic.Int64
-	work := func() error {
-		for i := next.Add(1); i <= int64(len(todo)); i = next.Add(1) {
-			if err := todo[i-1](); err != nil {
-				next.Store(int64(len(todo)))
-				return err
-			}
-		}
-		return nil
-	}
-	for range min(len(todo), most) - 1 {
-		group.Go(work)
-	}
-	return cmp.Or(work(), group.Wait())
 }
 
 // saveInside saves the options and flags of a socket that is not merely reset.
@@ -257,12 +234,9 @@ func (c *capture) saveSingle(t *tcpSocket) error {
 		t.Phase, t.Failed = Ended, true
 		return nil
 	case !gotFIN(state) && peer.out > 1:
-		if c.starved() {
-			if err := c.makeRoom(t, peer.out); err != nil {
-				return err
-			}
+		if err := c.drawIn(t, peer); err != nil {
+			return err
 		}
-		return c.backlog(t.ID, "closed socket at %v has yet to send %d bytes", t.Remote, peer.out-1)
 	}
 	t.Phase = Widowed
 	if err := c.saveInside(t); err != nil {

@@ -28,20 +28,29 @@ func (t *Tracker) starved() bool {
 	return t.Carry != nil || !t.failingSince.IsZero() && time.Since(t.failingSince) > hiddenPatience
 }
 
-// makeRoom lets a connection receive the n bytes that its closed peer holds. No more can
+// drawIn has a connection receive the bytes that its closed peer holds. No more can
 // follow them, so the larger buffer changes nothing else.
-func (c *capture) makeRoom(t *tcpSocket, n int) error {
-	if err := c.saveOptions(t.fd, &t.Common); err != nil {
+func (c *capture) drawIn(t *tcpSocket, peer inetEntry) error {
+	const enough = 20 // milliseconds, unless the peer waits to repeat a packet
+	before := t.Common
+	if err := c.saveOptions(t.fd, &before); err != nil {
 		return err
 	}
 	unread, err := unix.IoctlGetInt(t.fd, unix.SIOCINQ)
 	if err != nil {
 		return err
 	}
-	room := max(t.ReceiveBuffer/2, min(4*(unread+n), maxQueued))
+	room := max(before.ReceiveBuffer/2, min(4*(unread+peer.out), maxQueued))
 	err = errors.Join(setInt(t.fd, unix.SO_RCVBUFFORCE, room), unix.SetsockoptInt(t.fd, unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, room))
 	if err == nil {
-		_, _, err = c.peekFirst(t.fd, &t.Common, make([]byte, 1)) // any read announces the new window
+		_, _, err = c.peekFirst(t.fd, &before, make([]byte, 1)) // any read announces the new window
+	}
+	if err != nil {
+		return err
+	}
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(t.fd), Events: unix.POLLRDHUP}}, enough) // The state tells.
+	if t.info, err = tcpInfo(t.fd); err == nil && !gotFIN(t.info.State) {
+		err = c.backlog(t.ID, "closed socket at %v has yet to send up to %d bytes", t.Remote, peer.out-1)
 	}
 	return err
 }

@@ -21,9 +21,6 @@ func (c *capture) addUDP(fd int, com Common) error {
 	}
 	u := &UDP{Common: com, Local: t.local, Remote: t.remote}
 	c.state.UDP = append(c.state.UDP, u)
-	if err := c.saveOptions(fd, &u.Common); err != nil {
-		return err
-	}
 	if u.Groups, err = groupsOf(fd, u); err != nil {
 		return err
 	}

@@ -40,9 +40,6 @@ func (c *capture) addUnix(s Socket, com Common) (err error) {
 	c.unix = append(c.unix, u)
 	c.state.Unix = append(c.state.Unix, u.Unix)
 	u.ShutRead, u.ShutWrite = e.shutdown&shutRead != 0, e.shutdown&shutWrite != 0
-	if err := c.saveOptions(s.FD, &u.Common); err != nil {
-		return err
-	}
 	if err := c.saveNames(s.FD, u); err != nil {
 		return err
 	}
