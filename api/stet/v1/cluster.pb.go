@@ -1465,7 +1465,9 @@ type WatchRoutesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Every route has now been sent once.
-	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Another message follows within a quarter of a second, if only an empty one.
+	Steady        bool `protobuf:"varint,3,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,6 +1512,13 @@ func (x *WatchRoutesResponse) GetRoutes() []*Route {
 func (x *WatchRoutesResponse) GetComplete() bool {
 	if x != nil {
 		return x.Complete
+	}
+	return false
+}
+
+func (x *WatchRoutesResponse) GetSteady() bool {
+	if x != nil {
+		return x.Steady
 	}
 	return false
 }
@@ -2042,10 +2051,11 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06asleep\x18\x0e \x01(\bR\x06asleep\x1a9\n" +
 	"\vTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"q\n" +
 	"\x13WatchRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.stet.v1.RouteR\x06routes\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"e\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x16\n" +
+	"\x06steady\x18\x03 \x01(\bR\x06steady\"e\n" +
 	"\rLocateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +

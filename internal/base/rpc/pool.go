@@ -18,8 +18,9 @@ type Pool struct {
 	Undialled func(address string)
 	dialer    *http.Transport
 
-	mu    sync.Mutex
-	links map[string]*link
+	mu      sync.Mutex
+	links   map[string]*link
+	dropped bool
 }
 
 // A link is what a pool has of one address. It takes a further connection only when all are full.
@@ -112,8 +113,22 @@ func (p *Pool) dial(address string, l *link, d *dial) {
 	defer p.mu.Unlock()
 	if l.dialing, d.conn, d.err = nil, conn, err; err == nil {
 		l.conns = append(l.conns, conn)
+		if p.dropped {
+			conn.Close()
+		}
 	}
 	close(d.done)
+}
+
+func (p *Pool) drop() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.dropped = true
+	for _, l := range p.links {
+		for _, conn := range l.conns {
+			go conn.Close() // It may wait for a peer that is gone.
+		}
+	}
 }
 
 // busy counts the requests under way at an address.

@@ -86,6 +86,9 @@ func (c *Controllers) Rotate() {
 // Close drops the connections that are not in use.
 func (c *Controllers) Close() { c.pool.CloseIdleConnections() }
 
+// Drop closes every connection, now and as soon as a dial under way makes one.
+func (c *Controllers) Drop() { c.pool.drop() }
+
 // connect races the controllers, so that one that takes no connection costs only dialStagger.
 func (c *Controllers) connect(ctx context.Context) (*http.ClientConn, error) {
 	first := int(c.first.Load())

@@ -37,6 +37,9 @@ func (s *server) renew(ctx context.Context, req *connect.Request[v1.RenewRequest
 	if answer := b.answers[index]; answer != nil {
 		return connect.NewResponse(answer), nil
 	}
+	if l.ctx.Err() != nil { // The next leader can fail nothing over until the workers have reported.
+		return s.renew(ctx, req)
+	}
 	// A leader of an earlier release takes no batches.
 	if b.err != nil && connect.CodeOf(b.err) != connect.CodeUnimplemented {
 		return nil, rpc.Errorf(connect.CodeUnavailable, "the leading controller does not answer: %w", b.err)

@@ -16,6 +16,9 @@ import (
 // routesPerMessage also bounds how long a watcher holds the lock.
 const routesPerMessage = 500
 
+// routesPulse is the longest that a stream of routes stays silent.
+const routesPulse = 250 * time.Millisecond
+
 // A routeWatcher is a gateway's stream. The term's lock guards changed.
 type routeWatcher struct {
 	changed map[string]bool
@@ -24,7 +27,22 @@ type routeWatcher struct {
 
 // WatchRoutes implements the API.
 func (t *term) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoutesRequest], stream *connect.ServerStream[v1.WatchRoutesResponse]) error {
-	if err := t.informed(ctx); err != nil {
+	// wait shows the gateway that this leader lives, until c is ready.
+	wait := func(c <-chan struct{}) error {
+		for {
+			select {
+			case <-c:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(routesPulse):
+				if err := stream.Send(&v1.WatchRoutesResponse{Steady: true}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if err := cmp.Or(wait(t.warm), wait(t.indexed)); err != nil {
 		return err
 	}
 	w := &routeWatcher{changed: map[string]bool{}, wake: make(chan struct{}, 1)}
@@ -33,7 +51,7 @@ func (t *term) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoute
 	defer t.look(func(time.Duration) { delete(t.watchers, w) })
 	for complete := false; ; {
 		n := min(len(queue), routesPerMessage)
-		res := &v1.WatchRoutesResponse{Complete: !complete && n == len(queue)}
+		res := &v1.WatchRoutesResponse{Steady: true, Complete: !complete && n == len(queue)}
 		var views []placement.View
 		t.look(func(now time.Duration) {
 			for _, id := range queue[:n] {
@@ -49,7 +67,7 @@ func (t *term) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoute
 			return err
 		}
 		for queue, complete = queue[n:], complete || res.Complete; len(queue) == 0; {
-			if err := await(ctx, w.wake); err != nil {
+			if err := wait(w.wake); err != nil {
 				return err
 			}
 			t.look(func(time.Duration) {

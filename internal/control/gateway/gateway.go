@@ -121,7 +121,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { g.watch(lasting); return nil })
+	group.Go(func() error { g.watch(lasting, config); return nil })
 	group.Go(func() error { g.announce(ctx, config); return nil })
 	group.Go(func() error {
 		defer stop(tunnel.ErrReset)

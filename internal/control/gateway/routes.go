@@ -10,6 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/control/wire"
@@ -79,26 +81,38 @@ func (g *gateway) route(id string) *route {
 }
 
 // watch keeps the routes up to date.
-func (g *gateway) watch(ctx context.Context) {
+func (g *gateway) watch(ctx context.Context, config Config) {
 	for warned := false; ctx.Err() == nil; {
 		began := time.Now()
-		err := g.watchOnce(ctx)
+		err := g.watchOnce(ctx, config)
 		if warned = warned && time.Since(began) < time.Minute; !warned && ctx.Err() == nil {
 			warned = true
 			slog.Warn("routing on what is known until a controller answers", "error", err)
 		}
 		g.controllers.Rotate()
-		_ = timers.Sleep(ctx, 100*time.Millisecond)
+		_ = timers.Sleep(ctx, 50*time.Millisecond)
 	}
 }
 
-func (g *gateway) watchOnce(ctx context.Context) error {
-	stream, err := g.control.WatchRoutes(ctx, connect.NewRequest(&v1.WatchRoutesRequest{}))
+// watchOnce dials anew, so that it reaches a controller that lives. A silent one may have died together with a worker, and would delay the news of that.
+func (g *gateway) watchOnce(ctx context.Context, config Config) error {
+	const longestSilence = time.Second
+	controllers, err := rpc.NewControllers(config.Identity, config.Controllers)
+	if err != nil {
+		return err
+	}
+	defer controllers.Drop()
+	call, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(3*longestSilence, cancel)
+	defer silence.Stop()
+	stream, err := stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL).WatchRoutes(call, connect.NewRequest(&v1.WatchRoutesRequest{}))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	for seen := map[string]bool{}; stream.Receive(); {
+		silence.Stop()
 		g.mu.Lock()
 		for _, r := range stream.Msg().Routes {
 			if g.applyLocked(ctx, r); seen != nil {
@@ -115,6 +129,9 @@ func (g *gateway) watchOnce(ctx context.Context) error {
 			g.loaded.Store(true)
 		}
 		g.mu.Unlock()
+		if stream.Msg().Steady {
+			silence.Reset(longestSilence)
+		}
 	}
 	return stream.Err()
 }
