@@ -1,11 +1,18 @@
 package engine_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 func needProgram(t *testing.T, name string) {
@@ -13,6 +20,41 @@ func needProgram(t *testing.T, name string) {
 	needKernel(t)
 	if _, err := exec.LookPath(name); err != nil {
 		t.Skip(err)
+	}
+}
+
+func TestThreadsThatCannotBeStopped(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	for _, name := range []string{"traced", "vfork"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			enginetest.RunC(t, "testdata/"+name+".c")
+		})
+	}
+}
+
+func TestATracedActorOutlivesItsWorkerOrDiesWhole(t *testing.T) {
+	t.Parallel()
+	needProgram(t, "strace")
+	a := enginetest.New(t)
+	out := a.Start("strace", "-qe", "trace=write", "sh", "-c", `while read -r word; do echo "$word"; done`)
+	random := rand.New(rand.NewPCG(3, 4))
+	for n := range 12 {
+		out.Send(fmt.Sprintln(n))
+		out.Expect(fmt.Sprintf(`write(1, "%d\n"`, n))
+		a.Cut()
+		a.Detach()
+		killCapturer(t, a, memory.Auto, random)
+		// The tracing process lets go of init only once it has killed it, if it is going to.
+		for status := (tracee.Status{TracerPid: 1}); status.TracerPid != 0; time.Sleep(time.Millisecond) {
+			status, _ = tracee.ReadStatus(a.Sandbox.Pid())
+		}
+		if status, _ := tracee.ReadStatus(a.Sandbox.Pid()); status.State == 0 || status.State == 'Z' || status.SharedPending>>(unix.SIGKILL-1)&1 != 0 {
+			a.Failover()
+		} else {
+			a.Attach()
+		}
 	}
 }
 

@@ -46,6 +46,21 @@ func capturer() {
 	log.Fatal(err)
 }
 
+// killCapturer has another process cut a detached actor, and kills that process at some instant.
+func killCapturer(t *testing.T, a *enginetest.Actor, method memory.Method, random *rand.Rand) {
+	t.Helper()
+	cmd := reexec.Command("capturer", a.SandboxDir(), t.TempDir(), fmt.Sprint(int(method)))
+	var complaint strings.Builder
+	cmd.SysProcAttr, cmd.Stderr = nil, &complaint
+	stdout, err := cmd.StdoutPipe()
+	must(t, errors.Join(err, cmd.Start()))
+	_, err = bufio.NewReader(stdout).ReadString('\n')
+	time.Sleep(time.Duration(random.Float64() * random.Float64() * float64(30*time.Millisecond)))
+	if _ = errors.Join(cmd.Process.Kill(), cmd.Wait()); err != nil || cmd.ProcessState.Exited() {
+		t.Fatalf("the capturer ended by itself: %v %s", err, &complaint)
+	}
+}
+
 func TestCapturerMayDieAtAnyInstant(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
@@ -56,16 +71,7 @@ func TestCapturerMayDieAtAnyInstant(t *testing.T) {
 	a.Detach()
 	random := rand.New(rand.NewPCG(1, 2))
 	for n := range *cuts / 2 {
-		cmd := reexec.Command("capturer", a.SandboxDir(), t.TempDir(), fmt.Sprint(n%3))
-		var complaint strings.Builder
-		cmd.SysProcAttr, cmd.Stderr = nil, &complaint
-		stdout, err := cmd.StdoutPipe()
-		must(t, errors.Join(err, cmd.Start()))
-		_, err = bufio.NewReader(stdout).ReadString('\n')
-		time.Sleep(time.Duration(random.Float64() * random.Float64() * float64(30*time.Millisecond)))
-		if _ = errors.Join(cmd.Process.Kill(), cmd.Wait()); err != nil || cmd.ProcessState.Exited() {
-			t.Fatalf("capturer %d ended by itself: %v %s", n, err, &complaint)
-		}
+		killCapturer(t, a, memory.Method(n%3), random)
 	}
 	a.Attach()
 	a.Move()

@@ -91,7 +91,7 @@ func TestTimersKeepTheTimeSinceAnOldCut(t *testing.T) {
 	out := a.StartC("testdata/sleepers.c", "3000")
 	out.Expect("ready\n")
 	time.Sleep(100 * time.Millisecond)
-	settle(t, a)
+	a.Cut()
 	backdate(t, a, time.Hour)
 	a.Failover() // As after a suspension, they keep what they had left.
 	out.Send("\n")

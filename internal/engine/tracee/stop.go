@@ -109,6 +109,9 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 // observe looks at the threads while they run. It waits for those that sleep in an exec,
 // because seizing one would wait too, without a limit and with others stopped.
 func (s *stopper) observe(tids []int) (map[int]nap, error) {
+	if s.depths == nil {
+		return nil, nil // One thread is stopped for its alarm, and so has a tag, or is init.
+	}
 	found := make([]map[int]nap, len(s.tracers))
 	b := newBackoff()
 	err := s.onTracers(func(tr *tracer) error {
