@@ -32,7 +32,7 @@ func (t *Tree) cancelAlarms() {
 // at the next cut or by its own timeout.
 func (t *Tree) ring(a tracee.Alarm) {
 	due, early := a.Due()
-	if early && time.Since(a.At) < time.Second && t.ctx.Err() == nil {
+	if early && time.Since(a.At) < alone.Limit && t.ctx.Err() == nil {
 		time.AfterFunc(time.Millisecond+time.Since(a.At)/2, func() { t.ring(a) })
 	}
 	if !due {

@@ -87,11 +87,11 @@ func backdate(t *testing.T, a *enginetest.Actor, by time.Duration) {
 
 func TestTimersKeepTheTimeSinceAnOldCut(t *testing.T) {
 	t.Parallel()
+	needKernel(t)
 	a := enginetest.New(t)
 	out := a.StartC("testdata/sleepers.c", "3000")
 	out.Expect("ready\n")
-	time.Sleep(100 * time.Millisecond)
-	a.Cut()
+	settle(t, a)
 	backdate(t, a, time.Hour)
 	a.Failover() // As after a suspension, they keep what they had left.
 	out.Send("\n")

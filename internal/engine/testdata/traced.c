@@ -24,16 +24,17 @@ static void quiet(pid_t child) {
 
 static void follow(int seize) {
 	const int call = SIGTRAP | 0x80;
-	volatile char *go = mmap(0, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+	volatile char *go = mmap(0, 2, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 	char c;
 	pid_t child = fork();
 	if (!child) {
-		while (!*go) {}
+		for (go[1] = 1; !*go;) {}
 		CHECK(syscall(SYS_read, ends[0], &c, 1) == 1);
 		__asm__ volatile("int3");
 		CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 1500) == 0);
 		_exit(c);
 	}
+	while (!go[1]) usleep(1000);
 	CHECK(seize ? !ptrace(PTRACE_SEIZE, child, 0, 0) && !ptrace(PTRACE_INTERRUPT, child, 0, 0) : !ptrace(PTRACE_ATTACH, child, 0, 0));
 	usleep(20000);
 	checkpoint(); // In a stop that the tracer has yet to hear of.

@@ -353,7 +353,7 @@ func (a Alarm) Due() (due, early bool) {
 	}
 	// A restored thread may also have waited for its code to be read.
 	slept := s.VoluntarySwitches - a.switches
-	return s.State == 'S' && (slept == 1 || a.restored), slept == 0 || a.restored && s.State == 'D'
+	return s.State == 'S' && (slept == 1 || a.restored), slept == 0 || a.restored && s.State != 'S'
 }
 
 // noteAlarm records the alarm, if any, that the thread needs once it is detached.
