@@ -51,7 +51,7 @@ func emulate(ctx context.Context, dir, host string, port, count int) error {
 		if err != nil {
 			return err
 		}
-		bundle.Listen, bundle.Advertise = address, address
+		bundle.Listen, bundle.Advertise, bundle.Lease = address, address, *leaseTerm
 		settings, err := bundle.Worker()
 		if err != nil {
 			return err

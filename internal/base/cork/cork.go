@@ -89,7 +89,7 @@ func (c conn) Write(p []byte) (written int, err error) {
 }
 
 // Close does not say goodbye, which would wait behind a write that is stuck. HTTP has its own framing.
-func (c conn) Close() error { return c.under.Conn.Close() }
+func (c conn) Close() error { return c.under.Close() }
 
 // ReadFrom spares a body the small buffer of [io.Copy].
 func (c conn) ReadFrom(r io.Reader) (int64, error) {
