@@ -18,7 +18,8 @@ const (
 	// A pack has settle generations for its hot pages to die by themselves.
 	settle = 4
 	// Dead bytes may come to one part in wasteShare of the pages' own size, and always to smallPack.
-	wasteShare = 3
+	// A restore fetches many of them, so they stay under five quarters of the live ones.
+	wasteShare = 2
 	// Each pack costs a restore one request, so only maxSmall may have under smallPack live bytes.
 	smallPack = 512 << 10
 	maxSmall  = 48
@@ -129,7 +130,7 @@ func (g *Generation) victims(short bool) map[string]bool {
 			}
 		}
 	}
-	allowed := min(g.weight.pages/wasteShare, 2*live)
+	allowed := min(g.weight.pages/wasteShare, live*5/4)
 	if short {
 		allowed /= 4
 	}

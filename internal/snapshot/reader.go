@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -189,12 +190,18 @@ func unpack(s extents, span []byte, put func([]byte, uint64) error) (err error) 
 	return nil
 }
 
-// Recent returns how many bytes of a space were written in the last few generations. It tells a busy actor from an idle one.
-func (g *Generation) Recent(space string) (size uint64) {
+// Recent returns how many bytes of the spaces whose names begin so were written in the last few generations.
+// It tells a hot actor from a typical one, and that from an idle one.
+func (g *Generation) Recent(prefix string) (size uint64) {
 	const few = 8
-	for _, e := range slices.Concat(g.index[space], g.index[patchPrefix+space]) {
-		if e.frame.stored() && g.manifest.Packs[e.frame.Key].Generation+few > g.manifest.Generation {
-			size += e.Len()
+	for name, s := range g.index {
+		if !strings.HasPrefix(strings.TrimPrefix(name, patchPrefix), prefix) {
+			continue
+		}
+		for _, e := range s {
+			if e.frame.stored() && g.manifest.Packs[e.frame.Key].Generation+few > g.manifest.Generation {
+				size += e.Len()
+			}
 		}
 	}
 	return size

@@ -9,9 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/retry"
 )
 
 const (
@@ -20,7 +19,7 @@ const (
 	aheadUnits   = 16        // how far ahead of a sequential reader to fetch
 	maxAhead     = 64        // no fetch ahead starts while this many units are in flight
 	loadBatch    = 1 << 30   // the span of one background load
-	recentBatch  = 128 << 20 // how much of what was last used is one load
+	recentBatch  = 512 << 20 // how much of what was last used is one load
 	fetchTimeout = time.Minute
 	loadTimeout  = 10 * time.Minute
 	longestRest  = 100 * time.Millisecond
@@ -108,7 +107,7 @@ func (f *fetcher) fetchAhead(early page.Ranges) {
 // get orders blocks until missing returns none.
 func (f *fetcher) get(together bool, missing func() page.Ranges) {
 	defer f.base.watch()()
-	retry("fetch blocks", func() error {
+	insist("fetch blocks", func() error {
 		want := missing()
 		if len(want) == 0 {
 			return nil
@@ -165,15 +164,14 @@ func (f *fetcher) put(p []byte, off uint64) error {
 	return nil
 }
 
-// retry calls try until it succeeds, and logs ever fewer of its failures.
-func retry(what string, try func() error) {
+// insist calls try until it succeeds, and logs ever fewer of its failures.
+func insist(what string, try func() error) {
 	attempt := 0
-	_, _ = backoff.Retry(context.Background(), func() (struct{}, error) { return struct{}{}, try() },
-		backoff.WithBackOff(&backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, Multiplier: 2, MaxInterval: 250 * time.Millisecond}),
-		backoff.WithMaxElapsedTime(0),
-		backoff.WithNotify(func(err error, _ time.Duration) {
-			if attempt++; attempt&(attempt-1) == 0 {
-				slog.Warn("cannot "+what+", retrying", "attempt", attempt, "error", err)
-			}
-		}))
+	_ = retry.Do(context.Background(), 20*time.Millisecond, 250*time.Millisecond, func() error {
+		err := try()
+		if attempt++; err != nil && attempt&(attempt-1) == 0 {
+			slog.Warn("cannot "+what+", retrying", "attempt", attempt, "error", err)
+		}
+		return err
+	})
 }

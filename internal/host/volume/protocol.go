@@ -21,6 +21,8 @@ const (
 	requestLoad
 	// requestCommitAndMark is only for a server that has a counter.
 	requestCommitAndMark
+	// requestHurry is only for a server that this worker has started.
+	requestHurry
 )
 
 // A reply is the block server's answer to a request.

@@ -181,6 +181,9 @@ func (c *control) do(w *wire, r request) (answer reply, err error) {
 	}
 	switch r {
 	case requestStatus, requestCommit:
+	case requestHurry:
+		c.fetcher.hurried.Store(true)
+		c.load()
 	case requestLoad:
 		c.load()
 	case requestMark, requestCommitAndMark:

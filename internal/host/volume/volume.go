@@ -387,6 +387,12 @@ func (v *Volume) Load(ctx context.Context) error {
 	}
 }
 
+// Hurry begins to fetch all the blocks that are still in the base, at full speed.
+func (v *Volume) Hurry(ctx context.Context) error {
+	_, err := v.request(ctx, requestHurry)
+	return err
+}
+
 // watchFetching keeps Fetching up to date, as every request does.
 func (v *Volume) watchFetching() {
 	for v.Fetching() && v.Err() == nil {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/volume"
@@ -31,20 +31,22 @@ type cut struct {
 }
 
 // takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
-func (in *Instance) takeCut(ctx context.Context, req request) (*cut, error) {
-	began := time.Now()
+func (in *Instance) takeCut(ctx context.Context, req request) (c *cut, _ error) {
+	began, cuts := time.Now(), 0
 	if req.handover != nil {
 		in.flushLimit = longestFlush // The actor has to stop anyway.
 	}
-	for cuts, wait := 1, 20*time.Millisecond; ; cuts, wait = cuts+1, min(2*wait, time.Second) {
+	err := retry.Do(ctx, 20*time.Millisecond, time.Second, func() (err error) {
 		limit := in.flushLimit
-		c, err := in.tryCut(ctx, req)
+		c, err = in.tryCut(ctx, req)
+		cuts++
 		// A cut that raised the limit on a flush has made the next more likely to work.
-		if !engine.WorthAnotherCut(err, began, cuts) && in.flushLimit <= limit || ctx.Err() != nil {
-			return c, err
+		if !engine.WorthAnotherCut(err, began, cuts) && in.flushLimit <= limit {
+			return retry.Stop(err)
 		}
-		_ = timers.Sleep(ctx, wait)
-	}
+		return err
+	})
+	return c, err
 }
 
 func (in *Instance) tryCut(ctx context.Context, req request) (_ *cut, err error) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -104,9 +105,10 @@ func (c *imageCache) hold(ctx context.Context, build string) error {
 // stock makes the actors on a build independent of the store. It lets their first reads go ahead.
 func (c *imageCache) stock(ctx context.Context, build string) {
 	stocked := filepath.Join(c.shelf(build), stockedFile)
-	for wait := time.Second; timers.Sleep(ctx, wait) == nil; wait = min(2*wait, time.Minute) {
-		if _, err := os.Stat(stocked); err == nil {
-			return
+	_ = timers.Sleep(ctx, time.Second)
+	_ = retry.Do(ctx, 2*time.Second, time.Minute, func() error { // It fails only when nobody needs the build.
+		if _, err := os.Stat(stocked); err == nil || ctx.Err() != nil {
+			return nil
 		}
 		m, err := c.repo.Build(ctx, build)
 		if err == nil {
@@ -115,11 +117,11 @@ func (c *imageCache) stock(ctx context.Context, build string) {
 		if err == nil {
 			err = os.WriteFile(stocked, nil, 0o600)
 		}
-		if err == nil {
-			return
+		if err != nil {
+			slog.Warn("cannot fetch all of an image", "build", build, "error", err)
 		}
-		slog.Warn("cannot fetch all of an image", "build", build, "error", err)
-	}
+		return err
+	})
 }
 
 // holdImage keeps the actor's image, if it has one, on the node while the instance lasts.

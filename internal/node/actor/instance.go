@@ -91,7 +91,7 @@ type Instance struct {
 // Status is a summary of an instance.
 type Status struct {
 	Epoch uint64
-	// Generation is the last committed generation, and CutAt the instant that it holds, or before any the start.
+	// Generation is the last committed generation, and CutAt the last instant that it is known to hold, or before any the start.
 	Generation uint64
 	CutAt      time.Time
 	// RestoredFrom is the generation that the instance began from.
@@ -149,6 +149,9 @@ func (in *Instance) Exited() <-chan int { return in.exited }
 
 // Status never waits for a cut or for the store.
 func (in *Instance) Status() Status {
+	if in.ctx.Err() == nil {
+		in.resting()
+	}
 	in.mu.Lock()
 	s := in.status
 	in.mu.Unlock()

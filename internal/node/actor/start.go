@@ -99,6 +99,9 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := in.restore(ctx, saved, plan.Why); err != nil {
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}
+	if err := in.fetchAhead(ctx, saved); err != nil {
+		return err
+	}
 	took := time.Since(began)
 	in.begin = func(_ context.Context, head snapshot.Head) error { return in.resume(head, took) }
 	return in.adoptCommands()
@@ -248,7 +251,7 @@ func (in *Instance) blame(ctx context.Context, err error) error {
 }
 
 func (in *Instance) restore(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(ranked(ctx, saved, why))
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(outlog.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(outlog.EventSpace)) })
 	group.Go(func() error { return in.commands.Load(ctx, saved) })
