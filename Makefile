@@ -4,7 +4,7 @@ export CGO_ENABLED := 0
 
 PREFIX ?= /usr/local
 
-.PHONY: build install dist demo test lint setup
+.PHONY: build install dist demo test test-long lint setup
 
 build:
 	go build -trimpath -o bin/stet ./cmd/stet
@@ -22,8 +22,17 @@ demo: setup build
 	$(ROOT) scripts/demo.sh
 
 # Most packages start processes of their own, so each gets about four cores.
+TEST := $(ROOT) go test -p $$(( ($$(nproc) + 3) / 4 )) -timeout 40m
+LONG := ./test/e2e ./test/check ./test/fidelity/... ./test/manual ./sdk ./internal/engine/memory ./internal/engine/fds/... ./internal/engine/sockets
+# Of the long suites, these tests of the main job are in the usual run.
+MAIN_JOB := '^Test(ADrainedHostCanLoseItsPowerAtOnce|ActorsOutliveTheirWorkerTheirStoreAndTheCluster)'
+
 test: setup build
-	$(ROOT) go test -p $$(( ($$(nproc) + 3) / 4 )) -timeout 40m ./...
+	$(TEST) $$(go list ./... | grep -vxF "$$(go list $(LONG))")
+	$(TEST) ./test/e2e -run $(MAIN_JOB)
+
+test-long: setup build
+	$(TEST) $(LONG) -skip $(MAIN_JOB)
 
 lint:
 	$(ROOT) scripts/setup.sh lint

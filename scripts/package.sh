@@ -19,6 +19,16 @@ install -Dm644 -t "$root/usr/lib/systemd/system" deploy/systemd/*
 install -Dm644 -t "$share/doc/stet" README.md CHANGELOG.md
 install -Dm644 -t "$share/doc/stet/docs" docs/*
 install -Dm644 -t "$share/doc/stet/deploy" deploy/*.yaml
+# Whatever a packaged page links to is packaged too, until no link is left that leads nowhere.
+linked() {
+  find "$share/doc/stet" -name '*.md' -printf '%P\n' | while read -r page; do
+    { grep -oP '\]\(\K[^):#]+(?=[#)])' "$page" || true; } | (cd "$(dirname "$page")" && xargs -r realpath -qe --relative-to "$OLDPWD" || true)
+  done | sort -u
+}
+while now=$(linked) && [[ $now != "${before:-}" ]]; do
+  before=$now
+  tar -c --exclude node_modules --exclude dist --exclude __pycache__ --files-from - <<<"$now" | tar -x --no-same-owner -C "$share/doc/stet"
+done
 "$binary" completion bash | install -Dm644 /dev/stdin "$share/bash-completion/completions/stet"
 "$binary" completion zsh | install -Dm644 /dev/stdin "$share/zsh/vendor-completions/_stet"
 "$binary" completion fish | install -Dm644 /dev/stdin "$share/fish/vendor_completions.d/stet.fish"

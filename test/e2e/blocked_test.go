@@ -45,6 +45,7 @@ while True:
 `
 
 func TestStateThatCannotBeSavedShowsEverywhereUntilItGoes(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "200ms", "--", "python3", "-u", "-c", blocker)
 	change := func(command, state string) {
@@ -94,6 +95,7 @@ func TestStateThatCannotBeSavedShowsEverywhereUntilItGoes(t *testing.T) {
 }
 
 func TestAMonitorReadsEveryRolesMetricsAndNothingElse(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	bundle := filepath.Join(t.TempDir(), "monitor.yaml")
 	c.Run("issue", "monitor", "m", "--file", bundle)

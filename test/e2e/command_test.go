@@ -53,6 +53,7 @@ func failOver(c *localtest.Cluster, name string) {
 }
 
 func TestCommandsOutliveAFailover(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	api, ctx := c.Client(), t.Context()
 	c.Run("run", "--name", "a", "--interval", "0", "--", "sh", "-c", "until [ -e say ]; do sleep 0.05; done; echo said; sleep infinity")
@@ -107,6 +108,7 @@ func TestCommandsOutliveAFailover(t *testing.T) {
 }
 
 func TestBackgroundCommandsOutliveSuspensions(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	api, ctx := c.Client(), t.Context()
 	c.Run("run", "--name", "a", "--", "sleep", "infinity")
@@ -157,6 +159,7 @@ func TestBackgroundCommandsOutliveSuspensions(t *testing.T) {
 }
 
 func TestLargeOutputArrivesWholeThroughMoves(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--interval", "100ms", "--", "sleep", "infinity")
 	const lines = 8_000_000
@@ -179,6 +182,7 @@ func TestLargeOutputArrivesWholeThroughMoves(t *testing.T) {
 }
 
 func TestAKilledWorkerLosesNoOutput(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	// Each line is a write of its own, so that the worker is nearly always copying.
 	const count = `i=0; until [ -e stop ] || [ $i = 400000 ]; do echo $((i += 1)); done`

@@ -262,6 +262,7 @@ func awaitGone(c *localtest.Cluster, node string) localtest.Actor {
 }
 
 func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
+	t.Parallel()
 	for name, flags := range map[string][]string{"direct": nil, "egress and durable replies": {"--durable-replies"}} {
 		t.Run(name, func(t *testing.T) {
 			direct := flags == nil
@@ -327,6 +328,7 @@ func awaitOutput(c *localtest.Cluster, want string) {
 }
 
 func TestBothEndsAreToldOfAConnectionThatHasToEnd(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--direct")
 	remote := netip.AddrPortFrom(networktest.Public, 8000).String()
 	const seen = "outbound ConnectionResetError"
@@ -389,6 +391,7 @@ func TestBothEndsAreToldOfAConnectionThatHasToEnd(t *testing.T) {
 
 // Through an egress node a connection is refused, reset and fenced as any other.
 func TestEgressTellsTheTruth(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers=2")
 	far := runEchoer(t, c, 2)
 	const probe = `
@@ -421,6 +424,7 @@ func awaitEcho(t *testing.T, conn net.Conn) {
 
 // The program's last write is far larger than the far end has taken when it closes its socket.
 func TestAClosedSocketIsFlushedBeforeADrainReturns(t *testing.T) {
+	t.Parallel()
 	for _, flag := range []string{"--direct", "--direct=false"} {
 		t.Run(flag, func(t *testing.T) { flushClosedSocket(t, localtest.Start(t, "--workers=2", flag)) })
 	}
@@ -454,6 +458,7 @@ time.sleep(600)`)
 }
 
 func TestAGatewayThatStopsLetsItsConnectionsFinish(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	runEchoer(t, c, 0)
 	address := c.Inspect("a").URLs[7000]

@@ -46,6 +46,7 @@ for address in addresses:
 `
 
 func TestAnActorReachesNoCredentialNodeOrNeighbour(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1", "--allow", "10.0.0.0/8")
 	const secret = "the neighbour's secret"
 	c.Run("run", "--name", "neighbour", "--env", "SECRET="+secret, "--", "python3", "-m", "http.server", "8000")
@@ -95,6 +96,7 @@ func TestAnActorReachesNoCredentialNodeOrNeighbour(t *testing.T) {
 }
 
 func TestACrowdOfProcessesFailsOnlyItsOwnCheckpoints(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	c.Run("run", "--name", "neighbour", "--interval", "20ms", "--", "sh", "-c", "while sleep 0.01; do :; done")
 	c.Run("run", "--name", "crowd", "--interval", "0", "--", "sleep", "infinity")
@@ -122,6 +124,7 @@ func TestACrowdOfProcessesFailsOnlyItsOwnCheckpoints(t *testing.T) {
 }
 
 func TestActorsPastTheirLimitsStayContained(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 
 	c.Run("run", "--name", "full", "--disk", "64MiB", "--memory", "64MiB", "--", "sleep", "infinity")
@@ -155,6 +158,7 @@ func TestActorsPastTheirLimitsStayContained(t *testing.T) {
 }
 
 func TestRacingCommandsEachGetARightAnswer(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	race := func(n int, args ...string) (outputs []string) {
 		var mu sync.Mutex

@@ -33,6 +33,7 @@ attempt("udp", lambda: exchange(socket.SOCK_DGRAM))
 `
 
 func TestOutboundRulesFollowTheActor(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
 	far := networktest.Public.String()
@@ -61,6 +62,7 @@ func TestOutboundRulesFollowTheActor(t *testing.T) {
 }
 
 func TestAProcessorLimitFollowsTheActor(t *testing.T) {
+	t.Parallel()
 	const burn = `
 import time
 began = time.monotonic()
@@ -78,6 +80,7 @@ print(time.process_time() / (time.monotonic() - began) < 0.4)`
 }
 
 func TestLabelsLifetimesAndLatePorts(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	listed := func(labels ...string) string {
 		return strings.Join(strings.Fields(c.Run(append([]string{"ls", "-q"}, labels...)...)), " ")
@@ -108,6 +111,7 @@ func TestLabelsLifetimesAndLatePorts(t *testing.T) {
 }
 
 func TestQuotasAndSharedActors(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	acme, other := c.Tenant("acme"), c.Tenant("other")
 	c.Run("run", "--name", "base", "--memory", "256MiB", "--", "sleep", "infinity")

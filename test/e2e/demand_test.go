@@ -11,6 +11,7 @@ import (
 
 // The agent is large enough for a resume or a fork to load it on demand, and each fault comes as soon as it runs.
 func TestAnActorIsRightWhateverFailsWhileItsMemoryLoads(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	language, err := workloads.Find("c")
 	must(t, err)

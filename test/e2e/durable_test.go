@@ -50,6 +50,7 @@ func expect(t *testing.T, url string, want int) {
 }
 
 func TestNoDurableReplyIsTakenBack(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "3")
 	url := runCounter(c, "a", "--durable-replies", "--interval", "0")
 	var seen sync.Map
@@ -89,6 +90,7 @@ func TestNoDurableReplyIsTakenBack(t *testing.T) {
 }
 
 func TestADurableReplyWaitsForTheStoreAndArrivesWhole(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	url := runCounter(c, "a", "--durable-replies", "--interval", "0")
 	var run [256]byte
@@ -129,6 +131,7 @@ while :; do
 done`
 
 func TestAnActorAsksForItsOwnCheckpoints(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "sh", "-c", asker)
 	type reply struct{ Generation, Epoch uint64 }

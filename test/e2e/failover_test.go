@@ -41,6 +41,7 @@ func turnOf(t *testing.T, a *bench.Agent) uint64 {
 }
 
 func TestEveryWorkloadSurvivesHostDeathsInARow(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	var agents []*bench.Agent
 	for _, l := range workloads.Languages {
@@ -71,6 +72,7 @@ func TestEveryWorkloadSurvivesHostDeathsInARow(t *testing.T) {
 }
 
 func TestADrainedHostCanLoseItsPowerAtOnce(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	a := startAgent(t, c, "python", "worker-1", time.Hour)
 	c.Run("exec", a.Name, "--", "sh", "-c", "echo unsynced > note; echo shared > /dev/shm/note")
@@ -87,6 +89,7 @@ func TestADrainedHostCanLoseItsPowerAtOnce(t *testing.T) {
 }
 
 func TestActorsOutliveTheirWorkerTheirStoreAndTheCluster(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	a := startAgent(t, c, "c", "worker-1", 200*time.Millisecond)
 	for range 3 {

@@ -73,6 +73,7 @@ func actorGroups(t *testing.T, c *localtest.Cluster, node string) (events []stri
 }
 
 func TestACutOffWorkerIsFencedBeforeItsActorsAreReplaced(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string][][]string{
 		// The way to the outside stays open, so only the fence can silence the actor.
 		"partitioned": {{"isolate", "worker-1", "--from", "controller,store"}},

@@ -35,6 +35,7 @@ func testImage(t *testing.T, config oci.Config, layers ...[]imagetest.Entry) oci
 }
 
 func TestAnImageRunsAsWithDockerAndOutlivesItsSource(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	file, large := imagetest.File, strings.Repeat(rand.Text(), 200_000)
 	owned := imagetest.Entry{Header: tar.Header{Name: "data/owned", Mode: 0o4750, Uid: 1000, Gid: 50, PAXRecords: map[string]string{"SCHILY.xattr.user.note": "kept"}}}
@@ -161,6 +162,7 @@ func TestPrivateImagesNeedCredentialsAndStayWithTheirTenant(t *testing.T) {
 }
 
 func TestAnOldWorkerNeverRunsAnActorThatHasAnImage(t *testing.T) {
+	t.Parallel()
 	if *oldBinary == "" {
 		t.Skip("needs -old, the binary of a release without images")
 	}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnExitedActorKeepsItsCodeAndOutputAndStaysDown(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sh", "-c", "echo before; until [ -e stop ]; do sleep 0.05; done; echo after; exit 7")
 	c.Run("move", "a", "--to", "worker-2")
@@ -28,6 +29,7 @@ func TestAnExitedActorKeepsItsCodeAndOutputAndStaysDown(t *testing.T) {
 }
 
 func TestOutputIsNeitherLostNorRepeatedByAMove(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--interval", "100ms", "--", "sh", "-c", "i=0; while :; do echo $((i += 1)); sleep 0.002; done")
 	for range 6 {
@@ -51,6 +53,7 @@ func countsFromOne(t *testing.T, output string) {
 }
 
 func TestEachSuspensionKeepsTheLastUnsyncedWrite(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--", "sleep", "infinity")
 	for round := range 10 {
@@ -66,6 +69,7 @@ func TestEachSuspensionKeepsTheLastUnsyncedWrite(t *testing.T) {
 }
 
 func TestForksAndRollbacksStartFromTheStateThatTheyName(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--", "sleep", "infinity")
 	write := func(name, text string) { c.Run("exec", name, "--", "sh", "-c", "echo "+text+" > file") }
@@ -93,6 +97,7 @@ func TestForksAndRollbacksStartFromTheStateThatTheyName(t *testing.T) {
 }
 
 func TestNoCheckpointVouchesForWorkThatASuspensionLost(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "sleep", "infinity")
 	saved := c.Checkpoint("a")

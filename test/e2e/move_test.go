@@ -24,6 +24,7 @@ func spoil(t *testing.T, c *localtest.Cluster, node string) (mend func()) {
 }
 
 func TestAMoveWhoseTargetFailsLeavesTheActorRunning(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sh", "-c", "i=0; while :; do echo $((i += 1)); sleep 0.002; done")
 	mend := spoil(t, c, "worker-2")
@@ -40,6 +41,7 @@ func TestAMoveWhoseTargetFailsLeavesTheActorRunning(t *testing.T) {
 }
 
 func TestAnActorThatWasNeverSavedShowsItsAgeAndItsRestart(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "sleep", "600")
 	c.Await("a", func(now localtest.Actor) bool { return now.Generation == 0 && now.CheckpointAgeMS > 500 })
@@ -53,6 +55,7 @@ func TestAnActorThatWasNeverSavedShowsItsAgeAndItsRestart(t *testing.T) {
 }
 
 func TestAWorkerThatIsKilledDuringALoadOnDemandKeepsItsOtherActors(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	language, err := workloads.Find("c")
 	must(t, err)
@@ -70,6 +73,7 @@ func TestAWorkerThatIsKilledDuringALoadOnDemandKeepsItsOtherActors(t *testing.T)
 }
 
 func TestAnActorThatNoGatewayReachesMoves(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	url := runCounter(c, "a", "--node", "worker-1")
 	c.Run("run", "--name", "private", "--node", "worker-1", "--", "sleep", "600")
@@ -83,6 +87,7 @@ func TestAnActorThatNoGatewayReachesMoves(t *testing.T) {
 }
 
 func TestFilesAreCopiedOutOfAnActorThatDoesNotRun(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "sh", "-c",
 		"echo draft >result; until [ -e go ]; do sleep 0.05; done; (while :; do date >noise; done) & echo final >result")

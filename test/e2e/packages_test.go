@@ -33,6 +33,7 @@ tar -czf hello.tgz package
 
 // STET_TEST_IMAGE, if set, names a Debian image with pip and npm to use in place of the host's files.
 func TestInstalledPackagesSurviveAMoveAndAHostsDeath(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	build := exec.CommandContext(t.Context(), "sh", "-ec", makeMirror)
 	build.Dir, build.Stderr = t.TempDir(), t.Output()

@@ -22,6 +22,7 @@ while True:
 `
 
 func TestScatteredWritesCostLittleAndSurviveADeath(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "python3", "-c", scatter)
 	order := func(word string) string {

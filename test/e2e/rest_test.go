@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnUnchangedActorIsNotCutAndAChangedOneIs(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "a", "--node", "worker-1", "--", "sleep", "infinity")
 	rest := func(after uint64) (generation uint64) {

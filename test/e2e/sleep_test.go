@@ -12,6 +12,7 @@ import (
 func suspended(a localtest.Actor) bool { return a.State == "suspended" }
 
 func TestAnIdleActorSleepsAndAnyRequestWakesIt(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	url := runCounter(c, "a", "--idle-after", "1s", "--interval", "0")
 	for n := 1; n <= 2; n++ {
@@ -32,6 +33,7 @@ func TestAnIdleActorSleepsAndAnyRequestWakesIt(t *testing.T) {
 }
 
 func TestNoRequestIsLostToFallingAsleep(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	runCounter(c, "a", "--idle-after", "1s")
 	c.Await("a", suspended)
@@ -45,6 +47,7 @@ func TestNoRequestIsLostToFallingAsleep(t *testing.T) {
 }
 
 func TestAnActorThatWorksOrWaitsForAnAnswerStaysAwake(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	networktest.Listen(t, c.World.Outside, ":9000")
 	run := func(name, program string) {

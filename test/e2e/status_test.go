@@ -28,6 +28,7 @@ func browse(t *testing.T, url string) string {
 }
 
 func TestTheStatusPageShowsRisksAndDrainsInABrowser(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	c.Run("run", "--name", "calm", "--node", "worker-1", "--", "sh", "-c", "while sleep 0.1; do :; done")
 	c.Run("run", "--name", "lost", "--node", "worker-2", "--", "sleep", "infinity")

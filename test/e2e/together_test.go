@@ -16,6 +16,7 @@ import (
 
 // One actor has every option at once, and goes through all that can happen to it.
 func TestATenantsSleepingActorKeepsEveryReply(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")
 	tenant := c.Tenant("acme")
 	url := runCounter(tenant, "a", "--idle-after", "1s", "--durable-replies", "--interval", "0")
@@ -55,6 +56,7 @@ func TestATenantsSleepingActorKeepsEveryReply(t *testing.T) {
 }
 
 func TestForksSessionsAndAnAdminsReach(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, "--workers", "1")
 	tenant, dir := c.Tenant("acme"), t.TempDir()
 	archive := filepath.Join(dir, "image.tar")

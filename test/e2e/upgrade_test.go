@@ -110,6 +110,7 @@ func swapWorker(t *testing.T, c *localtest.Cluster, name string) {
 
 // Every node is replaced while counters and self-checking agents work. The only gateway is spared requests meanwhile.
 func TestUpgradeLosesNothing(t *testing.T) {
+	t.Parallel()
 	servers := []string{"store-1", "store-2", "store-3", "controller-1", "controller-2", "controller-3", "gateway-1"}
 	workers := []string{"worker-1", "worker-2", "worker-3"}
 	t.Run("workers last", func(t *testing.T) { upgrade(t, slices.Concat(servers, workers)) })

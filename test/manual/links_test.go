@@ -3,11 +3,14 @@ package manual
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
 var (
@@ -25,7 +28,18 @@ func anchors(text string) (all []string) {
 	return all
 }
 
-func TestEveryLinkResolves(t *testing.T) {
+func TestEveryLinkResolves(t *testing.T) { followLinks(t, root) }
+
+func TestEveryLinkResolvesInThePackage(t *testing.T) {
+	dir := t.TempDir()
+	unpack := exec.Command("sh", "-ec", root+`scripts/package.sh "$1" "$2"; cd "$2"; tar -xf stet_*.tar.gz`, "sh", localtest.Binary(t), dir)
+	if out, err := unpack.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	followLinks(t, filepath.Join(dir, "stet/share/doc/stet"))
+}
+
+func followLinks(t *testing.T, root string) {
 	links := 0
 	must(t, filepath.WalkDir(root, func(page string, entry fs.DirEntry, err error) error {
 		switch {
