@@ -22,6 +22,7 @@ type program struct {
 	acknowledged   uint64
 	failed         bool
 	restores, laps int
+	presser        int // the pid of press.py
 	saved, refused uint64
 	pauses         map[uint64]time.Duration // By generation.
 	refusals       []string
@@ -61,8 +62,8 @@ func (p *program) await(what string, done func(status) bool) (s status, err erro
 }
 
 func (p *program) start(node string) error {
-	_, err := p.cluster.Try("run", "--name", p.name, "--node", node, "--copy", p.dir, "--interval", interval.String(),
-		"--port", strconv.Itoa(publishedPort), "--", "bash", "main.sh")
+	_, err := p.cluster.Try(slices.Concat([]string{"run", "--name", p.name, "--node", node, "--copy", p.dir, "--interval", interval.String()},
+		limits(), []string{"--port", strconv.Itoa(publishedPort), "--", "bash", "main.sh"})...)
 	if err != nil {
 		return err
 	}

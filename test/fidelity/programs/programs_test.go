@@ -19,6 +19,7 @@ var (
 	chosen   = flag.String("programs", "make,multiprocessing,workers", `directories of testdata, with commas between, or "all"`)
 	rounds   = flag.Int("rounds", 2, "host deaths")
 	interval = flag.Duration("interval", 500*time.Millisecond, "time between routine checkpoints")
+	pressure = flag.Int("pressure", 512, "MiB of memory and of disk, all of which are taken before every second death; 0 for none")
 	dwell    = flag.Duration("dwell", time.Second, "least time that the programs run in each round")
 )
 
@@ -54,10 +55,17 @@ func TestProgramsSurviveHostDeaths(t *testing.T) {
 		step, began := fmt.Sprint("round ", round), time.Now()
 		each(step, (*program).advance)
 		time.Sleep(*dwell - time.Since(began))
+		pressed := *pressure > 0 && round%2 == 0
+		if pressed {
+			each(step, (*program).press)
+		}
 		each(step, (*program).checkpoint)
 		each(step, (*program).account)
 		c.Run("fault", "wipe", here)
 		each(step, func(p *program) error { return p.awaitRestore(there) })
+		if pressed {
+			each(step, (*program).relieve)
+		}
 		c.Run("fault", "start", here)
 		here, there = there, here
 		t.Logf("%s took %v", step, time.Since(began).Round(time.Second))
@@ -96,7 +104,7 @@ func names(t *testing.T) (names []string) {
 // so npm packages are installed here.
 func assemble(t *testing.T, name string) string {
 	dir := t.TempDir()
-	steps := []*exec.Cmd{exec.Command("cp", "-r", filepath.Join("testdata", name)+"/.", "testdata/laps.sh", dir)}
+	steps := []*exec.Cmd{exec.Command("cp", "-r", filepath.Join("testdata", name)+"/.", "testdata/laps.sh", "testdata/press.py", dir)}
 	if _, err := os.Stat(filepath.Join("testdata", name, "package.json")); err == nil {
 		steps = append(steps, exec.Command("npm", "install", "--prefix", dir, "--ignore-scripts", "--no-audit", "--no-fund"))
 	}
