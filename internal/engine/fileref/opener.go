@@ -53,6 +53,11 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 	for i := range o.handles {
 		o.handles[i] = -1
 	}
+	revival, err := volume.BeginRevival(sb.Root())
+	if err != nil {
+		return nil, err
+	}
+	o.revival = revival
 	var g errgroup.Group
 	g.SetLimit(16)
 	for i, f := range s.Files {
@@ -68,7 +73,7 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 			})
 		}
 	}
-	err := script.Steps(g.Wait, o.raiseGhosts, o.replaceVanished, o.openDead)
+	err = script.Steps(g.Wait, o.raiseGhosts, o.replaceVanished, o.openDead)
 	if err != nil {
 		o.Close()
 		return nil, err
@@ -281,7 +286,7 @@ func (o *Opener) createdMemfd(r Request) int {
 // LargeFile is O_LARGEFILE as the kernel reports it. Package unix has it as zero.
 const LargeFile = 0o100000
 
-// Close lets go of the files that only the opener holds.
+// Close lets go of the files that only the opener holds, and of the room that the restore has borrowed.
 func (o *Opener) Close() error {
 	for i, h := range o.handles {
 		if h >= 0 {
@@ -289,5 +294,5 @@ func (o *Opener) Close() error {
 			o.handles[i] = -1
 		}
 	}
-	return nil
+	return o.revival.End()
 }

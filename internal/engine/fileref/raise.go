@@ -12,7 +12,6 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
-	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // raiseGhosts gives each ghost its old names for just long enough to take handles on them.
@@ -20,12 +19,9 @@ func (o *Opener) raiseGhosts() (err error) {
 	if len(o.state.Ghosts) == 0 {
 		return nil
 	}
-	if o.revival, err = volume.BeginRevival(o.sb.Root()); err != nil {
-		return err
-	}
 	// Ghosts share the directories that are made for them, as they did before, for each takes an inode.
 	dirs := &scaffold{sb: o.sb, init: o.init}
-	defer func() { err = errors.Join(err, dirs.dismantle(), o.revival.End()) }()
+	defer func() { err = errors.Join(err, dirs.dismantle(), o.revival.DropNames()) }()
 	names := make([][]int, len(o.state.Ghosts))
 	for i, f := range o.state.Files {
 		if f.Ghost != 0 {

@@ -74,13 +74,14 @@ func checkLinked(mount string, linked []uint64) error {
 	return nil
 }
 
-// A Revival is the time in which a restore takes over the files of [Config.Revive]. It has the
-// blocks and inodes that the volume holds back, for the names that it needs for a moment.
+// A Revival is the time of a restore, which takes over the files of [Config.Revive]. It has the blocks and
+// inodes that the volume holds back, for the names that deleted files and sockets need for a moment.
 type Revival struct {
 	mount string
 	// reserve is the setting of the blocks that ext4 keeps for its own needs, and reserved its value.
 	reserve  string
 	reserved []byte
+	spared   bool
 }
 
 // BeginRevival starts one on the volume whose [Volume.Path] is root. The caller ends it before the actor runs.
@@ -94,7 +95,8 @@ func BeginRevival(root string) (r Revival, err error) {
 	if r.reserved, err = os.ReadFile(r.reserve); err != nil {
 		return r, err
 	}
-	for n := 0; n < spareInodes && room.Ffree < plentyOfInodes; n++ {
+	r.spared = room.Ffree < plentyOfInodes
+	for n := 0; n < spareInodes && r.spared; n++ {
 		_ = os.Remove(sparePath(r.mount, n)) // an earlier restore may have used it
 	}
 	return r, os.WriteFile(r.reserve, []byte("0"), 0)
@@ -108,15 +110,19 @@ func (r Revival) Path(ino uint64) string {
 	return filepath.Join(r.mount, foundDir, strconv.FormatUint(ino, 10))
 }
 
-// End removes the names of the revived files, and takes back the room.
-func (r Revival) End() error {
+// DropNames removes the names of the revived files.
+func (r Revival) DropNames() error {
 	found := filepath.Join(r.mount, foundDir)
 	// A new directory has neither the blocks that relink added nor an index.
-	err := errors.Join(os.RemoveAll(found), os.Mkdir(found, 0o700))
-	if _, missing := os.Lstat(sparePath(r.mount, spareInodes-1)); missing != nil {
+	return errors.Join(os.RemoveAll(found), os.Mkdir(found, 0o700))
+}
+
+// End takes back the room.
+func (r Revival) End() error {
+	if r.spared {
 		_ = makeSpares(r.mount) // as many as there is room for
 	}
-	return errors.Join(err, os.WriteFile(r.reserve, r.reserved, 0))
+	return os.WriteFile(r.reserve, r.reserved, 0)
 }
 
 type inode struct {

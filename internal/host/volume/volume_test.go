@@ -186,7 +186,7 @@ func TestDeletedInodesComeBackAndDoNotLeak(t *testing.T) {
 			t.Fatalf("inode %d came back as %d", ino, st.Ino)
 		}
 	}
-	check(t, revival.End())
+	check(t, revival.DropNames(), revival.End())
 	expectFile(t, restored, "other", linked)
 	im.commit(t, restored)
 	im.fsck(t)
