@@ -66,6 +66,10 @@ func TestRoutineCollectionIsExactAndReadsNothing(t *testing.T) {
 			must(t, c.collect(bg))
 			store.SetFault(nil)
 		}
+		for a.Compacted() { // No head reaches its pack before the next generation.
+			a.save(t)
+			must(t, c.collect(bg))
+		}
 		holdsJustWhatIsReached(t, repo, "a")
 	})
 }
