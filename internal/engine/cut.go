@@ -89,6 +89,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	defer t.shared.Close()
 	t.memory.Method, t.memory.Leaving = o.Method, o.Hold
 	c := &cutter{Tree: t, CutOptions: o}
+	var obstacle error
 	for began := time.Now(); ; {
 		if err := t.waste.await(ctx, o.Routine); err != nil {
 			return nil, err
@@ -102,8 +103,13 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 		} else if errors.Is(err, tracee.ErrSlow) {
 			t.slowStops = weigh(t.slowStops, time.Since(tried))
 		}
-		if c.calledStopped || !errors.Is(err, tracee.ErrBusy) || time.Since(began) >= patience {
+		if errors.Is(err, tracee.ErrBusy) && (obstacle == nil || !errors.Is(err, tracee.ErrSlow)) {
+			obstacle = err // A slow stop says less than what another attempt has met.
+		}
+		if c.calledStopped || !errors.Is(err, tracee.ErrBusy) {
 			return cut, err
+		} else if time.Since(began) >= patience {
+			return nil, obstacle
 		}
 		if backlog, ok := errors.AsType[*sockets.BacklogError](err); ok {
 			// A busy server always has a backlog, unless its clients stop first.

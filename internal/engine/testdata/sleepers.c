@@ -37,7 +37,7 @@ static void *sleeper(void *way) {
 		CHECK(sigwaitinfo(&set, 0) == SIGALRM);
 		break;
 	}
-	dprintf(1, "woke\n");
+	dprintf(1, "%ld woke\n", (long)way);
 	return 0;
 }
 

@@ -369,6 +369,6 @@ func (t *Thread) noteAlarm() {
 	g := t.Process.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	left := mark.left(g.now())
+	left := max(mark.left(g.now()), 0)
 	g.alarms = append(g.alarms, Alarm{t.Tid, time.Now().Add(left), s.NSTid, s.VoluntarySwitches, t.Process.made})
 }

@@ -210,7 +210,7 @@ func TestClocksStartWhereTheyAreTold(t *testing.T) {
 		_, err = fmt.Sscan(string(text), &seconds)
 		check(t, err)
 		seen := time.Duration(seconds * 1e9)
-		if mono < start || mono > start+elapsed || seen < 2*start-time.Microsecond || seen > boot || boot > 2*start+elapsed {
+		if mono < start || mono > start+elapsed || seen < 2*start-time.Microsecond || seen > boot || boot > 2*start+elapsed+Tick {
 			t.Errorf("from %v: monotonic %v, boot %v, and the actor saw %v", start, mono, boot, seen)
 		}
 	}

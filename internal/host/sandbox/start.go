@@ -156,7 +156,7 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 	}
 	want := clocks{cmp.Or(c.Monotonic, freshUptime), cmp.Or(c.Boottime, freshUptime)}
 	ahead := want.sub(readClocks())
-	ahead.Boottime = ahead.Boottime.Round(Tick) + Tick
+	ahead.Boottime = (ahead.Boottime + Tick/2).Round(Tick) // Up, since it must not go back.
 	st.Offsets = ahead.add(st.OwnOffsets)
 
 	b, err := runBuilder(ctx, plan{Config: c, HostID: st.HostID, Offsets: st.Offsets, Paths: st.Cgroup})
