@@ -2,7 +2,6 @@ package main
 
 import (
 	"log/slog"
-	"slices"
 	"testing"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
@@ -17,15 +16,14 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	plan := chaos.Plan{Seed: 1, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Stories: []string{
 		"death-in-commit", "only-outside", "store-wipe", "death-after-drain", "controller-outage", "restart", "greedy-neighbour", "power-cut",
 	}}
-	special := slices.DeleteFunc(slices.Clone(history.Special), func(k history.Kind) bool { return k == history.Streaming })
-	h, err := runLocal(t.Context(), localtest.Binary(t), t.TempDir(), record.Load{Actors: 4, Special: special, Seed: plan.Seed}, plan)
+	h, err := runLocal(t.Context(), localtest.Binary(t), t.TempDir(), record.Load{Actors: 4, Special: history.Special, Seed: plan.Seed}, plan)
 	if err != nil {
 		t.Fatal(err)
 	}
 	v := judge.Judge(h, judge.Limits{})
 	report(t.Output(), h, v)
 	for p := judge.Durable; p < judge.Promises; p++ {
-		if v.Broken(p) || v.Checked[p] == 0 && p != judge.ShortPauses && p != judge.Connected {
+		if v.Broken(p) || v.Checked[p] == 0 && p != judge.ShortPauses {
 			t.Errorf("%q was broken, or not tested", p)
 		}
 	}

@@ -45,13 +45,14 @@ func localCommand(o *options) *cobra.Command {
 	flags.StringVar(&binary, "stet", "", "the stet `binary` to check (default: one built from this source tree)")
 	flags.IntVar(&plan.Faults, "faults", 100, "how many faults to inject")
 	flags.StringSliceVar(&plan.Stories, "stories", nil, "play only these, one at a time")
+	flags.BoolVar(&plan.Direct, "direct", false, "use no egress node, so that workers forward connections")
 	flags.StringVar(&node, "node", "", "start all actors on this worker, and make no routine moves")
 	return cmd
 }
 
 // runLocal plays a plan on a new cluster below dir. It returns as record.Run does.
 func runLocal(ctx context.Context, binary, dir string, load record.Load, plan chaos.Plan) (*history.History, error) {
-	cluster, err := chaos.Start(ctx, binary, filepath.Join(dir, "cluster"))
+	cluster, err := chaos.Start(ctx, binary, filepath.Join(dir, "cluster"), plan.Direct)
 	if err != nil {
 		return nil, err
 	}

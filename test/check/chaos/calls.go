@@ -5,15 +5,34 @@ import (
 	"github.com/stet-run/stet/test/check/record"
 )
 
-// deathInCall fails a worker just before or during a call that promises to lose nothing of one of its actors.
-func deathInCall(s *scene) {
-	actor, node := s.victim()
-	call := []func(){
+// losslessCall draws a call that promises to lose nothing of an actor.
+func (s *scene) losslessCall(actor int) func() {
+	return []func(){
 		func() { s.r.Move(s.ctx, actor, "") },
 		func() { _ = s.r.Nap(s.ctx, actor) }, // The history says if it is stuck.
 		func() { s.r.Checkpoint(s.ctx, actor) },
 	}[s.IntN(3)]
-	kind, during := s.pick("kill", "kill", "isolate"), s.IntN(2) == 0
+}
+
+// deathInSlowCall holds a call up on its way to the controllers, until the failover that it must report is over.
+func deathInSlowCall(s *scene) {
+	actor, node := s.victim()
+	s.wait(5, 5.5) // The worker's last long grant runs out.
+	for _, controller := range s.nodes(onControllers) {
+		s.cut(controller, "both", "client")
+	}
+	returned := beside(s.losslessCall(actor))
+	s.wait(0.1, 0.2)
+	s.fail("kill", node)
+	s.wait(2.2, 2.8)
+	s.mend()
+	returned()
+}
+
+// deathInCall fails a worker just before or during such a call about one of its actors.
+func deathInCall(s *scene) {
+	actor, node := s.victim()
+	call, kind, during := s.losslessCall(actor), s.pick("kill", "kill", "isolate"), s.IntN(2) == 0
 	if !during {
 		s.fail(kind, node)
 	}

@@ -38,14 +38,15 @@ type Cluster struct {
 	Target record.Target
 
 	binary, dir string
+	direct      bool
 	world       networktest.World
 	janitor     *exec.Cmd
 	line        io.Closer
 }
 
-// Start brings up a cluster of the stet binary in a new directory. Close removes it, all but its logs.
-func Start(ctx context.Context, binary, dir string) (_ *Cluster, err error) {
-	c := &Cluster{binary: binary, dir: dir}
+// Start brings up a cluster of the stet binary in a new directory, with an egress node unless direct. Close removes it, all but its logs.
+func Start(ctx context.Context, binary, dir string, direct bool) (_ *Cluster, err error) {
+	c := &Cluster{binary: binary, dir: dir, direct: direct}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -94,7 +95,7 @@ func (c *Cluster) buildOutside(context.Context) (err error) {
 }
 
 func (c *Cluster) up(ctx context.Context) error {
-	return c.stet(ctx, "up", "--port=0", fmt.Sprint("--workers=", workers), "--resolvers="+networktest.NameServer.String(),
+	return c.stet(ctx, "up", "--port=0", fmt.Sprint("--direct=", c.direct), fmt.Sprint("--workers=", workers), "--resolvers="+networktest.NameServer.String(),
 		fmt.Sprintf("--egress-netns=/proc/%d/fd/%d", os.Getpid(), c.world.Host.Fd()))
 }
 

@@ -24,7 +24,9 @@ type Plan struct {
 	// Stories, if not empty, are played one at a time and in order, each at least
 	// once. Otherwise stories are drawn from all, up to three at once.
 	Stories []string
-	Log     *slog.Logger
+	// Direct leaves out the egress node, so that workers forward the connections of actors that have left.
+	Direct bool
+	Log    *slog.Logger
 }
 
 // A story is one way to fail. Stories in different lanes can be played together.

@@ -74,6 +74,7 @@ var stories = []story{
 	{"gateway-fault", onGateway, 6, oneNode},
 
 	{"death-in-takeover", onAll, 4, deathInTakeover},
+	{"death-in-slow-call", onAll, 3, deathInSlowCall},
 	{"voters-forget", onAll, 3, votersForget},
 	{"stores-fill-up", onAll, 1, storesFillUp},
 	{"leader-cut-off", onAll, 3, leaderCutOff},
