@@ -77,6 +77,8 @@ type Fork struct {
 	Of *Mark
 	// SameIdentity says that it had its parent's id or URL.
 	SameIdentity bool
+	// NoURL says that the call's answer had none.
+	NoURL bool `json:",omitempty"`
 	// Looks are its answers before and after a move. Nobody writes to it.
 	Looks []Reply
 	// Damage is what fsck reported.

@@ -413,6 +413,7 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{"it fails for no reason", Branches, func(s *script) { s.rollBack(); last(s.Handovers).Err = "no"; s.Mended = append(s.Mended, s.Ended+ms) }},
 		{"a fork", kept, func(s *script) { s.fork(4) }},
+		{"it has no URL", Branches, func(s *script) { s.fork(4); last(s.a.Forks).NoURL = true }},
 		{"a fork of an older state", Branches, func(s *script) { s.fork(2) }},
 
 		{"a request arrives twice", Delivered, func(s *script) { last(s.a.Replies).Twice = 1 }},

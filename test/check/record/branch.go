@@ -184,12 +184,16 @@ func (b *brancher) fork(ctx context.Context, of *history.Mark) {
 		return
 	}
 	url := child.Urls[witnessPort]
-	f := history.Fork{Of: of, SameIdentity: child.Id == b.id || url == b.url}
+	f := history.Fork{Of: of, SameIdentity: child.Id == b.id || url == b.url, NoURL: url == ""}
 	if after := b.fresh(ctx); of == nil && after.Epoch == before.Epoch {
 		f.Of = &history.Mark{Epoch: before.Epoch, Least: before.Writes, Most: after.Writes - 1}
 	}
 	look := func() error {
 		return b.r.insist(ctx, "look at "+child.Name, func(ctx context.Context) error {
+			if url == "" {
+				again, _ := b.r.api.Inspect(ctx, child.Name) // The request shows any failure.
+				url = again.GetUrls()[witnessPort]
+			}
 			got, err := b.r.send(ctx, http.MethodGet, url)
 			if err == nil {
 				f.Looks = append(f.Looks, got.Reply)
