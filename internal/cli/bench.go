@@ -67,6 +67,7 @@ Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.
 	f.Var(&b.files, "files", "each agent's files")
 	f.IntVar(&b.Windows, "windows", 12, "checkpoint intervals to watch, with and without checkpoints")
 	f.IntVar(&b.Deaths, "deaths", 5, "host deaths")
+	f.BoolVar(&b.Together, "together", false, "kill a store node and the leading controller with the worker")
 	f.IntVar(&b.Drains, "drains", 1, "drains, each followed by a cold restore, a warm resume and a fork")
 	f.DurationVar(&b.Settle, "settle", 0, "watch ages, uploads, processor time and acknowledgments for this long before the first death")
 	f.IntVar(&b.Generations, "generations", 0, "instead, compare storage and restores after 10 generations and after this many more")

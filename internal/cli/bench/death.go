@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,13 +51,18 @@ func (t *trial) death(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := t.killOthers(ctx); err != nil {
+		return err
+	}
 	died := time.Now()
 	var noticed time.Duration
 	var group errgroup.Group
 	// The kill goes on to free what the worker held on this machine, which can outlast the failover.
 	group.Go(func() error { return t.Command(ctx, "fault", "kill", t.subject) })
 	_ = timers.Sleep(ctx, dying) // Its error is the next call's too.
-	group.Go(func() (err error) { noticed, err = t.awaitNotice(ctx, died); return err })
+	if !t.Together {             // A new leader lists its nodes later than it acts.
+		group.Go(func() (err error) { noticed, err = t.awaitNotice(ctx, died); return err })
+	}
 	err = t.each(ctx, -1, func(ctx context.Context, i int, a *Agent) error {
 		victims[i].before = actors[a.Name]
 		if err := victims[i].watch(ctx, a, died); err != nil {
@@ -67,7 +73,9 @@ func (t *trial) death(ctx context.Context) error {
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return err
 	}
-	t.add(anyPace, "death to the end of the lease (s)", noticed.Seconds())
+	if !t.Together {
+		t.add(anyPace, "death to the end of the lease (s)", noticed.Seconds())
+	}
 	for i, a := range t.agents {
 		v := victims[i]
 		if v.answered < noticed-time.Second {
@@ -75,7 +83,7 @@ func (t *trial) death(ctx context.Context) error {
 		}
 		t.add(a.Pace, "seconds lost", (v.age + v.back).Seconds())
 		t.add(a.Pace, "  age of the cut (s)", v.age.Seconds())
-		t.add(a.Pace, "  end of the lease to first answer (s)", (v.answered - noticed).Seconds())
+		t.add(a.Pace, "  death to first answer (s)", v.answered.Seconds())
 		t.add(a.Pace, "  then to 90% of its rate (s)", (v.back - v.answered).Seconds())
 		if t.Settle > 0 {
 			t.add(a.Pace, "seconds lost at its oldest checkpoint", (max(v.age, a.oldest) + v.back).Seconds())
@@ -85,6 +93,20 @@ func (t *trial) death(ctx context.Context) error {
 		return err
 	}
 	return t.follow(ctx)
+}
+
+// killOthers kills a store node and the leading controller, if they are to die with the worker.
+func (t *trial) killOthers(ctx context.Context) error {
+	if !t.Together {
+		return nil
+	}
+	nodes, err := t.Client.Nodes(ctx)
+	for _, n := range slices.Backward(nodes) {
+		if n.GetName() == "store-1" || n.GetRole() == "controller" && strings.HasPrefix(n.GetDetail(), "leader") {
+			err = errors.Join(err, t.Command(ctx, "fault", "kill", n.GetName()))
+		}
+	}
+	return err
 }
 
 // awaitNotice returns how long after its death the subject was listed as down.

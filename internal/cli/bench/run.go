@@ -25,6 +25,8 @@ type Bench struct {
 	Windows int
 	// Deaths and Drains are how often the group's worker dies and is drained.
 	Deaths, Drains int
+	// Together has a store node and the leading controller die just before the worker.
+	Together bool
 	// Settle is how long the group is watched before the first death.
 	Settle time.Duration
 	// Generations, if not 0, replaces all the above with a history that long, saved at each Interval.

@@ -14,6 +14,7 @@ const (
 	hedgeFactor = 4
 	hedgeFloor  = 20 * time.Millisecond
 	// hedgeRate bounds the second requests in a second, so that they cannot add much to an overload.
+	// One beyond that waits: its first may be lost on a server that has died.
 	hedgeRate = 16
 	// handicap is how long a server that was outrun counts as busy with that read.
 	handicap = time.Second
@@ -51,7 +52,7 @@ func (b *bucket) read(ctx context.Context, verb string, in s3.GetObjectInput, co
 	defer stopSecond()
 	first, second := b.pick(*in.Key, nil), make(chan error, 1)
 	hedge := time.AfterFunc(max(hedgeFloor, hedgeFactor*time.Duration(b.usualWait.Load())), func() {
-		if len(b.endpoints) == 1 || answered.Load() || ctx.Value(patientKey{}) != nil || !b.hedges.Allow() {
+		if len(b.endpoints) == 1 || answered.Load() || ctx.Value(patientKey{}) != nil || b.hedges.Wait(secondCtx) != nil {
 			return
 		}
 		if won, err := try(secondCtx, b.pick(*in.Key, first), stopFirst); won {
