@@ -25,14 +25,15 @@ type Tracker struct {
 	// LeaveOut lists the descriptors of init's that are the engine's own.
 	LeaveOut []int
 
-	sb        *sandbox.Sandbox
-	patience  patience
-	shapes    map[watchKey]fileref.Shape
-	long      longFiles // the garbage collector closes the last ones
-	network   sockets.Tracker
-	ranks     ranks
-	cursors   cursors
-	lastCount int // of descriptions
+	sb         *sandbox.Sandbox
+	patience   patience
+	watchLists watchLists
+	shapes     map[watchKey]fileref.Shape
+	long       longFiles // the garbage collector closes the last ones
+	network    sockets.Tracker
+	ranks      ranks
+	cursors    cursors
+	lastCount  int // of descriptions
 }
 
 // Warm does the work that is too slow for a pause, and is needed once in a process.
@@ -236,7 +237,9 @@ func (c *capture) describe(d *description) (err error) {
 		return err
 	}
 	for i := range d.Locks {
-		d.Locks[i].FileOwner = c.innerID(st.Uid)
+		if d.Locks[i].Class == classLease {
+			d.Locks[i].FileOwner = c.innerID(st.Uid)
+		}
 	}
 	if err := c.describeKind(d, fd, &st); err != nil {
 		return err

@@ -72,8 +72,8 @@ var directView = sync.OnceValues(func() (*kernelView, error) {
 // A sighting is what the kernel's memory showed of a description.
 type sighting struct {
 	private, node, mount, entry, parent, super uint64
-	// plain says that it has no owner, and its file no lock.
-	plain, locked bool
+	// owned says that it has had an owner, and locked that its file has had a lock.
+	owned, locked bool
 	// name is the last part of its path, unless that was deleted. nameless marks a pipe, socket or anonymous inode.
 	name     string
 	nameless bool
@@ -112,7 +112,7 @@ func (c *capture) readDirectly(view *kernelView, tables []*table) (rest []*descr
 		s := &r.sightings[i]
 		d.Flags, d.Pos, d.inode = d.slot.info.flags&^unix.O_CLOEXEC, d.slot.info.pos, s.inode
 		switch kind := s.mode & unix.S_IFMT; {
-		case !s.plain || d.Flags&unix.O_PATH != 0:
+		case s.owned || s.locked && s.nameless || d.Flags&unix.O_PATH != 0:
 			rest = append(rest, d)
 		case s.nameless && kind == unix.S_IFSOCK:
 			sockets = append(sockets, d)
@@ -122,7 +122,7 @@ func (c *capture) readDirectly(view *kernelView, tables []*table) (rest []*descr
 			eventfds = append(eventfds, d)
 		case s.nameless && s.name == "[eventpoll]":
 			d.Kind = KindEpoll
-		case kind != unix.S_IFREG || s.dev != volume || !r.describePlain(d, s, dirs):
+		case kind != unix.S_IFREG && kind != unix.S_IFDIR || s.dev != volume || !r.describePlain(d, s, dirs):
 			rest = append(rest, d)
 		}
 	}
@@ -149,7 +149,21 @@ func (c *capture) readDirectly(view *kernelView, tables []*table) (rest []*descr
 			c.epollRoots[d] = s.private
 		}
 	}
-	return rest, cmp.Or(r.Err, r.readInfos(tables, rest))
+	if err := cmp.Or(r.Err, r.readInfos(tables, rest)); err != nil {
+		return nil, err
+	}
+	for i, d := range c.descs {
+		if d.Kind != KindFile || !r.sightings[i].locked {
+			continue
+		}
+		if d.Locks, err = parseLocks(d.slot.info.rest, false); err != nil {
+			return nil, fmt.Errorf("%v: %w", d.slot, err)
+		}
+		if slices.ContainsFunc(d.Locks, func(l Lock) bool { return l.Class == classLease }) {
+			rest = append(rest, d) // for its file's owner
+		}
+	}
+	return rest, nil
 }
 
 func (r *directReader) privates(descs []*description) (addresses []uint64) {
@@ -209,11 +223,10 @@ func (r *directReader) sight() {
 	each(r.file, func(i int) uint64 { return r.descs[i].address }, func(i int, s *sighting, c kernel.Copy) {
 		info := &r.descs[i].slot.info
 		info.flags, info.pos = info.flags|int(c.Number(r.flags))&^unix.O_CLOEXEC, int64(c.Number(r.pos))
-		s.private, s.node, s.mount, s.entry, s.plain = c.Number(r.private), c.Number(r.node), c.Number(r.mount), c.Number(r.entry), c.Number(r.owner) == 0
+		s.private, s.node, s.mount, s.entry, s.owned = c.Number(r.private), c.Number(r.node), c.Number(r.mount), c.Number(r.entry), c.Number(r.owner) != 0
 	})
 	each(r.kernelView.inode, func(i int) uint64 { return r.sightings[i].node }, func(_ int, s *sighting, c kernel.Copy) {
 		s.super, s.locked = c.Number(r.super), c.Number(r.locks) != 0
-		s.plain = s.plain && !s.locked
 		s.ino, s.mode, s.uid, s.gid = c.Number(r.ino), uint32(c.Number(r.mode)), uint32(c.Number(r.uid)), uint32(c.Number(r.gid))
 		s.atime = unix.Timespec{Sec: int64(c.Number(r.atime)), Nsec: int64(c.Number(r.atimeNanos))}
 		s.mtime = unix.Timespec{Sec: int64(c.Number(r.mtime)), Nsec: int64(c.Number(r.mtimeNanos))}
@@ -239,9 +252,12 @@ func (r *directReader) sight() {
 	}
 }
 
-// describePlain names a regular file on the volume after the first one of its directory. It may decline.
+// describePlain names a regular file or directory on the volume after the first one of its directory. It may decline.
 func (r *directReader) describePlain(d *description, s *sighting, dirs map[[2]uint64]string) bool {
 	if s.name == "" || s.nameless || strings.HasSuffix(s.name, " (deleted)") {
+		return false
+	}
+	if s.mode&unix.S_IFMT == unix.S_IFDIR && r.Field("vfsmount", s.mount, "mnt_root") == s.entry {
 		return false
 	}
 	key := [2]uint64{s.mount, s.parent}

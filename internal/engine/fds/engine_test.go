@@ -218,7 +218,7 @@ func TestHostFileIsCarried(t *testing.T) {
 // Cuts land at any point of programs that check their own work as they go.
 func TestBusyPrograms(t *testing.T) {
 	t.Parallel()
-	for name, file := range map[string]string{"busy_watcher": "events", "busy_terminal": "terminals", "busy_descriptors": "files"} {
+	for name, file := range map[string]string{"busy_watcher": "events", "busy_terminal": "terminals", "busy_descriptors": "files", "busy_pinned_writes": "files"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a, out := start(t, enginetest.CompileC(t, "testdata/"+file+".c"), name)

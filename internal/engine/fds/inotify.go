@@ -96,6 +96,7 @@ func (c *capture) captureInotifies() error {
 		return fmt.Errorf("stat the actor's root: %w", err)
 	}
 	shapes := map[watchKey]fileref.Shape{}
+	c.watchLists.last, c.watchLists.next = c.watchLists.next, map[string][]shownWatch{}
 	for _, d := range instances {
 		if err := c.captureWatches(d, inode{root.Dev, root.Ino}, shapes); err != nil {
 			return fmt.Errorf("%v: %w", d.slot, err)
@@ -111,33 +112,64 @@ type watchKey struct {
 	inode
 }
 
+// A shownWatch is a line of an instance's fdinfo.
+type shownWatch struct {
+	Watch
+	on inode
+}
+
+// watchLists keeps the parsed lines of each instance, by their text, from one cut to the next.
+type watchLists struct{ last, next map[string][]shownWatch }
+
+// parse returns the watches in order of WD. The caller must not change them.
+func (l watchLists) parse(text string) ([]shownWatch, error) {
+	list, known := l.last[text]
+	if !known {
+		for line := range linesOf(text, "inotify ") {
+			f := fields{text: line}
+			bytes, err := hex.DecodeString(f.word("f_handle:"))
+			list = append(list, shownWatch{
+				Watch{WD: int(f.number("wd:", 16)), Mask: uint32(f.number("mask:", 16)), Handle: &fileref.Handle{Type: int32(f.number("fhandle-type:", 16)), Bytes: bytes}},
+				inode{userDevice(f.number("sdev:", 16)), f.number("ino:", 16)},
+			})
+			if f.fail(err); f.err != nil {
+				return nil, f.err
+			}
+		}
+		slices.SortFunc(list, func(a, b shownWatch) int { return cmp.Compare(a.WD, b.WD) })
+	}
+	l.next[text] = list
+	return list, nil
+}
+
 // captureWatches saves the watches of d, and notes in shapes those outside the volume.
 func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey]fileref.Shape) error {
 	elsewhere, unknown := map[int]watchKey{}, map[int]bool{} // by index, and by WD
-	var watches []Watch
-	for line := range linesOf(d.slot.info.rest, "inotify ") {
-		f := fields{text: line}
-		w := Watch{WD: int(f.number("wd:", 16)), Mask: uint32(f.number("mask:", 16))}
-		on := inode{userDevice(f.number("sdev:", 16)), f.number("ino:", 16)}
-		bytes, err := hex.DecodeString(f.word("f_handle:"))
-		w.Handle = &fileref.Handle{Type: int32(f.number("fhandle-type:", 16)), Bytes: bytes}
-		switch key := (watchKey{d.slot.tid, d.slot.fd, w.WD, on}); {
-		case on == root:
-			w.File, f.err = c.files.Add(c.procs[0].Path("root"))
-		case on.dev == root.dev:
-			w.File = c.files.Deleted(on.dev, on.ino)
+	shown, err := c.watchLists.parse(d.slot.info.rest)
+	if err != nil {
+		return err
+	}
+	watches, someDeleted := make([]Watch, len(shown)), c.files.HasDeleted()
+	for i, s := range shown {
+		w := s.Watch
+		switch key := (watchKey{d.slot.tid, d.slot.fd, w.WD, s.on}); {
+		case s.on == root:
+			if w.File, err = c.files.Add(c.procs[0].Path("root")); err != nil {
+				return err
+			}
+		case s.on.dev == root.dev:
+			if someDeleted {
+				w.File = c.files.Deleted(s.on.dev, s.on.ino)
+			}
 		default:
-			if elsewhere[len(watches)] = key; c.shapes[key] == fileref.AnyShape {
+			if elsewhere[i] = key; c.shapes[key] == fileref.AnyShape {
 				unknown[w.WD] = true
 			}
-		}
-		if f.fail(err); f.err != nil {
-			return f.err
 		}
 		if w.File != 0 {
 			w.Handle = nil
 		}
-		watches = append(watches, w)
+		watches[i] = w
 	}
 	isDir, err := d.watchesDirectories(unknown)
 	if err != nil {
@@ -151,15 +183,14 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 			shape = fileref.NoDirectory
 		}
 		w := &watches[i]
-		if shapes[key] = shape; shape != fileref.NoDirectory {
-			w.File = c.files.Deleted(key.dev, key.ino) // only an overlay's directories have its device
+		if shapes[key] = shape; shape != fileref.NoDirectory || c.sb.Devices().IsOverlay(key.dev) {
+			w.File = c.files.Deleted(key.dev, key.ino) // In a sandbox of the release before, only an overlay's directories have its device.
 		}
 		if w.File == 0 {
 			w.File = c.files.AddWatched(key.dev, key.ino, *w.Handle, shape)
 		}
 		w.Handle = nil
 	}
-	slices.SortFunc(watches, func(a, b Watch) int { return cmp.Compare(a.WD, b.WD) })
 	d.Inotify.Watches = watches
 	return nil
 }

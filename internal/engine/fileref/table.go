@@ -114,7 +114,7 @@ func (t *Table) AddKnown(fd int, st *unix.Stat_t, link string) (ID, error) {
 	return e.id, e.err
 }
 
-// AddPlain names a regular file directly on the volume, which has that path.
+// AddPlain names a regular file or directory directly on the volume, which has that path.
 func (t *Table) AddPlain(dev, ino uint64, path string) ID {
 	e := t.entry(name{inode{dev, ino}, path})
 	e.once.Do(func() { e.file.Path = Path(path) })
@@ -130,6 +130,13 @@ func (t *Table) entry(key name) *entry {
 		t.entries, t.byName[key] = append(t.entries, e), e
 	}
 	return e
+}
+
+// HasDeleted reports whether Deleted can find anything so far.
+func (t *Table) HasDeleted() bool {
+	t.ghostMu.Lock()
+	defer t.ghostMu.Unlock()
+	return len(t.ghosts) > 0
 }
 
 // Deleted returns a file whose name is deleted and whose inode has this device

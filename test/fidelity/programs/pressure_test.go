@@ -13,8 +13,8 @@ func limits() []string {
 	if *pressure == 0 {
 		return nil
 	}
-	size := fmt.Sprint(*pressure, "MiB")
-	return []string{"--memory", size, "--disk", size}
+	const disk = "768MiB" // The worker's must hold them all when they are full.
+	return []string{"--memory", fmt.Sprint(*pressure, "MiB"), "--disk", disk}
 }
 
 // press leaves the program stopped, and with nothing to spare: see testdata/press.py.

@@ -19,7 +19,7 @@ var (
 	chosen   = flag.String("programs", "make,multiprocessing,workers", `directories of testdata, with commas between, or "all"`)
 	rounds   = flag.Int("rounds", 2, "host deaths")
 	interval = flag.Duration("interval", 500*time.Millisecond, "time between routine checkpoints")
-	pressure = flag.Int("pressure", 512, "MiB of memory and of disk, all of which are taken before every second death; 0 for none")
+	pressure = flag.Int("pressure", 512, "MiB of memory, all of which is taken before every second death, as is the disk; 0 for no pressure")
 	dwell    = flag.Duration("dwell", time.Second, "least time that the programs run in each round")
 )
 

@@ -1,5 +1,6 @@
 #include "kinds.h"
 #include <mqueue.h>
+#include <sys/uio.h>
 #include <sys/xattr.h>
 #include <sched.h>
 #include <sys/file.h>
@@ -153,6 +154,22 @@ static void full_disk(void) {
 	for (int i = 0; i < GHOSTS; i++) CHECK(gives(small[i], "x"));
 	FAILS(linkat(AT_FDCWD, self(big[1]), AT_FDCWD, "n", AT_SYMLINK_FOLLOW), ENOENT);
 	CHECK(!unlink("filler") && !close(filler) && !linkat(AT_FDCWD, self(big[0]), AT_FDCWD, "n", AT_SYMLINK_FOLLOW));
+}
+
+// The kernel writes a file's pages through a pin, with no fault in the mapping. Each value must outlive any cut.
+static void busy_pinned_writes(void) {
+	int file = create("f", ""), source = OK(open("source", O_RDWR | O_CREAT | O_DIRECT, 0600)), memory = OK(open("/proc/self/mem", O_RDWR));
+	OK(ftruncate(file, 3 * 4096));
+	volatile long *pages = (long *)OK(mmap(0, 3 * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+	long *value = aligned_alloc(4096, 4096);
+	dprintf(1, "ready\n");
+	for (*value = 0; !(events(0) & POLLIN);) {
+		CHECK(pages[0] == *value && pages[512] == *value && pages[1024] == *value);
+		++*value;
+		CHECK(pwrite(memory, value, 8, (long)pages) == 8);
+		CHECK(process_vm_writev(getpid(), &(struct iovec){value, 8}, 1, &(struct iovec){(long *)pages + 512, 8}, 1, 0) == 8);
+		CHECK(pwrite(source, value, 4096, 0) == 4096 && pread(source, (long *)pages + 1024, 4096, 0) == 4096);
+	}
 }
 
 static void special(void) {
@@ -450,6 +467,6 @@ static void busy_descriptors(void) {
 	}
 }
 
-SCENARIOS(S(busy_descriptors), S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(system_directory), S(attributes), S(full_disk), S(numbers), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
+SCENARIOS(S(busy_descriptors), S(refusals), S(offsets), S(shared_table), S(names), S(directory), S(special), S(busy_pinned_writes), S(system_directory), S(attributes), S(full_disk), S(numbers), S(executable_memfd), S(dead_process), S(deleted), S(deleted_shm),
 	S(deleted_system), S(other_link), S(tmpfiles), S(removed_directory), S(system_files), S(locks), S(leases), S(owners),
 	S(pipes), S(fifos), S(in_flight))
