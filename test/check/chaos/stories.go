@@ -46,6 +46,7 @@ var stories = []story{
 	{"restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("restart", node) }},
 	{"fault-in-move", onWorkers, 4, faultInMove},
 	{"fault-in-nap", onWorkers, 3, faultInNap},
+	{"starved-in-restore", onWorkers, 1, starvedInRestore},
 	{"stall-in-move", onWorkers, 2, stallInMove},
 	{"block-servers-die", onWorkers, 1, func(s *scene) { _, node := s.victim(); s.crash(node, blockServer); s.replaced() }},
 	{"watchdog-dies", onWorkers, 1, watchdogDies},
@@ -232,6 +233,16 @@ func faultInNap(s *scene) {
 	s.wait(0, 0.5)
 	s.fail(s.pick("restart", "restart", "restart", "pause", "kill"), s.r.Node(actor))
 	s.wait(0.2, 1)
+	s.mend()
+}
+
+// starvedInRestore cuts a worker off from the store while it restores the large actor, which may then have to go on elsewhere. The others must stay.
+func starvedInRestore(s *scene) {
+	actor := s.r.Find(history.Large)
+	defer beside(func() { _ = s.r.Nap(s.ctx, actor) })() // The history says if it is stuck.
+	s.wait(0.1, 0.5)
+	s.cut(s.r.Node(actor), "both", "store")
+	s.wait(18, 20)
 	s.mend()
 }
 

@@ -12,6 +12,8 @@ const (
 	afterlife = time.Minute
 	// fetching is how long after its first reply a small restored actor may still need the store.
 	fetching = 3 * time.Second
+	// starvation is how long it waits for that on a worker that is cut off from the store.
+	starvation = 10 * time.Second
 )
 
 // handovers returns the calls that may have been replacing the actor on a node during the span.
@@ -44,7 +46,7 @@ func (s *subject) endsHaveCauses() {
 		old, next := s.lives[i-1], s.lives[i]
 		between := history.Span{Start: old.last.Start, End: next.first.End}
 		calls := slices.DeleteFunc(s.handovers(old.Node, between), refusedByTarget)
-		switch excused, lost := s.mayEnd(old.Node, between) || s.killedLoading(old, next), s.forgets(next, old); {
+		switch excused, lost := s.mayEnd(old.Node, between) || s.lostLoading(old, next), s.forgets(next, old); {
 		case slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb == rollback }):
 			s.Handovers++
 		case lost && !excused && s.crowded(old.Node, between):
@@ -80,12 +82,18 @@ func (s *subject) endsHaveCauses() {
 	}
 }
 
-// killedLoading reports whether old's worker was killed while its memory may have been loading, and next took its place.
-func (s *subject) killedLoading(old, next life) bool {
+// lostLoading reports whether old's worker was killed while its memory may have been loading, or cut off
+// from the store for long while it was still being fetched, and next took its place.
+func (s *subject) lostLoading(old, next life) bool {
 	loading := history.Span{Start: old.first.Start, End: old.first.End + fetching}
-	return s.Kind == history.Large && old.Generation != 0 && next.Generation == old.Generation && slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
-		return f.Kind == history.Restart && f.Node == old.Node && f.Overlaps(loading)
+	return old.Generation != 0 && slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+		killed := f.Kind == history.Restart && s.Kind == history.Large && next.Generation == old.Generation
+		return f.Node == old.Node && f.Overlaps(loading) && (killed || s.starves(f))
 	})
+}
+
+func (t *trial) starves(f history.Fault) bool {
+	return f.Kind == history.Isolate && t.cuts(f, store) && f.Length() > starvation
 }
 
 // drainsFinish requires that no instance outlives a drain of its node.

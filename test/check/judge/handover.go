@@ -31,7 +31,7 @@ func (s *subject) heldAt(l life, start time.Duration) bool {
 func (s *subject) successLosesNothing() {
 	for i := 1; i < len(s.lives); i++ {
 		old, next := s.lives[i-1], s.lives[i]
-		if s.rewound(old.Epoch, next.Epoch) || s.killedLoading(old, next) {
+		if s.rewound(old.Epoch, next.Epoch) || s.lostLoading(old, next) {
 			continue
 		}
 		for _, call := range s.handovers(old.Node, history.Span{Start: old.first.End, End: next.first.End}) {
@@ -63,10 +63,11 @@ func (s *subject) lossesHaveCauses() {
 		node, _, _ := strings.Cut(rest, " ")
 		before, _ := lastBefore(s.Replies, call.Start)
 		span := history.Span{Start: before.Start, End: call.End}
-		// An instance dies with its worker's process until it has been rebuilt and loaded.
+		// An instance dies with its worker's process until it has been rebuilt and loaded, and can starve.
 		loading := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
 			last, _ := lastBefore(s.Replies, f.Start)
-			return f.Kind == history.Restart && f.Node == node && f.Overlaps(span) && (s.Kind == history.Large || s.Instances[last.Epoch].Node != node)
+			unfinished := s.Kind == history.Large || s.Instances[last.Epoch].Node != node
+			return f.Node == node && f.Overlaps(span) && (f.Kind == history.Restart && unfinished || s.starves(f))
 		})
 		s.require(s.mayEnd(node, span) || loading, Lossless, call.End, "a %s lost the instance on %s, where nothing had failed", call.Verb, node)
 	}

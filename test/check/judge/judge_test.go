@@ -359,7 +359,20 @@ func TestVerdicts(t *testing.T) {
 			s.fail(history.Restart, "w2", ms)
 			s.restore("w2")
 		}},
-		{"the same once it has loaded", Unharmed, func(s *script) {
+		{"a worker loses the store while it fetches", kept, func(s *script) {
+			s.hand("move")
+			s.restore("w2")
+			s.a.Replies, s.a.Beats, s.Ended = s.a.Replies[:len(s.a.Replies)-30], nil, s.Ended-3*time.Second
+			s.fail(history.Isolate, "w2", 2*starvation, store)
+			s.restore("w1")
+		}},
+		{"it does so afterwards", Unharmed, func(s *script) {
+			s.hand("move")
+			s.restore("w2")
+			s.fail(history.Isolate, "w2", 2*starvation, store)
+			s.restore("w1")
+		}},
+		{"a restart once it has loaded", Unharmed, func(s *script) {
 			s.a.Kind = history.Large
 			s.hand("move")
 			s.restore("w2")
