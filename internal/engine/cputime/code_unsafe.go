@@ -15,7 +15,7 @@ func times()        //nolint:unused // The same.
 // addresses returns those of the replacements' first instructions.
 func addresses() (clock, usage, ticks unsafe.Pointer)
 
-const endMark = stub.EndMark
+const endMark = stub.EndMark //nolint:unused // Assembly uses it.
 
 // machineCode returns the replacements, and where each starts. A saved thread may be anywhere
 // in them, so a release that changes them must use another mark and address.
