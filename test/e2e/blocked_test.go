@@ -25,21 +25,28 @@ func metric(t *testing.T, c *localtest.Cluster, node, prefix string) float64 {
 	return value
 }
 
-// The program holds an unlinked message queue, which cannot be saved, for as long as the file
+// The program has a thread with its own descriptor table, which cannot be saved, for as long as the file
 // called block exists. It counts in memory, and tells the count and its state in a file.
 const blocker = `
-import ctypes, os, time
-libc, queue, count = ctypes.CDLL(None), None, 0
+import ctypes, os, threading, time
+held, count = False, 0
+def apart():
+    global held
+    assert ctypes.CDLL(None).unshare(0x400) == 0  # CLONE_FILES
+    held = True
+    while os.path.exists("block"):
+        time.sleep(0.02)
+thread = threading.Thread()
 while True:
-    if queue is None and os.path.exists("block"):
-        queue = libc.mq_open(b"/q", os.O_CREAT | os.O_RDWR, 0o600, None)
-        assert queue >= 0 and libc.mq_unlink(b"/q") == 0
-    elif queue is not None and not os.path.exists("block"):
-        queue = os.close(queue)
+    if not thread.is_alive():
+        held = False
+        if os.path.exists("block"):
+            thread = threading.Thread(target=apart)
+            thread.start()
     count += 1
     print(count)
     with open("new", "w") as f:
-        f.write("free" if queue is None else "held")
+        f.write("held" if held else "free")
     os.rename("new", "state")
     time.sleep(0.02)
 `
@@ -54,7 +61,7 @@ func TestStateThatCannotBeSavedShowsEverywhereUntilItGoes(t *testing.T) {
 	of := func(name string) float64 { return metric(t, c, "worker-1", "stet_actor_"+name+`{actor="a"`) }
 	shows := func(want bool, args ...string) {
 		t.Helper()
-		if out := c.Run(args...); strings.Contains(out, "message queue") != want {
+		if out := c.Run(args...); strings.Contains(out, "descriptor table") != want {
 			t.Errorf("%v says:\n%s", args, out)
 		}
 	}
@@ -71,8 +78,8 @@ func TestStateThatCannotBeSavedShowsEverywhereUntilItGoes(t *testing.T) {
 		t.Errorf("the metrics hide it:\n%s", c.Run("node", "metrics", "worker-1"))
 	}
 	for _, verb := range []string{"checkpoint", "move", "suspend"} {
-		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), "message queue") {
-			t.Errorf("%s: got %v, want a refusal that names the queue", verb, err)
+		if _, err := c.Try(verb, "a"); err == nil || !strings.Contains(err.Error(), "descriptor table") {
+			t.Errorf("%s: got %v, want a refusal that names the thread", verb, err)
 		}
 	}
 	if now := c.Inspect("a"); now.State != "running" || now.Epoch != before.Epoch || now.Generation != before.Generation || of("checkpoint_age_seconds") <= age {
