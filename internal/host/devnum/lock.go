@@ -15,6 +15,9 @@ const dir = "/run/stet-devices"
 // To go on without the lock only risks a number.
 const patience = 2 * time.Second
 
+// Whoever has waited that out marks dir as sticky. Until someone gets the lock again, all then wait only for a glance.
+const stuckMode, glance = 0o700 | os.ModeSticky, 20 * time.Millisecond
+
 // A Lock is the machine's lock, not yet taken. It serves a process that is about to lose its privilege.
 type Lock struct{ file *os.File }
 
@@ -43,10 +46,20 @@ func (l Lock) hold(how int, f func() error) error {
 		_ = unix.Flock(int(l.file.Fd()), unix.LOCK_UN)
 		l.file.Close()
 	}
+	info, err := l.file.Stat()
+	stuck, wait := err == nil && info.Mode()&os.ModeSticky != 0, patience
+	if stuck {
+		wait = glance
+	}
+	// A process without privilege cannot change the mark, and leaves that to the next.
 	select {
 	case <-taken:
+		if stuck {
+			_ = l.file.Chmod(0o700)
+		}
 		defer release()
-	case <-time.After(patience):
+	case <-time.After(wait):
+		_ = l.file.Chmod(stuckMode)
 		go release()
 	}
 	return f()
