@@ -30,7 +30,7 @@ type Demand struct {
 	Passing func(error) bool
 	// Turn, if not nil, holds back the load of the pages that nothing has touched until it returns.
 	// Its context ends when something waits for them.
-	Turn func(context.Context)
+	Turn func(context.Context) (done func())
 	// Ended is called once for each restore, when its memory is loaded or that is given up.
 	// After an error the tree waits for ever, and must be killed.
 	Ended func(error)

@@ -110,3 +110,18 @@ func TestFilesAreCopiedOutOfAnActorThatDoesNotRun(t *testing.T) {
 	fails(t, c, "No such file", "cp", "a:missing", t.TempDir())
 	fails(t, c, "has exited", "exec", "a", "--", "true")
 }
+
+func TestAnIdleActorThatFailsOverIsRightAndSavedAgain(t *testing.T) {
+	c := localtest.Start(t, "--workers", "2")
+	language, err := workloads.Find("c")
+	must(t, err)
+	load := workloads.Load{MemoryMiB: 64, FilesMiB: 4, SleepMs: 100}
+	a, err := bench.StartAgent(t.Context(), c.Client(), "a", "worker-1", 100*time.Millisecond, bench.Member{Language: language, Load: load})
+	must(t, err)
+	for range 2 { // The second restore shows that the cuts after a load on demand are whole.
+		filled := c.Checkpoint("a")
+		c.Await("a", func(now localtest.Actor) bool { return now.Generation > filled+10 })
+		failOver(c, "a")
+		must(t, a.Check(t.Context()))
+	}
+}

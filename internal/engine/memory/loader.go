@@ -55,13 +55,13 @@ func (l *Loader) Userfaults() (fds []int) {
 }
 
 // Start begins the load in the background: once turn returns, unless that is nil. Its context ends when someone waits for the load.
-func (l *Loader) Start(turn func(context.Context)) {
+func (l *Loader) Start(turn func(context.Context) (done func())) {
 	l.work.Go(func() {
 		defer close(l.done)
 		if turn != nil {
 			ctx, cancel := context.WithCancel(l.ctx)
 			context.AfterFunc(l.hurried, cancel)
-			turn(ctx)
+			defer turn(ctx)()
 			cancel()
 		}
 		for _, s := range l.all {

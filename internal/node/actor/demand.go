@@ -4,61 +4,110 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-// leastOnDemand returns the memory from which a process runs before it is loaded, or 0 if none does.
-func leastOnDemand(why life.Occasion) uint64 {
-	switch why {
-	case life.Resume: // Less is loaded as quickly as it would be asked for.
-		return 64 << 20
-	case life.Move: // Less is loaded in about half a second, and the actor is then at full speed at once.
-		return uint64(runtime.GOMAXPROCS(0)) * 192 << 20
-	}
-	return 0 // What counts is its return to full speed, which faults only delay.
-}
-
 const (
-	// A node loads the memory of at most maxOnDemand actors on demand at once. In a
+	// A node loads the memory of at most maxOnDemand busy actors on demand at once. In a
 	// crowd that would only make each of them slow for longer.
 	maxOnDemand = 2
+	// An actor is idle if its last few generations have changed less memory than this.
+	idleChange = 4 << 20
+	// The untouched memory of idle actors is loaded maxBackfills at a time, once
+	// no other rebuild is under way or they have waited for longestYield.
+	maxBackfills, longestYield = 2, 3 * time.Second
 	// lastLoad is how long a worker that stops waits for an actor's memory. The actor is lost without it.
 	lastLoad = 20 * time.Second
 )
 
-// restoreTree rebuilds the processes, and leaves their memory to be loaded on demand if it can.
-func (in *Instance) restoreTree(ctx context.Context, state []byte, saved page.Source, why life.Occasion) error {
-	h := in.host
+// A loads decides which of a node's actors run before their memory is loaded. Goroutines may share it.
+type loads struct {
+	busy, backfills *semaphore.Weighted
+	// rebuilds counts those under way.
+	rebuilds atomic.Int32
+	// failed has the IDs of the actors whose last load on demand failed.
+	failed sync.Map
+}
+
+func newLoads() *loads {
+	return &loads{busy: semaphore.NewWeighted(maxOnDemand), backfills: semaphore.NewWeighted(maxBackfills)}
+}
+
+// choose returns how to load an actor on demand, or nil if it is to be loaded first. The caller calls Ended.
+func (l *loads) choose(id string, why life.Occasion, saved *snapshot.Generation) *engine.Demand {
 	// After a failure the next restore loads everything first, and so reports what is wrong.
-	if _, failed := h.failedLoads.LoadAndDelete(in.ID()); failed || leastOnDemand(why) == 0 || !h.onDemand.TryAcquire(1) {
-		return in.tree.Restore(ctx, state, saved)
+	if _, failed := l.failed.LoadAndDelete(id); failed {
+		return nil
+	}
+	d := &engine.Demand{Ended: func(error) { l.busy.Release(1) }}
+	switch why {
+	case life.Resume: // Less is loaded as quickly as it would be asked for.
+		d.Least = 64 << 20
+	case life.Move: // Less is loaded in about half a second, and the actor is then at full speed at once.
+		d.Least = uint64(runtime.GOMAXPROCS(0)) * 192 << 20
+	default:
+		// What counts is the return to full speed. Faults only delay that of a busy actor, and an idle one has few.
+		if saved.Recent("mem/") < idleChange {
+			return l.backfill()
+		}
+		return nil
+	}
+	if !l.busy.TryAcquire(1) {
+		return nil
+	}
+	return d
+}
+
+// backfill leaves the link and the processors to the actors that cannot work without all their memory.
+func (l *loads) backfill() *engine.Demand {
+	turn := func(ctx context.Context) (done func()) {
+		for began := time.Now(); l.rebuilds.Load() > 0 && time.Since(began) < longestYield && timers.Sleep(ctx, 10*time.Millisecond) == nil; {
+		}
+		if l.backfills.Acquire(ctx, 1) != nil {
+			return func() {}
+		}
+		return func() { l.backfills.Release(1) }
+	}
+	return &engine.Demand{Least: 32 << 20, Turn: turn, Ended: func(error) {}}
+}
+
+// restoreTree rebuilds the processes of saved from src, and leaves their memory to be loaded on demand if it can.
+func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation, src page.Source, why life.Occasion) error {
+	loads := in.host.loads
+	d := loads.choose(in.ID(), why, saved)
+	if d == nil {
+		return in.tree.Restore(ctx, saved.State, src)
 	}
 	in.loading.Add(1)
 	in.updateStatus(func(s *Status) { s.Waiting = true })
-	over := func() {
+	release := d.Ended
+	over := func(err error) {
 		in.updateStatus(func(s *Status) { s.Waiting = false })
-		h.onDemand.Release(1)
+		release(err)
 		in.loading.Done()
 	}
-	err := in.tree.RestoreOnDemand(ctx, state, saved, &engine.Demand{
-		Least:   leastOnDemand(why),
-		Passing: func(err error) bool { return !errors.Is(err, snapshot.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) },
-		Ended: func(err error) {
-			if err != nil && in.ctx.Err() == nil {
-				h.failedLoads.Store(in.ID(), nil)
-				in.cancel(err)
-			}
-			over()
-		},
-	})
+	d.Passing = func(err error) bool { return !errors.Is(err, snapshot.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) }
+	d.Ended = func(err error) {
+		if err != nil && in.ctx.Err() == nil {
+			loads.failed.Store(in.ID(), nil)
+			in.cancel(err)
+		}
+		over(err)
+	}
+	err := in.tree.RestoreOnDemand(ctx, saved.State, src, d)
 	if err != nil {
-		over()
+		over(err)
 	}
 	return err
 }

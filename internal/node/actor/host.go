@@ -76,9 +76,7 @@ type Host struct {
 	scheduler *sched.Scheduler
 	patching  atomic.Bool
 	disk      disk
-	// onDemand has a place for each actor that runs while its memory loads, and failedLoads the IDs of those for which that failed.
-	onDemand    *semaphore.Weighted
-	failedLoads sync.Map
+	loads     *loads
 	// keeping is held while a suspended actor's warm copy is fetched.
 	keeping *semaphore.Weighted
 	// needs is what every generation cut here needs of a processor.
@@ -110,7 +108,7 @@ func OpenHost(config Config) (*Host, error) {
 	h := &Host{
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
-		onDemand: semaphore.NewWeighted(maxOnDemand), keeping: semaphore.NewWeighted(1),
+		loads: newLoads(), keeping: semaphore.NewWeighted(1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -113,7 +113,7 @@ func (in *Instance) restoreProcesses(ctx context.Context, saved *snapshot.Genera
 		return in.tree.Restore(ctx, saved.State, saved)
 	}
 	src, done := memory.handOver(saved)
-	err := in.restoreTree(ctx, saved.State, src, why)
+	err := in.restoreTree(ctx, saved, src, why)
 	go func() {
 		in.loading.Wait()
 		done()

@@ -39,7 +39,10 @@ func (in *Instance) initSaving() {
 
 // beginSaving has a running instance saved, loaded and collected until it ends.
 func (in *Instance) beginSaving() {
-	in.client()
+	go func() {
+		in.loading.Wait() // A routine cut would hurry the load of its memory, and wait for it.
+		in.client()
+	}()
 	go in.loadFiles()
 	go in.collect()
 	if s := in.record.Spec; s.Interval > time.Second && !s.Sooner {

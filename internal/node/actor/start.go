@@ -52,6 +52,8 @@ func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	defer h.scheduler.Restoring()()
+	h.loads.rebuilds.Add(1)
+	defer h.loads.rebuilds.Add(-1)
 	if err := in.rebuild(ctx, plan); err != nil {
 		in.End(err)
 		return nil, err
