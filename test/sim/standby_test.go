@@ -55,3 +55,23 @@ func TestCopiesAreLimitedWhenHalfTheFleetFallsSilent(t *testing.T) {
 		t.Fatalf("%d of about 200 actors got a copy", made)
 	}
 }
+
+func TestANewLeaderUsesOrDropsTheCopiesOfTheLast(t *testing.T) {
+	for _, dies := range []bool{true, false} {
+		s := cluster(1, 10, 50)
+		w, rebuilds := s.Workers[0], s.Rebuilds
+		actors := len(w.Actors())
+		if w.ControllersCutUntil, w.StoreCutUntil = s.now+lease.TTL*7/10, s.now+lease.TTL*7/10; dies {
+			w.Kill()
+		}
+		for s.Rebuilds < rebuilds+actors {
+			s.Run(10 * time.Millisecond)
+		}
+		s.Elect(0)
+		s.Run(10 * time.Second)
+		checkSettled(t, s, 1)
+		if s.Rebuilds != rebuilds+actors {
+			t.Errorf("%d actors took %d rebuilds", actors, s.Rebuilds-rebuilds)
+		}
+	}
+}

@@ -177,14 +177,17 @@ func (r *run) changed() {
 }
 
 func (r *run) report() *placement.Report {
-	open, running, spent := r.life.Report()
-	report := &placement.Report{Lease: open, Version: r.version}
-	for _, e := range running {
+	state := r.life.Report()
+	report := &placement.Report{Lease: state.Lease, Version: r.version}
+	for _, e := range state.Running {
 		report.Instances = append(report.Instances, placement.Instance{
 			ID: e.ID, Epoch: e.Epoch, Memory: ActorMemory, Hot: new(r.sim.Hot != nil && r.sim.Hot(e.ID)), Starved: r.instances[e.ID].starved(),
 		})
 	}
-	for _, e := range spent {
+	for _, e := range state.Standbys {
+		report.Standbys = append(report.Standbys, placement.Instance{ID: e.ID, Epoch: e.Epoch})
+	}
+	for _, e := range state.Spent {
 		report.Spent = append(report.Spent, placement.Instance{ID: e.ID, Epoch: e.Epoch})
 	}
 	return report

@@ -424,7 +424,9 @@ type Report struct {
 	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Instances []*Report_Instance     `protobuf:"bytes,3,rep,name=instances,proto3" json:"instances,omitempty"`
 	// The epochs that have ended for good, although their heads may still name the worker. Others may take those.
-	Spent         []*Report_Instance  `protobuf:"bytes,4,rep,name=spent,proto3" json:"spent,omitempty"`
+	Spent []*Report_Instance `protobuf:"bytes,4,rep,name=spent,proto3" json:"spent,omitempty"`
+	// The instances elsewhere for which a frozen successor waits here.
+	Standbys      []*Report_Instance  `protobuf:"bytes,5,rep,name=standbys,proto3" json:"standbys,omitempty"`
 	Forwarded     []*Report_Forwarded `protobuf:"bytes,20,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -484,6 +486,13 @@ func (x *Report) GetInstances() []*Report_Instance {
 func (x *Report) GetSpent() []*Report_Instance {
 	if x != nil {
 		return x.Spent
+	}
+	return nil
+}
+
+func (x *Report) GetStandbys() []*Report_Instance {
+	if x != nil {
+		return x.Standbys
 	}
 	return nil
 }
@@ -1957,12 +1966,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
-	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xfa\x03\n" +
+	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xb0\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
 	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x12.\n" +
-	"\x05spent\x18\x04 \x03(\v2\x18.stet.v1.Report.InstanceR\x05spent\x127\n" +
+	"\x05spent\x18\x04 \x03(\v2\x18.stet.v1.Report.InstanceR\x05spent\x124\n" +
+	"\bstandbys\x18\x05 \x03(\v2\x18.stet.v1.Report.InstanceR\bstandbys\x127\n" +
 	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x1a\xbd\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -2152,54 +2162,55 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
 	29, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
 	29, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	30, // 4: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	2,  // 5: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
-	0,  // 6: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	1,  // 7: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	5,  // 8: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	32, // 9: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	31, // 10: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	23, // 11: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	23, // 12: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	3,  // 13: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	22, // 14: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	25, // 15: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	26, // 16: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	16, // 17: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	18, // 18: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	20, // 19: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	8,  // 20: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	9,  // 21: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	10, // 22: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	11, // 23: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	14, // 24: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	6,  // 25: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	33, // 26: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	34, // 27: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	35, // 28: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	35, // 29: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 30: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	24, // 31: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	28, // 32: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	27, // 33: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	17, // 34: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	19, // 35: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	21, // 36: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	13, // 37: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	13, // 38: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	13, // 39: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	12, // 40: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	15, // 41: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	7,  // 42: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	36, // 43: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	37, // 44: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	38, // 45: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	38, // 46: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	30, // [30:47] is the sub-list for method output_type
-	13, // [13:30] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	29, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	30, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	2,  // 6: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
+	0,  // 7: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
+	1,  // 8: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
+	5,  // 9: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	32, // 10: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	31, // 11: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	23, // 12: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	23, // 13: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	3,  // 14: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	22, // 15: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	25, // 16: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	26, // 17: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	16, // 18: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	18, // 19: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	20, // 20: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	8,  // 21: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	9,  // 22: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	10, // 23: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	11, // 24: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	14, // 25: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	6,  // 26: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	33, // 27: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	34, // 28: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	35, // 29: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	35, // 30: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 31: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	24, // 32: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	28, // 33: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	27, // 34: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	17, // 35: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	19, // 36: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	21, // 37: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	13, // 38: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	13, // 39: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	13, // 40: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	12, // 41: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	15, // 42: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	7,  // 43: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	36, // 44: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	37, // 45: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	38, // 46: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	38, // 47: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	31, // [31:48] is the sub-list for method output_type
+	14, // [14:31] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }

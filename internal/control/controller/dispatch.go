@@ -87,6 +87,9 @@ func reportOf(r *v1.Report) *placement.Report {
 	for _, in := range r.Instances {
 		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot, Starved: in.Starved})
 	}
+	for _, in := range r.Standbys {
+		report.Standbys = append(report.Standbys, placement.Instance{ID: in.Id, Epoch: in.Epoch})
+	}
 	for _, in := range r.Spent {
 		report.Spent = append(report.Spent, placement.Instance{ID: in.Id, Epoch: in.Epoch})
 	}

@@ -111,6 +111,8 @@ type Report struct {
 	Forwarded []Forwarded
 	// Spent lists the epochs that have ended for good, although their heads may still name the lease.
 	Spent []Instance
+	// Standbys lists the instances elsewhere for which it keeps a frozen successor.
+	Standbys []Instance
 }
 
 // An Instance is an actor that runs.
@@ -271,6 +273,9 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		a.epoch, a.memory, a.disk = in.Epoch, in.Memory, in.Disk
 		s.locate(a, t)
 		a.starved = in.Starved
+	}
+	for _, in := range r.Standbys {
+		s.inherit(t, in)
 	}
 	t.spent = make(map[string]uint64, len(r.Spent))
 	for _, in := range r.Spent {

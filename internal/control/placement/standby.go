@@ -10,7 +10,7 @@ import (
 const standbyPeriod = 5 * time.Second
 
 // A standby is a frozen copy of an actor whose worker has fallen silent. Nothing depends on it: it
-// runs only through a Start like any other, and expires if the leader that asked for it dies.
+// runs only through a Start like any other, and expires in the end.
 type standby struct {
 	// command is the Prepare that has asked for it.
 	command Command
@@ -42,19 +42,38 @@ func (s *Scheduler) tend(a *actor) {
 		s.dismiss(a, nil) // Workers often die together.
 	}
 	switch {
-	case s.wantsRest(a) || t != nil && !t.silent:
+	case s.wantsRest(a) || (a.at != nil || s.answers(t)) && !t.silent: // A new leader has yet to miss a holder.
 		s.dismiss(a, nil)
-	case t == nil || a.standby != nil:
+	case t == nil || !t.silent || a.standby != nil:
 	case !s.cover(t):
 		s.timers.Set(a, s.now+time.Second)
 	default:
 		need := a.need()
 		need.not = nil
 		if to, err := s.place(need); err == nil && to != t.node {
-			a.standby = &standby{command: s.post(a, Command{Kind: Prepare, Epoch: a.epoch, worker: to.current, target: to.current})}
-			to.expect(&a.standby.command, 1)
-			to.current.standbys[a] = struct{}{}
+			a.standBy(s.post(a, Command{Kind: Prepare, Epoch: a.epoch, worker: to.current, target: to.current}))
 		}
+	}
+}
+
+func (a *actor) standBy(prepare Command) {
+	a.standby = &standby{command: prepare}
+	prepare.target.node.expect(&prepare, 1)
+	prepare.target.standbys[a] = struct{}{}
+}
+
+// inherit takes a worker's word for a copy, which an earlier leader may have asked for.
+func (s *Scheduler) inherit(t *tenure, in Instance) {
+	prepare := Command{Kind: Prepare, ID: in.ID, Epoch: in.Epoch, Address: t.node.Address, To: t.owner, worker: t, target: t}
+	switch a := s.actors[in.ID]; {
+	case a != nil && (a.standby != nil && a.standby.command.target == t || a.command != nil && a.command.worker == t):
+	case a == nil || a.standby != nil || in.Epoch < a.epoch || in.Epoch > a.epoch && a.at != nil:
+		s.drop(prepare)
+	default:
+		a.epoch = in.Epoch
+		a.standBy(prepare)
+		a.standby.answered = true
+		s.touch(a)
 	}
 }
 

@@ -81,7 +81,7 @@ type instance struct {
 }
 
 func (l *life) become(s State) {
-	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed() != s.thawed()
+	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed() != s.thawed() || l.standsBy()
 	l.state = s
 }
 

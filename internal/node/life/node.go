@@ -151,17 +151,31 @@ type Epoch struct {
 	Epoch uint64
 }
 
-// Report returns the open lease, the instances whose heads name it, and the epochs that have
-// ended here although their heads may still name this worker.
-func (n *Node) Report() (lease string, running, spent []Epoch) {
+// A Report is what the leader should know of a node.
+type Report struct {
+	// Running has the instances whose heads name Lease, the open one.
+	Lease   string
+	Running []Epoch
+	// Spent has the epochs that have ended here, although their heads may still name this worker.
+	Spent []Epoch
+	// Standbys has the epochs elsewhere for which a frozen successor waits here.
+	Standbys []Epoch
+}
+
+// Report describes the node.
+func (n *Node) Report() Report {
+	r := Report{Lease: n.self.Lease}
 	for _, l := range n.sorted() {
-		if l.state.thawed() && l.owner == n.self {
-			running = append(running, Epoch{l.id, l.plan.Epoch})
-		} else if l.spent != 0 {
-			spent = append(spent, Epoch{l.id, l.spent})
+		switch {
+		case l.state.thawed() && l.owner == n.self:
+			r.Running = append(r.Running, Epoch{l.id, l.plan.Epoch})
+		case l.spent != 0:
+			r.Spent = append(r.Spent, Epoch{l.id, l.spent})
+		case l.standsBy():
+			r.Standbys = append(r.Standbys, Epoch{l.id, l.preparedBy.Epoch})
 		}
 	}
-	return n.self.Lease, running, spent
+	return r
 }
 
 // Census counts the instances in each state.

@@ -124,6 +124,7 @@ func (l *life) prepare(o *Order) {
 		}
 		ready := func() {
 			l.preparedBy, l.expiry = o, l.node.now+keep
+			l.node.ready.Changed = l.node.ready.Changed || l.standsBy()
 			switch {
 			case l.cause != nil:
 			case l.node.grants(o.Lease):
@@ -145,6 +146,11 @@ func (l *life) prepare(o *Order) {
 			l.again(ErrUnused)
 		}
 	})
+}
+
+// standsBy reports whether the instance is a copy that a leader has asked for, and that no Start is busy with.
+func (l *life) standsBy() bool {
+	return l.state == Frozen && l.preparedBy != nil && l.preparedBy.Cut.Generation == 0 && (l.order == nil || l.order == l.preparedBy)
 }
 
 // drop undoes the Prepare that o names, however far it has come, unless a Start wants its copy.

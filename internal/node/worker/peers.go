@@ -53,6 +53,8 @@ func (p peers) send(ctx context.Context, address string, o *life.Order) error {
 	switch {
 	case err != nil:
 		return peerError(ctx, err)
+	case res.Msg.Result == v1.Outcome_RESULT_STALE && o.Kind == life.Start:
+		// The leader's has come first.
 	case res.Msg.Result == v1.Outcome_RESULT_STALE:
 		return errors.New("it has lost its lease, or has an earlier instance of the actor")
 	case res.Msg.Result != v1.Outcome_RESULT_DONE:

@@ -51,15 +51,18 @@ func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
 }
 
 func (w *worker) reportLocked() *v1.Report {
-	open, running, spent := w.lives.node.Report()
-	report := &v1.Report{Lease: open, Version: w.version, Forwarded: w.reportForwarded()}
-	for _, e := range running {
+	state := w.lives.node.Report()
+	report := &v1.Report{Lease: state.Lease, Version: w.version, Forwarded: w.reportForwarded()}
+	for _, e := range state.Running {
 		r := w.lives.built[e.ID]
 		report.Instances = append(report.Instances, &v1.Report_Instance{
 			Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, DiskBytes: r.usage.disk, Cpu: float32(r.usage.cpu), Hot: r.usage.hot, Starved: r.usage.starved,
 		})
 	}
-	for _, e := range spent {
+	for _, e := range state.Standbys {
+		report.Standbys = append(report.Standbys, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch})
+	}
+	for _, e := range state.Spent {
 		report.Spent = append(report.Spent, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch})
 	}
 	return report
