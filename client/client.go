@@ -140,7 +140,9 @@ func (c *Client) Checkpoint(ctx context.Context, name, label string) (uint64, er
 
 // Save is [Client.Checkpoint], and also returns the epoch. It fails with [connect.CodeAborted] if the actor was rolled back meanwhile.
 func (c *Client) Save(ctx context.Context, name, label string) (*v1.CheckpointResponse, error) {
-	return call(ctx, c, c.api.Checkpoint, &v1.CheckpointRequest{Name: name, Label: label})
+	return lossless(ctx, c, &v1.LossesRequest{Name: name}, true, func() (*v1.CheckpointResponse, error) {
+		return call(ctx, c, c.api.Checkpoint, &v1.CheckpointRequest{Name: name, Label: label})
+	})
 }
 
 // Remove ends an actor and frees its storage.
@@ -151,13 +153,17 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 
 // Move hands an actor to node, or to any other worker if node is empty.
 func (c *Client) Move(ctx context.Context, name, node string) (*v1.Actor, error) {
-	res, err := call(ctx, c, c.api.Move, &v1.MoveRequest{Name: name, Node: node})
+	res, err := lossless(ctx, c, &v1.LossesRequest{Name: name}, false, func() (*v1.MoveResponse, error) {
+		return call(ctx, c, c.api.Move, &v1.MoveRequest{Name: name, Node: node})
+	})
 	return res.GetActor(), err
 }
 
 // Suspend saves an actor and stops it.
 func (c *Client) Suspend(ctx context.Context, name string) (*v1.Actor, error) {
-	res, err := call(ctx, c, c.api.Suspend, &v1.SuspendRequest{Name: name})
+	res, err := lossless(ctx, c, &v1.LossesRequest{Name: name}, false, func() (*v1.SuspendResponse, error) {
+		return call(ctx, c, c.api.Suspend, &v1.SuspendRequest{Name: name})
+	})
 	return res.GetActor(), err
 }
 
@@ -199,6 +205,11 @@ func (c *Client) Drain(ctx context.Context, nodes []string, progress func(*v1.Dr
 
 // DrainWith is [Client.Drain] with all the options. The last message to progress names what was lost.
 func (c *Client) DrainWith(ctx context.Context, req *v1.DrainRequest, progress func(*v1.DrainResponse)) error {
+	_, err := lossless(ctx, c, &v1.LossesRequest{Nodes: req.Nodes}, false, func() (struct{}, error) { return struct{}{}, c.drain(ctx, req, progress) })
+	return err
+}
+
+func (c *Client) drain(ctx context.Context, req *v1.DrainRequest, progress func(*v1.DrainResponse)) error {
 	req, began := identified(proto.CloneOf(req)), time.Now()
 	return c.retry(ctx, func() error {
 		stream, err := c.api.Drain(ctx, attempt(req, began))

@@ -25,6 +25,9 @@ whole call would pass etcd's limit on a request at about 500 workers, and a fail
 A call that finds no leader is first served after the election, by when the failover may be over. It then looks like a call made afterwards. So a client says for how long it has
 been trying, and for that stretch alone the loss's own time counts. That is the one place where clocks of two machines meet, and no commit depends on it.
 
+That was not enough. On real machines a request sat in TCP for 3 s, on its way to a controller that was cut off, arrived after the failover with a wait of zero, and succeeded.
+Only the caller knows when a call began, so after a slow one the clients now ask for the ages of the actor's losses, and compare them with their own clock's elapsed time.
+
 The answer errs towards failing. Nobody knows what a dead worker did after its last cut, so an actor that was idle is named too, with "up to".
 
 ## Wrong guesses

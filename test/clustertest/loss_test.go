@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/pki"
 )
 
 // Each call waits for a worker that never answers again, in one term and across the leader's death.
@@ -102,4 +105,29 @@ func TestADrainTellsOfALossAlthoughTheActorHasNowhereToRun(t *testing.T) {
 	c.eventually("the drain has begun", func() bool { return progress.String() != "" })
 	c.nodes["w1"].isolated.Store(true)
 	refused(t, wait(), connect.CodeAborted, "w1-0 lost its instance on w1 before it was ever saved")
+}
+
+// The requests are held up on their way, as by a controller that is cut off, until the failover is over.
+func TestACallFailsAlthoughItArrivesAfterTheLoss(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	c.counting("w1", 3)
+	var held atomic.Bool
+	slow := must(client.New(client.Config{Controllers: []string{c.relay(c.controllers[0], &held)}, Identity: c.issue(pki.Admin, "admin").PEM()}))(t)
+	defer slow.Close()
+	must(slow.Inspect(c.ctx, "w1-0"))(t)
+	c.nodes["w1"].isolated.Store(true)
+	held.Store(true)
+	results := []func() error{
+		background(func() error { return errOf(slow.Checkpoint(c.ctx, "w1-0", "")) }),
+		background(func() error { return errOf(slow.Suspend(c.ctx, "w1-1")) }),
+		background(func() error { return slow.Drain(c.ctx, []string{"w1"}, nil) }),
+	}
+	c.eventually("all run again", func() bool {
+		return len(c.nodes["w2"].host.all()) == 3 && c.inspect("w1-0").State+c.inspect("w1-1").State == "runningrunning"
+	})
+	held.Store(false)
+	for _, result := range results {
+		refused(t, result(), connect.CodeAborted, "lost its instance on w1")
+	}
 }

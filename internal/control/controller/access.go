@@ -27,7 +27,7 @@ var tenantCalls = []string{
 	api.StetServiceLogsProcedure, api.StetServiceEventsProcedure, api.StetServiceRemoveProcedure,
 	api.StetServiceSuspendProcedure, api.StetServiceResumeProcedure, api.StetServiceForkProcedure,
 	api.StetServiceRollbackProcedure, api.StetServiceHistoryProcedure, api.StetServiceCheckProcedure,
-	api.StetServiceUpdateProcedure, api.QuotaServiceListQuotasProcedure,
+	api.StetServiceUpdateProcedure, api.StetServiceLossesProcedure, api.QuotaServiceListQuotasProcedure,
 
 	api.CommandServiceStartCommandProcedure, api.CommandServiceRunCommandProcedure, api.CommandServiceAttachCommandProcedure,
 	api.CommandServiceWaitCommandProcedure, api.CommandServiceListCommandsProcedure, api.CommandServiceWriteCommandProcedure,

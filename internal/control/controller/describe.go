@@ -18,6 +18,7 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -74,6 +75,12 @@ func (svc describeService) Inspect(ctx context.Context, req *connect.Request[v1.
 
 // conclude describes an actor once what is known of it is in the index.
 func (svc describeService) conclude(ctx context.Context, v placement.View) (*v1.Actor, error) {
+	// A leader that has lost its index learns of the gateways only as they announce themselves.
+	for len(v.Spec.Ports) > 0 && svc.gateway().Address == "" && time.Since(svc.start) < present {
+		if err := timers.Sleep(ctx, again); err != nil {
+			return nil, err
+		}
+	}
 	if err := svc.sync(ctx); err != nil {
 		return nil, err
 	}

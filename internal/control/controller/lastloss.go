@@ -1,0 +1,70 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// Losses implements the API.
+func (svc describeService) Losses(ctx context.Context, req *connect.Request[v1.LossesRequest]) (*connect.Response[v1.LossesResponse], error) {
+	// lostOn has the actors to look at, and the worker whose loss counts, or "" for any.
+	lostOn := map[[2]string]bool{}
+	if req.Msg.Name != "" || callerOf(ctx).role == tenantRole {
+		v, err := svc.lookup(ctx, req.Msg.Name)
+		if err != nil {
+			return nil, err
+		}
+		lostOn[[2]string{v.ID, ""}] = true
+	} else {
+		svc.look(func(time.Duration) {
+			for _, node := range req.Msg.Nodes {
+				for id := range svc.strays.since(node, time.Now().Add(-patience)) {
+					lostOn[[2]string{id, node}] = true
+				}
+			}
+		})
+	}
+	res := &v1.LossesResponse{}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(64)
+	for key := range lostOn {
+		group.Go(func() error {
+			h, err := svc.headOf(ctx, key[0])
+			if errors.Is(err, snapshot.ErrNotFound) {
+				return nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, l := range h.Losses {
+				if at := svc.dated(h.ID, l); !at.IsZero() && (key[1] == "" || key[1] == l.Node) {
+					res.Losses = append(res.Losses, &v1.LossesResponse_Loss{Age: durationpb.New(time.Since(at)), Text: describeLoss(h.Spec.Name, l), Requested: l.Requested()})
+				}
+			}
+			return err
+		})
+	}
+	return connect.NewResponse(res), group.Wait()
+}
+
+// dated returns when a loss was, as late as this leader can tell, or zero if the only clock that saw it is ahead of this one.
+func (svc describeService) dated(id string, l snapshot.Loss) (at time.Time) {
+	if l.At.Before(time.Now()) {
+		at = l.At
+	}
+	svc.look(func(time.Duration) {
+		if of := svc.strays[l.Node]; of != nil && of.actors[id].epoch == l.Epoch && of.actors[id].at.After(at) {
+			at = of.actors[id].at
+		}
+	})
+	return at
+}
