@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/bits"
 	"os"
 	"path"
@@ -66,7 +67,11 @@ var directView = sync.OnceValues(func() (*kernelView, error) {
 		"rbn.rb_left": &v.left, "rbn.rb_right": &v.right, "ffd.file": &v.target, "ffd.fd": &v.targetFD,
 		"event.events": &v.targetEvents, "event.data": &v.targetData,
 	})
-	return v, err
+	if err != nil {
+		slog.Warn("descriptors are read through /proc, which lengthens pauses", "reason", err)
+		return nil, err
+	}
+	return v, nil
 })
 
 // A sighting is what the kernel's memory showed of a description.
