@@ -22,7 +22,7 @@ type Activity struct {
 }
 
 // Activity costs the kernel a walk of the host's TCP table.
-func (in *Instance) Activity() (a Activity, err error) {
+func (in *parts) Activity() (a Activity, err error) {
 	if a.CPUTime, err = in.sandbox.Cgroup().CPUTime(); err != nil {
 		return a, err
 	}

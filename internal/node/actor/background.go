@@ -31,7 +31,7 @@ func ranked(ctx context.Context, saved *snapshot.Generation, why life.Occasion) 
 
 // fetchAhead begins the load of a volume whose actor was at work on it. Each block that
 // such an actor has to ask for stops it for milliseconds.
-func (in *Instance) fetchAhead(ctx context.Context, saved *snapshot.Generation) error {
+func (in builder) fetchAhead(ctx context.Context, saved *snapshot.Generation) error {
 	if in.Rehearsal() || saved.Recent(volume.Space) < busyFiles || saved.Space(volume.Space).Present().Len() > smallVolume {
 		return nil
 	}
@@ -40,7 +40,7 @@ func (in *Instance) fetchAhead(ctx context.Context, saved *snapshot.Generation) 
 
 // loadFiles fetches the blocks that the actor has not asked for, removes its warm copy,
 // and then helps it over its cold page cache. Any earlier, that would compete with the load.
-func (in *Instance) loadFiles() {
+func (in *saver) loadFiles() {
 	if in.loading.Wait(); in.awaitLoading() {
 		_ = in.volume.Load(in.ctx) // It fails only as the instance ends.
 		in.client().Finish(sched.Load, 0)
@@ -58,7 +58,7 @@ func (in *Instance) loadFiles() {
 }
 
 // awaitLoading returns true when it is the volume's turn to load, or false if it needs none.
-func (in *Instance) awaitLoading() bool {
+func (in *saver) awaitLoading() bool {
 	if !in.volume.Fetching() {
 		return false
 	}
@@ -72,7 +72,7 @@ func (in *Instance) awaitLoading() bool {
 }
 
 // compact runs a compaction that the scheduler has granted.
-func (in *Instance) compact() {
+func (in *saver) compact() {
 	stored, err := in.writer.Load().Compact(sched.InBackground(in.ctx))
 	if err != nil && in.ctx.Err() == nil {
 		slog.Warn("compaction put off", "actor", in.record.Spec.Name, "error", err)
@@ -81,7 +81,7 @@ func (in *Instance) compact() {
 }
 
 // collect has the actor's objects collected. After a restart of the worker, the writer comes with the new lease.
-func (in *Instance) collect() {
+func (in *saver) collect() {
 	for in.writer.Load() == nil {
 		if timers.Sleep(in.ctx, time.Second) != nil {
 			return
@@ -91,7 +91,7 @@ func (in *Instance) collect() {
 }
 
 // held returns the generations that the instance still reads.
-func (in *Instance) held() []uint64 {
+func (in *saver) held() []uint64 {
 	if in.volume.Fetching() {
 		return []uint64{in.record.RestoredFrom}
 	}

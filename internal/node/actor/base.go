@@ -11,7 +11,7 @@ import (
 
 // base returns the opener of the blocks that the instance's volume began with, or nil if there are none.
 // saved is the generation of its record, or nil if that has not been read.
-func (in *Instance) base(saved *snapshot.Generation) volume.Opener {
+func (in *parts) base(saved *snapshot.Generation) volume.Opener {
 	r, repo := in.record, in.host.repo
 	if r.Manifest == (snapshot.Ref{}) && r.ImageManifest == (snapshot.Ref{}) {
 		return nil

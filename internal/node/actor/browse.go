@@ -12,7 +12,7 @@ import (
 
 // browse builds the files of saved and none of its processes. Commands can be started there. With no
 // lease and no writer, they reach no network and nothing of them is kept.
-func (in *Instance) browse(ctx context.Context, plan life.Plan, saved *snapshot.Generation, with *helpers) error {
+func (in builder) browse(ctx context.Context, plan life.Plan, saved *snapshot.Generation, with *helpers) error {
 	if !slices.Contains(saved.Spaces(), volume.Space) {
 		if plan.From.Final {
 			return &StartError{errors.New("it exited under an earlier release, which kept no files: fork one of its earlier generations")}

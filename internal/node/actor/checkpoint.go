@@ -32,7 +32,7 @@ type saved struct {
 
 // saveBegun takes, uploads and commits the cut that the scheduler knows to have begun, and accounts for the outcome.
 // Precondition: it runs on the instance's goroutine.
-func (in *Instance) saveBegun(ctx context.Context, req request) (result saved) {
+func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	defer func() { in.report(result) }()
 	result = in.cutAndCommit(ctx, in.writer.Load(), req)
 	if in.ctx.Err() != nil && result.err != nil {
@@ -59,7 +59,7 @@ func (in *Instance) saveBegun(ctx context.Context, req request) (result saved) {
 	return result
 }
 
-func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req request) (result saved) {
+func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req request) (result saved) {
 	began, hold := time.Now(), req.handover != nil
 	in.committedCut.Store(0)
 	c, err := in.takeCut(ctx, req)
@@ -111,7 +111,7 @@ func (in *Instance) cutAndCommit(ctx context.Context, writer *snapshot.Writer, r
 }
 
 // upload makes everything durable that the cut refers to, except, if deferrable, a pack that its commit can carry.
-func (in *Instance) upload(ctx context.Context, writer *snapshot.Writer, c *cut, deferrable bool) (upload *snapshot.Upload, err error) {
+func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, deferrable bool) (upload *snapshot.Upload, err error) {
 	changes, err := in.changes(c)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,7 @@
 package actor
 
 // confine applies the limits that a rebuild need not keep to. It comes before the instance runs or is heard.
-func (in *Instance) confine() error {
+func (in *parts) confine() error {
 	s := in.record.Spec
 	if s.Outbound != nil {
 		if err := in.link.Restrict(s.Outbound.Allow); err != nil {

@@ -8,10 +8,10 @@ import (
 
 // Carry has the [Instance.Cut] that follows keep the actor's connections to the outside.
 // Call it after a Round, and with nil before a Thaw.
-func (in *Instance) Carry(c *sockets.Carry) { in.tree.Carry(c) }
+func (in *parts) Carry(c *sockets.Carry) { in.tree.Carry(c) }
 
 // Arrived returns, once, the worker's ends of the connections that a move has brought. The caller must close them.
-func (in *Instance) Arrived() []sockets.End { return in.tree.Arrived() }
+func (in *parts) Arrived() []sockets.End { return in.tree.Arrived() }
 
 // NetNS opens the actor's network namespace.
-func (in *Instance) NetNS() (*os.File, error) { return in.sandbox.NetNS() }
+func (in *parts) NetNS() (*os.File, error) { return in.sandbox.NetNS() }

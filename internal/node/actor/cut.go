@@ -31,7 +31,7 @@ type cut struct {
 }
 
 // takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
-func (in *Instance) takeCut(ctx context.Context, req request) (c *cut, _ error) {
+func (in *saver) takeCut(ctx context.Context, req request) (c *cut, _ error) {
 	began, cuts := time.Now(), 0
 	if req.handover != nil {
 		in.flushLimit = longestFlush // The actor has to stop anyway.
@@ -49,7 +49,7 @@ func (in *Instance) takeCut(ctx context.Context, req request) (c *cut, _ error) 
 	return c, err
 }
 
-func (in *Instance) tryCut(ctx context.Context, req request) (_ *cut, err error) {
+func (in *saver) tryCut(ctx context.Context, req request) (_ *cut, err error) {
 	c, handover := &cut{commands: in.commands}, req.handover
 	release := func() {}
 	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
@@ -79,7 +79,7 @@ func (in *Instance) tryCut(ctx context.Context, req request) (_ *cut, err error)
 	return c, nil
 }
 
-func (in *Instance) cutVolume(ctx context.Context) (*volume.Cut, error) {
+func (in *saver) cutVolume(ctx context.Context) (*volume.Cut, error) {
 	began := time.Now()
 	limited, cancel := context.WithTimeout(ctx, in.flushLimit)
 	defer cancel()
@@ -93,7 +93,7 @@ func (in *Instance) cutVolume(ctx context.Context) (*volume.Cut, error) {
 }
 
 // changes lists every space of the cut.
-func (in *Instance) changes(c *cut) ([]page.Change, error) {
+func (in *saver) changes(c *cut) ([]page.Change, error) {
 	files, err := c.files.Change()
 	return append(append(in.stage.Changes(c.Spaces), c.commands.Changes()...), files, c.files.History(), c.logs.Change(outlog.LogSpace), c.events.Change(outlog.EventSpace)), err
 }

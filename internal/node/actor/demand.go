@@ -83,7 +83,7 @@ func (l *loads) backfill() *engine.Demand {
 }
 
 // restoreTree rebuilds the processes of saved from src, and leaves their memory to be loaded on demand if it can.
-func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation, src page.Source, why life.Occasion) error {
+func (in builder) restoreTree(ctx context.Context, saved *snapshot.Generation, src page.Source, why life.Occasion) error {
 	loads := in.host.loads
 	d := loads.choose(in.ID(), why, saved)
 	if d == nil {
@@ -114,7 +114,7 @@ func (in *Instance) restoreTree(ctx context.Context, saved *snapshot.Generation,
 
 // finishLoad gives the actor's memory time to come in before its worker stops.
 // It fails if no later worker could recover the actor.
-func (in *Instance) finishLoad() error {
+func (in *parts) finishLoad() error {
 	ctx, cancel := context.WithTimeout(context.Background(), lastLoad)
 	defer cancel()
 	return in.tree.Loaded(ctx)

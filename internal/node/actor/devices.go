@@ -12,7 +12,7 @@ import (
 
 // Rehearsal reports that the instance was rebuilt under other device numbers than its files had, because an
 // older copy of the actor on this machine has those. It shows that the actor can be rebuilt here, and must not run.
-func (in *Instance) Rehearsal() bool { return in.volume.Rehearsal() }
+func (in *parts) Rehearsal() bool { return in.volume.Rehearsal() }
 
 // olderCopy says what a rebuild does about another worker on this machine that has the actor.
 func olderCopy(plan life.Plan) volume.Older {
@@ -26,7 +26,7 @@ func olderCopy(plan life.Plan) volume.Older {
 }
 
 // checkDevices refuses a new sandbox whose device numbers could make the actor lose data.
-func (in *Instance) checkDevices(needs engine.Needs, plan life.Plan) error {
+func (in builder) checkDevices(needs engine.Needs, plan life.Plan) error {
 	if in.Rehearsal() || needs.Devices.Root == 0 {
 		return nil
 	}

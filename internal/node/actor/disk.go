@@ -24,11 +24,11 @@ type disk struct {
 	size, spare atomic.Int64
 
 	mu        sync.Mutex
-	instances []*Instance
+	instances []*parts
 }
 
 // add is for an instance that begins to run. A restore is not limited, for it needs no more than the actor had.
-func (d *disk) add(in *Instance) {
+func (d *disk) add(in *parts) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.instances = append(d.instances, in)
@@ -38,10 +38,10 @@ func (d *disk) add(in *Instance) {
 	}
 }
 
-func (d *disk) running() []*Instance {
+func (d *disk) running() []*parts {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.instances = slices.DeleteFunc(d.instances, func(in *Instance) bool { return in.Err() != nil })
+	d.instances = slices.DeleteFunc(d.instances, func(in *parts) bool { return in.Err() != nil })
 	return slices.Clone(d.instances)
 }
 
@@ -87,7 +87,7 @@ func (h *Host) limitVolumes() (spare int64) {
 }
 
 // limitVolume lets the actor's files grow by more bytes.
-func (in *Instance) limitVolume(u volume.Usage, more int64) {
+func (in *parts) limitVolume(u volume.Usage, more int64) {
 	const little = 4 << 20
 	if float64(more) > fastest*longestLook.Seconds() {
 		more = u.Unused // So it sees all its disk.

@@ -55,7 +55,7 @@ func (h *horizon) pending(m Moment) <-chan struct{} {
 }
 
 // Now returns the present moment. Whatever the actor was seen to do before the call belongs to it.
-func (in *Instance) Now() Moment {
+func (in *saver) Now() Moment {
 	in.horizon.mu.Lock()
 	defer in.horizon.mu.Unlock()
 	return in.horizon.now
@@ -63,7 +63,7 @@ func (in *Instance) Now() Moment {
 
 // Save returns nil once a committed generation holds the moment m, taking a checkpoint unless
 // one under way does. It repeats a checkpoint that fails, until ctx or the instance ends.
-func (in *Instance) Save(ctx context.Context, m Moment) error {
+func (in *saver) Save(ctx context.Context, m Moment) error {
 	for {
 		advanced := in.horizon.pending(m)
 		if advanced == nil {

@@ -25,7 +25,7 @@ const (
 )
 
 // complete gives a command the actor's user, directory and environment, under its own.
-func (in *Instance) complete(s command.Spec) (engine.Command, error) {
+func (in *parts) complete(s command.Spec) (engine.Command, error) {
 	image := in.record.Image
 	cmd := engine.Command{Args: s.Args, Dir: s.Dir, TTY: s.TTY, Rows: s.Rows, Cols: s.Cols, Stdin: s.Stdin}
 	if !path.IsAbs(cmd.Dir) {
@@ -56,14 +56,14 @@ func (in *Instance) complete(s command.Spec) (engine.Command, error) {
 }
 
 // Commands returns the commands that users have started, here or before a move.
-func (in *Instance) Commands() *command.Set { return in.commands }
+func (in *parts) Commands() *command.Set { return in.commands }
 
-func (in *Instance) openCommands() error {
+func (in *parts) openCommands() error {
 	in.commands = command.NewSet(in.ctx, command.Config{Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel})
 	return os.MkdirAll(in.path(commandsDir), 0o700)
 }
 
-func (in *Instance) spawn(ctx context.Context, s command.Spec) (command.Process, error) {
+func (in *parts) spawn(ctx context.Context, s command.Spec) (command.Process, error) {
 	if s.ID == mainSession {
 		return nil, errors.New(`the session name "main" is taken: choose another`)
 	}
@@ -75,7 +75,7 @@ func (in *Instance) spawn(ctx context.Context, s command.Spec) (command.Process,
 }
 
 // adoptCommands joins the commands that were loaded or recovered to the engine's sessions.
-func (in *Instance) adoptCommands() error {
+func (in *parts) adoptCommands() error {
 	var processes []command.Process
 	for _, s := range in.tree.Sessions() {
 		if s.ID() != mainSession {
@@ -86,7 +86,7 @@ func (in *Instance) adoptCommands() error {
 }
 
 // Dial connects to a port inside the actor.
-func (in *Instance) Dial(ctx context.Context, port int) (net.Conn, error) {
+func (in *parts) Dial(ctx context.Context, port int) (net.Conn, error) {
 	netns, err := in.sandbox.NetNS()
 	if err != nil {
 		return nil, err

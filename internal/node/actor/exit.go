@@ -55,7 +55,7 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 
 // awaitFrozen returns once nothing can change the volume. A process that waits in the kernel
 // for another that is frozen already never freezes, and writes nothing either.
-func (in *Instance) awaitFrozen(ctx context.Context) error {
+func (in *parts) awaitFrozen(ctx context.Context) error {
 	const patience = 5 * time.Second
 	for began := time.Now(); time.Since(began) < patience; {
 		if frozen, err := in.sandbox.Cgroup().Frozen(); frozen || err != nil {

@@ -1,5 +1,5 @@
-// Package actor runs actors on one node. An [Instance] joins a volume, a sandbox,
-// the engine and a snapshot writer, and keeps its actor saved until it ends.
+// Package actor runs actors on one node. An [Instance] has parts (a volume, a sandbox and
+// the engine), which a builder makes, and a saver that keeps its actor saved until it ends.
 //
 // The package makes no decision about where an actor runs, nor about the order of an instance's steps. Each instance has one
 // goroutine that takes all its cuts and commits, so those never overlap.
@@ -149,7 +149,11 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 	for _, entry := range entries {
 		wg.Go(func() {
 			in := h.newInstance(record{ID: entry.Name()})
-			if err := errors.Join(h.claim(ctx, in), in.attach()); err != nil {
+			err := errors.Join(h.claim(ctx, in), builder{in.parts}.attach())
+			if err == nil {
+				err = in.listen()
+			}
+			if err != nil {
 				slog.Info("actor did not outlive the last worker", "id", entry.Name(), "reason", err)
 				in.cancel(err)
 				go in.End(err) // That can take longer than the lease of the others has left.
@@ -157,7 +161,7 @@ func (h *Host) Recover(ctx context.Context) ([]*Instance, error) {
 			}
 			go in.watchParts()
 			go in.watchProgram()
-			h.disk.add(in)
+			h.disk.add(in.parts)
 			mu.Lock()
 			defer mu.Unlock()
 			alive = append(alive, in)

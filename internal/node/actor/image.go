@@ -125,7 +125,7 @@ func (c *imageCache) stock(ctx context.Context, build string) {
 }
 
 // holdImage keeps the actor's image, if it has one, on the node while the instance lasts.
-func (in *Instance) holdImage() error {
+func (in builder) holdImage() error {
 	if in.record.Spec.Image == "" {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (in *Instance) holdImage() error {
 }
 
 // useImage puts the actor's image under its volume, which grows to have the actor's disk free.
-func (in *Instance) useImage(ctx context.Context, disk *volume.Config) error {
+func (in builder) useImage(ctx context.Context, disk *volume.Config) error {
 	actor := in.record.Spec
 	m, err := in.host.repo.Build(ctx, actor.ImageBuild())
 	if err = errors.Join(err, in.holdImage()); err != nil {

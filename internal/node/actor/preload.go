@@ -101,7 +101,7 @@ func availableMemory() uint64 {
 }
 
 // restoreProcesses rebuilds the tree of a generation, with what has been preloaded of it.
-func (in *Instance) restoreProcesses(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
+func (in builder) restoreProcesses(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
 	memory, limit := &in.warmCopy.memory, in.record.Spec.Memory
 	if why == life.Move {
 		in.tree.Receive(in.ctx)

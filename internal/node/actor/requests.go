@@ -54,7 +54,7 @@ func (r *requests) take(check func(label string) error) (label string, taken []*
 }
 
 // ask has a cut taken that begins after the call. The caller withdraws the waiter when it stops waiting.
-func (in *Instance) ask(label string) *waiter {
+func (in *saver) ask(label string) *waiter {
 	w := in.requests.add(label)
 	in.client().Ask()
 	return w
@@ -62,7 +62,7 @@ func (in *Instance) ask(label string) *waiter {
 
 // Checkpoint takes a cut that begins after the call, and returns its generation once
 // that is committed. A label, if not empty, keeps the generation.
-func (in *Instance) Checkpoint(ctx context.Context, label string) (uint64, error) {
+func (in *saver) Checkpoint(ctx context.Context, label string) (uint64, error) {
 	w := in.ask(label)
 	defer in.requests.withdraw(w)
 	select {

@@ -6,9 +6,17 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
+// Status never waits for a cut or for the store.
+func (in *saver) Status() Status {
+	if in.ctx.Err() == nil {
+		in.resting()
+	}
+	return in.readStatus()
+}
+
 // resting reports whether the last commit still holds all of the actor, and if so sets its age to zero.
 // Only the actor's own processes change its volume.
-func (in *Instance) resting() bool {
+func (in *saver) resting() bool {
 	cut, now := in.committedCut.Load(), time.Now()
 	if cut == 0 || !in.tree.Unchanged() || in.logs.Unsaved() || in.commands.Changed() || in.committedCut.Load() != cut {
 		return false
@@ -25,7 +33,7 @@ func (in *Instance) resting() bool {
 const busyShare, quietShare = 10, 100
 
 // watchQuiet tells the scheduler when the actor stops working, as when it begins to wait for its model.
-func (in *Instance) watchQuiet(period time.Duration) {
+func (in *saver) watchQuiet(period time.Duration) {
 	var last time.Duration
 	for busy := false; timers.Sleep(in.ctx, period) == nil; {
 		used, _ := in.sandbox.Cgroup().CPUTime() // It fails only as the instance ends.

@@ -2,7 +2,6 @@ package actor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -20,7 +19,7 @@ const (
 
 // Open readies the instance to commit to head, which names it, and has it saved from then on.
 // It returns [snapshot.ErrFenced] if the actor has been taken over.
-func (in *Instance) Open(ctx context.Context, head snapshot.Head) error {
+func (in *saver) Open(ctx context.Context, head snapshot.Head) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	writer, _, err := in.host.repo.WithShelf(in.shelf()).NewWriter(ctx, head)
@@ -36,7 +35,7 @@ func (in *Instance) Open(ctx context.Context, head snapshot.Head) error {
 }
 
 // run is the instance's goroutine. It returns when the instance should end.
-func (in *Instance) run() {
+func (in *saver) run() {
 	in.beginSaving()
 	for in.ctx.Err() == nil {
 		// On a slow store a routine checkpoint is always due, and would win half the draws below.
@@ -91,14 +90,4 @@ func (w logWriter) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	return len(p), nil
-}
-
-func (in *Instance) watchParts() {
-	select {
-	case <-in.ctx.Done():
-	case <-in.sandbox.Done():
-		in.cancel(errors.New("the sandbox was killed"))
-	case <-in.volume.Failed():
-		in.cancel(fmt.Errorf("the volume failed: %w", in.volume.Err()))
-	}
 }

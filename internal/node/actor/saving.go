@@ -9,10 +9,19 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// saving is the part of an instance that does what the worker's scheduler grants.
-type saving struct {
+// A saver takes an instance's checkpoints, when the worker's scheduler grants them or a departure asks.
+type saver struct {
+	*parts
+	// writer is nil until Open.
+	writer atomic.Pointer[snapshot.Writer]
+	// running counts the instance's goroutine, and tasks carries work to it.
+	running sync.WaitGroup
+	tasks   chan func()
+	horizon horizon
+
 	// client joins the scheduler when it is first called.
 	client func() *sched.Client
 	work   chan func()
@@ -28,7 +37,7 @@ type saving struct {
 }
 
 // initSaving prepares a new instance. Precondition: its host and ctx are set.
-func (in *Instance) initSaving() {
+func (in *saver) initSaving() {
 	in.work, in.mayLoad, in.flushLimit = make(chan func(), 1), make(chan struct{}), usualFlush
 	in.client = sync.OnceValue(func() *sched.Client {
 		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64()}, in.grant)
@@ -38,7 +47,7 @@ func (in *Instance) initSaving() {
 }
 
 // beginSaving has a running instance saved, loaded and collected until it ends.
-func (in *Instance) beginSaving() {
+func (in *saver) beginSaving() {
 	go func() {
 		in.loading.Wait() // A routine cut would hurry the load of its memory, and wait for it.
 		in.client()
@@ -51,9 +60,9 @@ func (in *Instance) beginSaving() {
 }
 
 // granted delivers checkpoints, which the instance's goroutine must run while the actor is running.
-func (in *Instance) granted() <-chan func() { return in.work }
+func (in *saver) granted() <-chan func() { return in.work }
 
-func (in *Instance) grant(job sched.Job) {
+func (in *saver) grant(job sched.Job) {
 	switch job.Kind {
 	case sched.Load:
 		close(in.mayLoad)
@@ -69,7 +78,7 @@ func (in *Instance) grant(job sched.Job) {
 }
 
 // saveGranted takes the checkpoint that the scheduler has admitted, and answers those who wait for one.
-func (in *Instance) saveGranted() {
+func (in *saver) saveGranted() {
 	client := in.client()
 	if !client.Begin() {
 		return
@@ -94,13 +103,13 @@ func (in *Instance) saveGranted() {
 
 // save takes a checkpoint for a move or a suspension, ahead of the scheduler's.
 // Precondition: a departure is under way.
-func (in *Instance) save(ctx context.Context, req request) saved {
+func (in *saver) save(ctx context.Context, req request) saved {
 	in.client().Hurry()
 	return in.saveBegun(ctx, req)
 }
 
 // report tells the scheduler how a checkpoint ended.
-func (in *Instance) report(result saved) {
+func (in *saver) report(result saved) {
 	client := in.client()
 	client.End(sched.Outcome{
 		Committed: result.err == nil, Failed: result.err != nil,
@@ -115,7 +124,7 @@ func (in *Instance) report(result saved) {
 const shrink = 2
 
 // exceeds guesses whether a checkpoint would upload so many bytes. It stops nothing.
-func (in *Instance) exceeds(limit uint64) bool {
+func (in *saver) exceeds(limit uint64) bool {
 	memory := in.tree.Dirty()
 	if memory/shrink >= limit {
 		return true

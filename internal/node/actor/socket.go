@@ -25,7 +25,7 @@ const (
 
 // listen serves the actor's own requests until the instance ends. A cut sees a
 // connection to the socket as one to the outside, so a restore closes it.
-func (in *Instance) listen() error {
+func (in *saver) listen() error {
 	dir, err := os.Open(in.path(runDir))
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func (in *Instance) listen() error {
 	return os.Chmod(name, 0o666) //nolint:gosec // For every user in the actor; nobody else can reach its directory.
 }
 
-func (in *Instance) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
+func (in *saver) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Connection", "close")
 	label := r.URL.Query().Get("label")
 	if err := spec.ValidateLabel(label); err != nil {

@@ -130,7 +130,7 @@ func (h *Host) drop(w *warmCopy) {
 }
 
 // takeWarm gives the instance its actor's warm copy, and returns the helpers for its start.
-func (in *Instance) takeWarm() *helpers {
+func (in builder) takeWarm() *helpers {
 	h := in.host
 	in.warmCopy = h.warmCopyOf(in.ID())
 	h.mu.Lock()
@@ -143,7 +143,7 @@ func (in *Instance) takeWarm() *helpers {
 }
 
 // shelf returns the directory of the instance's warm copy, or "" for one that a worker has recovered.
-func (in *Instance) shelf() string {
+func (in *parts) shelf() string {
 	if in.warmCopy == nil {
 		return ""
 	}
@@ -152,7 +152,7 @@ func (in *Instance) shelf() string {
 
 // dropWarm removes the instance's warm copy. With unlessKept, that of an actor
 // which has slept here stays, so that its next suspension fetches only what has changed.
-func (in *Instance) dropWarm(unlessKept bool) {
+func (in *parts) dropWarm(unlessKept bool) {
 	in.host.mu.Lock()
 	stays := in.warmCopy == nil || unlessKept && in.warmCopy.kept > 0
 	in.host.mu.Unlock()

@@ -16,7 +16,7 @@ import (
 const maxBrowsers = 8
 
 // browse returns a throwaway instance with the files of an actor's newest generation. The caller calls end.
-func (w *worker) browse(ctx context.Context, id string) (_ *running, end func(), _ error) {
+func (w commandService) browse(ctx context.Context, id string) (_ *running, end func(), _ error) {
 	if err := w.browsers.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
 	}
@@ -39,7 +39,7 @@ func (w *worker) browse(ctx context.Context, id string) (_ *running, end func(),
 	}, nil
 }
 
-func (w *worker) rebuildFiles(ctx context.Context, id string) (Instance, error) {
+func (w commandService) rebuildFiles(ctx context.Context, id string) (Instance, error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout(0))
 	defer cancel()
 	head, err := w.repo.Head(ctx, id)

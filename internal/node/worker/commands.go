@@ -29,8 +29,11 @@ const (
 	saveFor = 10 * time.Second
 )
 
+// A commandService runs users' commands in actors.
+type commandService struct{ *worker }
+
 // startCommand starts a command, or finds the one with its ID. If its request has run before, it returns the instance with the error.
-func (w *worker) startCommand(req *v1.StartCommandRequest, background bool) (*running, *command.Command, error) {
+func (w commandService) startCommand(req *v1.StartCommandRequest, background bool) (*running, *command.Command, error) {
 	return w.find(req.Name).startCommand(req, background)
 }
 
@@ -63,7 +66,7 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool) (*r
 	return r, c, nil
 }
 
-func (w *worker) findCommand(actor, id string) (*running, *command.Command, error) {
+func (w commandService) findCommand(actor, id string) (*running, *command.Command, error) {
 	r := w.find(actor)
 	if !r.live() || r.Err() != nil {
 		return nil, nil, errGone
@@ -129,7 +132,7 @@ func checkSignal(signal int32) error {
 }
 
 // StartCommand implements the API.
-func (w *worker) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
+func (w commandService) StartCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest]) (*connect.Response[v1.Command], error) {
 	r, c, err := w.startCommand(req.Msg, true)
 	if r != nil {
 		err = cmp.Or(r.secure(ctx, req.Msg.Durable), err)
@@ -141,7 +144,7 @@ func (w *worker) StartCommand(ctx context.Context, req *connect.Request[v1.Start
 }
 
 // RunCommand implements the API.
-func (w *worker) RunCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest], stream *connect.ServerStream[v1.CommandEvent]) error {
+func (w commandService) RunCommand(ctx context.Context, req *connect.Request[v1.StartCommandRequest], stream *connect.ServerStream[v1.CommandEvent]) error {
 	from, err := command.ParseCursor(req.Msg.Cursor)
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
@@ -157,7 +160,7 @@ func (w *worker) RunCommand(ctx context.Context, req *connect.Request[v1.StartCo
 }
 
 // AttachCommand implements the API.
-func (w *worker) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], stream *connect.ServerStream[v1.CommandEvent]) error {
+func (w commandService) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], stream *connect.ServerStream[v1.CommandEvent]) error {
 	from, err := command.ParseCursor(req.Msg.Cursor)
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
@@ -194,7 +197,7 @@ func (r *running) streamCommand(ctx context.Context, c *command.Command, from co
 }
 
 // WaitCommand implements the API.
-func (w *worker) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
+func (w commandService) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
 	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
 	if err != nil {
 		return nil, err
@@ -216,7 +219,7 @@ func (w *worker) WaitCommand(ctx context.Context, req *connect.Request[v1.Comman
 }
 
 // ListCommands implements the API.
-func (w *worker) ListCommands(_ context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
+func (w commandService) ListCommands(_ context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
 	r := w.find(req.Msg.Name)
 	if !r.live() {
 		return nil, errGone
@@ -229,7 +232,7 @@ func (w *worker) ListCommands(_ context.Context, req *connect.Request[v1.ListCom
 }
 
 // WriteCommand implements the API.
-func (w *worker) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
 	m := req.Msg
 	if len(m.Stdin) > maxInputBytes {
 		return nil, rpc.Errorf(connect.CodeInvalidArgument, "%d bytes of input are too many for one call: send at most %d", len(m.Stdin), maxInputBytes)
@@ -261,7 +264,7 @@ func (w *worker) WriteCommand(ctx context.Context, req *connect.Request[v1.Write
 }
 
 // SignalCommand implements the API.
-func (w *worker) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
+func (w commandService) SignalCommand(ctx context.Context, req *connect.Request[v1.SignalCommandRequest]) (*connect.Response[v1.Command], error) {
 	signal := cmp.Or(req.Msg.Signal, int32(unix.SIGKILL))
 	if err := checkSignal(signal); err != nil {
 		return nil, err
@@ -275,7 +278,7 @@ func (w *worker) SignalCommand(ctx context.Context, req *connect.Request[v1.Sign
 }
 
 // RemoveCommand implements the API.
-func (w *worker) RemoveCommand(_ context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+func (w commandService) RemoveCommand(_ context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
 	_, before, err := w.onCommand(req.Msg.Name, req.Msg.Id, req.Msg.RequestId, func(r *running, c *command.Command) error {
 		if req.Msg.HangUp {
 			return r.Commands().HangUp(c)
@@ -286,7 +289,7 @@ func (w *worker) RemoveCommand(_ context.Context, req *connect.Request[v1.Comman
 }
 
 // onCommand acts on a command once for each request, and describes it as it was before. A repetition gives only its ID.
-func (w *worker) onCommand(actor, id, request string, act func(*running, *command.Command) error) (*running, *v1.Command, error) {
+func (w commandService) onCommand(actor, id, request string, act func(*running, *command.Command) error) (*running, *v1.Command, error) {
 	r, before := w.find(actor), &v1.Command{Id: id}
 	if !r.live() {
 		return nil, nil, errGone

@@ -23,7 +23,7 @@ var errDisplaced = rpc.Errorf(connect.CodeAborted, "someone else has attached to
 type execStream = connect.BidiStream[v1.ExecRequest, v1.ExecResponse]
 
 // Exec implements the API.
-func (w *worker) Exec(ctx context.Context, stream *execStream) error {
+func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	first, err := stream.Receive()
 	if err != nil {
 		return err

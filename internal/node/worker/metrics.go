@@ -47,7 +47,7 @@ func newPauses() prometheus.Histogram {
 	})
 }
 
-func (w *worker) readMetrics(report monitor.Report) {
+func (w statusService) readMetrics(report monitor.Report) {
 	report(storeAwayMetric, monitor.Bool(w.storeAway.Load()))
 	report(freeMetric, float64(w.memory.Load().free))
 	w.mu.Lock()
@@ -81,7 +81,7 @@ func (w *worker) readMetrics(report monitor.Report) {
 }
 
 // monitor adds to mux all that tells how the worker and its actors are doing.
-func (w *worker) monitor(mux *http.ServeMux) {
+func (w statusService) monitor(mux *http.ServeMux) {
 	monitor.Register(mux, w.pauses, monitor.Reading(w.readMetrics))
 	monitor.RegisterHealth(mux, func() error {
 		switch {

@@ -12,8 +12,11 @@ import (
 	"github.com/stet-run/stet/internal/node/actor"
 )
 
+// A statusService tells how a worker and its actors are doing.
+type statusService struct{ *worker }
+
 // Status implements the API.
-func (w *worker) Status(_ context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
+func (w statusService) Status(_ context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
 	res := &v1.StatusResponse{}
 	for _, id := range req.Msg.Ids {
 		if r := w.find(id); r != nil && r.ctx.Err() == nil {
@@ -24,7 +27,7 @@ func (w *worker) Status(_ context.Context, req *connect.Request[v1.StatusRequest
 }
 
 // Overview implements the API, for the actors that run here.
-func (w *worker) Overview(context.Context, *connect.Request[v1.OverviewRequest]) (*connect.Response[v1.OverviewResponse], error) {
+func (w statusService) Overview(context.Context, *connect.Request[v1.OverviewRequest]) (*connect.Response[v1.OverviewResponse], error) {
 	res := &v1.OverviewResponse{Risk: &v1.Risk{}}
 	for _, r := range w.all() {
 		if r.ctx.Err() != nil {
@@ -43,7 +46,7 @@ func (w *worker) Overview(context.Context, *connect.Request[v1.OverviewRequest])
 }
 
 // describe returns the fields that the instance knows.
-func (w *worker) describe(r *running) *v1.Actor {
+func (w statusService) describe(r *running) *v1.Actor {
 	s := w.status(r)
 	a := &v1.Actor{
 		Id: r.ID(), Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(s.LastError), LastLoss: r.lastLoss.Load(),
@@ -59,7 +62,7 @@ func (w *worker) describe(r *running) *v1.Actor {
 }
 
 // status adds to an instance's own what only its worker knows.
-func (w *worker) status(r *running) actor.Status {
+func (w statusService) status(r *running) actor.Status {
 	s := r.Status()
 	if w.storeAway.Load() && s.Waiting {
 		s.LastError = "it waits for its pages, and its worker cannot reach the store"

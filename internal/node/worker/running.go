@@ -12,9 +12,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
 // errGone makes a controller look for the actor again.
@@ -92,37 +90,3 @@ func (r *running) explain(code connect.Code, err error) error {
 
 // text makes a message, which may quote an actor's file names, fit for the API's strings.
 func text(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }
-
-// Checkpoint implements the API.
-func (w *worker) Checkpoint(ctx context.Context, req *connect.Request[v1.CheckpointRequest]) (*connect.Response[v1.CheckpointResponse], error) {
-	r := w.find(req.Msg.Name)
-	if !r.live() {
-		return nil, errGone
-	}
-	generation, err := r.Checkpoint(ctx, req.Msg.Label)
-	if err != nil {
-		return nil, r.explain(connect.CodeFailedPrecondition, err)
-	}
-	return connect.NewResponse(&v1.CheckpointResponse{Generation: generation, Epoch: r.epoch}), nil
-}
-
-// Logs implements the API.
-func (w *worker) Logs(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
-	return w.follow(ctx, req.Msg, stream, outlog.LogSpace, Instance.Logs)
-}
-
-// Events implements the API.
-func (w *worker) Events(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
-	return w.follow(ctx, req.Msg, stream, outlog.EventSpace, Instance.Events)
-}
-
-func (w *worker) follow(ctx context.Context, req *v1.LogsRequest, stream *connect.ServerStream[v1.Record], space string, of func(Instance) *outlog.Log) error {
-	r := w.find(req.Name)
-	if !r.live() {
-		return errGone
-	}
-	if err := of(r.Instance).Follow(ctx, 0, req.Follow, wire.Records(space, req.After, stream.Send)); err != nil {
-		return r.explain(connect.CodeInternal, err)
-	}
-	return nil
-}

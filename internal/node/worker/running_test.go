@@ -30,7 +30,7 @@ func TestACallersOwnDeadlineIsNoRefusal(t *testing.T) {
 	w := &worker{running: map[string]*running{"a": r}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	_, err := w.Checkpoint(ctx, connect.NewRequest(&v1.CheckpointRequest{Name: "a"}))
+	_, err := actorService{w}.Checkpoint(ctx, connect.NewRequest(&v1.CheckpointRequest{Name: "a"}))
 	if !errors.Is(err, context.DeadlineExceeded) || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		t.Errorf("got %v", err)
 	}

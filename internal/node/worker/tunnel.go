@@ -69,8 +69,11 @@ func (r *running) SaveMoment(ctx context.Context, moment uint64) error {
 	return r.Save(ctx, actor.Moment(moment))
 }
 
+// tunnels joins gateways, and the workers that forward, to actors.
+type tunnels struct{ *worker }
+
 // admit returns the instance that a gateway asks for, or refuses the request.
-func (w *worker) admit(rw http.ResponseWriter, req *http.Request) *running {
+func (w tunnels) admit(rw http.ResponseWriter, req *http.Request) *running {
 	r := w.find(req.PathValue("id"))
 	if !r.live() || r.phase.Load() != open || strconv.FormatUint(r.epoch, 10) != req.PathValue("epoch") {
 		rw.WriteHeader(http.StatusServiceUnavailable)
@@ -80,13 +83,13 @@ func (w *worker) admit(rw http.ResponseWriter, req *http.Request) *running {
 	return r
 }
 
-func (w *worker) serveProbe(rw http.ResponseWriter, req *http.Request) {
+func (w tunnels) serveProbe(rw http.ResponseWriter, req *http.Request) {
 	if w.admit(rw, req) != nil {
 		rw.WriteHeader(http.StatusNoContent)
 	}
 }
 
-func (w *worker) serveTunnel(rw http.ResponseWriter, req *http.Request) {
+func (w tunnels) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 	r := w.admit(rw, req)
 	if r == nil {
 		return
@@ -114,13 +117,13 @@ func (w *worker) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 	})
 }
 
-func (w *worker) serveResume(rw http.ResponseWriter, req *http.Request) {
+func (w tunnels) serveResume(rw http.ResponseWriter, req *http.Request) {
 	if r := w.admit(rw, req); r != nil {
 		tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error { return r.connections.Resume(req.PathValue("stream"), accept) })
 	}
 }
 
-func (w *worker) serveForwarded(rw http.ResponseWriter, req *http.Request) {
+func (w tunnels) serveForwarded(rw http.ResponseWriter, req *http.Request) {
 	epoch, _ := strconv.ParseUint(req.PathValue("epoch"), 10, 64) // No stream is for epoch 0.
 	tunnel.Serve(rw, tunnel.Streaming, func(accept tunnel.Accepter) error {
 		return w.relay.ResumeForwarded(req.PathValue("id"), epoch, req.PathValue("stream"), accept)

@@ -212,7 +212,7 @@ func (w *worker) prepare() error {
 func (w *worker) handler() http.Handler {
 	mux := http.NewServeMux()
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(rpc.MaxMessage), connect.WithCompression("gzip", nil, nil))
-	path, service := stetv1connect.NewCommandServiceHandler(w, options)
+	path, service := stetv1connect.NewCommandServiceHandler(commandService{w}, options)
 	mux.Handle(path, rpc.Only(service, pki.Controller))
 	if w.images != nil {
 		path, service = stetv1connect.NewImageServiceHandler(w.images, options)
@@ -221,16 +221,19 @@ func (w *worker) handler() http.Handler {
 	path, service = stetv1connect.NewWorkerServiceHandler(struct {
 		*worker
 		orders
-	}{w, orders{w.lives}}, options)
+		actorService
+		commandService
+		statusService
+	}{w, orders{w.lives}, actorService{w}, commandService{w}, statusService{w}}, options)
 	mux.Handle(path, rpc.Only(service, pki.Controller))
 	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))
 	mux.Handle(stetv1connect.WorkerServicePrepareProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(stetv1connect.WorkerServiceStartProcedure, rpc.Only(service, pki.Controller, pki.Worker))
-	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(w.serveProbe), pki.Gateway))
-	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(w.serveTunnel), pki.Gateway))
-	mux.Handle(tunnel.ResumePattern, rpc.Only(http.HandlerFunc(w.serveResume), pki.Gateway))
-	mux.Handle(tunnel.ForwardPattern, rpc.Only(http.HandlerFunc(w.serveForwarded), pki.Worker))
-	w.monitor(mux)
+	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveProbe), pki.Gateway))
+	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveTunnel), pki.Gateway))
+	mux.Handle(tunnel.ResumePattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveResume), pki.Gateway))
+	mux.Handle(tunnel.ForwardPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveForwarded), pki.Worker))
+	statusService{w}.monitor(mux)
 	return mux
 }
 

@@ -1,0 +1,185 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/stub"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/stage"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// A builder makes an instance's parts, or finds those that an earlier worker has made.
+type builder struct{ *parts }
+
+// build makes an empty sandbox, on a volume that holds the files of saved.
+func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Generation, with *helpers) (err error) {
+	config, actor, from := in.host.config, in.record.Spec, plan.From
+	disk := volume.Config{ID: in.ID(), Epoch: plan.Epoch, Dir: in.path(volumeDir), Size: actor.Disk, LoadAfter: latestLoad, Server: with.server}
+	var needs engine.Needs
+	if from.Generation > 0 && plan.Why != life.Browse {
+		if needs, err = engine.Describe(saved.State); err != nil {
+			return err
+		}
+		if missing := needs.CPU.Missing(engine.LocalCPU()); len(missing) > 0 {
+			return fmt.Errorf("generation %d needs a host with %s", from.Generation, strings.Join(missing, ", "))
+		}
+		if plan.Why == life.Recovery {
+			needs = needs.Later()
+		}
+		disk.Revive, disk.Device, disk.Older = needs.Revive, needs.Devices.Root, olderCopy(plan)
+	}
+	if actor.Image != "" {
+		if err := in.useImage(ctx, &disk); err != nil {
+			return err
+		}
+	}
+	disk.Base, disk.History = in.base(saved), historyOf(ctx, saved)
+	if err := in.writeRunDir(); err != nil {
+		return err
+	}
+	if in.volume, err = volume.Open(ctx, disk); err != nil {
+		return fmt.Errorf("open the volume: %w", err)
+	}
+	in.sandbox, err = sandbox.Start(ctx, sandbox.Config{
+		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
+		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "",
+		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
+		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...),
+	})
+	if err != nil {
+		return fmt.Errorf("start the sandbox: %w", err)
+	}
+	if err := in.checkDevices(needs, plan); err != nil {
+		return err
+	}
+	return in.join()
+}
+
+// join connects the worker to a sandbox, new or recovered.
+func (in builder) join() error {
+	netns, err := in.sandbox.NetNS()
+	if err != nil {
+		return err
+	}
+	defer netns.Close()
+	if in.link, err = in.host.config.Network.Connect(in.ID(), netns); err != nil {
+		return fmt.Errorf("connect the network: %w", err)
+	}
+	if in.logs, err = outlog.Open(in.path("log"), logLimit); err != nil {
+		return err
+	}
+	if in.events, err = outlog.Open(in.path("events"), eventLimit); err != nil {
+		return err
+	}
+	if err := in.openCommands(); err != nil {
+		return err
+	}
+	if in.stage, err = stage.Open(in.dir, in.host.budget); err != nil {
+		return err
+	}
+	in.tree, err = engine.Attach(engine.Config{Sandbox: in.sandbox, Stage: in.stage, HostFiles: in.host.hostFiles})
+	return err
+}
+
+// seed fills /app, and returns the actor's program.
+func (in builder) seed(ctx context.Context) (engine.Command, error) {
+	cmd, err := in.complete(command.Spec{Args: in.record.Spec.Args})
+	if err != nil {
+		return cmd, in.blame(ctx, err)
+	}
+	if in.record.Spec.Seeded {
+		archive, w := io.Pipe()
+		fetched := make(chan error, 1)
+		go func() {
+			err := in.host.repo.GetSeed(ctx, in.ID(), w)
+			w.CloseWithError(err)
+			fetched <- err
+		}()
+		err := in.sandbox.ExtractAs(ctx, archive, workDir, int(cmd.User.UID), int(cmd.User.GID))
+		archive.Close()
+		if err := <-fetched; err != nil && !errors.Is(err, io.ErrClosedPipe) {
+			return cmd, fmt.Errorf("fetch the copied files: %w", err)
+		}
+		if err != nil {
+			return cmd, in.blame(ctx, fmt.Errorf("copy files to %s: %w", workDir, err))
+		}
+	}
+	return cmd, nil
+}
+
+// blame holds the actor to account for err, unless the node may be at fault.
+func (in builder) blame(ctx context.Context, err error) error {
+	if ctx.Err() != nil || in.volume.Err() != nil {
+		return errors.Join(err, in.volume.Err())
+	}
+	return &StartError{err}
+}
+
+func (in builder) restore(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
+	group, ctx := errgroup.WithContext(ranked(ctx, saved, why))
+	group.Go(func() error { return in.logs.Load(ctx, saved.Space(outlog.LogSpace)) })
+	group.Go(func() error { return in.events.Load(ctx, saved.Space(outlog.EventSpace)) })
+	group.Go(func() error { return in.commands.Load(ctx, saved) })
+	group.Go(func() error { return in.restoreProcesses(ctx, saved, why) })
+	return group.Wait()
+}
+
+// writeRunDir writes what the actor reads under /run/stet.
+func (in builder) writeRunDir() error {
+	r := in.record
+	status, err := json.Marshal(map[string]any{"name": spec.Bare(r.Spec.Name), "node": in.host.config.Node, "epoch": r.Epoch, "generation": r.RestoredFrom})
+	if err != nil {
+		return err
+	}
+	dir := in.path(runDir)
+	errs := []error{os.MkdirAll(dir, 0o700), os.Chmod(dir, 0o755)}
+	for name, value := range map[string]any{"epoch": r.Epoch, "generation": r.RestoredFrom, "status.json": string(status)} {
+		errs = append(errs, os.WriteFile(dir+"/"+name, fmt.Appendln(nil, value), 0o600), os.Chmod(dir+"/"+name, 0o644))
+	}
+	return errors.Join(errs...)
+}
+
+// attach finds the parts of an instance that an earlier worker started.
+func (in builder) attach() error {
+	data, err := os.ReadFile(in.path(recordFile))
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, &in.record); err != nil {
+		return err
+	}
+	in.record.Started = cmp.Or(in.record.Started, time.Now()) // An earlier release kept none.
+	if in.volume, err = volume.Attach(in.path(volumeDir), in.base(nil)); err != nil {
+		return err
+	}
+	if in.sandbox, err = sandbox.Attach(in.path(sandboxDir)); err != nil {
+		return err
+	}
+	if err := in.join(); err != nil {
+		return err
+	}
+	if in.tree.Session(mainSession) == nil {
+		return errors.New("the actor's program is unknown to the engine")
+	}
+	if err := errors.Join(in.holdImage(), in.commands.Recover()); err != nil {
+		return err
+	}
+	return in.adoptCommands()
+}

@@ -1,0 +1,192 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/stage"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/command"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// A record is what a later worker needs to know of an instance. It never changes.
+type record struct {
+	ID           string     `json:"id"`
+	Epoch        uint64     `json:"epoch"`
+	RestoredFrom uint64     `json:"restored_from"`
+	Spec         spec.Actor `json:"spec"`
+	// Started is when it first ran.
+	Started time.Time `json:"started"`
+	// Manifest is that of RestoredFrom, and ImageManifest that of the image. The release before kept neither.
+	Manifest      snapshot.Ref `json:"manifest,omitzero"`
+	ImageManifest snapshot.Ref `json:"image_manifest,omitzero"`
+	// ImageSize is how much of its volume the image takes.
+	ImageSize int64 `json:"image_size,omitempty"`
+	// Image is zero for an actor on the host's files.
+	Image spec.ImageConfig `json:"image,omitzero"`
+}
+
+// parts is what an instance consists of. A [builder] sets its fields, which then do not change. Goroutines may share it.
+type parts struct {
+	host   *Host
+	record record
+	dir    string
+
+	// ctx ends, with the reason as its cause, when the instance should.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	warmCopy     *warmCopy
+	volume       *volume.Volume
+	sandbox      *sandbox.Sandbox
+	link         *network.Link
+	stage        *stage.Stage
+	tree         *engine.Tree
+	logs, events *outlog.Log
+	commands     *command.Set
+	// confined applies its limits, once.
+	confined func() error
+
+	// loading counts the load of memory on demand, while there is one.
+	loading sync.WaitGroup
+	// short says that it has run out of room because the worker has.
+	short atomic.Bool
+
+	mu     sync.Mutex // guards status
+	status Status
+}
+
+// Status is a summary of an instance.
+type Status struct {
+	Epoch uint64
+	// Generation is the last committed generation, and CutAt the last instant that it is known to hold, or before any the start.
+	Generation uint64
+	CutAt      time.Time
+	// RestoredFrom is the generation that the instance began from.
+	RestoredFrom uint64
+	// LastError is why the last checkpoint failed or the present one is stalled.
+	LastError           string
+	Checkpoints, Failed uint64
+	LastPause, MaxPause time.Duration
+	// ChangedBytes and StoredBytes add up all commits, before and after compression.
+	ChangedBytes, StoredBytes uint64
+	// Memory is the bytes charged to the actor, and Staged those that its cut holds in the worker.
+	Memory, Staged int64
+	CPUTime        time.Duration
+	// Disk is the bytes that its files take of the worker's disk, or will.
+	Disk int64
+	// Fetching says that some of its files are still only in the store.
+	Fetching bool
+	// Waiting says that it waits for blocks, or that its memory is still being loaded.
+	Waiting bool
+}
+
+func (in *parts) path(name string) string { return filepath.Join(in.dir, name) }
+
+// ID returns the actor's ID.
+func (in *parts) ID() string { return in.record.ID }
+
+// Spec returns what the actor was asked to be.
+func (in *parts) Spec() spec.Actor { return in.record.Spec }
+
+// Logs returns the output of the actor's program. A System record marks each restore.
+func (in *parts) Logs() *outlog.Log { return in.logs }
+
+// Events returns the actor's [outlog.Event] records.
+func (in *parts) Events() *outlog.Log { return in.events }
+
+// Done is closed once the instance cannot go on, or End has been called. Err then says why.
+func (in *parts) Done() <-chan struct{} { return in.ctx.Done() }
+
+// Err is nil until Done is closed.
+func (in *parts) Err() error { return context.Cause(in.ctx) }
+
+func (in *parts) readStatus() Status {
+	in.mu.Lock()
+	s := in.status
+	in.mu.Unlock()
+	if in.short.Load() {
+		s.LastError = cmp.Or(s.LastError, shortOfDisk)
+	}
+	s.Epoch, s.RestoredFrom = in.record.Epoch, in.record.RestoredFrom
+	if in.ctx.Err() == nil {
+		// Figures that cannot be read, as the instance ends, stay zero.
+		s.Memory, _ = in.sandbox.Cgroup().MemoryUsage()
+		s.CPUTime, _ = in.sandbox.Cgroup().CPUTime()
+		s.Staged, _ = in.stage.Usage()
+		s.Fetching, s.Waiting = in.volume.Fetching(), s.Waiting || in.volume.Waiting()
+	}
+	return s
+}
+
+func (in *parts) updateStatus(change func(*Status)) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	change(&in.status)
+}
+
+func (in *parts) event(kind, format string, args ...any) {
+	if err := in.events.AppendEvent(outlog.Event{Kind: kind, Message: fmt.Sprintf(format, args...)}); err != nil {
+		slog.Warn("record an event", "actor", in.record.Spec.Name, "error", err)
+	}
+}
+
+// admit lets the actor run and talk while a lease lasts, and under "" not at all.
+func (in *parts) admit(lease string) error {
+	if err := in.confined(); err != nil {
+		return err
+	}
+	return in.host.config.Fence.Admit(in.ID(), in.sandbox.Cgroup().UnifiedPath(), in.link, lease)
+}
+
+// destroy removes whatever exists of the instance on this node.
+func (in *parts) destroy() error {
+	config := in.host.config
+	closeSandbox := func() error { return sandbox.Destroy(in.path(sandboxDir)) }
+	if in.sandbox != nil {
+		closeSandbox = in.sandbox.Close
+	}
+	closeVolume := func() error { return volume.Destroy(in.path(volumeDir)) }
+	if in.volume != nil {
+		closeVolume = in.volume.Close
+	}
+	// The volume goes beside the sandbox, because a process that waits for a block cannot die.
+	volumeClosed := make(chan error, 1)
+	go func() { volumeClosed <- closeVolume() }()
+	err := errors.Join(closeSandbox(), <-volumeClosed, config.Network.Disconnect(in.ID()), config.Fence.Release(in.ID()))
+	if err != nil {
+		return err // Removing a directory that still holds a mount would write to the volume.
+	}
+	return os.RemoveAll(in.dir)
+}
+
+// bound returns a context that also ends with the instance.
+func (in *parts) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(in.ctx, func() { cancel(context.Cause(in.ctx)) })
+	return ctx, func() { stop(); cancel(nil) }
+}
+
+func (in *parts) watchParts() {
+	select {
+	case <-in.ctx.Done():
+	case <-in.sandbox.Done():
+		in.cancel(errors.New("the sandbox was killed"))
+	case <-in.volume.Failed():
+		in.cancel(fmt.Errorf("the volume failed: %w", in.volume.Err()))
+	}
+}
