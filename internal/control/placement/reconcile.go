@@ -84,7 +84,7 @@ func (s *Scheduler) steer(a *actor) {
 	switch {
 	case a.starved && s.answers(t) && !n.evicting() && !s.halted && a.Rollback == 0:
 		s.rescue(a)
-	case !s.wantsRest(a) && !moving && !n.draining() && !(n.shunned && a.hiddenOn(n)):
+	case !s.wantsRest(a) && !moving && !n.draining() && (!n.shunned || !a.hiddenOn(n)):
 		a.reason, a.failures = "", 0
 	case !s.answers(t):
 		a.reason = n.Name + " does not answer" // A renewal or the lease's end brings the next step.

@@ -59,7 +59,7 @@ func (c *capture) crossCheck(tables []*table, rest []*description) error {
 			d.Epoll = got.Epoll
 		}
 		p, want := c.pipes[got.inode], full.pipes[d.inode]
-		if !reflect.DeepEqual(got.Desc, d.Desc) || want != nil && (p.unread != want.unread || !reflect.DeepEqual(p.Pipe.header(), want.Pipe.header())) {
+		if !reflect.DeepEqual(got.Desc, d.Desc) || want != nil && (p.unread != want.unread || !reflect.DeepEqual(p.header(), want.header())) {
 			return fmt.Errorf("cross-check: %v is %+v, and by /proc %+v", d.slot, got.Desc, d.Desc)
 		}
 	}

@@ -230,7 +230,7 @@ func (r *directReader) sight() {
 		info.flags, info.pos = info.flags|int(c.Number(r.flags))&^unix.O_CLOEXEC, int64(c.Number(r.pos))
 		s.private, s.node, s.mount, s.entry, s.owned = c.Number(r.private), c.Number(r.node), c.Number(r.mount), c.Number(r.entry), c.Number(r.owner) != 0
 	})
-	each(r.kernelView.inode, func(i int) uint64 { return r.sightings[i].node }, func(_ int, s *sighting, c kernel.Copy) {
+	each(r.inode, func(i int) uint64 { return r.sightings[i].node }, func(_ int, s *sighting, c kernel.Copy) {
 		s.super, s.locked = c.Number(r.super), c.Number(r.locks) != 0
 		s.ino, s.mode, s.uid, s.gid = c.Number(r.ino), uint32(c.Number(r.mode)), uint32(c.Number(r.uid)), uint32(c.Number(r.gid))
 		s.atime = unix.Timespec{Sec: int64(c.Number(r.atime)), Nsec: int64(c.Number(r.atimeNanos))}

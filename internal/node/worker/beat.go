@@ -86,7 +86,7 @@ func (h *heart) stream(ctx context.Context, index int, voter stetv1connect.VoteS
 // receive pairs each answer with its beat, and calls end when the stream fails.
 func (h *heart) receive(ctx context.Context, end func(), index int, stream *connect.BidiStreamForClient[v1.BeatRequest, v1.BeatResponse], sent <-chan lease.Beat) {
 	defer end()
-	defer stream.CloseResponse()
+	defer func() { _ = stream.CloseResponse() }()
 	for res, err := stream.Receive(); err == nil && len(sent) > 0; res, err = stream.Receive() {
 		select {
 		case h.votes <- vote{<-sent, index, lease.Vote{Voter: res.Voter, Boot: res.Boot, Sealed: res.Sealed}}:
