@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"time"
 
@@ -69,6 +70,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := helpers.await(); err != nil {
 		return err
 	}
+	opened := time.Now()
 	if plan.Why == life.Browse {
 		return b.browse(ctx, plan, saved, helpers)
 	}
@@ -78,6 +80,7 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	if err := in.listen(); err != nil {
 		return fmt.Errorf("listen for the actor's requests: %w", err)
 	}
+	built := time.Now()
 	if from.Generation == 0 {
 		cmd, err := b.seed(ctx)
 		in.begin = func(ctx context.Context, head snapshot.Head) error { return in.launch(ctx, cmd, head) }
@@ -90,6 +93,8 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		return err
 	}
 	took := time.Since(began)
+	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(),
+		"index", round(opened.Sub(began)), "sandbox", round(built.Sub(opened)), "processes", round(time.Since(built)))
 	in.begin = func(_ context.Context, head snapshot.Head) error { return in.resume(head, took) }
 	return in.adoptCommands()
 }

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ const storeTimeout = 5 * time.Second
 func transferTimeout(bytes int64) time.Duration {
 	return time.Minute + time.Duration(bytes/(50<<20))*time.Second
 }
+
+// blackoutSteps are logged even if they work, as an actor stands still through them.
+var blackoutSteps = []life.StepKind{life.Cut, life.Send, life.Commit, life.Thaw}
 
 // stepTimeout returns how long a step may take, or 0 if there is no limit.
 func stepTimeout(s *life.Step, r *running) time.Duration {
@@ -80,6 +84,8 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	level := slog.LevelDebug
 	if res.Err != nil {
 		level = slog.LevelWarn
+	} else if slices.Contains(blackoutSteps, s.Kind) {
+		level = slog.LevelInfo
 	}
 	slog.Log(ctx, level, "step", "kind", s.Kind, "actor", s.ID, "took", time.Since(began), "error", res.Err)
 	return res
