@@ -61,6 +61,8 @@ type Actor struct {
 	phase phase
 	// began is when the present or last cut was admitted, and saved when the last good one was.
 	began, saved time.Time
+	// captured is when the present cut began to upload.
+	captured time.Time
 	// asked says that somebody waits, hurried that the cut is for a move, and first that none has committed.
 	asked, hurried, first bool
 	// answering says that somebody asked for the present or last cut.
@@ -80,8 +82,8 @@ type Actor struct {
 	// size is the bytes expected of the present or next cut, of which it has sent and paid so many.
 	size, sent uint64
 	paid       float64
-	// Running averages of a cut's time, its pause, and the time from its start to its commit.
-	effort, pause, latency time.Duration
+	// Running averages of a cut's time, its pause, the time from its start to its commit, and a small one's time in the store.
+	effort, pause, latency, storing time.Duration
 
 	// wants has the time at which each kind of background job was asked for, or zero.
 	wants [kinds]time.Time
@@ -91,7 +93,7 @@ type Actor struct {
 func (a *Actor) period(affordable time.Duration) time.Duration {
 	age := a.Interval
 	if a.Sooner {
-		age = min(age, max(aim, affordable, pauseShare*a.pause))
+		age = min(age, max(aim, affordable, pauseShare*a.pause, storeShare*a.storing))
 	}
 	return age - min(a.latency, age/8)
 }

@@ -12,8 +12,8 @@ const (
 	// aim is the greatest age of an actor's last commit, where the scheduler chooses.
 	aim = 700 * time.Millisecond
 	// The cadence stretches so that cuts take at most one in processorShare of the node's
-	// processors, and pauses at most one part in pauseShare of an actor's time.
-	processorShare, pauseShare = 4, 33
+	// processors, and pauses and waits for the store at most these shares of an actor's time.
+	processorShare, pauseShare, storeShare = 4, 33, 3
 	// longCut is when a cut stops counting as a user of a processor. It may be waiting for a disk.
 	longCut = 250 * time.Millisecond
 	// firstRetry is the wait after a failed checkpoint. It doubles, up to the actor's interval.

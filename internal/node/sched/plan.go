@@ -78,6 +78,7 @@ func (p *Plan) Hurry(now time.Time, a *Actor) {
 
 // Captured says that a cut is taken, and will store about so many bytes.
 func (p *Plan) Captured(now time.Time, a *Actor, size uint64) {
+	a.captured = now
 	a.phase, a.size, a.effort = uploading, size, smooth(a.effort, min(now.Sub(a.began), longCut))
 }
 
@@ -101,6 +102,9 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 		p.budget.charge(&a.account, cost)
 		a.need, a.size, a.first, a.resting = cost, o.Stored, false, false
 		a.pause, a.latency = smooth(a.pause, min(o.Pause, longCut)), smooth(a.latency, now.Sub(a.began))
+		if o.Stored <= small {
+			a.storing = smooth(a.storing, min(now.Sub(a.captured), a.Interval/storeShare))
+		}
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
 	case o.Unchanged:
 		a.need, a.size, a.resting = 0, 0, true

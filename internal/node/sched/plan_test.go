@@ -157,6 +157,16 @@ func TestTheCadenceStretchesToWhatTheProcessorsAllow(t *testing.T) {
 	}
 }
 
+func TestASlowStoreGetsFewerCommits(t *testing.T) {
+	w := settled(t, 1, reference(budgetRate), 1, 0, 0)
+	w.latency = 400 * time.Millisecond
+	w.run(time.Minute)
+	w.forget()
+	if w.run(time.Minute); w.programs[0].cuts > 30 || w.oldestOf("idle") > automatic.Interval {
+		t.Errorf("%d cuts in a minute; %v", w.programs[0].cuts, w)
+	}
+}
+
 func TestLongPausesComeLessOften(t *testing.T) {
 	w := newWorld(1, reference(budgetRate))
 	w.cutTime = 150 * time.Millisecond
