@@ -53,3 +53,32 @@ The change time of a deleted file, of a successor under its name, and of their d
 
 `TestKinds` has a scenario for each row. CRIU's 22 `zdtm` tests of deleted files pass. One of them first failed:
 `fchdir` into a dead process's directory gives `ESRCH`, so the stand-in has to be alive for that call too.
+
+## With no room to spare
+
+A restore failed for good when the actor held a large `O_TMPFILE`, or any deleted file on a full disk: copies needed the file's room twice, and names needed blocks and inodes.
+These replace the rows above:
+
+| Case | At the restore | Inode number |
+|---|---|---|
+| `O_TMPFILE` with `O_EXCL`, as Python and glibc make them | linked by file handle: the kernel's flag says that it can never get a name | kept |
+| `O_TMPFILE` that can get a name | moved a megabyte at a time, each freed before it is written | new |
+| in a system directory, written by the actor | linked into the upper layer under a name that the overlay has never looked up | kept |
+
+We had thought that nothing can be linked into an overlay from below. That holds only for names that it has cached as missing.
+`EXT4_IOC_SWAP_BOOT` would swap a file's blocks without a copy, but by the kernel's source wants exactly one link.
+
+For its length a restore borrows the blocks that ext4 reserves for itself, and 32 spare inodes. At first only deleted files had them, until Python's
+multiprocessing failed under pressure: its socket is bound in a removed directory. Deleted files share their stand-in directories, and the removed
+directories that they kept allocated are freed, which each restore used to leak.
+
+## An event that nobody caused
+
+`TestKinds/watches` once saw an inotify event after a restore. We could not make it happen again. The restore opened a deleted file's directory while other goroutines forked.
+A child that inherits such a descriptor closes it only at the end of its `execve`, which can be after the watches are back: waiting for the fork is not enough, since the parent goes on when the
+child's memory is replaced. That step now keeps forks away. The revived names also left the actor's root, where they changed its time.
+
+## Many watches
+
+To open a directory's handle the kernel searches the parent for its name, so 20,000 watches on siblings took 89 s. A parent that has been searched eight times is now read once and its directories
+looked up. That failover took 6 s, with a 5 s lease.

@@ -29,4 +29,23 @@ The epoll step is slow only for eventfds and timerfds. They share one inode, so 
 `KCMP_EPOLL_TFD`, for which the kernel walks the whole instance. Other targets are known by their inode, apart from the two
 ends of a pipe. Large instances now [avoid that call](large-trees.md).
 
-Not tried: reading the whole table with BPF, which would make a second path for every cut to maintain.
+## Reading the kernel's memory
+
+At a cut every 0.6 s that was too dear, and 5,000 descriptors had to fit in 25 ms. Remembering descriptions between cuts was only reasoned about: addresses are used again, and
+nothing cheap says that no directory above a file was renamed. So nothing is remembered. One BPF call copies about a hundred open files, inodes or dentries, which is all there is to know of plain
+files, directories, empty pipes, eventfds and epoll entries. A path is that of the directory's first file, from `/proc`, with the last part replaced. Addresses take the place of `kcmp`.
+
+That is the second path that we had wanted to avoid. So the package's tests and the generator run both at every cut, and fail if they differ.
+
+The first version was hardly faster: the BPF library copied and allocated each request three times. The call is now made directly. Inotify's lines are parsed again only when their text changes.
+
+`BenchmarkPause`, the whole pause in ms as the medians of three alternating runs, on the same machine at a load average of 70 to 90:
+
+| Actor | 5cecbc3 | Now |
+|---|---|---|
+| 5,000 opens of one file | 104, 140, 72 | 17, 17, 12 |
+| 5,000 mixed descriptors, of which 1,000 are sockets | 67, 130, 107 | 44, 67, 26 |
+| 5,000 inotify watches | 28, 31, 20 | 15, 18, 12 |
+
+Sockets are over half of what is left in the second row. Terminals, timerfds, memfds, deleted files and files in system directories still take calls of their own.
+`BenchmarkGrowth` holds 16 kinds at a usual count and at ten times that. At a load of 150, pauses grew by 2 to 14 times and restores by at most 7. We put the figures over ten down to that load.

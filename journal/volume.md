@@ -87,7 +87,20 @@ The image then passes `e2fsck` with nothing leaked. An inode that was deleted, i
 allocated. The known case is a host's file that the actor changed, deleted and still held open at a cut
 from which it is restored.
 
-## Device numbers
+## Every way in
 
-The loop device's number comes from the actor's ID, so `st_dev` survives a move. If that number is still in
-use after 250 ms, as when an isolated node of a local cluster holds it, the next free one is taken.
+A cut holds what has reached the device once all threads have stopped and `syncfs` has returned. These are the ways in which the kernel can change an actor's files:
+
+| Way | Why the cut has it |
+|---|---|
+| `write`, `splice`, `copy_file_range`, truncation, `fallocate`, an overlay's copy-up | Done or undone when the thread stops. The upper layers are on the volume. |
+| A shared mapping, also by futexes and a thread's exit | The flush write-protects the page, so the next store dirties it again. |
+| Direct I/O from a buffer | Synchronous, as native AIO and io_uring are unavailable. |
+| A pinned page of a shared mapping: direct I/O into it, `process_vm_writev`, `/proc/PID/mem` | The kernel dirties the page when it lets go, before the call returns. `TestBusyPrograms/busy_pinned_writes` tries all three. |
+| A core dump | Its thread cannot stop until it is done, so the cut waits or fails. |
+| The last close of a deleted file by a kernel thread, as when the socket collector drops it | It can overlap the flush. The inode has no name and no holder, so at worst its blocks stay allocated. |
+| Lazy inode tables, access times, lazy times | Switched off at the mount. |
+| Swap, quotas, process accounting, loop devices, encryption | They need privileges that the actor lacks, or the filter refuses them. |
+| Pages that `splice` or `sendfile` has put in a pipe or socket | They are only read. The cut copies them, so after a restore a later write to the file no longer shows there. |
+
+After an error ext4 writes nothing, yet `syncfs` succeeds, so every cut reads its count of errors.

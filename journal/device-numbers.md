@@ -1,0 +1,65 @@
+# Device and inode numbers that stay
+
+## Problem
+
+Programs know a file by `st_dev` and `st_ino`. At 5cecbc3 the overlays on `/usr`, `/etc` and `/opt` got new anonymous devices at
+each restore and numbered their directories afresh, and a fork got another loop device. With a database under `/opt`, SQLite took a second
+connection for another file, both held the process's one POSIX lock, and a committed row was lost. `find` and `rm -r` aborted, `tail -F` repeated,
+and the loader mapped a library twice.
+
+The new move rebuilds an actor while its source exists, and a local cluster's workers share a kernel. So the best design would let two copies
+on one kernel show the same numbers.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Rewrite the result of `stat` in a BPF program at the system call's exit | It would have made forks right too. The test kernel refused to load the program (`EPERM`), and a locked-down host would as well. Not pursued. |
+| Answer `stat` from a seccomp listener | Only reasoned about: a round trip for each call, path lookup in another process, and every `stat` stalls while the worker restarts. |
+| A FUSE file system with a block device's number over the overlays | Only reasoned about: passthrough would be a third stacked file system, and the kernel allows two. |
+| Put the host's directories in the volume, as an image | Only reasoned about: gigabytes to store for each build of a host, and actors would never get its fixes. |
+| Reach a high anonymous number by filling all below it at each restore | Measured: 17 µs for each tmpfs, or 5 µs for each layer of an overlay. A range wide enough for 75 actors costs over 60 ms a restore, one at a time. |
+| **Keep those numbers filled, in a pool** | Chosen. |
+
+No kernel gives two superblocks one number, so two copies on a kernel cannot be had.
+
+## The pool
+
+The kernel hands out the lowest free anonymous number. A mount namespace that a machine's workers share holds an empty tmpfs for every free number
+below 9,216. An overlay gets its number by dropping that tmpfs and mounting at once. Stet's other mounts take a shared lock, so that none
+gets in between, and first plug what has come free. A sandbox's end returns its numbers under the lock.
+
+An actor has four numbers side by side, drawn from 8,192. Another actor of a full worker has them with a chance of 4%, and its volume's number with 0.014%.
+
+The first version passed after a move and failed after a death. The likely cause was other software on the same machine, which mounted under the
+numbers while the lease ran out. Workers now watch one another, and plug a killed one's numbers within milliseconds.
+
+## Inode numbers
+
+With `xino=on` an overlay shows its own device for everything, and the inode number of the layer in which a file began. Nested overlays overflow
+those bits unless the inner one has a single file system. So the masks moved to the outer overlay, and the inner one's second layer is for data only.
+
+A fixed device makes a new danger. On a host with other inode numbers, a library can have the number of another that the loader has mapped,
+and is then never loaded. So if any host file that the actor holds has another number, empty layers shift the high bits of all the host's.
+
+## When the numbers are taken
+
+| By | What happens |
+|---|---|
+| The source of a move, on one kernel | The target rehearses under other numbers, and rebuilds when the source has gone. |
+| Anything else: a fork's parent, a cut-off copy, another actor | The actor gets others, unless it holds a POSIX lock or an open SQLite database there. Then the start fails by name, and is tried elsewhere. |
+
+At first a failover ended any cut-off copy on the same kernel. That hid the fence from every local test of a partition, cost seconds when the copy's worker was paused, and once
+let a stalled rebuild end its own successor. Now only a start that was refused ends a copy, and only one of a lower epoch.
+
+## What is left
+
+- A host file that the actor has changed gets its copy's inode number, as it does whenever the kernel forgets it. Keeping the old one takes a file handle of the
+  lower layer, and so a capability that would let the inner overlay read the host's secrets.
+- `/dev`, `/proc`, `/sys` and `/run/stet` get new devices. Each would take another number from the pool, and make clashes likelier.
+
+## A position in a directory
+
+An overlay's position is an index into a list that it made at the first read, or a hash of the host's file system. After a restore it led elsewhere, and names were skipped and repeated.
+A cut now saves the names still to come, from the kernel's list or the host's directory, and a restore seeks to the first of them. Reading them through the actor's own description was only
+reasoned about: a worker killed in between would lose its place. A host whose file system orders the directory differently skips no name, but can repeat some.
