@@ -26,31 +26,40 @@ type Member struct{ offset, size int }
 func NewKind(name string, members map[string]*Member) (*Kind, error) {
 	var r Reader
 	k := new(Kind)
+	var words []int // the offsets of those that hold a member
 	for fieldName, m := range members {
 		f := r.field(name, fieldName)
 		*m, k.size = Member{f.offset, f.size}, max(k.size, (f.offset+f.size+7)&^7)
+		for word := f.offset &^ 7; word < f.offset+f.size; word += 8 {
+			words = append(words, word)
+		}
 	}
+	words = slices.Compact(slices.Sorted(slices.Values(words)))
 	if r.Err != nil {
 		return nil, r.Err
 	}
 	// Each place in the request begins with an address, or zero at the end, and the structure is copied over that.
+	// It goes by way of the stack, since older kernels let no function write to a part of the request.
 	code := asm.Instructions{asm.Mov.Reg(asm.R6, asm.R1), asm.Mov.Imm(asm.R0, 0)}
 	for at := 0; at+k.size <= gatherRoom; at += k.size {
 		code = append(code,
 			asm.LoadMem(asm.R3, asm.R6, int16(at), asm.DWord),
 			asm.JEq.Imm(asm.R3, 0, "end"),
-			asm.Mov.Reg(asm.R1, asm.R6),
-			asm.Add.Imm(asm.R1, int32(at)),
+			asm.Mov.Reg(asm.R1, asm.RFP),
+			asm.Add.Imm(asm.R1, int32(-k.size)),
 			asm.Mov.Imm(asm.R2, int32(k.size)),
 			asm.FnProbeReadKernel.Call(),
 			asm.JNE.Imm(asm.R0, 0, "end"))
+		for _, word := range words {
+			code = append(code, asm.LoadMem(asm.R1, asm.RFP, int16(word-k.size), asm.DWord), asm.StoreMem(asm.R6, int16(at+word), asm.R1, asm.DWord))
+		}
 	}
 	var err error
 	k.program, err = load("stet_gather", code)
 	return k, err
 }
 
-// A Copy is the start of one structure.
+// A Copy is the start of one structure. Only its members have been filled in.
 type Copy []byte
 
 // Number returns a member of up to 8 bytes, without its sign.
