@@ -151,7 +151,7 @@ type Handover struct {
 	Target            *Mark  `json:",omitempty"`
 	// To is the worker that a move asked for, if any.
 	To string `json:",omitempty"`
-	// Retried is the start of the last attempt, for a caller that does not say how long it has been trying.
+	// Retried is the time before which a call need not report losses, for a caller that does not account for its own delays.
 	Retried time.Duration `json:",omitempty"`
 	// Aborted says that the call ran to its end and reported a loss.
 	Aborted bool `json:",omitempty"`

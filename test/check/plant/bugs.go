@@ -9,13 +9,16 @@ import (
 
 func times(n int, stories ...string) []string { return slices.Repeat(stories, n) }
 
-var hideLosses = Edit{"internal/control/controller/loss.go", "if b.covers(l) {", "if false {"}
+var (
+	hideLosses     = Edit{"internal/control/controller/loss.go", "if b.covers(l) {", "if false {"}
+	trustSlowCalls = Edit{"internal/control/controller/lastloss.go", "for key := range lostOn {", "clear(lostOn); for key := range lostOn {"}
+)
 
 // Bugs has one or more for each promise.
 var Bugs = []Bug{
 	{"ack-before-commit", judge.Durable, history.Plain, times(1, "death-after-ack"), []Edit{{
 		"internal/node/actor/requests.go", "case result := <-w.reply:",
-		"case <-time.After(time.Millisecond): return in.Status().Generation + 1, nil\ncase result := <-w.reply:",
+		"default: defer in.ask(label); return in.Status().Generation + 1, nil\ncase result := <-w.reply:",
 	}}},
 	{"ack-before-sync", judge.Durable, history.Plain, times(4, "store-restart"), []Edit{
 		{"internal/store/groups/stamp.go", "pebble.Sync", "pebble.NoSync"},
@@ -74,9 +77,10 @@ var Bugs = []Bug{
 		"internal/snapshot/writer.go", "cur, with := w.head, u.deferred",
 		`cur, with := w.head, u.deferred; if u.Generation%50 == 9 && with.PackKey != "" { with.PackKey += "0" }`,
 	}}},
-	{"checkpoint-hides-loss", judge.Durable, history.Plain, times(8, "death-in-call"), []Edit{hideLosses}},
-	{"move-hides-loss", judge.Lossless, history.Plain, times(8, "death-in-call"), []Edit{hideLosses}},
-	{"drain-hides-loss", judge.Lossless, history.Plain, times(6, "death-in-drain"), []Edit{{
+	{"checkpoint-hides-loss", judge.Durable, history.Plain, times(8, "death-in-call"), []Edit{hideLosses, trustSlowCalls}},
+	{"move-hides-loss", judge.Lossless, history.Plain, times(8, "death-in-call"), []Edit{hideLosses, trustSlowCalls}},
+	{"slow-call-hides-loss", judge.Lossless, history.Plain, times(5, "death-in-slow-call"), []Edit{trustSlowCalls}},
+	{"drain-hides-loss", judge.Lossless, history.Plain, times(6, "death-in-drain"), []Edit{trustSlowCalls, {
 		"internal/control/controller/drain.go", "l.Node == node && l.Epoch >= epoch", "epoch == 0",
 	}}},
 	{"failed-move-ends-source", judge.Lossless, history.Plain, times(6, "target-fails"), []Edit{{

@@ -18,8 +18,12 @@ import (
 	"github.com/stet-run/stet/test/check/history"
 )
 
-// repeatable is how many calls are remembered for repeating.
-const repeatable = 4
+const (
+	// repeatable is how many calls are remembered for repeating.
+	repeatable = 4
+	// After a call that took longer than prompt, the API leaves it to the caller to ask for losses. This one does not.
+	prompt = 250 * time.Millisecond
+)
 
 // A rawClient leaves request ids and retries to its caller.
 type rawClient struct {
@@ -143,7 +147,11 @@ func (b *brancher) hand(ctx context.Context, verb string, target *history.Mark, 
 	_ = b.r.handover(ctx, h, func(ctx context.Context) error {
 		_, err := b.call(ctx, verb, "", func(ctx context.Context) (*v1.Actor, error) {
 			h.Retried = b.r.Now()
-			return try(ctx)
+			a, err := try(ctx)
+			if now := b.r.Now(); now-h.Retried > prompt {
+				h.Retried = now
+			}
+			return a, err
 		})
 		return err
 	})
