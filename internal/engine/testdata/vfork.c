@@ -26,7 +26,31 @@ static pid_t start(const char *fifo, int threads) {
 	_exit(0);
 }
 
+// A child may also be stopped before its exec, with its parent, or only be slow.
+static void dawdle(int stopped) {
+	static volatile int *step;
+	step = mmap(0, 4, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+	int status;
+	pid_t parent = fork();
+	if (!parent) {
+		setpgid(0, 0);
+		if (!vfork()) {
+			for (*step = 1; *step != 2;) {}
+			_exit(5);
+		}
+		_exit(wait(&status) > 0 ? status >> 8 : 1);
+	}
+	while (*step != 1) usleep(1000);
+	CHECK(!stopped || kill(-parent, SIGSTOP) == 0);
+	checkpoint();
+	checkpoint();
+	*step = 2;
+	CHECK(kill(-parent, SIGCONT) == 0 && waitpid(parent, &status, 0) == parent && status == 5 << 8);
+}
+
 int main(void) {
+	dawdle(0);
+	dawdle(1);
 	const char *fifos[] = {"one", "several"};
 	pid_t parents[] = {start(fifos[0], 1), start(fifos[1], 3)};
 	for (int i = 0; i < 2; i++) {

@@ -275,6 +275,8 @@ func (t *Thread) caught(wait, regs errand) error {
 // unblock removes what the stop itself has put in the way of the late threads.
 func (s *stopper) unblock(late []*Thread) error {
 	var borrowers []*Thread
+	var overdue []int
+	patient := time.Since(s.Began) < vforkPatience
 	for _, t := range late {
 		status, err := ReadStatus(t.Tid)
 		switch {
@@ -291,12 +293,24 @@ func (s *stopper) unblock(late []*Thread) error {
 				if nr, _, _ := sleepingCall(pid); nr == unix.SYS_PTRACE { // That waits for the end of the pause.
 					return fmt.Errorf("pid %d is starting a child to trace: %w", status.NSTid, ErrBusy)
 				}
-				if child := s.threads[pid]; child != nil && child.state == stopped && Compare(AddressSpace, t.Tid, pid) == 0 {
-					if hurried := !child.Waiting() && time.Since(s.Began) < vforkPatience; hurried || t.Tid == s.root || !t.holdVforking(child) {
-						borrowers = append(borrowers, child)
+				switch child := s.threads[pid]; {
+				case Compare(AddressSpace, t.Tid, pid) != 0 || s.depths == nil || t.state != running:
+				case child == nil || child.state == ended:
+					if !patient && !t.unheld {
+						overdue = append(overdue, pid)
 					}
+				case child.state != stopped:
+				case patient && !child.Waiting() && child.jobStop == 0:
+					borrowers = append(borrowers, child)
+				case t.Tid == s.root || !t.holdVforking(child):
+					borrowers, t.unheld = append(borrowers, child), true
 				}
 			}
+		}
+	}
+	if len(overdue) > 0 {
+		if err := s.seize(overdue, nil, false); err != nil {
+			return err
 		}
 	}
 	return s.onTracers(func(tr *tracer) error {

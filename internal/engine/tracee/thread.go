@@ -43,6 +43,7 @@ type Thread struct {
 	caughtAt   uint64      // Its instruction pointer when it stopped.
 	jobStop    unix.Signal // The signal of the job control stop that it last reported.
 	waited     bool        // The stop has waited a round for it.
+	unheld     bool        // It waits in a vfork, and could not be counted as stopped.
 	nudges     int         // How often it was let out of the vDSO.
 	nudged     time.Time   // When that last was, until it is interrupted again.
 	jobMoved   bool        // That has changed since the tree stopped.

@@ -288,6 +288,7 @@ func TestBatchLargerThanTheScratch(t *testing.T) {
 }
 
 func TestThreadThatCannotStop(t *testing.T) {
+	must(t, tracee.Prepare())
 	v := startVictim(t, "testdata/vfork.c")
 	for range 3 {
 		_, err := tracee.Stop(t.Context(), v.pid, tracee.Options{Limit: 20 * time.Millisecond})
