@@ -13,7 +13,7 @@ A client must be able to rely on an answer.
 released once a higher value is committed. Comparing times was the first idea, but a restored generation has only a wall-clock time, and
 clocks jump. With the counter, a reply that arrives during a cut's copying ahead still rides on that cut, and a header and its body share one.
 
-**Reading ahead.** A tunnel reads on while it waits, up to 16 MiB, and an actor's tunnels share 32 MiB. Without that, each 32 KiB would cost a commit.
+**Reading ahead.** Bytes [wait in the worker's socket](carrying-connections.md), and two of an actor's sockets may grow to 16 MiB. Without that, each 32 KiB would cost a commit.
 
 **The last cut.** After the cut of a move, or the commit of an exit, the instance never runs again, so everything read from it is saved.
 Those replies may leave for a second after the instance has ended. Otherwise every move would fail the replies that were waiting.

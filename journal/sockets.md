@@ -3,7 +3,7 @@
 **Problem.** A cut every few seconds must read every socket's queues without the running actor noticing, even if the worker
 dies halfway. CRIU's way suits a single dump: it blocks traffic with a firewall rule and holds each connection in repair mode.
 
-**Decision.** Connections to the outside are reset, so both ends of every saved connection are ours, and nobody can see its
+**Decision.** Connections to the outside are reset or [relayed](carrying-connections.md), so both ends of every saved connection are ours, and nobody can see its
 sequence numbers. A restore makes a new loopback connection on the same ports and writes the bytes again. Shutdowns, resets and
 refusals are replayed with a stand-in for the missing peer. So a cut needs only each direction's unread bytes.
 
@@ -12,11 +12,15 @@ The machine was shared for all figures here, with a load of 50 to 430 on 32 core
 ## Reading TCP without holding it
 
 While the tree is stopped, the bytes between a writer and its reader are fixed. The receive queue is a prefix of them and the
-send queue a suffix, and `TCP_INFO` gives the overlap. Two equal looks at both ends prove the counters steady.
+send queue a suffix, and `TCP_INFO` gives the overlap. A suffix that is read first meets any prefix that is read later.
 
 Only a send queue needs repair mode, and only when it holds bytes that the peer lacks. If a packet arrives just then, the kernel
 counts the whole queue as sent, and the actor waits for a retransmission. So the read waits until no timer is about to fire. Under
 flooding traffic, 1,851 such reads caused no false send; 98 attempts for 400 cuts found no quiet moment and were retried.
+
+The first version insisted on that quiet moment, and on counters that agreed. On a busy host `full_buffers` then never "came to rest". One false send
+leaves `bytes_sent` short for ever, and with it the guess at which end connected; we take that to be the cause, but did not catch it in the act. Now the read goes ahead
+after eight tries, and sequence numbers settle the guess when the counters disagree.
 
 That read, and any peek at an offset, runs in a child that shares the worker's memory and descriptors. It puts the option back if the
 worker is killed. The actor [sleeps meanwhile](shielding-errands.md).
@@ -34,8 +38,13 @@ starved. With Python's `ThreadingHTTPServer` and four client processes in one ac
 This does not help a server that shares a process with its clients, or one that is slow to accept. So after 200 ms a process that outlives
 the worker turns a TCP queue over. It accepts and reads each connection, and has the same client socket connect from the same port and
 write the bytes again. We had rejected this, because a failure loses bytes. It is now done only if every connection in the queue is the
-actor's own and no filter is in the way. A Unix socket cannot connect twice, so there the cut still waits. For a closed sender, we raise
-the reader's buffer and the kernel delivers the rest.
+actor's own and no filter is in the way. For a closed sender, we raise the reader's buffer and the kernel delivers the rest.
+
+A Unix socket cannot connect twice, so one unaccepted byte blocked every cut. Such queues are now read from the kernel's memory. We had rejected that, because
+a packet's pages can be found only from the kernel's randomised layout. But one page of our own gives it away: `pagemap` has its frame, a pipe that it is lent to has its
+descriptor, and the direct map begins at one of a few multiples of 1 GiB. A walk without locks is safe if nothing can take a packet out, so it is used only for Unix
+and UDP queues of a stopped actor, and for TCP bytes that have all arrived. It also shows the empty datagrams that a peek hides.
+A descriptor that is only in such a message still blocks the cut: nothing but `recvmsg` turns a `struct file` into one.
 
 Connections from outside never
 starve a cut: they carry a mark, and are left out.
@@ -64,10 +73,13 @@ The first version made each `sock_diag` lookup through a netlink library, whose 
 thread locked to the namespace. Lookups are now plain calls, and the inherited mark spares most of them. The dump of the host-wide
 TCP table is made only for a listener whose queue is not empty.
 
+A restore made a listener for each connection, and each `bind` looked through all the earlier sockets on that port. It also stopped init several times for each.
+Now connections to one address share a listener, and init accepts 250 in one stop. A failover with 9,000 sockets went from the 18 s that was reported to 0.5 to 0.9 s,
+for TCP, Unix and UDP alike, at a load of about 20. Pauses grow with the count and no faster: 28 ms for 900 TCP sockets and 200 ms for 9,000.
+
 ## Only reasoned about
 
-- **Reading kernel memory through BPF.** It would show the hidden queues and change nothing. But packet pages can be found only from
-  the kernel's randomised layout, which this kernel does not export, and a walk without locks could copy another tenant's bytes into a snapshot.
+- **Skipping options that cannot have changed.** A cgroup's BPF program could count calls of `setsockopt`. Options are a tenth of the processor time of a cut with 22 sockets.
 - **Holding loopback with a filter.** A dropped segment costs the actor 200 ms, and a dropped SYN a second.
 - **Copying loopback traffic as it passes.** It costs every packet, and nobody reads the copies while the worker is down.
 - **Restoring with `TCP_REPAIR`.** It needs windows, options and timestamps, none of which a program can see.

@@ -23,7 +23,7 @@ const (
 	readyFD, egressFD, firstListenerFD = hubFD + 1, hubFD + 2, hubFD + 3
 
 	forwardTimeout = 3 * time.Second
-	streamBuffer   = 1 << 20
+	streamBuffer   = 256 << 10
 	portSearch     = 200
 )
 

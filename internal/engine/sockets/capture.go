@@ -227,13 +227,18 @@ func (c *capture) identify(s Socket) (Common, error) {
 	return com, r.err
 }
 
-// maxQueued bounds the worker's memory for the queues of one cut.
-const maxQueued = 256 << 20
+// maxQueued bounds the worker's memory for the queues of one cut. A move may take
+// maxCarried, as it also saves what waits for peers outside that have stalled. A state must stay under 512 MiB.
+const maxQueued, maxCarried = 256 << 20, 448 << 20
 
-// charge counts queued bytes against maxQueued.
+// charge counts queued bytes against those.
 func (c *capture) charge(n int) error {
-	if c.queued.Add(int64(n)) > maxQueued {
-		return tracee.Unsupported("over %d MiB of unread bytes in sockets", maxQueued>>20)
+	limit := int64(maxQueued)
+	if c.carry != nil {
+		limit = maxCarried
+	}
+	if c.queued.Add(int64(n)) > limit {
+		return tracee.Unsupported("over %d MiB of unread bytes in sockets", limit>>20)
 	}
 	return nil
 }

@@ -60,6 +60,13 @@ func Create(p Paths, l Limits) (*Group, error) {
 			return nil, fmt.Errorf("limit tasks: %w", err)
 		}
 	}
+	if l.Memory > 0 && p.Memory != p.Unified {
+		// Version 1 counts TCP's buffers apart, and only if they have a limit. Any that a cut can save fit in the least.
+		const least = 1 << 30
+		if err := write(p.Memory, "memory.kmem.tcp.limit_in_bytes", strconv.FormatInt(max(l.Memory, least), 10)); err != nil {
+			return nil, fmt.Errorf("limit socket memory: %w", err)
+		}
+	}
 	return Open(p, l)
 }
 
@@ -120,15 +127,6 @@ func (g *Group) adjust(delta int64) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.headroom += delta
-	if g.paths.Memory != g.paths.Unified {
-		// Version 1 counts TCP's buffers apart, and only if they have a limit. A restore may need more than the actor did.
-		sockets := g.limits.Memory / 4
-		if g.headroom > 0 {
-			sockets = g.limits.Memory
-		}
-		// A limit below what is in use is refused, until the next adjustment.
-		_ = write(g.paths.Memory, "memory.kmem.tcp.limit_in_bytes", strconv.FormatInt(sockets, 10))
-	}
 	file := g.memoryFile("memory.limit_in_bytes", "memory.max")
 	return write(g.paths.Memory, file, strconv.FormatInt(g.limits.Memory+g.headroom, 10))
 }

@@ -212,7 +212,7 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 		raise(inside, far, netip.PrefixFrom(Address, 30)),
 		outside.RouteAdd(&netlink.Route{LinkIndex: near.Index, Scope: netlink.SCOPE_LINK, Dst: IPNet(netip.PrefixFrom(slotAddr(slot), 32))}),
 		inside.RouteAdd(&netlink.Route{LinkIndex: far.Attrs().Index, Gw: gateway.AsSlice()}),
-		Enter(netns, boundReceiveBuffers),
+		Enter(netns, n.boundReceiveBuffers),
 		// Last, so that a link that carries its actor's name is whole.
 		outside.LinkSetAlias(near, id),
 	)
@@ -222,10 +222,14 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 	return &Link{Name: near.Name, Index: near.Index, node: n, slot: slot}, nil
 }
 
-// boundReceiveBuffers keeps the calling thread's namespace to the limit that Linux had before 6.16,
-// which is a fifth of the present one. A download that stalls holds that much of the host's socket memory.
-func boundReceiveBuffers() error {
-	return os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", []byte("4096 131072 6291456"), 0)
+// boundReceiveBuffers limits how much of the host's socket memory a stalled download holds in the calling
+// thread's namespace. Linux allows 32 MiB. With an egress node, it is that one which needs a wide window.
+func (n *Node) boundReceiveBuffers() error {
+	most := 6 << 20
+	if n.config.Intercept {
+		most = 1 << 20
+	}
+	return os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", fmt.Append(nil, "4096 131072 ", most), 0)
 }
 
 // raise brings up one end of a link with addr as its only address.

@@ -1,0 +1,58 @@
+# Carry connections as bytes, and keep their state in kernel sockets
+
+**Problem.** A move reset every connection to the outside. An agent that read a model's reply exited with an error, and the drain reported success.
+The far end must keep seeing one address. Gateways' connections broke too, also when a worker only restarted.
+
+## Bytes, not packets
+
+The obvious way is CRIU's: restore the socket with `TCP_REPAIR`, and send its packets through the old host. We only reasoned about it. The socket must be deaf
+from the cut to the thaw, so the far end backs off and the stream stalls for up to twice the blackout. It also needs a second, unencrypted path between workers.
+
+Instead the old worker keeps the actor's own socket, which goes on acknowledging during the blackout and holds its unread and unsent bytes. The cut saves
+only what the program can see. The restored socket is connected to one of the new worker's, which has the far end's address: a routing rule makes every
+address local for marked sockets. A stream with offsets joins the two workers. It is the same stream that a gateway uses, so after the first move an outbound
+connection is just like an inbound one, and a second move or a move back needs nothing new.
+
+## Where the bytes wait
+
+| Option | Verdict |
+|---|---|
+| Buffers in the worker, written out at SIGTERM and pushed to a move's target | Designed first. It does not survive a crash, which is what `fault restart` is. The target must also wait for the push, and guess when it will not come. |
+| A relay process that outlives the worker | Only reasoned about. Every request takes one more hop, durable replies need a call back, and its code is never upgraded. |
+| In the sockets. A sender peeks, and discards once the peer has delivered | Built. The kernel's counters give the offsets, so a process that only holds descriptors is enough for a crash. A move's cut saves the worker's socket as one more of the actor's, with code that existed. |
+
+An end of stream is sent again in every session, and acknowledged only once it is flushed. So two offsets are all the state there is.
+Durable replies lost their own buffers: the socket is the read-ahead.
+
+## The old worker, or an egress node
+
+Both are built, and both are kept. The figures are in [the manual](../docs/connections.md#figures).
+
+We expected forwarding to win, since it costs nothing until a move. Then the first drain of a real client never returned. Its reply had arrived whole, but
+both ends kept the connection for the next request. A drain would wait its 15 minutes nearly every time, and then reset connections that may be waiting for a model.
+We thought of ending those on which the far end spoke last, but TLS 1.3 sends session tickets after the client's first request.
+
+With an egress node a drain takes as long as its moves. It cost 2.5 ms for each request and 8 ms for each connection, where a round trip was about 1 ms;
+most of the second is a TLS handshake for each connection. Downloads were faster, probably only because those machines' own packets are larger than an actor's 1,500 bytes.
+It can reset a dead instance's connections before its replacement is heard, which forwarding cannot. Against it: its death resets the connections of many
+hosts' actors, all traffic crosses two more processes, and its own replacement has the drain's problem, though it can wait for hours at little cost.
+
+So the egress node is the winner where one is deployed, and a local cluster has one. Forwarding alone is the commit "Keep connections through moves, drains
+and a worker's restart". It stays because existing clusters have no egress node, and because it is what an actor falls back to when none answers.
+
+**`connect` must not lie.** Redirecting to a local listener would accept first, and a closed port would look open. The kernel here has no packet queue for user
+space. So a rule logs and drops the first packet, and the worker sends it again, towards its listener or straight out. Every failure takes the second way, so the
+actor gets the far end's own refusal. Address translation may change the source port, so an accepted connection is matched by its first sequence number.
+
+## Stalled peers
+
+Linux lets a receive buffer grow to 32 MiB, and 200 stalled downloads held 4 GiB. Limiting the actor's namespace to 6 MiB left 1.2 GiB, which no move could
+carry: a state must stay under 512 MiB. Behind an egress node the actor's round trip is microseconds, so it gets 1 MiB, and only four of its connections get a wide
+window at the egress node. Under cgroup v1 sockets are not counted at all until they have a limit of their own.
+A limit of 192 MiB made restores of stalled sockets fail, although we raised it for the restore, so it is now above all that a cut can save.
+
+## What went wrong
+
+- The first version took the worker's end of an intercepted connection for a direct one whenever the actor had closed its own. The move failed, and lost nothing.
+- A WebSocket that a host's death cut ended in good order for its client, because Go's reverse proxy closes both sides alike. The promise checker found it.
+- A forwarder waited two minutes for an actor that had failed over in the middle of a second move, and held up a drain. It now reads the head.
