@@ -47,7 +47,7 @@ actor gets the far end's own refusal. Address translation may change the source 
 ## Stalled peers
 
 Linux lets a receive buffer grow to 32 MiB, and 200 stalled downloads held 4 GiB. Limiting the actor's namespace to 6 MiB left 1.2 GiB, which no move could
-carry: a state must stay under 512 MiB. Behind an egress node the actor's round trip is microseconds, so it gets 1 MiB, and only four of its connections get a wide
+carry: a state must stay under 512 MiB. Behind an egress node the actor's round trip is microseconds, so it gets 1 MiB each way, and only four of its connections get a wide
 window at the egress node. Under cgroup v1 sockets are not counted at all until they have a limit of their own.
 A limit of 192 MiB made restores of stalled sockets fail, although we raised it for the restore, so it is now above all that a cut can save.
 

@@ -135,3 +135,18 @@ func BenchmarkGateway(b *testing.B) {
 		})
 	}
 }
+
+func TestAGatewayFollowsAMoveThatNoControllerTellsOf(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	url := c.run("a", "w1")
+	equal(t, c.get(url+"/add"), "1")
+	w2 := c.nodes["w2"].host
+	w2.slow.Lock()
+	go c.Move(c.ctx, "a", "w2") //nolint:errcheck // Its controller dies.
+	c.eventually("the target rebuilds the actor", func() bool { return w2.reading.Load() > 0 })
+	c.kill("c1")
+	w2.slow.Unlock()
+	c.eventually("the actor has moved", func() bool { return len(w2.all()) == 1 })
+	equal(t, c.get(url+"/add"), "2")
+}

@@ -24,7 +24,7 @@ import (
 )
 
 // The program echoes on port 7000, and on as many connections to the outside as it is told to make.
-// It prints how each ends. Port 7001 is slow to accept, and port 8000 echoes the body of a request.
+// It prints how each ends. Port 7001 is slow to accept, and port 8000 echoes a request's body or an upgraded connection.
 const echoer = `
 import http.server, socket, sys, threading, time
 def echo(c, name):
@@ -43,6 +43,9 @@ def serve(port, delay):
         time.sleep(delay)
         start(echo, server.accept()[0], "inbound")
 class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.wfile.write(b"HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n")
+        echo(self.connection, "upgraded")
     def do_POST(self):
         self.send_response(200)
         self.end_headers()
@@ -73,7 +76,9 @@ func runEchoer(t *testing.T, c *localtest.Cluster, n int, flags ...string) (far 
 }
 
 // dialPort opens raw TCP to a published port.
-func dialPort(address string) (*net.TCPConn, error) {
+func dialPort(address string) (*net.TCPConn, error) { return upgradeTo("stet-tcp", address) }
+
+func upgradeTo(protocol, address string) (*net.TCPConn, error) {
 	u, err := url.Parse(address)
 	if err != nil {
 		return nil, err
@@ -82,7 +87,7 @@ func dialPort(address string) (*net.TCPConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: stet-tcp\r\n\r\n", u.Path, u.Host)
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", u.Path, u.Host, protocol)
 	res, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // The connection is the caller's.
 	if err == nil && res.StatusCode != http.StatusSwitchingProtocols {
 		err = errors.New(res.Status)
@@ -278,7 +283,7 @@ func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
 				inbound.awaitAll(c)
 				outbound.awaitAll(c)
 				awaitAllReady(c)
-				t.Log(time.Now().Format("15:04:05.0"), step)
+				t.Log(step)
 				c.Run(strings.Fields(step)...)
 			}
 			// The worker that only runs the actor is soon done. The one on which it connected directly has to wait.
@@ -377,13 +382,18 @@ func TestBothEndsAreToldOfAConnectionThatHasToEnd(t *testing.T) {
 		client, err := dialPort(c.Inspect("a").URLs[7000])
 		must(t, err)
 		defer client.Close()
+		upgraded, err := upgradeTo("echo", c.Inspect("a").URLs[8000])
+		must(t, err)
+		defer upgraded.Close()
 		awaitEcho(t, client)
 		c.Run("move", "a", "--to", "worker-2")
 		awaitEcho(t, far)
 		awaitEcho(t, client)
+		awaitEcho(t, upgraded)
 		c.Run("fault", "kill", "worker-2")
 		expectReset(t, "the far end", far)
 		expectReset(t, "the client", client)
+		expectReset(t, "the client that left HTTP", upgraded)
 		awaitOutput(c, seen)
 		awaitOutput(c, "inbound ConnectionResetError")
 	})

@@ -10,6 +10,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // An End is one side of a stream: the bytes that it has to send, and the place for those
@@ -46,6 +48,8 @@ const (
 	lastWords = 200 * time.Millisecond
 	// brokenFor is how long a side goes on sending once it can deliver no more.
 	brokenFor = 2 * time.Second
+	// halfOpenStep is how often a side that has ended is asked whether it is still there.
+	halfOpenStep = 30 * time.Second
 )
 
 // A frame is a kind, flags, the offset of its bytes or end, how far its sender has delivered, and a length.
@@ -81,10 +85,9 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 	s.mu.Lock()
 	s.ackTimer = time.AfterFunc(ackDelay, s.acknowledge)
 	s.mu.Unlock()
-	var parts sync.WaitGroup
-	parts.Go(func() { s.stop(s.receive()) })
-	parts.Go(func() { s.stop(s.send()) })
-	parts.Go(s.deliver)
+	s.parts.Go(func() { s.stop(s.receive()) })
+	s.parts.Go(func() { s.stop(s.send()) })
+	s.parts.Go(s.deliver)
 	<-s.ctx.Done()
 	err := context.Cause(s.ctx)
 	_ = conn.SetWriteDeadline(time.Now().Add(lastWords)) // A conn that is closed fails the write too.
@@ -95,7 +98,7 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 		_ = s.write(kindPause, 0, nil) // A peer that misses it waits less long.
 	}
 	innermost(conn).Close()
-	parts.Wait()
+	s.parts.Wait()
 	s.ackTimer.Stop()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -123,6 +126,7 @@ type session struct {
 	acks, arrivals chan struct{}
 	ackTimer       *time.Timer
 
+	parts   sync.WaitGroup
 	writing sync.Mutex // Taken before mu.
 
 	mu                    sync.Mutex
@@ -229,6 +233,7 @@ func (s *session) send() error {
 
 func (s *session) sendEnd(offset uint64) error {
 	_ = s.write(kindEnd, offset, nil) // See acknowledge.
+	s.parts.Go(func() { s.watchHalfOpen(offset) })
 	broken := false
 	if err := s.await(s.acks, func() bool { broken = s.broken; return s.peerFinished && (s.toldFinished || broken) }); err != nil {
 		return err
@@ -237,6 +242,18 @@ func (s *session) sendEnd(offset uint64) error {
 		return ErrReset
 	}
 	return errFinished
+}
+
+// watchHalfOpen ends a stream whose own side has gone for good, while the peer neither sends nor ends.
+func (s *session) watchHalfOpen(end uint64) {
+	for timers.Sleep(s.ctx, halfOpenStep) == nil {
+		s.mu.Lock()
+		flushed := s.peerFinished
+		s.mu.Unlock()
+		if _, err := s.end.Await(s.ctx, end); flushed && errors.Is(err, ErrReset) {
+			s.stop(err)
+		}
+	}
 }
 
 // receive never waits for anything but the peer, so that no frame is held up behind another.

@@ -45,6 +45,9 @@ const Heirless = "heirless"
 // StreamHeader names the stream that a gateway opens. A worker that knows streams answers with the same header.
 const StreamHeader = "Stet-Stream"
 
+// MovedHeader has, in the refusal of a probe, the epoch and the address to which the instance was handed.
+const MovedHeader = "Stet-Moved"
+
 // Protocol is the token of the upgrade to raw TCP.
 const Protocol = "stet-tcp"
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
@@ -72,11 +74,27 @@ func (p *place) probe() <-chan singleflight.Result {
 		}
 		res.Body.Close()
 		if res.StatusCode != http.StatusNoContent {
+			p.follow(res.Header.Get(tunnel.MovedHeader))
 			return nil, errors.New(res.Status)
 		}
 		p.confirmed.Store(&sent)
 		return nil, nil
 	})
+}
+
+// follow takes a worker's word for where its instance has moved. That is quicker than a controller's, and needs none.
+func (p *place) follow(moved string) {
+	next := &v1.Route{Id: p.ID}
+	if _, err := fmt.Sscan(moved, &next.Epoch, &next.Address); err != nil {
+		return
+	}
+	g := p.gateway
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if r := g.routes[p.ID]; r != nil && r.place == p {
+		next.Tokens = r.tokens
+		g.applyLocked(g.ctx, next)
+	}
 }
 
 // fresh reports whether a request may begin without a probe.

@@ -212,7 +212,7 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 		raise(inside, far, netip.PrefixFrom(Address, 30)),
 		outside.RouteAdd(&netlink.Route{LinkIndex: near.Index, Scope: netlink.SCOPE_LINK, Dst: IPNet(netip.PrefixFrom(slotAddr(slot), 32))}),
 		inside.RouteAdd(&netlink.Route{LinkIndex: far.Attrs().Index, Gw: gateway.AsSlice()}),
-		Enter(netns, n.boundReceiveBuffers),
+		Enter(netns, n.boundBuffers),
 		// Last, so that a link that carries its actor's name is whole.
 		outside.LinkSetAlias(near, id),
 	)
@@ -222,14 +222,16 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 	return &Link{Name: near.Name, Index: near.Index, node: n, slot: slot}, nil
 }
 
-// boundReceiveBuffers limits how much of the host's socket memory a stalled download holds in the calling
-// thread's namespace. Linux allows 32 MiB. With an egress node, it is that one which needs a wide window.
-func (n *Node) boundReceiveBuffers() error {
-	most := 6 << 20
+// boundBuffers limits how much of the host's socket memory a stalled connection holds in the calling thread's
+// namespace. Linux allows 32 MiB for reading. With an egress node, it is that one which needs wide windows.
+func (n *Node) boundBuffers() error {
+	read, write := 6<<20, 4<<20
 	if n.config.Intercept {
-		most = 1 << 20
+		read, write = 1<<20, 1<<20
 	}
-	return os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", fmt.Append(nil, "4096 131072 ", most), 0)
+	return errors.Join(
+		os.WriteFile("/proc/sys/net/ipv4/tcp_rmem", fmt.Append(nil, "4096 131072 ", read), 0),
+		os.WriteFile("/proc/sys/net/ipv4/tcp_wmem", fmt.Append(nil, "4096 16384 ", write), 0))
 }
 
 // raise brings up one end of a link with addr as its only address.

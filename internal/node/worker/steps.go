@@ -67,11 +67,14 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	case life.Round:
 		res.Err = r.Round(ctx, s.Slowed)
 	case life.Cut:
+		r.successor = s.Address
 		res.Cut, res.Err = r.lastCut(ctx, s.IfIdle, s.Address != "")
 	case life.Fence:
 		res.Err = r.Fence(ctx)
 	case life.Commit:
-		res.Head, res.Err = r.handOver(ctx, s.Owner)
+		if res.Head, res.Err = r.handOver(ctx, s.Owner); res.Err == nil && r.successor != "" {
+			l.worker.noteMove(r)
+		}
 	case life.Exit:
 		res.Err = r.Exit(ctx, s.Code)
 	case life.End:

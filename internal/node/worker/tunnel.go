@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type traffic struct {
 	// users counts the calls that are open, and writes all calls and requests.
 	users, writes atomic.Int64
 	connections   *relay.Set
+	// successor is the address of the worker that its last cut is for.
+	successor string
 }
 
 // use keeps the actor from counting as idle until done is called.
@@ -83,7 +86,18 @@ func (w tunnels) admit(rw http.ResponseWriter, req *http.Request) *running {
 	return r
 }
 
+// noteMove has gateways sent on to an instance's successor, for as long as a controller may be away.
+func (w *worker) noteMove(r *running) {
+	const remembered = time.Hour
+	key := fmt.Sprint(r.ID(), "/", r.epoch)
+	w.moves.Store(key, fmt.Sprint(r.epoch+1, " ", r.successor))
+	time.AfterFunc(remembered, func() { w.moves.Delete(key) })
+}
+
 func (w tunnels) serveProbe(rw http.ResponseWriter, req *http.Request) {
+	if to, moved := w.moves.Load(req.PathValue("id") + "/" + req.PathValue("epoch")); moved {
+		rw.Header().Set(tunnel.MovedHeader, to.(string))
+	}
 	if w.admit(rw, req) != nil {
 		rw.WriteHeader(http.StatusNoContent)
 	}

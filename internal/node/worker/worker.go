@@ -76,8 +76,10 @@ type worker struct {
 	browsers      *semaphore.Weighted
 	lives         *lives
 	relay         *relay.Node
-	memory        atomic.Pointer[memory]
-	storeAway     atomic.Bool
+	// moves has the value of tunnel.MovedHeader for each instance that has left of late.
+	moves     sync.Map
+	memory    atomic.Pointer[memory]
+	storeAway atomic.Bool
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
 	// floor is the highest that a leader has told of.
