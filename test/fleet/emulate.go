@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
@@ -98,7 +99,7 @@ func crowd(ctx context.Context, c *client.Client, count int) error {
 			slog.Info("creating", "done", i)
 		}
 		group.Go(func() error {
-			_, err := c.Run(ctx, &v1.Spec{Name: fmt.Sprint("hollow-", i), Args: []string{"hollow"}, Ports: []uint32{80}}, "", nil)
+			_, err := c.Run(ctx, &v1.Spec{Name: fmt.Sprint("hollow-", i), Args: []string{"hollow"}, Ports: []uint32{80}, Interval: durationpb.New(*interval)}, "", nil)
 			return err
 		})
 	}

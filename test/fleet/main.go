@@ -56,6 +56,7 @@ var (
 	cores     = pflag.Int("cores", 4, "scale: the processors that each controller may use")
 	port      = pflag.Int("port", 8000, "emulate: the first worker's port")
 	leaseTerm = pflag.Duration("lease", 0, "emulate: the workers' lease, if not the default")
+	interval  = pflag.Duration("interval", 0, "crowd, scale: the actors' interval, if not the default")
 	clients   = pflag.Int("clients", 32, "load: how many commit at once")
 	period    = pflag.Duration("period", 15*time.Second, "load: for how long; emulate, scale: the time between reports")
 	label     = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")

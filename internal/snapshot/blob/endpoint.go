@@ -13,10 +13,12 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
 )
 
 const (
-	probeKey = "probe/reachable"
+	// The wait before a probe of a suspect endpoint doubles from firstProbe to lastProbe.
+	firstProbe, lastProbe = 500 * time.Millisecond, 8 * time.Second
 	// suspectLoad makes a suspect endpoint lose against any other.
 	suspectLoad = 1 << 32
 	// forwardLoad is how many more calls a node of the key's group must have before another is asked.
@@ -33,6 +35,7 @@ type endpoint struct {
 	router    *router
 	inFlight  atomic.Int64
 	suspect   atomic.Bool
+	probes    atomic.Int32 // that have failed in a row
 	probing   atomic.Bool
 }
 
@@ -67,7 +70,8 @@ func (b *bucket) pick(key string, except *endpoint) *endpoint {
 			continue
 		}
 		load := 2 * e.inFlight.Load()
-		switch e.router.seat(name) {
+		seat := e.router.seat(name)
+		switch seat {
 		case Follows:
 			load++
 		case Forwards:
@@ -75,7 +79,7 @@ func (b *bucket) pick(key string, except *endpoint) *endpoint {
 		}
 		if e.suspect.Load() {
 			load += suspectLoad
-			if e.probing.CompareAndSwap(false, true) {
+			if seat != Forwards && e.probing.CompareAndSwap(false, true) {
 				go b.probe(e)
 			}
 		}
@@ -88,20 +92,32 @@ func (b *bucket) pick(key string, except *endpoint) *endpoint {
 
 func (b *bucket) probe(e *endpoint) {
 	defer e.probing.Store(false)
-	time.Sleep(500 * time.Millisecond)
+	wait := min(firstProbe<<min(e.probes.Load(), 8), lastProbe)
+	time.Sleep(wait/2 + rand.N(wait))
 	ctx, cancel := context.WithTimeout(context.Background(), attemptTime)
 	defer cancel()
-	key := probeKey
+	key := absentKey()
+	for try := 0; try < 1000 && e.router.seat(*b.name+"/"+key) == Forwards; try++ {
+		key = absentKey()
+	}
 	out, err := e.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: &key})
 	if err == nil {
 		out.Body.Close()
 	}
-	e.observe(classify(err))
+	if e.observe(classify(err)); e.suspect.Load() {
+		e.probes.Add(1)
+	} else {
+		e.probes.Store(0)
+	}
 }
 
+// absentKey returns a key that is only ever read. A fixed one would send a whole fleet's probes to one group.
+func absentKey() string { return fmt.Sprint("probe/reachable-", rand.Uint32()) }
+
 func (e *endpoint) observe(err error) {
+	_, answered := errors.AsType[smithy.APIError](err)
 	failed := !definite(err)
-	if !e.suspect.Swap(failed) && failed {
+	if !e.suspect.Swap(failed) && failed && !answered {
 		e.transport.CloseIdleConnections()
 	}
 }

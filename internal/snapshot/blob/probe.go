@@ -30,6 +30,13 @@ const races, racers = 10, 2
 // Probe checks that s refuses each kind of write that fencing needs it to refuse, also in a race, and
 // that it frees what is deleted. It returns [ErrUnfit] if s does not; any other error leaves that open.
 func Probe(ctx context.Context, s Store) error {
+	if b, ok := s.(*bucket); ok {
+		if _, _, err := b.Get(ctx, absentKey()); !definite(err) {
+			return fmt.Errorf("probe the store: %w", err)
+		} else if b.groups() > 0 {
+			return nil // It is Stet's own, which a fleet that starts at once should not race on.
+		}
+	}
 	var errs [races]error
 	var wg sync.WaitGroup
 	for i := range races {
@@ -110,9 +117,6 @@ func race(put func() (etag string, err error)) (string, error) {
 
 // probeVersions refuses a bucket that keeps old versions for ever.
 func (b *bucket) probeVersions(ctx context.Context, key string) error {
-	if b.groups() > 0 {
-		return nil
-	}
 	out, err := b.put(ctx, key, nil, Condition{})
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func (b *bucket) Room(ctx context.Context) Room {
 	if ctx.Err() == nil && b.groups() > 0 && b.room.due() {
 		ctx, cancel := context.WithTimeout(ctx, attemptTime)
 		defer cancel()
-		_, _, _ = b.Get(ctx, probeKey) // Any answer tells.
+		_, _, _ = b.Get(ctx, absentKey()) // Any answer tells.
 	}
 	return b.room.get()
 }

@@ -3,6 +3,7 @@ package groups
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -14,12 +15,23 @@ import (
 	"github.com/stet-run/stet/internal/store/record"
 )
 
-// A log keeps keepEntries applied entries at least. A leader keeps up to holdEntries for
-// a follower that answers; one that is further behind gets a snapshot.
+// A log keeps keepEntries applied entries at least, and in memory also those of the last keepFor or two, so that
+// a busy group's follower needs no snapshot after a hiccup or an election. A leader keeps up to holdEntries
+// for a follower that answers; one that is further behind gets a snapshot.
 const (
 	keepEntries = 128
+	keepFor     = 5 * time.Second
 	holdEntries = 8192
 )
+
+// A retention says which entries a replica may forget.
+type retention struct {
+	// recent was its applied index at since, and old that of keepFor earlier, or more.
+	since       time.Time
+	recent, old uint64
+	// erased is up to where the disk has been told to forget.
+	erased uint64
+}
 
 func (r *replica) applyEntries() {
 	for {
@@ -114,12 +126,23 @@ func (p *Position) run(txn *catalog.Txn, c *catalog.Command) catalog.Code {
 }
 
 func (r *replica) truncateLocked() {
-	applied := r.position.Index
+	applied, k := r.position.Index, &r.retention
 	first, _ := r.log.FirstIndex()
-	if applied < first+2*keepEntries {
+	if applied < max(first, k.erased)+2*keepEntries {
 		return
 	}
+	if time.Since(k.since) >= keepFor {
+		k.since, k.recent, k.old = time.Now(), applied, k.recent
+	}
 	upTo := applied - keepEntries
+	term, err := r.log.Term(upTo)
+	if err != nil {
+		return // A snapshot has just replaced the log.
+	}
+	k.erased = upTo
+	r.host.writes.push(write{replica: r, truncate: Position{Index: upTo, Term: term}})
+
+	upTo = min(upTo, k.old)
 	if r.leader == r.id {
 		r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
 			if has := max(p.Match, p.PendingSnapshot, p.Next-1); p.RecentActive && has+holdEntries > applied {
@@ -127,11 +150,7 @@ func (r *replica) truncateLocked() {
 			}
 		})
 	}
-	if upTo < first+keepEntries {
-		return
-	}
-	// Both calls fail only if a snapshot has just replaced the log.
-	if term, err := r.log.Term(upTo); err == nil && r.log.Compact(upTo) == nil {
-		r.host.writes.push(write{replica: r, truncate: Position{Index: upTo, Term: term}})
+	if upTo >= first+keepEntries {
+		_ = r.log.Compact(upTo) // It fails only if a snapshot has just replaced the log.
 	}
 }

@@ -25,15 +25,16 @@ type replica struct {
 	applyMu sync.Mutex // held while the group's space is written
 	stored  Position   // of the space
 
-	mu       sync.Mutex
-	raft     *raft.RawNode
-	position Position // as Raft and readers know it
-	restored uint64   // index of the last snapshot that Raft accepted
-	leader   uint64
-	term     uint64
-	news     chan struct{} // closed when the leader or the term changes
-	waiters  map[*waiter]struct{}
-	reads    reads
+	mu        sync.Mutex
+	raft      *raft.RawNode
+	position  Position // as Raft and readers know it
+	restored  uint64   // index of the last snapshot that Raft accepted
+	leader    uint64
+	term      uint64
+	news      chan struct{} // closed when the leader or the term changes
+	waiters   map[*waiter]struct{}
+	reads     reads
+	retention retention
 }
 
 // storage offers Raft a snapshot of any applied position. sendSnapshot adds its data.
