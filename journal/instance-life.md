@@ -41,6 +41,12 @@ see such a restore, and would call its worker drained. So a start with no copy t
 The source tells the target of the swap itself, so a move ends without a leader. A target that is cut off from the controllers at that moment
 then runs the actor and cannot report it. Gateways are therefore also routed to the worker that a head names.
 
+## A worker without the store
+
+The leader used to end the lease of a worker that held a head for 10 s and did not run it. The promise checker found what that costs: a worker that
+had lost the store in the middle of one start could open no new lease, and all its healthy actors were rolled back by 12 s. Now such a worker is asked
+to call the epoch spent, which needs no store, and only a worker that takes no commands loses its lease.
+
 ## An actor that waits for its pages
 
 It is rolled back only if it has had a request in its block device, or memory to load, through 10 s in which its worker could not reach the

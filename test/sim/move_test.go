@@ -220,3 +220,25 @@ func TestASuspensionForIdlenessStaysConditionalUnderANewLeader(t *testing.T) {
 		t.Fatalf("the head is %+v", h)
 	}
 }
+
+// The worker loses the store at every millisecond of taking an actor, and while it rebuilds that.
+func TestAStartWithoutTheStoreCostsNoNeighbourAnything(t *testing.T) {
+	for ms := range time.Duration(30) {
+		s := cluster(uint64(ms), 2, 0)
+		s.Create("neighbour", "w1")
+		s.Run(time.Second)
+		w := s.Workers[0]
+		s.Create("a", "w1")
+		s.Run(time.Second)
+		s.Do(func(sc *placement.Scheduler) { sc.Suspend("a") })
+		s.Run(time.Second)
+		s.Do(func(sc *placement.Scheduler) { sc.Resume("a") }) // It goes back to where it slept.
+		s.Run(ms * time.Millisecond)
+		w.StoreCutUntil = s.now + time.Minute
+		s.Fails = func(on *Worker, step *life.Step) bool { return on == w && step.Kind == life.Rebuild }
+		s.Run(50 * time.Second)
+		if a, neighbour := s.Running("a"), s.Running("neighbour"); !slices.Equal(neighbour, []string{"w1"}) || !slices.Equal(a, []string{"w2"}) {
+			t.Fatalf("after a cut at %d ms, a runs on %v and its neighbour on %v", ms, a, neighbour)
+		}
+	}
+}

@@ -23,7 +23,7 @@ const (
 	ForceStop Kind = "force-stop"
 	// Kill ends whatever the worker has of the actor.
 	Kill Kind = "kill"
-	// Evict ends the instance of Epoch unsaved, if it is still starved.
+	// Evict ends the instance of Epoch unsaved, if it is still starved, or gives up that epoch if it has yet to run.
 	Evict Kind = "evict"
 	// Prepare rebuilds the actor frozen, for the lease To, as the successor of Epoch. Drop ends that copy.
 	// These two go beside the actor's other commands.
@@ -64,6 +64,7 @@ type Command struct {
 	worker, target *tenure
 	memory, disk   int64
 	hot            bool
+	sent           time.Duration
 }
 
 // An Outcome is how a command ended.
@@ -104,7 +105,7 @@ func (s *Scheduler) send(a *actor, c Command) {
 // post completes a command, and has it carried out.
 func (s *Scheduler) post(a *actor, c Command) Command {
 	s.tokens++
-	c.Token, c.ID = s.tokens, a.ID
+	c.Token, c.ID, c.sent = s.tokens, a.ID, s.now
 	if c.worker != nil {
 		c.Address = c.worker.node.Address
 	}
@@ -238,7 +239,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 			s.locate(a, nil)
 		}
 	case Evict:
-		a.lastError = "it was rolled back: " + c.worker.node.Name + " could not fetch its pages from the store"
+		a.lastError = "it was rolled back: " + c.worker.node.Name + " could not reach the store"
 		a.avoid(c.worker.node)
 	case Suspend:
 		if a.Phase == Suspending && a.at == nil {

@@ -223,6 +223,9 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	} else if n.draining() || n.shunned {
 		s.touchAll(t.running)
 	}
+	if n.StoreAway {
+		s.touchAll(t.involved)
+	}
 	return state, t.version
 }
 
@@ -335,6 +338,9 @@ func (s *Scheduler) end(t *tenure) {
 // revoke frees an actor from a worker that keeps its lease alive and does
 // nothing for the actor, such as one that reaches only the store.
 func (s *Scheduler) revoke(t *tenure) {
+	if s.answers(t) && t.node.StoreAway {
+		return // It could open no other lease, and would lose all its actors.
+	}
 	if n := t.node; t.state < lease.Closing && s.now >= n.revokeAt {
 		n.revokeAt = s.now + patience<<min(n.revokes, 5)
 		n.revokes++

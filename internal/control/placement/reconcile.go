@@ -25,6 +25,10 @@ func (s *Scheduler) reconcile(a *actor) {
 	if s.actors[a.ID] != a {
 		return
 	}
+	if c := a.command; c != nil && c.Kind == Start && c.worker.node.StoreAway && s.now-c.sent > patience {
+		a.avoid(c.worker.node)
+		s.abandon(a) // Its head then shows whether the store works for others.
+	}
 	if s.tend(a); a.command != nil {
 		return
 	}
@@ -202,12 +206,15 @@ func (s *Scheduler) rest(a *actor, p Phase) {
 // prompt has the live lease that a head names run the actor or give it up.
 func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	s.hold(a, t)
-	if s.now-a.heldAt > patience {
+	// A worker that takes commands gives the actor up by itself, and its other actors must not pay for this one.
+	if s.now-a.heldAt > patience && (!s.answers(t) || s.now < t.node.shunUntil) {
 		s.revoke(t)
 	}
 	switch {
 	case !s.answers(t):
 		s.stall(a, t.node.Name+" has it and does not answer")
+	case t.node.StoreAway:
+		s.send(a, Command{Kind: Evict, Epoch: h.Epoch, worker: t})
 	case s.wantsRest(a) || t.node.evicting():
 		s.send(a, Command{Kind: Stop, Epoch: h.Epoch, worker: t})
 	case s.now < a.startedAt+leastLife && a.leaving == nil:

@@ -25,7 +25,7 @@ const (
 	Stop OrderKind = "stop"
 	// ForceStop is Stop, and ends the instance even if it cannot be saved.
 	ForceStop OrderKind = "force-stop"
-	// Evict ends the instance of Epoch unsaved, and needs no store for that.
+	// Evict ends the instance of Epoch unsaved, or sees to it that none ever runs. It needs no store for that.
 	Evict OrderKind = "evict"
 	// Kill ends whatever the worker has of the actor, ahead of other orders.
 	Kill OrderKind = "kill"
@@ -75,7 +75,7 @@ func (n *Node) Submit(now time.Duration, o *Order) {
 	case Kill:
 		l.kill(o)
 	case Evict:
-		if l.state.thawed() && l.plan.Epoch == o.Epoch {
+		if l.plan.Epoch == o.Epoch || !l.state.thawed() && l.plan.Epoch < o.Epoch {
 			l.kill(o)
 		} else {
 			n.reply(Reply{Order: o, Err: ErrStale})
@@ -136,6 +136,9 @@ func (l *life) begin() bool {
 		l.prepare(o)
 	case Stop, ForceStop:
 		l.stop(o)
+	case Evict:
+		l.spent, l.node.ready.Changed = max(l.spent, o.Epoch), true
+		l.finish(nil)
 	default:
 		l.finish(nil)
 	}

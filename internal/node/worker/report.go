@@ -68,13 +68,13 @@ func (w *worker) reportLocked() *v1.Report {
 	return report
 }
 
-// starved reports whether an actor has long been waiting for pages, and the store does not answer even now.
+// starved reports whether an actor has yet to run, or has long been waiting for pages, and the store does not answer even now.
 func (w *worker) starved(ctx context.Context, id string) bool {
 	w.mu.Lock()
 	r := w.running[id]
-	starved := r != nil && r.usage.starved
+	starved := r == nil || r.usage.starved
 	w.mu.Unlock()
-	return starved && w.checkStore(ctx) != nil && ctx.Err() == nil && r.Status().Waiting
+	return starved && w.checkStore(ctx) != nil && ctx.Err() == nil && w.find(id) == r && (r == nil || r.Status().Waiting)
 }
 
 func (w *worker) checkStore(ctx context.Context) error {
