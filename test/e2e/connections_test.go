@@ -488,4 +488,12 @@ func TestAGatewayThatStopsLetsItsConnectionsFinish(t *testing.T) {
 	talkers.awaitAll(c)
 	talkers.end()
 	c.Eventually(func() error { return askOnce(address, "to the next gateway") })
+
+	// One that is killed must not end them in good order.
+	client, err = dialPort(address)
+	must(t, err)
+	defer client.Close()
+	awaitEcho(t, client)
+	c.Run("fault", "restart", "gateway-1")
+	expectReset(t, "the client", client)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -17,3 +18,27 @@ func boundUnsent(_, _ string, raw syscall.RawConn) (err error) {
 	})
 	return errors.Join(closed, err)
 }
+
+// A clientListener gives connections that are reset if the gateway dies. The kernel
+// would close them in good order, and a stream that was cut off would look whole.
+type clientListener struct{ net.Listener }
+
+func (l clientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	tcp := conn.(*net.TCPConn)
+	_ = tcp.SetLinger(0) // It is open.
+	return clientConn{tcp}, nil
+}
+
+type clientConn struct{ *net.TCPConn }
+
+func (c clientConn) Close() error {
+	_ = c.SetLinger(-1) // It fails only if Close does.
+	return c.TCPConn.Close()
+}
+
+// NetConn is for tunnel.Abort.
+func (c clientConn) NetConn() net.Conn { return c.TCPConn }

@@ -119,7 +119,14 @@ func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, 
 			return nil
 		},
 	}
+	whole := false
+	defer func() {
+		if !whole && !r.ProtoAtLeast(1, 1) { // The proxy has panicked, and only the connection's end ends such a reply.
+			tunnel.Abort(clientOf(r))
+		}
+	}()
 	proxy.ServeHTTP(w, r)
+	whole = true
 }
 
 func portOf(t wire.Port) string { return strconv.Itoa(int(t.Number)) }

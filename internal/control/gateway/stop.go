@@ -27,7 +27,7 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, clientKey{}, c) }
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- rpc.ServeOn(server, l) }()
+	go func() { failed <- rpc.ServeOn(server, clientListener{l}) }()
 	select {
 	case err := <-failed:
 		return err
