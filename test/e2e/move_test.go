@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/stet-run/stet/internal/cli/bench"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/test/workloads"
@@ -107,6 +109,12 @@ func TestFilesAreCopiedOutOfAnActorThatDoesNotRun(t *testing.T) {
 	c.Await("a", func(now localtest.Actor) bool { return now.State == "exited" })
 	c.Run("fault", "kill", "worker-1")
 	holds("final\n")
+	if got, err := c.Client().Files("a").Read(t.Context(), "result"); string(got) != "final\n" {
+		t.Errorf("the API reads %q, %v", got, err)
+	}
+	if _, err := c.Client().Files("a").Stat(t.Context(), "missing"); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("a missing file gives %v", err)
+	}
 	fails(t, c, "No such file", "cp", "a:missing", t.TempDir())
 	fails(t, c, "has exited", "exec", "a", "--", "true")
 }

@@ -87,6 +87,9 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 		s.note(e)
 		return out(e.GetStdout())
 	})
+	if errors.Is(err, errExited) && !s.changes {
+		return s.outcome(s.runOnSaved(ctx, name, out))
+	}
 	if err == nil || !s.changes { // A change is left to finish, for its repetition.
 		go s.free(name)
 	}
@@ -96,9 +99,38 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 	return s.outcome(exit, err)
 }
 
+// runOnSaved runs the script on the files that an actor has left at its exit.
+func (s *script) runOnSaved(ctx context.Context, name string, out func([]byte) error) (exit int, _ error) {
+	start := &v1.ExecStart{Name: name, Session: s.start.Id, Args: s.start.Args, Ephemeral: true}
+	var broken error // After the first output it cannot be repeated.
+	err := s.atFiles(ctx, start, func(address string) error {
+		ctx, cancel := context.WithCancel(ctx)
+		stream := s.worker(address).Exec(ctx)
+		defer func() { cancel(); _ = stream.CloseRequest(); _ = stream.CloseResponse() }()
+		_ = stream.Send(&v1.ExecRequest{Kind: &v1.ExecRequest_Start{Start: start}}) // If it fails, Receive says why.
+		rpc.EndWith(ctx, stream)
+		res, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		for broken == nil {
+			if last, ok := res.Kind.(*v1.ExecResponse_ExitCode); ok {
+				exit = int(last.ExitCode)
+				break
+			}
+			s.note(res)
+			if broken = out(res.GetStdout()); broken == nil {
+				res, broken = stream.Receive()
+			}
+		}
+		return nil
+	})
+	return exit, cmp.Or(err, broken)
+}
+
 var errUndone = errors.New("the actor went back to an earlier state during the call: repeat it")
 
-func (s *script) note(e *v1.CommandEvent) {
+func (s *script) note(e interface{ GetStderr() []byte }) {
 	s.complaint = append(s.complaint, e.GetStderr()...)
 	s.complaint = s.complaint[:min(len(s.complaint), maxComplaint)]
 }

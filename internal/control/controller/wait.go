@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"time"
 
@@ -93,10 +94,12 @@ func settled(v placement.View) (bool, error) {
 	return false, nil
 }
 
+var errExited = errors.New("has exited")
+
 // errAtRest explains that a call needs a running actor.
 func errAtRest(name string, state placement.State) error {
 	if state == placement.StateExited {
-		return rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited: see its logs, then roll it back or remove it", name)
+		return rpc.Errorf(connect.CodeFailedPrecondition, "%s %w: see its logs, then roll it back or remove it", name, errExited)
 	}
 	return rpc.Errorf(connect.CodeFailedPrecondition, "%s is suspended: resume it first", name)
 }
