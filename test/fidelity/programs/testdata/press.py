@@ -37,6 +37,12 @@ def stop() -> None:
         time.sleep(0.05)
         states = {read(path).rpartition(") ")[2][:1] for pid in others() for path in glob.glob(f"/proc/{pid}/task/*/stat")}
         calm = 0 if "R" in states else calm + 1
+        # A checkpoint waits for these to pass (see docs/fidelity.md), which they never would.
+        unaccepted = any(line.split()[5] == "02" for line in read("/proc/net/unix").splitlines()[1:])
+        if unaccepted or "D" in states:
+            os.kill(-1, signal.SIGCONT)
+            time.sleep(0.01)
+            calm = 0
 
 
 def limit_descriptors() -> None:
@@ -90,8 +96,10 @@ def fill_disk() -> None:
 
 
 def fill_memory(limit: int) -> bytes:
-    lines = [line.split() for pid in [*others(), os.getpid()] for line in read(f"/proc/{pid}/smaps_rollup").splitlines()]
-    used = sum(int(line[1]) << 10 for line in lines if line[0] in ("Pss_Anon:", "Pss_Shmem:"))
+    used = 0
+    for pid in [*others(), os.getpid()]:
+        text = read(f"/proc/{pid}/smaps_rollup") or read(f"/proc/{pid}/status")  # Of another user's, only that can be read.
+        used += sum(int(line.split()[1]) << 10 for line in text.splitlines() if line.startswith(("Pss_Anon:", "Pss_Shmem:", "RssAnon:", "RssShmem:")))
     return b"x" * max(0, limit - used - SPARE_MEMORY)
 
 
