@@ -40,9 +40,10 @@ var Bugs = []Bug{
 	{"long-pause", judge.ShortPauses, history.Plain, times(2, "suspend"), []Edit{{
 		"internal/node/actor/cut.go", "Stopped: func() (err error) {", "Stopped: func() (err error) { time.Sleep(150 * time.Millisecond)",
 	}}},
-	{"slow-failover", judge.Back, history.Plain, times(1, "death"), []Edit{{
-		"internal/control/lease/lease.go", "wait = TTL + TTL/100", "wait = 13 * TTL",
-	}}},
+	{"slow-failover", judge.Back, history.Plain, times(1, "death"), []Edit{
+		{"internal/control/lease/lease.go", "wait = TTL + TTL/100", "wait = 13 * TTL"},
+		{"internal/control/lease/poll.go", "until < l.ends", "false"},
+	}},
 	{"wrong-origin", judge.Back, history.Plain, times(1, "death"), []Edit{{
 		"internal/node/worker/overview.go", "RestoredFrom: s.RestoredFrom", "RestoredFrom: s.Generation",
 	}}},
@@ -58,9 +59,10 @@ var Bugs = []Bug{
 		{"internal/node/actor/handover.go", "in.tree.CheckHeld()", "nil"},
 		{"internal/node/actor/checkpoint.go", "captured := time.Now()", "captured := time.Now(); if hold { time.Sleep(200 * time.Millisecond) }"},
 	}},
-	{"lease-needs-controllers", judge.Unharmed, history.Plain, times(1, "controller-outage"), []Edit{{
-		"internal/control/lease/lease.go", "fallback = 1500 * time.Millisecond", "fallback = time.Hour",
-	}}},
+	{"lease-needs-controllers", judge.Unharmed, history.Plain, times(1, "controller-outage"), []Edit{
+		{"internal/control/lease/lease.go", "fallback = 1500 * time.Millisecond", "fallback = time.Hour"},
+		{"internal/control/lease/vote.go", "term * 2 / 5", "time.Hour"},
+	}},
 	{"hasty-failover", judge.Unharmed, history.Plain, times(8, "blip"), []Edit{
 		{"internal/control/lease/lease.go", "wait = TTL + TTL/100", "wait = 1200 * time.Millisecond"},
 		{"internal/control/lease/lease.go", "silence = 2 * time.Second", "silence = wait"},
