@@ -450,6 +450,9 @@ func TestVerdicts(t *testing.T) {
 		{"a death after a drain does", Connected, func(s *script) { s.stream(reset, func() { s.drainAndDie() }) }},
 		{"the same, if the drain named it", kept, func(s *script) { s.stream(reset, func() { s.drainAndDie("it") }) }},
 		{"it is cut, and looks complete", Connected, func(s *script) { s.stream(history.Stream{Err: "EOF", Orderly: true}, s.failover) }},
+		{"the same as its gateway dies", Connected, func(s *script) {
+			s.stream(history.Stream{Err: "EOF", Orderly: true}, func() { s.fail("kill", "g", ms) })
+		}},
 		{"an old line is carried", kept, func(s *script) { s.failover(); last(s.a.Beats).Epoch, last(s.a.Beats).Carried = 1, true }},
 		{"one is sent after the new", Fenced, func(s *script) {
 			s.failover()

@@ -19,8 +19,7 @@ func (s *subject) streamsSurvive() {
 		}
 		s.require(s.mayBreak(c), Connected, c.End, "%s connection from %v broke after %d blocks: %s", way, c.Start, c.Blocks, c.Err)
 		killed := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
-			role := s.h.Roles[f.Node]
-			return f.Overlaps(c.Span) && (role == gateway && !c.Outbound || role == worker && c.Outbound && f.Kind == "kill")
+			return c.Outbound && f.Kind == "kill" && s.h.Roles[f.Node] == worker && f.Overlaps(c.Span)
 		})
 		s.require(!c.Orderly || killed, Connected, c.End, "%s connection from %v was cut after %d blocks, and ended as if complete", way, c.Start, c.Blocks)
 	}
