@@ -22,7 +22,7 @@ install -Dm644 -t "$share/doc/stet/deploy" deploy/*.yaml
 # Whatever a packaged page links to is packaged too, until no link is left that leads nowhere.
 linked() {
   find "$share/doc/stet" -name '*.md' -printf '%P\n' | while read -r page; do
-    { grep -oP '\]\(\K[^):#]+(?=[#)])' "$page" || true; } | (cd "$(dirname "$page")" && xargs -r realpath -qe --relative-to "$OLDPWD" || true)
+    { grep -oP '\]\(\K[^):#]+(?=[#)])' "$page" || true; } | (cd "$(dirname "$page")"; xargs -r realpath -qe --relative-to "$OLDPWD" || true)
   done | sort -u
 }
 while now=$(linked) && [[ $now != "${before:-}" ]]; do

@@ -33,6 +33,9 @@ func (r *Repo) PrepareRollback(ctx context.Context, id string, generation uint64
 		if target, err = h.restorable(generation); err != nil {
 			return err
 		}
+		if _, err := r.Open(ctx, target.Manifest); err != nil { // The actor is not stopped for a target that is damaged.
+			return err
+		}
 		h.Undo = &Undo{Target: target.Generation, Through: h.Generation, At: time.Now()}
 		return nil
 	})

@@ -21,6 +21,8 @@ import (
 	"github.com/stet-run/stet/internal/cli/bench"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/node/network/networktest"
 )
 
 var oldBinary = flag.String("old", "", "the stet `binary` that TestUpgrade starts from (default: the present one)")
@@ -194,4 +196,39 @@ func upgrade(t *testing.T, order []string) {
 	expect(t, parked+"/add", 3)
 	c.Run("rollback", "parked", fmt.Sprint(first.Generation))
 	expect(t, parked+"/add", 2)
+}
+
+// A lease is short only where worker and controllers both know how. In every mix a cut-off host is replaced, and heard no more.
+func TestMixedReleasesFailOver(t *testing.T) {
+	t.Parallel()
+	if *oldBinary == "" {
+		t.Skip("it needs -old")
+	}
+	for name, upgraded := range map[string][]string{
+		"controllers":   {"controller-1", "controller-2", "controller-3"},
+		"workers":       {"worker-1", "worker-2"},
+		"all but one":   {"worker-1", "worker-2", "controller-1", "controller-2"},
+		"one successor": {"worker-2", "controller-1", "controller-2", "controller-3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := localtest.New(t)
+			old := c.With(*oldBinary)
+			old.Up("--workers", "2")
+			for _, node := range upgraded {
+				c.Run("fault", "kill", node)
+				c.Run("fault", "start", node)
+				awaitAllReady(c)
+			}
+			outside := listen(t, c)
+			old.Run("run", "--name", "a", "--node", "worker-1", "--", "python3", "-c", shouter, networktest.Public.String())
+			c.Eventually(outside.hasHeard("1"))
+			time.Sleep(lease.TTL) // The first grant is a long one.
+			old.Checkpoint("a")
+			c.Run("fault", "isolate", "worker-1", "--from", "controller,store")
+			c.Eventually(outside.hasHeard("1", "2"))
+			c.Run("fault", "heal", "worker-1")
+			awaitAllReady(c)
+			must(t, outside.hasHeard("1", "2")())
+		})
+	}
 }
