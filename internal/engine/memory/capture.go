@@ -72,7 +72,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 		return nil
 	})
 	if errors.Is(err, ErrTooMuch) {
-		t.givenUp++
+		t.givenUp, t.behind = t.givenUp+1, true
 	}
 	if err != nil {
 		c.Abort()
@@ -284,7 +284,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		return nil, nil, err
 	}
 	t, state, live := c.tracker, &State{VDSO: vdso}, map[*space]bool{}
-	t.givenUp, t.diskBound, t.overdrawn = 0, false, false
+	t.attempts = attempts{}
 	c.numberLineages()
 	var names []string
 	for _, pt := range c.parts {
@@ -299,7 +299,8 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		if pt.uffd < 0 {
 			pt.recopied += pt.data.Len()
 		}
-		pt.state.Mappings = make([]Mapping, 0, len(pt.vmas))
+		pt.sample(t.Leaving)
+		pt.state.Recent, pt.state.Mappings = pt.recent, make([]Mapping, 0, len(pt.vmas))
 		for i := range pt.vmas {
 			if v := &pt.vmas[i]; v.Kind != Special || isVDSO(v.Name) {
 				pt.state.Mappings = append(pt.state.Mappings, v.Mapping)

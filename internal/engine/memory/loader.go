@@ -54,10 +54,15 @@ func (l *Loader) Userfaults() (fds []int) {
 	return fds
 }
 
-// Start begins the load in the background: once turn returns, unless that is nil. Its context ends when someone waits for the load.
+// Start begins the load in the background: the working sets at once, and the rest once turn returns,
+// unless that is nil. Its context ends when someone waits for the load.
 func (l *Loader) Start(turn func(context.Context) (done func())) {
 	l.work.Go(func() {
 		defer close(l.done)
+		_ = each(len(l.all), func(i int) error {
+			l.all[i].need(l.ctx, l.all[i].space.recent.ranges()...)
+			return nil
+		})
 		if turn != nil {
 			ctx, cancel := context.WithCancel(l.ctx)
 			context.AfterFunc(l.hurried, cancel)
@@ -102,9 +107,9 @@ type stripe struct {
 	missing page.Ranges
 }
 
-// eachStripe calls f, with its lock held, for each stripe that meets r, and gives it that part of r.
-func (s *lazySpace) eachStripe(r page.Range, f func(*stripe, page.Ranges) error) error {
-	for _, run := range s.saved.Intersect(page.Ranges{r}) {
+// eachStripe calls f, with its lock held, for each stripe that meets rs, and gives it that part of them.
+func (s *lazySpace) eachStripe(rs page.Ranges, f func(*stripe, page.Ranges) error) error {
+	for _, run := range s.saved.Intersect(rs) {
 		for run.Start < run.End {
 			st, end := s.stripes[run.Start/stripeSize], min(run.End, (run.Start/stripeSize+1)*stripeSize)
 			st.mu.Lock()
@@ -118,9 +123,9 @@ func (s *lazySpace) eachStripe(r page.Range, f func(*stripe, page.Ranges) error)
 	return nil
 }
 
-// missing returns the saved pages in r that have yet to be installed.
-func (s *lazySpace) missing(r page.Range) (missing page.Ranges) {
-	_ = s.eachStripe(r, func(st *stripe, part page.Ranges) error {
+// missing returns the saved pages in the sorted ranges that have yet to be installed.
+func (s *lazySpace) missing(rs ...page.Range) (missing page.Ranges) {
+	_ = s.eachStripe(rs, func(st *stripe, part page.Ranges) error {
 		for _, run := range st.missing.Intersect(part) {
 			missing = missing.Append(run)
 		}
@@ -131,7 +136,7 @@ func (s *lazySpace) missing(r page.Range) (missing page.Ranges) {
 
 // install puts those of the pages that are missing in place.
 func (s *lazySpace) install(p []byte, addr uint64) error {
-	return s.eachStripe(page.Range{Start: addr, End: addr + uint64(len(p))}, func(st *stripe, part page.Ranges) error {
+	return s.eachStripe(page.Ranges{{Start: addr, End: addr + uint64(len(p))}}, func(st *stripe, part page.Ranges) error {
 		for _, run := range st.missing.Intersect(part) {
 			if err := s.uffd.copy(s.loader.ctx, p[run.Start-addr:run.End-addr], run.Start); err != nil && !errors.Is(err, unix.ESRCH) {
 				s.loader.fail(fmt.Errorf("fill %#x: %w", run.Start, err))
@@ -143,21 +148,21 @@ func (s *lazySpace) install(p []byte, addr uint64) error {
 	})
 }
 
-// need loads the saved pages in r, and reports whether it could before ctx ended.
-func (s *lazySpace) need(ctx context.Context, r page.Range) bool {
+// need loads the saved pages in the sorted ranges, and reports whether it could before ctx ended.
+func (s *lazySpace) need(ctx context.Context, rs ...page.Range) bool {
 	err := retry.Do(ctx, 20*time.Millisecond, time.Second, func() error {
-		want := s.missing(r)
+		want := s.missing(rs...)
 		if len(want) == 0 || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if bundled, ok := s.content.(page.Bundled); ok && r != everywhere {
+		if bundled, ok := s.content.(page.Bundled); ok && rs[0] != everywhere {
 			want = bundled.Together(want)
 		}
 		err := s.content.Load(ctx, want, s.install)
 		if err != nil && ctx.Err() == nil && !s.loader.passing(err) {
 			s.loader.fail(err)
 		}
-		if err == nil && len(s.missing(r)) > 0 {
+		if err == nil && len(s.missing(rs...)) > 0 {
 			return errors.New("pages are still missing")
 		}
 		return err

@@ -36,7 +36,7 @@ func TestRoundsConverge(t *testing.T) {
 }
 
 func TestOnlyAnActorThatLeavesIsPausedForLong(t *testing.T) {
-	tracker := &Tracker{givenUp: 1000}
+	tracker := &Tracker{attempts: attempts{givenUp: 1000}}
 	if err := tracker.checkCopy(256<<20, 0); !errors.Is(err, ErrTooMuch) {
 		t.Errorf("a routine cut gives %v", err)
 	}

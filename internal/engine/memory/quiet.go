@@ -25,8 +25,8 @@ func (t *Tracker) Ready() bool {
 	t.allow(now)
 	// The first write to a page is a fault, unless it is part of a new huge one.
 	written := max((now.Faults-t.seen.Faults)*page.Size, now.Private-t.seen.Private)
-	if err != nil || t.Method != Auto || t.givenUp > 0 || now.Shared >= leastScan || t.recopied+written >= leastScan+now.Private/scanShare {
-		t.seen, t.recopied = now, 0
+	if err != nil || t.Method != Auto || t.behind || now.Shared >= leastScan || t.recopied+written >= leastScan+now.Private/scanShare {
+		t.seen, t.recopied, t.behind = now, 0, true
 		return false
 	}
 	t.stage.Reserve(t.recopied + written)

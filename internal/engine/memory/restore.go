@@ -95,7 +95,7 @@ func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space)
 	if err != nil {
 		return nil, err
 	}
-	s.name, s.saved = r.Space, content.Present()
+	s.name, s.saved, s.recent = r.Space, content.Present(), r.Recent
 	if err = r.fill(ctx, s, content); err == nil {
 		err = r.finish()
 	}

@@ -23,6 +23,7 @@ type AddressSpace struct {
 	Mappings []Mapping
 	// Guards are the pages under MADV_GUARD_INSTALL.
 	Guards   page.Ranges `cbor:",omitempty"`
+	Recent   WorkingSet  `cbor:",omitempty"`
 	Exe      fileref.ID
 	Layout   Layout
 	Settings Settings

@@ -66,9 +66,14 @@ type Tracker struct {
 	seen     cgroup.Resident
 	recopied int64
 
-	// These tell of the time since the last cut.
+	attempts
+}
+
+// attempts tell of the time since the last cut.
+type attempts struct {
 	calm      time.Time // when too little for a round was last found
 	stalledAt uint64    // what it left when its rounds gained no more, unless that was the last time
+	behind    bool      // Ready has been false.
 	diskBound bool      // The last round was slower than spilling should be.
 	overdrawn bool
 	givenUp   int // pauses
@@ -133,6 +138,9 @@ type space struct {
 	owed  page.Ranges // protected, but not staged since
 	// doubted may hold such pages too, among others that may be whole reservations.
 	doubted page.Ranges
+
+	recent  WorkingSet
+	sampled time.Time
 
 	twinless bool   // The last twin could not be made.
 	recopied uint64 // the bytes that cuts have copied while it was not tracked
