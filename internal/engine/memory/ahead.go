@@ -47,7 +47,7 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
 				return nil
 			}
 			// Filling fresh memory is too slow for a pause.
-			t.stage.Reserve(min(int64(left.bytes+left.bytes/4), t.allowance/3))
+			t.stage.Reserve(min(int64(left.bytes+left.bytes/4), t.due/3))
 			return nil
 		}
 		brake.Set(pace.level)

@@ -12,8 +12,8 @@ const allowanceShare = 5
 
 // allow sizes the allowance for the cut that begins.
 func (t *Tracker) allow(has cgroup.Resident) {
-	t.allowance = max(stage.DefaultAllowance, (has.Private+has.Shared)/allowanceShare)
-	if t.overdrawn {
+	t.due = max(stage.DefaultAllowance, (has.Private+has.Shared)/allowanceShare)
+	if t.allowance = t.due; t.overdrawn {
 		t.allowance *= 3 * allowanceShare
 	}
 	t.stage.SetLimits(t.allowance/3, t.allowance)
@@ -36,6 +36,7 @@ func (t *Tracker) weigh(bytes, unforkable uint64) backlog {
 	if !t.forkable(bytes) {
 		unforkable = bytes
 	}
+	room = min(room, t.due)
 	third := t.allowance / 3
 	b := backlog{
 		bytes: bytes, cheap: int64(bytes) <= third,

@@ -60,6 +60,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 	groups := byAddressSpace(procs)
 	c := &Pending{tracker: t, procs: procs, table: table, shared: shared, parts: make([]*part, len(groups))}
 	_, c.ready = t.stage.Room()
+	c.ready = min(c.ready, t.due) // A host on which it is overdrawn is slower than the estimates.
 	err := each(len(groups), func(i int) error {
 		s, err := t.spaceOf(groups[i])
 		if err == nil {

@@ -59,8 +59,8 @@ type Tracker struct {
 	stage  *stage.Stage
 	cgroup *cgroup.Group
 	spaces map[int]*space // by the host pid of one of its processes
-	// allowance is how much extra memory the present cut may take.
-	allowance int64
+	// allowance is how much extra memory the present cut may take. It is what is due, unless overdrawn.
+	allowance, due int64
 
 	// seen is from the last Ahead, and recopied is what pauses have copied since.
 	seen     cgroup.Resident
@@ -82,7 +82,7 @@ type attempts struct {
 
 // NewTracker returns a tracker that knows no address space yet.
 func NewTracker(st *stage.Stage, group *cgroup.Group) *Tracker {
-	return &Tracker{stage: st, cgroup: group, allowance: stage.DefaultAllowance, spaces: map[int]*space{}}
+	return &Tracker{stage: st, cgroup: group, allowance: stage.DefaultAllowance, due: stage.DefaultAllowance, spaces: map[int]*space{}}
 }
 
 // Close ends the tracking. The actor runs on without it.
