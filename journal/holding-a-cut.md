@@ -89,20 +89,39 @@ Synchronous write protection would need no brake, but a mapping has only one use
 - **Fresh memory is cheap.** This host takes free pages back. Filling 512 MiB of huge pages took 27 ms warm and 820 to 940 ms cold,
   and one pause spent 139 ms on 45 MiB. The stage now keeps freed blocks for a while, and readies some before each pause.
 - **A protected page has not changed.** `MADV_DONTNEED` on a file mapping leaves a marker that looks like protected swap.
-  And a direct read can land after its page was protected and copied, so a process with an `O_DIRECT` descriptor is stopped for a moment in between.
-  Taking that rule out failed its test at once.
+  And the kernel can [write without a fault](writes-without-a-fault.md).
 - **The twin's out-of-memory score protects the actor.** With the score but no higher limit, the actor was lost too. The limit is
   raised by the twin's whole size while it lives, and there is no twin if the host lacks that much.
 
-## Flags of mappings
+## One allowance
 
-Only `smaps` shows `MADV_DONTFORK` and its kin. It took 14 ms a GiB, and 60 to 115 ms for Node. For a process under 96 MiB we read it
-in the pause. For a larger one we read it before and after. If the two disagree on a flag that changes behaviour, the cut
-is retried with `smaps` in the pause.
+The steps above gave the stage half of the node's spare memory first, and a twin any size: hot actors took 53 to 93% more memory. Now both share a fifth of the actor's.
+A twin holds at most two thirds of that, since a fast writer duplicates all of it, and a larger remainder is slowed. We meant to slow the actor while its twin is drained instead, but a stop of the tree
+would take the twin for a traced process. Nineteen constants went with the rules that they served, and eight came; a round now only has to leave a quarter less than the last.
 
-That is now only for kernels without BTF. It can give a short-lived mapping the flags of another at its address, and so a wrong
-`fork` after a restore. (A twin is never wrong: we look at what it inherited.) Elsewhere a BPF iterator reads the flags in the pause.
-Its bits are checked against `smaps` once. Our first version read the iterator to its end, and it has none: it starts again.
+- With no way past the allowance, three cuts of 1 GiB at once outlasted their minute at a load of 170. So a round that gains nothing and spills slower than 500 MiB/s lifts it for that cut.
+- The brake did nothing on an overloaded host. A stop took all of its hold, and the writer ran for tens of milliseconds between stops: fifteen rounds in a row left over 230 of 384 MiB.
+  A hold now lasts three times the run before it, up to 75 ms, and the worker rushes while a crawling tree runs. With a worker's priority, the same test converges in five rounds.
+
+## Quiet cuts
+
+A cut of a resting Node process with 1 GiB in 4,700 mappings read `smaps` once and `maps` three times, looked at every mapped file and descriptor for shared memory, and scanned its page tables five times or more.
+
+| Change | Why it is safe |
+|---|---|
+| The BPF iterator gives the whole listing, and one `PROCMAP_QUERY` names each file | The pause still lists everything. Tests compare each listing with `smaps` |
+| A small change is protected and left for the pause | It is owed, like any page that could not be copied |
+| No listing or scan ahead while the cgroup counts few faults. Written pages are copied again by each pause, until that has cost as much as a scan | A pause relies on nothing that was done ahead |
+| No search for shared memory while the cgroup has under 2 MiB of it | The same |
+| No call in the process: its settings are remembered by the kernel's flags that decide them | Other flags ask again |
+
+Reusing the last listing while the kernel's count of changes (`mm_lock_seq`) stands still would save about 3 ms more. We did not: a first write and a file lock
+change what we list without raising it, and a kernel that one day changes mappings under their own locks would make a cut silently wrong.
+
+What is left for Node is one scan (7 ms under load), one listing (3 ms) and the collection of their garbage. Over half of a small actor's cut was Go's scheduler, waking threads and putting them to sleep.
+
+Without BTF a pause reads `smaps`, at 14 ms a GiB and 60 to 115 ms for Node. We used to infer the flags from listings before and after, which could give
+a short-lived mapping another's. The iterator's bits are checked against `smaps` once. Our first version read it to its end, and it has none: it starts again.
 
 ## Shared memory
 
@@ -121,15 +140,13 @@ Filling 1 GiB and leaving it write-protected, in ms (median of 5, load 358):
 
 `UFFDIO_COPY` fills anonymous memory. It neither zeroes a page first nor needs a second pass to protect it.
 
-A cut can land between a `fork` and its `exec`, and restoring both processes apart would need twice their memory. So pages that
-relatives have at one address are loaded into init before the tree is forked, and each process rewrites only those that differ.
+Pages that forks share have [their own page](shared-after-forks.md).
 
 ## What is still inexact
 
-- Without BTF, a large process's mapping that is made or removed within a moment of the cut gets its flags from one side of it, or gets none.
 - A fork's pages are staged in full, even where it shares them with its parent.
 - A twin shows in the actor's `/proc` as `stet-twin`, a child of init. Until it ends, it keeps the program's file busy for writing.
-- Swap, protection keys, named mappings and a real second kernel's vDSO are handled but were not tested: the machine had none.
+- Swap, named mappings and a real second kernel's vDSO are handled but were not tested: the machine had none.
   A compiled image with other offsets, size and data pages stands in for the other vDSO.
 - On a kernel with another vDSO, a thread that was inside `time` or a coarse clock reads zero once.
 - NUMA policies are not saved, and huge pages come back as small ones.

@@ -62,7 +62,36 @@ We loaded up to 32 MiB of the last generations' pages at full speed, before the 
 | With | 64, 56, 58 | 289, 333, 370 | 220, 239, 288 |
 | Without | 55, 81, 78 | 309, 329, 352 | 223, 248, 253 |
 
-These agents touch their memory at random, and the rest seems to be code and objects that are only read. Saving which pages a restore faulted on might do better, and was not tried.
+These agents touch their memory at random, and the rest seems to be code and objects that are only read.
+## The working set first
+
+Only the page tables know what a process reads. Idle page tracking is seldom built in, and `smaps` gives only totals, so every ten seconds a cut reads
+the accessed bits through BPF, and saves the eighth of the 256 KiB chunks that have the most. The bits are cleared only once an eighth of the pages have them: a period would leave
+an agent that has been waiting with nothing but its timers. It is a hint, so the tables are read while the actor runs.
+
+A server with a heap of small objects answered five requests, and was restored with all other memory held back. These are its waits until the next answer, one run each.
+They count single pages, as the tests' store has no frames, and also two stops for each system call, which no prefetch saves.
+
+| | Without | With | Chunks |
+|---|---|---|---|
+| Python, 1.5 million objects | 843 | 137 | 71 |
+| Node, 5 million | 1,293 | 746 | 288 |
+
+We first counted major faults, and saw 13 against 7. A wait at a userfaultfd is none.
+
+## A move's memory
+
+Loading 1 GiB of Node's heap from the target's own disk took 1.25 s of processor time, six tenths of it in zstd, and all of it in the blackout.
+
+| Option | Verdict |
+|---|---|
+| Bring a frozen copy up to the last generation | Its volume is mounted, and cannot change under it |
+| Fill a process ahead, and fork the tree from it | It would have to join namespaces that do not exist yet, and its memory would keep the wrong user namespace |
+| **Keep the pages decoded in the worker, and follow the rounds** | Built. What changed is read off the two indexes. Each block is freed as it is copied, so the actor gets pages that the host has just backed |
+
+So the blackout still copies every page: about 0.5 s of processor time a GiB, on all processors at once. A rehearsal on one kernel skips even that,
+if every page has just been decoded and the actor would fit with none shared. Its fill then took 8 to 22 ms, where the real one took 200 to 300 on the same overloaded machine.
+We have no figure for the blackout with and without the decoded copy on a quiet one.
 
 ## A warm worker
 
