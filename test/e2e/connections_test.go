@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/node/network/networktest"
 )
@@ -422,6 +423,27 @@ print(*(errno.errorcode[socket.socket().connect_ex(to)] for to in [("far.example
 	if _, err := far[1].Write([]byte("x")); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the far end got %v, want a reset", err)
 	}
+}
+
+func TestWithoutAnEgressNodeThatAnswersAnActorConnectsDirectly(t *testing.T) {
+	c := localtest.Start(t, "--workers=2")
+	path := config.BundlePath(c.Dir, "worker-1")
+	bundle, err := config.Load(path)
+	must(t, err)
+	bundle.Egress = []string{strings.Replace(bundle.Egress[0], fmt.Sprint(config.EgressPort), "1", 1)}
+	must(t, config.WritePrivate(path, bundle.Encode()))
+	c.Run("fault", "restart", "worker-1")
+	awaitAllReady(c)
+	far := runEchoer(t, c, 1)[0]
+	drained := startDrain(c, "worker-1")
+	awaitGone(c, "worker-1")
+	awaitEcho(t, far)
+	select {
+	case err := <-drained:
+		t.Fatalf("the drain has returned %v while the connection is forwarded", err)
+	default:
+	}
+	must(t, errors.Join(far.Close(), <-drained))
 }
 
 func awaitEcho(t *testing.T, conn net.Conn) {

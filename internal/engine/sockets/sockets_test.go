@@ -188,6 +188,46 @@ func TestOutsideConnectionsAreReset(t *testing.T) {
 	checkBoth(a, out, func() { fmt.Fprint(open, "x") })
 }
 
+// A carried connection has its unread bytes after the move's own restore, and is reset after any other.
+func TestOnlyOneRestoreGetsACarriedConnection(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "inet", "carried")
+	out.Expect("listening")
+	conn := dial(t, netNS(t, a))
+	fmt.Fprint(conn, "unread")
+	out.Expect("ready")
+	own, err := conn.(*net.TCPConn).File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer own.Close()
+	a.Tree.Carry(&sockets.Carry{Relayed: []sockets.End{{FD: int(own.Fd()), Note: []byte("note")}}})
+	a.Hold()
+
+	a.Reboot()
+	a.Tree.Receive(t.Context())
+	if err := a.Tree.Restore(t.Context(), a.Last.State, a.Store); err != nil {
+		t.Fatal(err)
+	}
+	ends := a.Tree.Arrived()
+	if len(ends) != 1 || string(ends[0].Note) != "note" {
+		t.Fatalf("got the ends %v, want the one with its note", ends)
+	}
+	arrived := os.NewFile(uintptr(ends[0].FD), "arrived")
+	defer arrived.Close()
+	if err := a.Tree.Resume(); err != nil {
+		t.Fatal(err)
+	}
+	out.Send("original\n")
+	if got, err := io.ReadAll(arrived); string(got) != "said unread" || err != nil {
+		t.Errorf("got %q and %v, want what the program wrote before the cut and after it", got, err)
+	}
+
+	a.Failover()
+	out.Send("restored\n")
+	out.Succeed()
+}
+
 func echo(t testing.TB, ns *os.File, text string, wait bool) error {
 	conn, err := network.Dial(t.Context(), ns, 7000)
 	if err != nil {

@@ -204,6 +204,20 @@ static void outside(void) {
 	CHECK(poll(&(struct pollfd){l, POLLIN}, 1, 0) == !restored);
 }
 
+static void carried(void) {
+	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
+	char c;
+	say("listening");
+	int s = take(l);
+	await(s, POLLIN), put(s, "said ");
+	if (hold()) {
+		FAILS(read(s, &c, 1), ECONNRESET);
+		return;
+	}
+	CHECK(got(s, "unread"));
+	put(s, "unread");
+}
+
 static void server(void) {
 	int l = bound(SOCK_STREAM, inet("127.0.0.1", 7000));
 	CHECK(!listen(l, 128));
@@ -363,6 +377,6 @@ int main(int argc, char **argv) {
 	SCENE(families) SCENE(full_buffers) SCENE(large_backlog) SCENE(corked) SCENE(closing) SCENE(unconnected)
 	SCENE(accept_queue) SCENE(shared_port) SCENE(options) SCENE(datagrams) SCENE(multicast) SCENE(netlink)
 	SCENE(outside) SCENE(server) SCENE(own_clients) SCENE(unaccepted_bytes) SCENE(closed_sender)
-	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp)
+	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp) SCENE(carried)
 	return 2;
 }
