@@ -78,6 +78,10 @@ func filter() program {
 	refuse := func(nr uint32, errno unix.Errno, commands ...uint32) program {
 		return when(bpf.JumpEqual, []uint32{nr}, load(dataArgs+8), when(bpf.JumpEqual, commands, answer(errno)), allow)
 	}
+	options := func(level uint32, errno unix.Errno, names ...uint32) program {
+		return when(bpf.JumpEqual, []uint32{level}, load(dataArgs+2*8), when(bpf.JumpEqual, names, answer(errno)), allow)
+	}
+	bySource := []uint32{unix.MCAST_JOIN_SOURCE_GROUP, unix.MCAST_BLOCK_SOURCE, unix.MCAST_MSFILTER}
 	return slices.Concat(
 		load(dataArch),
 		// A 32-bit program could not even exit, so it ends at its first call. A 64-bit one may probe for such calls.
@@ -93,6 +97,13 @@ func filter() program {
 		refuse(unix.SYS_FCNTL, unix.EINVAL, unix.F_NOTIFY),
 		// The keys of encrypted directories would not be saved.
 		refuse(unix.SYS_IOCTL, unix.EOPNOTSUPP, unix.FS_IOC_SET_ENCRYPTION_POLICY, unix.FS_IOC_ADD_ENCRYPTION_KEY),
+		// Nor would those of kernel TLS, or a multicast group's filter by source.
+		when(bpf.JumpEqual, []uint32{unix.SYS_SETSOCKOPT},
+			load(dataArgs+8),
+			options(unix.SOL_TCP, unix.ENOENT, unix.TCP_ULP),
+			options(unix.SOL_IP, unix.ENOPROTOOPT, slices.Concat(bySource, []uint32{unix.IP_ADD_SOURCE_MEMBERSHIP, unix.IP_BLOCK_SOURCE, unix.IP_MSFILTER})...),
+			options(unix.SOL_IPV6, unix.ENOPROTOOPT, bySource...),
+			allow),
 		when(bpf.JumpGreaterThan, []uint32{lastReviewed}, answer(unix.ENOSYS)),
 		when(bpf.JumpEqual, absent, answer(unix.ENOSYS)),
 		when(bpf.JumpEqual, forbidden, answer(unix.EPERM)),

@@ -173,6 +173,9 @@ static void multicast(void) {
 	int u = bound(SOCK_DGRAM, inet("::", 7000));
 	struct ip_mreqn v4 = {inet("239.1.2.3", 0).v4.sin_addr, .imr_ifindex = 1};
 	struct ipv6_mreq v6 = {inet("ff05::7", 0).v6.sin6_addr, 1};
+	// What could not be saved is not to be had.
+	FAILS(setsockopt(u, SOL_IP, IP_ADD_SOURCE_MEMBERSHIP, &(struct ip_mreq_source){v4.imr_multiaddr}, sizeof(struct ip_mreq_source)), ENOPROTOOPT);
+	FAILS(setsockopt(fresh().c, SOL_TCP, TCP_ULP, "tls", 3), ENOENT);
 	CHECK(!setsockopt(u, SOL_IP, IP_ADD_MEMBERSHIP, &v4, sizeof v4) && !setsockopt(u, SOL_IPV6, IPV6_JOIN_GROUP, &v6, sizeof v6));
 	hold();
 	CHECK(!setsockopt(u, SOL_IP, IP_DROP_MEMBERSHIP, &v4, sizeof v4) && !setsockopt(u, SOL_IPV6, IPV6_LEAVE_GROUP, &v6, sizeof v6));
