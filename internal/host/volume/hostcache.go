@@ -98,7 +98,9 @@ func (c *hostCache) tend() error {
 				return os.NewSyscallError("evict blocks", err)
 			}
 			debug.FreeOSMemory() // a quiet server would keep the buffers of its last burst
-			unmapProgram()
+			if !policy.used {
+				unmapProgram()
+			}
 		}
 	}
 }

@@ -4,14 +4,13 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
-// unmapProgram lets go of the program's pages that were mapped while the server started, nearly none of
-// which it needs again. The host's cache keeps them for as long as it has no better use for the memory.
-var unmapProgram = sync.OnceFunc(func() {
+// unmapProgram lets go of the program's pages that were mapped while the server started or was busy, nearly
+// none of which it needs at rest. The host's cache keeps them for as long as it has no better use for the memory.
+func unmapProgram() {
 	maps, _ := os.ReadFile("/proc/self/maps")
 	for line := range strings.Lines(string(maps)) {
 		var start, end uintptr
@@ -21,4 +20,4 @@ var unmapProgram = sync.OnceFunc(func() {
 		}
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_DONTNEED)
 	}
-})
+}

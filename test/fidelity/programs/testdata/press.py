@@ -37,12 +37,6 @@ def stop() -> None:
         time.sleep(0.05)
         states = {read(path).rpartition(") ")[2][:1] for pid in others() for path in glob.glob(f"/proc/{pid}/task/*/stat")}
         calm = 0 if "R" in states else calm + 1
-        # A checkpoint waits for these to pass (see docs/fidelity.md), which they never would.
-        unaccepted = any(line.split()[5] == "02" for line in read("/proc/net/unix").splitlines()[1:])
-        if unaccepted or "D" in states:
-            os.kill(-1, signal.SIGCONT)
-            time.sleep(0.01)
-            calm = 0
 
 
 def limit_descriptors() -> None:
