@@ -176,7 +176,7 @@ func runningActors(ctx context.Context) (map[string]rescue.Instance, error) {
 		if err != nil {
 			return running, err
 		}
-		if m.State == "running" && m.Usage != nil { // Usage comes from the instance itself.
+		if (m.State == "running" || m.State == "moving") && m.Usage != nil { // Usage comes from the instance itself.
 			running[m.Id] = rescue.Instance{Node: m.Node, Epoch: m.Epoch, Generation: m.Generation}
 		}
 	}

@@ -1,6 +1,9 @@
 package snapshot
 
-import "context"
+import (
+	"cmp"
+	"context"
+)
 
 // Skipped is how far [Repo.Skip] moves an actor's epoch and generation.
 const Skipped = 1_000_000
@@ -13,12 +16,18 @@ func (r *Repo) Skip(ctx context.Context, id string) (Head, error) {
 		if h.State == Removed {
 			return errDone
 		}
-		h.Epoch += Skipped
+		// The lost writes may have begun any of the skipped epochs, on any worker.
+		h.Epoch += Skipped - 1
+		h.lose(h.Latest())
+		loss := &h.Losses[len(h.Losses)-1]
+		loss.Node = cmp.Or(loss.Node, "an unknown worker")
+		h.Epoch++
 		if latest := h.Latest(); h.Generation > 0 {
 			h.Generation += Skipped - 1
 			latest.Name = ""
 			h.push(latest)
 		}
+		h.Abandoned = h.owned()
 		return nil
 	})
 }

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 func TestARollbackKeepsItsTargetAndTheHistoryAroundIt(t *testing.T) {
@@ -44,5 +47,16 @@ func TestFailedRestoresDoNotCrowdOutTheLossBeforeThem(t *testing.T) {
 	}
 	if n := len(h.Losses); n != maxLosses || h.Losses[0].Epoch != 1 || h.Losses[n-1].Epoch != 20 {
 		t.Errorf("the head remembers %+v", h.Losses)
+	}
+}
+
+func TestASkipIsALossOfEveryEpochBeforeIt(t *testing.T) {
+	repo := NewRepo(blobtest.NewMemory())
+	_, err := repo.Create(bg, "a", spec.Actor{}, Owner{Node: "w", Lease: "1"})
+	must(t, err)
+	h, err := repo.Skip(bg, "a")
+	must(t, err)
+	if len(h.Losses) != 1 || h.Losses[0].Requested() || h.Losses[0].Epoch != h.Epoch-1 || h.Epoch != 1+Skipped {
+		t.Errorf("in epoch %d the head remembers %+v", h.Epoch, h.Losses)
 	}
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -56,14 +57,15 @@ func (svc describeService) Losses(ctx context.Context, req *connect.Request[v1.L
 	return connect.NewResponse(res), group.Wait()
 }
 
-// dated returns when a loss was, as late as this leader can tell, or zero if the only clock that saw it is ahead of this one.
+// dated returns when a loss was. Only for one whose end this leader has not seen does it go by another machine's clock, and returns zero if that is ahead.
 func (svc describeService) dated(id string, l snapshot.Loss) (at time.Time) {
 	if l.At.Before(time.Now()) {
 		at = l.At
 	}
 	svc.look(func(time.Duration) {
-		if of := svc.strays[l.Node]; of != nil && of.actors[id].epoch == l.Epoch && of.actors[id].at.After(at) {
-			at = of.actors[id].at
+		s := cmp.Or(svc.strays[l.Node], &straysOfNode{}).actors[id]
+		if s.epoch == l.Epoch && (s.taken || s.at.After(at)) {
+			at = s.at
 		}
 	})
 	return at

@@ -111,21 +111,26 @@ type straysOfNode struct {
 type stray struct {
 	epoch uint64
 	at    time.Time
+	// taken says that at is when its successor ran, and not when its head was read.
+	taken bool
 }
 
-// note takes what a command has read. H may be nil.
-func (all strays) note(id string, h *placement.Head) {
-	if h == nil || h.Owner.Node == "" {
+// note takes the result of a command that has read a head, or taken it from its owner.
+func (all strays) note(c placement.Command, r placement.Result) {
+	node, seen := c.From.Node, stray{epoch: c.Epoch, at: time.Now(), taken: true}
+	if r.Head != nil {
+		node, seen.epoch, seen.taken = r.Head.Owner.Node, r.Head.Epoch, false
+	}
+	if node == "" || r.Head == nil && (c.Kind != placement.Start || r.Outcome != placement.Done) {
 		return
 	}
-	of := all[h.Owner.Node]
+	of := all[node]
 	if of == nil || time.Since(of.last) > patience {
 		maps.DeleteFunc(all, func(_ string, s *straysOfNode) bool { return time.Since(s.last) > patience })
 		of = &straysOfNode{actors: map[string]stray{}}
-		all[h.Owner.Node] = of
+		all[node] = of
 	}
-	of.last = time.Now()
-	of.actors[id] = stray{h.Epoch, of.last}
+	of.last, of.actors[c.ID] = seen.at, seen
 }
 
 // since gives the actors that were found to be a worker's after some time, and the epochs that they had there.
