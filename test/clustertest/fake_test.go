@@ -42,6 +42,8 @@ type fakeHost struct {
 	repo *snapshot.Repo
 	// broken makes every start fail, and unsavable every checkpoint.
 	broken, unsavable atomic.Bool
+	// cursed has the IDs of the actors whose starts alone fail.
+	cursed sync.Map
 	// delivered counts the requests that reached an actor and got no reply.
 	delivered atomic.Int32
 	// slow, while it is locked, holds up all that reads a generation, and reading counts those.
@@ -102,7 +104,7 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 	if head.Spec.Args[0] == "missing" {
 		return nil, &actor.StartError{Err: errors.New("missing: no such command")}
 	}
-	if h.broken.Load() {
+	if _, cursed := h.cursed.Load(head.ID); cursed || h.broken.Load() {
 		return nil, errors.New("the disk is on fire")
 	}
 	if err := h.read(ctx); err != nil {

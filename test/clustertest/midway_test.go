@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -66,4 +67,16 @@ func TestAListingGoesOnAfterAName(t *testing.T) {
 	equal(t, names("", 2), "w1-0 w1-1 ")
 	equal(t, names("w1-1", 2), "w1-2 w1-3 ")
 	equal(t, names("w1-3", 2)+names("w1-2x", 0)+names("x", 0), "w1-4 w1-3 w1-4 ")
+}
+
+func TestAnActorThatCannotBeRestoredSaysWhyAndCanBeForked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	url := c.run("a", "w1")
+	equal(t, c.get(url+"/add"), "1")
+	must(c.Checkpoint(c.ctx, "a", ""))(t)
+	c.nodes["w2"].host.cursed.Store(c.inspect("a").Id, nil)
+	c.kill("w1")
+	c.eventually("it says why", func() bool { return strings.Contains(c.inspect("a").Reason, "on fire") })
+	equal(t, c.get(must(c.Fork(c.ctx, "a", "b", 0))(t).Urls[httpPort]+"/count"), "1")
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -38,11 +40,9 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 	}
 	return svc.create(ctx, try, actor, "", req.RequestId, func(id string, actor spec.Actor) error {
 		if generation == 0 && req.Template == "" {
-			saved, err := svc.checkpoints.checkpoint(ctx, parent.ID, "")
-			if err != nil {
+			if generation, err = svc.present(ctx, parent.ID); err != nil {
 				return err
 			}
-			generation = saved.Generation
 		}
 		// Forks that raced for their parent's head would each swap it many times.
 		end, err := svc.headTurns.take(ctx, parent.ID)
@@ -75,4 +75,27 @@ func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h sna
 		err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has not been saved yet: try again", name)
 	}
 	return h, req.Generation, err
+}
+
+// present returns a generation that holds the present state of an actor. For one whose restores fail, that is its newest.
+func (svc createService) present(ctx context.Context, id string) (uint64, error) {
+	var stuck bool
+	svc.look(func(now time.Duration) {
+		v, _ := svc.sched.View(now, id)
+		stuck = v.Failures > 0 && v.Address == ""
+	})
+	if stuck {
+		_, err := svc.watch(ctx, id, func(v placement.View) (bool, error) {
+			done, err := settled(v)
+			return done || v.State == placement.StatePending, err
+		})
+		if err != nil {
+			return 0, err
+		}
+		if h, err := svc.headOf(ctx, id); err == nil && h.State == snapshot.Active && h.Owner == (snapshot.Owner{}) {
+			return h.Generation, nil
+		}
+	}
+	saved, err := svc.checkpoints.checkpoint(ctx, id, "")
+	return saved.GetGeneration(), err
 }
