@@ -46,5 +46,5 @@ An actor at its limit of 4,096 processes took 20 s to be refused, because the cu
 Restoring 4,000 threads took 9.6 s and 400 took 0.5 s, probably because the idle tracer polled all its threads every 20 ms. It now spends at most a twentieth of its time so, and 4,000 took 3.5 s.
 Semaphores' undo values took calls for each pair of a process and a semaphore, and are now read from the kernel. Timers are made under their old ids, where before every id up to the highest was made and deleted.
 
-A process takes some 25 stops to restore, and all belonged to one tracer. They are now handed to up to eight. At a load of 160, 1,200 processes then took 6 s; before these changes, at a load of 35, they took 6 to 13 s.
+A process takes some 25 stops to restore, and all belonged to one tracer. They are now handed to up to eight. In three alternating runs at a load of 125, 120 programs took 0.41 to 0.64 s, against 0.84 to 0.97 s with one tracer. 1,200 still take 6 to 8 s at that load.
 `go test ./internal/engine -run '^$' -bench Growth -benchtime 1x` times each kind at its usual count and at ten times that.

@@ -18,6 +18,7 @@ The kernel has no call that sets a start time or a task's processor time.
 
 Only restored processes get the mount, and the kernel removes it with the process. The worker reads the real line and changes one field. A file's inode number holds
 its pid and start time, so neither the server nor the next cut keeps any state. Init holds the connection: while the worker restarts, reads wait.
+A read from Python took 0.5 ms against 0.02 ms, at a load of over 100.
 The sandbox's clock offset is a whole number of ticks, or a start time converted from the host's would be off by one at random.
 
 ## Processor time
