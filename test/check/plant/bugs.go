@@ -107,7 +107,7 @@ var Bugs = []Bug{
 		"internal/store/groups/host.go", "r.barrier(ctx)", "ctx.Err()",
 	}}},
 
-	{"ack-of-abandoned", judge.Durable, history.Large, times(2, "death", "power-cut"), []Edit{{
+	{"ack-of-abandoned", judge.Durable, history.Plain, times(8, "death-in-call"), []Edit{{
 		"internal/control/controller/checkpoint.go", "err == nil && h.Abandoned", "false",
 	}}},
 	{"short-patch", judge.Whole, history.Large, times(1, "calm", "death"), []Edit{

@@ -42,10 +42,13 @@ func (r *Recorder) Move(ctx context.Context, n int, to string) {
 // Nap tries to suspend the nth actor, and then has it run again.
 func (r *Recorder) Nap(ctx context.Context, n int) error {
 	name := r.actor(n).name
-	_ = r.Handover(ctx, history.Handover{Verb: "suspend", Actor: name}, func(ctx context.Context) error {
+	failed := r.Handover(ctx, history.Handover{Verb: "suspend", Actor: name}, func(ctx context.Context) error {
 		_, err := r.api.Suspend(ctx, name)
 		return err
 	})
+	if failed != nil { // It may rest in a generation that lacks work, which no checkpoint may vouch for.
+		r.Checkpoint(ctx, n)
+	}
 	return r.insist(ctx, "resume "+name, func(ctx context.Context) error {
 		_, err := r.api.Resume(ctx, name)
 		return err
