@@ -123,7 +123,7 @@ var Bugs = []Bug{
 		"internal/node/relay/gate.go", "result <- d.actor.SaveMoment(waiting, moment)", "go d.actor.SaveMoment(ctx, moment+1)\nresult <- nil",
 	}}},
 	{"reply-rides-older-cut", judge.Answered, history.DurableReplies, times(2, "death"), []Edit{{
-		"internal/node/actor/durable.go", "if m < h.saved {", "if m <= h.saved && m > 0 {",
+		"internal/node/actor/durable.go", "if m < h.saved {", "if m <= h.saved && h.saved > 0 {",
 	}}},
 	{"socket-before-commit", judge.SelfSaved, history.SelfSaving, times(1, "calm", "death"), []Edit{{
 		"internal/node/actor/socket.go", "generation, err := in.Checkpoint(r.Context(), label)",
