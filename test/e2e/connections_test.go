@@ -446,6 +446,37 @@ func TestWithoutAnEgressNodeThatAnswersAnActorConnectsDirectly(t *testing.T) {
 	must(t, errors.Join(far.Close(), <-drained))
 }
 
+// Every move finds the program in the middle of making or closing some connection.
+func TestConnectionsThatBeginDuringAMove(t *testing.T) {
+	const dialer = `
+import os, socket, threading
+def dial():
+    while not os.path.exists("stop"):
+        with socket.create_connection(("198.51.100.2", 8000), timeout=60) as c:
+            c.sendall(b"hello")
+            assert c.recv(5, socket.MSG_WAITALL) == b"hello"
+threads = [threading.Thread(target=dial) for _ in range(8)]
+[t.start() for t in threads]
+[t.join() for t in threads]
+print("stopped")`
+	for _, flag := range []string{"--direct", "--direct=false"} {
+		t.Run(flag, func(t *testing.T) {
+			c := localtest.Start(t, "--workers=2", flag)
+			networktest.Echo(t, c.World.Outside, netip.AddrPortFrom(networktest.Public, 8000))
+			c.Run("run", "--name=a", "--", "python3", "-uc", dialer)
+			for range 5 {
+				c.Run("exec", "a", "--", "sleep", "1.1") // A first packet that was dropped is sent again after a second.
+				c.Run("move", "a")
+			}
+			c.Run("exec", "-d", "a", "--", "touch", "stop")
+			awaitOutput(c, "stopped")
+			if log, err := c.Command(t.Context(), "logs", "a").CombinedOutput(); err != nil || bytes.Contains(log, []byte("Error")) {
+				t.Errorf("a connection has failed (%v):\n%s", err, log)
+			}
+		})
+	}
+}
+
 func awaitEcho(t *testing.T, conn net.Conn) {
 	t.Helper()
 	must(t, conn.SetDeadline(time.Now().Add(localtest.Patience)))
