@@ -45,6 +45,7 @@ a packet's pages can be found only from the kernel's randomised layout. But one 
 descriptor, and the direct map begins at one of a few multiples of 1 GiB. A walk without locks is safe if nothing can take a packet out, so it is used only for Unix
 and UDP queues of a stopped actor, and for TCP bytes that have all arrived. It also shows the empty datagrams that a peek hides.
 A descriptor that is only in such a message still blocks the cut: nothing but `recvmsg` turns a `struct file` into one.
+A pipe's end is the exception, and Python's forkserver passes those: it is opened again through the other end, with the flags that the kernel shows.
 
 Connections from outside never
 starve a cut: they carry a mark, and are left out.

@@ -48,6 +48,8 @@ type capture struct {
 	scratch  []byte
 
 	described map[uint64]func() (int, error) // how to get a descriptor, by the address of its description
+	pipes     map[uint64]func() (int, error) // the same for an end of a pipe, by the address of its inode
+	reopened  []int
 	unixTable map[uint64]*unixEntry
 	unix      []*unixSocket
 	tcp       []*tcpSocket
@@ -84,6 +86,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 		c.enqueue(s)
 	}
 	defer func() {
+		closeAll(c.reopened)
 		for _, fd := range c.inFlight {
 			unix.Close(fd)
 		}

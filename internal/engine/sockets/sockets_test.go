@@ -58,7 +58,7 @@ func TestScenes(t *testing.T) {
 	}
 	for program, scenes := range map[string]string{
 		"unix": "full_stream boundaries peek_offset names accept_queue senders credentials in_flight closed_peers " +
-			"unaccepted_bytes unaccepted_kinds own_peeks last_rights released_mark empty_datagram empty_in_flight",
+			"unaccepted_bytes unaccepted_kinds unaccepted_pipes own_peeks last_rights released_mark empty_datagram empty_in_flight",
 		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port " +
 			"options datagrams multicast netlink unaccepted_bytes unaccepted_shared empty_udp closed_sender",
 	} {

@@ -3,6 +3,7 @@ package sockets
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"strconv"
 
@@ -85,7 +86,7 @@ func (c *capture) readUnixQueue(q *queueReader, sock, inode uint64) (pieces []pi
 }
 
 // findFiles returns a descriptor for each file in a message's list. Only a
-// receiver is given new ones, so they must be found among the actor's own.
+// receiver is given new ones, so they must be found among the actor's own, or be pipes that it has an end of.
 func (c *capture) findFiles(q *queueReader, list, inode uint64) (fds []int, err error) {
 	if c.described == nil {
 		if err := c.listDescriptions(q); err != nil {
@@ -93,7 +94,13 @@ func (c *capture) findFiles(q *queueReader, list, inode uint64) (fds []int, err 
 		}
 	}
 	for i := range q.Number(list+q.fileCount, 2) {
-		take := c.described[q.Pointer(list+q.files+8*i)]
+		file := q.Pointer(list + q.files + 8*i)
+		if other := c.pipes[q.Pointer(file+q.fileInode)]; c.described[file] == nil && other != nil {
+			if err := c.reopenPipe(file, int(q.Number(file+q.fileFlags, 4)), other); err != nil {
+				return fds, err
+			}
+		}
+		take := c.described[file]
 		if take == nil {
 			return fds, c.backlog(inode, "a descriptor that no process holds, in a message that cannot be peeked at")
 		}
@@ -106,8 +113,26 @@ func (c *capture) findFiles(q *queueReader, list, inode uint64) (fds []int, err 
 	return fds, nil
 }
 
+// reopenPipe makes a description that stands for a pipe's end which is only in flight. Its flags are
+// all that such an end has of its own, and one more of its kind changes nothing for the other end.
+func (c *capture) reopenPipe(file uint64, flags int, takeOther func() (int, error)) error {
+	other, err := takeOther()
+	if err != nil {
+		return err
+	}
+	defer unix.Close(other)
+	fd, err := unix.Open(fdPath(other), flags&unix.O_ACCMODE|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open a pipe that is in flight: %w", err)
+	}
+	c.reopened = append(c.reopened, fd)
+	c.described[file] = func() (int, error) { return unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) }
+	_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags&^unix.O_ASYNC)
+	return err
+}
+
 func (c *capture) listDescriptions(q *queueReader) error {
-	c.described = map[uint64]func() (int, error){}
+	c.described, c.pipes = map[uint64]func() (int, error){}, map[uint64]func() (int, error){}
 	for _, p := range c.procs {
 		entries, err := os.ReadDir(p.Path("fd"))
 		if err != nil {
@@ -119,7 +144,11 @@ func (c *capture) listDescriptions(q *queueReader) error {
 			if err != nil {
 				return errors.Join(errName, err)
 			}
-			c.described[q.File(fd)] = func() (int, error) { return p.TakeFD(number) }
+			file := q.File(fd)
+			c.described[file] = func() (int, error) { return p.TakeFD(number) }
+			if _, err := unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0); err == nil {
+				c.pipes[q.Pointer(file+q.fileInode)] = c.described[file]
+			}
 			unix.Close(fd)
 		}
 	}

@@ -222,6 +222,19 @@ static void unaccepted_kinds(void) {
 	CHECK(got(s = take(packets), "one") && got(s, "") && got(s, "three") && talk(c, s));
 }
 
+// As a client of Python's forkserver does: it passes one end of each of two pipes, and closes those.
+static void unaccepted_pipes(void) {
+	int l = listener(SOCK_STREAM, local("@server")), c = dial(SOCK_STREAM, local("@server")), in[2], out[2];
+	CHECK(!pipe(in) && !pipe(out) && !fcntl(out[1], F_SETFL, O_NONBLOCK));
+	put(in[1], "task"), put_fd(c, "i", in[0]), put_fd(c, "o", out[1]);
+	close(in[0]), close(out[1]), close(c);
+	hold();
+	int s = take(l), reader = got_fd(s, "i"), writer = got_fd(s, "o");
+	CHECK(!(fcntl(reader, F_GETFL) & O_NONBLOCK) && fcntl(writer, F_GETFL) & O_NONBLOCK && got(reader, "task"));
+	put(writer, "result"), close(writer), close(in[1]);
+	CHECK(got(out[0], "result") && got(out[0], "") && got(reader, ""));
+}
+
 static void empty_datagram(void) {
 	int s[2];
 	pair(SOCK_DGRAM, s);
@@ -297,6 +310,6 @@ int main(int argc, char **argv) {
 	CHECK(!chdir("/tmp"));
 	SCENE(full_stream) SCENE(boundaries) SCENE(peek_offset) SCENE(names) SCENE(accept_queue)
 	SCENE(senders) SCENE(credentials) SCENE(in_flight) SCENE(closed_peers) SCENE(unaccepted_bytes) SCENE(empty_datagram)
-	SCENE(empty_in_flight) SCENE(own_peeks) SCENE(last_rights) SCENE(inherited_mark) SCENE(released_mark) SCENE(unaccepted_kinds)
+	SCENE(empty_in_flight) SCENE(own_peeks) SCENE(last_rights) SCENE(inherited_mark) SCENE(released_mark) SCENE(unaccepted_kinds) SCENE(unaccepted_pipes)
 	return 2;
 }
