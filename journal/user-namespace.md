@@ -47,7 +47,8 @@ The price:
 - Some kernels name a file mapped from nested overlays by its inner path. By the kernel's history this
   began in 6.7. We took it to be fixed in 6.16 and refused such kernels, until no actor would start on
   6.18.44. Now a start maps one file and notes the mount that the kernel shows it on, and the engine puts
-  the missing prefix back. The actor's own `/proc/self/maps` still says `/bin/cat` for `/usr/bin/cat` there.
+  the missing prefix back. Later that file came to lie above the inner overlay, so nothing was noted. `/bin` and `/lib` hid it, being links into `/usr`, until a cut caught
+  `/etc/ld.so.cache` mapped and could not be restored. The inner overlay is now known by its device. The actor's own `/proc/self/maps` still says `/bin/cat` for `/usr/bin/cat` there.
 - Mounts below a system directory, such as a separate `/usr/local`, are not shown.
 
 ## Layout

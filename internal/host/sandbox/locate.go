@@ -34,9 +34,10 @@ type mount struct {
 	// HostDevice is set only by the release before, whose sandboxes outlive an upgrade. It is the
 	// device of the files that began in an overlay's lower layer, and Device that of directories.
 	HostDevice uint64 `json:",omitempty"`
-	// InnerID is the mount on which the kernel shows mappings of those files, if it is
-	// not ID. Linux 6.18, for one, shows them on the inner overlay, without Path in their names.
-	InnerID uint64
+	// InnerDevice is that of the overlay under this one. Linux 6.18, for one, shows mappings of the
+	// host's files there, without Path in their names. The release before knew it by the mount, InnerID.
+	InnerDevice uint64
+	InnerID     uint64 `json:",omitempty"`
 	// Since is when an overlay was mounted.
 	Since time.Time
 }
@@ -51,7 +52,7 @@ func (s *Sandbox) Locate(fd int) (place Place, inode uint64, err error) {
 	}
 	for _, m := range s.state.Mounts {
 		switch {
-		case m.isInner(st.Mnt_id):
+		case m.isInner(&st):
 			return OnHost, 0, nil
 		case m.ID != st.Mnt_id:
 		case m.Upper == "":
@@ -72,7 +73,9 @@ func (m mount) beganBelow(st *unix.Statx_t) bool {
 	return st.Ino > math.MaxUint32 || m.HostDevice == unix.Mkdev(st.Dev_major, st.Dev_minor)
 }
 
-func (m mount) isInner(id uint64) bool { return m.InnerID != 0 && m.InnerID == id }
+func (m mount) isInner(st *unix.Statx_t) bool {
+	return m.InnerID != 0 && m.InnerID == st.Mnt_id || m.InnerDevice != 0 && m.InnerDevice == unix.Mkdev(st.Dev_major, st.Dev_minor)
+}
 
 // MissingPrefix returns what the kernel has left out at the start of the name of fd,
 // which may have come from /proc/PID/map_files.
@@ -82,7 +85,7 @@ func (s *Sandbox) MissingPrefix(fd int) (string, error) {
 		return "", fmt.Errorf("locate file: %w", err)
 	}
 	for _, m := range s.state.Mounts {
-		if m.isInner(st.Mnt_id) {
+		if m.isInner(&st) {
 			return m.Path, nil
 		}
 	}

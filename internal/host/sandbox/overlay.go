@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"strings"
 	"time"
 
@@ -197,7 +196,7 @@ func (m *mount) examine(path string) error {
 		return err
 	}
 	defer f.Close()
-	var opened, mapped unix.Statx_t
+	var opened unix.Statx_t
 	var fs unix.Statfs_t
 	if err := errors.Join(unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &opened), unix.Fstatfs(int(f.Fd()), &fs)); err != nil {
 		return err
@@ -207,17 +206,9 @@ func (m *mount) examine(path string) error {
 	}
 	m.Device = unix.Mkdev(opened.Dev_major, opened.Dev_minor)
 
-	mapping, err := unix.Mmap(int(f.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_PRIVATE)
-	if err != nil {
-		return err
-	}
-	start := reflect.ValueOf(mapping).Pointer()
-	link := fmt.Sprintf("/proc/self/map_files/%x-%x", start, start+uintptr(len(mapping)))
-	if err := errors.Join(unix.Statx(unix.AT_FDCWD, link, 0, unix.STATX_MNT_ID, &mapped), unix.Munmap(mapping)); err != nil {
-		return fmt.Errorf("examine a mapped file: %w", err)
-	}
-	if mapped.Mnt_id != opened.Mnt_id {
-		m.InnerID = mapped.Mnt_id
-	}
-	return nil
+	// With one file system under it, all of the inner overlay has the device of its root.
+	var inner unix.Stat_t
+	err = unix.Stat(benchPath("public", m.Path), &inner)
+	m.InnerDevice = inner.Dev
+	return err
 }

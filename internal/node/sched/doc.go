@@ -29,6 +29,8 @@ const (
 	small = 4 << 20
 	// A window is within these bounds, and holds packsInWindow packs.
 	narrowest, widest, packsInWindow = 2 << 20, 64 << 20, 4
+	// Fetches may go wider: many restores come at once, and nothing small suffers.
+	widestFetch = 256 << 20
 	// A window shrinks when transfers take this much longer than the quickest, and than their bytes need at streamRate.
 	uploadDelay, fetchDelay = 100 * time.Millisecond, time.Second
 	streamRate              = 40e6

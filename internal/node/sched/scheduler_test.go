@@ -57,7 +57,7 @@ func TestALinkLetsSmallTransfersPassAndRefusesWhenStuck(t *testing.T) {
 			}
 			return leave
 		}
-		full := enter(ctx, widest, nil, 0)
+		full := enter(ctx, widestFetch, nil, 0)
 		enter(ctx, 1000, nil, 0)(blob.Broken)
 		enter(ctx, 8<<20, ErrOverloaded, stuck)
 		limited, cancel := context.WithTimeout(ctx, time.Second)

@@ -28,8 +28,8 @@ type Transfer struct {
 // where they have an order, and not in the link or the store. It follows their delay.
 type Window struct {
 	// delay is the queueing that it aims at.
-	delay time.Duration
-	size  float64
+	delay        time.Duration
+	size, widest float64
 	// quickest is the store's own latency, and usual a running average with the queueing.
 	quickest, usual time.Duration
 	flying          [ranks]int
@@ -37,10 +37,10 @@ type Window struct {
 }
 
 // NewUploads returns a window that keeps commits quick.
-func NewUploads() *Window { return &Window{delay: uploadDelay, size: widest} }
+func NewUploads() *Window { return &Window{delay: uploadDelay, size: widest, widest: widest} }
 
 // NewFetches returns a window that keeps fetches from timing out.
-func NewFetches() *Window { return &Window{delay: fetchDelay, size: widest} }
+func NewFetches() *Window { return &Window{delay: fetchDelay, size: widestFetch, widest: widestFetch} }
 
 // Uplink describes the window to a [Plan].
 func (w *Window) Uplink() Uplink { return Uplink{Window: int(w.size), Full: len(w.waiting[Small]) > 0} }
@@ -103,5 +103,5 @@ func (w *Window) Done(t *Transfer, took time.Duration, overloaded bool) {
 		queued := took - w.quickest - time.Duration(float64(t.Size)/streamRate*float64(time.Second))
 		change = min(max(1-float64(queued)/float64(w.delay), -0.5), 1)
 	}
-	w.size = min(max(w.size+change*weight, narrowest), widest)
+	w.size = min(max(w.size+change*weight, narrowest), w.widest)
 }
