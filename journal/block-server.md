@@ -34,11 +34,12 @@ benchmark's agents read all their files at random.
 
 ## Memory
 
-Twelve small actors on one worker of a local cluster, 28 s after their start and 28 s after a drain had restored them. MiB for each block server, one run:
+24 small actors on one worker of a local cluster, 45 s after their start. MiB for each actor, one run:
 
-| Build | Resident, new | Resident, restored | Proportional, new | Proportional, restored |
+| Build | Block server, resident | The same, proportional | The worker's growth | Resident in all |
 |---|---|---|---|---|
-| 5cecbc3 | 43.1 | 42.4 | 10.7 | 9.2 |
-| Now | 14.6 | 13.0 | 7.4 | 5.6 |
+| 5cecbc3 | 42.2 | 9.4 | 4.7 | 46.9 |
+| Now | 10.8 | 8.1 | 5.0 | 15.8 |
 
-Most of the fall in resident memory is the program's own pages, which all servers share and which a resting one now unmaps. The host gains only what the proportional columns show.
+Nearly all of the fall is the program's own pages, which all servers share and which a resting one now unmaps. The host gains only what the proportional column shows. For restored volumes that was
+9.2 before and 5.6 now, in a run of twelve. Unmapping after the first burst left 17.6 resident, since the collector reads the program's tables again.
