@@ -37,7 +37,7 @@ files, directories, empty pipes, eventfds and epoll entries. A path is that of t
 
 That is the second path that we had wanted to avoid. So the package's tests and the generator run both at every cut, and fail if they differ.
 
-The first version was hardly faster: the BPF library copied and allocated each request three times. The call is now made directly. Inotify's lines are parsed again only when their text changes.
+The first version was hardly faster: the BPF library copied and allocated each request three times. The call is now made directly. Linux 6.18 failed to set the reader up, probably because it lets no helper write into part of a request, so copies now go by way of the stack. Inotify's lines are parsed again only when their text changes.
 
 `BenchmarkPause`, the whole pause in ms as the medians of three alternating runs, on the same machine at a load average of 70 to 90:
 

@@ -39,6 +39,9 @@ numbers while the lease ran out. Workers now watch one another, and plug a kille
 With `xino=on` an overlay shows its own device for everything, and the inode number of the layer in which a file began. Nested overlays overflow
 those bits unless the inner one has a single file system. So the masks moved to the outer overlay, and the inner one's second layer is for data only.
 
+That move broke Linux 6.18, which names a mapped host file by the inner overlay. A start had learnt that overlay's mount by mapping a probe among the masks, which were no longer in it. Tests on 7.3 could
+not show this, and on 6.18 the links `/bin` and `/lib` hid it until a cut caught `/etc/ld.so.cache` mapped: that generation could not be restored. The inner overlay is now known by its device, with no probe.
+
 A fixed device makes a new danger. On a host with other inode numbers, a library can have the number of another that the loader has mapped,
 and is then never loaded. So if any host file that the actor holds has another number, empty layers shift the high bits of all the host's.
 

@@ -54,7 +54,7 @@ The price:
 ## Layout
 
 `/` is the volume itself, so `/app`, `/tmp` and `/dev/shm` keep their inode and device numbers across a
-move. In the overlays those numbers can change. `/sys/fs/cgroup` is empty, because its layout differs
+move. The overlays [now do too](device-numbers.md), and for that the whiteouts have moved to the outer one. `/sys/fs/cgroup` is empty, because its layout differs
 between hosts and some runtimes keep its files open; a runtime that sizes its heap from there sees the
 host's memory.
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -125,9 +124,9 @@ func (a *assembly) mountSystemDirs() error {
 	}
 	return each(func(_ int, dir string) error {
 		m := mount{Path: dir, Upper: a.Root + privateDir + "/" + layerName(dir), Since: time.Now()}
-		err := m.examine(filepath.Join(newRoot, dir, a.probe))
+		err := m.examine()
 		a.mounts = append(a.mounts, m)
-		return errors.Join(err, os.Remove(filepath.Join(benchPath("mask", dir), a.probe)))
+		return err
 	})
 }
 
@@ -152,7 +151,7 @@ func (a *assembly) makeLowerLayers(dir string) error {
 	}
 	return errors.Join(
 		os.Mkdir(benchPath("public", dir), 0o755), os.Mkdir(benchPath("empty", dir), 0o755),
-		a.writeMask(dir, benchPath("mask", dir)), os.WriteFile(filepath.Join(benchPath("mask", dir), a.probe), nil, 0o644))
+		a.writeMask(dir, benchPath("mask", dir)))
 }
 
 func mountInner(dir string) error {
@@ -188,27 +187,17 @@ func (a *assembly) mountOuter(dir, spacers string, release func()) error {
 	})
 }
 
-// examine learns from a file in the overlay's lower layer how the kernel shows such
-// files, and checks that the overlay is as the actor needs it.
-func (m *mount) examine(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	var opened unix.Statx_t
+// examine notes an overlay's devices, and checks that it is as the actor needs it.
+func (m *mount) examine() error {
+	// With one file system under it, all of the inner overlay has the device of its root.
+	var outer, inner unix.Stat_t
 	var fs unix.Statfs_t
-	if err := errors.Join(unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &opened), unix.Fstatfs(int(f.Fd()), &fs)); err != nil {
+	if err := errors.Join(unix.Stat(newRoot+m.Path, &outer), unix.Stat(benchPath("public", m.Path), &inner), unix.Statfs(newRoot+m.Path, &fs)); err != nil {
 		return err
 	}
 	if fs.Flags&unix.ST_RDONLY != 0 { // the kernel's answer to a failure in the work directory
 		return errors.New("the overlay cannot write to the volume")
 	}
-	m.Device = unix.Mkdev(opened.Dev_major, opened.Dev_minor)
-
-	// With one file system under it, all of the inner overlay has the device of its root.
-	var inner unix.Stat_t
-	err = unix.Stat(benchPath("public", m.Path), &inner)
-	m.InnerDevice = inner.Dev
-	return err
+	m.Device, m.InnerDevice = outer.Dev, inner.Dev
+	return nil
 }

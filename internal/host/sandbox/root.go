@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,7 +39,7 @@ func assemble(p plan, pid int) ([]mount, error) {
 		return nil, err
 	}
 	defer userns.Close()
-	a := assembly{plan: p, userns: userns, probe: rand.Text()}
+	a := assembly{plan: p, userns: userns}
 	for _, step := range []func() error{a.mountVolume, a.mountSystemDirs, a.mountDev} {
 		if err := step(); err != nil {
 			return nil, err
@@ -53,7 +52,6 @@ type assembly struct {
 	plan
 	userns *os.File
 	mounts []mount
-	probe  string // names a file by which each overlay is examined
 }
 
 func (a *assembly) mountVolume() error {
