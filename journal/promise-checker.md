@@ -32,6 +32,20 @@ All local figures come from a shared 32-core VM.
 | A leader died as it committed a rollback, and the next committed it again. The actor had not run in between. | Once, with seed 235. | None yet. The docs state it, and the judge still reports it. |
 | The docs said that `checkpoint` always takes a new cut. For a suspended actor it returns the last generation. | Repeated generations during `down`. | The docs. The behaviour is safe. |
 
+Found after 5cecbc3, as the lifecycle, the short lease and connections were being written:
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| A worker that woke from a hang finished a stale rebuild, and ended the newer instance on the same kernel to get its device number. | A lost write with no fault on that worker, with seed 401. | Only a copy of a lower epoch is ended. |
+| A checkpoint or move that was held up on its way to a controller succeeded after a failover. The client had reported only the time between its attempts. | Promise 1 for four actors on separate machines, when a paused worker and a cut-off controller met; then promises 1 and 7 with `death-in-slow-call`. | Clients ask for losses after any call of over 250 ms. `slow-call-hides-loss` plants the bug. |
+| One start that could not finish on a worker without the store made the leader seal that worker's lease. | All its healthy actors went back by 12 s, with seed 413. | The worker gives up that one epoch. |
+| `node recover` fenced an actor that showed as moving, and recorded no loss. | A checkpoint that was waiting succeeded without 120 earlier writes, with seed 413. | It spares such an actor, and a fence records its loss. |
+| An upgraded HTTP connection that a death cut ended in good order. | In every run with a `streaming` actor. | The gateway resets it, also when it is killed itself. |
+| A forwarder waited two minutes for an actor that had failed over. | A drain of an empty worker hung for that long, with seed 405. | It gives up once the head shows the loss. |
+| An actor that filled its worker's disk cost a neighbour work. | Promise 10 with seed 403. It was known. | [The largest volume goes short first](worker-disk.md). |
+| A paused worker held the machine's lock on device numbers. | A local failover of 33 s, with seed 409. | Others wait for a stopped holder once, for 2 s. |
+| Controllers that had lost their disks answered a fork without URLs. | The checker could not reach the fork, with seed 410. | Such calls wait for a gateway. |
+
 ## Wrong guesses in the checker
 
 - It took that repeated generation for a violation. It now accepts one only between a suspension and the instance that begins from that very generation.
@@ -55,6 +69,13 @@ All local figures come from a shared 32-core VM.
 - It counted every block server as an instance. A move that is called off leaves one with no volume for up to four minutes, which ended seven runs as stuck. Such processes were seen in three
   live clusters, and inferred for the runs that ended. Only a server with a volume open now counts, for each worker by itself.
 - The planted `runs-after-last-cut` had gone stale: a new guard failed all its handovers. It now removes that guard too.
+- It let a move that failed with `aborted` explain the end of an instance, so a planted bug that ends the source when the target fails was missed unless a write fell into the gap.
+  A reported loss now needs a fault on that worker. The first form of that rule blamed a copy that had died with its worker's process before it ever ran, which the design allows.
+- On one kernel a standby for a living worker is only a rehearsal, so a planted stale copy was never kept. The bug now keeps it, as separate machines do.
+- Two planted bugs in the lease did nothing once the short lease had its own path, and one in durable replies made the worker save without end, which hid it.
+  The test that a bug's text still applies cannot tell; only `plant` can.
+- A disk that the worker does not share at all kills the greedy actor before any small neighbour needs a block, so that planted bug was replaced.
+- On separate machines the script that failed them restarted a worker before the old process had let go of its directory, and did not try again. The judge rightly called that stuck.
 
 ## Review of changed tests
 
@@ -81,6 +102,11 @@ The second review, of what changed after 5cecbc3:
 | `TestCallsWaitThroughAFailover`, `TestADrainEndsWithOneInstanceOfEachWhoeverDies` | Stricter. They expected success through a loss, and now expect `aborted` with its text. Every later assertion stands. |
 | The planned restart in `TestALiveWorkerIsNeitherFrozenNorFailedOver` waits 50 ms for its grant, not 10 | Sound. The simulation moves in steps of 10 ms, so a grant takes 30 ms, and the real worker waits for it. |
 | The tolerated interruption is 1 s, not 2 | Follows the lease, as the changelog says. The bound on a stop in an outage went from 2 s to 1 s with it. |
+| `TestWritersBeyondATwinLeaveLittleForThePause` takes a worker's priority | Sound. Its limits and workload are the same. |
+| Two actors in `test/e2e` became busy loops, another blocks its cuts in another way, and a story calls `__clock_gettime` | Sound. Each would have stopped testing anything, and no assertion changed. |
+| `TestRoutineCollectionIsExactAndReadsNothing` commits once more | Sound. A compaction's pack waits for the next generation, and the comparison is still exact. |
+| `TestClocksStartWhereTheyAreTold` lets the boot clock start one tick late | Looser by 10 ms in one direction, for a deliberate rounding. |
+| An actor may be lost while it is being fetched, if its worker is cut off from the store for over 10 s | A new exception in the judge, for a new and documented eviction. It covers no actor that had been running for 3 s. |
 | The short lease's safety argument | No hole found by reading. A sealed majority meets every majority of votes; a voter that has forgotten its seal counts only after a grant that was asked for since, which neither the leader nor the store gives; and one testimony must know the store's last renewal. It assumes that no two running controllers have one name. |
 
 ## Seed 302: "a suspend lost work"
