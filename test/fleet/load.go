@@ -68,6 +68,7 @@ func load(ctx context.Context, dir string, clients int, period time.Duration, cp
 			repo = snapshot.NewRepo(store)
 		}
 		repo := repo
+		time.Sleep(2 * time.Millisecond) // Writers that begin all at once measure TLS handshakes.
 		group.Go(func() error { return l.write(ctx, repo, float64(clients)) })
 	}
 	l.warming.Wait()
