@@ -22,7 +22,7 @@ const (
 
 type patientKey struct{}
 
-// Patient marks reads that nobody waits for. They go to one server only: the loser of a race loses its connection.
+// Patient marks reads that nobody waits for. They go to one server only.
 func Patient(ctx context.Context) context.Context { return context.WithValue(ctx, patientKey{}, true) }
 
 // read gets an object from the first of up to two servers that begins to answer.

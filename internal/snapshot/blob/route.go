@@ -1,8 +1,11 @@
 package blob
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -32,7 +35,11 @@ type router struct {
 }
 
 func (r *router) Do(req *http.Request) (*http.Response, error) {
-	resp, err := r.client.Do(req)
+	do := r.client.Do
+	if req.Method == http.MethodGet {
+		do = r.doKeepingConnection
+	}
+	resp, err := do(req)
 	if err == nil {
 		if seats, old := resp.Header.Get(GroupsHeader), r.seats.Load(); seats != "" && (old == nil || *old != seats) {
 			r.seats.Store(&seats)
@@ -43,6 +50,39 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 		r.bucket.room.hear(resp.Header.Get(RoomHeader))
 	}
 	return resp, err
+}
+
+// drainBytes is how much of an unwanted answer costs less to read than a new connection does to open.
+const drainBytes = 256 << 10
+
+// doKeepingConnection lets a read that is called off before its answer end in the background. Package http
+// would close its connection, and the handshakes that follow keep a slow worker and store slow.
+func (r *router) doKeepingConnection(req *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(req.Context()))
+	var resp *http.Response
+	var err error
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		resp, err = r.client.Do(req.WithContext(ctx))
+	}()
+	select {
+	case <-answered:
+		context.AfterFunc(req.Context(), cancel)
+		return resp, err
+	case <-req.Context().Done():
+	}
+	go func() {
+		defer cancel()
+		defer time.AfterFunc(attemptTime, cancel).Stop()
+		if <-answered; err == nil {
+			if resp.ContentLength <= drainBytes {
+				_, _ = io.CopyN(io.Discard, resp.Body, drainBytes+1)
+			}
+			resp.Body.Close()
+		}
+	}()
+	return nil, req.Context().Err()
 }
 
 // seat returns the server's part in an object's group. One that has not said is taken to lead, and so is tried.

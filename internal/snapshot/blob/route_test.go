@@ -1,6 +1,8 @@
 package blob_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
@@ -64,5 +67,26 @@ func TestAReadOutrunsASilentServer(t *testing.T) {
 	p := make([]byte, 4)
 	if err := s.ReadAt(t.Context(), "key", p, 0); err != nil || string(p) != "data" {
 		t.Errorf("read %q, %v", p, err)
+	}
+}
+
+func TestAReadThatIsCalledOffKeepsItsConnection(t *testing.T) {
+	ctx, callOff := context.WithCancel(t.Context())
+	returned, cutOff := make(chan struct{}), make(chan bool, 1)
+	s := bucketOn(t, func(_ http.ResponseWriter, r *http.Request) {
+		callOff()
+		<-returned
+		select {
+		case <-r.Context().Done():
+			cutOff <- true
+		case <-time.After(50 * time.Millisecond):
+			cutOff <- false
+		}
+	})
+	if _, _, err := s.Get(ctx, "key"); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+	if close(returned); <-cutOff {
+		t.Error("the connection was closed")
 	}
 }
