@@ -75,13 +75,11 @@ func (m *pages) run() {
 	now := time.Now()
 	m.owed += now.Sub(m.ran).Seconds() * max(m.rate/float64(*shrink)/page.Size, 1.0/60)
 	m.ran, m.owed = now, min(m.owed, float64(4*m.size))
-	var written page.Ranges
 	for ; m.owed >= 1; m.owed-- {
 		i := rand.Uint64N(uint64(m.size))
 		binary.LittleEndian.PutUint32(m.versions[8+4*i:], rand.Uint32())
-		written = append(written, page.Range{Start: i * page.Size, End: (i + 1) * page.Size})
+		m.dirty = m.dirty.Union(page.Ranges{{Start: i * page.Size, End: (i + 1) * page.Size}})
 	}
-	m.dirty = m.dirty.Union(written)
 }
 
 func (m *pages) cut() snapshot.Cut {

@@ -65,9 +65,13 @@ func (t *tally) report() {
 func (t *tally) check(ctx context.Context) {
 	var all []*hollow
 	for in := range t.instances.Range {
-		in.(*hollow).hold(true)
 		all = append(all, in.(*hollow))
 	}
+	var holds sync.WaitGroup
+	for _, in := range all {
+		holds.Go(func() { in.hold(true) })
+	}
+	holds.Wait()
 	var group errgroup.Group
 	group.SetLimit(32)
 	var wrong atomic.Int64
