@@ -97,7 +97,7 @@ Synchronous write protection would need no brake, but a mapping has only one use
 
 The steps above gave the stage half of the node's spare memory first, and a twin any size: hot actors took 53 to 93% more memory. Now both share a fifth of the actor's.
 A twin holds at most two thirds of that, since a fast writer duplicates all of it, and a larger remainder is slowed. We meant to slow the actor while its twin is drained instead, but a stop of the tree
-would take the twin for a traced process. Nineteen constants went with the rules that they served, and eight came; a round now only has to leave a quarter less than the last.
+would take the twin for a traced process. Eighteen constants went with the rules that they served, and eight came; a round now only has to leave a quarter less than the last.
 
 - With no way past the allowance, three cuts of 1 GiB at once outlasted their minute at a load of 170. So a round that gains nothing and spills slower than 500 MiB/s lifts it for that cut.
 - The brake did nothing on an overloaded host. A stop took all of its hold, and the writer ran for tens of milliseconds between stops: fifteen rounds in a row left over 230 of 384 MiB.
@@ -117,6 +117,17 @@ A cut of a resting Node process with 1 GiB in 4,700 mappings read `smaps` once a
 
 Reusing the last listing while the kernel's count of changes (`mm_lock_seq`) stands still would save about 3 ms more. We did not: a first write and a file lock
 change what we list without raising it, and a kernel that one day changes mappings under their own locks would make a cut silently wrong.
+
+`BenchmarkRoutineCut` counts the processor time of the engine and its helpers for one cut a second, with the changes to threads and descriptors too.
+These are three alternating runs at a load of 120 to 145, in ms:
+
+| | Second version | Now |
+|---|---|---|
+| Node, at rest | 212, 240, 231 | 70, 59, 64 |
+| Python, at rest | 49, 52, 52 | 35, 35, 36 |
+| C, 5 MiB/s | 77, 99, 93 | 55, 52, 51 |
+
+That misses the aim of a fifth. In a profile of Python's, about a quarter was the engine's own work, and half was one helper process, most of it in the Go runtime.
 
 What is left for Node is one scan (7 ms under load), one listing (3 ms) and the collection of their garbage. Over half of a small actor's cut was Go's scheduler, waking threads and putting them to sleep.
 

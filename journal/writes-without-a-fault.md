@@ -42,7 +42,7 @@ again by a kernel worker (`bio_check_pages_dirty`), a moment after the call has 
 | Read the kernel's "has ever pinned" bit (`MMF_HAS_PINNED`), and take the address space's lock for `/proc/PID/mem` | No stop for most actors, but it rests on one bit and one lock that are no interface |
 | **Stop the whole tree between protecting and copying** | Built. It rests only on the table's third column |
 
-The stop is cheap because few cuts need it. A change that the pause can copy in about 3 ms is protected and left there, and the pause is its stop.
+The stop is cheap because few cuts need it. A change of up to 8 MiB is protected and left for the pause, which is its stop.
 Larger ones take one stop for each 128 MiB. With that stop taken out, the story `foreign_writes` failed in its first run.
 
 ## Kernels

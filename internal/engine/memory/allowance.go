@@ -40,7 +40,7 @@ func (t *Tracker) weigh(bytes, unforkable uint64) backlog {
 	third := t.allowance / 3
 	b := backlog{
 		bytes: bytes, cheap: int64(bytes) <= third,
-		slight: copyTime(bytes, room) <= freePause && int64(bytes) <= third, long: copyTime(unforkable, room) > shortPause,
+		slight: bytes <= slight, long: copyTime(unforkable, room) > shortPause,
 	}
 	if b.cheap {
 		t.stage.SetLimits(2*third, t.allowance)

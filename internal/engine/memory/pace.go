@@ -12,13 +12,14 @@ const (
 	copyPerGiB = 900 * time.Millisecond // for one goroutine
 	coldPerGiB = 2 * time.Second        // more, into fresh memory or onto the disk
 	forkPerGiB = 35 * time.Millisecond
+	forkFixed  = 6 * time.Millisecond
 )
 
 const (
-	// A copy that takes less than freePause is not worth a round, and one that takes
-	// over shortPause is worth slowing the actor. One of over twice that is given up.
-	freePause, shortPause = 3 * time.Millisecond, 25 * time.Millisecond
-	longPause             = 2 * shortPause
+	// slight is the most that is not worth a round, and the stop that it takes.
+	slight = 8 << 20
+	// A copy of over shortPause is worth slowing the actor. One of over longPause is given up.
+	shortPause, longPause = 25 * time.Millisecond, 50 * time.Millisecond
 )
 
 // A Level says what it takes for copying to catch up with the actor.
@@ -93,7 +94,7 @@ func copyTime(bytes uint64, ready int64) time.Duration {
 	return perGiB(copyPerGiB, int64(bytes))/time.Duration(copiers()) + perGiB(coldPerGiB, int64(bytes)-ready)
 }
 
-func forkTime(size uint64) time.Duration { return freePause + perGiB(forkPerGiB, int64(size)) }
+func forkTime(size uint64) time.Duration { return forkFixed + perGiB(forkPerGiB, int64(size)) }
 
 func perGiB(cost time.Duration, n int64) time.Duration {
 	return cost * time.Duration(max(n, 0)>>20) >> 10

@@ -32,7 +32,7 @@ func (c *Pending) wantsTwin(pt *part) bool {
 		return m == Twin
 	}
 	gain := pt.dirty.Subtract(flagged(pt.vmas, DontFork|WipeOnFork)).Len()
-	return copyTime(gain, c.ready) > forkTime(pt.data.Len())+freePause && c.tracker.forkable(c.inTwins.Add(gain))
+	return copyTime(gain, c.ready) > forkTime(pt.data.Len()) && c.tracker.forkable(c.inTwins.Add(gain))
 }
 
 // fork makes a twin of p, or returns nil.
