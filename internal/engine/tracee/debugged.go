@@ -79,15 +79,18 @@ func (s *stopper) borrow(tid int, debugger *Thread) (err error) {
 	t.NSTid = t.Status.NSTid
 	p := newProcess(s.Group, t.Status.Tgid, []*Thread{t}, newSpace(tid))
 	defer func() { p.close(); t.Process = nil }()
-	if err := errors.Join(l.checkReturnable(), l.writeParking()); err != nil {
+	if err := l.checkReturnable(); err != nil {
 		return err
 	}
 	stray, err := l.halt()
 	if err == nil {
 		stray, err = l.inspect(stray)
 	}
+	if err == nil { // Only now is it sure not to be in the middle of an exec.
+		err = errors.Join(l.writeParking(), t.abortRseq())
+	}
 	if err == nil {
-		err = errors.Join(t.abortRseq(), s.stakeRoot(true))
+		err = s.stakeRoot(true)
 	}
 	if err != nil {
 		return err

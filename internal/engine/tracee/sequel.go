@@ -161,7 +161,11 @@ func (t *Thread) newRecord() (uint64, error) {
 // begins with mark. If there is none, it maps it.
 func (t *Thread) readOrMap(head []byte, addr, size uint64, protection int, mark []byte) (bool, error) {
 	if _, err := t.Process.ReadAt(head, int64(addr)); err == nil {
-		return bytes.HasPrefix(head, mark), nil
+		if len(bytes.Trim(head, "\x00")) > 0 {
+			return bytes.HasPrefix(head, mark), nil
+		}
+		_, err = t.Process.WriteAt(mark, int64(addr)) // A worker has died between mapping and marking it.
+		return err == nil, err
 	}
 	r, err := t.stepLocked(NewCall(unix.SYS_MMAP, addr, size, unix.PROT_READ|protection,
 		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED_NOREPLACE, -1, 0))
