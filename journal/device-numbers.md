@@ -32,7 +32,8 @@ gets in between, and first plug what has come free. A sandbox's end returns its 
 An actor has four numbers side by side, drawn from 8,192. Another actor of a full worker has them with a chance of 4%, and its volume's number with 0.014%.
 
 The first version passed after a move and failed after a death. The likely cause was other software on the same machine, which mounted under the
-numbers while the lease ran out. Workers now watch one another, and plug a killed one's numbers within milliseconds.
+numbers while the lease ran out. Workers now watch one another, and plug a killed one's numbers within milliseconds. Later one restore lost the number of `/etc` while many ran at once: the file system that covers
+`/proc/PID/stat` had been added without the lock, and two of those were found inside the range. Every new kind of mount needs `devnum.Guard`.
 
 ## Inode numbers
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/helper"
+	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -57,10 +58,14 @@ func Cover(sb *sandbox.Sandbox, starts map[int]uint64) (s *Server, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", Device, err)
 	}
+	tree, err := newMount(conn)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("mount: %w", err), unix.Close(conn))
+	}
+	defer unix.Close(tree)
 	err = inMounts(sb, func() (err error) {
 		const beside = "/.stet" // Any mount point will do for a moment.
-		options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other", conn)
-		if err := unix.Mount("proc", beside, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, options); err != nil {
+		if err := unix.MoveMount(tree, "", unix.AT_FDCWD, beside, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
 			return errors.Join(fmt.Errorf("mount: %w", err), unix.Close(conn))
 		}
 		defer func() { err = errors.Join(err, unix.Unmount(beside, unix.MNT_DETACH)) }()
@@ -76,6 +81,25 @@ func Cover(sb *sandbox.Sandbox, starts map[int]uint64) (s *Server, err error) {
 		return nil
 	})
 	return s, err
+}
+
+// newMount returns a detached mount of the connection, whose device number is not one that an overlay wants.
+func newMount(conn int) (tree int, err error) {
+	fs, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(fs)
+	for key, value := range map[string]string{"source": "proc", "fd": strconv.Itoa(conn), "rootmode": "40000", "user_id": "0", "group_id": "0"} {
+		err = errors.Join(err, unix.FsconfigSetString(fs, key, value))
+	}
+	if err := errors.Join(err, unix.FsconfigSetFlag(fs, "allow_other"), unix.FsconfigSetFlag(fs, "ro")); err != nil {
+		return -1, err
+	}
+	if err := devnum.Guard(func() error { return unix.FsconfigCreate(fs) }); err != nil {
+		return -1, err
+	}
+	return unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOEXEC)
 }
 
 // Reopen serves the connection of an earlier process's server, and takes over the descriptor.
