@@ -92,6 +92,14 @@ func (in *hollow) Status() actor.Status {
 	return s
 }
 
+// acknowledged returns the least generation that its head may have. Only an actor without an interval may have none.
+func (in *hollow) acknowledged() uint64 {
+	if in.Spec().Interval == spec.Never {
+		return in.Status().Generation
+	}
+	return max(in.Status().Generation, 1)
+}
+
 func (in *hollow) Open(ctx context.Context, head snapshot.Head) error {
 	writer, _, err := in.host.repo.NewWriter(ctx, head)
 	if err == nil && in.writer.CompareAndSwap(nil, writer) {

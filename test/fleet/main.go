@@ -55,7 +55,7 @@ var (
 	workers   = pflag.Int("workers", 100, "emulate, scale: how many")
 	cores     = pflag.Int("cores", 4, "scale: the processors that each controller may use")
 	port      = pflag.Int("port", 8000, "emulate: the first worker's port")
-	leaseTerm = pflag.Duration("lease", 0, "emulate: the workers' lease, if not the default")
+	leaseTerm = pflag.Duration("lease", 0, "emulate, scale: the workers' lease, if not the default")
 	interval  = pflag.Duration("interval", 0, "crowd, scale: the actors' interval, if not the default")
 	clients   = pflag.Int("clients", 32, "load: how many commit at once")
 	period    = pflag.Duration("period", 15*time.Second, "load: for how long; emulate, scale: the time between reports")

@@ -105,8 +105,11 @@ func checkHead(ctx context.Context, repo *snapshot.Repo, id string, acknowledged
 	if err != nil {
 		return err
 	}
-	if head.Generation < max(acknowledged, 1) {
+	if head.Generation < acknowledged {
 		return fmt.Errorf("the head has generation %d, and %d was acknowledged", head.Generation, acknowledged)
+	}
+	if head.Generation == 0 {
+		return nil
 	}
 	saved, err := repo.Open(ctx, head.Latest().Manifest)
 	if err != nil {

@@ -79,7 +79,7 @@ func (r *rig) startNode(role pki.Role, n int) error {
 func (r *rig) startWorkers(n, count int) (string, error) {
 	host := r.host(pki.Worker, n)
 	cmd := exec.Command("/proc/self/exe", fmt.Sprint("--workers=", count), fmt.Sprint("--port=", *port),
-		fmt.Sprint("--shrink=", *shrink), fmt.Sprint("--period=", *period), "emulate", r.dir, host)
+		fmt.Sprint("--shrink=", *shrink), fmt.Sprint("--period=", *period), fmt.Sprint("--lease=", *leaseTerm), "emulate", r.dir, host)
 	// Each worker reports the processors of its process as its own.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=4")
 	return hollowName(host, *port), r.start(hollowName(host, *port), cmd)
