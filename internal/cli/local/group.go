@@ -134,8 +134,8 @@ func (g group) settle() error {
 	return unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
 }
 
-// destroy kills everything in the group at once, and removes it.
-func (g group) destroy() error {
+// destroy kills everything in the group at once, calls each of dying, and removes the group.
+func (g group) destroy(dying ...func()) error {
 	ctx, cancel := context.WithTimeout(context.Background(), killTimeout)
 	defer cancel()
 	// Unmounting a volume talks to its block server. Holding the mounts until all
@@ -145,6 +145,9 @@ func (g group) destroy() error {
 	}
 	if err := g.write("cgroup.kill", "1"); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	for _, f := range dying {
+		f()
 	}
 	var last error
 	err := poll(ctx, func() (bool, error) {

@@ -78,21 +78,30 @@ func (c *cluster) killNode(hub *os.File, n node) error {
 // powerOff kills a node's processes, and frees what its actors hold on the host
 // outside any namespace, as the reboot of a real machine would.
 func (c *cluster) powerOff(n node) error {
-	if err := c.group(n.name).destroy(); err != nil || n.role != pki.Worker {
+	if n.role != pki.Worker {
+		return c.group(n.name).destroy()
+	}
+	// The volumes go side by side, and while the actors are still dying. Their successors wait for their device numbers.
+	err := c.group(n.name).destroy(func() { _ = c.destroyAll(n, "volume.json", volume.Destroy) }) // It is tried again below.
+	if err != nil {
 		return err
 	}
-	destroyers := map[string]func(dir string) error{"sandbox.json": sandbox.Destroy, "volume.json": volume.Destroy}
-	var g errgroup.Group
-	var found []func() error
+	return errors.Join(c.destroyAll(n, "sandbox.json", sandbox.Destroy), c.destroyAll(n, "volume.json", volume.Destroy))
+}
+
+// destroyAll calls destroy, all at once, for each directory of a node that holds a file with that name.
+func (c *cluster) destroyAll(n node, name string, destroy func(dir string) error) error {
+	var dirs []string
 	// An unreadable directory holds nothing that could be freed.
 	_ = filepath.WalkDir(c.diskPath(n), func(path string, _ fs.DirEntry, _ error) error {
-		if destroy := destroyers[filepath.Base(path)]; destroy != nil {
-			found = append(found, func() error { return destroy(filepath.Dir(path)) })
+		if filepath.Base(path) == name {
+			dirs = append(dirs, filepath.Dir(path))
 		}
 		return nil
 	})
-	for _, destroy := range found {
-		g.Go(destroy)
+	var g errgroup.Group
+	for _, dir := range dirs {
+		g.Go(func() error { return destroy(dir) })
 	}
 	return g.Wait()
 }
