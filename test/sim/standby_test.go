@@ -75,3 +75,15 @@ func TestANewLeaderUsesOrDropsTheCopiesOfTheLast(t *testing.T) {
 		}
 	}
 }
+
+func TestFalseAlarmsSoonGetNoCopies(t *testing.T) {
+	s := cluster(1, 10, 10)
+	rebuilds := s.Rebuilds
+	for _, w := range s.Workers {
+		w.ControllersCutUntil, w.StoreCutUntil = s.now+lease.TTL*7/10, s.now+lease.TTL*7/10
+		s.Run(lease.TTL)
+	}
+	if made := s.Rebuilds - rebuilds; made == 0 || made > 6 {
+		t.Fatalf("ten false alarms in 50 s got %d copies", made)
+	}
+}

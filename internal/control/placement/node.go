@@ -318,6 +318,9 @@ func (s *Scheduler) tickLeases() {
 
 // end frees every actor that waited for a lease.
 func (s *Scheduler) end(t *tenure) {
+	if t.covered && len(t.running)+len(t.held) > 0 {
+		s.coverDebt -= s.coverCost()
+	}
 	t.node.tenures = slices.DeleteFunc(t.node.tenures, func(o *tenure) bool { return o == t })
 	s.expiry.Set(t.node, s.now+remembered)
 	for _, a := range t.involved.sorted() {

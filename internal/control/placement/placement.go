@@ -11,12 +11,10 @@
 package placement
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/google/btree"
-	"golang.org/x/time/rate"
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
@@ -99,8 +97,8 @@ type Scheduler struct {
 	noRoom        map[kind]noRoom
 	// hidden is what Hide was last given.
 	hidden []string
-	// covers limits the silent workers whose actors get standbys.
-	covers *rate.Limiter
+	// coverDebt is when all the silences that got standbys will have been forgiven.
+	coverDebt time.Duration
 	// unwanted has, by token, each Prepare under way whose standby has been dismissed.
 	unwanted map[uint64]Command
 
@@ -128,7 +126,6 @@ func New(now time.Duration, config Config) *Scheduler {
 		warmAt:   now + warmup,
 		noRoom:   map[kind]noRoom{},
 		unwanted: map[uint64]Command{},
-		covers:   rate.NewLimiter(rate.Every(standbyPeriod), math.MaxInt32),
 	}
 	s.grantor.Spare = s.drained
 	for _, r := range config.Index.Nodes {

@@ -1,13 +1,10 @@
 package placement
 
-import (
-	"time"
+import "time"
 
-	"golang.org/x/time/rate"
-)
-
-// Copies are made for as many silent workers as failovers are: a twentieth of the fleet, or three, in each standbyPeriod.
-const standbyPeriod = 5 * time.Second
+// Copies are made for as many silent workers at once as may fail over: a twentieth of the fleet, or three. One that proves
+// dead frees its place at once. False alarms come of overload, which copies add to, so as many take falseAlarmPeriod to be forgiven.
+const falseAlarmPeriod = time.Minute
 
 // A standby is a frozen copy of an actor whose worker has fallen silent. Nothing depends on it: it
 // runs only through a Start like any other, and expires in the end.
@@ -80,12 +77,16 @@ func (s *Scheduler) inherit(t *tenure, in Instance) {
 // cover reports whether a silent lease's actors may have standbys.
 func (s *Scheduler) cover(t *tenure) bool {
 	if !t.covered {
-		at, burst := time.Time{}.Add(time.Hour+s.now), max(3, len(s.nodeList)/20)
-		s.covers.SetBurstAt(at, burst)
-		s.covers.SetLimitAt(at, rate.Every(standbyPeriod/time.Duration(burst)))
-		t.covered = s.covers.AllowN(at, 1)
+		after := max(s.coverDebt, s.now) + s.coverCost()
+		if t.covered = after <= s.now+falseAlarmPeriod; t.covered {
+			s.coverDebt = after
+		}
 	}
 	return t.covered
+}
+
+func (s *Scheduler) coverCost() time.Duration {
+	return falseAlarmPeriod / time.Duration(max(3, len(s.nodeList)/20))
 }
 
 // prepared takes the result of a standby's Prepare.
