@@ -52,3 +52,17 @@ to call the epoch spent, which needs no store, and only a worker that takes no c
 It is rolled back only if it has had a request in its block device, or memory to load, through 10 s in which its worker could not reach the
 store; another worker fits; the leader has just read its head; and the worker, asked to end it, tries the store once more and fails. Without the
 last test, the end of an outage of the whole store would roll back actors on whichever workers noticed it last.
+
+## The blackout
+
+Three typical agents of 1 GiB, one move each between 8-core machines, with their memory decoded on the target beforehand. Times are in seconds.
+
+| | Last cut and upload | Rebuild: index, sandbox, processes | Swap | Longest silence |
+|---|---|---|---|---|
+| C | 0.05 | 0.04, 0.05, 0.23 | 0.02 | 0.50 |
+| Node | 0.07 | 0.05, 0.08, 0.60 | 0.01 | 0.92 |
+| Python | 0.12 | 0.04, 0.03, 0.17 | 0.02 | 0.43 |
+
+Sending the last change straight to the target was not built. It could save part of the first column and the index, about 0.1 s at most, and would be a second path
+for the same bytes. The larger part is filling the processes, and to take that out of the blackout the engine would have to patch a tree that it has
+already rebuilt. On one kernel the rehearsal and the source's end come on top: 1.4 s for the C agent on a busy host.
