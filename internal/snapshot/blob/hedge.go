@@ -55,7 +55,11 @@ func (b *bucket) read(ctx context.Context, verb string, in s3.GetObjectInput, co
 		if len(b.endpoints) == 1 || answered.Load() || ctx.Value(patientKey{}) != nil || b.hedges.Wait(secondCtx) != nil {
 			return
 		}
-		if won, err := try(secondCtx, b.pick(*in.Key, first), stopFirst); won {
+		rival := b.pick(*in.Key, first)
+		if rival.suspect.Load() && !first.suspect.Load() {
+			return
+		}
+		if won, err := try(secondCtx, rival, stopFirst); won {
 			second <- err
 		}
 	})

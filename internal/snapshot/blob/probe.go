@@ -31,7 +31,11 @@ const races, racers = 10, 2
 // that it frees what is deleted. It returns [ErrUnfit] if s does not; any other error leaves that open.
 func Probe(ctx context.Context, s Store) error {
 	if b, ok := s.(*bucket); ok {
-		if _, _, err := b.Get(ctx, absentKey()); !definite(err) {
+		err := Retry(ctx, 0, func(ctx context.Context) error {
+			_, _, err := b.Get(ctx, absentKey())
+			return err
+		})
+		if !definite(err) {
 			return fmt.Errorf("probe the store: %w", err)
 		} else if b.groups() > 0 {
 			return nil // It is Stet's own, which a fleet that starts at once should not race on.
@@ -86,9 +90,18 @@ func probeConditions(ctx context.Context, s Store, key string, thorough bool) er
 	if err := refused(Condition{ETag: `"00000000000000000000000000000000"`}); err != nil {
 		return err
 	}
-	stale, err := race(func() (string, error) { return put(Condition{Absent: true}) })
+	raceFor := func(cond Condition) (string, error) {
+		etag, err := race(func() (string, error) { return put(cond) })
+		if errors.Is(err, ErrPrecondition) { // The winner's answer may have come too late, and its repetition was refused.
+			if _, now, failed := s.Get(ctx, key); failed == nil && now != cond.ETag {
+				return now, nil
+			}
+		}
+		return etag, err
+	}
+	stale, err := raceFor(Condition{Absent: true})
 	if err == nil {
-		_, err = race(func() (string, error) { return put(Condition{ETag: stale}) })
+		_, err = raceFor(Condition{ETag: stale})
 	}
 	if err != nil {
 		return err

@@ -64,7 +64,7 @@ func (r *router) doKeepingConnection(req *http.Request) (*http.Response, error) 
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
-		resp, err = r.client.Do(req.WithContext(ctx))
+		resp, err = r.client.Do(req.WithContext(ctx)) //nolint:bodyclose // The caller closes it, or else the drain does.
 	}()
 	select {
 	case <-answered:

@@ -45,6 +45,10 @@ func (s *foreignS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusNotFound, "NoSuchLifecycleConfiguration")
 	case r.URL.Query().Has("lifecycle"):
 		fmt.Fprintf(w, "<LifecycleConfiguration><Rule>%s</Rule></LifecycleConfiguration>", s.lifecycle)
+	case r.Method == http.MethodGet && s.tags[r.URL.Path] == "":
+		refuse(http.StatusNotFound, "NoSuchKey")
+	case r.Method == http.MethodGet:
+		w.Header().Set("ETag", `"`+s.tags[r.URL.Path]+`"`)
 	case r.Method == http.MethodDelete:
 		delete(s.tags, r.URL.Path)
 	case claimed != "" && claimed != base64.StdEncoding.EncodeToString(sum[:]):
