@@ -13,12 +13,12 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-type tapeMethod func(context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)
+type recordsMethod func(context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)
 
 // Logs passes an actor's output to emit. With follow it goes on, wherever the
 // actor runs, until the actor exits or is removed.
 func (c *Client) Logs(ctx context.Context, name string, follow bool, emit func(*v1.Record) error) error {
-	return c.tape(ctx, c.api.Logs, name, follow, emit)
+	return c.records(ctx, c.api.Logs, name, follow, emit)
 }
 
 // Events is like Logs, for commits, restores and refusals. An empty name means
@@ -26,7 +26,7 @@ func (c *Client) Logs(ctx context.Context, name string, follow bool, emit func(*
 // Calls of emit never overlap.
 func (c *Client) Events(ctx context.Context, name string, follow bool, emit func(*v1.Record) error) error {
 	if name != "" {
-		return c.tape(ctx, c.api.Events, name, follow, emit)
+		return c.records(ctx, c.api.Events, name, follow, emit)
 	}
 	cursors, err := c.pastEvents(ctx, emit)
 	if err != nil || !follow {
@@ -76,7 +76,7 @@ func (c *Client) pastEvents(ctx context.Context, emit func(*v1.Record) error) (m
 			if err != nil {
 				return err
 			}
-			return unlessGone(c.tape(ctx, c.api.Events, a.Name, false, func(r *v1.Record) error {
+			return unlessGone(c.records(ctx, c.api.Events, a.Name, false, func(r *v1.Record) error {
 				mu.Lock()
 				defer mu.Unlock()
 				past, cursors[a.Id] = append(past, r), r.Cursor
@@ -103,11 +103,11 @@ func unlessGone(err error) error {
 	return err
 }
 
-func (c *Client) tape(ctx context.Context, method tapeMethod, name string, follow bool, emit func(*v1.Record) error) error {
+func (c *Client) records(ctx context.Context, method recordsMethod, name string, follow bool, emit func(*v1.Record) error) error {
 	return c.stream(ctx, method, &v1.LogsRequest{Name: name, Follow: follow}, emit)
 }
 
-func (c *Client) stream(ctx context.Context, method tapeMethod, req *v1.LogsRequest, emit func(*v1.Record) error) error {
+func (c *Client) stream(ctx context.Context, method recordsMethod, req *v1.LogsRequest, emit func(*v1.Record) error) error {
 	return c.retry(ctx, func() error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -18,7 +18,7 @@ show stet up
 show stet run --name agent --copy test/workloads/python --env MEMORY_MIB=256 --port 8080 -- python3 agent.py
 url=$(field '.urls["8080"]')
 ask status 2 >/dev/null
-echo "The agent rewrites 5 MiB of its memory and files each second, and is saved every 5 s."
+echo "The agent rewrites 5 MiB of its memory and files each second, and is saved more than once a second."
 show stet checkpoint agent
 sleep 8
 show stet ls
@@ -33,6 +33,7 @@ show stet ls
 
 generation=$(field .restored_from)
 cut=$(date +%s.%N -d "$(stet history agent -o json | jq -r ".[] | select(.generation == $generation).time")")
+[[ $(jq -n "$cut > $died") == false ]] || cut=$died # The last cut can come while the kill is on its way.
 problem=$(ask check 60 | jq -r .bad)
 [[ -z $problem ]] || { echo "The agent's own check failed: $problem" >&2; exit 1; }
 printf '\n%s died at turn %s. The agent carried on at turn %s on %s, from generation %s.\n' "$node" "$before" "$after" "$(field .node)" "$generation"

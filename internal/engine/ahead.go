@@ -11,7 +11,7 @@ import (
 
 // prepare does all that can be done while the actor runs.
 func (c *cutter) prepare(ctx context.Context) (err error) {
-	b := newBrake(ctx, c.Tree)
+	b := newThrottle(ctx, c.Tree)
 	b.settle = func() error { return c.briefStop(ctx, func(*pause) {}) }
 	defer func() {
 		longest, failure := b.release()
@@ -27,7 +27,7 @@ func (c *cutter) prepare(ctx context.Context) (err error) {
 	return c.copyAhead(ctx, b, true)
 }
 
-func (c *cutter) copyAhead(ctx context.Context, b *brake, last bool) error {
+func (c *cutter) copyAhead(ctx context.Context, b *throttle, last bool) error {
 	if c.memory.Ready() {
 		return nil
 	}

@@ -11,14 +11,14 @@ import (
 // One checkpoint goes on past passing obstacles for checkpointTime, and for checkpointTries cuts at least.
 const checkpointTime, checkpointTries = 10 * time.Second, 2
 
-// brakedTries is how many cuts may be given up for their length: the last two slow the actor all they can.
-const brakedTries = 4
+// throttledTries is how many cuts may be given up for their length: the last two slow the actor all they can.
+const throttledTries = 4
 
 // WorthAnotherCut reports whether a checkpoint that began then should go on, after so many
 // cuts of which the last failed with err. Even a slow first cut is followed by a second,
 // because it may have spent its time finding what that one needs, such as watched files.
 // A pause that was given up for its length has likewise made the next more likely to work.
 func WorthAnotherCut(err error, began time.Time, cuts int) bool {
-	return errors.Is(err, memory.ErrNotYet) || errors.Is(err, memory.ErrTooMuch) && cuts < brakedTries ||
+	return errors.Is(err, memory.ErrNotYet) || errors.Is(err, memory.ErrTooMuch) && cuts < throttledTries ||
 		errors.Is(err, tracee.ErrBusy) && (cuts < checkpointTries || time.Since(began) < checkpointTime)
 }

@@ -10,13 +10,13 @@ import (
 // Cuts may be taken meanwhile. An error from release means that a thread may have been harmed.
 func (t *Tree) Slow() (release func() error) {
 	ctx, cancel := t.bound(context.Background())
-	b := newBrake(ctx, t)
+	b := newThrottle(ctx, t)
 	b.Set(memory.Crawling)
 	return func() error {
 		defer cancel()
 		t.mu.Lock()
 		if t.held != nil {
-			cancel() // The brake waits for its turn to stop the tree.
+			cancel() // The throttle waits for its turn to stop the tree.
 		}
 		t.mu.Unlock()
 		_, err := b.release()

@@ -110,8 +110,8 @@ func (r *Repo) record(ctx context.Context, ref Ref, v any) error {
 	if err := r.fetch(ctx, ref.Key, stored, ref.Offset, func() error { return ref.verify(stored) }); err != nil {
 		return err
 	}
-	if r.shelf != "" {
-		_ = r.writeShelf(ref.Key, stored, ref.Offset) // The next reader then asks the store.
+	if r.cache != "" {
+		_ = r.writeCache(ref.Key, stored, ref.Offset) // The next reader then asks the store.
 	}
 	return decodeRecord(stored, v)
 }

@@ -220,43 +220,43 @@ func FuzzHeadAndManifest(f *testing.F) {
 	})
 }
 
-func TestAShelfSparesReadsAndIsNeverTrusted(t *testing.T) {
+func TestACacheSparesReadsAndIsNeverTrusted(t *testing.T) {
 	store, repo, a := newActor(t)
 	dir := t.TempDir()
-	shelf := repo.NewShelf("a", dir)
+	cache := repo.NewCache("a", dir)
 	var h Head
 	for i := range uint64(3) {
 		a.write("m", i*100, 3000>>i, 2*i+1)
 		h = a.save(t)
-		_, err := shelf.Stock(bg, Unlimited)
+		_, err := cache.Stock(bg, Unlimited)
 		must(t, err)
 	}
 	store.SetFault(func(blobtest.Op, func() error) error { return blob.ErrNotFound })
-	g, err := repo.WithShelf(dir).Open(bg, h.Latest().Manifest)
+	g, err := repo.WithCache(dir).Open(bg, h.Latest().Manifest)
 	must(t, err)
 	must(t, g.Space("m").Load(bg, page.All(), func([]byte, uint64) error { return nil }))
 
 	store.SetFault(nil)
 	for key := range g.manifest.Packs {
-		must(t, os.WriteFile(shelfPath(dir, key), make([]byte, 2*packBytes), 0o600))
+		must(t, os.WriteFile(cachePath(dir, key), make([]byte, 2*packBytes), 0o600))
 	}
-	must(t, differs(repo.WithShelf(dir), h.Latest().Manifest, a.now))
+	must(t, differs(repo.WithCache(dir), h.Latest().Manifest, a.now))
 }
 
-func TestAShelfDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
+func TestACacheDropsOldPacksAndKeepsToItsLimit(t *testing.T) {
 	_, repo, a := newActor(t)
 	dir := t.TempDir()
-	shelf := repo.NewShelf("a", dir)
+	cache := repo.NewCache("a", dir)
 	for i := range uint64(4) {
 		a.write("m", 0, 500, 2*i+1)
 		g, err := repo.Open(bg, a.save(t).Latest().Manifest)
 		must(t, err)
-		size, err := shelf.Stock(bg, Unlimited)
+		size, err := cache.Stock(bg, Unlimited)
 		must(t, err)
 		if files, _ := os.ReadDir(dir); len(files) != len(g.manifest.Packs) || len(files) > 2 {
-			t.Fatalf("after %d generations the shelf has %d packs", i+1, len(files))
+			t.Fatalf("after %d generations the cache has %d packs", i+1, len(files))
 		}
-		if _, err := shelf.Stock(bg, size-1); err == nil {
+		if _, err := cache.Stock(bg, size-1); err == nil {
 			t.Fatalf("%d bytes fit in fewer", size)
 		}
 	}

@@ -89,13 +89,13 @@ func (r *Repo) Build(ctx context.Context, build string) (m Image, err error) {
 	return m, err
 }
 
-// StockBuild fetches all of a build to the repo's shelf.
+// StockBuild fetches all of a build to the repo's cache.
 func (r *Repo) StockBuild(ctx context.Context, m Image) error {
 	g, err := r.Open(ctx, m.Manifest)
 	if err != nil {
 		return err
 	}
-	return (&Shelf{repo: r, stocked: map[Ref]bool{}}).stock(ctx, slices.Collect(maps.Values(g.index))...)
+	return (&Cache{repo: r, stocked: map[Ref]bool{}}).stock(ctx, slices.Collect(maps.Values(g.index))...)
 }
 
 // readEntry gives a missing entry as a removed one.

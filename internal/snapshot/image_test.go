@@ -23,7 +23,7 @@ func TestImagesAreCollectedOnlyWhenNothingNeedsThem(t *testing.T) {
 		}
 		return e
 	}
-	whole := func(e ImageEntry) bool { return repo.WithShelf(t.TempDir()).StockBuild(ctx, e.Image) == nil }
+	whole := func(e ImageEntry) bool { return repo.WithCache(t.TempDir()).StockBuild(ctx, e.Image) == nil }
 	collect := func(ahead time.Duration, users func() map[string]string) {
 		if err := repo.CollectImages(ctx, time.Now().Add(ahead), func(context.Context) (map[string]string, error) { return users(), nil }); err != nil {
 			t.Fatal(err)

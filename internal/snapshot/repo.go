@@ -29,7 +29,7 @@ type Repo struct {
 	compressors *semaphore.Weighted
 	// Heads and leases use neither link, so that they never wait behind data.
 	uploads, downloads blob.Link
-	shelf              string // a directory, or empty
+	cache              string // a directory, or empty
 }
 
 // NewRepo returns the snapshots in s.
@@ -204,7 +204,7 @@ func (r *Repo) put(ctx context.Context, key string, data []byte) error {
 // fetch fills p from an object and hands it to check. Bytes that check refuses are
 // asked for again, which gives the store's other servers and replicas their turn.
 func (r *Repo) fetch(ctx context.Context, key string, p []byte, off uint64, check func() error) error {
-	if r.readShelf(key, p, off) && check() == nil {
+	if r.readCache(key, p, off) && check() == nil {
 		return nil
 	}
 	return blob.RetryOn(ctx, r.downloads, len(p), func(ctx context.Context) error {

@@ -118,7 +118,7 @@ func (n *node) holdings(group int) []holding {
 	return all
 }
 
-// Seats implements custody.Store.
+// Seats implements replicator.Store.
 func (n *node) Seats(group int) groups.Seats { return n.seatsKnownTo(1, group) }
 
 // seatsKnownTo returns the newest seats that so many replicas have applied, or none.
@@ -129,7 +129,7 @@ func (n *node) seatsKnownTo(replicas, group int) groups.Seats {
 	return groups.Seats{}
 }
 
-// Excused implements custody.Store.
+// Excused implements replicator.Store.
 func (n *node) Excused(group int) bool {
 	r := n.roster.Load()
 	_, member := r.ByID(n.me.ID)

@@ -164,7 +164,7 @@ func (n *node) withSeats(s3 http.Handler) http.Handler {
 	})
 }
 
-// Commit runs a command in a group, once at most. It implements custody.Store.
+// Commit runs a command in a group, once at most. It implements replicator.Store.
 func (n *node) Commit(ctx context.Context, group int, c catalog.Command) error {
 	c.Privileged = privileged(ctx)
 	n.tickets.begin(group, &c)

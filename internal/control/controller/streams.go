@@ -49,18 +49,18 @@ func (s *server) locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateR
 
 // Logs implements the API.
 func (s *server) Logs(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
-	return s.tape(ctx, req.Msg, stream, outlog.LogSpace, stetv1connect.WorkerServiceClient.Logs)
+	return s.records(ctx, req.Msg, stream, outlog.LogSpace, stetv1connect.WorkerServiceClient.Logs)
 }
 
 // Events implements the API.
 func (s *server) Events(ctx context.Context, req *connect.Request[v1.LogsRequest], stream *connect.ServerStream[v1.Record]) error {
-	return s.tape(ctx, req.Msg, stream, outlog.EventSpace, stetv1connect.WorkerServiceClient.Events)
+	return s.records(ctx, req.Msg, stream, outlog.EventSpace, stetv1connect.WorkerServiceClient.Events)
 }
 
-type tapeMethod func(stetv1connect.WorkerServiceClient, context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)
+type recordsMethod func(stetv1connect.WorkerServiceClient, context.Context, *connect.Request[v1.LogsRequest]) (*connect.ServerStreamForClient[v1.Record], error)
 
-// tape streams one of an actor's tapes from its worker or, while it runs nowhere, from the store.
-func (s *server) tape(ctx context.Context, req *v1.LogsRequest, stream *connect.ServerStream[v1.Record], space string, method tapeMethod) error {
+// log streams one of an actor's logs from its worker or, while it runs nowhere, from the store.
+func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *connect.ServerStream[v1.Record], space string, method recordsMethod) error {
 	after := req.After
 	send := func(r *v1.Record) error {
 		r.Name, after = req.Name, r.Cursor
@@ -76,7 +76,7 @@ func (s *server) tape(ctx context.Context, req *v1.LogsRequest, stream *connect.
 		case err != nil:
 			return err
 		case at.Rest == "":
-			err = relayTape(ctx, method, s.worker(at.Address), &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
+			err = relayLog(ctx, method, s.worker(at.Address), &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
 			if err != nil {
 				err = retries.after(ctx, err)
 			} else if !req.Follow {
@@ -98,7 +98,7 @@ func (s *server) tape(ctx context.Context, req *v1.LogsRequest, stream *connect.
 	}
 }
 
-// replay passes on the records of a tape in an actor's newest generation.
+// replay passes on the records of a log in an actor's newest generation.
 func (s *server) replay(ctx context.Context, id, space string, each func(outlog.Record) error) error {
 	brief, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -113,7 +113,7 @@ func (s *server) replay(ctx context.Context, id, space string, each func(outlog.
 	return outlog.Replay(ctx, generation.Space(space), 0, each)
 }
 
-func relayTape(ctx context.Context, method tapeMethod, worker stetv1connect.WorkerServiceClient, req *v1.LogsRequest, send func(*v1.Record) error) error {
+func relayLog(ctx context.Context, method recordsMethod, worker stetv1connect.WorkerServiceClient, req *v1.LogsRequest, send func(*v1.Record) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	from, err := method(worker, ctx, connect.NewRequest(req))

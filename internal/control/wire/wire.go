@@ -29,10 +29,10 @@ const ExitCode = "Stet-Exit-Code"
 
 var streamNames = map[outlog.Stream]string{outlog.Stdout: "stdout", outlog.Stderr: "stderr", outlog.System: "stet"}
 
-// Records returns a function that takes the records of the tape in space from
+// Records returns a function that takes the records of the log in space from
 // its start, and sends those that a reader at the cursor, which may be nil, has not seen.
 //
-// A failover takes a tape back to its last cut, and new records then reuse
+// A failover takes a log back to its last cut, and new records then reuse
 // offsets that the reader has passed. Their times tell them apart.
 func Records(space string, after *v1.Cursor, send func(*v1.Record) error) func(outlog.Record) error {
 	next := after.GetOffset()

@@ -18,7 +18,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// ErrStarting is returned until an aide is ready.
+// ErrStarting is returned until a helper is ready.
 var ErrStarting = errors.New("it is still starting")
 
 // An Process is this process's link to one such process. Goroutines may share it.
@@ -29,7 +29,7 @@ type Process struct {
 	last *start
 }
 
-// A start is one attempt to run the aide. Its outcome is set once done is closed.
+// A start is one attempt to run the helper. Its outcome is set once done is closed.
 type start struct {
 	done    chan struct{}
 	conn    *os.File
@@ -37,13 +37,13 @@ type start struct {
 	err     error
 }
 
-// New registers an aide, in which serve is given the other end of the connection, a Unix
+// New registers a helper, in which serve is given the other end of the connection, a Unix
 // stream socket. Call it only to initialise a package's variable.
 func New(name string, serve func(conn *os.File)) *Process {
 	reexec.Register(name, func() {
 		signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP)
 		_ = priority.Raise()                // The worker has warned of a refusal.
-		timers.Pulse(20 * time.Millisecond) // Pauses wait for aides.
+		timers.Pulse(20 * time.Millisecond) // Pauses wait for helpers.
 		if _, err := os.Stdin.Write([]byte{0}); err == nil {
 			serve(os.Stdin)
 		}
@@ -51,9 +51,9 @@ func New(name string, serve func(conn *os.File)) *Process {
 	return &Process{name: name}
 }
 
-// Conn returns the connection to an aide that is ready, and starts one if there is none. It waits
+// Conn returns the connection to a helper that is ready, and starts one if there is none. It waits
 // for that only so long, because a caller that holds off forks holds off the start too.
-// The aide must send nothing unasked, and the caller must not close the connection.
+// The helper must send nothing unasked, and the caller must not close the connection.
 func (a *Process) Conn(patience time.Duration) (*os.File, error) {
 	s := a.current()
 	select {
@@ -76,7 +76,7 @@ func (a *Process) Conn(patience time.Duration) (*os.File, error) {
 	return s.conn, nil
 }
 
-// Kill ends the aide behind a connection from Conn, if it still runs. The next Conn starts another.
+// Kill ends the helper behind a connection from Conn, if it still runs. The next Conn starts another.
 func (a *Process) Kill(conn *os.File) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -107,7 +107,7 @@ func (a *Process) current() *start {
 	return a.last
 }
 
-// ended reports whether the aide has run and is gone. The garbage collector closes its connection.
+// ended reports whether the helper has run and is gone. The garbage collector closes its connection.
 func (s *start) ended() bool {
 	select {
 	case <-s.done:
@@ -121,7 +121,7 @@ func (s *start) ended() bool {
 	return n > 0
 }
 
-// start returns once the aide is ready, so that it never begins a request long after
+// start returns once the helper is ready, so that it never begins a request long after
 // the caller has died and the actor has run on.
 func (a *Process) start() (*os.File, *os.Process, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)

@@ -22,7 +22,7 @@ const sliceSize = 128 << 20
 // Ahead follows a Ready that was false. It protects the pages that the running actor has written, and stages them round after
 // round until few are left or their number stops falling. If it is the last before a pause,
 // which should then follow at once, it slows an actor for which that would be long.
-func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
+func (t *Tracker) Ahead(ctx context.Context, throttle Throttle, last bool) error {
 	_, _ = hostInspector() // the first call is too slow for a pause
 	t.dropExited()
 	pace := pacer{last: t.stalledAt}
@@ -50,9 +50,9 @@ func (t *Tracker) Ahead(ctx context.Context, brake Brake, last bool) error {
 			t.stage.Reserve(min(int64(left.bytes+left.bytes/4), t.due/3))
 			return nil
 		}
-		brake.Set(pace.level)
+		throttle.Set(pace.level)
 		began := time.Now()
-		if err := r.run(ctx, brake); err != nil {
+		if err := r.run(ctx, throttle); err != nil {
 			return fmt.Errorf("copy memory ahead: %w", err)
 		}
 		t.diskBound = !left.cheap && time.Since(began) > perGiB(coldPerGiB, int64(left.bytes))
@@ -121,16 +121,16 @@ func (r *round) protectRest() {
 }
 
 // run stages what is protected, and then protects and stages the other slices.
-func (r *round) run(ctx context.Context, brake Brake) error {
+func (r *round) run(ctx context.Context, throttle Throttle) error {
 	for {
-		if err := brake.Settle(); err != nil {
+		if err := throttle.Settle(); err != nil {
 			return err
 		}
 		var more atomic.Bool
 		err := each(len(r.sweeps), func(i int) error {
 			w := &r.sweeps[i]
 			w.saved = w.saved.Union(w.owed)
-			unread, err := copyPages(ctx, r.stage, w.name, w.mem, w.owed, brake.AwaitTurn)
+			unread, err := copyPages(ctx, r.stage, w.name, w.mem, w.owed, throttle.AwaitTurn)
 			if errors.Is(err, errGone) {
 				w.doubted, w.owed, w.areas = w.doubted.Union(w.owed), nil, nil
 				return nil

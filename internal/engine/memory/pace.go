@@ -35,8 +35,8 @@ const (
 	Crawling
 )
 
-// A Brake holds back the running actor. Goroutines may share it.
-type Brake interface {
+// A Throttle holds back the running actor. Goroutines may share it.
+type Throttle interface {
 	// Set slows the actor, if the level calls for that, until Ahead has returned.
 	Set(Level)
 	// AwaitTurn returns when copying will delay neither a pause nor a crawling actor's next stop.
@@ -103,7 +103,7 @@ func perGiB(cost time.Duration, n int64) time.Duration {
 // checkCopy gives up a pause that would have to copy too much. Ahead then tries harder.
 func (t *Tracker) checkCopy(bytes uint64, ready int64) error {
 	limit, reason := longPause+shortPause*time.Duration(min(t.givenUp, 1)), ErrTooMuch
-	if t.Leaving { // It may copy more only once the strongest brake has failed twice.
+	if t.Leaving { // It may copy more only once the strongest throttle has failed twice.
 		limit, reason = max(limit, longPause<<min(max(t.givenUp-int(Crawling)-1, 0), 20)), ErrNotYet
 	}
 	if t.Method != Auto || copyTime(bytes, ready) <= limit {

@@ -18,7 +18,7 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// suicide runs an errand that kills its caller halfway.
+// suicide runs an operation that kills its caller halfway.
 func suicide() {
 	var e Batch
 	e.Add(unix.SYS_WRITE, 1, []byte("before "), 7)
@@ -28,7 +28,7 @@ func suicide() {
 	_ = e.run() // it does not return
 }
 
-func TestErrandOutlivesItsCaller(t *testing.T) {
+func TestOperationOutlivesItsCaller(t *testing.T) {
 	in, proceed, errIn := os.Pipe()
 	result, out, errOut := os.Pipe()
 	if err := errors.Join(errIn, errOut); err != nil {

@@ -26,7 +26,7 @@ var (
 
 var jobs = map[string]func(in cbor.RawMessage, fds []int) (any, error){}
 
-// A Job is an errand that needs more logic than a list of calls. It runs in a
+// A Job is an operation that needs more logic than a list of calls. It runs in a
 // separate process, the keeper, which does one at a time.
 type Job[In, Out any] struct{ name string }
 

@@ -17,7 +17,7 @@ import (
 // be seen once, and then the queue cannot be saved until it has been seen empty.
 
 // blindMark is the modification time of a socket whose queue may hide an empty datagram.
-// The errand that sees the datagram sets it, so every later worker knows.
+// The operation that sees the datagram sets it, so every later worker knows.
 //
 // Linux gives a new socket the times of the closed one whose memory it takes. So the
 // access time says whose mark it is: the inode number, with the mark's nanoseconds.
@@ -36,7 +36,7 @@ const (
 	scratchPerCall = pieceSize + controlSize + unix.SizeofSockaddrAny
 )
 
-func (e *socketErrand) markBlind(inode uint64) *nscall.Call {
+func (e *socketOperation) markBlind(inode uint64) *nscall.Call {
 	return e.Add(unix.SYS_UTIMENSAT, e.fd, 0, tracee.Words(inode, uint64(blindMark.Nsec), uint64(blindMark.Sec), uint64(blindMark.Nsec)), 0)
 }
 

@@ -52,24 +52,24 @@ func (c *Common) peekOffset() int {
 	return -1
 }
 
-// A socketErrand is an errand on one socket.
-type socketErrand struct {
+// A socketOperation is an operation on one socket.
+type socketOperation struct {
 	nscall.Batch
 	fd int
 }
 
-func (e *socketErrand) set(level, name, value int) *nscall.Call {
+func (e *socketOperation) set(level, name, value int) *nscall.Call {
 	return e.Add(unix.SYS_SETSOCKOPT, e.fd, level, name, native.AppendUint32(nil, uint32(value)), 4)
 }
 
-func (e *socketErrand) peek(h *header) *nscall.Call {
+func (e *socketOperation) peek(h *header) *nscall.Call {
 	return e.Add(unix.SYS_RECVMSG, e.fd, &h.msg, peekFlags)
 }
 
 // peekAt makes one peek for each header, the first at offset from, and puts
 // SO_PEEK_OFF back. It returns what there was.
 func (c *capture) peekAt(fd int, com *Common, from int, headers ...*header) ([]piece, error) {
-	e := socketErrand{fd: fd}
+	e := socketOperation{fd: fd}
 	set := e.set(unix.SOL_SOCKET, unix.SO_PEEK_OFF, from)
 	peeks := make([]*nscall.Call, len(headers))
 	for i, h := range headers {

@@ -143,7 +143,7 @@ func (c *capture) quiet(out, in flow) bool {
 const noQueue, receiveQueue, sendQueue = 0, 1, 2
 
 // repair adds the calls of during to e, with a queue of t selected, and returns the call that selects it.
-func (e *socketErrand) repair(t *tcpSocket, queue int, during func()) (opened *nscall.Call) {
+func (e *socketOperation) repair(t *tcpSocket, queue int, during func()) (opened *nscall.Call) {
 	reuse, _ := t.option(unix.SOL_SOCKET, unix.SO_REUSEADDR)
 	e.fd = t.fd
 	e.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
@@ -157,7 +157,7 @@ func (e *socketErrand) repair(t *tcpSocket, queue int, during func()) (opened *n
 
 // sequence returns the number that follows the last byte of one of t's queues.
 func (c *capture) sequence(t *tcpSocket, queue int) (uint32, error) {
-	var e socketErrand
+	var e socketOperation
 	var read *nscall.Call
 	value := make([]byte, 4)
 	e.repair(t, queue, func() {
@@ -199,7 +199,7 @@ func (c *capture) peekUnsent(t *tcpSocket, n, size int) ([]byte, error) {
 	const slack = 128 << 10 // the first packet may begin with acknowledged bytes
 	h := newHeader(nil, make([]byte, size+slack), nil)
 	clear(h.data) // take the page faults now
-	var e socketErrand
+	var e socketOperation
 	var peeked *nscall.Call
 	opened := e.repair(t, sendQueue, func() { peeked = e.peek(h) })
 	if err := e.Run(c.shield); err != nil {

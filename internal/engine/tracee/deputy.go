@@ -83,7 +83,7 @@ func (e *estate) serve(conn int) {
 	message, room := messages.Get().(*[largestMessage]byte), messages.Get().(*[largestMessage]byte)
 	defer messages.Put(message)
 	defer messages.Put(room)
-	var list []errand
+	var list []operation
 	for got := receive(conn, message[:]); got != nil; got = receive(conn, message[:]) {
 		switch list = parseRequests(list[:0], got, room[:]); list[0].op {
 		case opEnd:
@@ -104,7 +104,7 @@ func (e *estate) serve(conn int) {
 		case opStake:
 			e.staked.Store(int64(list[0].tid))
 		default:
-			runErrands(list, g.make)
+			runOperations(list, g.make)
 		}
 		_ = send(conn, appendReplies(message[:0], list)) // The next read tells of the worker's death.
 	}

@@ -100,10 +100,10 @@ func (tr *tracer) readingAhead(threads []*Thread, use func(int) error) error {
 	}
 	done := 0
 	for some := range slices.Chunk(threads, max(largestMessage/(size+siginfoSize+2*headerSize), 1)) {
-		var list []errand
+		var list []operation
 		for i, t := range some {
-			list = append(list, t.errand(unix.PTRACE_GETREGSET, unix.NT_X86_XSTATE, room[i*size:][:size]),
-				t.errand(unix.PTRACE_PEEKSIGINFO, 0, peekArguments(0, 1, false)))
+			list = append(list, t.operation(unix.PTRACE_GETREGSET, unix.NT_X86_XSTATE, room[i*size:][:size]),
+				t.operation(unix.PTRACE_PEEKSIGINFO, 0, peekArguments(0, 1, false)))
 		}
 		if err := tr.ask(list...); err != nil {
 			return err
@@ -155,7 +155,7 @@ func (f *flight) run(results [][]Result) error {
 
 // fly runs installed batches, one in each of the threads, and puts the threads back.
 func (tr *tracer) fly(threads []*Thread, batches []batch) error {
-	answers, err := tr.askEach(threads, func(list []errand, t *Thread) []errand {
+	answers, err := tr.askEach(threads, func(list []operation, t *Thread) []operation {
 		b := &batches[0]
 		batches = batches[1:]
 		return append(t.jumping(list, b.entry, b.code.end), t.order(unix.PTRACE_CONT, 0))
@@ -169,8 +169,8 @@ func (tr *tracer) fly(threads []*Thread, batches []batch) error {
 	// Nearly all soon stop at their doorbell. The others are then followed one by one.
 	var odd []*Thread
 	for b := newBackoff(); len(flying) > 0; {
-		answers, _ := tr.askEach(flying, func(list []errand, t *Thread) []errand { // One that runs refuses the second.
-			return append(list, waiting(t.Tid, unix.WNOWAIT), t.errand(unix.PTRACE_GETSIGINFO, 0, make([]byte, siginfoSize)))
+		answers, _ := tr.askEach(flying, func(list []operation, t *Thread) []operation { // One that runs refuses the second.
+			return append(list, waiting(t.Tid, unix.WNOWAIT), t.operation(unix.PTRACE_GETSIGINFO, 0, make([]byte, siginfoSize)))
 		})
 		var landed, rest []*Thread
 		for i, t := range flying {
@@ -194,8 +194,8 @@ func (tr *tracer) fly(threads []*Thread, batches []batch) error {
 	return err
 }
 
-// landing appends the errands for a thread that has stopped at its doorbell.
-func landing(list []errand, t *Thread) []errand {
+// landing appends the operations for a thread that has stopped at its doorbell.
+func landing(list []operation, t *Thread) []operation {
 	// Collecting the stop makes the kernel drop the signal even if the tracer dies now.
 	if list = append(list, waiting(t.Tid, 0)); t.Process.made {
 		return list
@@ -226,7 +226,7 @@ func stepEachLocked(threads []*Thread, call func(*Thread) Call, done func(*Threa
 			_, errs[i] = t.follow(unix.PTRACE_SYSCALL, event.isSyscall)
 		}
 		if regs.Rax = 0; errs[i] == nil {
-			errs[i] = t.tracer.ask(t.puttingBack([]errand{t.errand(unix.PTRACE_GETREGS, 0, regsBytes(&regs))})...)
+			errs[i] = t.tracer.ask(t.puttingBack([]operation{t.operation(unix.PTRACE_GETREGS, 0, regsBytes(&regs))})...)
 		}
 		done(t, resultOf(regs.Rax), errs[i])
 	}

@@ -134,8 +134,8 @@ func (g *Group) Check() error {
 			}
 		}
 		var mask [8]byte
-		_, err := tr.askEach(threads, func(list []errand, t *Thread) []errand {
-			return append(list, t.errand(unix.PTRACE_GETSIGMASK, 8, mask[:]))
+		_, err := tr.askEach(threads, func(list []operation, t *Thread) []operation {
+			return append(list, t.operation(unix.PTRACE_GETSIGMASK, 8, mask[:]))
 		})
 		return err
 	}, nil)
@@ -232,7 +232,7 @@ func (tr *tracer) detach(threads ...*Thread) (err error) {
 		p := t.Process
 		return p != nil && p.made && (t.Regs.Rip == 0 || p.group.discard) // It has no program, so it ends with the tracer.
 	})
-	answers, _ := tr.askEach(threads, func(list []errand, t *Thread) []errand {
+	answers, _ := tr.askEach(threads, func(list []operation, t *Thread) []operation {
 		if t.Process != nil {
 			if t.noteAlarm(); t.Process.made {
 				list = t.puttingBack(list)

@@ -317,23 +317,23 @@ func (p *Process) install(code *program) error {
 	return err
 }
 
-// jumping appends the errands that send the thread to code whose last system call returns to end.
-func (t *Thread) jumping(list []errand, entry, end uint64) []errand {
+// jumping appends the operations that send the thread to code whose last system call returns to end.
+func (t *Thread) jumping(list []operation, entry, end uint64) []operation {
 	regs := t.Regs
 	regs.Rip, regs.Orig_rax = entry, noSyscall
 	var options uintptr
 	if !t.unfiltered {
 		options, t.unfiltered = baseOptions, true
 	}
-	divert := errand{request: request{opDivert, t.Tid, uintptr(end), options}, buf: slices.Concat(regsBytes(&regs), regsBytes(&t.Regs), Words(t.Mask))}
+	divert := operation{request: request{opDivert, t.Tid, uintptr(end), options}, buf: slices.Concat(regsBytes(&regs), regsBytes(&t.Regs), Words(t.Mask))}
 	return append(list, divert, t.masking(allSignals))
 }
 
 // putBack gives the thread the signal mask and registers that it is to go on with.
 func (t *Thread) putBack() error { return t.tracer.ask(t.puttingBack(nil)...) }
 
-func (t *Thread) puttingBack(list []errand) []errand {
-	return append(list, t.masking(t.Mask), t.errand(unix.PTRACE_SETREGS, 0, regsBytes(&t.Regs)))
+func (t *Thread) puttingBack(list []operation) []operation {
+	return append(list, t.masking(t.Mask), t.operation(unix.PTRACE_SETREGS, 0, regsBytes(&t.Regs)))
 }
 
 // advance resumes the thread with sig, and follows it.

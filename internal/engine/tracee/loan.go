@@ -100,7 +100,7 @@ func (l *loan) leaveParked() error {
 		}
 	}
 	l.state = ended
-	return l.tracer.ask(l.masking(allSignals), l.errand(unix.PTRACE_SETREGS, 0, l.parked(0, 0)), l.order(unix.PTRACE_DETACH, 0))
+	return l.tracer.ask(l.masking(allSignals), l.operation(unix.PTRACE_SETREGS, 0, l.parked(0, 0)), l.order(unix.PTRACE_DETACH, 0))
 }
 
 // leadToStop returns the debugger's calls that take the newly attached thread to its stop, with its registers.
@@ -193,7 +193,7 @@ func (g *Group) stakeRoot(staked bool) error {
 	if g.options.Direct {
 		return nil
 	}
-	stake := errand{request: request{op: opStake}}
+	stake := operation{request: request{op: opStake}}
 	if staked {
 		stake.tid = g.root
 	}

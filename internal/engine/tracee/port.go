@@ -15,8 +15,8 @@ import (
 
 // A port takes requests to the thread that the kernel knows as the tracer.
 type port interface {
-	// exchange runs errands that fit one message, as [runErrands] does.
-	exchange(list []errand)
+	// exchange runs operations that fit one message, as [runOperations] does.
+	exchange(list []operation)
 }
 
 // A request is one of ptrace's, or one of those below. A buffer takes the place of its data.
@@ -191,7 +191,7 @@ func cutHeader(message []byte) (words [5]int, rest []byte) {
 	return words, message[headerSize:]
 }
 
-func appendRequests(message []byte, list []errand) []byte {
+func appendRequests(message []byte, list []operation) []byte {
 	for _, e := range list {
 		message = appendHeader(message, [5]int{e.op, e.tid, int(e.addr), int(e.data), len(e.buf)})
 		message = append(message, e.buf[:e.read(len(e.buf))]...)
@@ -199,18 +199,18 @@ func appendRequests(message []byte, list []errand) []byte {
 	return message
 }
 
-// parseRequests appends the errands in a message to list. Their buffers are parts of room.
-func parseRequests(list []errand, message, room []byte) []errand {
+// parseRequests appends the operations in a message to list. Their buffers are parts of room.
+func parseRequests(list []operation, message, room []byte) []operation {
 	for len(message) > 0 {
 		w, rest := cutHeader(message)
-		e := errand{request: request{w[0], w[1], uintptr(w[2]), uintptr(w[3])}, buf: room[:w[4]]}
+		e := operation{request: request{w[0], w[1], uintptr(w[2]), uintptr(w[3])}, buf: room[:w[4]]}
 		n := copy(e.buf, rest[:e.read(w[4])])
 		list, message, room = append(list, e), rest[n:], room[w[4]:]
 	}
 	return list
 }
 
-func appendReplies(message []byte, list []errand) []byte {
+func appendReplies(message []byte, list []operation) []byte {
 	for _, e := range list {
 		if errno, failed := errors.AsType[unix.Errno](e.err); failed {
 			message = appendHeader(message, [5]int{0, int(errno)})
@@ -221,7 +221,7 @@ func appendReplies(message []byte, list []errand) []byte {
 	return message
 }
 
-func (r *relay) exchange(list []errand) {
+func (r *relay) exchange(list []operation) {
 	var reply []byte
 	if send(r.conn, appendRequests(r.message[:0], list)) == nil {
 		if reply = receiveAtOnce(r.conn, r.message[:]); reply == nil {

@@ -11,7 +11,7 @@ import (
 // direct is the port of a thread that is itself the tracees' tracer.
 type direct struct{}
 
-func (direct) exchange(list []errand) { runErrands(list, makeRequest) }
+func (direct) exchange(list []operation) { runOperations(list, makeRequest) }
 
 func makeRequest(r request, buf []byte) (result int, err error) {
 	var n uintptr

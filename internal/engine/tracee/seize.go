@@ -94,8 +94,8 @@ func (s *stopper) seizeSome(tr *tracer, tids []int, descend bool) (bool, error) 
 	}
 	// They count as running already, because one seize may wait until an earlier thread is reaped: see spread.
 	s.setState(running, threads...)
-	answers, _ := tr.askEach(threads, func(list []errand, t *Thread) []errand { return append(list, t.order(unix.PTRACE_SEIZE, 0)) })
-	var interrupts []errand
+	answers, _ := tr.askEach(threads, func(list []operation, t *Thread) []operation { return append(list, t.order(unix.PTRACE_SEIZE, 0)) })
+	var interrupts []operation
 	var err error
 	for i, t := range threads {
 		if refusal := outcome(answers[i]); refusal != nil {
@@ -233,8 +233,8 @@ func (tr *tracer) gather() error {
 
 // catch looks once at interrupted threads, and takes those that have stopped.
 func (tr *tracer) catch(threads []*Thread) error {
-	answers, _ := tr.askEach(threads, func(list []errand, t *Thread) []errand { // One that runs refuses the second.
-		return append(list, waiting(t.Tid, unix.WNOWAIT), t.errand(unix.PTRACE_GETREGS, 0, make([]byte, regsSize)))
+	answers, _ := tr.askEach(threads, func(list []operation, t *Thread) []operation { // One that runs refuses the second.
+		return append(list, waiting(t.Tid, unix.WNOWAIT), t.operation(unix.PTRACE_GETREGS, 0, make([]byte, regsSize)))
 	})
 	for i, t := range threads {
 		if err := t.caught(answers[i][0], answers[i][1]); err != nil {
@@ -246,7 +246,7 @@ func (tr *tracer) catch(threads []*Thread) error {
 
 func (t *Thread) catch() error { return t.tracer.catch([]*Thread{t}) }
 
-func (t *Thread) caught(wait, regs errand) error {
+func (t *Thread) caught(wait, regs operation) error {
 	e, err := t.polled(wait)
 	if err != nil || !e.isStop() {
 		if err == nil && !t.nudged.IsZero() && time.Since(t.nudged) > nudgeTime {

@@ -35,7 +35,7 @@ func (p *Process) Spread() error {
 			return err
 		}
 		from.threads = slices.DeleteFunc(from.threads, func(other *Thread) bool { return other == t })
-		return from.ask(t.masking(allSignals), t.errand(unix.PTRACE_SETREGS, 0, regsBytes(&regs)), t.order(unix.PTRACE_DETACH, 0))
+		return from.ask(t.masking(allSignals), t.operation(unix.PTRACE_SETREGS, 0, regsBytes(&regs)), t.order(unix.PTRACE_DETACH, 0))
 	})
 	if t.tracer = to; err == nil {
 		err = t.do(func() error {

@@ -365,12 +365,12 @@ func (s *stopper) assemble() {
 func (tr *tracer) settle(threads []*Thread, naps map[int]nap) error {
 	const dispatchSize, rseqSize = 32, 24
 	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return t.state == vforking })
-	answers, err := tr.askEach(threads, func(list []errand, t *Thread) []errand {
+	answers, err := tr.askEach(threads, func(list []operation, t *Thread) []operation {
 		return append(list,
-			t.errand(unix.PTRACE_GETREGS, 0, regsBytes(&t.Regs)), // An exec by another thread may have replaced the one that was caught.
-			t.errand(unix.PTRACE_GETSIGMASK, 8, make([]byte, 8)),
-			t.errand(unix.PTRACE_GET_RSEQ_CONFIGURATION, rseqSize, make([]byte, rseqSize)),
-			t.errand(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, dispatchSize, make([]byte, dispatchSize)))
+			t.operation(unix.PTRACE_GETREGS, 0, regsBytes(&t.Regs)), // An exec by another thread may have replaced the one that was caught.
+			t.operation(unix.PTRACE_GETSIGMASK, 8, make([]byte, 8)),
+			t.operation(unix.PTRACE_GET_RSEQ_CONFIGURATION, rseqSize, make([]byte, rseqSize)),
+			t.operation(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, dispatchSize, make([]byte, dispatchSize)))
 	})
 	for i := 0; err == nil && i < len(threads); i++ {
 		t, mask, rseq, dispatch := threads[i], answers[i][1].buf, answers[i][2].buf, answers[i][3].buf

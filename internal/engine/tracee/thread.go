@@ -109,7 +109,7 @@ func (t *Thread) poll() (event, error) {
 }
 
 // polled is like poll, but starts from the answer to a request by [waiting] with WNOWAIT.
-func (t *Thread) polled(answer errand) (event, error) {
+func (t *Thread) polled(answer operation) (event, error) {
 	if e := eventIn(answer.buf); answer.err == nil && !e.isExit() {
 		return t.note(e, nil)
 	}
@@ -173,7 +173,9 @@ func (t *Thread) setMask(mask uint64) error {
 	return t.tracer.ask(t.masking(mask))
 }
 
-func (t *Thread) masking(mask uint64) errand { return t.errand(unix.PTRACE_SETSIGMASK, 8, Words(mask)) }
+func (t *Thread) masking(mask uint64) operation {
+	return t.operation(unix.PTRACE_SETSIGMASK, 8, Words(mask))
+}
 
 // Path returns the path of an entry in the thread's directory under /proc.
 func (t *Thread) Path(name string) string {

@@ -37,11 +37,11 @@ type tracer struct {
 
 	busy sync.Mutex // Held for a job. It guards the rest, which Stop may also use between jobs.
 
-	threads  []*Thread
-	released bool
-	reaper   *time.Timer
-	buffer   []byte   // For laying out batches.
-	errands  []errand // For askEach.
+	threads    []*Thread
+	released   bool
+	reaper     *time.Timer
+	buffer     []byte      // For laying out batches.
+	operations []operation // For askEach.
 }
 
 func (g *Group) startTracers(n int) (err error) {
@@ -148,7 +148,7 @@ func hurry(tid int) {
 // reap collects the threads that have died.
 func (tr *tracer) reap() {
 	held := slices.DeleteFunc(slices.Clone(tr.threads), func(t *Thread) bool { return t.state != stopped && t.state != undead })
-	answers, _ := tr.askEach(held, func(list []errand, t *Thread) []errand { return append(list, waiting(t.Tid, unix.WNOWAIT)) })
+	answers, _ := tr.askEach(held, func(list []operation, t *Thread) []operation { return append(list, waiting(t.Tid, unix.WNOWAIT)) })
 	for i, t := range held {
 		_, _ = t.polled(answers[i][0]) // The thread's state has the outcome.
 	}

@@ -26,7 +26,7 @@ func (in *parts) base(saved *snapshot.Generation) volume.Opener {
 		var own page.Space
 		if first := given.Swap(nil); first != nil && *first != nil {
 			own = *first
-		} else if saved, err := repo.WithShelf(in.shelf()).Open(ctx, r.Manifest); err == nil {
+		} else if saved, err := repo.WithCache(in.cache()).Open(ctx, r.Manifest); err == nil {
 			own = saved.Space(volume.Space)
 		} else {
 			return nil, err
@@ -34,7 +34,7 @@ func (in *parts) base(saved *snapshot.Generation) volume.Opener {
 		if r.ImageManifest == (snapshot.Ref{}) {
 			return own, nil
 		}
-		image, err := repo.WithShelf(in.host.images.shelf(r.Spec.ImageBuild())).Open(ctx, r.ImageManifest)
+		image, err := repo.WithCache(in.host.images.cache(r.Spec.ImageBuild())).Open(ctx, r.ImageManifest)
 		if err != nil {
 			return nil, err
 		}

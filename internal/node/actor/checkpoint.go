@@ -95,7 +95,7 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	if hold {
 		c.moment = last
 	}
-	in.horizon.commit(c.moment)
+	in.watermark.commit(c.moment)
 
 	in.updateStatus(func(s *Status) {
 		s.Generation, s.CutAt, s.LastError = upload.Generation, c.At, ""

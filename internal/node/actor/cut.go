@@ -21,7 +21,7 @@ const (
 	usualFlush, longestFlush = 80 * time.Millisecond, 2 * time.Second
 )
 
-// A cut is the processes, files and tapes of an actor at one instant.
+// A cut is the processes, files and logs of an actor at one instant.
 type cut struct {
 	*engine.Cut
 	files        *volume.Cut
@@ -66,7 +66,7 @@ func (in *saver) tryCut(ctx context.Context, req request) (_ *cut, err error) {
 			return err
 		},
 		Stopped: func() (err error) {
-			c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.horizon.stop()
+			c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.watermark.stop()
 			c.commands.Mark(handover != nil)
 			c.files, err = in.cutVolume(ctx)
 			return err

@@ -14,9 +14,9 @@ type Moment uint64
 // last is saved by a commit after which the instance never runs again.
 const last Moment = math.MaxUint64
 
-// A horizon separates the moments that are saved from those that a failover would undo.
+// A watermark separates the moments that are saved from those that a failover would undo.
 // It counts cuts and reads no clock. The zero value is ready.
-type horizon struct {
+type watermark struct {
 	mu sync.Mutex
 	// Every moment before saved is in a committed generation.
 	now, saved Moment
@@ -24,7 +24,7 @@ type horizon struct {
 }
 
 // stop begins a new moment, and returns it. Precondition: the actor is stopped for a cut.
-func (h *horizon) stop() Moment {
+func (h *watermark) stop() Moment {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.now++
@@ -32,7 +32,7 @@ func (h *horizon) stop() Moment {
 }
 
 // commit says that all before m is saved.
-func (h *horizon) commit(m Moment) {
+func (h *watermark) commit(m Moment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.saved = m; h.advanced != nil {
@@ -42,7 +42,7 @@ func (h *horizon) commit(m Moment) {
 }
 
 // pending returns nil if m is saved, and otherwise a channel that the next commit closes.
-func (h *horizon) pending(m Moment) <-chan struct{} {
+func (h *watermark) pending(m Moment) <-chan struct{} {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if m < h.saved {
@@ -56,16 +56,16 @@ func (h *horizon) pending(m Moment) <-chan struct{} {
 
 // Now returns the present moment. Whatever the actor was seen to do before the call belongs to it.
 func (in *saver) Now() Moment {
-	in.horizon.mu.Lock()
-	defer in.horizon.mu.Unlock()
-	return in.horizon.now
+	in.watermark.mu.Lock()
+	defer in.watermark.mu.Unlock()
+	return in.watermark.now
 }
 
 // Save returns nil once a committed generation holds the moment m, taking a checkpoint unless
 // one under way does. It repeats a checkpoint that fails, until ctx or the instance ends.
 func (in *saver) Save(ctx context.Context, m Moment) error {
 	for {
-		advanced := in.horizon.pending(m)
+		advanced := in.watermark.pending(m)
 		if advanced == nil {
 			return nil
 		}
@@ -83,7 +83,7 @@ func (in *saver) Save(ctx context.Context, m Moment) error {
 			err = context.Cause(in.ctx)
 		}
 		in.requests.withdraw(w)
-		if err != nil && in.horizon.pending(m) != nil {
+		if err != nil && in.watermark.pending(m) != nil {
 			return err
 		}
 	}

@@ -49,7 +49,7 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 	if _, err := writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code}); err != nil {
 		return err
 	}
-	in.horizon.commit(last)
+	in.watermark.commit(last)
 	return nil
 }
 

@@ -23,7 +23,7 @@ const (
 	stockedFile = "stocked"
 )
 
-// An imageCache is the node's copies of images, each a shelf that all its actors read.
+// An imageCache is the node's copies of images, each a cache that all its actors read.
 type imageCache struct {
 	dir  string
 	repo *snapshot.Repo
@@ -51,7 +51,7 @@ func openImageCache(dir string, repo *snapshot.Repo) (*imageCache, error) {
 	return c, err
 }
 
-func (c *imageCache) shelf(build string) string { return filepath.Join(c.dir, filepath.Base(build)) }
+func (c *imageCache) cache(build string) string { return filepath.Join(c.dir, filepath.Base(build)) }
 
 func (c *imageCache) copyLocked(build string) *imageCopy {
 	if c.copies[build] == nil {
@@ -63,7 +63,7 @@ func (c *imageCache) copyLocked(build string) *imageCopy {
 				if delete(c.copies, build); m.stop != nil {
 					m.stop()
 				}
-				removeShelf(c.shelf(build))
+				removeCache(c.cache(build))
 			}
 		})
 		c.copies[build] = m
@@ -99,12 +99,12 @@ func (c *imageCache) hold(ctx context.Context, build string) error {
 		stocking, m.stop = context.WithCancel(context.Background())
 		go c.stock(stocking, build)
 	}
-	return os.MkdirAll(c.shelf(build), 0o700)
+	return os.MkdirAll(c.cache(build), 0o700)
 }
 
 // stock makes the actors on a build independent of the store. It lets their first reads go ahead.
 func (c *imageCache) stock(ctx context.Context, build string) {
-	stocked := filepath.Join(c.shelf(build), stockedFile)
+	stocked := filepath.Join(c.cache(build), stockedFile)
 	_ = timers.Sleep(ctx, time.Second)
 	_ = retry.Do(ctx, 2*time.Second, time.Minute, func() error { // It fails only when nobody needs the build.
 		if _, err := os.Stat(stocked); err == nil || ctx.Err() != nil {
@@ -112,7 +112,7 @@ func (c *imageCache) stock(ctx context.Context, build string) {
 		}
 		m, err := c.repo.Build(ctx, build)
 		if err == nil {
-			err = c.repo.WithShelf(c.shelf(build)).StockBuild(ctx, m)
+			err = c.repo.WithCache(c.cache(build)).StockBuild(ctx, m)
 		}
 		if err == nil {
 			err = os.WriteFile(stocked, nil, 0o600)

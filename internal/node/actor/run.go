@@ -22,7 +22,7 @@ const (
 func (in *saver) Open(ctx context.Context, head snapshot.Head) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
-	writer, _, err := in.host.repo.WithShelf(in.shelf()).NewWriter(ctx, head)
+	writer, _, err := in.host.repo.WithCache(in.cache()).NewWriter(ctx, head)
 	if err != nil {
 		return err
 	}

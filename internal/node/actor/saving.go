@@ -18,9 +18,9 @@ type saver struct {
 	// writer is nil until Open.
 	writer atomic.Pointer[snapshot.Writer]
 	// running counts the instance's goroutine, and tasks carries work to it.
-	running sync.WaitGroup
-	tasks   chan func()
-	horizon horizon
+	running   sync.WaitGroup
+	tasks     chan func()
+	watermark watermark
 
 	// client joins the scheduler when it is first called.
 	client func() *sched.Client

@@ -28,7 +28,7 @@ const (
 	keptWidth = 2
 )
 
-// A warmCopy is a shelf with the pages of an actor that is about to move here, is being
+// A warmCopy is a cache with the pages of an actor that is about to move here, is being
 // restored here, or was suspended here. It may be dropped under its readers.
 type warmCopy struct {
 	id, dir string
@@ -39,7 +39,7 @@ type warmCopy struct {
 	memory preloaded
 
 	stocking sync.Mutex // guards the two fields below, and is held while the directory is removed
-	shelf    *snapshot.Shelf
+	cache    *snapshot.Cache
 	stocked  bool // by the last Warm
 
 	// Host.mu guards the rest.
@@ -65,7 +65,7 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	defer h.warmCopyOf(id) // The wait for the actor begins again.
 	w.stocking.Lock()
 	defer w.stocking.Unlock()
-	head, saved, err := w.shelf.StockAll(ctx)
+	head, saved, err := w.cache.StockAll(ctx)
 	if w.stocked = err == nil; w.stocked {
 		w.memory.update(ctx, saved, head.Spec.Memory)
 	}
@@ -81,7 +81,7 @@ func (h *Host) warmCopyOf(id string) *warmCopy {
 		w = &warmCopy{id: id, dir: filepath.Join(h.warmDir(), snapshot.NewID()), stopKeeping: func() {}}
 		_ = os.MkdirAll(w.dir, 0o700) // Without it the store has every page.
 		w.ctx, w.cancel = context.WithCancel(h.ctx)
-		h.warm[id], w.shelf = w, h.repo.NewShelf(id, w.dir)
+		h.warm[id], w.cache = w, h.repo.NewCache(id, w.dir)
 		go h.expire(w)
 	}
 	w.used = time.Now()
@@ -125,7 +125,7 @@ func (h *Host) drop(w *warmCopy) {
 		w.stocking.Lock()
 		defer w.stocking.Unlock()
 		w.memory.drop()
-		removeShelf(w.dir)
+		removeCache(w.dir)
 	}()
 }
 
@@ -142,8 +142,8 @@ func (in builder) takeWarm() *helpers {
 	return standby
 }
 
-// shelf returns the directory of the instance's warm copy, or "" for one that a worker has recovered.
-func (in *parts) shelf() string {
+// cache returns the directory of the instance's warm copy, or "" for one that a worker has recovered.
+func (in *parts) cache() string {
 	if in.warmCopy == nil {
 		return ""
 	}
@@ -167,7 +167,7 @@ func (w *warmCopy) topUp(ctx context.Context, saved *snapshot.Generation) {
 		defer w.stocking.Unlock()
 		if w.stocked {
 			w.stocked = false
-			_ = w.shelf.TopUp(ctx, saved, volume.Space) // The volume asks for what is left.
+			_ = w.cache.TopUp(ctx, saved, volume.Space) // The volume asks for what is left.
 		}
 	}
 }
@@ -187,7 +187,7 @@ func (h *Host) keep(id string) {
 		defer h.keeping.Release(1)
 		room := h.roomToKeep()
 		w.stocking.Lock()
-		size, err := w.shelf.Stock(ctx, room)
+		size, err := w.cache.Stock(ctx, room)
 		w.stocking.Unlock()
 		if err != nil && !errors.Is(err, context.Canceled) {
 			slog.Info("a suspended actor stays cold", "id", id, "reason", err)
@@ -227,7 +227,7 @@ func (h *Host) noteKept(w *warmCopy, size, room uint64) (surplus []*warmCopy) {
 	return surplus
 }
 
-func removeShelf(dir string) {
+func removeCache(dir string) {
 	if err := os.RemoveAll(dir); err != nil {
 		slog.Warn("remove a warm copy", "error", err)
 	}

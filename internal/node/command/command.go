@@ -1,6 +1,6 @@
 // Package command keeps the commands that users run inside an actor, with their output.
 //
-// Each command has a tape, which is saved with the actor's cuts. It holds the newest
+// Each command has a log, which is saved with the actor's cuts. It holds the newest
 // output and, between that, notes from which all that is known of the command can be
 // rebuilt. Readers take nothing from it, so they can come back for what they missed.
 //
@@ -23,10 +23,10 @@ import (
 )
 
 const (
-	// A tape keeps tapeLimit bytes. A command that waits for its reader gets at most
+	// A log keeps logLimit bytes. A command that waits for its reader gets at most
 	// maxAhead past it; the rest is for what was sent and may not have arrived.
-	tapeLimit, maxAhead = 22 << 20, 4 << 20
-	// A full note is written after this many bytes of tape.
+	journalLimit, maxAhead = 22 << 20, 4 << 20
+	// A full note is written after this many bytes of log.
 	noteEvery = 256 << 10
 )
 
@@ -72,7 +72,7 @@ type Info struct {
 	Ephemeral bool `cbor:",omitempty"`
 }
 
-// A note is a command's state at one place of its tape.
+// A note is a command's state at one place of its log.
 type note struct {
 	// Info is left out of most notes.
 	Info  *Info `cbor:",omitempty"`
@@ -81,7 +81,7 @@ type note struct {
 	Input uint64
 	// InputInDoubt says that the command may have taken more than Input.
 	InputInDoubt bool `cbor:",omitempty"`
-	// Sent is the furthest that any reader has come, and SentTo the tape's offset there.
+	// Sent is the furthest that any reader has come, and SentTo the log's offset there.
 	Sent   position
 	SentTo int64
 	Exit   *int `cbor:",omitempty"`
@@ -91,13 +91,13 @@ type note struct {
 type Command struct {
 	Info
 	set     *Set
-	tape    *outlog.Log
+	journal *outlog.Log
 	process Process // nil if it had ended before the set was opened
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	writing chan struct{} // holds a value during a write
 
-	mu       sync.Mutex // guards the rest, and orders appends to the tape
+	mu       sync.Mutex // guards the rest, and orders appends to the log
 	now      note
 	fullNote int64 // where the last note with Info was
 	unnoted  bool  // Sent has moved since the last note
@@ -148,28 +148,28 @@ func (c *Command) bound(ctx context.Context) (context.Context, context.CancelFun
 
 func (c *Command) noteLocked() {
 	n := c.now
-	if end := c.tape.End(); end == 0 || end-c.fullNote >= noteEvery {
+	if end := c.journal.End(); end == 0 || end-c.fullNote >= noteEvery {
 		n.Info, c.fullNote = &c.Info, end
 	}
 	data, err := cbor.Marshal(n)
 	if err == nil {
-		err = c.tape.Append(outlog.System, data)
+		err = c.journal.Append(outlog.System, data)
 	}
 	c.unnoted = false
 	c.check(err)
 	c.wakeLocked()
 }
 
-// check fails the set if the tape has, so that no generation lacks output.
+// check fails the set if the log has, so that no generation lacks output.
 func (c *Command) check(err error) {
 	if err != nil && c.ctx.Err() == nil {
 		c.set.config.Fail(fmt.Errorf("keep the output of command %s: %w", c.ID, err))
 	}
 }
 
-// recall rebuilds the command's state from its tape.
+// recall rebuilds the command's state from its log.
 func (c *Command) recall(ctx context.Context) error {
-	return c.tape.Follow(ctx, 0, false, func(r outlog.Record) error {
+	return c.journal.Follow(ctx, 0, false, func(r outlog.Record) error {
 		if r.Stream != outlog.System {
 			c.now.At[index(r.Stream)].add(r.Data)
 			return nil
@@ -188,7 +188,7 @@ func decodeNote(data []byte) (n note, err error) {
 	return n, err
 }
 
-// keep copies the output to the tape, and then records the exit code.
+// keep copies the output to the log, and then records the exit code.
 func (c *Command) keep() {
 	code, err := c.copyOutput()
 	// A process that was ended with its instance lives on in the next.
@@ -209,15 +209,15 @@ func (c *Command) copyOutput() (exit int, _ error) {
 		stream := streamOf(stderr)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.check(c.tape.Append(stream, buf[:n]))
+		c.check(c.journal.Append(stream, buf[:n]))
 		c.now.At[index(stream)].add(buf[:n])
-		if c.tape.End()-c.fullNote >= noteEvery {
+		if c.journal.End()-c.fullNote >= noteEvery {
 			c.noteLocked()
 		}
 		c.wakeLocked()
 		return nil
 	}
-	room := func() bool { return c.Background && c.readers == 0 || c.tape.End()-c.now.SentTo < maxAhead }
+	room := func() bool { return c.Background && c.readers == 0 || c.journal.End()-c.now.SentTo < maxAhead }
 	for {
 		if err := c.await(c.ctx, room); err != nil {
 			return 0, err

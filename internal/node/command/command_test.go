@@ -55,7 +55,7 @@ func (s *script) ReadOutput(ctx context.Context, p []byte, deliver func(int, boo
 	}
 }
 
-// say returns once the writes are on the tape.
+// say returns once the writes are on the log.
 func (s *script) say(writes ...write) {
 	for _, w := range append(writes, write{}) {
 		s.writes <- w
@@ -179,7 +179,7 @@ func TestSilenceAfterFailoverEndsInAGap(t *testing.T) {
 }
 
 func flood(s *script) (all []byte, run func()) {
-	all = make([]byte, 2*tapeLimit)
+	all = make([]byte, 2*journalLimit)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(all)
 	return all, func() {
 		for rest := all; len(rest) > 0; rest = rest[64<<10:] {

@@ -6,15 +6,15 @@ import (
 )
 
 // Spooled returns a conduit for output that comes through pipes and goes to t. A killed worker loses none of it.
-func Spooled(t *outlog.Log) engine.Conduit { return spooled{tape: t} }
+func Spooled(t *outlog.Log) engine.Conduit { return spooled{journal: t} }
 
 type spooled struct {
 	engine.Direct
-	tape *outlog.Log
+	journal *outlog.Log
 }
 
 func (s spooled) Read(fd int, stderr bool, p []byte) (int, error) {
-	return s.tape.Take(fd, streamOf(stderr), p)
+	return s.journal.Take(fd, streamOf(stderr), p)
 }
 
 func streamOf(stderr bool) outlog.Stream {
@@ -34,7 +34,7 @@ func (c *Command) conduit() conduit {
 	if c.TTY {
 		return conduit{engine.Direct{}, c} // The kernel splices only from a pipe.
 	}
-	return conduit{Spooled(c.tape), c}
+	return conduit{Spooled(c.journal), c}
 }
 
 // Write leaves a note of doubt, which the note of what was written takes back.

@@ -12,7 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
-// The past is a tape of the requests whose commands have been dropped, and of those that [Set.Once] has served. It is saved with
+// The past is a log of the requests whose commands have been dropped, and of those that [Set.Once] has served. It is saved with
 // each cut, so it forgets a request exactly when a failover undoes the command.
 const (
 	pastName  = "past"
@@ -40,7 +40,7 @@ func hashRequest(id string) []byte {
 	return sum[:requestSize]
 }
 
-func (s *Set) pastTape() *outlog.Log {
+func (s *Set) pastLog() *outlog.Log {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.past
@@ -61,7 +61,7 @@ func (s *Set) loadPast(ctx context.Context, saved page.Space) error {
 	if err != nil || saved == nil {
 		return err
 	}
-	return s.pastTape().Load(ctx, saved)
+	return s.pastLog().Load(ctx, saved)
 }
 
 // repeated returns the command that a request has started, or a [*RanError], or neither.
@@ -74,7 +74,7 @@ func (s *Set) repeated(request []byte) (*Command, error) {
 			return c, nil
 		}
 	}
-	past := s.pastTape()
+	past := s.pastLog()
 	if past == nil {
 		return nil, nil
 	}

@@ -49,9 +49,9 @@ func (c *Command) Read(ctx context.Context, from Cursor, emit func(Event) error)
 	}
 	for {
 		c.mu.Lock()
-		end, code := c.tape.End(), c.now.Exit
+		end, code := c.journal.End(), c.now.Exit
 		c.mu.Unlock()
-		err := c.tape.Follow(ctx, r.next, false, r.take)
+		err := c.journal.Follow(ctx, r.next, false, r.take)
 		if err == nil {
 			err = r.flush()
 		}
@@ -99,14 +99,14 @@ func (c *Command) claim(ctx context.Context, r *reader) error {
 	return nil
 }
 
-// awaitOutput returns once the tape has grown past end.
+// awaitOutput returns once the log has grown past end.
 func (c *Command) awaitOutput(ctx context.Context, r *reader, end int64) error {
 	if r.ahead() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, c.set.patience, errRewound)
 		defer cancel()
 	}
-	err := c.await(ctx, func() bool { return c.tape.End() > end })
+	err := c.await(ctx, func() bool { return c.journal.End() > end })
 	if err == nil {
 		c.mu.Unlock()
 	} else if errors.Is(err, errRewound) {
@@ -115,15 +115,15 @@ func (c *Command) awaitOutput(ctx context.Context, r *reader, end int64) error {
 	return err
 }
 
-// errRewound says that a reader starts again at the beginning of the tape.
+// errRewound says that a reader starts again at the beginning of the log.
 var errRewound = errors.New("rewound")
 
-// A reader turns the records of a tape into the events after a cursor.
+// A reader turns the records of a log into the events after a cursor.
 type reader struct {
 	cursor Cursor
 	emit   func(Event) error
 
-	next   int64    // on the tape
+	next   int64    // on the log
 	placed bool     // a note has told where next is in the outputs
 	at     position // there
 	epoch  uint64
@@ -133,14 +133,14 @@ type reader struct {
 	pending  Event
 }
 
-// ahead reports whether the cursor covers output that the tape has not shown yet.
+// ahead reports whether the cursor covers output that the log has not shown yet.
 func (r *reader) ahead() bool {
 	return r.cursor.at[0].Len > r.at[0].Len || r.cursor.at[1].Len > r.at[1].Len
 }
 
 func (r *reader) take(record outlog.Record) error {
 	if page.Floor(uint64(record.Offset)) > page.Ceil(uint64(r.next)) {
-		r.placed = false // The tape has dropped what lay between.
+		r.placed = false // The log has dropped what lay between.
 	}
 	var err error
 	if record.Stream == outlog.System {

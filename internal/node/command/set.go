@@ -24,7 +24,7 @@ import (
 const (
 	spacePrefix = "tape/command/"
 	maxArgs     = 1 << 10
-	// Of the commands that have ended, a set keeps the newest maxEnded, with up to endedBytes of tape.
+	// Of the commands that have ended, a set keeps the newest maxEnded, with up to endedBytes of log.
 	maxEnded, endedBytes = 256, 64 << 20
 )
 
@@ -47,7 +47,7 @@ type Spec struct {
 
 // Config describes the commands of one instance of an actor.
 type Config struct {
-	// Dir exists, and holds the tapes.
+	// Dir exists, and holds the logs.
 	Dir   string
 	Epoch uint64
 	Spawn func(context.Context, Spec) (Process, error)
@@ -116,26 +116,26 @@ func (s *Set) open(ctx context.Context, name string, saved page.Space) error {
 		return err
 	}
 	if saved != nil {
-		err = c.tape.Load(ctx, saved)
+		err = c.journal.Load(ctx, saved)
 	}
 	if err == nil {
 		err = c.recall(ctx)
 	}
 	if err != nil || c.ID == "" { // A worker may die before the first note.
-		c.tape.Close()
-		return errors.Join(err, c.tape.Remove())
+		c.journal.Close()
+		return errors.Join(err, c.journal.Remove())
 	}
 	s.add(c)
 	return nil
 }
 
-// name is that of the command's tape, which no other command of the actor ever has.
+// name is that of the command's log, which no other command of the actor ever has.
 func (i Info) name() string { return fmt.Sprint(i.ID, "@", i.Started) }
 
 func (s *Set) newCommand(name string) (c *Command, err error) {
 	c = &Command{set: s, writing: make(chan struct{}, 1), changed: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(s.ctx)
-	c.tape, err = outlog.Open(filepath.Join(s.config.Dir, name), tapeLimit)
+	c.journal, err = outlog.Open(filepath.Join(s.config.Dir, name), journalLimit)
 	return c, err
 }
 
@@ -300,14 +300,14 @@ func (s *Set) retire(ended *Command) {
 		switch {
 		case c.now.Exit == nil || c.readers > 0 || c == ended:
 		case c.now.SentTo > 0 && c.now.Sent == c.now.At:
-			read, size = append(read, c), size+min(c.tape.End(), tapeLimit)
+			read, size = append(read, c), size+min(c.journal.End(), journalLimit)
 		default:
-			unread, size = append(unread, c), size+min(c.tape.End(), tapeLimit)
+			unread, size = append(unread, c), size+min(c.journal.End(), journalLimit)
 		}
 		c.mu.Unlock()
 	}
 	for old := append(read, unread...); len(old) >= maxEnded || size > endedBytes; old = old[1:] {
-		size -= min(old[0].tape.End(), tapeLimit)
+		size -= min(old[0].journal.End(), journalLimit)
 		_ = s.Remove(old[0]) // As above.
 	}
 }
@@ -321,11 +321,11 @@ func (s *Set) drop(c *Command) {
 	}
 	delete(s.commands, c.ID)
 	s.dropped = true
-	if err := errors.Join(s.rememberLocked(c), c.tape.Remove()); err != nil && s.ctx.Err() == nil {
+	if err := errors.Join(s.rememberLocked(c), c.journal.Remove()); err != nil && s.ctx.Err() == nil {
 		s.config.Fail(err)
 	}
 	if _, inCut := s.marks[c]; !inCut {
-		c.tape.Close()
+		c.journal.Close()
 	}
 }
 
@@ -343,7 +343,7 @@ func (s *Set) Mark(last bool) {
 		if c.held = last; c.unnoted {
 			c.noteLocked()
 		}
-		s.marks[c] = c.tape.Mark()
+		s.marks[c] = c.journal.Mark()
 		c.mu.Unlock()
 	}
 }
@@ -355,7 +355,7 @@ func (s *Set) Changed() bool {
 	changed := s.dropped
 	for _, c := range s.commands {
 		c.mu.Lock()
-		changed = changed || c.unnoted || c.tape.Unsaved()
+		changed = changed || c.unnoted || c.journal.Unsaved()
 		c.mu.Unlock()
 	}
 	return changed
@@ -388,7 +388,7 @@ func (s *Set) Settle(committed bool) {
 		}
 		c.mu.Unlock()
 		if s.commands[c.ID] != c {
-			c.tape.Close()
+			c.journal.Close()
 		}
 	}
 	if committed && s.pastMark != nil {
@@ -397,12 +397,12 @@ func (s *Set) Settle(committed bool) {
 	s.marks, s.pastMark = nil, nil
 }
 
-// Close lets go of the tapes, after the set's context has ended.
+// Close lets go of the logs, after the set's context has ended.
 func (s *Set) Close() {
-	if past := s.pastTape(); past != nil {
+	if past := s.pastLog(); past != nil {
 		past.Close()
 	}
 	for _, c := range s.List() {
-		c.tape.Close()
+		c.journal.Close()
 	}
 }

@@ -5,13 +5,13 @@ import (
 	"strings"
 )
 
-// The spaces that hold an actor's tapes in a generation.
+// The spaces that hold an actor's logs in a generation.
 const (
 	LogSpace   = "tape/log"
 	EventSpace = "tape/events"
 )
 
-// An Event is one record of the event tape.
+// An Event is one record of the event log.
 type Event struct {
 	// Kind is one of start, restore, commit, refusal, handover and exit.
 	Kind    string `json:"kind"`
@@ -32,7 +32,7 @@ func (t *Log) AppendEvent(e Event) error {
 	}
 }
 
-// Event decodes a record of the event tape.
+// Event decodes a record of the event log.
 func (r Record) Event() (e Event, err error) {
 	err = json.Unmarshal(r.Data, &e)
 	return e, err

@@ -35,7 +35,7 @@ type Log struct {
 	grown      chan struct{} // closed and replaced at each change
 }
 
-// Open opens or creates the tape at path, which keeps about limit bytes.
+// Open opens or creates the log at path, which keeps about limit bytes.
 func Open(path string, limit int64) (*Log, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
@@ -61,7 +61,7 @@ func (t *Log) oldestKept() int64 {
 	return max(t.end-t.limit, 0) / step * step
 }
 
-// Load fills a new tape from the last committed generation.
+// Load fills a new log from the last committed generation.
 func (t *Log) Load(ctx context.Context, saved page.Space) error {
 	present := saved.Present()
 	if len(present) == 0 {
@@ -129,7 +129,7 @@ func (t *Log) End() int64 {
 }
 
 // Follow passes on the kept records that start at or after from; an offset past the
-// end stands for the end. With follow it then waits for more, until the tape is closed.
+// end stands for the end. With follow it then waits for more, until the log is closed.
 func (t *Log) Follow(ctx context.Context, from int64, follow bool, each func(Record) error) error {
 	t.mu.Lock()
 	if t.closed && t.readers == 0 {
@@ -177,7 +177,7 @@ func (t *Log) leave() {
 	}
 }
 
-// Close ends the tape. Those who follow it still get all that it holds.
+// Close ends the log. Those who follow it still get all that it holds.
 func (t *Log) Close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -191,7 +191,7 @@ func (t *Log) Close() {
 	}
 }
 
-// A Mark is a tape as it was at one instant.
+// A Mark is a log as it was at one instant.
 type Mark struct {
 	tape              *Log
 	start, saved, end int64
@@ -216,7 +216,7 @@ func (m Mark) Change(space string) page.Change {
 	return c
 }
 
-// ReadAt reads the tape without what came after m.
+// ReadAt reads the log without what came after m.
 func (m Mark) ReadAt(p []byte, off int64) (int, error) {
 	n := min(int64(len(p)), m.end-off)
 	clear(p[n:])

@@ -26,7 +26,7 @@ const (
 	System Stream = 3
 )
 
-// A Record is one piece of a tape.
+// A Record is one piece of a log.
 type Record struct {
 	// Offset is where the record starts, and Next where to go on reading.
 	Offset, Next int64
@@ -65,7 +65,7 @@ func parse(pages []byte, off, from int64, each func(Record) error) error {
 	return nil
 }
 
-// Replay passes on the records of a saved tape that start at or after from.
+// Replay passes on the records of a saved log that start at or after from.
 func Replay(ctx context.Context, saved page.Space, from int64, each func(Record) error) error {
 	for _, r := range saved.Present().Intersect(page.Ranges{{Start: page.Floor(uint64(max(from, 0))), End: page.All()[0].End}}) {
 		for off := r.Start; off < r.End; off += readSize {

@@ -10,14 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// SpoolSuffix makes the name of a tape's spool, the file that holds what was last taken from a
-// pipe. The spool begins with where the tape ended then (8 bytes), and the stream (1).
+// SpoolSuffix makes the name of a log's spool, the file that holds what was last taken from a
+// pipe. The spool begins with where the log ended then (8 bytes), and the stream (1).
 const SpoolSuffix = ".spool"
 
 const spoolHeader = 9
 
 // Take is a read from a pipe that does not block, after which the caller appends the bytes to the
-// tape. If the process is killed in between, the next [Open] does that. Calls must take turns.
+// log. If the process is killed in between, the next [Open] does that. Calls must take turns.
 func (t *Log) Take(pipe int, stream Stream, p []byte) (n int, err error) {
 	spool, err := os.OpenFile(t.file.Name()+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
@@ -59,7 +59,7 @@ func (t *Log) unspool() error {
 	return t.Append(stream, data)
 }
 
-// Remove deletes the tape's files. It can be read until it is closed.
+// Remove deletes the log's files. It can be read until it is closed.
 func (t *Log) Remove() error {
 	return errors.Join(os.Remove(t.file.Name()), os.RemoveAll(t.file.Name()+SpoolSuffix))
 }

@@ -149,7 +149,7 @@ func (k *Keeper) keepBatch(args []writeArgs, bytes [][]byte) []catalog.Code {
 			codes[i] = catalog.ErrUnavailable
 		}
 	}
-	if err := k.Shelf.Append(records, blobdir.Upload); err != nil {
+	if err := k.BlobDir.Append(records, blobdir.Upload); err != nil {
 		if codeOf(err) != catalog.ErrFull {
 			k.Log.Warn("cannot write blobs", "err", err)
 		}

@@ -31,7 +31,7 @@ type Store interface {
 	Upgraded() bool
 }
 
-// Pace says how eagerly a keeper looks after its shelf.
+// Pace says how eagerly a keeper looks after its blob directory.
 type Pace struct {
 	// Audit is the least time between comparisons of a group's files with its catalog.
 	Audit time.Duration
@@ -46,14 +46,14 @@ var DefaultPace = Pace{Audit: 30 * time.Second, Orphan: 15 * time.Minute, Scrub:
 
 // Config is what a [Keeper] needs.
 type Config struct {
-	Node   roster.NodeID
-	Shelf  *blobdir.Dir
-	Ledger *Ledger
-	Host   *groups.Host
-	Mesh   *peer.Mesh
-	Store  Store
-	Pace   Pace
-	Log    *slog.Logger
+	Node    roster.NodeID
+	BlobDir *blobdir.Dir
+	Ledger  *Ledger
+	Host    *groups.Host
+	Mesh    *peer.Mesh
+	Store   Store
+	Pace    Pace
+	Log     *slog.Logger
 }
 
 // A Keeper is one node's part in holding data. Goroutines may share it.
@@ -108,7 +108,7 @@ func (k *Keeper) Wait() { k.wg.Wait() }
 
 // remove leaves a file that it cannot delete to the next audit.
 func (k *Keeper) remove(group int, blob catalog.Ticket) {
-	if err := k.Shelf.Remove(group, blob); err != nil {
+	if err := k.BlobDir.Remove(group, blob); err != nil {
 		k.Log.Warn("cannot delete a blob", "err", err)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // linger is how long a dropped blob stays, for reads that looked it up just before.
 const linger = 3 * time.Second
 
-// A Ledger records where a node's shelf differs from its catalogs. It is a groups.Observer.
+// A Ledger records where a node's blob directory differs from its catalogs. It is a groups.Observer.
 // Goroutines may share it.
 type Ledger struct {
 	mu       sync.Mutex

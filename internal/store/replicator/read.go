@@ -91,7 +91,7 @@ type readArgs struct {
 
 func (k *Keeper) readFrom(ctx context.Context, node roster.NodeID, group int, span *blobdir.Span, emit func([]byte) error) error {
 	if node == k.Node {
-		return k.readShelf(group, span, emit)
+		return k.readBlobDir(group, span, emit)
 	}
 	ctx, cancel := k.Mesh.Watch(ctx, node)
 	defer cancel()
@@ -108,15 +108,15 @@ func (k *Keeper) readFrom(ctx context.Context, node roster.NodeID, group int, sp
 
 func (k *Keeper) serveRead(_ *http.Request, args readArgs, w io.Writer) error {
 	span := blobdir.Span{Extent: args.Extent, First: args.First, End: args.End}
-	return k.readShelf(args.Group, &span, blameSink(func(frames []byte) error {
+	return k.readBlobDir(args.Group, &span, blameSink(func(frames []byte) error {
 		_, err := w.Write(frames)
 		return err
 	}))
 }
 
-// readShelf reads the local copy, and books its repair if it is at fault.
-func (k *Keeper) readShelf(group int, span *blobdir.Span, emit func([]byte) error) error {
-	err := k.Shelf.Read(group, span, emit)
+// readBlobDir reads the local copy, and books its repair if it is at fault.
+func (k *Keeper) readBlobDir(group int, span *blobdir.Span, emit func([]byte) error) error {
+	err := k.BlobDir.Read(group, span, emit)
 	if _, sink := errors.AsType[sinkError](err); err == nil || sink {
 		return err
 	}

@@ -64,7 +64,7 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 	var epoch int
 	k.Ledger.with(group, func(a *account) { epoch = a.epoch })
 	// Listing comes first: no file in the list can belong to a replica that is created later.
-	files, err := k.Shelf.List(group)
+	files, err := k.BlobDir.List(group)
 	if err != nil {
 		return 0, err
 	}
@@ -88,7 +88,7 @@ func (k *Keeper) audit(ctx context.Context, group int, orphans map[catalog.Ticke
 			doubtful[blob] = cmp.Or(orphans[blob], time.Now())
 		}
 		for _, e := range extents {
-			if files[e.Blob] != blobdir.Framed(e.Size) && !k.Shelf.Has(group, e) {
+			if files[e.Blob] != blobdir.Framed(e.Size) && !k.BlobDir.Has(group, e) {
 				k.Ledger.report(group, want{Extent: e})
 			}
 			delete(doubtful, e.Blob)
@@ -163,11 +163,11 @@ func (k *Keeper) repair(ctx context.Context, group int) bool {
 // Lacks reports whether the node has no copy of a blob, or one that it knows to be damaged.
 func (k *Keeper) Lacks(group int, e catalog.Extent) (lacks bool) {
 	k.Ledger.with(group, func(a *account) { lacks = a.wanted[e.Blob].damaged })
-	return lacks || !k.Shelf.Has(group, e)
+	return lacks || !k.BlobDir.Has(group, e)
 }
 
 func (k *Keeper) restore(ctx context.Context, group int, w want) error {
-	if !w.damaged && k.Shelf.Has(group, w.Extent) {
+	if !w.damaged && k.BlobDir.Has(group, w.Extent) {
 		return nil
 	}
 	var needed bool
@@ -180,7 +180,7 @@ func (k *Keeper) restore(ctx context.Context, group int, w want) error {
 	} else if !needed || err != nil {
 		return err
 	}
-	return k.Shelf.Write(group, w.Extent, blobdir.Repair, func(emit func([]byte) error) error {
+	return k.BlobDir.Write(group, w.Extent, blobdir.Repair, func(emit func([]byte) error) error {
 		return k.gather(ctx, group, blobdir.Whole(w.Extent), emit)
 	})
 }
@@ -195,7 +195,7 @@ func (k *Keeper) scrubForever(ctx context.Context) {
 	}
 }
 
-// Scrub verifies every blob on the shelf that an object holds, books the repair of the
+// Scrub verifies every blob on the blob directory that an object holds, books the repair of the
 // damaged ones and returns their number.
 func (k *Keeper) Scrub(ctx context.Context, limit *rate.Limiter) (damaged int, err error) {
 	for group := range k.Ledger.accounts {
@@ -212,7 +212,7 @@ func (k *Keeper) Scrub(ctx context.Context, limit *rate.Limiter) (damaged int, e
 				return damaged, err
 			}
 			span := blobdir.Whole(e)
-			if err := k.readShelf(group, &span, func([]byte) error { return nil }); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := k.readBlobDir(group, &span, func([]byte) error { return nil }); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				damaged++
 			}
 		}

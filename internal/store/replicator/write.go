@@ -172,7 +172,7 @@ func (k *Keeper) keep(args writeArgs, frames io.Reader) error {
 	}
 	defer k.receives.Release(1)
 	span := blobdir.Whole(args.Extent)
-	return k.Shelf.Write(args.Group, args.Extent, blobdir.Upload, func(emit func([]byte) error) error { return span.Verify(frames, emit) })
+	return k.BlobDir.Write(args.Group, args.Extent, blobdir.Upload, func(emit func([]byte) error) error { return span.Verify(frames, emit) })
 }
 
 // Discard deletes, where it can, the copies of a blob that was never proposed.
@@ -195,5 +195,5 @@ type discardArgs struct {
 }
 
 func (k *Keeper) serveDiscard(_ context.Context, args discardArgs) (struct{}, error) {
-	return struct{}{}, k.Shelf.Remove(args.Group, args.Blob)
+	return struct{}{}, k.BlobDir.Remove(args.Group, args.Blob)
 }

@@ -1,7 +1,7 @@
 // Package tty reads and refills the bytes that wait in a pseudo-terminal.
 //
 // The kernel has no way to look at them without taking them. [Peek] therefore has an
-// [errand.Job] take them and put them back.
+// [operation.Job] take them and put them back.
 // Everything here needs CAP_SYS_ADMIN, and a terminal whose
 // users are stopped.
 package tty

@@ -10,7 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// cycles says how long the brake holds the tree at each level, and how long it then lets it run.
+// cycles says how long the throttle holds the tree at each level, and how long it then lets it run.
 var cycles = [...]struct{ hold, run time.Duration }{
 	memory.Slowed:   {15 * time.Millisecond, 5 * time.Millisecond},
 	memory.Crawling: {20 * time.Millisecond, 400 * time.Microsecond},
@@ -18,9 +18,9 @@ var cycles = [...]struct{ hold, run time.Duration }{
 
 const longestHold = 75 * time.Millisecond
 
-// A brake slows a tree by stopping it again and again. Unlike a limit on its cgroup, that
-// ends with the worker. It is a [memory.Brake].
-type brake struct {
+// A throttle slows a tree by stopping it again and again. Unlike a limit on its cgroup, that
+// ends with the worker. It is a [memory.Throttle].
+type throttle struct {
 	tree    *Tree
 	ctx     context.Context
 	done    chan struct{}
@@ -34,11 +34,11 @@ type brake struct {
 	err     error
 }
 
-func newBrake(ctx context.Context, t *Tree) *brake {
-	return &brake{tree: t, ctx: ctx, done: make(chan struct{})}
+func newThrottle(ctx context.Context, t *Tree) *throttle {
+	return &throttle{tree: t, ctx: ctx, done: make(chan struct{})}
 }
 
-func (b *brake) Set(level memory.Level) {
+func (b *throttle) Set(level memory.Level) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.level < memory.Slowed && level >= memory.Slowed {
@@ -47,7 +47,7 @@ func (b *brake) Set(level memory.Level) {
 	b.level = max(b.level, level)
 }
 
-func (b *brake) AwaitTurn() {
+func (b *throttle) AwaitTurn() {
 	priority.GiveWay()
 	b.mu.Lock()
 	turn := b.turn
@@ -57,10 +57,10 @@ func (b *brake) AwaitTurn() {
 	}
 }
 
-func (b *brake) Settle() error { return b.settle() }
+func (b *throttle) Settle() error { return b.settle() }
 
 // hold stops the tree while during runs, which is told how long that took.
-func (b *brake) hold(during func(stopping time.Duration)) error {
+func (b *throttle) hold(during func(stopping time.Duration)) error {
 	p, err := b.tree.stop(b.ctx, 0, tracee.Options{Limit: firstLimit})
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func (b *brake) hold(during func(stopping time.Duration)) error {
 	return err
 }
 
-func (b *brake) cycle() {
+func (b *throttle) cycle() {
 	defer b.giveTurn(true)
 	relax := func() {}
 	defer func() { relax() }()
@@ -105,7 +105,7 @@ func (b *brake) cycle() {
 }
 
 // giveTurn lets copying go on, or has it wait.
-func (b *brake) giveTurn(give bool) {
+func (b *throttle) giveTurn(give bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if give && b.turn != nil {
@@ -116,8 +116,8 @@ func (b *brake) giveTurn(give bool) {
 	}
 }
 
-// wait sleeps, and reports whether the brake is still on.
-func (b *brake) wait(d time.Duration) bool {
+// wait sleeps, and reports whether the throttle is still on.
+func (b *throttle) wait(d time.Duration) bool {
 	select {
 	case <-time.After(d):
 		return true
@@ -128,7 +128,7 @@ func (b *brake) wait(d time.Duration) bool {
 
 // release returns once the tree runs freely, with the longest of its stops and any
 // failure to end one.
-func (b *brake) release() (time.Duration, error) {
+func (b *throttle) release() (time.Duration, error) {
 	close(b.done)
 	b.cycling.Wait()
 	return b.longest, b.err

@@ -10,17 +10,17 @@ import (
 // An exchange with the deputy costs several times as much as a request. So the steps for one
 // thread, and the same steps for many, go as one list. See journal/large-trees.md.
 
-// An errand is a request with its buffer and its outcome. A port's refusal is a [unix.Errno].
-type errand struct {
+// An operation is a request with its buffer and its outcome. A port's refusal is a [unix.Errno].
+type operation struct {
 	request
 	buf    []byte
 	result int
 	err    error
 }
 
-// runErrands makes requests in order. One that directly follows a failure for the
+// runOperations makes requests in order. One that directly follows a failure for the
 // same thread is not made, and fails alike.
-func runErrands(list []errand, do func(request, []byte) (int, error)) {
+func runOperations(list []operation, do func(request, []byte) (int, error)) {
 	for i := range list {
 		if e := &list[i]; i == 0 || !e.inherit(&list[i-1]) {
 			e.result, e.err = do(e.request, e.buf)
@@ -28,7 +28,7 @@ func runErrands(list []errand, do func(request, []byte) (int, error)) {
 	}
 }
 
-func (e *errand) inherit(previous *errand) (failed bool) {
+func (e *operation) inherit(previous *operation) (failed bool) {
 	if previous.tid == e.tid {
 		e.err = previous.err
 	}
@@ -38,9 +38,9 @@ func (e *errand) inherit(previous *errand) (failed bool) {
 // afterRequest, if set, lets a test end the tracer at each step in turn. Each request then goes alone.
 var afterRequest func()
 
-// ask runs any number of errands, as [runErrands] does, and returns the first error.
+// ask runs any number of operations, as [runOperations] does, and returns the first error.
 // That of a thread which has died is errGone.
-func (tr *tracer) ask(list ...errand) (first error) {
+func (tr *tracer) ask(list ...operation) (first error) {
 	for from, to := 0, 1; from < len(list); from, to = to, to+1 {
 		if from > 0 && list[from].inherit(&list[from-1]) {
 			continue
@@ -65,44 +65,44 @@ func (tr *tracer) ask(list ...errand) (first error) {
 	return first
 }
 
-// askEach runs the errands that add appends for each of the threads. It returns them by thread,
+// askEach runs the operations that add appends for each of the threads. It returns them by thread,
 // and the first error. They are valid until the next call.
-func (tr *tracer) askEach(threads []*Thread, add func([]errand, *Thread) []errand) ([][]errand, error) {
-	list, ends := tr.errands[:0], make([]int, len(threads)+1)
+func (tr *tracer) askEach(threads []*Thread, add func([]operation, *Thread) []operation) ([][]operation, error) {
+	list, ends := tr.operations[:0], make([]int, len(threads)+1)
 	for i, t := range threads {
 		list = add(list, t)
 		ends[i+1] = len(list)
 	}
-	tr.errands = list
-	byThread := make([][]errand, len(threads))
+	tr.operations = list
+	byThread := make([][]operation, len(threads))
 	for i := range threads {
 		byThread[i] = list[ends[i]:ends[i+1]]
 	}
 	return byThread, tr.ask(list...)
 }
 
-// outcome returns the error, if any, of errands that were run for one thread.
-func outcome(list []errand) error { return list[len(list)-1].err }
+// outcome returns the error, if any, of operations that were run for one thread.
+func outcome(list []operation) error { return list[len(list)-1].err }
 
 func askOne(p port, r request, buf []byte) (int, error) {
-	list := []errand{{request: r, buf: buf}}
+	list := []operation{{request: r, buf: buf}}
 	p.exchange(list)
 	return list[0].result, list[0].err
 }
 
-// errand returns a ptrace request with a buffer.
-func (t *Thread) errand(op int, addr uintptr, buf []byte) errand {
-	return errand{request: request{op: op, tid: t.Tid, addr: addr}, buf: buf}
+// operation returns a ptrace request with a buffer.
+func (t *Thread) operation(op int, addr uintptr, buf []byte) operation {
+	return operation{request: request{op: op, tid: t.Tid, addr: addr}, buf: buf}
 }
 
 // order returns a ptrace request without a buffer.
-func (t *Thread) order(op int, data uintptr) errand {
-	return errand{request: request{op: op, tid: t.Tid, data: data}}
+func (t *Thread) order(op int, data uintptr) operation {
+	return operation{request: request{op: op, tid: t.Tid, data: data}}
 }
 
 // ask makes a ptrace request on t's tracer.
 func (t *Thread) ask(op int, addr uintptr, buf []byte) (int, error) {
-	list := []errand{t.errand(op, addr, buf)}
+	list := []operation{t.operation(op, addr, buf)}
 	err := t.tracer.ask(list...)
 	return list[0].result, err
 }
@@ -110,12 +110,12 @@ func (t *Thread) ask(op int, addr uintptr, buf []byte) (int, error) {
 func (t *Thread) ptrace(op int, data uintptr) error { return t.tracer.ask(t.order(op, data)) }
 
 func (t *Thread) ptraceBuffer(op int, addr uintptr, buf []byte) error {
-	return t.tracer.ask(t.errand(op, addr, buf))
+	return t.tracer.ask(t.operation(op, addr, buf))
 }
 
 // waiting returns a request for the thread's latest stop or its end, if any, which does not block.
-func waiting(tid, flags int) errand {
-	return errand{request: request{op: opWait, tid: tid, data: uintptr(flags | unix.WEXITED | unix.WNOHANG | unix.WALL)}, buf: make([]byte, siginfoSize)}
+func waiting(tid, flags int) operation {
+	return operation{request: request{op: opWait, tid: tid, data: uintptr(flags | unix.WEXITED | unix.WNOHANG | unix.WALL)}, buf: make([]byte, siginfoSize)}
 }
 
 func eventIn(info []byte) event {

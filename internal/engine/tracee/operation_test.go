@@ -25,7 +25,7 @@ func echo(r request, buf []byte) (int, error) {
 	return result, nil
 }
 
-func TestErrandsFareAlikeHoweverTheyAreSplitIntoMessages(t *testing.T) {
+func TestOperationsFareAlikeHoweverTheyAreSplitIntoMessages(t *testing.T) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +36,7 @@ func TestErrandsFareAlikeHoweverTheyAreSplitIntoMessages(t *testing.T) {
 		message, room := make([]byte, largestMessage), make([]byte, largestMessage)
 		for got := receive(pair[1], message); got != nil; got = receive(pair[1], message) {
 			list := parseRequests(nil, got, room)
-			runErrands(list, echo)
+			runOperations(list, echo)
 			_ = send(pair[1], appendReplies(message[:0], list)) // The other end notices.
 		}
 	}()
@@ -44,19 +44,19 @@ func TestErrandsFareAlikeHoweverTheyAreSplitIntoMessages(t *testing.T) {
 	tr := &tracer{group: &Group{}, port: &relay{conn: pair[0], message: new([largestMessage]byte)}}
 	ops := rapid.SampledFrom([]int{opWait, opDivert, unix.PTRACE_GETREGS, unix.PTRACE_GETREGSET, unix.PTRACE_SETREGSET, unix.PTRACE_SECCOMP_GET_FILTER})
 	rapid.Check(t, func(t *rapid.T) {
-		got := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) errand {
+		got := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) operation {
 			refusal := rapid.SampledFrom([]unix.Errno{0, 0, 0, 0, unix.ESRCH, unix.EIO}).Draw(t, "refusal")
 			size := rapid.SampledFrom([]int{0, 8, regsSize, 11008, largestBuffer}).Draw(t, "size")
 			r := request{ops.Draw(t, "op"), rapid.IntRange(1, 3).Draw(t, "tid"), uintptr(rapid.Byte().Draw(t, "addr")), uintptr(refusal)}
-			return errand{request: r, buf: bytes.Repeat([]byte{byte(r.addr)}, size)}
+			return operation{request: r, buf: bytes.Repeat([]byte{byte(r.addr)}, size)}
 		}), 0, 30).Draw(t, "errands")
 		want := slices.Clone(got)
 		for i := range want {
 			want[i].buf = bytes.Clone(want[i].buf)
 		}
-		runErrands(want, echo)
+		runOperations(want, echo)
 		err := tr.ask(got...)
-		if failed := slices.ContainsFunc(want, func(e errand) bool { return e.err != nil }); failed != (err != nil) {
+		if failed := slices.ContainsFunc(want, func(e operation) bool { return e.err != nil }); failed != (err != nil) {
 			t.Fatalf("the list gave %v", err)
 		}
 		for i, w := range want {

@@ -17,25 +17,25 @@ import (
 	"github.com/stet-run/stet/internal/base/room"
 )
 
-// WithShelf returns a repo that looks in the directory of a [Shelf] before it asks the store.
+// WithCache returns a repo that looks in the directory of a [Cache] before it asks the store.
 // What it finds there counts only if its checksums hold, so the directory may be
 // incomplete, damaged or removed at any time. It leaves there the records that it reads,
 // so that another process opens the same generation without the store.
-func (r *Repo) WithShelf(dir string) *Repo {
-	shelved := *r
-	shelved.shelf = dir
-	return &shelved
+func (r *Repo) WithCache(dir string) *Repo {
+	cached := *r
+	cached.cache = dir
+	return &cached
 }
 
-func shelfPath(dir, key string) string {
+func cachePath(dir, key string) string {
 	return filepath.Join(dir, fmt.Sprintf("%x", xxh3.HashString128(key).Bytes()))
 }
 
-func (r *Repo) readShelf(key string, p []byte, off uint64) bool {
-	if r.shelf == "" {
+func (r *Repo) readCache(key string, p []byte, off uint64) bool {
+	if r.cache == "" {
 		return false
 	}
-	f, err := os.Open(shelfPath(r.shelf, key))
+	f, err := os.Open(cachePath(r.cache, key))
 	if err != nil {
 		return false
 	}
@@ -44,11 +44,11 @@ func (r *Repo) readShelf(key string, p []byte, off uint64) bool {
 	return err == nil
 }
 
-func (r *Repo) writeShelf(key string, p []byte, off uint64) error {
-	if err := room.Of(r.shelf).CheckCache(int64(len(p))); err != nil {
+func (r *Repo) writeCache(key string, p []byte, off uint64) error {
+	if err := room.Of(r.cache).CheckCache(int64(len(p))); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(shelfPath(r.shelf, key), os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(cachePath(r.cache, key), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -56,25 +56,25 @@ func (r *Repo) writeShelf(key string, p []byte, off uint64) error {
 	return errors.Join(err, f.Close())
 }
 
-// A Shelf keeps an actor's newest pages in a local directory, as sparse copies of their
+// A Cache keeps an actor's newest pages in a local directory, as sparse copies of their
 // packs, so that a restore here has little left to fetch. One goroutine at a time may use it.
-type Shelf struct {
+type Cache struct {
 	repo    *Repo
 	id      string
 	stocked map[Ref]bool
 }
 
-// NewShelf returns an empty shelf for an actor, in a directory that exists.
-func (r *Repo) NewShelf(id, dir string) *Shelf {
-	return &Shelf{repo: r.WithShelf(dir), id: id, stocked: map[Ref]bool{}}
+// NewCache returns an empty cache for an actor, in a directory that exists.
+func (r *Repo) NewCache(id, dir string) *Cache {
+	return &Cache{repo: r.WithCache(dir), id: id, stocked: map[Ref]bool{}}
 }
 
 // Unlimited is a size that every generation fits.
 const Unlimited = math.MaxUint64
 
-// Stock fetches what the shelf lacks of the actor's newest generation, drops the packs that this
-// does not read, and returns the most that the shelf can then hold. It fetches no page if that is over limit.
-func (s *Shelf) Stock(ctx context.Context, limit uint64) (size uint64, _ error) {
+// Stock fetches what the cache lacks of the actor's newest generation, drops the packs that this
+// does not read, and returns the most that the cache can then hold. It fetches no page if that is over limit.
+func (s *Cache) Stock(ctx context.Context, limit uint64) (size uint64, _ error) {
 	h, g, err := s.newest(ctx)
 	if err != nil {
 		return 0, err
@@ -83,7 +83,7 @@ func (s *Shelf) Stock(ctx context.Context, limit uint64) (size uint64, _ error) 
 }
 
 // StockAll is Stock without a limit. It returns the head and the generation that it has fetched.
-func (s *Shelf) StockAll(ctx context.Context) (Head, *Generation, error) {
+func (s *Cache) StockAll(ctx context.Context) (Head, *Generation, error) {
 	h, g, err := s.newest(ctx)
 	if err == nil {
 		_, err = s.stockUpTo(ctx, h, g, Unlimited)
@@ -91,7 +91,7 @@ func (s *Shelf) StockAll(ctx context.Context) (Head, *Generation, error) {
 	return h, g, err
 }
 
-func (s *Shelf) newest(ctx context.Context) (Head, *Generation, error) {
+func (s *Cache) newest(ctx context.Context) (Head, *Generation, error) {
 	h, err := s.repo.Head(ctx, s.id)
 	if err != nil {
 		return h, nil, err
@@ -100,10 +100,10 @@ func (s *Shelf) newest(ctx context.Context) (Head, *Generation, error) {
 	return h, g, err
 }
 
-func (s *Shelf) stockUpTo(ctx context.Context, h Head, g *Generation, limit uint64) (size uint64, _ error) {
-	live := map[string]bool{shelfPath(s.repo.shelf, h.Latest().Manifest.Key): true}
+func (s *Cache) stockUpTo(ctx context.Context, h Head, g *Generation, limit uint64) (size uint64, _ error) {
+	live := map[string]bool{cachePath(s.repo.cache, h.Latest().Manifest.Key): true}
 	for key, pack := range g.manifest.Packs {
-		live[shelfPath(s.repo.shelf, key)], size = true, size+pack.Size
+		live[cachePath(s.repo.cache, key)], size = true, size+pack.Size
 	}
 	if size > limit {
 		return 0, fmt.Errorf("its %d bytes do not fit in %d", size, limit)
@@ -112,9 +112,9 @@ func (s *Shelf) stockUpTo(ctx context.Context, h Head, g *Generation, limit uint
 		_, read := g.manifest.Packs[ref.Key]
 		return !read
 	})
-	entries, err := os.ReadDir(s.repo.shelf)
+	entries, err := os.ReadDir(s.repo.cache)
 	for _, entry := range entries {
-		if path := filepath.Join(s.repo.shelf, entry.Name()); !live[path] {
+		if path := filepath.Join(s.repo.cache, entry.Name()); !live[path] {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}
@@ -124,12 +124,12 @@ func (s *Shelf) stockUpTo(ctx context.Context, h Head, g *Generation, limit uint
 	return size, s.stock(ctx, slices.Collect(maps.Values(g.index))...)
 }
 
-// TopUp fetches what the shelf lacks of one space of g.
-func (s *Shelf) TopUp(ctx context.Context, g *Generation, space string) error {
+// TopUp fetches what the cache lacks of one space of g.
+func (s *Cache) TopUp(ctx context.Context, g *Generation, space string) error {
 	return s.stock(ctx, g.index[space], g.index[patchPrefix+space])
 }
 
-func (s *Shelf) stock(ctx context.Context, spaces ...extents) error {
+func (s *Cache) stock(ctx context.Context, spaces ...extents) error {
 	var lacking extents
 	for _, space := range spaces {
 		for _, e := range space {
@@ -143,7 +143,7 @@ func (s *Shelf) stock(ctx context.Context, spaces ...extents) error {
 	for batch := range spans(lacking) {
 		group.Go(func() error {
 			return s.repo.fetchSpan(ctx, batch, func(stored []byte) error {
-				return s.repo.writeShelf(batch[0].frame.Key, stored, batch[0].frame.Offset)
+				return s.repo.writeCache(batch[0].frame.Key, stored, batch[0].frame.Offset)
 			})
 		})
 	}
