@@ -146,7 +146,7 @@ var Bugs = []Bug{
 		"internal/snapshot/lifecycle.go", "target, err := h.restorable(generation)", "target, err := h.restorable(0)",
 	}}},
 	{"fork-without-cut", judge.Branches, history.Branching, times(2, "calm"), []Edit{{
-		"internal/control/controller/fork.go", `saved, err := svc.checkpoints.checkpoint(ctx, parent.ID, "")`, "saved, err := parent, error(nil)",
+		"internal/control/controller/fork.go", `saved, err := svc.checkpoints.checkpoint(ctx, id, "")`, "saved, err := &v1.CheckpointResponse{}, error(nil)",
 	}}},
 	{"gateway-resends", judge.Delivered, history.DurableReplies, times(1, "calm"), []Edit{{
 		"internal/control/gateway/proxy.go", "return sent.Load(), err",
