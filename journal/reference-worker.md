@@ -96,3 +96,23 @@ first answer (10.0 s against 11.4), but the baseline's typical agents were at fu
 - **Pauses.** In a run with a worst of 60 ms, the medians were 2.8 ms to stop, 6.9 to read and 1.9 to release. Another had a worst of 97 ms.
   Nothing here was aimed at them.
 - **Memory.** The worker held 1.3 GB and the 75 block servers 0.9. Buffers for packs were 248 MB of the worker's 625 MB of heap.
+
+## Half the worker at its full rates, with one scheduler
+
+    stet bench --reference --actors 38 --workers 2 --windows 0 --drains 0 --settle 40s --deaths N [--stet OLD]
+
+All 75 at their full rates saturated 32 cores and filled the disk before they were all saved. The runs below were on an otherwise idle machine with Linux 6.18; the last four alternated.
+Ten deaths of each build were planned, and time ran out.
+
+| Median / worst seconds lost | Deaths | Idle | Typical | Hot | Processors beside the agents | MB/s sent |
+|---|---|---|---|---|---|---|
+| 5cecbc3, watched for 30 s | 1 | 9.7 / 12.7 | 16.2 / 21.6 | 62 / 73 | 3.8 | 32 |
+| 295cae4; the host withheld half the processors, and checkpoints were up to 7.9 s old | 0 | | | | | |
+| 5cecbc3; the host withheld a tenth | 1 | 9.1 / 11.6 | 15.1 / 26.0 | 45 / 63 | 3.4 | 57 |
+| 295cae4 | 3 | 5.6 / 8.5 | 8.8 / 10.3 | 47 / 56 | 4.7 | 66 |
+| 5cecbc3 | 0 | | | | 3.3 | 40 |
+
+- The cut's age is down from 5 s to 0.6, and the lease from 4.4 s to 1.5. The wave of rebuilds is now the largest part: eight agents alone answered 1.6 to 1.8 s after the death.
+- With its blocks fetched as it read them, a typical agent ran at 87% of its rate for over 10 s, as each miss cost 3 ms. Small busy volumes now load from the end of the rebuild.
+- Over half of the worker's processor time is compression, so it follows the bytes. The new build sends more because hot actors get their share, and may run up a debt.
+- Two earlier runs ended with a shell agent that could not be restored: [mapped files were misnamed](user-namespace.md).
