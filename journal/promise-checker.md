@@ -157,3 +157,27 @@ On one machine a fault is one node hit; an episode has one to eleven. On separat
 - All 14 planted bugs are caught on f8641a0, each under its own promise; two of them only after the last two changes above.
 - On 1c220c8, with the whole cluster on 8 cores, the 80 actors answered from elsewhere after at most 15.3, 14.3 and 14.7 s. Their pauses had a p99 of 129, 98 and 166 ms.
   All 29 planted bugs are caught on it.
+
+### After 5cecbc3
+
+| Build | Where | Faults | Violations |
+|---|---|---|---|
+| fb025de | Seeds 401 and 402 | 123 | The newer instance that a stale rebuild ended |
+| 4905f00 | Seeds 403 and 404 | 123 | The neighbour's full disk |
+| 2a4e5ec, 4437a91, a696ce8, 8cd69e1, 2fcfe9c, 95a6efc | Seeds 405 to 410 | 11, 105, 130, 130, 155 and 160 | Cut connections that ended in good order, in each; the fork without a URL |
+| ce9a8e0 | Two clusters of eight VMs | 171 | The call held up in transit; cut connections again; failovers and a stuck worker that the script's own restarts caused |
+| 04a06ed | Seeds 411 and 412 | 22 and 120 | The call held up in transit, with the story written for it |
+| e57de69 | Seed 413 | 20 | The sealed lease of a worker without the store; `node recover` |
+| c49e306, d07d5d8, e1cbc23 | Seeds 414 to 416 | 131, 45 and 100 | None |
+| 2536b8d | Seeds 501 to 508 side by side, load average about 350 | 1,043 | False reports of a loss (501, 508) and of damage (503, 505); stalled connections (503, 506, 508); the judge's own error (502) |
+| 08b4cdb | Three clusters of eight VMs | 276 | Promise 1, for two actors in one event |
+
+- That last event: a worker was paused, two checkpoints were waiting, and the leader was killed as it failed the actors over. Its successor's clock had been put 3 s ahead.
+  A new leader dates a loss by the wall clock, so it probably took this one for older than the calls. Not fixed.
+- The false reports of a loss came when all stores died between a swap and the end of the rebuild. The start failed, and the next takeover recorded a loss, though the instance had never run.
+  The rule was left as it is.
+- With seed 502 a move began 11 s after the last fault, while the failover was still under way, and rightly reported it. The rule for promise 9 looked back only one lease.
+  It now leaves reported losses to the rule that requires a fault behind each, and a scripted history has the case.
+- A connection's stall counts only if the limits that depend on speed are on, as for a sleeper's requests. That changes no verdict above.
+- The 80 actors of a worker that was cut off for 30 s answered from elsewhere after at most 3.2, 3.3, 3.5 and 3.7 s; the third had its worker hung.
+- Each of the 46 planted bugs was caught on some build between 4437a91 and e1cbc23. They were not all run on one build.

@@ -74,9 +74,10 @@ func (s *subject) lossesHaveCauses() {
 }
 
 // movesSucceed requires that, while nothing fails, some worker can restore what the actor has become.
+// A move that reports a loss is for lossesHaveCauses.
 func (s *subject) movesSucceed() {
 	for _, call := range s.h.Handovers {
-		if call.Verb == "move" && call.Actor == s.name && call.To == "" && (call.Err == "" || !s.mayFail(call.Span)) {
+		if call.Verb == "move" && call.Actor == s.name && call.To == "" && !call.Aborted && (call.Err == "" || !s.mayFail(call.Span)) {
 			s.require(call.Err == "", Restorable, call.End, "with no fault near, a move failed: %s", call.Err)
 		}
 	}

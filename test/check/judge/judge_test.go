@@ -317,6 +317,15 @@ func TestVerdicts(t *testing.T) {
 			last(s.Handovers).Actor, last(s.Handovers).Err = "a", "no"
 			s.Mended = append(s.Mended, s.Ended+ms)
 		}},
+		{"it reports a slow failover that was still under way", kept, func(s *script) {
+			s.fail("kill", "w1", ms)
+			s.span(2 * lease)
+			s.hand("move")
+			s.abort("a lost its instance on w1")
+			last(s.Handovers).Actor = "a"
+			s.restore("w2")
+			s.Mended = append(s.Mended, s.Ended)
+		}},
 		{"an image in use is removed", Restorable, func(s *script) { s.ImageRemovals = append(s.ImageRemovals, s.span(ms)) }},
 		{"a neighbour costs a write", Isolated, func(s *script) { s.work(ms); s.fail(history.Neighbour, "w1", lease); s.restore("w2") }},
 		{"the age of a cut", kept, func(s *script) { s.showAge(5 * time.Second); s.failover() }},

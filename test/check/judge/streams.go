@@ -28,7 +28,7 @@ func (s *subject) streamsSurvive() {
 // mayBreak reports whether a call or a fault explains the end of a connection. A move or a worker's quick restart does not,
 // and neither does the death of a worker after the start of a drain that reported nothing.
 func (s *subject) mayBreak(c history.Stream) bool {
-	if c.Silent && !s.calm(c.Span) || slices.ContainsFunc(s.handovers("", c.Span), func(h history.Handover) bool { return h.Verb != "move" }) {
+	if c.Silent && (s.limits.Stop == 0 || !s.calm(c.Span)) || slices.ContainsFunc(s.handovers("", c.Span), func(h history.Handover) bool { return h.Verb != "move" }) {
 		return true
 	}
 	near := history.Span{Start: c.Start - lease, End: c.End}
