@@ -28,6 +28,9 @@ been trying, and for that stretch alone the loss's own time counts. That is the 
 That was not enough. On real machines a request sat in TCP for 3 s, on its way to a controller that was cut off, arrived after the failover with a wait of zero, and succeeded.
 Only the caller knows when a call began, so after a slow one the clients now ask for the ages of the actor's losses, and compare them with their own clock's elapsed time.
 
+A loss was first dated by its taker's wall clock. With a clock that had jumped and a leader that died during the call, a checkpoint succeeded again.
+The leader now dates it by its own clock if it ran the failover, or by the successor's uptime. The wall clock is left for a successor that has itself moved, stopped or changed its worker's process within the call.
+
 The answer errs towards failing. Nobody knows what a dead worker did after its last cut, so an actor that was idle is named too, with "up to".
 
 ## Wrong guesses

@@ -2,8 +2,11 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // A Report is what [Repo.Check] found.
@@ -14,7 +17,7 @@ type Report struct {
 	LiveBytes uint64 `json:"live_bytes"`
 	// StoredBytes is the size of all the actor's objects.
 	StoredBytes uint64 `json:"stored_bytes"`
-	// Problems has one line for each generation or image that could not be read.
+	// Problems has one line for each generation or image that is damaged or missing.
 	Problems []string `json:"problems"`
 }
 
@@ -37,14 +40,21 @@ func (r *Repo) Check(ctx context.Context, id string) (Report, error) {
 		if err != nil {
 			return report, err
 		}
-		if now.has(k) { // Otherwise it was retired and collected meanwhile.
-			report.Problems = append(report.Problems, fmt.Sprintf("generation %d: %v", k.Generation, problem))
+		if !now.has(k) { // It was retired and collected meanwhile.
+			continue
 		}
+		if !isDamage(problem) {
+			return report, fmt.Errorf("read generation %d: %w", k.Generation, problem)
+		}
+		report.Problems = append(report.Problems, fmt.Sprintf("generation %d: %v", k.Generation, problem))
 	}
 	if h.Spec.Image != "" {
 		m, problem := r.Build(ctx, h.Spec.ImageBuild())
 		if problem == nil {
 			_, problem = r.checkGeneration(ctx, m.Manifest, verified)
+		}
+		if problem != nil && !isDamage(problem) {
+			return report, fmt.Errorf("read image %s: %w", h.Spec.ImageID(), problem)
 		}
 		if problem != nil {
 			report.Problems = append(report.Problems, fmt.Sprintf("image %s: %v", h.Spec.ImageID(), problem))
@@ -57,6 +67,11 @@ func (r *Repo) Check(ctx context.Context, id string) (Report, error) {
 		report.StoredBytes += uint64(o.Size)
 	}
 	return report, nil
+}
+
+// isDamage tells what is wrong with stored data from a store that cannot be asked.
+func isDamage(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) || errors.Is(err, blob.ErrNotFound)
 }
 
 // checkGeneration reads the frames of a generation that are not yet verified, and returns its size.

@@ -520,8 +520,10 @@ type Usage struct {
 	LastPause         *durationpb.Duration   `protobuf:"bytes,4,opt,name=last_pause,json=lastPause,proto3" json:"last_pause,omitempty"`
 	MaxPause          *durationpb.Duration   `protobuf:"bytes,5,opt,name=max_pause,json=maxPause,proto3" json:"max_pause,omitempty"`
 	UploadedBytes     int64                  `protobuf:"varint,6,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For how long it has run. Unset after a restart of its worker.
+	Uptime        *durationpb.Duration `protobuf:"bytes,20,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -594,6 +596,13 @@ func (x *Usage) GetUploadedBytes() int64 {
 		return x.UploadedBytes
 	}
 	return 0
+}
+
+func (x *Usage) GetUptime() *durationpb.Duration {
+	if x != nil {
+		return x.Uptime
+	}
+	return nil
 }
 
 type RunRequest struct {
@@ -4187,7 +4196,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x125\n" +
-	"\bcut_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\"\x94\x02\n" +
+	"\bcut_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acutTime\"\xc7\x02\n" +
 	"\x05Usage\x12!\n" +
 	"\fmemory_bytes\x18\x01 \x01(\x03R\vmemoryBytes\x12 \n" +
 	"\vcheckpoints\x18\x02 \x01(\x04R\vcheckpoints\x12-\n" +
@@ -4195,7 +4204,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"last_pause\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tlastPause\x126\n" +
 	"\tmax_pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bmaxPause\x12%\n" +
-	"\x0euploaded_bytes\x18\x06 \x01(\x03R\ruploadedBytes\"b\n" +
+	"\x0euploaded_bytes\x18\x06 \x01(\x03R\ruploadedBytes\x121\n" +
+	"\x06uptime\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\"b\n" +
 	"\n" +
 	"RunRequest\x12!\n" +
 	"\x04spec\x18\x01 \x01(\v2\r.stet.v1.SpecR\x04spec\x12\x12\n" +
@@ -4597,101 +4607,102 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	75, // 14: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
 	74, // 15: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
 	74, // 16: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	0,  // 17: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
-	5,  // 18: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
-	2,  // 19: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	67, // 20: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
-	2,  // 21: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
-	2,  // 22: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
-	14, // 23: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
-	15, // 24: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
-	14, // 25: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
-	19, // 26: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	75, // 27: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
-	19, // 28: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
-	2,  // 29: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
-	2,  // 30: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
-	2,  // 31: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	68, // 32: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	74, // 33: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	74, // 34: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
-	2,  // 35: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
-	2,  // 36: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
-	2,  // 37: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	69, // 38: stet.v1.LossesResponse.losses:type_name -> stet.v1.LossesResponse.Loss
-	75, // 39: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	38, // 40: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	42, // 41: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	74, // 42: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	70, // 43: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	71, // 44: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	72, // 45: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	73, // 46: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	75, // 47: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	57, // 48: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	57, // 49: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	74, // 50: stet.v1.LossesResponse.Loss.age:type_name -> google.protobuf.Duration
-	5,  // 51: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 52: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 53: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 54: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 55: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 56: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 57: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 58: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	21, // 59: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	23, // 60: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	25, // 61: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	27, // 62: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	29, // 63: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	30, // 64: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	33, // 65: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	35, // 66: stet.v1.StetService.Losses:input_type -> stet.v1.LossesRequest
-	37, // 67: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	40, // 68: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	43, // 69: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	45, // 70: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	47, // 71: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	49, // 72: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	51, // 73: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	53, // 74: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	55, // 75: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	58, // 76: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	60, // 77: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	62, // 78: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 79: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 80: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 81: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 82: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 83: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 84: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	20, // 85: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	20, // 86: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	22, // 87: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	24, // 88: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	26, // 89: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	28, // 90: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	32, // 91: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	31, // 92: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	34, // 93: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	36, // 94: stet.v1.StetService.Losses:output_type -> stet.v1.LossesResponse
-	39, // 95: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	41, // 96: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	44, // 97: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	46, // 98: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	48, // 99: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	50, // 100: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	52, // 101: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	54, // 102: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	56, // 103: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	59, // 104: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	61, // 105: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	63, // 106: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	79, // [79:107] is the sub-list for method output_type
-	51, // [51:79] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	74, // 17: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
+	0,  // 18: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
+	5,  // 19: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
+	2,  // 20: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
+	67, // 21: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	2,  // 22: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
+	2,  // 23: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
+	14, // 24: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
+	15, // 25: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
+	14, // 26: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
+	19, // 27: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
+	75, // 28: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	19, // 29: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
+	2,  // 30: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
+	2,  // 31: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
+	2,  // 32: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
+	68, // 33: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	74, // 34: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	74, // 35: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	2,  // 36: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
+	2,  // 37: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
+	2,  // 38: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
+	69, // 39: stet.v1.LossesResponse.losses:type_name -> stet.v1.LossesResponse.Loss
+	75, // 40: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	38, // 41: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	42, // 42: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	74, // 43: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	70, // 44: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	71, // 45: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	72, // 46: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	73, // 47: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	75, // 48: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	57, // 49: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	57, // 50: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	74, // 51: stet.v1.LossesResponse.Loss.age:type_name -> google.protobuf.Duration
+	5,  // 52: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 53: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 54: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 55: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 56: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 57: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 58: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 59: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	21, // 60: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	23, // 61: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	25, // 62: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	27, // 63: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	29, // 64: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	30, // 65: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	33, // 66: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	35, // 67: stet.v1.StetService.Losses:input_type -> stet.v1.LossesRequest
+	37, // 68: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	40, // 69: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	43, // 70: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	45, // 71: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	47, // 72: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	49, // 73: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	51, // 74: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	53, // 75: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	55, // 76: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	58, // 77: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	60, // 78: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	62, // 79: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 80: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 81: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 82: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 83: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 84: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 85: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	20, // 86: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	20, // 87: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	22, // 88: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	24, // 89: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	26, // 90: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	28, // 91: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	32, // 92: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	31, // 93: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	34, // 94: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	36, // 95: stet.v1.StetService.Losses:output_type -> stet.v1.LossesResponse
+	39, // 96: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	41, // 97: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	44, // 98: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	46, // 99: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	48, // 100: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	50, // 101: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	52, // 102: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	54, // 103: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	56, // 104: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	59, // 105: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	61, // 106: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	63, // 107: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	80, // [80:108] is the sub-list for method output_type
+	52, // [52:80] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }

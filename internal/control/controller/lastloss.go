@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -44,11 +45,14 @@ func (svc describeService) Losses(ctx context.Context, req *connect.Request[v1.L
 			if errors.Is(err, snapshot.ErrNotFound) {
 				return nil
 			}
-			mu.Lock()
-			defer mu.Unlock()
 			for _, l := range h.Losses {
-				if at := svc.dated(h.ID, l); !at.IsZero() && (key[1] == "" || key[1] == l.Node) {
+				if key[1] != "" && key[1] != l.Node {
+					continue
+				}
+				if at := svc.dated(ctx, h.ID, l); !at.IsZero() {
+					mu.Lock()
 					res.Losses = append(res.Losses, &v1.LossesResponse_Loss{Age: durationpb.New(time.Since(at)), Text: describeLoss(h.Spec.Name, l), Requested: l.Requested()})
+					mu.Unlock()
 				}
 			}
 			return err
@@ -57,16 +61,28 @@ func (svc describeService) Losses(ctx context.Context, req *connect.Request[v1.L
 	return connect.NewResponse(res), group.Wait()
 }
 
-// dated returns when a loss was. Only for one whose end this leader has not seen does it go by another machine's clock, and returns zero if that is ahead.
-func (svc describeService) dated(id string, l snapshot.Loss) (at time.Time) {
+// dated returns when a loss ended, by this leader's own clock if it saw that, or else by the uptime of the successor.
+// Only if neither is known does it go by another machine's wall clock, and returns zero if that is ahead.
+func (svc describeService) dated(ctx context.Context, id string, l snapshot.Loss) (at time.Time) {
+	var seen stray
+	var v placement.View
+	svc.look(func(now time.Duration) {
+		seen = cmp.Or(svc.strays[l.Node], &straysOfNode{}).actors[id]
+		v, _ = svc.sched.View(now, id)
+	})
+	if seen.epoch == l.Epoch && seen.taken {
+		return seen.at
+	}
+	if v.Epoch == l.Epoch+1 && v.Address != "" && !l.Requested() {
+		if a := svc.describe(ctx, v)[0]; a.Epoch == v.Epoch && a.Usage.GetUptime() != nil {
+			return time.Now().Add(-a.Usage.Uptime.AsDuration())
+		}
+	}
 	if l.At.Before(time.Now()) {
 		at = l.At
 	}
-	svc.look(func(time.Duration) {
-		s := cmp.Or(svc.strays[l.Node], &straysOfNode{}).actors[id]
-		if s.epoch == l.Epoch && (s.taken || s.at.After(at)) {
-			at = s.at
-		}
-	})
+	if seen.epoch == l.Epoch && seen.at.After(at) {
+		at = seen.at
+	}
 	return at
 }

@@ -76,6 +76,8 @@ type Status struct {
 	// Generation is the last committed generation, and CutAt the last instant that it is known to hold, or before any the start.
 	Generation uint64
 	CutAt      time.Time
+	// Started is when the instance first ran, or zero if that was under an earlier process of the worker.
+	Started time.Time
 	// RestoredFrom is the generation that the instance began from.
 	RestoredFrom uint64
 	// LastError is why the last checkpoint failed or the present one is stalled.

@@ -140,6 +140,7 @@ func (in *Instance) markRunning() error {
 	go in.watchProgram()
 	in.host.disk.add(in.parts)
 	in.record.Started = time.Now()
+	in.updateStatus(func(s *Status) { s.Started = in.record.Started })
 	data, err := json.Marshal(in.record)
 	if err != nil {
 		return err

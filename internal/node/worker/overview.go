@@ -55,6 +55,9 @@ func (w statusService) describe(r *running) *v1.Actor {
 			LastPause: durationpb.New(s.LastPause), MaxPause: durationpb.New(s.MaxPause), UploadedBytes: int64(s.StoredBytes),
 		},
 	}
+	if !s.Started.IsZero() {
+		a.Usage.Uptime = durationpb.New(time.Since(s.Started))
+	}
 	if !s.CutAt.IsZero() {
 		a.CheckpointAge = durationpb.New(max(time.Since(s.CutAt), 0))
 	}
