@@ -171,9 +171,11 @@ On one machine a fault is one node hit; an episode has one to eleven. On separat
 | c49e306, d07d5d8, e1cbc23 | Seeds 414 to 416 | 131, 45 and 100 | None |
 | 2536b8d | Seeds 501 to 508 side by side, load average about 350 | 1,043 | False reports of a loss (501, 508) and of damage (503, 505); stalled connections (503, 506, 508); the judge's own error (502) |
 | 08b4cdb | Three clusters of eight VMs | 276 | Promise 1, for two actors in one event |
+| b4fcd94 | Seeds 601 and 602 | 75 and 71 | None |
 
 - That last event: a worker was paused, two checkpoints were waiting, and the leader was killed as it failed the actors over. Its successor's clock had been put 3 s ahead.
-  A new leader dates a loss by the wall clock, so it probably took this one for older than the calls. Not fixed.
+  A new leader dated a loss by the wall clock, so it probably took this one for older than the calls. b4fcd94 uses the successor's uptime, and has `fsck` tell an outage
+  from damage. No clock has been made to jump since.
 - The false reports of a loss came when all stores died between a swap and the end of the rebuild. The start failed, and the next takeover recorded a loss, though the instance had never run.
   The rule was left as it is.
 - With seed 502 a move began 11 s after the last fault, while the failover was still under way, and rightly reported it. The rule for promise 9 looked back only one lease.
