@@ -96,15 +96,34 @@ func (s *Set) takeAny(got []uint64) {
 	}
 }
 
-// Use runs mounts while nothing else of Stet's mounts. Right before it makes a file system,
-// mounts calls release with the device that it is to get. It must not wait for long.
-func (s *Set) Use(mounts func(release func(dev uint64)) error) error {
-	return locked(unix.LOCK_EX, func() error {
+// Use runs mounts while nothing else of Stet's mounts. It makes each file system through [Set.Mount],
+// and must not wait for long.
+func (s *Set) Use(mounts func() error) error { return locked(unix.LOCK_EX, mounts) }
+
+// Mount runs mount, which puts a new file system on path and calls release right before, so that it gets dev.
+// A file system ends whenever its last user does, under no lock, and the number that it frees may be
+// lower than dev. So a mount that got another number is undone, for as long as dev can still be had.
+func (s *Set) Mount(dev uint64, path string, mount func(release func()) error) error {
+	have := dev != 0
+	for {
 		if err := s.pool.refill(); err != nil {
 			return err
 		}
-		return mounts(func(dev uint64) { s.plugs[dev].Close() })
-	})
+		if err := mount(func() { s.plugs[dev].Close() }); err != nil || !have {
+			return err
+		}
+		var st unix.Stat_t
+		if err := unix.Stat(path, &st); err != nil || st.Dev == dev {
+			return err
+		}
+		// An overlay takes more numbers for its layers, and so may hold dev itself.
+		if err := errors.Join(unix.Unmount(path, 0), s.pool.refill()); err != nil {
+			return err
+		}
+		if err := s.pool.inside(func() error { have = s.take([]uint64{dev}, []uint64{0}); return nil }); err != nil {
+			return err
+		}
+	}
 }
 
 // Close gives up the numbers that were not used.

@@ -46,23 +46,36 @@ func (l Lock) hold(how int, f func() error) error {
 		_ = unix.Flock(int(l.file.Fd()), unix.LOCK_UN)
 		l.file.Close()
 	}
-	info, err := l.file.Stat()
-	stuck, wait := err == nil && info.Mode()&os.ModeSticky != 0, patience
-	if stuck {
-		wait = glance
-	}
-	// A process without privilege cannot change the mark, and leaves that to the next.
-	select {
-	case <-taken:
-		if stuck {
-			_ = l.file.Chmod(0o700)
-		}
+	if l.await(taken) {
 		defer release()
-	case <-time.After(wait):
-		_ = l.file.Chmod(stuckMode)
+	} else {
 		go release()
 	}
 	return f()
+}
+
+// await reports whether the lock was taken. It gives up only while the lock stays in the same hands:
+// each new holder touches dir. A process without privilege cannot change dir, and leaves that to the next.
+func (l Lock) await(taken <-chan struct{}) bool {
+	var seen unix.Stat_t
+	_ = unix.Fstat(int(l.file.Fd()), &seen)
+	for {
+		wait := patience
+		if seen.Mode&unix.S_ISVTX != 0 {
+			wait = glance
+		}
+		select {
+		case <-taken:
+			_ = l.file.Chmod(0o700)
+			return true
+		case <-time.After(wait):
+		}
+		before := seen
+		if unix.Fstat(int(l.file.Fd()), &seen) != nil || seen.Ctim == before.Ctim || seen.Mode&unix.S_ISVTX != 0 {
+			_ = l.file.Chmod(stuckMode)
+			return false
+		}
+	}
 }
 
 func locked(how int, f func() error) error {

@@ -115,8 +115,10 @@ func (a *assembly) mountSystemDirs() error {
 		touchWork(plainRoot + privateDir + "/" + layerName(dir))
 	}
 	done, _ := priority.Rush()
-	err = numbers.Use(func(release func(uint64)) error {
-		return each(func(i int, dir string) error { return a.mountOuter(dir, spacers, func() { release(devices[i]) }) })
+	err = numbers.Use(func() error {
+		return each(func(i int, dir string) error {
+			return numbers.Mount(devices[i], newRoot+dir, func(release func()) error { return a.mountOuter(dir, spacers, release) })
+		})
 	})
 	done()
 	if err != nil {
