@@ -69,3 +69,14 @@ let a stalled rebuild end its own successor. Now only a start that was refused e
 An overlay's position is an index into a list that it made at the first read, or a hash of the host's file system. After a restore it led elsewhere, and names were skipped and repeated.
 A cut now saves the names still to come, from the kernel's list or the host's directory, and a restore seeks to the first of them. Reading them through the actor's own description was only
 reasoned about: a worker killed in between would lose its place. A host whose file system orders the directory differently skips no name, but can repeat some.
+
+## A queue taken for a stopped holder
+
+`TestKinds/numbers` failed now and then in the full suite, and in 10 of 20 runs with four copies of the test at once.
+
+- **Wrong guess:** a lower number came free outside the lock, and the mount took it. Checking each mount and redoing it
+  left 11 of 16 runs failing, and 8 of 12 once the redo unmounted first. The check stays, since the kernel allows that race.
+- **Cause:** watching the lock's directory showed its mark for a stopped holder, with no holder stopped. `flock` lets
+  overlapping shared holders keep an exclusive one out, so after 2 s the waiter went on without the lock, and so did everyone else.
+- **Fix:** each new holder touches the directory, and a waiter gives up only if nobody did. 0 of 8 runs failed.
+- **Cost, not measured:** in a burst of starts the exclusive step waits until the shared holders leave a gap. A fair lock would bound that.
