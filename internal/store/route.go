@@ -167,8 +167,11 @@ func (n *node) withSeats(s3 http.Handler) http.Handler {
 // Commit runs a command in a group, once at most. It implements replicator.Store.
 func (n *node) Commit(ctx context.Context, group int, c catalog.Command) error {
 	c.Privileged = privileged(ctx)
-	n.tickets.begin(group, &c)
+	news := n.tickets.begin(group, &c)
 	defer n.tickets.end(group, &c)
 	_, err := n.ask(ctx, question{Group: group, Command: &c})
+	if err != nil && news {
+		n.tickets.retell(group)
+	}
 	return err
 }

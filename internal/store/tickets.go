@@ -36,16 +36,25 @@ func (t *tickets) blob(group int) catalog.Ticket {
 	return t.last
 }
 
-func (t *tickets) begin(group int, c *catalog.Command) {
+// begin numbers a command, and reports whether it carries news.
+func (t *tickets) begin(group int, c *catalog.Command) (news bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.last.N++
 	t.commands[group] = append(t.commands[group], t.last.N)
-	t.untold[group] = false
+	news, t.untold[group] = t.untold[group], false
 	c.Ticket, c.Oldest, c.Settled = t.last, t.commands[group][0], t.last.N
 	if blobs := t.blobs[group]; len(blobs) > 0 {
 		c.Settled = blobs[0] - 1
 	}
+	return news
+}
+
+// retell keeps the news of a command that may not have reached its group.
+func (t *tickets) retell(group int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.untold[group] = true
 }
 
 // end takes a command and its blobs out of play. It need not have begun.
