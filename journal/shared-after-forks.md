@@ -34,6 +34,7 @@ Thirteen processes of three generations had 109 MiB; the test allows their resto
 
 - Forks that are rebuilt in another order than they were made, as those of several threads, or orphans: a version may be loaded once more.
 - Pages that a process has moved out of a mapping which still covers their old place (`MREMAP_DONTUNMAP`). The generator's worst was 0.8 MiB of 23.
+  Its bound was raised to 1 MiB for that, which hid the gap. It is 256 KiB again, so such seeds fail until these pages stay shared.
 - Pages under `MADV_FREE` come back as ordinary ones, which the kernel cannot take.
 - A fork's pages are still staged and stored in full.
 

@@ -37,9 +37,8 @@ func (p *pressure) apply(random *rand.Rand) string {
 }
 
 // An actor at its limit has only kernelRoom beside its own pages: for page tables, sockets, the files
-// that it has in memory, and the like. A restore may add no more than slack to those pages: it does not share
-// what a process has moved out of a mapping that still covers its old place, as churn often does.
-const kernelRoom, slack = 12 << 20, 1 << 20
+// that it has in memory, and the like. A restore may add no more than slack to those pages.
+const kernelRoom, slack = 12 << 20, 256 << 10
 
 // restore moves the actor at its memory limit, and then lifts all pressure.
 func (p *pressure) restore() {
