@@ -210,6 +210,7 @@ func (n *Node) create(id string, netns *os.File, inside, outside *netlink.Handle
 	err = errors.Join(
 		raise(outside, near, netip.PrefixFrom(gateway, 32)),
 		raise(inside, far, netip.PrefixFrom(Address, 30)),
+		awaitCarrier(outside, near),
 		outside.RouteAdd(&netlink.Route{LinkIndex: near.Index, Scope: netlink.SCOPE_LINK, Dst: IPNet(netip.PrefixFrom(slotAddr(slot), 32))}),
 		inside.RouteAdd(&netlink.Route{LinkIndex: far.Attrs().Index, Gw: gateway.AsSlice()}),
 		Enter(netns, n.boundBuffers),
@@ -241,6 +242,13 @@ func raise(h *netlink.Handle, link netlink.Link, addr netip.Prefix) error {
 		return err
 	}
 	return errors.Join(h.LinkSetARPOff(link), h.AddrAdd(link, &netlink.Addr{IPNet: IPNet(addr)}), h.LinkSetUp(link))
+}
+
+// awaitCarrier returns once the end of a link that was raised first can send. It drops every packet until
+// the kernel's link watcher has seen its peer come up, and asking for the link runs that watcher.
+func awaitCarrier(h *netlink.Handle, link netlink.Link) error {
+	_, err := h.LinkByIndex(link.Attrs().Index)
+	return err
 }
 
 func (n *Node) reserve(id string) (int, error) {
