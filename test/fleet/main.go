@@ -8,6 +8,11 @@
 //	fleet --admin admin.yaml restore acks.json
 //	fleet --admin admin.yaml drain WORKER...
 //
+// Deaths starts idle and typical agents of every language on one worker. Its command silences that worker's host at once,
+// and returns when the worker is ready again.
+//
+//	fleet --admin admin.yaml --actors 16 --memory 1024 --files 1024 deaths 10 WORKER COMMAND...
+//
 // To load the controllers and the store, emulate runs real workers whose actors have no process but commit
 // as the usual mix does, and crowd creates such actors. Emulate needs a copy of STET_DIR and this machine's name.
 // It logs their figures, and on SIGUSR1 stops them and checks every head.
@@ -80,7 +85,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | deaths COUNT WORKER COMMAND... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -124,6 +129,12 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 			return nil, err
 		}
 		return nil, crowd(ctx, c, count)
+	case verb == "deaths" && len(args) > 3:
+		count, err := strconv.Atoi(args[1])
+		if err != nil {
+			return nil, err
+		}
+		return f.Deaths(ctx, bench.WithoutHot(*actors, bench.Size{MemoryMiB: *memory, FilesMiB: *files}), args[2], count, *calm, args[3:])
 	case verb == "calm":
 		return f.Calm(ctx, args[1:], *calm)
 	case verb == "drain":

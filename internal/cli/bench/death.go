@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -34,10 +36,24 @@ type victim struct {
 	answered, back time.Duration
 	// age is that of the restored cut at the death.
 	age time.Duration
+	// Its successor took so long to rebuild it, and let it run so long after the death.
+	rebuild, thawed time.Duration
 }
 
-// death kills the group's worker at a random moment, and measures what each agent loses.
+// death measures one of the subject, and readies the group for the next.
 func (t *trial) death(ctx context.Context) error {
+	err := t.measureDeath(ctx, func(ctx context.Context) error { return t.Command(ctx, "fault", "kill", t.subject) })
+	if err != nil {
+		return err
+	}
+	if err := t.renew(ctx); err != nil {
+		return err
+	}
+	return t.follow(ctx)
+}
+
+// measureDeath kills the group's worker at a random moment, and measures what each agent loses.
+func (t *trial) measureDeath(ctx context.Context, kill func(context.Context) error) error {
 	victims := make([]victim, len(t.agents))
 	period := interval + rand.N(interval)
 	err := t.each(ctx, -1, func(ctx context.Context, i int, a *Agent) (err error) {
@@ -58,7 +74,7 @@ func (t *trial) death(ctx context.Context) error {
 	var noticed time.Duration
 	var group errgroup.Group
 	// The kill goes on to free what the worker held on this machine, which can outlast the failover.
-	group.Go(func() error { return t.Command(ctx, "fault", "kill", t.subject) })
+	group.Go(func() error { return kill(ctx) })
 	_ = timers.Sleep(ctx, dying) // Its error is the next call's too.
 	if !t.Together {             // A new leader lists its nodes later than it acts.
 		group.Go(func() (err error) { noticed, err = t.awaitNotice(ctx, died); return err })
@@ -84,15 +100,15 @@ func (t *trial) death(ctx context.Context) error {
 		t.add(a.Pace, "seconds lost", (v.age + v.back).Seconds())
 		t.add(a.Pace, "  age of the cut (s)", v.age.Seconds())
 		t.add(a.Pace, "  death to first answer (s)", v.answered.Seconds())
+		t.add(a.Pace, "    death to thaw (s)", v.thawed.Seconds())
+		t.add(a.Pace, "    rebuild (s)", v.rebuild.Seconds())
 		t.add(a.Pace, "  then to 90% of its rate (s)", (v.back - v.answered).Seconds())
+		slog.Debug("failed over", "agent", a.Name, "age", v.age, "rebuild", v.rebuild, "thawed", v.thawed, "answered", v.answered, "back", v.back, "rate", v.rate)
 		if t.Settle > 0 {
 			t.add(a.Pace, "seconds lost at its oldest checkpoint", (max(v.age, a.oldest) + v.back).Seconds())
 		}
 	}
-	if err := t.renew(ctx); err != nil {
-		return err
-	}
-	return t.follow(ctx)
+	return nil
 }
 
 // killOthers kills a store node and the leading controller, if they are to die with the worker.
@@ -166,8 +182,17 @@ func (t *trial) trace(ctx context.Context, v *victim, died time.Time) error {
 			name, from, actor.GetEpoch(), v.before.GetGeneration(), v.before.GetEpoch())
 	}
 	v.age = died.Sub(history[i].GetTime().AsTime())
-	return nil
+	return t.Client.Events(ctx, name, false, func(r *v1.Record) (err error) {
+		if m := restoreTook.FindSubmatch(r.GetData()); m != nil {
+			v.thawed = r.GetTime().AsTime().Sub(died)
+			v.rebuild, err = time.ParseDuration(string(m[1]))
+		}
+		return err
+	})
 }
+
+// restoreTook finds, in the event of a restore, how long the rebuild took.
+var restoreTook = regexp.MustCompile(`, in (\S+), from a cut`)
 
 // renew replaces the subject with a worker that has an empty disk, and waits until it is ready.
 func (t *trial) renew(ctx context.Context) error {

@@ -22,6 +22,9 @@ const (
 // fullMemoryMiB is the size of agent for which the paces' rates and a node's bandwidth are stated.
 const fullMemoryMiB = 1024
 
+// typicalRestMs is the rest between the turns of a typical agent that shares its worker.
+const typicalRestMs = 2
+
 // A Member is one agent of a group.
 type Member struct {
 	Language workloads.Language
@@ -86,11 +89,23 @@ func Node(languages []workloads.Language, count int, size Size) (Group, error) {
 			return Group{}, err
 		}
 		if pace == Typical {
-			m.Load.SleepMs = 2
+			m.Load.SleepMs = typicalRestMs
 		}
 		g.Members = append(g.Members, m)
 	}
 	return g, nil
+}
+
+// WithoutHot returns the group of [Node] in every language, with typical agents in place of its hot ones.
+func WithoutHot(count int, size Size) Group {
+	g, _ := Node(workloads.Languages, count, size) // Its paces exist.
+	for i, m := range g.Members {
+		if m.Pace == Hot {
+			g.Members[i], _ = member(m.Language, Typical, size)
+			g.Members[i].Load.SleepMs = typicalRestMs
+		}
+	}
+	return g
 }
 
 // ReferenceActors is how many agents the reference worker has.
