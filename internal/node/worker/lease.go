@@ -119,7 +119,10 @@ func (w *worker) applyLease(id string, deadline time.Duration) error {
 		if err := w.host.Extend(id, deadline); err != nil {
 			return fmt.Errorf("extend the fence: %w", err)
 		}
-		t.deadline.Store(int64(deadline))
+		was := time.Duration(t.deadline.Swap(int64(deadline)))
+		if left := was - fence.Now(); was > 0 && left < cmp.Or(w.Lease, lease.DefaultTerm)/3 {
+			slog.Warn("the lease was renewed late: if that recurs, raise 'lease'", "left", left, "frozen", left <= 0)
+		}
 	}
 	defer w.lives.setLease(id, time.Duration(t.deadline.Load()))
 	w.mu.Lock()
