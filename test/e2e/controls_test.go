@@ -79,6 +79,28 @@ print(time.process_time() / (time.monotonic() - began) < 0.4)`
 	fails(t, c, "out of range", "run", "--name", "bad", "--cpus", "0.001", "--", "true")
 }
 
+func TestAnActorSeesItsOwnLimitsAsItsMachine(t *testing.T) {
+	t.Parallel()
+	const look = `
+import os, re, time
+def kB(name): return int(re.search(name + r": +(\d+) kB", open("/proc/meminfo").read())[1])
+print(kB("MemTotal"), os.cpu_count(), len(os.sched_getaffinity(0)), open("/proc/cpuinfo").read().count("processor\t"))
+held = b"x" * (150 << 20)
+while kB("MemAvailable") > 150 << 10: time.sleep(0.05)`
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--cpus", "0.9", "--memory", "300MiB", "--", "sh", "-c", "exec sleep infinity 3</proc/meminfo 4</sys/devices/system/cpu/online")
+	for _, when := range []string{"at first", "after a move"} {
+		if got := c.Run("exec", "a", "--", "timeout", "60", "python3", "-c", look); strings.TrimSpace(got) != "307200 1 1 1" {
+			t.Errorf("%s it saw %q", when, got)
+		}
+		c.Run("move", "a")
+	}
+	const held = `p=$(grep -lx sleep /proc/[0-9]*/comm | cut -d/ -f3); head -qn1 /proc/$p/fd/3 /proc/$p/fd/4; grep Cpus_allowed_list /proc/$p/status | tr -dc ,-`
+	if got := strings.Join(strings.Fields(c.Run("exec", "a", "--", "sh", "-c", held)), " "); got != "MemTotal: 307200 kB 0" {
+		t.Errorf("the restored program has %q", got)
+	}
+}
+
 func TestLabelsLifetimesAndLatePorts(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers", "2")

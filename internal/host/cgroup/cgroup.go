@@ -88,6 +88,9 @@ func (g *Group) UnifiedPath() string { return g.paths.Unified }
 // Procs lists the host pids of the group's processes. Zombies are not among them.
 func (g *Group) Procs() ([]int, error) { return procs(g.paths.Unified) }
 
+// Threads lists the host ids of the group's threads.
+func (g *Group) Threads() ([]int, error) { return readPids(g.paths.Unified, "cgroup.threads") }
+
 // CPUTime returns the processor time that the group has used.
 func (g *Group) CPUTime() (time.Duration, error) {
 	n, err := readKey(g.paths.Unified, "cpu.stat", "usage_usec")

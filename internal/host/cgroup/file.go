@@ -38,8 +38,10 @@ func readKey(dir, file, key string) (int64, error) {
 	return 0, fmt.Errorf("%s has no %s", file, key)
 }
 
-func procs(dir string) (pids []int, err error) {
-	b, err := os.ReadFile(filepath.Join(dir, "cgroup.procs"))
+func procs(dir string) ([]int, error) { return readPids(dir, "cgroup.procs") }
+
+func readPids(dir, file string) (pids []int, err error) {
+	b, err := os.ReadFile(filepath.Join(dir, file))
 	if err != nil {
 		return nil, err
 	}

@@ -4,11 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
 // An actor has a boot id of its own, which stays the same on every host. A fork has another.
@@ -38,13 +35,4 @@ func (st state) writeBootID() error {
 	}
 	_, err = fmt.Fprintln(f, st.BootID)
 	return errors.Join(err, f.Chmod(0o444), f.Close())
-}
-
-// coverBootID shows the actor's boot id in place of the kernel's, if it has a file for that.
-func coverBootID() error {
-	err := mountAt(newRoot+"/run/stet/"+bootFile, newRoot+"/proc/sys/kernel/random/boot_id", "", unix.MS_BIND, "")
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }

@@ -85,7 +85,7 @@ func changeRoot(devices devnum.Lock) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(coverBootID(), unix.Chdir(newRoot)); err != nil {
+	if err := errors.Join(coverKernelFiles(), unix.Chdir(newRoot)); err != nil {
 		return err
 	}
 	if err := unix.PivotRoot(".", "."); err != nil {

@@ -149,7 +149,7 @@ func (in builder) writeRunDir() error {
 		return err
 	}
 	dir := in.path(runDir)
-	errs := []error{os.MkdirAll(dir, 0o700), os.Chmod(dir, 0o755)}
+	errs := []error{os.MkdirAll(dir, 0o700), os.Chmod(dir, 0o755), in.host.shares.Write(in.shareDir(), in.limits())}
 	for name, value := range map[string]any{"epoch": r.Epoch, "generation": r.RestoredFrom, "status.json": string(status)} {
 		errs = append(errs, os.WriteFile(dir+"/"+name, fmt.Appendln(nil, value), 0o600), os.Chmod(dir+"/"+name, 0o644))
 	}

@@ -1,5 +1,18 @@
 package actor
 
+import (
+	"path/filepath"
+
+	"github.com/stet-run/stet/internal/host/sandbox"
+	"github.com/stet-run/stet/internal/host/share"
+)
+
+func (in *parts) limits() share.Limits {
+	return share.Limits{Memory: in.record.Spec.Memory, CPUs: in.record.Spec.CPUs}
+}
+
+func (in *parts) shareDir() string { return filepath.Join(in.path(runDir), sandbox.ShareDir) }
+
 // confine applies the limits that a rebuild need not keep to. It comes before the instance runs or is heard.
 func (in *parts) confine() error {
 	s := in.record.Spec
@@ -8,8 +21,9 @@ func (in *parts) confine() error {
 			return err
 		}
 	}
-	if s.CPUs == 0 {
-		return nil
+	err := in.host.shares.Add(in.ctx, share.Actor{Limits: in.limits(), Dir: in.shareDir(), Group: in.sandbox.Cgroup(), Init: in.sandbox.Pid()})
+	if err != nil || s.CPUs == 0 {
+		return err
 	}
 	return in.sandbox.Cgroup().LimitCPUs(s.CPUs)
 }

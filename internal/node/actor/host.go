@@ -25,6 +25,7 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/host/devnum"
+	"github.com/stet-run/stet/internal/host/share"
 	"github.com/stet-run/stet/internal/host/stage"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -77,6 +78,7 @@ type Host struct {
 	patching  atomic.Bool
 	disk      disk
 	loads     *loads
+	shares    *share.Table
 	// keeping is held while a suspended actor's warm copy is fetched.
 	keeping *semaphore.Weighted
 	// needs is what every generation cut here needs of a processor.
@@ -119,6 +121,9 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	if h.config.Dir, err = volume.Resolve(config.Dir); err != nil {
+		return nil, err
+	}
+	if h.shares, err = share.NewTable(h.ctx); err != nil {
 		return nil, err
 	}
 	go engine.Prepare()

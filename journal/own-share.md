@@ -1,0 +1,24 @@
+# Showing an actor its own limits
+
+## Problem
+
+Runtimes size their heaps and thread pools by the machine. In an actor of 512 MiB and one processor, `nproc` gave the worker's 32 and `/proc/meminfo` its 125 GiB.
+
+## Options
+
+All but the last were only reasoned about.
+
+| Option | Why, or why not |
+|---|---|
+| Mount the actor's cgroup, as Docker does | Java and Go would read it, but `nproc` and `free` do not. A cut raises its limits for a moment, and the files differ between hosts with version 1 and 2, while Go keeps one open. |
+| Answer `sched_getaffinity` and `sysinfo` through the seccomp listener | Exact, and pins nothing. But both calls could then fail with `EINTR`, and would wait while the worker restarts. |
+| Serve the files through FUSE, as lxcfs does | Always current, but a read waits while the worker restarts. |
+| A cpuset | One write moves an actor. But a program that chooses a processor outside it gets `EINVAL`, and the set changes under it. |
+| Plain files mounted over the kernel's, and the threads' affinity | Built. Nothing waits for the worker, and the engine already saves only a choice that differs from init's. |
+
+## What it costs
+
+An actor with `--cpus` can no longer use whichever processor is free. With fixed sets, ten busy actors on sixteen pairs would each share their pair 44% of the time, by arithmetic.
+So the worker moves busy actors apart once a second; a property test shows that one step is enough whenever the host has room. Actors without `--cpus` are not pinned.
+
+`meminfo` is written over in place at a fixed length, and only for an actor that has run. `sysinfo(2)` still shows the worker, and Java sizes its heap by that.
