@@ -16,9 +16,8 @@ package snapshot
 
 import "errors"
 
-// Format is the newest stored format, which added patches. Heads, and generations
-// that have no patch, are still written in the first.
-const Format, firstFormat = 2, 1
+// Format is the newest stored format. Images, and heads that need no more, are still written in the first.
+const Format, firstFormat = 3, 1
 
 var (
 	// ErrNotFound means that there is no such actor or kept generation.

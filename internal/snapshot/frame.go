@@ -114,9 +114,9 @@ func (p *packer) seal(f *framer) error {
 		}
 		packed := frameBuffers.Get()
 		defer frameBuffers.Put(packed)
-		stored := compress(f.plain[:size], packed[:0])
+		stored := p.codec(f.plain[:size], packed)
 		p.repo.compressors.Release(1)
-		if uint64(len(stored)) > size-size/16 {
+		if stored == nil || uint64(len(stored)) > size-size/16 {
 			stored = f.plain[:size]
 		}
 		f.frame.Ref, f.frame.pages = p.add(stored), uint32(size/page.Size)

@@ -177,9 +177,6 @@ func decodeHead(data []byte) (h Head, err error) {
 	if json.Unmarshal(data, &sealed) != nil || xxh3.Hash(sealed.Head) != sealed.Sum || json.Unmarshal(sealed.Head, &h) != nil {
 		return Head{}, fmt.Errorf("%w: head fails its checksum", ErrCorrupt)
 	}
-	if h.Version > Format && h.Version <= spec.Level {
-		return h, nil
-	}
 	return h, checkVersion(h.Version)
 }
 

@@ -141,16 +141,6 @@ func (x index) under(top index, bottom bool) index {
 	return out
 }
 
-// format returns the first stored format that can hold x.
-func (x index) format() int {
-	for name := range x {
-		if isPatches(name) {
-			return Format
-		}
-	}
-	return firstFormat
-}
-
 // cost estimates the work of writing x.
 func (x index) cost() int {
 	n := 64

@@ -25,6 +25,7 @@ var packBuffers = pool.Pool[[packBytes + frameBytes]byte]{}
 // A packer turns the pages and records of one generation into packs, and uploads each when it is full.
 type packer struct {
 	repo    *Repo
+	codec   frameCodec
 	ctx     context.Context
 	uploads *errgroup.Group
 	newKey  func() string
@@ -39,8 +40,8 @@ type packer struct {
 	stats   Stats
 }
 
-func newPacker(ctx context.Context, repo *Repo, newKey func() string) *packer {
-	p := &packer{repo: repo, size: min(packBytes, repo.uploads.PackSize()), newKey: newKey, sizes: map[string]uint64{}, written: map[string][]extent{}}
+func newPacker(ctx context.Context, repo *Repo, codec frameCodec, newKey func() string) *packer {
+	p := &packer{repo: repo, codec: codec, size: min(packBytes, repo.uploads.PackSize()), newKey: newKey, sizes: map[string]uint64{}, written: map[string][]extent{}}
 	p.uploads, p.ctx = errgroup.WithContext(ctx)
 	p.uploads.SetLimit(parallelUploads)
 	return p

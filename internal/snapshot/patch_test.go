@@ -28,20 +28,22 @@ func (a *instance) cost(t failer) uint64 {
 	return u.StoredBytes
 }
 
+func (a *instance) hasPatches() bool { return len(a.base.index[patchPrefix+"m"]) > 0 }
+
 func TestASmallChangeCostsItsPartsUntilThePageIsWorthStoringWhole(t *testing.T) {
 	const n, records = 100, 2000
 	repo, a := rewritten(t, n)
 	for i, step := range []struct {
-		flip   uint16
-		parts  uint64
-		format int
-	}{{1, 1, 2}, {0, 0, 2}, {6, 3, 2}, {7, 0, 1}, {0xff, 8, 2}, {0x100, pageParts, 1}} {
+		flip    uint16
+		parts   uint64
+		patched bool
+	}{{1, 1, true}, {0, 0, true}, {6, 3, true}, {7, 0, false}, {0xff, 8, true}, {0x100, pageParts, false}} {
 		a.edit("m", 0, n, step.flip, 1)
 		if cost, want := a.cost(t), n*step.parts*partSize; cost < want || cost > want+want/8+records {
 			t.Errorf("step %d stored %d bytes, want about %d", i, cost, want)
 		}
-		if got := a.base.manifest.Version; got != step.format {
-			t.Errorf("step %d wrote format %d, want %d", i, got, step.format)
+		if got := a.hasPatches(); got != step.patched {
+			t.Errorf("step %d has patches: %v", i, got)
 		}
 		if h := headHolds(t, repo, "a", a.now); h.Version != firstFormat {
 			t.Errorf("the head has format %d, which older controllers cannot read", h.Version)
@@ -53,8 +55,8 @@ func TestNothingIsPatchedUntilThatIsAllowed(t *testing.T) {
 	_, a := rewritten(t, 10)
 	a.whole = true
 	a.edit("m", 0, 10, 1, 1)
-	if a.save(t); a.base.manifest.Version != firstFormat {
-		t.Errorf("it wrote format %d", a.base.manifest.Version)
+	if a.save(t); a.hasPatches() {
+		t.Error("it wrote patches")
 	}
 }
 

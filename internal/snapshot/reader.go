@@ -178,7 +178,7 @@ func unpack(s extents, span []byte, put func([]byte, uint64) error) (err error) 
 		if f := e.frame; i == 0 || f != s[i-1].frame {
 			pages = f.in(span, s[0].frame)
 			if size := int(f.pages) * page.Size; len(pages) != size {
-				if pages, err = decompress(pages, scratch[:0]); err != nil || len(pages) != size {
+				if pages, err = decodeFrame(pages, scratch); err != nil || len(pages) != size {
 					return fmt.Errorf("%w: %s at %d does not hold %d pages", ErrCorrupt, f.Key, f.Offset, f.pages)
 				}
 			}

@@ -22,7 +22,6 @@ type Cut struct {
 	// Changes has one entry for each space of the generation. Other spaces are dropped.
 	Changes []page.Change
 	// Patchable returns how many bytes of a space may be watched for changes that fit in a patch.
-	// It must be nil or return 0 unless every worker reads [Format].
 	Patchable func(space string) uint64
 	// Defer lets a small generation be stored by its commit, in one call, which may then fail with [ErrNotCommitted].
 	Defer bool
@@ -77,7 +76,7 @@ func (w *Writer) withPacker(ctx context.Context, forCut bool, fill func(*packer)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := forCut // The packs of a large cut spread over the store.
-	p := newPacker(ctx, w.repo, func() string {
+	p := newPacker(ctx, w.repo, w.codec(), func() string {
 		defer func() { first = false }()
 		return w.newKey(forCut, first)
 	})
@@ -137,7 +136,7 @@ func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upl
 	next.weight = base.weightUnder(change)
 	next.layers = stack(base.layers, change, dirty)
 
-	m := manifest{Version: next.index.format(), Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
+	m := manifest{Version: w.format(), Generation: number, CutAt: cut.At, Needs: cut.Needs, Packs: map[string]packInfo{}}
 	for i := range next.layers {
 		l := &next.layers[i]
 		if l.ref == (Ref{}) {

@@ -23,6 +23,8 @@ type Writer struct {
 	epoch  uint64
 	prefix string // of this writer's keys
 	serial atomic.Uint64
+	// portable has it write the first format, for data that workers of any release may be given.
+	portable bool
 	// short is the last that Collect has heard of the store's room.
 	short atomic.Bool
 
