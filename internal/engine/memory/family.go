@@ -76,12 +76,15 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, forks []
 	}
 	free := largestGap(page.Normalize(used))
 	free.Start = page.Floor(free.Start + free.Len()/4) // A heap or the scratch memory may begin at its edge.
-	if b.estate = layOut(state, site.Source, free); b.estate == nil {
-		return b, nil
-	}
 	tree := newPedigree(state, forks)
-	if err := tree.compare(ctx, b.views); err != nil {
+	b.estate, err = layOut(ctx, state, site, free)
+	if b.estate != nil {
+		err = tree.compare(ctx, b.views)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("compare the memory of forks: %w", err)
+	} else if b.estate == nil {
+		return b, nil
 	}
 	b.planBequests(tree)
 	// Huge pages would fill the gaps between shared pages. Each process gets its own setting later.
@@ -96,11 +99,13 @@ func (b *Rebuild) planBequests(tree *pedigree) {
 	for i, v := range b.views {
 		s, need := &b.shares[i], &needs[tree.leaves[i]]
 		for _, p := range v.parcels {
-			if len(tree.inherits[i].Intersect(page.Ranges{p.place})) > 0 {
-				s.parcels, s.places, *need = append(s.parcels, p), s.places.Append(p.place), need.Append(p.plot)
+			if len(tree.inherits[i].Intersect(p.pages)) > 0 {
+				s.parcels, *need = append(s.parcels, p), append(*need, p.plot)
+				s.places, s.mappings = append(s.places, p.place), append(s.mappings, p.span())
 			}
 		}
-		s.mappings, s.pages = v.own(s.places), v.own(tree.inherits[i])
+		*need, s.places, s.mappings = page.Normalize(*need), page.Normalize(s.places), page.Normalize(s.mappings)
+		s.pages = v.own(tree.inherits[i])
 	}
 	wanted := make([]page.Ranges, len(tree.forks))
 	for i, f := range slices.Backward(tree.forks) {

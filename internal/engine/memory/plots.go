@@ -24,7 +24,6 @@ type stock struct {
 	file        fileref.ID
 	description int
 	flags       Flags // those that no call can change after mmap
-	layer       int   // It tells apart the mappings of one process that have the same origin.
 }
 
 // origin returns where a private mapping's pages belong, however often it has been moved:
@@ -41,7 +40,10 @@ func (m *Mapping) origin() page.Range {
 type parcel struct {
 	*Mapping
 	space int
-	pages page.Ranges // by their origin
+	saved page.Space
+	pages page.Ranges // by their origin, and once it has a place, by that
+	// inner says that it lies in the plot over a larger one of its process, which has no use for the pages there.
+	inner bool
 	// place is its address in its plot.
 	place page.Range
 	plot  page.Range
@@ -55,8 +57,9 @@ func shift(pages page.Ranges, by uint64) page.Ranges {
 	return out
 }
 
-// findParcels returns the mappings of all processes that have relatives, by their stock.
-func findParcels(state *State, src page.Source) map[stock][]parcel {
+// findParcels returns the mappings of all processes that have relatives, by their stock and in the order of the processes.
+// Those with any of the excluded flags are left out.
+func findParcels(state *State, src page.Source, excluded Flags) map[stock][]parcel {
 	members := map[uint64]int{}
 	for i := range state.Spaces {
 		members[state.Spaces[i].Layout.StartStack]++
@@ -67,24 +70,13 @@ func findParcels(state *State, src page.Source) map[stock][]parcel {
 		if members[as.Layout.StartStack] < 2 {
 			continue
 		}
-		var own []parcel
-		present := src.Space(as.Space).Present()
+		saved := src.Space(as.Space)
+		present := saved.Present()
 		for n := range as.Mappings {
-			if m := &as.Mappings[n]; m.Kind.private() && m.Flags&(Droppable|WipeOnFork) == 0 && m.meets(present) {
-				own = append(own, parcel{Mapping: m, space: i, pages: shift(present.Intersect(page.Ranges{m.span()}), m.origin().Start-m.Start)})
-			}
-		}
-		// Of those with one origin, the one with the most pages has the most to lose.
-		slices.SortStableFunc(own, func(p, q parcel) int { return cmp.Compare(q.pages.Len(), p.pages.Len()) })
-		taken := map[stock][]page.Range{}
-		for _, p := range own {
-			s, r := stock{as.Layout.StartStack, p.Lineage, p.File, p.Description, p.Flags & (Accounted | NoReserve | GrowsDown), 0}, p.origin()
-			for ; ; s.layer++ {
-				at := sort.Search(len(taken[s]), func(i int) bool { return taken[s][i].End > r.Start })
-				if at == len(taken[s]) || taken[s][at].Start >= r.End {
-					taken[s], found[s] = slices.Insert(taken[s], at, r), append(found[s], p)
-					break
-				}
+			if m := &as.Mappings[n]; m.Kind.private() && m.Flags&excluded == 0 && m.meets(present) {
+				s := stock{as.Layout.StartStack, m.Lineage, m.File, m.Description, m.Flags & (Accounted | NoReserve | GrowsDown)}
+				pages := shift(present.Intersect(page.Ranges{m.span()}), m.origin().Start-m.Start)
+				found[s] = append(found[s], parcel{Mapping: m, space: i, saved: saved, pages: pages})
 			}
 		}
 	}
@@ -99,14 +91,31 @@ type estate struct {
 
 // layOut makes plots in the free range for the pages that several relatives have of one origin.
 // It returns nil if those are few.
-func layOut(state *State, src page.Source, free page.Range) *estate {
+func layOut(ctx context.Context, state *State, site Site, free page.Range) (*estate, error) {
 	e := &estate{views: make([]*view, len(state.Spaces))}
 	for i := range e.views {
-		e.views[i] = &view{saved: src.Space(state.Spaces[i].Space)}
+		e.views[i] = &view{saved: site.Source.Space(state.Spaces[i].Space)}
+	}
+	excluded := Droppable
+	if site.Forked {
+		excluded |= WipeOnFork
+	}
+	var layers []layer
+	for s, parcels := range findParcels(state, site.Source, excluded) {
+		contested := findContested(parcels)
+		if err := dropUnshared(ctx, parcels, contested); err != nil {
+			return nil, err
+		}
+		layers = append(layers, stack(s, parcels, contested)...)
 	}
 	var sum uint64
-	for s, parcels := range findParcels(state, src) {
-		common, repeated := overlaps(parcels)
+	for _, l := range layers {
+		s, parcels := l.stock, l.parcels
+		var all []page.Range
+		for _, p := range parcels {
+			all = append(all, p.pages...)
+		}
+		common, repeated := overlaps(all)
 		sum += repeated
 		var origins []page.Range
 		for i := range parcels {
@@ -131,29 +140,25 @@ func layOut(state *State, src page.Source, free page.Range) *estate {
 			if len(p.pages) > 0 && first+n < len(e.plots) {
 				p.plot = e.plots[first+n].span()
 				by := p.plot.Start - origins[n].Start
-				p.place = shift(page.Ranges{p.origin()}, by)[0]
+				p.place, p.pages = shift(page.Ranges{p.origin()}, by)[0], shift(p.pages, by)
 				v := e.views[p.space]
-				v.parcels, v.pages = append(v.parcels, p), append(v.pages, shift(p.pages, by)...)
+				v.parcels, v.pages = append(v.parcels, p), append(v.pages, p.pages...)
 			}
 		}
 	}
 	if sum < worthSharing {
-		return nil
+		return nil, nil
 	}
 	for _, v := range e.views {
 		v.pages = page.Normalize(v.pages)
 		v.byAddress = slices.SortedFunc(slices.Values(v.parcels), func(p, q parcel) int { return cmp.Compare(p.Start, q.Start) })
-		slices.SortFunc(v.parcels, func(p, q parcel) int { return cmp.Compare(p.place.Start, q.place.Start) })
+		slices.Reverse(v.parcels)
 	}
-	return e
+	return e, nil
 }
 
-// overlaps returns the pages that several parcels have, and the bytes that they have beyond one copy.
-func overlaps(parcels []parcel) (common page.Ranges, repeated uint64) {
-	var all []page.Range
-	for _, p := range parcels {
-		all = append(all, p.pages...)
-	}
+// overlaps sorts all. It returns what lies in several of them, and the bytes that they have beyond one copy.
+func overlaps(all []page.Range) (common page.Ranges, repeated uint64) {
 	slices.SortFunc(all, func(a, b page.Range) int { return cmp.Compare(a.Start, b.Start) })
 	var end uint64
 	for _, r := range all {
@@ -170,14 +175,14 @@ func overlaps(parcels []parcel) (common page.Ranges, repeated uint64) {
 type view struct {
 	saved              page.Space
 	pages              page.Ranges
-	parcels, byAddress []parcel // the same, in order of their places and of their own addresses
+	parcels, byAddress []parcel // the same, with each inner one before those that it lies over, and in order of their addresses
 }
 
 // own returns the addresses in the process of pages in the plots.
 func (v *view) own(pages page.Ranges) page.Ranges {
 	var out []page.Range
 	for _, p := range v.parcels {
-		out = append(out, shift(pages.Intersect(page.Ranges{p.place}), p.Start-p.place.Start)...)
+		out = append(out, shift(pages.Intersect(p.pages), p.Start-p.place.Start)...)
 	}
 	return page.Normalize(out)
 }

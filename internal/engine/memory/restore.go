@@ -136,8 +136,17 @@ func (r *restorer) clear(vdso []byte) error {
 		return fmt.Errorf("vDSO: %w", err)
 	}
 	s.advise("pass on", r.inherited.places, unix.MADV_DOFORK)
+	var left []page.Range
 	for _, p := range r.inherited.parcels {
-		s.move(p.place.Start, p.Start, p.place.Len())
+		if size := p.place.Len(); p.inner {
+			s.add("move out", p.place.Start, unix.SYS_MREMAP, p.place.Start, size, size, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED|unix.MREMAP_DONTUNMAP, p.Start)
+			left = append(left, p.place)
+		} else {
+			s.move(p.place.Start, p.Start, size)
+		}
+	}
+	for _, gone := range left {
+		s.add("unmap", gone.Start, unix.SYS_MUNMAP, gone.Start, gone.Len())
 	}
 	s.advise("discard", r.inherited.mappings.Subtract(r.inherited.pages), unix.MADV_DONTNEED)
 	return s.run(r.proc, nil)

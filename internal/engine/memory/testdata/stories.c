@@ -449,6 +449,57 @@ STORY(family_needs_no_more) {
 	CHECK(!has_flag(heirlooms[0], "dc") && has_flag(heirlooms[1], "nr") && prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 0);
 }
 
+// A witness keeps the pages that it was forked with, and checks them whenever the family is weighed.
+static void fork_witness(void) {
+	family->born++;
+	if (fork() > 0) return;
+	for (int turn = 0;; turn++) {
+		for (family->done++; family->turn == turn;) usleep(2000);
+		weigh();
+	}
+}
+
+// Between two forks, change does something to the first heirloom. The family's memory may grow by so many bytes in a move.
+static void keep_weight(void (*change)(char *), long more) {
+	family = (void *)map(PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1);
+	for (int i = 0; i < 3; i++) heirlooms[i] = map(HEIRLOOM, RW, ANON, -1);
+	for (int i = 0; i < PARTS; i++) memset(heirlooms[0] + i * PART, model[0][i] = 1 + i, PART);
+	fork_witness();
+	change(heirlooms[0]);
+	fork_witness();
+	weigh_family();
+	long before = weigh_family();
+	for (int i = 0; i < 2; i++) {
+		ask("move");
+		CHECK(weigh_family() <= before + 64 + more / 1024);
+	}
+}
+
+// move_out moves some parts to the same place in another heirloom, and leaves their old place empty.
+static void move_out(char *p, int first, int parts, int to) {
+	char *place = heirlooms[to] + first * PART;
+	CHECK(mremap(p + first * PART, parts * PART, parts * PART, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, place) == place);
+	memcpy(model[to] + first, model[0] + first, parts);
+	memset(model[0] + first, 0, parts);
+}
+
+static void move_some(char *p) { move_out(p, 1, 2, 1), move_out(p, 5, 9, 2); }
+STORY(moved_pages_stay_shared) { keep_weight(move_some, 0); }
+
+static void move_and_refill(char *p) {
+	move_some(p);
+	for (int i = 2; i < 9; i++) memset(p + i * PART, model[0][i] = 100 + i, PART);
+}
+// One mapping cannot have pages from two plots, so the first witness gets its own copy of what was moved.
+STORY(moved_pages_beside_new_shared_ones) { keep_weight(move_and_refill, 11 * PART); }
+
+static void wipe_later_forks(char *p) {
+	heirlooms[0] = map(HEIRLOOM, RW, ANON, -1);
+	memset(model[0], 0, PARTS);
+	CHECK(madvise(p, HEIRLOOM, MADV_WIPEONFORK) == 0);
+}
+STORY(pages_stay_shared_under_wipe_on_fork) { keep_weight(wipe_later_forks, 0); }
+
 // It is joined from mappings that the kernel would not grant as one.
 STORY(larger_than_the_host) {
 	size_t piece = 1 << 30, size = ((size_t)sysconf(_SC_PHYS_PAGES) * PAGE / piece * 4 + 4) * piece;
