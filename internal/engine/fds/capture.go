@@ -349,11 +349,11 @@ func (c *capture) addSocket(d *description, fd int) {
 func (c *capture) captureSocketsAndEpolls() (err error) {
 	var one sync.Mutex
 	captureSockets := func() (err error) {
-		c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, func(fd int) (int, error) {
+		c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, sockets.Files{Orphan: c.files.AddOrphan, Passed: func(fd int) (int, error) {
 			one.Lock()
 			defer one.Unlock()
 			return c.inFlight(fd)
-		})
+		}})
 		return err
 	}
 	inTables := c.descs

@@ -66,6 +66,18 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 	return len(t.ghosts), nil
 }
 
+// AddOrphan has a restore free the deleted inode behind fd, which something holds that is not saved as a file.
+func (t *Table) AddOrphan(fd int) error {
+	place, ino, err := t.sb.Locate(fd)
+	if err != nil || place != sandbox.OnVolume {
+		return err
+	}
+	t.ghostMu.Lock()
+	defer t.ghostMu.Unlock()
+	t.orphans = append(append(t.orphans, ino), removedParents(fd)...)
+	return nil
+}
+
 var linkableFlag = sync.OnceValues(func() (uint64, bool) {
 	return kernel.Enumerator("I_LINKABLE", "inode_state_flags_enum", "inode_state_flags_t")
 })

@@ -16,7 +16,7 @@ import (
 
 // raiseGhosts gives each ghost its old names for just long enough to take handles on them.
 func (o *Opener) raiseGhosts() (err error) {
-	if len(o.state.Ghosts) == 0 {
+	if len(o.state.Ghosts)+len(o.state.Orphans) == 0 {
 		return nil
 	}
 	// Ghosts share the directories that are made for them, as they did before, for each takes an inode.

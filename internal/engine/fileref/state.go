@@ -37,7 +37,7 @@ type State struct {
 	// Files[i] has the ID i+1.
 	Files  []File
 	Ghosts []Ghost `cbor:",omitempty"`
-	// Orphans are the removed directories that only a ghost inside them keeps on the volume.
+	// Orphans are deleted inodes that a restore only frees: the files of sockets, and the directories above those and above ghosts.
 	Orphans []uint64 `cbor:",omitempty"`
 }
 

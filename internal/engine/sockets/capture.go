@@ -34,7 +34,7 @@ type capture struct {
 	procs   []*tracee.Process
 	diag    diagSocket
 	nsPids  map[int]int // by host pid
-	passed  func(fd int) (int, error)
+	files   Files
 	shield  nscall.Shield
 	carry   *Carry
 	relayed map[uint64]End // by inode
@@ -57,12 +57,17 @@ type capture struct {
 	dumps     map[kind][]inetEntry
 }
 
+// Files takes the files that a capture comes upon.
+type Files struct {
+	// Passed takes over a descriptor in flight that is not a socket, and returns a reference for Restored.Fill.
+	Passed func(fd int) (ref int, err error)
+	// Orphan is shown the deleted file that a socket is bound to. A restore makes another.
+	Orphan func(fd int) error
+}
+
 // Capture saves socks, and the sockets in flight between them. Every process of
 // the actor must be stopped and in procs.
-//
-// It calls passed for each descriptor in flight that is not a socket. That
-// function takes over fd, and returns a reference for Restored.Fill.
-func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, passed func(fd int) (ref int, err error)) (*State, error) {
+func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []Socket, files Files) (*State, error) {
 	carry := t.Carry
 	if carry != nil {
 		carry.Close() // those of an attempt that failed later on
@@ -75,7 +80,7 @@ func (t *Tracker) Capture(sb *sandbox.Sandbox, procs []*tracee.Process, socks []
 		t.fresh = map[kind][][]byte{}
 	}
 	c := &capture{
-		Tracker: t, sb: sb, procs: procs, passed: passed, lastID: firstCapturedID, shield: procs[0].Shield, carry: carry, relayed: map[uint64]End{},
+		Tracker: t, sb: sb, procs: procs, files: files, lastID: firstCapturedID, shield: procs[0].Shield, carry: carry, relayed: map[uint64]End{},
 		nsPids: map[int]int{}, holders: map[uint64]int{}, inFlight: map[uint64]int{},
 		dumps: map[kind][]inetEntry{},
 	}

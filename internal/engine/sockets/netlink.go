@@ -1,6 +1,7 @@
 package sockets
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -13,10 +14,6 @@ func (c *capture) addNetlink(fd int, com Common) error {
 	if err != nil {
 		return err
 	}
-	// Only the kernel can send a message that comes from the kernel.
-	if ready&(unix.POLLIN|unix.POLLERR) != 0 {
-		return c.backlog(com.ID, "unread messages in a netlink socket")
-	}
 	own, err := getAddress(unix.SYS_GETSOCKNAME, fd)
 	if err != nil {
 		return fmt.Errorf("get address: %w", err)
@@ -28,7 +25,7 @@ func (c *capture) addNetlink(fd int, com Common) error {
 	if native.Uint64(peer[4:]) != 0 {
 		return tracee.Unsupported("netlink socket connected to a process or group")
 	}
-	n := &Netlink{Common: com, Port: native.Uint32(own[4:])}
+	n := &Netlink{Common: com, Port: native.Uint32(own[4:]), Overrun: ready&unix.POLLERR != 0}
 	groups := make([]byte, 256)
 	size, err := getOption(fd, unix.SOL_NETLINK, unix.NETLINK_LIST_MEMBERSHIPS, groups)
 	if err != nil {
@@ -40,6 +37,9 @@ func (c *capture) addNetlink(fd int, com Common) error {
 		}
 	}
 	c.state.Netlink = append(c.state.Netlink, n)
+	if ready&unix.POLLIN != 0 {
+		return c.saveNetlinkQueue(fd, n)
+	}
 	return nil
 }
 
@@ -57,6 +57,15 @@ func (r *Restored) restoreNetlink(n *Netlink) error {
 		if err := unix.SetsockoptInt(fd, unix.SOL_NETLINK, unix.NETLINK_ADD_MEMBERSHIP, g); err != nil {
 			return fmt.Errorf("join group %d: %w", g, err)
 		}
+	}
+	// A request means what the socket's options say, such as the one for strict checks.
+	for _, o := range n.Options {
+		if o.Level == unix.SOL_NETLINK {
+			err = errors.Join(err, unix.SetsockoptString(fd, o.Level, o.Name, string(o.Value)))
+		}
+	}
+	if err = errors.Join(err, refillNetlink(fd, n)); err != nil {
+		return err
 	}
 	return r.complete(&n.Common)
 }

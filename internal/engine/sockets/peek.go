@@ -20,6 +20,7 @@ type piece struct {
 	creds      *unix.Ucred
 	fds        []int
 	more       bool // the datagram goes on in the next piece
+	urgent     bool
 }
 
 func closeAll(fds []int) {

@@ -23,6 +23,8 @@ type layout struct {
 	unixUrgent                                                   uint64 // 0 if the kernel has no such bytes
 	acceptQueue, nextRequest, requestSock                        uint64
 	remotePort, remote4, remote6, sequence, unread, urgent       uint64
+	urgentAt, urgentEnd, unacked, consumed                       uint64
+	dumping, dumpRequest, netlinkGroup                           uint64
 	fileInode, fileFlags                                         uint64
 	readerQueue, shutdown                                        uint64
 	ownLevel                                                     uint64 // how deep this process's pid namespace lies
@@ -54,6 +56,9 @@ var kernelLayout = sync.OnceValues(func() (*layout, error) {
 		"request_sock.dl_next": &l.nextRequest, "request_sock.sk": &l.requestSock,
 		"sock_common.skc_dport": &l.remotePort, "sock_common.skc_daddr": &l.remote4, "sock_common.skc_v6_daddr": &l.remote6,
 		"tcp_skb_cb.seq": &l.sequence, "tcp_sock.copied_seq": &l.unread, "tcp_sock.urg_data": &l.urgent,
+		"tcp_sock.urg_seq": &l.urgentAt, "tcp_sock.snd_up": &l.urgentEnd, "tcp_sock.snd_una": &l.unacked,
+		"unix_skb_parms.consumed": &l.consumed, "netlink_skb_parms.dst_group": &l.netlinkGroup,
+		"netlink_sock.cb_running": &l.dumping, "netlink_sock.cb.nlh": &l.dumpRequest,
 		"file.f_inode": &l.fileInode, "file.f_flags": &l.fileFlags,
 		"udp_sock.reader_queue": &l.readerQueue, "sock.sk_shutdown": &l.shutdown,
 	})

@@ -54,13 +54,14 @@ func checkBoth(a *enginetest.Actor, out *enginetest.Output, beforeOriginal func(
 func TestScenes(t *testing.T) {
 	holds := map[string]int{
 		"unix/unaccepted_bytes": 2, "unix/own_peeks": 2, "unix/last_rights": 2, "unix/released_mark": 2,
-		"unix/empty_datagram": 3, "unix/empty_in_flight": 3,
+		"unix/empty_datagram": 3, "unix/empty_in_flight": 3, "unix/deleted_names": 2, "inet/unaccepted_urgent": 2,
 	}
 	for program, scenes := range map[string]string{
 		"unix": "full_stream boundaries peek_offset names accept_queue senders credentials in_flight closed_peers " +
-			"unaccepted_bytes unaccepted_kinds unaccepted_pipes own_peeks last_rights released_mark empty_datagram empty_in_flight",
+			"unaccepted_bytes unaccepted_kinds unaccepted_pipes own_peeks last_rights released_mark empty_datagram empty_in_flight deleted_names",
 		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port " +
-			"options datagrams multicast netlink unaccepted_bytes unaccepted_shared empty_udp closed_sender",
+			"options datagrams multicast netlink unaccepted_bytes unaccepted_shared empty_udp closed_sender " +
+			"netlink_answers netlink_overrun urgent unaccepted_urgent",
 	} {
 		for scene := range strings.FieldsSeq(scenes) {
 			t.Run(program+"/"+scene, func(t *testing.T) {
@@ -87,7 +88,6 @@ func TestHiddenBytes(t *testing.T) {
 		{"unix", "own_peeks", "SO_PEEK_OFF"},
 		{"unix", "released_mark", "empty datagram"},
 		{"unix", "last_rights", "descriptors in an empty packet"},
-		{"inet", "unaccepted_urgent", "urgent byte"},
 	} {
 		t.Run(c.program+"/"+c.scene, func(t *testing.T) {
 			t.Parallel()

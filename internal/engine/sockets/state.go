@@ -103,6 +103,8 @@ type Message struct {
 	From   uint64
 	Creds  *Creds   `cbor:",omitempty"`
 	Passed []Passed `cbor:",omitempty"`
+	// Urgent marks a byte that was sent with MSG_OOB.
+	Urgent bool `cbor:",omitempty"`
 }
 
 // Passed is a descriptor in flight: a socket's ID, or else the caller's reference.
@@ -143,6 +145,8 @@ type TCP struct {
 	Inbound []byte `cbor:",omitempty"`
 	// Outbound is every byte that a waiting client has written.
 	Outbound []byte `cbor:",omitempty"`
+	// Urgent marks one of the bytes in Inbound, or for a waiting client in Outbound.
+	Urgent *Mark `cbor:",omitempty"`
 	// Delivered is how many of those could be read without waiting.
 	Delivered int `cbor:",omitempty"`
 	// Failed is a pending error.
@@ -155,6 +159,13 @@ type TCP struct {
 	Exhausted bool `cbor:",omitempty"`
 
 	standIn bool // during a restore: it plays a peer that is gone
+}
+
+// A Mark is the place of an urgent byte.
+type Mark struct {
+	At int
+	// Taken says that the program has read it with MSG_OOB.
+	Taken bool `cbor:",omitempty"`
 }
 
 // UDP is a UDP socket.
@@ -184,4 +195,11 @@ type Netlink struct {
 	Common
 	Port   uint32
 	Groups []int `cbor:",omitempty"`
+	// Answers are those of the kernel that have not been read to their end.
+	Answers []Answer `cbor:",omitempty"`
+	// Overrun is a pending ENOBUFS.
+	Overrun bool `cbor:",omitempty"`
 }
+
+// An Answer is what the kernel says to Request, from the message that First describes.
+type Answer struct{ Request, First []byte }

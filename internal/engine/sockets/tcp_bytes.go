@@ -27,7 +27,7 @@ type tally struct {
 func (t *tcpSocket) tally() (tally, error) {
 	before, err := tcpInfo(t.fd)
 	for ; err == nil; before = t.info {
-		in, errIn := unix.IoctlGetInt(t.fd, unix.SIOCINQ)
+		in, errIn := t.unread()
 		out, errOut := unix.IoctlGetInt(t.fd, unix.SIOCOUTQ)
 		var info *timedInfo
 		if info, err = tcpInfo(t.fd); err != nil {
@@ -65,6 +65,9 @@ func (f flow) undelivered() int {
 
 func (c *capture) savePair(a, b *tcpSocket) error {
 	if err := errors.Join(c.saveInside(a), c.saveInside(b)); err != nil {
+		return err
+	}
+	if err := errors.Join(c.findUrgent(a, b), c.findUrgent(b, a)); err != nil {
 		return err
 	}
 	there, back, err := flows(a, b)
@@ -219,20 +222,32 @@ func (c *capture) saveInbound(t *tcpSocket, n int, tail []byte) error {
 	if err := c.charge(n + len(tail)); err != nil || n == 0 {
 		return err
 	}
-	p, _, err := c.peekFirst(t.fd, &t.Common, make([]byte, n, n+len(tail)))
+	head := make([]byte, n, n+len(tail))
+	got, err := c.peekInbound(t, head)
 	if err != nil {
 		return err
 	}
-	if len(p.data) != n {
+	if got != n {
 		return busy("urgent byte pending")
 	}
-	t.Inbound = append(p.data, tail...)
+	t.Inbound = append(head, tail...)
 	return nil
+}
+
+func (c *capture) peekInbound(t *tcpSocket, buf []byte) (int, error) {
+	if t.Urgent != nil {
+		return t.peekAcrossMark(buf)
+	}
+	p, _, err := c.peekFirst(t.fd, &t.Common, buf)
+	return len(p.data), err
 }
 
 // saveDelivered saves the bytes of a connection on which no more can arrive.
 func (c *capture) saveDelivered(t *tcpSocket) error {
-	n, err := unix.IoctlGetInt(t.fd, unix.SIOCINQ)
+	if err := c.findUrgent(t, nil); err != nil {
+		return err
+	}
+	n, err := t.unread()
 	if err != nil {
 		return err
 	}

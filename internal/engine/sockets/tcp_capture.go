@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/nscall"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -20,6 +21,7 @@ type tcpSocket struct {
 	info *timedInfo
 	// Of a waiting client: its connection is in the accept queue, and it has written bytes.
 	queued, wrote bool
+	shield        nscall.Shield // set if it has an urgent byte
 }
 
 func (t *TCP) tuple() tuple { return tuple{t.Local, t.Remote} }
@@ -178,8 +180,8 @@ func (c *capture) saveInside(t *tcpSocket) error {
 	if t.info, err = tcpInfo(t.fd); err != nil {
 		return err
 	}
-	if (ready&unix.POLLPRI != 0 || t.Failed) && t.Phase != Direct { // a direct one's stay with it
-		return busy("urgent byte or error pending")
+	if t.Failed && t.Phase != Direct { // a direct one's stays with it
+		return busy("error pending")
 	}
 	t.ShutRead, t.ShutWrite = ready&unix.POLLRDHUP != 0 && !gotFIN(t.info.State), wroteFIN(t.info.State)
 	return nil

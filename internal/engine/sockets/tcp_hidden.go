@@ -103,11 +103,8 @@ func (c *capture) readAcceptQueues(listeners, clients []*tcpSocket) (bool, error
 			if t == nil {
 				continue
 			}
-			if t.wrote && q.Number(server+q.urgent, 2) != 0 {
-				return false, busy("urgent byte in a connection that %v has yet to accept", l.Local)
-			}
 			if t.wrote {
-				t.Outbound = q.unreadBytes(server)
+				t.Outbound, t.Urgent = q.unreadBytes(server), q.mark(server)
 			}
 			if err := c.charge(len(t.Outbound)); err != nil {
 				return false, err
@@ -219,10 +216,7 @@ func (c *capture) requeue(l *tcpSocket, queue []*tcpSocket) error {
 	}
 	var ordered []*TCP
 	for _, turn := range turns {
-		if turn.Urgent > 0 {
-			return busy("urgent byte in a connection that %v has yet to accept", l.Local)
-		}
-		sockets[turn.Client].Outbound = turn.Data
+		sockets[turn.Client].Outbound, sockets[turn.Client].Urgent = turn.Data, turn.Urgent
 		ordered = append(ordered, sockets[turn.Client])
 	}
 	c.putFirst(ordered)
@@ -233,7 +227,7 @@ func (c *capture) requeue(l *tcpSocket, queue []*tcpSocket) error {
 type turn struct {
 	Client int // an index into the job's sockets
 	Data   []byte
-	Urgent int // how many of the bytes end with an urgent one
+	Urgent *Mark
 }
 
 // requeueJob takes a listener and every client in its queue, with a new socket for each
@@ -288,7 +282,7 @@ func (t *turn) read(fd int) error {
 			return err
 		}
 		if mark, _ := unix.IoctlGetInt(fd, unix.SIOCATMARK); mark != 0 {
-			t.Urgent = len(t.Data) + 1
+			t.Urgent = &Mark{At: len(t.Data)}
 		}
 		n, _, err := unix.Recvfrom(fd, buf, unix.MSG_DONTWAIT)
 		if err != nil || n == 0 {
@@ -317,10 +311,7 @@ func (t *TCP) rewrite(fd int, bytes turn) error {
 	lowWater, _ := t.option(unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT)
 	err := errors.Join(setInt(fd, unix.SO_SNDBUFFORCE, roomy),
 		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, roomy), await(fd, unix.POLLOUT))
-	if bytes.Urgent > 0 {
-		err = errors.Join(err, unix.Send(fd, bytes.Data[:bytes.Urgent], unix.MSG_OOB|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL))
-	}
-	err = errors.Join(err, send(fd, nil, bytes.Data[bytes.Urgent:], nil), unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, lowWater))
+	err = errors.Join(err, sendMarked(fd, bytes.Data, bytes.Urgent), unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_NOTSENT_LOWAT, lowWater))
 	if t.ShutWrite || t.Closed {
 		err = errors.Join(err, unix.Shutdown(fd, unix.SHUT_WR))
 	}

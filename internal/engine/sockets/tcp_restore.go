@@ -72,6 +72,11 @@ func (r *Restored) completeTCP(t *TCP) error {
 	if err := errors.Join(setInt(fd, unix.SO_REUSEADDR, count(t.relayed())), setInt(fd, unix.SO_REUSEPORT, 0), noDelay(fd, 0)); err != nil {
 		return err
 	}
+	if t.Urgent != nil {
+		if err := setInt(fd, unix.SO_OOBINLINE, 0); err != nil {
+			return err
+		}
+	}
 	const receiveLocked = 2
 	if t.BufferLock&receiveLocked == 0 {
 		com.ReceiveBuffer = t.receiveRoom()
@@ -83,7 +88,8 @@ func (r *Restored) completeTCP(t *TCP) error {
 // back for want of room, then nothing may be now, however the kernel counts.
 func (t *TCP) receiveRoom() int {
 	const firstWindow = 16 << 10 // fits any buffer that has not been shrunk
-	if t.Delivered == len(t.Inbound) && t.Delivered > min(firstWindow, t.ReceiveBuffer/4) {
+	arrived := t.Delivered == len(t.Inbound) || t.Urgent != nil && t.Urgent.Taken
+	if arrived && t.Delivered > min(firstWindow, t.ReceiveBuffer/4) {
 		return max(t.ReceiveBuffer, 4*t.Delivered)
 	}
 	return t.ReceiveBuffer
@@ -158,8 +164,16 @@ func (r *Restored) refillTCP(t *TCP, peer int) error {
 	if err := errors.Join(setInt(peer, unix.SO_SNDBUFFORCE, roomy), noDelay(peer, 1), await(peer, unix.POLLOUT)); err != nil {
 		return err
 	}
-	if err := send(peer, nil, t.Inbound, nil); err != nil || t.Delivered < len(t.Inbound) {
+	if err := sendMarked(peer, t.Inbound, t.Urgent); err != nil {
 		return err
+	}
+	if t.Urgent != nil {
+		if err := r.passMark(t); err != nil {
+			return err
+		}
+	}
+	if t.Delivered < len(t.Inbound) {
+		return nil
 	}
 	errShort := errors.New("bytes do not arrive")
 	return until(errShort, func() error {
@@ -290,7 +304,7 @@ func (r *Restored) wait(t *TCP) error {
 	}
 	err := await(fd, unix.POLLOUT)
 	if err == nil && len(t.Outbound) > 0 {
-		err = errors.Join(setInt(fd, unix.SO_SNDBUFFORCE, roomy), send(fd, nil, t.Outbound, nil))
+		err = errors.Join(setInt(fd, unix.SO_SNDBUFFORCE, roomy), sendMarked(fd, t.Outbound, t.Urgent))
 	}
 	if t.Closed {
 		unix.Close(fd)

@@ -69,15 +69,15 @@ func (c *capture) saveNames(fd int, u *unixSocket) error {
 	if creds.Uid != math.MaxUint32 { // a datagram socket may have none
 		u.peerCreds = c.innerCreds(creds)
 	}
-	// Nobody can connect to a connected stream socket, so its file is an ordinary one.
-	if u.Name != nil && !abstract(u.Name) && (u.Type == unix.SOCK_DGRAM || !u.entry.hasPeer) {
-		u.File, err = c.boundFile(fd)
+	if u.Name != nil && !abstract(u.Name) {
+		u.File, err = c.boundFile(fd, u.Type != unix.SOCK_DGRAM && u.entry.hasPeer)
 	}
 	return err
 }
 
 // boundFile finds the file that a socket is bound to, which may have been renamed.
-func (c *capture) boundFile(fd int) (*File, error) {
+// Nobody can connect to a connected stream socket, so its file is an ordinary one, and is left out.
+func (c *capture) boundFile(fd int, connected bool) (*File, error) {
 	const siocUnixFile = unix.SIOCPROTOPRIVATE
 	file, err := unix.IoctlRetInt(fd, siocUnixFile)
 	if err != nil {
@@ -85,12 +85,17 @@ func (c *capture) boundFile(fd int) (*File, error) {
 	}
 	defer unix.Close(file)
 	var st unix.Stat_t
-	path, err := os.Readlink(fdPath(file))
-	if err = errors.Join(err, unix.Fstat(file, &st)); err != nil {
+	switch err := unix.Fstat(file, &st); {
+	case err != nil:
 		return nil, fmt.Errorf("find bound file: %w", err)
-	}
-	if st.Nlink == 0 {
+	case st.Nlink == 0:
+		return nil, c.files.Orphan(file)
+	case connected:
 		return nil, nil
+	}
+	path, err := os.Readlink(fdPath(file))
+	if err != nil {
+		return nil, fmt.Errorf("find bound file: %w", err)
 	}
 	if st.Nlink > 1 || strings.HasSuffix(path, " (deleted)") {
 		return nil, tracee.Unsupported("hard link to a Unix socket")
@@ -105,16 +110,16 @@ func (c *capture) saveUnixQueue(fd int, u *unixSocket) error {
 	if err != nil {
 		return err
 	}
-	if ready&unix.POLLPRI != 0 {
-		return busy("out-of-band byte in a Unix socket")
-	}
 	u.Reset = ready&unix.POLLERR != 0
 	// Other than on a stream, a peek would take the error instead of the data.
 	if u.Reset && (u.Type == unix.SOCK_DGRAM || u.Type == unix.SOCK_SEQPACKET && u.entry.in > 0) {
 		return busy("error pending at a Unix socket that keeps message boundaries")
 	}
 	var pieces []piece
+	urgent := ready&unix.POLLPRI != 0
 	switch {
+	case urgent:
+		err = busy("urgent byte in a Unix socket")
 	case u.Type == unix.SOCK_STREAM:
 		pieces, err = c.peekStream(fd, u)
 	case ready&unix.POLLIN == 0:
@@ -126,7 +131,7 @@ func (c *capture) saveUnixQueue(fd int, u *unixSocket) error {
 	if err == nil && u.Type == unix.SOCK_SEQPACKET && u.ShutRead {
 		err = checkNoneHidden(fd, pieces)
 	}
-	if q := newQueueReader(); q != nil && u.Type != unix.SOCK_STREAM && errors.Is(err, tracee.ErrBusy) {
+	if q := newQueueReader(); q != nil && (urgent || u.Type != unix.SOCK_STREAM) && errors.Is(err, tracee.ErrBusy) {
 		closePieces(pieces)
 		pieces, err = c.readUnixQueue(q, q.sock(fd), u.ID)
 	}
@@ -140,7 +145,7 @@ func (c *capture) saveUnixQueue(fd int, u *unixSocket) error {
 // saveMessages makes pieces u's queue, and takes over their descriptors.
 func (c *capture) saveMessages(u *unixSocket, pieces []piece) (err error) {
 	for _, p := range pieces {
-		m := Message{Data: p.data}
+		m := Message{Data: p.data, Urgent: p.urgent}
 		err = cmp.Or(err, c.charge(len(p.data)))
 		if p.creds != nil && p.creds.Pid != 0 {
 			m.Creds = new(c.innerCreds(p.creds))
@@ -231,7 +236,7 @@ func (c *capture) savePassed(fd, nsPid int) (Passed, error) {
 	}
 	// A socket's file, opened with O_PATH, has a socket's mode but no options.
 	if _, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); err != nil {
-		ref, err := c.passed(fd)
+		ref, err := c.files.Passed(fd)
 		return Passed{Ref: ref}, err
 	}
 	if c.enqueue(Socket{Inode: st.Ino, FD: fd, NSPid: nsPid}) {

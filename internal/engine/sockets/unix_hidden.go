@@ -62,16 +62,21 @@ func (c *capture) linkWaiting(l *unixSocket, byID map[uint64]*unixSocket, waitin
 	}
 }
 
-// readUnixQueue returns the messages that wait at a struct sock, none of them half read.
+// readUnixQueue returns the messages that wait at a struct sock.
 // The holder of the socket with the inode could clear what stands in the way.
 func (c *capture) readUnixQueue(q *queueReader, sock, inode uint64) (pieces []piece, err error) {
-	if q.unixUrgent != 0 && q.Pointer(sock+q.unixUrgent) != 0 {
-		return nil, busy("out-of-band byte in a Unix socket")
+	var urgent uint64
+	if q.unixUrgent != 0 {
+		urgent = q.Pointer(sock + q.unixUrgent)
 	}
 	for _, skb := range q.packets(sock + q.receiveQueue) {
 		control := skb + q.control
+		data, consumed := q.payload(skb), int(q.Number(control+q.consumed, 4))
+		if consumed > 0 && consumed >= len(data) { // an urgent byte that has been taken
+			continue
+		}
 		p := piece{
-			data: q.payload(skb), from: encodeUnix(q.unixName(q.Pointer(skb + q.owner))),
+			data: data[consumed:], urgent: skb == urgent, from: encodeUnix(q.unixName(q.Pointer(skb + q.owner))),
 			creds: q.creds(q.Pointer(control+q.senderPid), control+q.senderUID, control+q.senderGID),
 		}
 		if list := q.Pointer(control + q.senderFiles); list != 0 {

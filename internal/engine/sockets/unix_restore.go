@@ -389,5 +389,8 @@ func (r *Restored) sendMessage(from uint64, to []byte, m Message, passed func(in
 	if fds != nil {
 		control = append(control, unix.UnixRights(fds...)...)
 	}
+	if m.Urgent {
+		return unix.Sendmsg(r.fds[from], m.Data, control, nil, unix.MSG_OOB|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	}
 	return send(r.fds[from], to, m.Data, control)
 }

@@ -191,6 +191,103 @@ static void netlink(void) {
 	CHECK(same(own(fd), a) && write(fd, &m, m.h.nlmsg_len) > 0 && read(fd, &m, sizeof m) > 0 && m.h.nlmsg_type == RTM_NEWLINK);
 }
 
+static int subscribed(int groups) {
+	address a = {.len = sizeof(struct sockaddr_nl)};
+	*(struct sockaddr_nl *)&a = (struct sockaddr_nl){AF_NETLINK, .nl_groups = groups};
+	return bound(SOCK_RAW, a);
+}
+
+static int ask_kernel(int fd, int type, int flags, int family, int index) {
+	struct { struct nlmsghdr h; struct ifinfomsg i; } m = {{sizeof m, type, NLM_F_REQUEST | flags, 77}, {family, .ifi_index = index}};
+	CHECK(write(fd, &m, sizeof m) == sizeof m);
+	return fd;
+}
+
+// answers reads some datagrams from the kernel, and lists what their messages are about.
+static char *answers(int fd, int datagrams) {
+	char b[4096], *list = calloc(1, 8192), *end = list;
+	struct sockaddr_nl from;
+	for (int n; datagrams-- && (n = recvfrom(fd, b, sizeof b, MSG_DONTWAIT, (void *)&from, &(socklen_t){sizeof from})) > 0;)
+		for (struct nlmsghdr *h = (void *)b; NLMSG_OK(h, n); h = NLMSG_NEXT(h, n))
+			end += sprintf(end, "%d %d %d %x,", from.nl_pid, h->nlmsg_type, h->nlmsg_seq, *(int *)NLMSG_DATA(h));
+	return list;
+}
+
+// Each kind of answer is left unread from each of its datagrams on.
+static void netlink_answers(void) {
+	enum { kinds = 7, stages = 3 };
+	int asked[kinds][4] = {
+		{RTM_GETLINK, NLM_F_DUMP}, {RTM_GETADDR, NLM_F_DUMP}, {RTM_GETADDR, NLM_F_DUMP, AF_INET}, {RTM_GETADDR, NLM_F_DUMP, AF_INET6},
+		{RTM_GETROUTE, NLM_F_DUMP}, {RTM_GETLINK, NLM_F_ACK, 0, 1}, {NLMSG_NOOP, NLM_F_ACK},
+	}, fd[kinds][stages];
+	char *want[kinds][stages];
+	for (int k = 0; k < kinds; k++)
+		for (int s = 0; s < stages; s++)
+			for (int copy = 0; copy < 2; copy++) {
+				answers(fd[k][s] = ask_kernel(subscribed(0), asked[k][0], asked[k][1], asked[k][2], asked[k][3]), s);
+				if (!copy) want[k][s] = answers(fd[k][s], -1);
+			}
+	hold();
+	for (int k = 0; k < kinds; k++)
+		for (int s = 0; s < stages; s++) {
+			char *have = answers(fd[k][s], -1);
+			printf("kind %d after %d datagrams: got %s want %s\n", k, s, have, want[k][s]), fflush(stdout);
+			CHECK((s || *have) && !strcmp(have, want[k][s]));
+		}
+}
+
+// An error that is pending stays. An answer that cannot be had again becomes one.
+static void netlink_overrun(void) {
+	int full = subscribed(RTMGRP_LINK), refused = ask_kernel(subscribed(0), RTM_GETLINK, 0, 0, 999);
+	char b[4096];
+	set(full, SOL_SOCKET, SO_RCVBUF, 0);
+	for (int i = 0; i < 20; i++) ask_kernel(full, NLMSG_NOOP, NLM_F_ACK, 0, 0);
+	int restored = hold();
+	FAILS(read(full, b, sizeof b), ENOBUFS);
+	CHECK(restored ? read(refused, b, sizeof b) == -1 && errno == ENOBUFS : read(refused, b, sizeof b) > 0);
+	answers(full, -1);
+	CHECK(!strcmp(answers(ask_kernel(full, NLMSG_NOOP, NLM_F_ACK, 0, 0), -1), "0 2 77 0,"));
+}
+
+static connection with_urgent(const char *before) {
+	connection n = fresh();
+	put(n.c, before);
+	CHECK(send(n.c, "!", 1, MSG_OOB) == 1);
+	put(n.c, "after");
+	await(n.s, POLLPRI);
+	return n;
+}
+
+static int got_urgent(int fd) { char c; return recv(fd, &c, 1, MSG_OOB) == 1 && c == '!'; }
+
+static void urgent(void) {
+	connection pending = with_urgent("before"), first = with_urgent(""), taken = with_urgent("before"), in_line = with_urgent("before");
+	connection widowed = with_urgent("before");
+	int local[2], narrow = listener(SOCK_STREAM, inet("127.0.0.1", 0));
+	set(narrow, SOL_SOCKET, SO_RCVBUF, 4096);
+	connection unsent = connect_to(narrow, "127.0.0.1");
+	CHECK(got_urgent(taken.s) && !close(widowed.c));
+	set(in_line.s, SOL_SOCKET, SO_OOBINLINE, 1);
+	int total = 30000, at = 0;
+	set(unsent.c, SOL_SOCKET, SO_SNDBUF, 100000);
+	CHECK(put_stream(unsent.c, 0, total) == total && send(unsent.c, "!", 1, MSG_OOB) == 1);
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, local));
+	put(local[0], "xbefore");
+	int has_local = send(local[0], "!", 1, MSG_OOB) == 1; // a kernel may lack it
+	put(local[0], "after");
+	CHECK(read(local[1], &(char){0}, 1) == 1);
+	hold();
+	CHECK(got_urgent(pending.s) && got(pending.s, "before") && sockatmark(pending.s) == 1 && got(pending.s, "after"));
+	CHECK(sockatmark(first.s) == 1 && got_urgent(first.s) && got(first.s, "after"));
+	CHECK(!got_urgent(taken.s) && got(taken.s, "before") && sockatmark(taken.s) == 1 && got(taken.s, "after"));
+	CHECK(got(in_line.s, "before") && sockatmark(in_line.s) == 1 && got(in_line.s, "!after"));
+	CHECK(got_urgent(widowed.s) && got(widowed.s, "before") && got(widowed.s, "after") && got(widowed.s, ""));
+	while (at < total) at += got_stream(unsent.s, at, total - at, 0);
+	await(unsent.s, POLLPRI);
+	CHECK(got_urgent(unsent.s));
+	CHECK(!has_local || (got_urgent(local[1]) && got(local[1], "before") && got(local[1], "after")));
+}
+
 // The test connects three times, closes the second, and leaves the third in the queue.
 static void outside(void) {
 	int l = listener(SOCK_STREAM, inet("127.0.0.1", 7000));
@@ -380,6 +477,7 @@ int main(int argc, char **argv) {
 	SCENE(families) SCENE(full_buffers) SCENE(large_backlog) SCENE(corked) SCENE(closing) SCENE(unconnected)
 	SCENE(accept_queue) SCENE(shared_port) SCENE(options) SCENE(datagrams) SCENE(multicast) SCENE(netlink)
 	SCENE(outside) SCENE(server) SCENE(own_clients) SCENE(unaccepted_bytes) SCENE(closed_sender)
+	SCENE(netlink_answers) SCENE(netlink_overrun) SCENE(urgent)
 	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp) SCENE(carried)
 	return 2;
 }

@@ -1,4 +1,5 @@
 #include "scene.h"
+#include <sys/statvfs.h>
 
 static void pair(int type, int s[2]) { CHECK(!socketpair(AF_UNIX, type, 0, s)); }
 
@@ -306,10 +307,30 @@ static void last_rights(void) {
 	hold();
 }
 
+static long free_inodes(void) {
+	struct statvfs s;
+	CHECK(!statvfs("/tmp", &s));
+	return s.f_ffree;
+}
+
+// A deleted name gives its inode back with the last socket that has it.
+static void deleted_names(void) {
+	long before = free_inodes();
+	CHECK(!mkdir("/tmp/gone", 0700));
+	int d = bound(SOCK_DGRAM, local("/tmp/gone/d")), l = listener(SOCK_STREAM, local("/tmp/l"));
+	int c = dial(SOCK_STREAM, own(l)), s = take(l);
+	CHECK(!unlink("/tmp/gone/d") && !rmdir("/tmp/gone") && !unlink("/tmp/l") && !close(l));
+	hold();
+	hold();
+	CHECK(talk(c, s) && !close(d) && !close(s));
+	while (free_inodes() < before) usleep(1000);
+}
+
 int main(int argc, char **argv) {
 	CHECK(!chdir("/tmp"));
 	SCENE(full_stream) SCENE(boundaries) SCENE(peek_offset) SCENE(names) SCENE(accept_queue)
 	SCENE(senders) SCENE(credentials) SCENE(in_flight) SCENE(closed_peers) SCENE(unaccepted_bytes) SCENE(empty_datagram)
 	SCENE(empty_in_flight) SCENE(own_peeks) SCENE(last_rights) SCENE(inherited_mark) SCENE(released_mark) SCENE(unaccepted_kinds) SCENE(unaccepted_pipes)
+	SCENE(deleted_names)
 	return 2;
 }
