@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
@@ -16,7 +17,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	plan := chaos.Plan{Seed: 1, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Stories: []string{
 		"death-in-commit", "only-outside", "store-wipe", "death-after-drain", "controller-outage", "restart", "greedy-neighbour", "power-cut",
 	}}
-	h, err := runLocal(t.Context(), localtest.Binary(t), t.TempDir(), record.Load{Actors: 4, Special: history.Special, Seed: plan.Seed}, plan)
+	small := slices.DeleteFunc(slices.Clone(history.Special), func(k history.Kind) bool { return k == history.Huge })
+	h, err := runLocal(t.Context(), localtest.Binary(t), t.TempDir(), record.Load{Actors: 4, Special: small, Seed: plan.Seed}, plan)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 
 func watchCommand(o *options) *cobra.Command {
 	var admin, store, outside, faultFile, node string
-	var duration time.Duration
+	var duration, drains time.Duration
 	cmd := &cobra.Command{
 		Use: "watch --admin BUNDLE", Short: "Check a running cluster while someone else fails it", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -27,10 +28,9 @@ func watchCommand(o *options) *cobra.Command {
 			if err := o.prepare(); err != nil {
 				return err
 			}
-			h, err := record.Run(cmd.Context(), target, o.load(cmd, node), func(ctx context.Context, _ *record.Recorder) error {
+			h, err := record.Run(cmd.Context(), target, o.load(cmd, node), func(ctx context.Context, r *record.Recorder) error {
 				slog.Info("recording: faults may begin", "until", time.Now().Add(duration).Format(time.TimeOnly))
-				record.Sleep(ctx, duration)
-				return context.Cause(ctx)
+				return watch(ctx, r, duration, drains, o.seed)
 			})
 			return errors.Join(err, o.finish(h, faultFile))
 		},
@@ -41,9 +41,24 @@ func watchCommand(o *options) *cobra.Command {
 	flags.StringVar(&outside, "outside", "", "an `IP:port` of this machine that actors can reach by UDP and TCP; adds the outside service")
 	flags.StringVar(&faultFile, "fault-file", "", "a `file` of the faults' times, read at the end")
 	flags.DurationVar(&duration, "duration", 5*time.Minute, "how long faults may go on; every node must be back soon afterwards")
+	flags.DurationVar(&drains, "drain-every", 0, "drain and uncordon an actor's worker so often (default: never)")
 	flags.StringVar(&node, "node", "", "start all actors on this worker, and make no routine moves")
 	cobra.CheckErr(cmd.MarkFlagRequired("admin"))
 	return cmd
+}
+
+// watch lets the duration pass, with a drain after each rest unless that is 0.
+func watch(ctx context.Context, r *record.Recorder, duration, rest time.Duration, seed uint64) error {
+	random, end := rand.New(rand.NewPCG(seed, 1)), r.Now()+duration
+	for rest > 0 && r.Now()+rest < end && record.Sleep(ctx, rest) {
+		node := r.Node(random.IntN(1 << 20))
+		_ = r.Drain(ctx, node, time.Minute) // The history has its error.
+		if err := r.Uncordon(ctx, node); err != nil {
+			return err
+		}
+	}
+	record.Sleep(ctx, end-r.Now())
+	return context.Cause(ctx)
 }
 
 func findTarget(admin, store, outside string) (t record.Target, err error) {

@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"time"
+
 	"github.com/stet-run/stet/test/check/history"
 	"github.com/stet-run/stet/test/check/record"
 )
@@ -103,4 +105,35 @@ func forwarderFails(s *scene) {
 	s.mend()
 	drained()
 	s.do(func() error { return s.r.Uncordon(s.ctx, node) })
+}
+
+// forcedDrain gives a drain too little time, on a worker that may be unable to save its actors. It must name each that loses work.
+func forcedDrain(s *scene) {
+	_, node := s.victim()
+	if s.IntN(2) == 0 {
+		s.cut(node, "both", "store")
+	}
+	if s.r.ForceDrain(s.ctx, node, 300*time.Millisecond) == nil {
+		s.fail("kill", node)
+	}
+	s.replaced(node)
+	s.mend()
+	s.do(func() error { return s.r.Uncordon(s.ctx, node) })
+}
+
+// moveInOutage takes a role away just as some actors move, and asks for more moves meanwhile.
+func moveInOutage(s *scene) {
+	s.wait(3, 3.5) // Actors that have just been restored finish their fetches.
+	move := func() (wait func()) {
+		actor, _ := s.victim()
+		return beside(func() { s.r.Move(s.ctx, actor, "") })
+	}
+	defer move()()
+	defer move()()
+	s.wait(0, 0.3)
+	s.fail(s.pick("kill", "pause"), s.nodes(lane(s.pick("controller", "store")))[1:]...)
+	s.wait(1.5, 2)
+	defer move()()
+	s.wait(7, 7.5)
+	s.mend()
 }

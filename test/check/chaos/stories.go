@@ -22,6 +22,8 @@ var stories = []story{
 	{"death-after-drain", onWorkers, 3, func(s *scene) { _, node := s.victim(); deathAfterDrain(s, node, record.Patience) }},
 	{"drain-of-streams", onWorkers, 2, func(s *scene) { deathAfterDrain(s, s.host(history.Streaming), record.Patience) }},
 	{"hasty-drain", onWorkers, 1, func(s *scene) { deathAfterDrain(s, s.host(history.Streaming), 1500*time.Millisecond) }},
+	{"forced-drain", onWorkers, 2, forcedDrain},
+	{"fault-in-long-restore", onWorkers, 4, faultInLongRestore},
 	{"forwarder-fails", onWorkers, 3, forwarderFails},
 	{"reboot", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("kill", node) }},
 	{"pause", onWorkers, 1, func(s *scene) { pastLease(s, "pause") }},
@@ -76,6 +78,8 @@ var stories = []story{
 
 	{"death-in-takeover", onAll, 4, deathInTakeover},
 	{"death-in-slow-call", onAll, 3, deathInSlowCall},
+	{"outage-in-long-restore", onAll, 2, outageInLongRestore},
+	{"move-in-outage", onAll, 2, moveInOutage},
 	{"voters-forget", onAll, 3, votersForget},
 	{"stores-fill-up", onAll, 1, storesFillUp},
 	{"leader-cut-off", onAll, 3, leaderCutOff},
@@ -171,20 +175,6 @@ func deathAfterAck(s *scene) {
 	s.r.Checkpoint(s.ctx, actor)
 	s.fail("kill", node)
 	s.replaced(node)
-}
-
-// inRestore kills a worker, and fails the next owner as soon as the head names it.
-func inRestore(s *scene, kind string) {
-	actor, node := s.victim()
-	s.fail("kill", node)
-	heir := node
-	for giveUp := s.r.Now() + time.Minute; (heir == node || heir == "") && s.r.Now() < giveUp && record.Sleep(s.ctx, 10*time.Millisecond); {
-		heir = s.r.Owner(s.ctx, actor)
-	}
-	if heir != node && heir != "" {
-		s.fail(kind, heir)
-	}
-	s.replaced(node, heir)
 }
 
 func deathInTakeover(s *scene) {

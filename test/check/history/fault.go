@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 )
 
@@ -27,6 +28,9 @@ const (
 	Wipe    = "wipe"
 	Recover = "recover"
 )
+
+// Egress is the role of the nodes that a cluster does not list. Their names begin with it.
+const Egress = "egress"
 
 // A Fault lasts from just before it was injected until it had been undone.
 type Fault struct {
@@ -65,8 +69,11 @@ func (h *History) ReadFaults(r io.Reader) error {
 			return fmt.Errorf("fault %d: give it a kind, nodes, and a start before its end", n)
 		}
 		for _, node := range line.Nodes {
+			if strings.HasPrefix(node, Egress) {
+				h.Roles[node] = Egress
+			}
 			if h.Roles[node] == "" {
-				return fmt.Errorf("fault %d: no node %.80q: use the names in 'stet node ls'", n, node)
+				return fmt.Errorf("fault %d: no node %.80q: use the names in 'stet node ls', or egress-N", n, node)
 			}
 			if span.Overlaps(Span{0, h.Ended}) {
 				h.Faults = append(h.Faults, Fault{Span: span, Kind: line.Kind, Node: node, Peers: line.Peers})

@@ -59,6 +59,12 @@ type Actor struct {
 	Beats   []Beat
 	// Damage is what fsck reported.
 	Damage []string
+	// Pinned is the generation that got a label before the first fault, and Kept the one that had it after the last.
+	Pinned, Kept uint64
+	// Listed says that the run got as far as asking.
+	Listed bool
+	// Log is its output after the last fault.
+	Log *Log `json:",omitempty"`
 
 	// Each of these is filled for one [Kind].
 	Claims   []Claim
@@ -98,6 +104,14 @@ type Reply struct {
 	Interrupted uint64 `json:",omitempty"`
 }
 
+// A Log is a read of the program's output, in which each write has a line with its count.
+type Log struct {
+	Span
+	// Lines counts those that stand in order from the start, and Bad is the first that does not.
+	Lines uint64
+	Bad   string `json:",omitempty"`
+}
+
 // An Ack is an acknowledged checkpoint.
 type Ack struct {
 	Span
@@ -115,6 +129,14 @@ type View struct {
 	Pause time.Duration
 	// Age is that of its last committed cut, if it has one.
 	Age *time.Duration `json:",omitempty"`
+	// Loss is the last rollback that nobody asked for, if any.
+	Loss *Loss `json:",omitempty"`
+}
+
+// A Loss is an instance on a node that went back to a generation.
+type Loss struct {
+	Node       string
+	Generation uint64
 }
 
 // A Head is a read of the actor's head from the store.
@@ -153,6 +175,8 @@ type Handover struct {
 	To string `json:",omitempty"`
 	// Retried is the time before which a call need not report losses, for a caller that does not account for its own delays.
 	Retried time.Duration `json:",omitempty"`
+	// Force lets a drain stop the actors that remain at its timeout.
+	Force bool `json:",omitempty"`
 	// Aborted says that the call ran to its end and reported a loss.
 	Aborted bool `json:",omitempty"`
 	// Ended are the connections that a drain said it had to end.

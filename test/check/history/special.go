@@ -16,6 +16,8 @@ const (
 	Sleeper Kind = "sleeper"
 	// Large is stored in patches. It is often suspended, and then restored on demand.
 	Large Kind = "large"
+	// Huge has so much memory and so many files that faults fall into its restores.
+	Huge Kind = "huge"
 	// Branching is moved, forked and rolled back by calls that are broken off and repeated.
 	Branching Kind = "branching"
 	// Tenant belongs to a tenant, who runs commands in it while others try to.
@@ -31,7 +33,7 @@ const (
 )
 
 // Special lists every kind but the plain one.
-var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Branching, Tenant, Resting, Cramped, Imaged, Streaming}
+var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Huge, Branching, Tenant, Resting, Cramped, Imaged, Streaming}
 
 // IdleAfter is the setting of a [Sleeper].
 const IdleAfter = time.Second

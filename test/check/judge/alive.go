@@ -12,6 +12,8 @@ const (
 	afterlife = time.Minute
 	// fetching is how long after its first reply a small restored actor may still need the store.
 	fetching = 3 * time.Second
+	// fetchingHuge is the same for a huge one, which by then has read all its memory and files.
+	fetchingHuge = 20 * time.Second
 	// starvation is how long it waits for that on a worker that is cut off from the store.
 	starvation = 10 * time.Second
 )
@@ -46,7 +48,7 @@ func (s *subject) endsHaveCauses() {
 		old, next := s.lives[i-1], s.lives[i]
 		between := history.Span{Start: old.last.Start, End: next.first.End}
 		calls := slices.DeleteFunc(s.handovers(old.Node, between), refusedByTarget)
-		switch excused, lost := s.mayEnd(old.Node, between) || s.lostLoading(old, next), s.forgets(next, old); {
+		switch excused, lost := s.mayEnd(old.Node, between) || s.lostLoading(old, next) || s.forced(old.Node, between), s.forgets(next, old); {
 		case slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb == rollback }):
 			s.Handovers++
 		case lost && !excused && s.crowded(old.Node, between):
@@ -85,11 +87,20 @@ func (s *subject) endsHaveCauses() {
 // lostLoading reports whether old's worker was killed while its memory may have been loading, or cut off
 // from the store for long while it was still being fetched, and next took its place.
 func (s *subject) lostLoading(old, next life) bool {
-	loading := history.Span{Start: old.first.Start, End: old.first.End + fetching}
+	loading := history.Span{Start: old.first.Start, End: old.first.End + s.fetching()}
 	return old.Generation != 0 && slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
-		killed := f.Kind == history.Restart && s.Kind == history.Large && next.Generation == old.Generation
+		killed := f.Kind == history.Restart && s.loadsOnDemand() && next.Generation == old.Generation
 		return f.Node == old.Node && f.Overlaps(loading) && (killed || s.starves(f))
 	})
+}
+
+func (s *subject) loadsOnDemand() bool { return s.Kind == history.Large || s.Kind == history.Huge }
+
+func (s *subject) fetching() time.Duration {
+	if s.Kind == history.Huge {
+		return fetchingHuge
+	}
+	return fetching
 }
 
 func (t *trial) starves(f history.Fault) bool {
@@ -121,13 +132,21 @@ func (s *subject) outlastsOutages() {
 		if !ok || !s.calm(history.Span{Start: before.Start, End: storm.Start - 1}) {
 			continue
 		}
-		needsStore := role == store && storm.Start < s.born(before.Epoch).End+fetching
-		if needsStore || len(s.handovers(s.Instances[before.Epoch].Node, history.Span{Start: before.Start, End: storm.End})) > 0 {
+		needsStore := role == store && storm.Start < s.born(before.Epoch).End+s.fetching()
+		calls := s.handovers(s.Instances[before.Epoch].Node, history.Span{Start: before.Start, End: storm.End})
+		// A move whose swap is in doubt waits for the store. No other may stop the actor for long.
+		onset := storm.faults[len(storm.faults)-1].Start + time.Second
+		if needsStore || slices.ContainsFunc(calls, func(h history.Handover) bool {
+			return h.Verb != "move" && h.Verb != "drain" || role == store && h.Start < onset
+		}) {
 			continue
 		}
 		held := role == store && s.Kind == history.DurableReplies
 		if late, ok := firstAfter(s.Replies, storm.Start+lease); storm.Length() > lease+2*time.Second && !held {
 			s.require(ok && late.End < storm.End, Unharmed, storm.End, "it fell silent in an outage of the %ss alone", role)
+		}
+		if len(calls) > 0 { // The last cut of a move is no routine pause.
+			continue
 		}
 		longest := s.longestGap(storm.Span)
 		s.Stops = append(s.Stops, longest)

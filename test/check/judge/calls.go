@@ -116,8 +116,9 @@ func (s *subject) forksAreExact() {
 	for _, f := range s.Forks {
 		s.require(f.Err == "" || s.mayFail(f.Span), Branches, f.End, "a fork failed: %s", f.Err)
 		s.require(!f.SameIdentity && len(f.Damage) == 0, Branches, f.End, "a fork has its parent's identity (%t), or damage: %q", f.SameIdentity, f.Damage)
-		// Controllers that have lost their disks know of no gateway until one reports to them.
-		s.require(!f.NoURL || s.forgetful(history.Span{Start: f.Start - lease, End: f.End}), Branches, f.End, "a fork was given no URL")
+		// Controllers that have lost their disks know of no gateway while that is away too.
+		near := history.Span{Start: f.Start - lease, End: f.End}
+		s.require(!f.NoURL || s.forgetful(near) && s.struck(near, gateway), Branches, f.End, "a fork was given no URL")
 		for _, look := range f.Looks {
 			s.require(look.Bad == "", Whole, f.End, "in a fork, %s", look.Bad)
 			s.require(look.Writes == f.Looks[0].Writes, Branches, f.End, "a fork went from write %d to %d by itself", f.Looks[0].Writes, look.Writes)

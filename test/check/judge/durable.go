@@ -30,6 +30,13 @@ func (s *subject) acksHold() {
 	s.require(len(s.Damage) == 0, Durable, s.h.Ended, "kept generations cannot be read: %q", s.Damage)
 }
 
+// labelsStay requires a labelled generation to be kept.
+func (s *subject) labelsStay() {
+	if s.Listed {
+		s.require(s.Kept == s.Pinned, Durable, s.h.Ended, "generation %d was given a label, which now names %d", s.Pinned, s.Kept)
+	}
+}
+
 // rested reports whether the actor was suspended in the acknowledged generation, which
 // then is its present state: it was told to stop or may sleep, and its next instance began from
 // there, or its head says so and the end of the run came next. A rollback stops the actor too, but then
@@ -124,7 +131,6 @@ func (s *subject) savedWorkSurvives() {
 }
 
 // ageIsTrue requires every later instance to remember what was answered before the cut whose age inspect gave.
-// A worker may take that age from the wall clock.
 func (s *subject) ageIsTrue() {
 	saved := map[uint64]uint64{}
 	for _, v := range s.Views {
@@ -132,10 +138,7 @@ func (s *subject) ageIsTrue() {
 			continue
 		}
 		cut := v.Start - *v.Age - *v.Age/100
-		jumped := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
-			return f.Kind == history.Clock && f.Overlaps(history.Span{Start: v.Start - afterlife, End: v.End})
-		})
-		if before, ok := lastBefore(s.Replies, cut); ok && before.Epoch == v.Epoch && !jumped {
+		if before, ok := lastBefore(s.Replies, cut); ok && before.Epoch == v.Epoch {
 			saved[v.Epoch] = max(saved[v.Epoch], before.Writes)
 		}
 	}

@@ -21,7 +21,20 @@ const (
 	store      = "store"
 	controller = "controller"
 	gateway    = "gateway"
+	egress     = history.Egress
 )
+
+// withoutClocks leaves out the jumps of clocks. No promise rests on a clock, so they excuse nothing.
+func withoutClocks(h *history.History) *history.History {
+	rest := *h
+	rest.Faults = slices.DeleteFunc(slices.Clone(h.Faults), func(f history.Fault) bool { return f.Kind == history.Clock })
+	return &rest
+}
+
+// struck reports whether a fault on one of the roles touches the span.
+func (t *trial) struck(span history.Span, roles ...string) bool {
+	return slices.ContainsFunc(t.h.Faults, func(f history.Fault) bool { return slices.Contains(roles, t.h.Roles[f.Node]) && f.Overlaps(span) })
+}
 
 // A storm is a run of faults with no calm between them. A node that has only just
 // been started does not work yet, so a calm is a lease long, or shows the cluster mended.
@@ -87,9 +100,9 @@ func (t *trial) mayEnd(node string, span history.Span) bool {
 			if f.Node != node || !f.Overlaps(span) || f.Kind == history.Neighbour {
 				continue
 			}
-			passing := slices.Contains([]string{history.Clock, history.Isolate, history.Pause, history.Hang, history.Restart, history.Tracer}, f.Kind)
-			bearable := f.Kind == history.Clock || f.Kind == history.Tracer || f.Length() <= blip || !t.cuts(f, store) || !t.cuts(f, controller)
-			if alone := len(s.faults)-t.hits(s, gateway) == 1; !passing || !bearable || !alone {
+			passing := slices.Contains([]string{history.Isolate, history.Pause, history.Hang, history.Restart, history.Tracer}, f.Kind)
+			bearable := f.Kind == history.Tracer || f.Length() <= blip || !t.cuts(f, store) || !t.cuts(f, controller)
+			if alone := len(s.faults)-t.hits(s, gateway)-t.hits(s, egress) == 1; !passing || !bearable || !alone {
 				return true
 			}
 		}

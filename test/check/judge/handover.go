@@ -11,6 +11,9 @@ import (
 // arrival is how long a call may take to reach a leader before it must account for that time.
 const arrival = 250 * time.Millisecond
 
+// lostOn stands between an actor's name and its worker's in a call's report of a loss.
+const lostOn = " lost its instance on "
+
 func (s *subject) life(epoch uint64) life {
 	return s.lives[slices.IndexFunc(s.lives, func(l life) bool { return l.Epoch == epoch })]
 }
@@ -31,7 +34,7 @@ func (s *subject) heldAt(l life, start time.Duration) bool {
 func (s *subject) successLosesNothing() {
 	for i := 1; i < len(s.lives); i++ {
 		old, next := s.lives[i-1], s.lives[i]
-		if s.rewound(old.Epoch, next.Epoch) || s.lostLoading(old, next) {
+		if s.rewound(old.Epoch, next.Epoch) {
 			continue
 		}
 		for _, call := range s.handovers(old.Node, history.Span{Start: old.first.End, End: next.first.End}) {
@@ -48,6 +51,20 @@ func (s *subject) successLosesNothing() {
 	}
 }
 
+// lossesShow requires inspect to give an instance that lacks answered writes the generation that it went back to.
+func (s *subject) lossesShow() {
+	for i := 1; i < len(s.lives); i++ {
+		old, next := s.lives[i-1], s.lives[i]
+		between := history.Span{Start: old.last.Start, End: next.first.End}
+		asked := slices.ContainsFunc(s.handovers(old.Node, between), func(h history.Handover) bool { return h.Verb == rollback })
+		v, ok := firstAfter(s.Views, next.first.End)
+		if ok && v.Epoch == next.Epoch && !asked && s.forgets(next, old) {
+			s.require(v.Loss != nil && v.Loss.Generation >= old.Generation && v.Loss.Generation <= next.Generation, Shown, v.End,
+				"epoch %d lost work on %s and went back to generation %d, and the last loss in inspect is %v", old.Epoch, old.Node, next.Generation, v.Loss)
+		}
+	}
+}
+
 // refusedByTarget reports whether a move failed before its handover. The actor must then run on where it was.
 func refusedByTarget(call history.Handover) bool {
 	return call.Verb == "move" && strings.Contains(call.Err, "could not take it")
@@ -56,7 +73,7 @@ func refusedByTarget(call history.Handover) bool {
 // lossesHaveCauses requires a fault on the worker of which a call says that it lost the actor. One on a move's target is none for its source.
 func (s *subject) lossesHaveCauses() {
 	for _, call := range s.h.Handovers {
-		_, rest, told := strings.Cut(call.Err, s.name+" lost its instance on ")
+		_, rest, told := strings.Cut(call.Err, s.name+lostOn)
 		if !told {
 			continue
 		}
@@ -66,18 +83,30 @@ func (s *subject) lossesHaveCauses() {
 		// An instance dies with its worker's process until it has been rebuilt and loaded, and can starve.
 		loading := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
 			last, _ := lastBefore(s.Replies, f.Start)
-			unfinished := s.Kind == history.Large || s.Instances[last.Epoch].Node != node
+			unfinished := s.loadsOnDemand() || s.Instances[last.Epoch].Node != node
 			return f.Node == node && f.Overlaps(span) && (f.Kind == history.Restart && unfinished || s.starves(f))
 		})
-		s.require(s.mayEnd(node, span) || loading, Lossless, call.End, "a %s lost the instance on %s, where nothing had failed", call.Verb, node)
+		s.require(s.mayEnd(node, span) || loading || s.forced(node, span), Lossless, call.End, "a %s lost the instance on %s, where nothing had failed", call.Verb, node)
 	}
 }
 
+// forced reports whether a drain of the node may have been stopping its actors during the span, and owned up to a loss.
+func (s *subject) forced(node string, span history.Span) bool {
+	return slices.ContainsFunc(s.handovers(node, span), func(h history.Handover) bool { return h.Force && h.Err != "" })
+}
+
 // movesSucceed requires that, while nothing fails, some worker can restore what the actor has become.
-// A move that reports a loss is for lossesHaveCauses.
+// A move that reports the actor's loss may have met a failover, which lasts from its last answer.
 func (s *subject) movesSucceed() {
 	for _, call := range s.h.Handovers {
-		if call.Verb == "move" && call.Actor == s.name && call.To == "" && !call.Aborted && (call.Err == "" || !s.mayFail(call.Span)) {
+		if call.Verb != "move" || call.Actor != s.name || call.To != "" {
+			continue
+		}
+		exposed := call.Span
+		if before, ok := lastBefore(s.Replies, call.Start); ok && call.Aborted && strings.Contains(call.Err, s.name+lostOn) {
+			exposed.Start = before.Start
+		}
+		if call.Err == "" || !s.mayFail(exposed) {
 			s.require(call.Err == "", Restorable, call.End, "with no fault near, a move failed: %s", call.Err)
 		}
 	}

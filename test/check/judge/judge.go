@@ -39,6 +39,8 @@ const (
 	Private
 	Fresh
 	Connected
+	Logged
+	Shown
 	// Promises is one more than the last.
 	Promises
 )
@@ -50,7 +52,7 @@ func (p Promise) String() string {
 		"9 what is saved restores", "10 neighbours do no harm", "the store is linearizable",
 		"durable replies stand", "checkpoints from inside stand", "sleep loses nothing", "calls take effect once",
 		"forks and rollbacks are exact", "requests arrive once", "commands' output is whole", "tenants stay apart",
-		"a checkpoint's age is true", "connections survive",
+		"a checkpoint's age is true", "connections survive", "logs are whole", "inspect shows each loss",
 	}[p]
 }
 
@@ -128,6 +130,7 @@ type life struct {
 
 // Judge returns the verdict on a history.
 func Judge(h *history.History, limits Limits) *Verdict {
+	h = withoutClocks(h)
 	t := &trial{Verdict: &Verdict{Checked: map[Promise]int{}}, h: h, limits: limits, storms: stormsOf(h)}
 	for _, name := range slices.Sorted(maps.Keys(h.Actors)) {
 		s := &subject{trial: t, Actor: h.Actors[name], name: name, lives: livesOf(h.Actors[name])}
@@ -137,6 +140,7 @@ func Judge(h *history.History, limits Limits) *Verdict {
 			s.acksHold, s.restoresAreLatest, s.savedWorkSurvives, s.cutsAreWhole, s.headsRise, s.oneCommitter, s.oneInstance,
 			s.measurePauses, s.comesBack, s.reportsItsOrigin, s.oldOnesAreSilent, s.endsHaveCauses, s.drainsFinish, s.outlastsOutages,
 			s.successLosesNothing, s.lossesHaveCauses, s.movesSucceed, s.ageIsTrue, s.streamsSurvive,
+			s.labelsStay, s.logIsWhole, s.lossesShow,
 		} {
 			rule()
 		}

@@ -22,7 +22,7 @@ type script struct {
 func newScript() *script {
 	s := &script{a: &history.Actor{Instances: map[uint64]history.Instance{}}}
 	s.History = &history.History{Actors: map[string]*history.Actor{"a": s.a}, Roles: map[string]string{
-		"w1": worker, "w2": worker, "s": store, "c": controller, "g": gateway,
+		"w1": worker, "w2": worker, "s": store, "c": controller, "g": gateway, "e": egress,
 	}}
 	s.restore("w1")
 	s.checkpoint()
@@ -204,11 +204,33 @@ func (s *script) drainAndDie(ended ...string) {
 	s.restore("w2")
 }
 
+func (s *script) carry() { last(s.a.Beats).Epoch, last(s.a.Beats).Carried = 1, true }
+
+// abortLate has a move report a loss, long after the death of w1.
+func (s *script) abortLate(meanwhile func(), why string) {
+	s.fail("kill", "w1", ms)
+	meanwhile()
+	s.hand("move")
+	s.abort(why)
+	last(s.Handovers).Actor = "a"
+	s.restore("w2")
+	s.Mended = append(s.Mended, s.Ended)
+}
+
+// showLoss has inspect name a loss after a failover.
+func (s *script) showLoss(loss *history.Loss) {
+	s.failover()
+	v := *last(s.a.Views)
+	v.Span, v.Loss = s.span(ms), loss
+	s.a.Views = append(s.a.Views, v)
+}
+
 func last[T any](list []T) *T { return &list[len(list)-1] }
 
 func TestVerdicts(t *testing.T) {
 	const kept Promise = 0
 	reset := history.Stream{Outbound: true, Err: "reset"}
+	stalled := history.Stream{Err: "timeout", Silent: true}
 	outage := func(s *script, node string, f func()) { s.during(history.Fault{Kind: "kill", Node: node}, f) }
 	for _, c := range []struct {
 		name   string
@@ -318,14 +340,38 @@ func TestVerdicts(t *testing.T) {
 			s.Mended = append(s.Mended, s.Ended+ms)
 		}},
 		{"it reports a slow failover that was still under way", kept, func(s *script) {
-			s.fail("kill", "w1", ms)
-			s.span(2 * lease)
-			s.hand("move")
-			s.abort("a lost its instance on w1")
-			last(s.Handovers).Actor = "a"
-			s.restore("w2")
-			s.Mended = append(s.Mended, s.Ended)
+			s.abortLate(func() { s.span(2 * lease) }, "a lost its instance on w1")
 		}},
+		{"it reports one that was long over", Restorable, func(s *script) {
+			s.abortLate(func() { s.restore("w1"); s.work(lease) }, "a lost its instance on w1")
+		}},
+		{"it reports another actor's", Restorable, func(s *script) {
+			s.abortLate(func() { s.span(2 * lease) }, "b lost its instance on w1")
+		}},
+		{"a move succeeds though its worker restarts while memory loads", Lossless, func(s *script) {
+			s.a.Kind = history.Huge
+			s.hand("move")
+			s.restore("w2")
+			s.Handovers = nil
+			s.hand("move")
+			s.fail(history.Restart, "w2", ms)
+			last(s.Handovers).End = s.Ended
+			s.restore("w1")
+		}},
+		{"a forced drain names a loss", kept, func(s *script) {
+			s.work(ms)
+			s.hand("drain")
+			s.abort("a lost its instance on w1")
+			last(s.Handovers).Force = true
+			s.restore("w2")
+		}},
+		{"it hides one", Lossless, func(s *script) { s.work(ms); s.hand("drain"); last(s.Handovers).Force = true; s.restore("w2") }},
+		{"inspect shows a loss", kept, func(s *script) { s.showLoss(&history.Loss{Node: "w1", Generation: 1}) }},
+		{"it does not", Shown, func(s *script) { s.showLoss(nil) }},
+		{"a labelled generation is gone", Durable, func(s *script) { s.a.Listed, s.a.Pinned = true, 1 }},
+		{"a log", kept, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: s.writes} }},
+		{"it ends early", Logged, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: 3} }},
+		{"it repeats a line", Logged, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: s.writes, Bad: "1"} }},
 		{"an image in use is removed", Restorable, func(s *script) { s.ImageRemovals = append(s.ImageRemovals, s.span(ms)) }},
 		{"a neighbour costs a write", Isolated, func(s *script) { s.work(ms); s.fail(history.Neighbour, "w1", lease); s.restore("w2") }},
 		{"the age of a cut", kept, func(s *script) { s.showAge(5 * time.Second); s.failover() }},
@@ -338,6 +384,22 @@ func TestVerdicts(t *testing.T) {
 		{"the same, from the store alone", Unharmed, func(s *script) { s.fail(history.Isolate, "w1", lease, store); s.restore("w2") }},
 		{"it works through an outage", kept, func(s *script) { outage(s, "s", func() { s.work(10 * time.Second) }) }},
 		{"it is silent in an outage", Unharmed, func(s *script) { s.fail("kill", "c", 10*time.Second); s.work(ms) }},
+		{"the same after a move", Unharmed, func(s *script) {
+			outage(s, "c", func() { s.hand("move"); s.span(10 * time.Second) })
+			s.restore("w2")
+		}},
+		{"a move's swap waits for the store", kept, func(s *script) {
+			outage(s, "s", func() { s.hand("move"); s.span(10 * time.Second) })
+			s.restore("w2")
+		}},
+		{"a move that began without the store does", Unharmed, func(s *script) {
+			outage(s, "s", func() { s.span(2 * time.Second); s.hand("move"); s.span(10 * time.Second) })
+			s.restore("w2")
+		}},
+		{"a blip fails over while a clock is wrong", Unharmed, func(s *script) {
+			s.during(history.Fault{Kind: history.Clock, Node: "c"}, func() { s.fail(history.Isolate, "w1", 900*ms) })
+			s.restore("w2")
+		}},
 		{"the same before the other role is back", kept, func(s *script) {
 			s.fail("wipe", "s", ms)
 			s.work(time.Second)
@@ -457,12 +519,21 @@ func TestVerdicts(t *testing.T) {
 		{"a failover does", kept, func(s *script) { s.stream(reset, s.failover) }},
 		{"another worker's death does", Connected, func(s *script) { s.stream(reset, func() { s.fail("kill", "w2", ms) }) }},
 		{"a death after a drain does", Connected, func(s *script) { s.stream(reset, func() { s.drainAndDie() }) }},
-		{"the same, if the drain named it", kept, func(s *script) { s.stream(reset, func() { s.drainAndDie("it") }) }},
+		{"the same, if the drain named it", kept, func(s *script) { s.stream(reset, func() { s.drainAndDie("a: it") }) }},
 		{"it is cut, and looks complete", Connected, func(s *script) { s.stream(history.Stream{Err: "EOF", Orderly: true}, s.failover) }},
 		{"the same as its gateway dies", Connected, func(s *script) {
 			s.stream(history.Stream{Err: "EOF", Orderly: true}, func() { s.fail("kill", "g", ms) })
 		}},
-		{"an old line is carried", kept, func(s *script) { s.failover(); last(s.a.Beats).Epoch, last(s.a.Beats).Carried = 1, true }},
+		{"the same, if it named another actor's", Connected, func(s *script) { s.stream(reset, func() { s.drainAndDie("b: it") }) }},
+		{"its egress node dies", kept, func(s *script) { s.stream(reset, func() { s.fail("kill", "e", ms) }) }},
+		{"that breaks an inbound one", Connected, func(s *script) { s.stream(history.Stream{Err: "reset"}, func() { s.fail("kill", "e", ms) }) }},
+		{"it stalls while its worker is paused", kept, func(s *script) { s.stream(stalled, func() { s.fail(history.Pause, "w1", ms) }) }},
+		{"it stalls while a clock is wrong", Connected, func(s *script) { s.stream(stalled, func() { s.fail(history.Clock, "w1", ms) }) }},
+		{"an outbound one looks complete as its host dies", Connected, func(s *script) {
+			s.stream(history.Stream{Outbound: true, Err: "EOF", Orderly: true}, s.failover)
+		}},
+		{"an old line is carried through a move", kept, func(s *script) { s.hand("move"); s.restore("w2"); s.carry() }},
+		{"through a failover", Fenced, func(s *script) { s.failover(); s.carry() }},
 		{"one is sent after the new", Fenced, func(s *script) {
 			s.failover()
 			*last(s.a.Beats) = history.Beat{At: s.Ended, After: s.Ended, Epoch: 1, Carried: true}

@@ -121,12 +121,25 @@ func (s *subject) oldOnesAreSilent() {
 			newest, firsts = b.Epoch, append(firsts, b)
 		} else if b.Epoch < newest {
 			next := firsts[slices.IndexFunc(firsts, func(f history.Beat) bool { return f.Epoch > b.Epoch })]
-			if b.After >= next.At || b.At > next.At+transit && !b.Carried {
+			if b.After >= next.At || b.At > next.At+transit && !(b.Carried && s.mayCarry(b, next)) {
 				blame(b.Epoch, b.At, "reached the outside")
 			}
 		}
 	}
 	s.Checked[Fenced] += max(len(firsts), len(s.lives), 1) - 1
+}
+
+// mayCarry reports whether a line that an old instance had written to a connection may arrive after the first word of the next:
+// a handover passed the connection on, or a node that relays it was held up.
+func (s *subject) mayCarry(line, next history.Beat) bool {
+	old := slices.IndexFunc(s.lives, func(l life) bool { return l.Epoch == line.Epoch })
+	if old < 0 || old+1 == len(s.lives) || !s.forgets(s.lives[old+1], s.lives[old]) {
+		return true
+	}
+	return slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+		relays := s.h.Roles[f.Node] == egress || s.h.Roles[f.Node] == worker && f.Node != s.lives[old].Node
+		return relays && f.Overlaps(history.Span{Start: next.At, End: line.At})
+	})
 }
 
 // storeIsLinearizable requires each key to behave as one register, whichever server is asked.

@@ -58,12 +58,9 @@ func (s *subject) requestsWake() {
 			continue
 		}
 		near := history.Span{Start: min(before.Start, m.Start-lease), End: m.End}
-		struck := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
-			return (s.h.Roles[f.Node] == worker || s.h.Roles[f.Node] == gateway) && f.Overlaps(near)
-		})
 		held := m.Abandoned && (s.limits.Stop == 0 || !s.calm(near))
 		moved := len(s.handovers(s.Instances[before.Epoch].Node, near)) > 0
-		s.require(struck || held || moved || s.mayEnd("", near), Sleeps, m.End, "request %d was lost: %s", m.Request, m.Why)
+		s.require(s.struck(near, worker, gateway) || held || moved || s.mayEnd("", near), Sleeps, m.End, "request %d was lost: %s", m.Request, m.Why)
 	}
 }
 
@@ -77,6 +74,18 @@ func (s *subject) requestsArriveOnce() {
 		if r, ok := firstAfter(s.Replies, m.End); ok && m.Undelivered {
 			s.require(r.Took>>(r.Request-m.Request)&1 == 0, Delivered, m.End, "it took request %d, which got %s", m.Request, m.Why)
 		}
+	}
+}
+
+// logIsWhole requires the output of every write that stands, once and in order.
+func (s *subject) logIsWhole() {
+	if s.Log == nil {
+		return
+	}
+	s.require(s.Log.Bad == "", Logged, s.Log.End, "in its log, line %d is followed by %s", s.Log.Lines, s.Log.Bad)
+	// Output takes a moment to arrive, and a rollback may come at any time.
+	if r, ok := lastBefore(s.Replies, s.Log.Start-transit); ok && s.Log.Bad == "" && s.Kind != history.Branching {
+		s.require(s.Log.Lines >= r.Writes, Logged, s.Log.End, "its log ends at write %d of %d", s.Log.Lines, r.Writes)
 	}
 }
 

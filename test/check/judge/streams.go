@@ -2,12 +2,13 @@ package judge
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/stet-run/stet/test/check/history"
 )
 
 // streamsSurvive requires every byte of a connection once and in order, and a cause for each one that breaks.
-// Nobody may take a broken one for a complete one, unless a killed program's kernel closed it.
+// Nobody may take a broken one for a complete one.
 func (s *subject) streamsSurvive() {
 	for _, c := range s.Streams {
 		way := map[bool]string{false: "an inbound", true: "an outbound"}[c.Outbound]
@@ -18,24 +19,27 @@ func (s *subject) streamsSurvive() {
 			continue
 		}
 		s.require(s.mayBreak(c), Connected, c.End, "%s connection from %v broke after %d blocks: %s", way, c.Start, c.Blocks, c.Err)
-		killed := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
-			return c.Outbound && f.Kind == "kill" && s.h.Roles[f.Node] == worker && f.Overlaps(c.Span)
-		})
-		s.require(!c.Orderly || killed, Connected, c.End, "%s connection from %v was cut after %d blocks, and ended as if complete", way, c.Start, c.Blocks)
+		s.require(!c.Orderly, Connected, c.End, "%s connection from %v was cut after %d blocks, and ended as if complete", way, c.Start, c.Blocks)
 	}
 }
 
 // mayBreak reports whether a call or a fault explains the end of a connection. A move or a worker's quick restart does not,
 // and neither does the death of a worker after the start of a drain that reported nothing.
 func (s *subject) mayBreak(c history.Stream) bool {
-	if c.Silent && (s.limits.Stop == 0 || !s.calm(c.Span)) || slices.ContainsFunc(s.handovers("", c.Span), func(h history.Handover) bool { return h.Verb != "move" }) {
+	if slices.ContainsFunc(s.handovers("", c.Span), func(h history.Handover) bool { return h.Verb != "move" }) {
 		return true
 	}
+	if c.Silent {
+		return s.limits.Stop == 0 || s.mayStall(c)
+	}
 	near := history.Span{Start: c.Start - lease, End: c.End}
+	if c.Outbound && s.struck(near, egress) {
+		return true
+	}
 	for _, node := range s.hosts(c.Span) {
 		blamed := c.Span
 		for _, call := range s.handovers(node, c.Span) {
-			if call.Verb == "drain" && len(call.Ended) > 0 {
+			if call.Verb == "drain" && (slices.ContainsFunc(call.Ended, s.named) || call.Force) {
 				return true
 			} else if call.Verb == "drain" && call.Err == "" {
 				blamed.End = min(blamed.End, call.Start)
@@ -51,6 +55,16 @@ func (s *subject) mayBreak(c history.Stream) bool {
 		}
 	}
 	return false
+}
+
+func (s *subject) named(line string) bool { return strings.HasPrefix(line, s.name+": ") }
+
+// mayStall reports whether a connection may have carried nothing until its client gave up: something on its path
+// failed, or most of a role that a move or a failover needs.
+func (s *subject) mayStall(c history.Stream) bool {
+	return s.struck(c.Span, worker, gateway, egress) || slices.ContainsFunc(s.storms, func(storm storm) bool {
+		return storm.Overlaps(c.Span) && !s.quorate(storm.faults)
+	})
 }
 
 // hosts returns the workers that may have had the actor during the span. An epoch that never answered may have been on any.

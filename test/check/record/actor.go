@@ -49,6 +49,7 @@ var (
 		history.SelfSaving:     {256, 1, 10, 5, 300, never},
 		history.Sleeper:        {64, 1, 200, 200, 0, never},
 		history.Large:          {20 << 10, 1, 10, 5, 0, time.Second},
+		history.Huge:           {96 << 10, 1, 25, 5, 0, 0},
 		history.Branching:      typical,
 		history.Tenant:         typical,
 		history.Resting:        {64, 1, 0, 0, 0, 0},
@@ -119,6 +120,8 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 	switch a.Kind {
 	case history.Cramped:
 		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"CRAMPED=1"}, 96<<20, 64<<20
+	case history.Huge:
+		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"HUGE=1"}, 1<<30, 1<<30
 	case history.Streaming: // The service has one port for both protocols.
 		spec.Args[2] = `cc -O2 -o streams witness/streams.c && (./streams "$1" $7 $8 &) && ` + spec.Args[2]
 		spec.Ports = append(spec.Ports, echoPort)
@@ -281,9 +284,13 @@ func (r *Recorder) inspect(ctx context.Context) {
 				if v.CheckpointAge != nil && v.Generation != 0 {
 					age = new(v.CheckpointAge.AsDuration())
 				}
+				var loss *history.Loss
+				if l := v.LastLoss; l != nil {
+					loss = &history.Loss{Node: l.Node, Generation: l.Generation}
+				}
 				a.Views = append(a.Views, history.View{
 					Span: s, State: v.State, Epoch: v.Epoch, Generation: v.Generation, RestoredFrom: v.RestoredFrom,
-					Live: v.Usage != nil, Pause: v.Usage.GetLastPause().AsDuration(), Age: age,
+					Live: v.Usage != nil, Pause: v.Usage.GetLastPause().AsDuration(), Age: age, Loss: loss,
 				})
 			}
 		}

@@ -57,9 +57,18 @@ func (r *Recorder) Nap(ctx context.Context, n int) error {
 
 // Drain returns nil once the worker may be switched off.
 func (r *Recorder) Drain(ctx context.Context, node string, timeout time.Duration) error {
-	h := &history.Handover{Verb: "drain", Node: node}
+	return r.drain(ctx, &history.Handover{Verb: "drain", Node: node}, timeout)
+}
+
+// ForceDrain is a drain that stops the actors which remain at its timeout.
+func (r *Recorder) ForceDrain(ctx context.Context, node string, timeout time.Duration) error {
+	return r.drain(ctx, &history.Handover{Verb: "drain", Node: node, Force: true}, timeout)
+}
+
+func (r *Recorder) drain(ctx context.Context, h *history.Handover, timeout time.Duration) error {
+	req := &v1.DrainRequest{Nodes: []string{h.Node}, Timeout: durationpb.New(timeout), Force: h.Force}
 	return r.handover(ctx, h, func(ctx context.Context) error {
-		return r.api.DrainWith(ctx, &v1.DrainRequest{Nodes: []string{node}, Timeout: durationpb.New(timeout)}, func(p *v1.DrainResponse) { h.Ended = p.Ended })
+		return r.api.DrainWith(ctx, req, func(p *v1.DrainResponse) { h.Ended = p.Ended })
 	})
 }
 

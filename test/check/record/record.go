@@ -137,7 +137,7 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 			})
 		})
 	}
-	for _, step := range []Source{settle, source, settle, verify} {
+	for _, step := range []Source{settle, pin, source, settle, verify} {
 		if err == nil {
 			err = step(ctx, r)
 		}
@@ -314,15 +314,6 @@ func (r *Recorder) Leader(ctx context.Context) string {
 		}
 	}
 	return ""
-}
-
-// verify has the cluster read every kept generation.
-func verify(ctx context.Context, r *Recorder) error {
-	return r.each(ctx, func(ctx context.Context, a *actor) error {
-		report, err := r.api.Check(ctx, a.name)
-		r.note(0, func(history.Span) { a.Damage = report.GetProblems() })
-		return err
-	})
 }
 
 func (r *Recorder) remove(ctx context.Context) error {

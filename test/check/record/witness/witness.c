@@ -7,7 +7,8 @@
 //
 // It reads the clock every TICK_MS, and asks for a checkpoint every ASK_MS unless that is 0.
 // With a TURN_MS of 0 it has no timer, and takes a turn for each request.
-// CRAMPED in its environment has it live at its limits, and CONSTANT names a file of its image.
+// CRAMPED in its environment has it live at its limits, HUGE gives a large heap files to match, and CONSTANT names a file of its image.
+// It prints the count of each request.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
@@ -99,6 +100,8 @@ static void write_block(long i) {
   expect(pwrite(data, block, PAGE, i * PAGE), PAGE, "a write");
 }
 
+static void change_block(long i) { check_block(i), write_block(i); }
+
 static void change_page(long i) {
   check_page(i);
   fill(heap[i], i, touch(page_turn[i]));
@@ -118,7 +121,7 @@ static void take_turn(long rate) {
   for (long n = 0; n < rate; n++) {
     long i = random() % (pages > SMALL ? BUSY : pages);
     change_page(i);
-    if (n % 4 == 0) check_block(i %= blocks), write_block(i);
+    if (n % 4 == 0) change_block(i % blocks);
   }
   expect(read(from_child[0], &seen, sizeof seen), sizeof seen, "a read from the child");
   expect(seen, turn, "the child's turn");
@@ -213,6 +216,7 @@ static int answer(int fd) {
     if (requests[id % REQUESTS] == id) twice = id;
     requests[id % REQUESTS] = id, writes++;
     expect(write(journal, "w", 1), 1, "a write");
+    must(dprintf(1, "%ld\n", writes), "output");
   }
   if (!id) check_more(unchecked);
   for (long ago = 0; ago < 32 && ago < id; ago++) took |= (long)(requests[(id - ago) % REQUESTS] == id - ago) << ago;
@@ -275,7 +279,7 @@ static void prepare(void) {
 
 int main(int argc, char **argv) {
   if (argc != 7 && argc != 9) return 2;
-  pages = atol(argv[2]), blocks = (pages < SMALL ? pages : SMALL) / 2, tick_us = atol(argv[5]) * 1000;
+  pages = atol(argv[2]), blocks = (pages < SMALL || getenv("HUGE") ? pages : SMALL) / 2, tick_us = atol(argv[5]) * 1000;
   long rate = atol(argv[3]), turn_us = atol(argv[4]) * 1000, ask_us = atol(argv[6]) * 1000, next_turn = 0, next_beat = 0, used[CLIENTS];
   prepare();
   int outside = -1, open_fds = 1;
@@ -289,6 +293,7 @@ int main(int argc, char **argv) {
   for (;;) {
     long now = now_us();
     if (pages > SMALL) change_page(random() % pages); // Before any file, which can take longer to come than all its memory.
+    if (blocks > SMALL && now >= next_turn) change_block(random() % blocks);
     if (now >= next_turn) notice(), take_turn(rate), check_more(SMALL / 4), next_turn = now + turn_us;
     if (ask_us) ask(now, ask_us);
     if (now >= next_beat) beat(outside, argv[1]), next_beat = now + BEAT_US;
