@@ -37,6 +37,8 @@ type endpoint struct {
 	suspect   atomic.Bool
 	probes    atomic.Int32 // that have failed in a row
 	probing   atomic.Bool
+	// clockAhead is by how many nanoseconds the server's clock leads this host's, once it has objected to that.
+	clockAhead atomic.Int64
 }
 
 // call runs one request on the best endpoint.

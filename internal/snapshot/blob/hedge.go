@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -27,12 +28,12 @@ func Patient(ctx context.Context) context.Context { return context.WithValue(ctx
 
 // read gets an object from the first of up to two servers that begins to answer.
 // Only that one's answer is passed to consume, which has returned when read does.
-func (b *bucket) read(ctx context.Context, verb string, in s3.GetObjectInput, consume func(*s3.GetObjectOutput) error) error {
+func (b *bucket) read(ctx context.Context, verb, key, span string, consume func(*http.Response) error) error {
 	var answered atomic.Bool
 	try := func(ctx context.Context, e *endpoint, stopRival func()) (won bool, err error) {
-		start, in := time.Now(), in
-		err = e.call(ctx, verb, *in.Key, func(c *s3.Client) error {
-			out, err := c.GetObject(ctx, &in)
+		start := time.Now()
+		err = e.call(ctx, verb, key, func(*s3.Client) error {
+			out, err := e.get(ctx, *b.name, key, span)
 			if err != nil {
 				return err
 			}
@@ -50,12 +51,12 @@ func (b *bucket) read(ctx context.Context, verb string, in s3.GetObjectInput, co
 	defer stopFirst()
 	secondCtx, stopSecond := context.WithCancel(ctx)
 	defer stopSecond()
-	first, second := b.pick(*in.Key, nil), make(chan error, 1)
+	first, second := b.pick(key, nil), make(chan error, 1)
 	hedge := time.AfterFunc(max(hedgeFloor, hedgeFactor*time.Duration(b.usualWait.Load())), func() {
 		if len(b.endpoints) == 1 || answered.Load() || ctx.Value(patientKey{}) != nil || b.hedges.Wait(secondCtx) != nil {
 			return
 		}
-		rival := b.pick(*in.Key, first)
+		rival := b.pick(key, first)
 		if rival.suspect.Load() && !first.suspect.Load() {
 			return
 		}

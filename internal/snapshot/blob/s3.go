@@ -150,8 +150,8 @@ func (b *bucket) put(ctx context.Context, key string, data []byte, cond Conditio
 }
 
 func (b *bucket) Get(ctx context.Context, key string) (data []byte, etag string, err error) {
-	err = b.read(ctx, "get", s3.GetObjectInput{Bucket: b.name, Key: &key}, func(out *s3.GetObjectOutput) (err error) {
-		etag = aws.ToString(out.ETag)
+	err = b.read(ctx, "get", key, "", func(out *http.Response) (err error) {
+		etag = out.Header.Get("ETag")
 		data, err = io.ReadAll(out.Body)
 		return err
 	})
@@ -163,8 +163,8 @@ func (b *bucket) ReadAt(ctx context.Context, key string, p []byte, off int64) er
 		return nil
 	}
 	span := fmt.Sprintf("bytes=%d-%d", off, off+int64(len(p))-1)
-	return b.read(ctx, "read", s3.GetObjectInput{Bucket: b.name, Key: &key, Range: &span}, func(out *s3.GetObjectOutput) error {
-		if n := aws.ToInt64(out.ContentLength); n != int64(len(p)) {
+	return b.read(ctx, "read", key, span, func(out *http.Response) error {
+		if n := out.ContentLength; n != int64(len(p)) {
 			return fmt.Errorf("asked for %d bytes and got %d", len(p), n)
 		}
 		_, err := io.ReadFull(out.Body, p)

@@ -62,6 +62,24 @@ func (s *foreignS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func TestAReadGoesByTheClockOfAServerThatObjectsToOurs(t *testing.T) {
+	s := bucketOn(t, func(w http.ResponseWriter, r *http.Request) {
+		now := time.Now().Add(time.Hour)
+		w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+		if signed, err := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date")); err != nil || now.Sub(signed).Abs() > 15*time.Minute {
+			w.WriteHeader(http.StatusForbidden)
+			fmt.Fprint(w, "<Error><Code>RequestTimeTooSkewed</Code></Error>")
+			return
+		}
+		fmt.Fprint(w, "data")
+	})
+	got := make([]byte, 4)
+	err := blob.Retry(t.Context(), 0, func(ctx context.Context) error { return s.ReadAt(ctx, "key", got, 0) })
+	if err != nil || string(got) != "data" {
+		t.Fatalf("got %q, %v", got, err)
+	}
+}
+
 func TestAFlippedBitIsNotAcknowledged(t *testing.T) {
 	s := bucketOn(t, (&foreignS3{flip: true}).ServeHTTP)
 	if _, err := s.Put(t.Context(), "key", []byte("data"), blob.Condition{}); err == nil || !strings.Contains(err.Error(), "BadDigest") {

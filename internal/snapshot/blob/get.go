@@ -1,0 +1,66 @@
+package blob
+
+import (
+	"context"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+)
+
+// emptySHA256 is the checksum of a request without a body.
+const emptySHA256 = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+
+// get asks the server for an object, or for the span of it that a Range header names. The caller closes the answer's body.
+//
+// It passes by the SDK's client, whose middleware takes more processor time than the transfer of a frame. A restore makes thousands of these.
+func (e *endpoint) get(ctx context.Context, bucket, key, span string) (*http.Response, error) {
+	url := strings.TrimSuffix(e.url, "/") + httpbinding.EscapePath("/"+bucket+"/"+key, false)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("X-Amz-Content-Sha256", emptySHA256)
+	if span != "" {
+		req.Header.Set("Range", span)
+	}
+	options := e.client.Options()
+	keys, err := options.Credentials.Retrieve(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now := time.Now().Add(time.Duration(e.clockAhead.Load()))
+	err = options.HTTPSignerV4.SignHTTP(ctx, keys, req, emptySHA256, "s3", options.Region, now, func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+	if err != nil {
+		return nil, err
+	}
+	resp, err := e.router.Do(req)
+	if err != nil || resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	return nil, e.refusal(resp)
+}
+
+// refusal returns the error in an answer. If that blames this host's clock, later requests go by the server's.
+func (e *endpoint) refusal(resp *http.Response) error {
+	const longest = 64 << 10
+	var refusal smithy.GenericAPIError
+	body, err := io.ReadAll(io.LimitReader(resp.Body, longest))
+	if err != nil {
+		return fmt.Errorf("read the store's answer: %w", err)
+	}
+	if xml.Unmarshal(body, &refusal) != nil || refusal.Code == "" {
+		refusal.Code, refusal.Message = strings.ReplaceAll(http.StatusText(resp.StatusCode), " ", ""), resp.Status
+	}
+	if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil && refusal.Code == "RequestTimeTooSkewed" {
+		e.clockAhead.Store(int64(time.Until(date)))
+	}
+	return &refusal
+}
