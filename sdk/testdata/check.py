@@ -75,6 +75,20 @@ class Package(unittest.TestCase):
         self.assertEqual(run("cat ~/b ./~/b").stdout, "home here")
         self.assertRaisesRegex(SandboxException, "not a directory", files.list, "t")
 
+    def test_metadata(self) -> None:
+        files, name = self.sandbox.files, "d/a \\012\n# file: é"
+        labels = {"by": "$(me) é 'x'", "empty": "", "hex": "0x41", **{f"k{n}": "v" * 60 for n in range(29)}}
+        files.write(name, "one", metadata=labels)
+        files.write("d/plain", "two")
+        self.assertEqual([file.metadata for file in files.list("d")], [labels, None])
+        self.assertEqual(files.rename(name, "/tmp/b\n").metadata, labels)
+        for bad in ({"a b": ""}, {"a=b": ""}, {"a": "\n"}, {"a": "v" * 3000}):
+            self.assertRaisesRegex(SandboxException, "metadata", files.write, "/tmp/b\n", "", metadata=bad)
+        with self.sandbox.fork() as copy:
+            self.assertEqual((copy.files.get_info("/tmp/b\n").metadata, copy.files.read("/tmp/b\n")), (labels, "one"))
+        files.write("/tmp/b\n", "three")
+        self.assertIsNone(files.get_info("/tmp/b\n").metadata)
+
     def test_listings_streams_and_watches(self) -> None:
         files, run, data = self.sandbox.files, self.sandbox.commands.run, os.urandom(100000) * 30
         written = files.write_files([{"path": "d/\n/a", "data": "first"}, {"path": "d/b", "data": data}, {"path": "./d/\n/a", "data": "last"}], gzip=True)

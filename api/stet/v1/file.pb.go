@@ -130,7 +130,8 @@ type File struct {
 	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	Inode uint64 `protobuf:"varint,9,opt,name=inode,proto3" json:"inode,omitempty"`
 	// From StatFile, for a link: the absolute path at which it ends.
-	Target        string `protobuf:"bytes,10,opt,name=target,proto3" json:"target,omitempty"`
+	Target        string            `protobuf:"bytes,10,opt,name=target,proto3" json:"target,omitempty"`
+	Metadata      map[string]string `protobuf:"bytes,11,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +236,13 @@ func (x *File) GetTarget() string {
 	return ""
 }
 
+func (x *File) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 type ListFilesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
@@ -327,7 +335,7 @@ const file_stet_v1_file_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x18\n" +
 	"\adurable\x18\x05 \x01(\bR\adurable\x12\x14\n" +
-	"\x05depth\x18\x06 \x01(\rR\x05depth\"\xfc\x01\n" +
+	"\x05depth\x18\x06 \x01(\rR\x05depth\"\xf2\x02\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
@@ -339,7 +347,11 @@ const file_stet_v1_file_proto_rawDesc = "" +
 	"\x05group\x18\b \x01(\tR\x05group\x12\x14\n" +
 	"\x05inode\x18\t \x01(\x04R\x05inode\x12\x16\n" +
 	"\x06target\x18\n" +
-	" \x01(\tR\x06target\"8\n" +
+	" \x01(\tR\x06target\x127\n" +
+	"\bmetadata\x18\v \x03(\v2\x1b.stet.v1.File.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"8\n" +
 	"\x11ListFilesResponse\x12#\n" +
 	"\x05files\x18\x01 \x03(\v2\r.stet.v1.FileR\x05files\"\x0e\n" +
 	"\fFileResponse2\xb1\x02\n" +
@@ -364,32 +376,34 @@ func file_stet_v1_file_proto_rawDescGZIP() []byte {
 	return file_stet_v1_file_proto_rawDescData
 }
 
-var file_stet_v1_file_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_stet_v1_file_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_stet_v1_file_proto_goTypes = []any{
 	(*FileRequest)(nil),           // 0: stet.v1.FileRequest
 	(*File)(nil),                  // 1: stet.v1.File
 	(*ListFilesResponse)(nil),     // 2: stet.v1.ListFilesResponse
 	(*FileResponse)(nil),          // 3: stet.v1.FileResponse
-	(*timestamppb.Timestamp)(nil), // 4: google.protobuf.Timestamp
+	nil,                           // 4: stet.v1.File.MetadataEntry
+	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
 }
 var file_stet_v1_file_proto_depIdxs = []int32{
-	4, // 0: stet.v1.File.modified:type_name -> google.protobuf.Timestamp
-	1, // 1: stet.v1.ListFilesResponse.files:type_name -> stet.v1.File
-	0, // 2: stet.v1.FileService.StatFile:input_type -> stet.v1.FileRequest
-	0, // 3: stet.v1.FileService.ListFiles:input_type -> stet.v1.FileRequest
-	0, // 4: stet.v1.FileService.MakeDirectory:input_type -> stet.v1.FileRequest
-	0, // 5: stet.v1.FileService.RenameFile:input_type -> stet.v1.FileRequest
-	0, // 6: stet.v1.FileService.RemoveFile:input_type -> stet.v1.FileRequest
-	1, // 7: stet.v1.FileService.StatFile:output_type -> stet.v1.File
-	2, // 8: stet.v1.FileService.ListFiles:output_type -> stet.v1.ListFilesResponse
-	3, // 9: stet.v1.FileService.MakeDirectory:output_type -> stet.v1.FileResponse
-	3, // 10: stet.v1.FileService.RenameFile:output_type -> stet.v1.FileResponse
-	3, // 11: stet.v1.FileService.RemoveFile:output_type -> stet.v1.FileResponse
-	7, // [7:12] is the sub-list for method output_type
-	2, // [2:7] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: stet.v1.File.modified:type_name -> google.protobuf.Timestamp
+	4, // 1: stet.v1.File.metadata:type_name -> stet.v1.File.MetadataEntry
+	1, // 2: stet.v1.ListFilesResponse.files:type_name -> stet.v1.File
+	0, // 3: stet.v1.FileService.StatFile:input_type -> stet.v1.FileRequest
+	0, // 4: stet.v1.FileService.ListFiles:input_type -> stet.v1.FileRequest
+	0, // 5: stet.v1.FileService.MakeDirectory:input_type -> stet.v1.FileRequest
+	0, // 6: stet.v1.FileService.RenameFile:input_type -> stet.v1.FileRequest
+	0, // 7: stet.v1.FileService.RemoveFile:input_type -> stet.v1.FileRequest
+	1, // 8: stet.v1.FileService.StatFile:output_type -> stet.v1.File
+	2, // 9: stet.v1.FileService.ListFiles:output_type -> stet.v1.ListFilesResponse
+	3, // 10: stet.v1.FileService.MakeDirectory:output_type -> stet.v1.FileResponse
+	3, // 11: stet.v1.FileService.RenameFile:output_type -> stet.v1.FileResponse
+	3, // 12: stet.v1.FileService.RemoveFile:output_type -> stet.v1.FileResponse
+	8, // [8:13] is the sub-list for method output_type
+	3, // [3:8] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_file_proto_init() }
@@ -403,7 +417,7 @@ func file_stet_v1_file_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_file_proto_rawDesc), len(file_stet_v1_file_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

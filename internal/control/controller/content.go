@@ -20,11 +20,13 @@ const (
 	readScript = `[ -e "$1" ] || exit 44; [ -f "$1" ] || { echo "not a regular file" >&2; exit 1; }; exec cat "$1"`
 	// writeScript fills a file beside the one that $1 leads to, and renames it at the end of its input.
 	// The x keeps the line breaks with which a name may end. Only root can keep another's file theirs.
-	writeScript = `f=$1; [ ! -L "$f" ] || { f=$(readlink -f "$f" && echo x) && f=${f%?x}; } || exit
+	writeScript = fillStep + renameStep
+	fillStep    = `f=$1; [ ! -L "$f" ] || { f=$(readlink -f "$f" && echo x) && f=${f%?x}; } || exit
 [ -n "${f##*/}" ] && { [ ! -e "$f" ] || [ -f "$f" ]; } || { echo "not a regular file" >&2; exit 1; }
 d=${f%/*}/; t=$d.stet-write-$$; [ -d "$d" ] || mkdir -p "$d" || exit
 trap 'rm -f "$t"; exit 143' TERM
-if [ -e "$f" ]; then (umask 077; : >"$t") && { chown "$(stat -c %u:%g "$f")" "$t" 2>/dev/null || :; } && chmod "$(stat -c %a "$f")" "$t"; fi && cat >"$t" && mv -f "$t" "$f" && exit
+if [ -e "$f" ]; then (umask 077; : >"$t") && { chown "$(stat -c %u:%g "$f")" "$t" 2>/dev/null || :; } && chmod "$(stat -c %a "$f")" "$t"; fi && cat >"$t" && `
+	renameStep = `mv -f "$t" "$f" && exit
 e=$?; rm -f "$t"; exit $e`
 	// exitAbandoned ends a write that was called off, and has changed nothing.
 	exitAbandoned = 128 + int(syscall.SIGTERM)
@@ -77,9 +79,9 @@ func (f files) transfer(w http.ResponseWriter, r *http.Request, req *v1.FileRequ
 		if err != nil {
 			return rpc.Errorf(connect.CodeInvalidArgument, "the body is not in gzip format: %w", err)
 		}
-		return f.write(ctx, req, body)
+		return f.write(ctx, req, r.URL.Query()["metadata"], body)
 	default:
-		return f.write(ctx, req, r.Body)
+		return f.write(ctx, req, r.URL.Query()["metadata"], r.Body)
 	}
 }
 
@@ -104,8 +106,15 @@ func (f files) read(ctx context.Context, req *v1.FileRequest, w io.Writer) error
 }
 
 // write serves one attempt. It joins the script of an earlier one, unless that was called off.
-func (f files) write(ctx context.Context, req *v1.FileRequest, body io.Reader) error {
-	s, err := f.script(req, writeScript, true)
+func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string, body io.Reader) (err error) {
+	text := writeScript
+	if len(metadata) > 0 {
+		text = fillStep + labelStep + renameStep
+		if req.To, err = attributeWords(metadata); err != nil {
+			return err
+		}
+	}
+	s, err := f.script(req, text, true)
 	if err != nil {
 		return err
 	}

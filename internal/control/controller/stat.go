@@ -18,14 +18,15 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 )
 
-// Each script prints its working directory and $1, then the target of a link or nothing, each followed by a NUL, and then records.
+// Each script prints its working directory and $1, the target of a link or nothing, and metadata, each followed by a NUL, and then records.
 const (
 	// No path that find prints has two slashes in a row, so they end each record.
 	statFields = `%f/%s/%i/%u/%g/%U/%G/%y/%Y/`
 	whereFrom  = `printf '%s\0%s\0' "$PWD" "$1"; `
-	statScript = mustExist + whereFrom + `[ ! -L "$1" ] || readlink -f "$1"; printf '\0'; exec stat -c '` + statFields + `.//' "$1"`
+	statScript = mustExist + whereFrom + `[ ! -L "$1" ] || readlink -f "$1"; printf '\0'; ` + dumpMetadata + ` "$1" 2>/dev/null; printf '\0'; exec stat -c '` + statFields + `.//' "$1"`
 	// A file that goes meanwhile is left out.
 	listScript = mustExist + `[ -d "$1" ] || { echo "not a directory" >&2; exit 1; }; ` + whereFrom + `printf '\0'; cd "$1/" || exit
+! command -v getfattr >/dev/null || find . -mindepth 1 -maxdepth "${2#./}" -exec ` + dumpMetadata + ` {} + 2>/dev/null; printf '\0'
 { e=$(LC_ALL=C find . -mindepth 1 -maxdepth "${2#./}" -exec stat -c '` + statFields + `%n//' {} + 2>&1 >&3) && exit; } 3>&1
 while IFS= read -r line; do case $line in *"No such file or directory") ;; *) echo "$line" >&2; exit 1;; esac; done <<EOF
 $e
@@ -77,8 +78,8 @@ var (
 
 // parseStats reads the output of statScript or listScript.
 func parseStats(output string) (found []*v1.File, _ error) {
-	parts := strings.SplitN(strings.ToValidUTF8(output, "\uFFFD"), "\x00", 4)
-	if len(parts) < 4 {
+	parts := strings.SplitN(strings.ToValidUTF8(output, "\uFFFD"), "\x00", 5)
+	if len(parts) < 5 {
 		return nil, errStat
 	}
 	root, target := parts[1], strings.TrimSuffix(parts[2], "\n")
@@ -88,7 +89,8 @@ func parseStats(output string) (found []*v1.File, _ error) {
 	if !slices.Contains(strings.Split(root, "/"), "..") { // After a link, that leads elsewhere than it seems to.
 		root = path.Clean(root)
 	}
-	for record := range strings.SplitSeq(parts[3], "//\n") {
+	metadata := parseMetadata(parts[3])
+	for record := range strings.SplitSeq(parts[4], "//\n") {
 		if record == "" {
 			continue
 		}
@@ -96,8 +98,12 @@ func parseStats(output string) (found []*v1.File, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		own := metadata[name]
+		if name == "." { // It is $1 itself.
+			own = metadata[parts[1]]
+		}
 		file.Path = cmp.Or(strings.TrimSuffix(root, "/")+strings.TrimPrefix(name, "."), "/")
-		file.Name, file.Target = path.Base(file.Path), target
+		file.Name, file.Target, file.Metadata = path.Base(file.Path), target, own
 		found = append(found, file)
 	}
 	return found, nil

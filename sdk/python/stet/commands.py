@@ -121,7 +121,7 @@ class Commands:
 def start_request(cmd: str | Sequence[str], envs: Mapping[str, str] | None, cwd: str, user: str) -> Message:
     """Returns the request for a new command."""
     id = new_id()
-    return {"id": id, "requestId": id, "args": arguments(cmd), "env": environment(envs), "dir": cwd, "user": user}
+    return {"id": id, "requestId": id, "args": arguments(cmd), "env": pairs("envs", envs), "dir": cwd, "user": user}
 
 
 def arguments(cmd: str | Sequence[str]) -> list[str]:
@@ -131,9 +131,9 @@ def arguments(cmd: str | Sequence[str]) -> list[str]:
     return list(cmd)
 
 
-def environment(envs: Mapping[str, str] | None) -> list[str]:
-    """Returns variables as the API takes them."""
-    for name, value in (envs or {}).items():
+def pairs(option: str, values: Mapping[str, str] | None) -> list[str]:
+    """Returns an option's values as NAME=VALUE, as the API takes them."""
+    for name, value in (values or {}).items():
         if "=" in name or not isinstance(value, (str, int, float, os.PathLike)):
-            raise failure("invalid_argument", f"envs[{name!r}] must be a string, with no = in its name")
-    return [f"{name}={value}" for name, value in (envs or {}).items()]
+            raise failure("invalid_argument", f"{option}[{name!r}] must be a string, with no = in its name")
+    return [f"{name}={value}" for name, value in (values or {}).items()]

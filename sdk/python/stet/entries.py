@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import io
 import stat
+from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import datetime
 from enum import Enum
@@ -43,6 +44,7 @@ class WriteInfo:
     name: str
     path: str
     type: FileType
+    metadata: Mapping[str, str] | None
 
 
 @dataclass(frozen=True)
@@ -70,6 +72,7 @@ def entry(file: Message) -> EntryInfo:
         file["name"],
         file.get("path", ""),
         FileType(file["type"]),
+        file.get("metadata"),
         int(file.get("size", 0)),
         file.get("mode", 0),
         file.get("owner", ""),

@@ -7,13 +7,14 @@ import io
 import posixpath
 import shutil
 import tempfile
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from gzip import GzipFile
 from typing import IO, Literal, overload
 from urllib.parse import urlencode
 
+from .commands import pairs
 from .connection import Connection, Message, new_id
 from .entries import Data, EntryInfo, FileType, WriteEntry, WriteInfo, entry
 from .errors import FileNotFoundException, NotFoundException, SandboxException, failure
@@ -106,11 +107,14 @@ class Filesystem:
             data = self._connection.retry(lambda: b"".join(self._open(path, gzip)))
         return data if format == "bytes" else data.decode()
 
-    def write(self, path: str, data: Data, *, gzip: bool = False, use_octet_stream: bool = True) -> WriteInfo:
-        """Replaces a file at once, and makes the directories above it. With `gzip` the contents travel compressed."""
+    def write(self, path: str, data: Data, *, metadata: Mapping[str, str] | None = None, gzip: bool = False, use_octet_stream: bool = True) -> WriteInfo:
+        """Replaces a file at once, and makes the directories above it. With `gzip` the contents travel compressed.
+
+        `metadata` needs setfattr and getfattr in the sandbox.
+        """
         if not use_octet_stream:
             raise failure("invalid_argument", "contents always travel as an octet stream: leave use_octet_stream out")
-        url = self._content(path, gzip)
+        url = self._content(path, gzip) + "".join("&" + urlencode({"metadata": pair}) for pair in pairs("metadata", metadata))
         with _repeatable(data, gzip) as source:
             start = source.tell()
 
@@ -120,14 +124,15 @@ class Filesystem:
                     pass
 
             self._connection.retry(attempt)
-        return WriteInfo(posixpath.basename(path), self._absolute(path), FileType.FILE)
+        return WriteInfo(posixpath.basename(path), self._absolute(path), FileType.FILE, dict(metadata) if metadata else None)
 
-    def write_files(self, files: Iterable[WriteEntry], *, gzip: bool = False) -> builtins.list[WriteInfo]:
+    def write_files(self, files: Iterable[WriteEntry], *, metadata: Mapping[str, str] | None = None, gzip: bool = False) -> builtins.list[WriteInfo]:
         """Writes several files side by side. Of those with one path, the last stands."""
         files = [*files]
         last = {self._absolute(file["path"]): file for file in files}
         with ThreadPoolExecutor(_WRITES_AT_ONCE) as pool:
-            written = {info.path: info for info in pool.map(lambda file: self.write(file["path"], file["data"], gzip=gzip), last.values())}
+            infos = pool.map(lambda file: self.write(file["path"], file["data"], metadata=metadata, gzip=gzip), last.values())
+            written = {info.path: info for info in infos}
         return [written[self._absolute(file["path"])] for file in files]
 
     def list(self, path: str = ".", depth: int | None = 1) -> Sequence[EntryInfo]:

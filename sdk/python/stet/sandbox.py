@@ -6,7 +6,7 @@ import time
 from collections.abc import Mapping, Sequence
 from urllib.parse import urlsplit
 
-from .commands import Commands, arguments, environment
+from .commands import Commands, arguments, pairs
 from .connection import Connection, Message, duration, new_id
 from .errors import NotFoundException, failure
 from .files import Filesystem
@@ -64,7 +64,7 @@ class Sandbox:
             "image": template,
             "entrypoint": "",
             "args": arguments(cmd),
-            "env": environment(envs),
+            "env": pairs("envs", envs),
             "ports": [*ports],
             "memoryBytes": memory_mb << 20,
             "diskBytes": disk_mb << 20,
