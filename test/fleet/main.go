@@ -13,6 +13,11 @@
 //
 //	fleet --admin admin.yaml --actors 16 --memory 1024 --files 1024 deaths 10 WORKER COMMAND...
 //
+// Starts runs the reference worker, or so many of its agents, all at once. It measures their first saves, and then their ages.
+// With --memory over 200, all have that size and --files.
+//
+//	fleet --admin admin.yaml --actors 75 starts WORKER LANGUAGE...
+//
 // To load the controllers and the store, emulate runs real workers whose actors have no process but commit
 // as the usual mix does, and crowd creates such actors. Emulate needs a copy of STET_DIR and this machine's name.
 // It logs their figures, and on SIGUSR1 stops them and checks every head.
@@ -85,7 +90,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | deaths COUNT WORKER COMMAND... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | deaths COUNT WORKER COMMAND... | starts WORKER LANGUAGE... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -135,6 +140,8 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 			return nil, err
 		}
 		return f.Deaths(ctx, bench.WithoutHot(*actors, bench.Size{MemoryMiB: *memory, FilesMiB: *files}), args[2], count, *calm, args[3:])
+	case verb == "starts" && len(args) > 2:
+		return starts(ctx, f, args[1], args[2:])
 	case verb == "calm":
 		return f.Calm(ctx, args[1:], *calm)
 	case verb == "drain":

@@ -1,18 +1,16 @@
 package bench
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/cli/local"
 )
 
@@ -46,6 +44,8 @@ type trial struct {
 	agents  []*Agent
 	// started, if not nil, hears of each agent that has filled its state.
 	started func(*Agent)
+	// startsAtOnce, if not 0, is how many agents fill their state at a time.
+	startsAtOnce int
 }
 
 // Run measures one group. It returns the figures so far even with an error.
@@ -107,44 +107,9 @@ func (t *trial) each(ctx context.Context, limit int, do func(context.Context, in
 	return group.Wait()
 }
 
-// firstSaveLimit is how long an agent that has filled its state is watched for a checkpoint of that.
-const firstSaveLimit = 30 * time.Second
-
-// begin starts the group, and returns once each agent's whole state is saved.
-func (t *trial) begin(ctx context.Context, g Group) error {
-	var watchers errgroup.Group
-	var late atomic.Bool
-	t.started = func(a *Agent) {
-		filled := time.Now()
-		watchers.Go(func() error {
-			for timers.Sleep(ctx, glance) == nil && time.Since(filled) < firstSaveLimit {
-				asked := time.Now()
-				actor, err := t.Client.Inspect(ctx, a.Name)
-				if err != nil {
-					return err
-				}
-				if actor.GetGeneration() > 0 && asked.Add(-actor.GetCheckpointAge().AsDuration()).After(filled) {
-					break
-				}
-			}
-			late.CompareAndSwap(false, time.Since(filled) >= firstSaveLimit)
-			t.add(a.Pace, "filled to saved, 30 at most (s)", time.Since(filled).Seconds())
-			return nil
-		})
-	}
-	err := t.start(ctx, g, t.subject, 0)
-	if err = errors.Join(err, watchers.Wait()); err != nil {
-		return err
-	}
-	if late.Load() { // A move takes a checkpoint past the limit on routine bandwidth.
-		t.subject = "worker-2"
-	}
-	return t.gather(ctx)
-}
-
 func (t *trial) start(ctx context.Context, g Group, node string, interval time.Duration) error {
 	t.agents = make([]*Agent, len(g.Members))
-	return t.each(ctx, 12, func(ctx context.Context, i int, _ *Agent) (err error) {
+	return t.each(ctx, cmp.Or(t.startsAtOnce, 12), func(ctx context.Context, i int, _ *Agent) (err error) {
 		m := g.Members[i]
 		t.agents[i], err = StartAgent(ctx, t.Client, fmt.Sprintf("%s-%s-%d", m.Language.Name, m.Pace, i), node, interval, m)
 		if err == nil && t.started != nil {

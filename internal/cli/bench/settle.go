@@ -14,11 +14,27 @@ import (
 // settle lets the group run, as a start or a move leaves every checkpoint young.
 // Meanwhile it measures ages, uploads, processor time and the acknowledgments of typical agents.
 func (t *trial) settle(ctx context.Context) error {
-	before, err := t.actors(ctx)
+	used, err := t.processorTimes(ctx)
 	if err != nil {
 		return err
 	}
-	used, err := t.processorTimes(ctx)
+	began := time.Now()
+	if err := t.watchSaves(ctx); err != nil {
+		return err
+	}
+	now, err := t.processorTimes(ctx)
+	if err != nil {
+		return err
+	}
+	for _, user := range slices.Sorted(maps.Keys(now)) {
+		t.add(anyPace, "processors used by "+user, (now[user]-used[user]).Seconds()/time.Since(began).Seconds())
+	}
+	return nil
+}
+
+// watchSaves is the part of settle that any cluster allows.
+func (t *trial) watchSaves(ctx context.Context) error {
+	before, err := t.actors(ctx)
 	if err != nil {
 		return err
 	}
@@ -28,13 +44,6 @@ func (t *trial) settle(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
-	}
-	now, err := t.processorTimes(ctx)
-	if err != nil {
-		return err
-	}
-	for _, user := range slices.Sorted(maps.Keys(now)) {
-		t.add(anyPace, "processors used by "+user, (now[user]-used[user]).Seconds()/time.Since(began).Seconds())
 	}
 	after, err := t.actors(ctx)
 	var commits uint64

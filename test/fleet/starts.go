@@ -1,0 +1,25 @@
+package main
+
+import (
+	"context"
+
+	"github.com/stet-run/stet/internal/cli/bench"
+	"github.com/stet-run/stet/test/workloads"
+)
+
+func starts(ctx context.Context, f bench.Fleet, worker string, names []string) (_ []bench.Figure, err error) {
+	languages := make([]workloads.Language, len(names))
+	for i, name := range names {
+		if languages[i], err = workloads.Find(name); err != nil {
+			return nil, err
+		}
+	}
+	group, err := bench.Reference(languages, *actors)
+	if *memory > 200 {
+		group, err = bench.Node(languages, *actors, bench.Size{MemoryMiB: *memory, FilesMiB: *files})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f.Starts(ctx, group, worker, *calm)
+}
