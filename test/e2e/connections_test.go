@@ -283,7 +283,7 @@ func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
 			} {
 				inbound.awaitAll(c)
 				outbound.awaitAll(c)
-				awaitAllReady(c)
+				c.AwaitReady()
 				t.Log(step)
 				c.Run(strings.Fields(step)...)
 			}
@@ -347,7 +347,7 @@ func TestBothEndsAreToldOfAConnectionThatHasToEnd(t *testing.T) {
 			c.Run("fault", "start", "worker-1")
 			c.Run("fault", "start", "worker-2")
 			c.Run("node", "uncordon", "worker-1")
-			awaitAllReady(c)
+			c.AwaitReady()
 		})
 	}
 	scene("at a drain's deadline", func(t *testing.T, far net.Conn) {
@@ -433,7 +433,7 @@ func TestWithoutAnEgressNodeThatAnswersAnActorConnectsDirectly(t *testing.T) {
 	bundle.Egress = []string{strings.Replace(bundle.Egress[0], fmt.Sprint(config.EgressPort), "1", 1)}
 	must(t, config.WritePrivate(path, bundle.Encode()))
 	c.Run("fault", "restart", "worker-1")
-	awaitAllReady(c)
+	c.AwaitReady()
 	far := runEchoer(t, c, 1)[0]
 	drained := startDrain(c, "worker-1")
 	awaitGone(c, "worker-1")

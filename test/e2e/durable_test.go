@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,28 +21,9 @@ func runCounter(c *localtest.Cluster, name string, flags ...string) string {
 	return c.Inspect(name).URLs[8000]
 }
 
-func fetch(ctx context.Context, url string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, localtest.Patience)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return "", err
-	}
-	res, err := http.DefaultClient.Do(req)
-	if err != nil {
-		return "", err
-	}
-	defer res.Body.Close()
-	body, err := io.ReadAll(res.Body)
-	if err == nil && res.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s: %s", res.Status, body)
-	}
-	return string(body), err
-}
-
 func expect(t *testing.T, url string, want int) {
 	t.Helper()
-	if got, err := fetch(t.Context(), url); err != nil || got != strconv.Itoa(want) {
+	if got, err := localtest.Fetch(t.Context(), url); err != nil || got != strconv.Itoa(want) {
 		t.Fatalf("got %.80q, %v; want %d", got, err, want)
 	}
 }
@@ -62,7 +41,7 @@ func TestNoDurableReplyIsTakenBack(t *testing.T) {
 	for range 6 {
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				if n, err := fetch(ctx, url+"/add"); err == nil {
+				if n, err := localtest.Fetch(ctx, url+"/add"); err == nil {
 					if _, again := seen.LoadOrStore(n, true); again {
 						t.Errorf("two clients were told %s", n)
 					}
@@ -97,14 +76,14 @@ func TestADurableReplyWaitsForTheStoreAndArrivesWhole(t *testing.T) {
 	for i := range run {
 		run[i] = byte(i)
 	}
-	if got, err := fetch(t.Context(), url+"/bytes/200000"); err != nil || got != string(bytes.Repeat(run[:], 200000)) {
+	if got, err := localtest.Fetch(t.Context(), url+"/bytes/200000"); err != nil || got != string(bytes.Repeat(run[:], 200000)) {
 		t.Fatalf("got %d bytes, %v", len(got), err)
 	}
 
 	c.Run("fault", "isolate", "worker-1", "--from", "store")
 	answered := make(chan error, 1)
 	go func() {
-		_, err := fetch(t.Context(), url+"/add")
+		_, err := localtest.Fetch(t.Context(), url+"/add")
 		answered <- err
 	}()
 	c.Eventually(func() error {

@@ -26,7 +26,7 @@ func BenchmarkReplies(b *testing.B) {
 					wg.Go(func() {
 						for i := next.Add(1) - 1; i < int64(b.N); i = next.Add(1) - 1 {
 							began := time.Now()
-							n, err := fetch(b.Context(), url+"/add")
+							n, err := localtest.Fetch(b.Context(), url+"/add")
 							took[i] = time.Since(began)
 							if _, again := seen.LoadOrStore(n, true); err != nil || again {
 								b.Errorf("got %q, %v", n, err)
@@ -43,7 +43,7 @@ func BenchmarkReplies(b *testing.B) {
 		b.Run(fmt.Sprintf("durable=%v/256MB", durable), func(b *testing.B) {
 			b.SetBytes(256e6)
 			for b.Loop() {
-				if got, err := fetch(b.Context(), url+"/bytes/1000000"); err != nil || len(got) != 256e6 {
+				if got, err := localtest.Fetch(b.Context(), url+"/bytes/1000000"); err != nil || len(got) != 256e6 {
 					b.Fatalf("got %d bytes, %v", len(got), err)
 				}
 			}

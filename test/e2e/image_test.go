@@ -173,7 +173,7 @@ func TestAnOldWorkerNeverRunsAnActorThatHasAnImage(t *testing.T) {
 			c.Run("fault", "kill", node)
 			c.Run("fault", "start", node)
 		}
-		awaitAllReady(c)
+		c.AwaitReady()
 	}
 	archive := filepath.Join(t.TempDir(), "image.tar")
 	must(t, tarball.WriteToFile(archive, name.MustParseReference("test"), testImage(t, oci.Config{Cmd: []string{"sleep", "infinity"}})))

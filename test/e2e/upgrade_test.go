@@ -39,7 +39,7 @@ func (y *tally) count(ctx context.Context, t *testing.T, url string) {
 	for timers.Sleep(ctx, 20*time.Millisecond) == nil {
 		y.gate.RLock()
 		began := time.Now()
-		got, err := fetch(context.WithoutCancel(ctx), url+"/add")
+		got, err := localtest.Fetch(context.WithoutCancel(ctx), url+"/add")
 		y.gate.RUnlock()
 		y.longest = max(y.longest, time.Since(began))
 		if want := y.last.Add(1); err != nil || got != strconv.FormatInt(want, 10) {
@@ -47,19 +47,6 @@ func (y *tally) count(ctx context.Context, t *testing.T, url string) {
 			return
 		}
 	}
-}
-
-func awaitAllReady(c *localtest.Cluster) {
-	c.Eventually(func() error {
-		var nodes []struct{ Name, State string }
-		c.JSON(&nodes, "node", "ls")
-		for _, n := range nodes {
-			if n.State != "ready" {
-				return fmt.Errorf("%s is %s", n.Name, n.State)
-			}
-		}
-		return nil
-	})
 }
 
 // groupsOf returns the directory of a process's cgroup in each hierarchy.
@@ -178,7 +165,7 @@ func upgrade(t *testing.T, order []string) {
 			c.Run("fault", "start", node)
 		}
 		c.Checkpoint("on-worker-2")
-		awaitAllReady(c)
+		c.AwaitReady()
 	}
 	c.Run("node", "drain", "worker-1") // Nothing of the old build is left running.
 	stop()
@@ -217,7 +204,7 @@ func TestMixedReleasesFailOver(t *testing.T) {
 			for _, node := range upgraded {
 				c.Run("fault", "kill", node)
 				c.Run("fault", "start", node)
-				awaitAllReady(c)
+				c.AwaitReady()
 			}
 			outside := listen(t, c)
 			old.Run("run", "--name", "a", "--node", "worker-1", "--", "python3", "-c", shouter, networktest.Public.String())
@@ -227,7 +214,7 @@ func TestMixedReleasesFailOver(t *testing.T) {
 			c.Run("fault", "isolate", "worker-1", "--from", "controller,store")
 			c.Eventually(outside.hasHeard("1", "2"))
 			c.Run("fault", "heal", "worker-1")
-			awaitAllReady(c)
+			c.AwaitReady()
 			must(t, outside.hasHeard("1", "2")())
 		})
 	}

@@ -42,19 +42,6 @@ func namespace(t testing.TB, c *localtest.Cluster, node string) *os.File {
 	return ns
 }
 
-func allReady(c *localtest.Cluster) {
-	c.Eventually(func() error {
-		var nodes []struct{ Name, State string }
-		c.JSON(&nodes, "node", "ls")
-		for _, n := range nodes {
-			if n.State != "ready" {
-				return fmt.Errorf("%s is %s", n.Name, n.State)
-			}
-		}
-		return nil
-	})
-}
-
 // footprint lists the processes in a cluster's cgroups.
 func footprint(t *testing.T, c *localtest.Cluster) (cgroup string, pids []int) {
 	cgroup = filepath.Dir(c.Node("worker-1").Cgroup)
@@ -146,7 +133,7 @@ func TestPartitions(t *testing.T) {
 		}
 		c.Run("fault", "heal", "worker-1")
 	}
-	allReady(c)
+	c.AwaitReady()
 }
 
 func TestFaultsOfEveryRole(t *testing.T) {
@@ -189,7 +176,7 @@ func TestFaultsOfEveryRole(t *testing.T) {
 		}
 		c.Run("fault", "start", node)
 	}
-	allReady(c)
+	c.AwaitReady()
 	downLeavesNothing(t, c)
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -55,29 +54,15 @@ func visit(dir, url string) *visitors {
 		v.group.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 				word := rand.Text()
-				if got, ok := get(ctx, strings.TrimSuffix(url, "/")+"/echo/"+word); ok && got == word {
+				if got, err := localtest.Fetch(ctx, strings.TrimSuffix(url, "/")+"/echo/"+word); err == nil && got == word {
 					v.served.Add(1)
-				} else if ok {
+				} else if err == nil {
 					v.mistake.Store(new(fmt.Errorf("asked for %s, got %.100q", word, got)))
 				}
 			}
 		})
 	}
 	return v
-}
-
-func get(ctx context.Context, url string) (body string, ok bool) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return "", false
-	}
-	resp, err := http.DefaultClient.Do(req)
-	if err != nil {
-		return "", false
-	}
-	defer resp.Body.Close()
-	data, err := io.ReadAll(resp.Body)
-	return string(data), err == nil && resp.StatusCode == http.StatusOK
 }
 
 // mark returns a function that reports whether 100 more requests have been served.
