@@ -10,10 +10,13 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
-// batching returns a client of these nodes that has heard that they take batches.
-func (c *cluster) batching(nodes ...int) blob.Store {
-	s := must(blob.NewS3(c.clientConfig(nodes...)))
-	c.eventually("hear of batches", func() error {
+// committer returns a streaming client of these nodes.
+func (c *cluster) committer(nodes ...int) blob.Store { return c.streaming(c.clientConfig(nodes...)) }
+
+// streaming returns a client that has heard that the store takes commit streams.
+func (c *cluster) streaming(cfg blob.Config) blob.Store {
+	s := must(blob.NewS3(cfg))
+	c.eventually("hear of streams", func() error {
 		if _, _, err := s.Get(c.t.Context(), "none"); s.Group("none") == blob.NoGroup {
 			return fmt.Errorf("not yet: %w", err)
 		}
@@ -29,12 +32,12 @@ func commitOf(s blob.Store, head string, n int, cond blob.Condition) blob.Commit
 func TestARepeatedCommitLandsOnceAndARefusedOneLeavesNothing(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	first := commitOf(c.batching(0), "head", 1, blob.Condition{Absent: true})
-	etag := must(c.batching(0).Commit(t.Context(), first))
-	if again, err := c.batching(1).Commit(t.Context(), first); again != etag {
+	first := commitOf(c.committer(0), "head", 1, blob.Condition{Absent: true})
+	etag := must(c.committer(0).Commit(t.Context(), first))
+	if again, err := c.committer(1).Commit(t.Context(), first); again != etag {
 		t.Fatalf("through another node: tag %s, not %s: %v", again, etag, err)
 	}
-	s := c.batching(2)
+	s := c.committer(2)
 	if _, err := s.Commit(t.Context(), commitOf(s, "head", 2, blob.Condition{Absent: true})); !errors.Is(err, blob.ErrPrecondition) {
 		t.Fatalf("a rival: %v", err)
 	}
@@ -52,7 +55,7 @@ func TestACommitGoesRoundANodeThatHangs(t *testing.T) {
 		c.start(i)
 	}
 	c.waitReady()
-	s := c.batching(c.all()...)
+	s := c.committer(c.all()...)
 	hang.Lock()
 	defer hang.Unlock()
 	objects := map[string][]byte{}
@@ -69,7 +72,7 @@ func TestACommitGoesRoundANodeThatHangs(t *testing.T) {
 func TestACommitThatReachesNoQuorumSaysThatItIsUnsent(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	s := c.batching(0)
+	s := c.committer(0)
 	commit := commitOf(s, "head", 1, blob.Condition{Absent: true})
 	for _, down := range [][]int{{1, 2}, {0}} {
 		for _, i := range down {
@@ -86,7 +89,7 @@ func TestACommitThatReachesNoQuorumSaysThatItIsUnsent(t *testing.T) {
 		c.start(i)
 	}
 	c.waitReady()
-	if _, _, err := c.batching(1).Get(t.Context(), "head"); !errors.Is(err, blob.ErrNotFound) {
+	if _, _, err := c.committer(1).Get(t.Context(), "head"); !errors.Is(err, blob.ErrNotFound) {
 		t.Fatalf("the head: %v", err)
 	}
 }

@@ -211,6 +211,27 @@ func TestACopyThatLandsAfterItsDeletionIsCollected(t *testing.T) {
 	c.waitBlobs(0, 2)
 }
 
+// The command that would have told the group of the settled blob fails, and no upload follows it.
+func TestALateCopyIsCollectedThoughTheNewsOfItWasLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(0, "key", content(1, 50_000))
+	c.isolate(0)
+	c.eventually("refuse", func() error {
+		if _, err := c.nodes[0].s3.Put(t.Context(), "key", nil, blob.Condition{Absent: true}); err == nil || errors.Is(err, blob.ErrPrecondition) {
+			return fmt.Errorf("a node that is cut off answers %w", err)
+		}
+		return nil
+	})
+	c.waitBlobs(1, 2)
+	late := c.blobs(2)[0]
+	c.eventually("delete", func() error { return c.nodes[1].s3.Delete(t.Context(), "key") })
+	c.waitBlobs(0, 1, 2)
+	must(c.nodes[2].disk.Create(late, vfs.WriteCategoryUnspecified)).Close()
+	c.reconnect(0)
+	c.waitBlobs(0, c.all()...)
+}
+
 // A scarceFS has no free space while full is set.
 type scarceFS struct {
 	vfs.FS

@@ -3,11 +3,15 @@ package store
 import (
 	"fmt"
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/stet-run/stet/internal/base/monitor"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/s3"
 )
 
 var (
@@ -18,10 +22,10 @@ var (
 	sizeMetric    = monitor.New("stet_store_disk_bytes", "Size of the node's disk.")
 )
 
-// monitored adds the node's metrics to calls, and returns s3 with its requests counted.
-func (n *node) monitored(calls *http.ServeMux, s3 http.Handler) http.Handler {
+// monitored adds the node's metrics to calls, and returns objects with its requests and commits counted.
+func (n *node) monitored(calls *http.ServeMux, objects *s3.Server) http.Handler {
 	requests := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "stet_store_request_seconds", Help: "Time taken by S3 requests.",
+		Name: "stet_store_request_seconds", Help: "Time taken by S3 requests, and by the commits of streams.",
 	}, []string{"method", "code"})
 	monitor.Register(calls, requests, monitor.Reading(n.readMetrics))
 	monitor.RegisterHealth(calls, func() error {
@@ -30,7 +34,17 @@ func (n *node) monitored(calls *http.ServeMux, s3 http.Handler) http.Handler {
 		}
 		return nil
 	})
-	return promhttp.InstrumentHandlerDuration(requests, s3)
+	objects.Committed = func(status int, took time.Duration) {
+		requests.WithLabelValues("commit", strconv.Itoa(status)).Observe(took.Seconds())
+	}
+	timed := promhttp.InstrumentHandlerDuration(requests, objects)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Upgrade") == blob.StreamProtocol {
+			objects.ServeHTTP(w, r)
+		} else {
+			timed.ServeHTTP(w, r)
+		}
+	})
 }
 
 func (n *node) readMetrics(report monitor.Report) {

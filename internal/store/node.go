@@ -43,6 +43,7 @@ type node struct {
 
 	rosterMu sync.Mutex // held while a newer roster is adopted
 	roster   atomic.Pointer[roster.Roster]
+	seating  atomic.Pointer[seating]
 
 	// These are set before the node takes any call but hello and status.
 	witness *peer.Witness
@@ -95,7 +96,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), calls); err != nil {
 		return err
 	}
-	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), n.withSeats(n.withRecovery(objects))); err != nil {
+	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), n.withHints(n.withRecovery(objects))); err != nil {
 		return err
 	}
 	if err := n.findStore(); err != nil {

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -132,34 +131,45 @@ func (n *node) candidates(group int) ([]roster.NodeID, error) {
 	return nodes, nil
 }
 
-// withSeats tells S3 clients which groups this node holds, so that they can spare it the forwarding of others,
-// and how full the store is.
-func (n *node) withSeats(s3 http.Handler) http.Handler {
-	type hint struct {
-		of    *roster.Roster
-		seats []string
+// A seating is the node's [blob.Seat] in each group of a roster.
+type seating struct {
+	of    *roster.Roster
+	seats string
+}
+
+// Hints implements s3.Backend.
+func (n *node) Hints() (seats string, room blob.Room) {
+	s, r := n.seating.Load(), n.roster.Load()
+	if r == nil {
+		return "", blob.Ample
 	}
-	var last atomic.Pointer[hint]
-	last.Store(&hint{})
-	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		h := last.Load()
-		if r := n.roster.Load(); r != h.of {
-			seats := bytes.Repeat([]byte{blob.Forwards}, len(r.Placement))
-			for g := range seats {
-				if i := slices.Index(r.Holders(g), n.me.ID); i == 0 {
-					seats[g] = blob.Leads
-				} else if i > 0 {
-					seats[g] = blob.Follows
-				}
+	if s == nil || s.of != r {
+		seats := bytes.Repeat([]byte{blob.Forwards}, len(r.Placement))
+		for g := range seats {
+			if i := slices.Index(r.Holders(g), n.me.ID); i == 0 {
+				seats[g] = blob.Leads
+			} else if i > 0 {
+				seats[g] = blob.Follows
 			}
-			h = &hint{r, []string{string(seats)}}
-			last.Store(h)
 		}
-		w.Header()[blob.GroupsHeader] = h.seats
+		s = &seating{r, string(seats)}
+		n.seating.Store(s)
+	}
+	return s.seats, blob.Room(n.room.Load())
+}
+
+// withHints tells S3 clients which groups this node holds, so that they can spare it the forwarding of others,
+// and how full the store is.
+func (n *node) withHints(s3 http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		seats, room := n.Hints()
+		if seats != "" {
+			w.Header().Set(blob.GroupsHeader, seats)
+		}
 		if n.Upgraded() {
-			w.Header().Set(blob.BatchHeader, "1")
+			w.Header().Set(blob.StreamsHeader, "1")
 		}
-		w.Header().Set(blob.RoomHeader, strconv.Itoa(int(n.room.Load())))
+		w.Header().Set(blob.RoomHeader, strconv.Itoa(int(room)))
 		s3.ServeHTTP(w, req)
 	})
 }

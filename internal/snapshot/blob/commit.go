@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// MaxCarried is the size below which a pack, and a head, travel in a batch.
+// MaxCarried is the size below which a pack, and a head, travel in a commit stream.
 const MaxCarried = 1 << 20
 
 // MaxDrop is the most deletions that travel with one commit.
@@ -63,7 +63,7 @@ func CommitInTurn(ctx context.Context, s Store, c Commit) (etag string, _ error)
 }
 
 func (b *bucket) Group(key string) int {
-	if !b.batches.Load() {
+	if !b.streams.Load() {
 		return NoGroup
 	}
 	return GroupOf(*b.name+"/"+key, b.groups())
@@ -76,7 +76,7 @@ func (b *bucket) Commit(ctx context.Context, c Commit) (string, error) {
 		slices.ContainsFunc(keys[1:], func(key string) bool { return b.Group(key) != group }) {
 		return CommitInTurn(ctx, b, c)
 	}
-	etag, err := b.commitHedged(ctx, keys[0], newBatchEntry(c))
+	etag, err := b.commitHedged(ctx, keys[0], newEntry(c))
 	if errors.Is(err, ErrFull) {
 		b.room.refused()
 	}
@@ -88,7 +88,8 @@ func (b *bucket) Commit(ctx context.Context, c Commit) (string, error) {
 
 // commitHedged sends a commit to a second node if the first is slow, as one that has just died is.
 // The store answers a repetition as it did the first, for as long as the head stays.
-func (b *bucket) commitHedged(ctx context.Context, key string, entry BatchEntry) (string, error) {
+// The second joins no long queue: where there is one, the first is most likely in one too.
+func (b *bucket) commitHedged(ctx context.Context, key string, entry Entry) (string, error) {
 	if err := ctx.Err(); err != nil {
 		return "", Unsent(err)
 	}
@@ -97,8 +98,9 @@ func (b *bucket) commitHedged(ctx context.Context, key string, entry BatchEntry)
 	if !limited {
 		deadline = began.Add(time.Minute)
 	}
-	first, p := b.pick(key, nil), parcel{deadline, entry, results}
-	b.post(first, p)
+	first, p := b.pick(key, nil), parcel{entry: entry, deadline: deadline, result: results}
+	p.entry.MaxWait = deadline.Sub(began) / 2
+	first.post(p)
 	hedge := time.NewTimer(max(commitHedge, hedgeFactor*time.Duration(b.usualCommit.Load())))
 	defer hedge.Stop()
 	var failure error
@@ -118,7 +120,8 @@ func (b *bucket) commitHedged(ctx context.Context, key string, entry BatchEntry)
 		case <-hedge.C:
 			if len(b.endpoints) > 1 && b.hedges.Allow() {
 				waiting++
-				b.post(b.pick(key, first), p)
+				p.entry.MaxWait = commitHedge
+				b.pick(key, first).post(p)
 			}
 		case <-ctx.Done():
 			return "", ctx.Err()

@@ -29,7 +29,7 @@ const (
 // calls only when all are, until it answers a probe or a call.
 type endpoint struct {
 	url       string
-	outbox    outbox
+	streams   streams
 	client    *s3.Client
 	transport *http.Transport
 	router    *router
@@ -116,9 +116,12 @@ func (b *bucket) probe(e *endpoint) {
 // absentKey returns a key that is only ever read. A fixed one would send a whole fleet's probes to one group.
 func absentKey() string { return fmt.Sprint("probe/reachable-", rand.Uint32()) }
 
+// ailing reports whether a call's result casts doubt on its server. One that asks for fewer requests is well.
+func ailing(err error) bool { return !definite(err) && !slowDown(err) }
+
 func (e *endpoint) observe(err error) {
 	_, answered := errors.AsType[smithy.APIError](err)
-	failed := !definite(err)
+	failed := ailing(err)
 	if !e.suspect.Swap(failed) && failed && !answered {
 		e.transport.CloseIdleConnections()
 	}

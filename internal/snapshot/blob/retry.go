@@ -11,7 +11,7 @@ import (
 
 const (
 	attempts = 6
-	// attemptTime and slowestRate bound a first attempt. Each timeout doubles the bound, up to
+	// attemptTime and slowestRate bound a first attempt. Each timeout, and each refusal by a busy store, doubles the bound, up to
 	// mostStretch times, so that a slow store gets its time and a silent server is soon left.
 	attemptTime = 1500 * time.Millisecond
 	slowestRate = 4 << 20
@@ -75,10 +75,8 @@ func RetryOn(ctx context.Context, link Link, size int, call func(context.Context
 		case definite(last):
 			leave(Answered)
 			return done, nil
-		case limited.Err() != nil && ctx.Err() == nil:
+		case slowDown(last), ctx.Err() == nil && (limited.Err() != nil || errors.Is(last, context.DeadlineExceeded)):
 			stretch = min(2*stretch, mostStretch)
-			leave(Overloaded)
-		case slowDown(last):
 			leave(Overloaded)
 		default:
 			leave(Broken)

@@ -2,7 +2,6 @@ package blob
 
 import (
 	"context"
-	"strconv"
 	"sync"
 	"time"
 )
@@ -34,14 +33,10 @@ type roomNews struct {
 	heard, full time.Time
 }
 
-func (n *roomNews) hear(header string) {
-	room, err := strconv.Atoi(header)
-	if err != nil {
-		return
-	}
+func (n *roomNews) hear(room Room) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.room, n.heard = Room(room), time.Now()
+	n.room, n.heard = room, time.Now()
 }
 
 func (n *roomNews) refused() {

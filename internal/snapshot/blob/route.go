@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -41,15 +42,21 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 	}
 	resp, err := do(req)
 	if err == nil {
-		if seats, old := resp.Header.Get(GroupsHeader), r.seats.Load(); seats != "" && (old == nil || *old != seats) {
-			r.seats.Store(&seats)
+		r.hearSeats(resp.Header.Get(GroupsHeader))
+		if r.seats.Load() != nil && resp.Header.Get(StreamsHeader) != "" {
+			r.bucket.streams.Store(true)
 		}
-		if r.seats.Load() != nil && resp.Header.Get(BatchHeader) != "" {
-			r.bucket.batches.Store(true)
+		if room, err := strconv.Atoi(resp.Header.Get(RoomHeader)); err == nil {
+			r.bucket.room.hear(Room(room))
 		}
-		r.bucket.room.hear(resp.Header.Get(RoomHeader))
 	}
 	return resp, err
+}
+
+func (r *router) hearSeats(seats string) {
+	if old := r.seats.Load(); seats != "" && (old == nil || *old != seats) {
+		r.seats.Store(&seats)
+	}
 }
 
 // drainBytes is how much of an unwanted answer costs less to read than a new connection does to open.

@@ -39,7 +39,7 @@ type bucket struct {
 	usualWait   atomic.Int64 // for a read's answer to begin, in nanoseconds
 	usualCommit atomic.Int64 // likewise
 	room        roomNews
-	batches     atomic.Bool // the store has said that it takes them
+	streams     atomic.Bool // the store has said that it takes commit streams
 }
 
 // NewS3 returns the bucket that cfg names. It sends no request.

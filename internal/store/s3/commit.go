@@ -1,11 +1,15 @@
 package s3
 
 import (
+	"bufio"
 	"cmp"
+	"context"
 	"encoding/hex"
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -17,69 +21,140 @@ import (
 )
 
 const (
-	// commitMemory bounds the bodies of the batches in progress.
-	commitMemory = 256 << 20
-	// flushAfter is how long a commit's result may wait for those of others.
-	flushAfter = 20 * time.Millisecond
+	// packMemory bounds the commits with a pack that wait or are in progress, and headMemory the others.
+	packMemory, headMemory = 512 << 20, 64 << 20
+	// commitOverhead is about what a commit takes besides its frame.
+	commitOverhead = 8 << 10
 )
 
-// commit serves a batch of commits, which is Stet's own addition to S3. Each succeeds or fails alone.
-func (q *request) commit() error {
-	b, err := q.openBody(blob.MaxBatch)
+// A commitStream is one client's connection for commits, which are Stet's own addition to S3. Each succeeds or fails alone.
+type commitStream struct {
+	*request
+	conn    net.Conn
+	commits sync.WaitGroup
+
+	mu sync.Mutex // guards the rest
+	// outcomes wait for the write that is under way, if writing is set.
+	outcomes []byte
+	writing  bool
+	seats    string // as the client last heard them
+}
+
+func (q *request) streamCommits() error {
+	if q.r.Header.Get("Upgrade") != blob.StreamProtocol || q.r.ContentLength != 0 {
+		return invalid("commits need an upgrade to " + blob.StreamProtocol)
+	}
+	q.w.Header().Set("Connection", "Upgrade")
+	q.w.Header().Set("Upgrade", blob.StreamProtocol)
+	q.w.WriteHeader(http.StatusSwitchingProtocols)
+	conn, buffered, err := http.NewResponseController(q.w).Hijack()
 	if err != nil {
-		return err
+		return nil //nolint:nilerr // The client has gone.
 	}
-	if len(b.sums) == 0 {
-		return invalid("a batch needs a checksum")
-	}
-	if !q.memory.TryAcquire(b.size) {
-		return catalog.ErrBusy
-	}
-	defer q.memory.Release(b.size)
-	data, release := buffer.Get(b.size)
-	defer release()
-	if _, err := io.ReadFull(b, data); err != nil {
-		return err
-	}
-	batch, err := blob.DecodeBatch(data)
-	if err != nil {
-		return invalid(err.Error())
-	}
-	results := make(chan blob.Outcome, len(batch))
-	for i, c := range batch {
-		go func() { results <- q.land(i, c) }()
-	}
-	w, flush := q.output(), time.NewTimer(flushAfter)
-	defer flush.Stop()
-	for left := len(batch); left > 0; {
-		select {
-		case r := <-results:
-			left--
-			_, _ = w.Write(record.Encode(r)) // A client that has gone repeats its commits.
-		case <-flush.C:
-			_ = http.NewResponseController(q.w).Flush()
-			flush.Reset(flushAfter)
-		}
+	q.leave() // Its commits are counted, each by itself.
+	s := &commitStream{request: q, conn: conn}
+	defer s.commits.Wait()
+	ctx, cancel := context.WithCancel(q.ctx)
+	defer cancel()
+	q.ctx = ctx
+	context.AfterFunc(ctx, func() { conn.Close() })
+	for err == nil { // A client repeats what a broken stream leaves unanswered.
+		err = s.receive(buffered.Reader)
 	}
 	return nil
 }
 
-func (q *request) land(index int, in blob.BatchEntry) blob.Outcome {
-	c, err := q.command(in)
-	if err == nil {
-		err = q.backend.Land(q.ctx, c, in.Pack)
+// receive reads one frame, and begins or refuses its commit. It never waits for another, so that a head passes the packs before it.
+func (s *commitStream) receive(r *bufio.Reader) error {
+	var raw [blob.FrameHeaderSize]byte
+	_ = s.conn.SetReadDeadline(time.Now().Add(2 * blob.StreamIdle))
+	if _, err := io.ReadFull(r, raw[:]); err != nil {
+		return err
 	}
-	out := blob.Outcome{Index: index, Unsent: errors.Is(err, blob.ErrUnsent)}
+	h, err := blob.ParseFrameHeader(raw)
 	if err != nil {
-		api := q.translate(err)
-		out.Code, out.Message = api.Code, api.Message
-	} else if c.Swap != nil {
-		out.ETag = quote(c.Swap.Object.ETag)
+		return err
 	}
-	return out
+	memory, weight := s.packMemory, buffer.Room(h.Size())+commitOverhead
+	if h.PackSize == 0 {
+		memory = s.headMemory
+	}
+	if !memory.TryAcquire(weight) {
+		s.answer(h.ID, "", blob.Unsent(catalog.ErrBusy))
+		_, err := r.Discard(int(h.Size()))
+		return err
+	}
+	body, release := buffer.Get(h.Size())
+	done := func() {
+		release()
+		memory.Release(weight)
+	}
+	var entry blob.Entry
+	if _, err = io.ReadFull(r, body); err == nil {
+		entry, err = h.Decode(body)
+	}
+	if err != nil {
+		done()
+		return err
+	}
+	s.commits.Go(func() {
+		began := time.Now()
+		etag, err := s.land(entry)
+		done()
+		s.Committed(s.answer(h.ID, etag, err), time.Since(began))
+	})
+	return nil
 }
 
-func (q *request) command(in blob.BatchEntry) (c catalog.Command, err error) {
+func (s *commitStream) land(in blob.Entry) (etag string, _ error) {
+	if !in.Urgent() {
+		leave, err := s.commitTurns.enter(s.ctx, in.MaxWait)
+		if err != nil {
+			return "", blob.Unsent(err)
+		}
+		defer leave()
+	}
+	c, err := s.command(in)
+	if err == nil {
+		err = s.backend.Land(s.ctx, c, in.Pack)
+	}
+	if err != nil || c.Swap == nil {
+		return "", err
+	}
+	return quote(c.Swap.Object.ETag), nil
+}
+
+// answer sends a commit's outcome, with any others that gather meanwhile, and returns the status that a request would have had.
+func (s *commitStream) answer(id uint32, etag string, err error) (status int) {
+	out, status := blob.Outcome{ID: id, ETag: etag, Unsent: errors.Is(err, blob.ErrUnsent)}, http.StatusOK
+	if err != nil {
+		api := s.translate(err)
+		out.Code, out.Message, status = api.Code, api.Message, api.status
+	}
+	seats, room := s.backend.Hints()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if out.Room = room; seats != s.seats {
+		out.Seats, s.seats = seats, seats
+	}
+	if s.outcomes = append(s.outcomes, record.Encode(out)...); s.writing {
+		return status
+	}
+	for s.writing = true; len(s.outcomes) > 0; {
+		outcomes := s.outcomes
+		s.outcomes = nil
+		s.mu.Unlock()
+		_ = s.conn.SetWriteDeadline(time.Now().Add(stallTime))
+		if _, err := s.conn.Write(outcomes); err != nil {
+			s.conn.Close()
+		}
+		s.mu.Lock()
+	}
+	s.writing = false
+	return status
+}
+
+func (q *request) command(in blob.Entry) (c catalog.Command, err error) {
 	key := func(name string) string {
 		if err = cmp.Or(err, checkName(name)); name == "" {
 			err = invalid("a key is empty")

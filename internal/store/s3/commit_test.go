@@ -1,52 +1,131 @@
 package s3
 
 import (
-	"encoding/base64"
-	"encoding/binary"
-	"hash/crc32"
-	"net/http"
-	"strings"
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
-	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/sigv4"
 )
 
-func checksummed(body string) string {
-	return "X-Amz-Checksum-Crc32c: " + base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.Checksum([]byte(body), castagnoli)))
+func framesOf(entries ...blob.Entry) (frames []byte) {
+	for id, e := range entries {
+		frames = append(frames, slices.Concat(e.Frame(uint32(id))...)...)
+	}
+	return frames
 }
 
-var sampleBatch = string(record.Encode([]blob.BatchEntry{
-	{Key: "head", Data: []byte("x"), Size: 1, PackKey: "pack", PackSize: 4},
-	{Key: "no\x00key"},
-	{Drop: []string{"old"}},
-})) + "data"
+// An answerConn keeps what a stream answers.
+type answerConn struct {
+	net.Conn
+	answers bytes.Buffer
+}
 
-func TestABadCommitFailsAloneAndABadBatchWhole(t *testing.T) {
-	for _, c := range []struct {
-		headers, body  string
-		status, landed int
-		want           string
-	}{
-		{checksummed(sampleBatch), sampleBatch, http.StatusOK, 2, "InvalidArgument"},
-		{checksummed(sampleBatch), strings.Replace(sampleBatch, "data", "dada", 1), http.StatusBadRequest, 0, "BadDigest"},
-		{"", sampleBatch, http.StatusBadRequest, 0, "checksum"},
-		{checksummed(sampleBatch + "x"), sampleBatch + "x", http.StatusBadRequest, 0, "malformed"},
+func (c *answerConn) Write(p []byte) (int, error)    { return c.answers.Write(p) }
+func (*answerConn) SetReadDeadline(time.Time) error  { return nil }
+func (*answerConn) SetWriteDeadline(time.Time) error { return nil }
+
+// stream serves frames, and returns their outcomes by ID and why it read no more.
+func stream(s *Server, frames []byte) (outcomes map[uint32]blob.Outcome, end error) {
+	conn := &answerConn{}
+	c := &commitStream{request: &request{Server: s, ctx: context.Background(), bucket: "stet", r: httptest.NewRequest("POST", "/", nil)}, conn: conn}
+	for r := bufio.NewReader(bytes.NewReader(frames)); end == nil; {
+		end = c.receive(r)
+	}
+	c.commits.Wait()
+	outcomes = map[uint32]blob.Outcome{}
+	for answers, o := cbor.NewDecoder(&conn.answers), (blob.Outcome{}); answers.Decode(&o) == nil; o = (blob.Outcome{}) {
+		outcomes[o.ID] = o
+	}
+	return outcomes, end
+}
+
+var (
+	withPack     = blob.Entry{Key: "head", Data: []byte("x"), Size: 1, PackKey: "pack", Pack: []byte("data")}
+	sampleFrames = framesOf(blob.Entry{Key: "no\x00key"}, blob.Entry{Drop: []string{"old"}}, withPack)
+)
+
+func TestABadCommitFailsAloneAndADamagedFrameEndsTheStream(t *testing.T) {
+	s, backend := newServer()
+	got, end := stream(s, sampleFrames)
+	if !errors.Is(end, io.EOF) || len(backend.done) != 2 || got[0].Code != "InvalidArgument" || got[1].Code != "" || got[2].ETag == "" || got[2].Room != blob.Short {
+		t.Errorf("%d commits landed, with the outcomes %v, until %v", len(backend.done), got, end)
+	}
+	for name, frames := range map[string][]byte{
+		"damaged":   bytes.Replace(framesOf(withPack), []byte("data"), []byte("dada"), 1),
+		"cut short": bytes.TrimSuffix(framesOf(withPack), []byte("a")),
+		"too large": framesOf(blob.Entry{Key: "head", PackKey: "pack", Pack: make([]byte, blob.MaxFrame)}),
 	} {
 		s, backend := newServer()
-		if w := exchange(s, "POST /stet?commit", c.headers, c.body); w.Code != c.status || len(backend.done) != c.landed || !strings.Contains(w.Body.String(), c.want) {
-			t.Errorf("%q: %d commits landed, and the answer is %d %q", c.body, len(backend.done), w.Code, w.Body)
+		if got, end := stream(s, frames); errors.Is(end, io.EOF) || len(got)+len(backend.done) > 0 {
+			t.Errorf("%s: %d commits landed, with the outcomes %v, until %v", name, len(backend.done), got, end)
 		}
 	}
 }
 
-func FuzzBatch(f *testing.F) {
-	f.Add(sampleBatch)
-	f.Fuzz(func(t *testing.T, body string) {
+func TestANodeWithoutTurnsOrMemoryRefusesPacksUnsentAndTakesHeads(t *testing.T) {
+	for name, exhaust := range map[string]func(*Server){
+		"turns": func(s *Server) {
+			for s.commitTurns.turns.TryAcquire(1) {
+			}
+		},
+		"memory": func(s *Server) { s.packMemory.TryAcquire(packMemory) },
+	} {
 		s, backend := newServer()
-		if w := exchange(s, "POST /stet?commit", checksummed(body), body); w.Code >= http.StatusInternalServerError || w.Code != http.StatusOK && len(backend.done) > 0 {
-			t.Fatalf("%d commits landed, and the answer is %d %q", len(backend.done), w.Code, w.Body)
+		exhaust(s)
+		got, _ := stream(s, framesOf(withPack, blob.Entry{Key: "other", Data: []byte("x"), Size: 1}))
+		if got[0].Code != "SlowDown" || !got[0].Unsent || got[1].ETag == "" || len(backend.done) != 1 {
+			t.Errorf("no %s: %d commits landed, with the outcomes %v", name, len(backend.done), got)
 		}
+	}
+}
+
+// A stuckBackend holds every commit until so many have begun.
+type stuckBackend struct {
+	recorder
+	left *atomic.Int64
+	all  chan struct{}
+}
+
+func (b stuckBackend) Land(context.Context, catalog.Command, []byte) error {
+	if b.left.Add(-1) == 0 {
+		close(b.all)
+	}
+	<-b.all
+	return nil
+}
+
+func TestCommitsThatAreStuckKeepNoOthersOut(t *testing.T) {
+	backend, patient := stuckBackend{left: new(atomic.Int64), all: make(chan struct{})}, withPack
+	backend.left.Store(mostTurns + 1)
+	patient.MaxWait = time.Hour
+	s := NewServer(backend, sigv4.Key{}, "stet", slog.New(slog.DiscardHandler))
+	got, _ := stream(s, framesOf(slices.Repeat([]blob.Entry{patient}, mostTurns+1)...))
+	for id := range uint32(mostTurns + 1) {
+		if got[id].ETag == "" {
+			t.Fatalf("commit %d: %v", id, got[id])
+		}
+	}
+}
+
+func FuzzCommitStream(f *testing.F) {
+	f.Add(sampleFrames)
+	f.Fuzz(func(t *testing.T, frames []byte) {
+		s, backend := newServer()
+		stream(s, frames[:min(len(frames), maxKeys*blob.FrameHeaderSize)])
 		for range len(backend.done) {
 			if c := <-backend.done; len(c.Keys()) == 0 {
 				t.Fatal("a commit has no key")

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/sigv4"
 )
@@ -46,22 +47,33 @@ type Backend interface {
 	Land(ctx context.Context, c catalog.Command, pack []byte) error
 	// Read writes n bytes of an object that Get returned, from off on.
 	Read(ctx context.Context, key string, o catalog.Object, off, n int64, w io.Writer) error
+	// Hints returns what [blob.GroupsHeader] and [blob.RoomHeader] tell.
+	Hints() (seats string, room blob.Room)
 }
 
 // A Server is the HTTP handler.
 type Server struct {
+	// Committed hears of each commit of a stream: the status that a request would have had, and its time.
+	Committed func(status int, took time.Duration)
+
 	backend Backend
 	key     sigv4.Key
 	bucket  string
 	log     *slog.Logger
 	slots   chan struct{}
-	memory  *semaphore.Weighted // for batches of commits
-	buckets sync.Map            // names known to exist; a bucket is never deleted
+	buckets sync.Map // names known to exist; a bucket is never deleted
+
+	// Packs wait for admission. Reads, and swaps of heads and leases, do not.
+	commitTurns, putTurns  admission
+	packMemory, headMemory *semaphore.Weighted
 }
 
 // NewServer returns a server in which the given bucket always exists.
 func NewServer(backend Backend, key sigv4.Key, bucket string, log *slog.Logger) *Server {
-	s := &Server{backend: backend, key: key, bucket: bucket, log: log, slots: make(chan struct{}, maxRequests), memory: semaphore.NewWeighted(commitMemory)}
+	s := &Server{
+		Committed: func(int, time.Duration) {}, backend: backend, key: key, bucket: bucket, log: log, slots: make(chan struct{}, maxRequests),
+		commitTurns: newAdmission(), putTurns: newAdmission(), packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
+	}
 	s.buckets.Store(bucket, true)
 	return s
 }
@@ -75,7 +87,8 @@ type request struct {
 	query        url.Values
 	sig          *sigv4.Signature
 	bucket, name string
-	reading      bool // the body has been asked for
+	reading      bool   // the body has been asked for
+	leave        func() // frees its slot
 }
 
 func (q *request) objectKey() string { return catalog.ObjectKey(q.bucket, q.name) }
@@ -96,7 +109,8 @@ func (q *request) serve() (err error) {
 	}
 	select {
 	case q.slots <- struct{}{}:
-		defer func() { <-q.slots }()
+		q.leave = sync.OnceFunc(func() { <-q.slots })
+		defer q.leave()
 	default:
 		return catalog.ErrBusy
 	}
@@ -170,7 +184,7 @@ var (
 		{bucket, http.MethodHead, "", nil, func(*request) error { return nil }},
 		{bucket, http.MethodPut, "", nil, (*request).createBucket},
 		{bucket, http.MethodPost, "delete", nil, (*request).deleteObjects},
-		{bucket, http.MethodPost, "commit", nil, (*request).commit},
+		{bucket, http.MethodPost, "commit", nil, (*request).streamCommits},
 		{service, http.MethodGet, "", nil, (*request).listBuckets},
 	}
 

@@ -19,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/sigv4"
 )
@@ -166,5 +167,7 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+func (recorder) Hints() (string, blob.Room) { return "L", blob.Short }
 
 func (r recorder) Land(ctx context.Context, c catalog.Command, _ []byte) error { return r.Do(ctx, c) }

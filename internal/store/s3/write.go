@@ -45,6 +45,13 @@ func (q *request) put(c catalog.Command) error {
 	if err != nil {
 		return err
 	}
+	if c.Condition == (catalog.Condition{}) {
+		leave, err := q.putTurns.enter(q.ctx, putWait)
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
 	var r io.Reader = b
 	sum := b.sums["Content-Md5"]
 	if sum == nil && b.size <= maxHashed {
