@@ -14,7 +14,7 @@
 //	fleet --admin admin.yaml --actors 16 --memory 1024 --files 1024 deaths 10 WORKER COMMAND...
 //
 // Starts runs the reference worker, or so many of its agents, all at once. It measures their first saves, and then their ages.
-// With --memory over 200, all have that size and --files.
+// With --pace, it runs one agent of each language instead, with --memory and --files.
 //
 //	fleet --admin admin.yaml --actors 75 starts WORKER LANGUAGE...
 //
@@ -71,6 +71,7 @@ var (
 	period    = pflag.Duration("period", 15*time.Second, "load: for how long; emulate, scale: the time between reports")
 	label     = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
 	calm      = pflag.Duration("calm", 30*time.Second, "calm, drain, scale: how long to watch a fleet that is left alone")
+	soloPace  = pflag.String("pace", "", "starts: idle, typical or hot")
 	doomed    = pflag.StringSlice("doomed", nil, "drain: the `workers` that you will kill")
 )
 

@@ -15,8 +15,13 @@ func starts(ctx context.Context, f bench.Fleet, worker string, names []string) (
 		}
 	}
 	group, err := bench.Reference(languages, *actors)
-	if *memory > 200 {
-		group, err = bench.Node(languages, *actors, bench.Size{MemoryMiB: *memory, FilesMiB: *files})
+	if *soloPace != "" {
+		var solos []bench.Group
+		solos, err = bench.Solo(languages, []string{*soloPace}, bench.Size{MemoryMiB: *memory, FilesMiB: *files})
+		group.Members = nil
+		for _, solo := range solos {
+			group.Members = append(group.Members, solo.Members...)
+		}
 	}
 	if err != nil {
 		return nil, err
