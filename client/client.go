@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -95,7 +96,10 @@ func (c *Client) retry(ctx context.Context, try func() error) error {
 	})
 }
 
-func isTimeout(err error) bool { return errors.Is(err, context.DeadlineExceeded) }
+func isTimeout(err error) bool {
+	e, ok := errors.AsType[net.Error](err)
+	return ok && e.Timeout()
+}
 
 // identified gives a request its id, if it has a field for one that is not set, so that it is safe to repeat.
 func identified[Req any](req *Req) *Req {
@@ -106,17 +110,10 @@ func identified[Req any](req *Req) *Req {
 	return req
 }
 
-// attempt makes one try at a call that began at that time.
-func attempt[Req any](req *Req, began time.Time) *connect.Request[Req] {
-	r := connect.NewRequest(req)
-	rpc.SetBegan(r.Header(), began)
-	return r
-}
-
 func call[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (res *Res, err error) {
-	req, began := identified(req), time.Now()
+	ctx, req = rpc.WithBegan(ctx), identified(req)
 	err = c.retry(ctx, func() error {
-		r, err := method(ctx, attempt(req, began))
+		r, err := method(ctx, connect.NewRequest(req))
 		if err == nil {
 			res = r.Msg
 		}
@@ -140,9 +137,7 @@ func (c *Client) Checkpoint(ctx context.Context, name, label string) (uint64, er
 
 // Save is [Client.Checkpoint], and also returns the epoch. It fails with [connect.CodeAborted] if the actor was rolled back meanwhile.
 func (c *Client) Save(ctx context.Context, name, label string) (*v1.CheckpointResponse, error) {
-	return lossless(ctx, c, &v1.LossesRequest{Name: name}, true, func() (*v1.CheckpointResponse, error) {
-		return call(ctx, c, c.api.Checkpoint, &v1.CheckpointRequest{Name: name, Label: label})
-	})
+	return call(ctx, c, c.api.Checkpoint, &v1.CheckpointRequest{Name: name, Label: label})
 }
 
 // Remove ends an actor and frees its storage.
@@ -153,17 +148,13 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 
 // Move hands an actor to node, or to any other worker if node is empty.
 func (c *Client) Move(ctx context.Context, name, node string) (*v1.Actor, error) {
-	res, err := lossless(ctx, c, &v1.LossesRequest{Name: name}, false, func() (*v1.MoveResponse, error) {
-		return call(ctx, c, c.api.Move, &v1.MoveRequest{Name: name, Node: node})
-	})
+	res, err := call(ctx, c, c.api.Move, &v1.MoveRequest{Name: name, Node: node})
 	return res.GetActor(), err
 }
 
 // Suspend saves an actor and stops it.
 func (c *Client) Suspend(ctx context.Context, name string) (*v1.Actor, error) {
-	res, err := lossless(ctx, c, &v1.LossesRequest{Name: name}, false, func() (*v1.SuspendResponse, error) {
-		return call(ctx, c, c.api.Suspend, &v1.SuspendRequest{Name: name})
-	})
+	res, err := call(ctx, c, c.api.Suspend, &v1.SuspendRequest{Name: name})
 	return res.GetActor(), err
 }
 
@@ -205,14 +196,9 @@ func (c *Client) Drain(ctx context.Context, nodes []string, progress func(*v1.Dr
 
 // DrainWith is [Client.Drain] with all the options. The last message to progress names what was lost.
 func (c *Client) DrainWith(ctx context.Context, req *v1.DrainRequest, progress func(*v1.DrainResponse)) error {
-	_, err := lossless(ctx, c, &v1.LossesRequest{Nodes: req.Nodes}, false, func() (struct{}, error) { return struct{}{}, c.drain(ctx, req, progress) })
-	return err
-}
-
-func (c *Client) drain(ctx context.Context, req *v1.DrainRequest, progress func(*v1.DrainResponse)) error {
-	req, began := identified(proto.CloneOf(req)), time.Now()
+	ctx, req = rpc.WithBegan(ctx), identified(proto.CloneOf(req))
 	return c.retry(ctx, func() error {
-		stream, err := c.api.Drain(ctx, attempt(req, began))
+		stream, err := c.api.Drain(ctx, connect.NewRequest(req))
 		if err != nil {
 			return err
 		}

@@ -16,12 +16,7 @@ func (c *Client) Update(ctx context.Context, req *v1.UpdateRequest) (*v1.Actor, 
 
 // ForkWith is [Client.Fork] with all the options.
 func (c *Client) ForkWith(ctx context.Context, req *v1.ForkRequest) (*v1.Actor, error) {
-	fork := func() (*v1.ForkResponse, error) { return call(ctx, c, c.api.Fork, req) }
-	if req.Name == "" || req.Generation != 0 { // It copies a state that is saved already.
-		res, err := fork()
-		return res.GetActor(), err
-	}
-	res, err := lossless(ctx, c, &v1.LossesRequest{Name: req.Name}, true, fork)
+	res, err := call(ctx, c, c.api.Fork, req)
 	return res.GetActor(), err
 }
 

@@ -55,6 +55,8 @@ type Head struct {
 	RollbackID uint64 `json:"rollback_id,omitempty,string"`
 	// Losses are the last few times that it went back, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
+	// Ran adds up for how long its instances had run at their last commits, each by its own monotonic clock.
+	Ran time.Duration `json:"ran,omitempty"`
 	// Undo is set during a rollback, and for a while after it.
 	Undo *Undo `json:"undo,omitempty"`
 	// Needs is what the newest generation needs of a host's processor.

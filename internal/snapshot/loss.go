@@ -18,6 +18,8 @@ type Loss struct {
 	CutAt      time.Time `json:"cut_at,omitzero"`
 	// At is when that was decided.
 	At time.Time `json:"at"`
+	// Ran is what the head's Ran was then.
+	Ran time.Duration `json:"ran,omitempty"`
 }
 
 // Requested reports whether a user's rollback is the cause.
@@ -27,8 +29,11 @@ func (l Loss) Requested() bool { return l.Node == "" }
 func (h Head) Loss() Loss { return h.lossTo(h.Latest()) }
 
 func (h Head) lossTo(k Kept) Loss {
-	return Loss{Epoch: h.Epoch, Node: h.Owner.Node, Generation: k.Generation, CutAt: k.CutAt, At: time.Now()}
+	return Loss{Epoch: h.Epoch, Node: h.Owner.Node, Generation: k.Generation, CutAt: k.CutAt, At: time.Now(), Ran: h.Ran}
 }
+
+// RanSince returns a time that has passed since a loss at least, whatever the machines' clocks say.
+func (h Head) RanSince(l Loss) time.Duration { return h.Ran - l.Ran }
 
 // lose records that the present epoch ends and the actor goes back to k.
 // An owner that finds the actor abandoned and never commits adds nothing to what was lost,

@@ -22,6 +22,8 @@ type Writer struct {
 	id     string
 	epoch  uint64
 	prefix string // of this writer's keys
+	// zero is when the head's Ran would have been 0, had this writer run all along.
+	zero   time.Time
 	serial atomic.Uint64
 	// portable has it write the first format, for data that workers of any release may be given.
 	portable bool
@@ -63,7 +65,7 @@ func (r *Repo) NewWriter(ctx context.Context, h Head) (*Writer, *Generation, err
 	base.State = nil
 	prefix := fmt.Sprintf("%s%d-%s-", dataPrefix(h.ID), h.Epoch, NewID()[:12])
 	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
-	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, head: cur, base: &base, ledger: ledger}, g, nil
+	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger}, g, nil
 }
 
 // Reclaim swaps the head of an instance that is still alive on node to.Node over to
@@ -140,7 +142,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 		if short {
 			h.shed(time.Now(), opts.Hold)
 		}
-		h.Needs = m.Needs
+		h.Needs, h.Ran = m.Needs, time.Since(w.zero)
 		switch {
 		case opts.ExitCode != nil:
 			h.Owner, h.State, h.ExitCode = Owner{}, Exited, *opts.ExitCode

@@ -3,6 +3,7 @@ package clustertest
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/pki"
 )
@@ -108,26 +110,87 @@ func TestADrainTellsOfALossAlthoughTheActorHasNowhereToRun(t *testing.T) {
 }
 
 // The requests are held up on their way, as by a controller that is cut off, until the failover is over.
+// Some callers tell how long they have been trying, and some do not.
 func TestACallFailsAlthoughItArrivesAfterTheLoss(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 2)
-	c.counting("w1", 3)
-	var held atomic.Bool
-	slow := must(client.New(client.Config{Controllers: []string{c.relay(c.controllers[0], &held)}, Identity: c.issue(pki.Admin, "admin").PEM()}))(t)
-	defer slow.Close()
-	must(slow.Inspect(c.ctx, "w1-0"))(t)
-	c.nodes["w1"].isolated.Store(true)
-	held.Store(true)
-	results := []func() error{
-		background(func() error { return errOf(slow.Checkpoint(c.ctx, "w1-0", "")) }),
-		background(func() error { return errOf(slow.Suspend(c.ctx, "w1-1")) }),
-		background(func() error { return slow.Drain(c.ctx, []string{"w1"}, nil) }),
+	for _, to := range []string{"the leader", "a follower", "a later leader"} {
+		t.Run(to, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 3)
+			urls := c.counting("w1", 5)
+			_, leader := c.states()
+			index := int(leader[1]-'1'+map[string]byte{"a follower": 1, "a later leader": 2}[to]) % 3
+			var held atomic.Bool
+			address := c.relay(c.controllers[index], &held)
+			connectSlowly := func() *client.Client {
+				slow := must(client.New(client.Config{Controllers: []string{address}, Identity: c.issue(pki.Admin, "admin").PEM()}))(t)
+				t.Cleanup(slow.Close)
+				return slow
+			}
+			slow, unconnected := connectSlowly(), connectSlowly()
+			must(slow.Inspect(c.ctx, "w1-0"))(t)
+			plain := c.plainClient(address, false)
+			must(plain.Inspect(c.ctx, connect.NewRequest(&v1.InspectRequest{Name: "w1-0"})))(t)
+			save := func(api stetv1connect.StetServiceClient, name string) error {
+				return errOf(api.Checkpoint(c.ctx, connect.NewRequest(&v1.CheckpointRequest{Name: name})))
+			}
+
+			c.nodes["w1"].isolated.Store(true)
+			held.Store(true)
+			results := []func() error{
+				background(func() error { return errOf(slow.Checkpoint(c.ctx, "w1-0", "")) }),
+				background(func() error { return errOf(slow.Suspend(c.ctx, "w1-1")) }),
+				background(func() error { return slow.Drain(c.ctx, []string{"w1"}, nil) }),
+				background(func() error { return errOf(unconnected.Checkpoint(c.ctx, "w1-2", "")) }),
+				background(func() error { return save(plain, "w1-3") }),
+				background(func() error { return save(c.plainClient(address, true), "w1-4") }),
+			}
+			for name := range urls {
+				c.eventually("it runs again", func() bool { a := c.inspect(name); return a.Epoch > 1 && a.State == "running" })
+				must(c.Move(c.ctx, name, ""))(t) // Its successor can no longer date the loss.
+			}
+			if to == "a later leader" {
+				c.kill(leader)
+				c.eventually("another leads", func() bool { _, next := c.states(); return next != "" && next != leader })
+			}
+			held.Store(false)
+			for _, result := range results {
+				refused(t, result(), connect.CodeAborted, "lost its instance on w1")
+			}
+			check(t, save(plain, "w1-3"))
+			must(slow.Checkpoint(c.ctx, "w1-0", ""))(t)
+		})
 	}
-	c.eventually("all run again", func() bool {
-		return len(c.nodes["w2"].host.all()) == 3 && c.inspect("w1-0").State+c.inspect("w1-1").State == "runningrunning"
-	})
-	held.Store(false)
-	for _, result := range results {
-		refused(t, result(), connect.CodeAborted, "lost its instance on w1")
+}
+
+// A request can have been on its way for as long as its connection has been idle.
+func TestAnIdleConnectionHearsOfALossOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2)
+	c.counting("w1", 1)
+	req := &v1.CheckpointRequest{Name: "w1-0"}
+	var plain []stetv1connect.StetServiceClient
+	var timed []*client.Client
+	for i, address := range c.controllers {
+		plain = append(plain, c.plainClient(address, i > 0))
+		must(plain[i].Checkpoint(c.ctx, connect.NewRequest(req)))(t)
+		timed = append(timed, must(client.New(client.Config{Controllers: []string{address}, Identity: c.issue(pki.Admin, "admin").PEM()}))(t))
+		defer timed[i].Close()
+		must(timed[i].Save(c.ctx, req.Name, ""))(t)
 	}
+	c.kill("w1")
+	c.eventually("it runs again", func() bool { a := c.inspect(req.Name); return a.Node == "w2" && a.State == "running" })
+	for i := range c.controllers {
+		must(timed[i].Save(c.ctx, req.Name, ""))(t)
+		check(t, timed[i].Drain(c.ctx, []string{"w1"}, nil))
+		refused(t, errOf(plain[i].Checkpoint(c.ctx, connect.NewRequest(req))), connect.CodeAborted, "lost its instance on w1")
+		c.eventually("a new connection hears nothing", func() bool { return errOf(plain[i].Checkpoint(c.ctx, connect.NewRequest(req))) == nil })
+	}
+}
+
+// plainClient returns a caller that sends each request once, and no header of Stet's.
+func (c *cluster) plainClient(address string, http2 bool) stetv1connect.StetServiceClient {
+	transport := &http.Transport{TLSClientConfig: c.issue(pki.Admin, "admin").ClientTLS(pki.Controller), ForceAttemptHTTP2: http2}
+	c.t.Cleanup(transport.CloseIdleConnections)
+	return stetv1connect.NewStetServiceClient(&http.Client{Transport: transport}, "https://"+address)
 }

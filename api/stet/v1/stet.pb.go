@@ -2565,103 +2565,6 @@ func (x *RollbackResponse) GetActor() *Actor {
 	return nil
 }
 
-type LossesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Without a name: the workers whose actors' losses of the last minute are asked for.
-	Nodes         []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LossesRequest) Reset() {
-	*x = LossesRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LossesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LossesRequest) ProtoMessage() {}
-
-func (x *LossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LossesRequest.ProtoReflect.Descriptor instead.
-func (*LossesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *LossesRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *LossesRequest) GetNodes() []string {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
-type LossesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Losses        []*LossesResponse_Loss `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LossesResponse) Reset() {
-	*x = LossesResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LossesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LossesResponse) ProtoMessage() {}
-
-func (x *LossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LossesResponse.ProtoReflect.Descriptor instead.
-func (*LossesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *LossesResponse) GetLosses() []*LossesResponse_Loss {
-	if x != nil {
-		return x.Losses
-	}
-	return nil
-}
-
 type HistoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2671,7 +2574,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2586,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[37]
+	mi := &file_stet_v1_stet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2599,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HistoryRequest) GetName() string {
@@ -2717,7 +2620,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2632,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[38]
+	mi := &file_stet_v1_stet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2645,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Generation) GetGeneration() uint64 {
@@ -2776,7 +2679,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2691,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[39]
+	mi := &file_stet_v1_stet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2704,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HistoryResponse) GetGenerations() []*Generation {
@@ -2820,7 +2723,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2735,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[40]
+	mi := &file_stet_v1_stet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2748,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckRequest) GetName() string {
@@ -2867,7 +2770,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2782,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[41]
+	mi := &file_stet_v1_stet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2795,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckResponse) GetGenerations() uint64 {
@@ -2937,7 +2840,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +2852,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[42]
+	mi := &file_stet_v1_stet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +2865,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Node) GetName() string {
@@ -3029,7 +2932,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +2944,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[43]
+	mi := &file_stet_v1_stet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +2957,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{41}
 }
 
 type ListNodesResponse struct {
@@ -3066,7 +2969,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +2981,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[44]
+	mi := &file_stet_v1_stet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +2994,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3117,7 +3020,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3032,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[45]
+	mi := &file_stet_v1_stet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3045,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DrainRequest) GetNodes() []string {
@@ -3200,7 +3103,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3115,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[46]
+	mi := &file_stet_v1_stet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3128,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DrainResponse) GetRemaining() uint32 {
@@ -3280,7 +3183,7 @@ type UncordonRequest struct {
 
 func (x *UncordonRequest) Reset() {
 	*x = UncordonRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3195,7 @@ func (x *UncordonRequest) String() string {
 func (*UncordonRequest) ProtoMessage() {}
 
 func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[47]
+	mi := &file_stet_v1_stet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3208,7 @@ func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonRequest.ProtoReflect.Descriptor instead.
 func (*UncordonRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *UncordonRequest) GetNodes() []string {
@@ -3330,7 +3233,7 @@ type UncordonResponse struct {
 
 func (x *UncordonResponse) Reset() {
 	*x = UncordonResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3245,7 @@ func (x *UncordonResponse) String() string {
 func (*UncordonResponse) ProtoMessage() {}
 
 func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[48]
+	mi := &file_stet_v1_stet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3258,7 @@ func (x *UncordonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonResponse.ProtoReflect.Descriptor instead.
 func (*UncordonResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{46}
 }
 
 type RemoveNodeRequest struct {
@@ -3368,7 +3271,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3283,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3296,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3418,7 +3321,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3333,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3346,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
 }
 
 type ScrubNodeRequest struct {
@@ -3455,7 +3358,7 @@ type ScrubNodeRequest struct {
 
 func (x *ScrubNodeRequest) Reset() {
 	*x = ScrubNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3370,7 @@ func (x *ScrubNodeRequest) String() string {
 func (*ScrubNodeRequest) ProtoMessage() {}
 
 func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3383,7 @@ func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
 func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ScrubNodeRequest) GetName() string {
@@ -3500,7 +3403,7 @@ type ScrubNodeResponse struct {
 
 func (x *ScrubNodeResponse) Reset() {
 	*x = ScrubNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3415,7 @@ func (x *ScrubNodeResponse) String() string {
 func (*ScrubNodeResponse) ProtoMessage() {}
 
 func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3428,7 @@ func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
 func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ScrubNodeResponse) GetDamaged() uint64 {
@@ -3544,7 +3447,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3459,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3472,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HaltRequest) GetRequestId() string {
@@ -3589,7 +3492,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3504,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3517,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -3633,7 +3536,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3548,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3561,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WakeRequest) GetRequestId() string {
@@ -3678,7 +3581,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +3593,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +3606,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -3725,7 +3628,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3640,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3653,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Token) GetId() string {
@@ -3794,7 +3697,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3709,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3722,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -3854,7 +3757,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3769,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +3782,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -3906,7 +3809,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +3821,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +3834,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -3950,7 +3853,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +3865,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +3878,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3994,7 +3897,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +3909,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[62]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +3922,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -4037,7 +3940,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +3952,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[63]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,69 +3965,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
-}
-
-type LossesResponse_Loss struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Age   *durationpb.Duration   `protobuf:"bytes,1,opt,name=age,proto3" json:"age,omitempty"`
-	// Names the actor, and says how far it went back.
-	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
-	// A call of Rollback is the cause.
-	Requested     bool `protobuf:"varint,3,opt,name=requested,proto3" json:"requested,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LossesResponse_Loss) Reset() {
-	*x = LossesResponse_Loss{}
-	mi := &file_stet_v1_stet_proto_msgTypes[69]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LossesResponse_Loss) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LossesResponse_Loss) ProtoMessage() {}
-
-func (x *LossesResponse_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[69]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LossesResponse_Loss.ProtoReflect.Descriptor instead.
-func (*LossesResponse_Loss) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{36, 0}
-}
-
-func (x *LossesResponse_Loss) GetAge() *durationpb.Duration {
-	if x != nil {
-		return x.Age
-	}
-	return nil
-}
-
-func (x *LossesResponse_Loss) GetText() string {
-	if x != nil {
-		return x.Text
-	}
-	return ""
-}
-
-func (x *LossesResponse_Loss) GetRequested() bool {
-	if x != nil {
-		return x.Requested
-	}
-	return false
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
@@ -4355,16 +4196,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\"8\n" +
 	"\x10RollbackResponse\x12$\n" +
-	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"9\n" +
-	"\rLossesRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xad\x01\n" +
-	"\x0eLossesResponse\x124\n" +
-	"\x06losses\x18\x01 \x03(\v2\x1c.stet.v1.LossesResponse.LossR\x06losses\x1ae\n" +
-	"\x04Loss\x12+\n" +
-	"\x03age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\x12\x1c\n" +
-	"\trequested\x18\x03 \x01(\bR\trequested\"$\n" +
+	"\x05actor\x18\x01 \x01(\v2\x0e.stet.v1.ActorR\x05actor\"$\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"r\n" +
 	"\n" +
@@ -4463,7 +4295,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.stet.v1.TokenR\x06tokens\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse2\xb2\r\n" +
+	"\x13RevokeTokenResponse2\xf7\f\n" +
 	"\vStetService\x120\n" +
 	"\x03Run\x12\x13.stet.v1.RunRequest\x1a\x14.stet.v1.RunResponse\x12@\n" +
 	"\n" +
@@ -4481,8 +4313,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06Resume\x12\x16.stet.v1.ResumeRequest\x1a\x17.stet.v1.ResumeResponse\x123\n" +
 	"\x04Fork\x12\x14.stet.v1.ForkRequest\x1a\x15.stet.v1.ForkResponse\x129\n" +
 	"\x06Update\x12\x16.stet.v1.UpdateRequest\x1a\x17.stet.v1.UpdateResponse\x12?\n" +
-	"\bRollback\x12\x18.stet.v1.RollbackRequest\x1a\x19.stet.v1.RollbackResponse\x129\n" +
-	"\x06Losses\x12\x16.stet.v1.LossesRequest\x1a\x17.stet.v1.LossesResponse\x12<\n" +
+	"\bRollback\x12\x18.stet.v1.RollbackRequest\x1a\x19.stet.v1.RollbackResponse\x12<\n" +
 	"\aHistory\x12\x17.stet.v1.HistoryRequest\x1a\x18.stet.v1.HistoryResponse\x126\n" +
 	"\x05Check\x12\x15.stet.v1.CheckRequest\x1a\x16.stet.v1.CheckResponse\x12B\n" +
 	"\tListNodes\x12\x19.stet.v1.ListNodesRequest\x1a\x1a.stet.v1.ListNodesResponse\x128\n" +
@@ -4510,7 +4341,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Outbound)(nil),              // 1: stet.v1.Outbound
@@ -4547,162 +4378,155 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*ForkResponse)(nil),          // 32: stet.v1.ForkResponse
 	(*RollbackRequest)(nil),       // 33: stet.v1.RollbackRequest
 	(*RollbackResponse)(nil),      // 34: stet.v1.RollbackResponse
-	(*LossesRequest)(nil),         // 35: stet.v1.LossesRequest
-	(*LossesResponse)(nil),        // 36: stet.v1.LossesResponse
-	(*HistoryRequest)(nil),        // 37: stet.v1.HistoryRequest
-	(*Generation)(nil),            // 38: stet.v1.Generation
-	(*HistoryResponse)(nil),       // 39: stet.v1.HistoryResponse
-	(*CheckRequest)(nil),          // 40: stet.v1.CheckRequest
-	(*CheckResponse)(nil),         // 41: stet.v1.CheckResponse
-	(*Node)(nil),                  // 42: stet.v1.Node
-	(*ListNodesRequest)(nil),      // 43: stet.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 44: stet.v1.ListNodesResponse
-	(*DrainRequest)(nil),          // 45: stet.v1.DrainRequest
-	(*DrainResponse)(nil),         // 46: stet.v1.DrainResponse
-	(*UncordonRequest)(nil),       // 47: stet.v1.UncordonRequest
-	(*UncordonResponse)(nil),      // 48: stet.v1.UncordonResponse
-	(*RemoveNodeRequest)(nil),     // 49: stet.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 50: stet.v1.RemoveNodeResponse
-	(*ScrubNodeRequest)(nil),      // 51: stet.v1.ScrubNodeRequest
-	(*ScrubNodeResponse)(nil),     // 52: stet.v1.ScrubNodeResponse
-	(*HaltRequest)(nil),           // 53: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 54: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 55: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 56: stet.v1.WakeResponse
-	(*Token)(nil),                 // 57: stet.v1.Token
-	(*CreateTokenRequest)(nil),    // 58: stet.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 59: stet.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 60: stet.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 61: stet.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 62: stet.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 63: stet.v1.RevokeTokenResponse
-	nil,                           // 64: stet.v1.Spec.LabelsEntry
-	nil,                           // 65: stet.v1.Actor.UrlsEntry
-	nil,                           // 66: stet.v1.Actor.OriginsEntry
-	nil,                           // 67: stet.v1.ListRequest.LabelsEntry
-	nil,                           // 68: stet.v1.ForkRequest.LabelsEntry
-	(*LossesResponse_Loss)(nil),   // 69: stet.v1.LossesResponse.Loss
-	nil,                           // 70: stet.v1.DrainResponse.WaitingEntry
-	nil,                           // 71: stet.v1.DrainResponse.LostEntry
-	nil,                           // 72: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 73: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 74: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 75: google.protobuf.Timestamp
+	(*HistoryRequest)(nil),        // 35: stet.v1.HistoryRequest
+	(*Generation)(nil),            // 36: stet.v1.Generation
+	(*HistoryResponse)(nil),       // 37: stet.v1.HistoryResponse
+	(*CheckRequest)(nil),          // 38: stet.v1.CheckRequest
+	(*CheckResponse)(nil),         // 39: stet.v1.CheckResponse
+	(*Node)(nil),                  // 40: stet.v1.Node
+	(*ListNodesRequest)(nil),      // 41: stet.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 42: stet.v1.ListNodesResponse
+	(*DrainRequest)(nil),          // 43: stet.v1.DrainRequest
+	(*DrainResponse)(nil),         // 44: stet.v1.DrainResponse
+	(*UncordonRequest)(nil),       // 45: stet.v1.UncordonRequest
+	(*UncordonResponse)(nil),      // 46: stet.v1.UncordonResponse
+	(*RemoveNodeRequest)(nil),     // 47: stet.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 48: stet.v1.RemoveNodeResponse
+	(*ScrubNodeRequest)(nil),      // 49: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 50: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 51: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 52: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 53: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 54: stet.v1.WakeResponse
+	(*Token)(nil),                 // 55: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 56: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 57: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 58: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 59: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 60: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 61: stet.v1.RevokeTokenResponse
+	nil,                           // 62: stet.v1.Spec.LabelsEntry
+	nil,                           // 63: stet.v1.Actor.UrlsEntry
+	nil,                           // 64: stet.v1.Actor.OriginsEntry
+	nil,                           // 65: stet.v1.ListRequest.LabelsEntry
+	nil,                           // 66: stet.v1.ForkRequest.LabelsEntry
+	nil,                           // 67: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 68: stet.v1.DrainResponse.LostEntry
+	nil,                           // 69: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 70: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 71: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 72: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	74, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	74, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	74, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
-	64, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
+	71, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	71, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	71, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
+	62, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
 	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
-	74, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	65, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	66, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	71, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	63, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	64, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
 	0,  // 8: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	75, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	72, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
 	4,  // 10: stet.v1.Actor.usage:type_name -> stet.v1.Usage
 	3,  // 11: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
-	75, // 12: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
-	75, // 13: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
-	75, // 14: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
-	74, // 15: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	74, // 16: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	74, // 17: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
+	72, // 12: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	72, // 13: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
+	72, // 14: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
+	71, // 15: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	71, // 16: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	71, // 17: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
 	0,  // 18: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
 	5,  // 19: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
 	2,  // 20: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	67, // 21: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	65, // 21: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
 	2,  // 22: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
 	2,  // 23: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
 	14, // 24: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
 	15, // 25: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
 	14, // 26: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
 	19, // 27: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	75, // 28: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	72, // 28: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
 	19, // 29: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
 	2,  // 30: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
 	2,  // 31: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
 	2,  // 32: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	68, // 33: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	74, // 34: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	74, // 35: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	66, // 33: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	71, // 34: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	71, // 35: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
 	2,  // 36: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
 	2,  // 37: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
 	2,  // 38: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	69, // 39: stet.v1.LossesResponse.losses:type_name -> stet.v1.LossesResponse.Loss
-	75, // 40: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
-	38, // 41: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
-	42, // 42: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	74, // 43: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	70, // 44: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	71, // 45: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	72, // 46: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	73, // 47: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	75, // 48: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	57, // 49: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	57, // 50: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
-	74, // 51: stet.v1.LossesResponse.Loss.age:type_name -> google.protobuf.Duration
-	5,  // 52: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
-	6,  // 53: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
-	8,  // 54: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
-	10, // 55: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
-	12, // 56: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	16, // 57: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
-	18, // 58: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
-	18, // 59: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
-	21, // 60: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
-	23, // 61: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
-	25, // 62: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
-	27, // 63: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
-	29, // 64: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
-	30, // 65: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
-	33, // 66: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
-	35, // 67: stet.v1.StetService.Losses:input_type -> stet.v1.LossesRequest
-	37, // 68: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
-	40, // 69: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
-	43, // 70: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
-	45, // 71: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
-	47, // 72: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
-	49, // 73: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	51, // 74: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	53, // 75: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	55, // 76: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	58, // 77: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	60, // 78: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	62, // 79: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 80: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 81: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 82: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 83: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 84: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 85: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	20, // 86: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	20, // 87: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	22, // 88: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	24, // 89: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	26, // 90: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	28, // 91: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	32, // 92: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	31, // 93: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	34, // 94: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	36, // 95: stet.v1.StetService.Losses:output_type -> stet.v1.LossesResponse
-	39, // 96: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	41, // 97: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	44, // 98: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	46, // 99: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	48, // 100: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	50, // 101: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	52, // 102: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	54, // 103: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	56, // 104: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	59, // 105: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	61, // 106: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	63, // 107: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	80, // [80:108] is the sub-list for method output_type
-	52, // [52:80] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	72, // 39: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	36, // 40: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
+	40, // 41: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
+	71, // 42: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	67, // 43: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	68, // 44: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	69, // 45: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	70, // 46: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	72, // 47: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	55, // 48: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	55, // 49: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	5,  // 50: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
+	6,  // 51: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
+	8,  // 52: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
+	10, // 53: stet.v1.StetService.Inspect:input_type -> stet.v1.InspectRequest
+	12, // 54: stet.v1.StetService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	16, // 55: stet.v1.StetService.Exec:input_type -> stet.v1.ExecRequest
+	18, // 56: stet.v1.StetService.Logs:input_type -> stet.v1.LogsRequest
+	18, // 57: stet.v1.StetService.Events:input_type -> stet.v1.LogsRequest
+	21, // 58: stet.v1.StetService.Remove:input_type -> stet.v1.RemoveRequest
+	23, // 59: stet.v1.StetService.Move:input_type -> stet.v1.MoveRequest
+	25, // 60: stet.v1.StetService.Suspend:input_type -> stet.v1.SuspendRequest
+	27, // 61: stet.v1.StetService.Resume:input_type -> stet.v1.ResumeRequest
+	29, // 62: stet.v1.StetService.Fork:input_type -> stet.v1.ForkRequest
+	30, // 63: stet.v1.StetService.Update:input_type -> stet.v1.UpdateRequest
+	33, // 64: stet.v1.StetService.Rollback:input_type -> stet.v1.RollbackRequest
+	35, // 65: stet.v1.StetService.History:input_type -> stet.v1.HistoryRequest
+	38, // 66: stet.v1.StetService.Check:input_type -> stet.v1.CheckRequest
+	41, // 67: stet.v1.StetService.ListNodes:input_type -> stet.v1.ListNodesRequest
+	43, // 68: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
+	45, // 69: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
+	47, // 70: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
+	49, // 71: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	51, // 72: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	53, // 73: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	56, // 74: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	58, // 75: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	60, // 76: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 77: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 78: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 79: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 80: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 81: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 82: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	20, // 83: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	20, // 84: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	22, // 85: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	24, // 86: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	26, // 87: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	28, // 88: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	32, // 89: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	31, // 90: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	34, // 91: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	37, // 92: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	39, // 93: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	42, // 94: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	44, // 95: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	46, // 96: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	48, // 97: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	50, // 98: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	52, // 99: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	54, // 100: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	57, // 101: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	59, // 102: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	61, // 103: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	77, // [77:104] is the sub-list for method output_type
+	50, // [50:77] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_stet_proto_init() }
@@ -4736,7 +4560,7 @@ func file_stet_v1_stet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   74,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -7,26 +7,28 @@ import (
 	"time"
 )
 
-// waitedHeader gives the milliseconds for which a caller has been trying a call.
+// waitedHeader gives the milliseconds for which a caller had been trying a call when its connection was ready.
 const waitedHeader = "Stet-Waited"
-
-// SetBegan tells the server of a request that the call, of which it may be a repetition, began at that time.
-func SetBegan(h http.Header, began time.Time) {
-	h.Set(waitedHeader, strconv.FormatInt(time.Since(began).Milliseconds(), 10))
-}
 
 type beganKey struct{}
 
-// WithBegan returns a request's context, which then knows when its call began.
-func WithBegan(r *http.Request) context.Context {
-	waited, _ := strconv.ParseUint(r.Header.Get(waitedHeader), 10, 32) // Most callers send none.
-	return context.WithValue(r.Context(), beganKey{}, time.Now().Add(-time.Duration(waited)*time.Millisecond))
+// WithBegan returns a context for all attempts at a call that begins now. Their requests tell the server how long ago that is.
+func WithBegan(ctx context.Context) context.Context {
+	return context.WithValue(ctx, beganKey{}, time.Now())
 }
 
-// Began returns when the call behind a context from [WithBegan] was first tried, on this machine's clock. For any other it is now.
-func Began(ctx context.Context) time.Time {
-	if began, ok := ctx.Value(beganKey{}).(time.Time); ok {
-		return began
+// setWaited must be called after the request's connection is made, which is as far back as the server counts.
+func setWaited(r *http.Request) {
+	if began, ok := r.Context().Value(beganKey{}).(time.Time); ok {
+		r.Header.Set(waitedHeader, strconv.FormatInt(time.Since(began).Milliseconds(), 10))
 	}
-	return time.Now()
+}
+
+// Waited returns for how long a request's caller had been trying, and whether it says so.
+func Waited(r *http.Request) (time.Duration, bool) {
+	ms, err := strconv.ParseUint(r.Header.Get(waitedHeader), 10, 32)
+	if err != nil {
+		return 0, false
+	}
+	return time.Duration(ms) * time.Millisecond, true
 }

@@ -67,6 +67,7 @@ func NewControllers(id Credentials, addresses []string) (*Controllers, error) {
 // Do sends one request, once.
 func (c *Controllers) Do(r *http.Request) (*http.Response, error) {
 	conn, err := c.connect(r.Context())
+	setWaited(r)
 	return send(conn, err, r)
 }
 

@@ -27,7 +27,7 @@ var tenantCalls = []string{
 	api.StetServiceLogsProcedure, api.StetServiceEventsProcedure, api.StetServiceRemoveProcedure,
 	api.StetServiceSuspendProcedure, api.StetServiceResumeProcedure, api.StetServiceForkProcedure,
 	api.StetServiceRollbackProcedure, api.StetServiceHistoryProcedure, api.StetServiceCheckProcedure,
-	api.StetServiceUpdateProcedure, api.StetServiceLossesProcedure, api.QuotaServiceListQuotasProcedure,
+	api.StetServiceUpdateProcedure, api.QuotaServiceListQuotasProcedure,
 
 	api.CommandServiceStartCommandProcedure, api.CommandServiceRunCommandProcedure, api.CommandServiceAttachCommandProcedure,
 	api.CommandServiceWaitCommandProcedure, api.CommandServiceListCommandsProcedure, api.CommandServiceWriteCommandProcedure,
@@ -81,6 +81,7 @@ func (s *server) identify(h http.Handler) http.Handler {
 		passed, authorization := r.Header.Get(callerHeader), r.Header.Get("Authorization")
 		r.Header.Del("Authorization")
 		if c.role != pki.Controller {
+			r.Header.Del(beganHeader)
 			r.Header.Del(callerHeader)
 		}
 		switch scheme, secret, _ := strings.Cut(authorization, " "); {

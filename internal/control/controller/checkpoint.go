@@ -34,7 +34,7 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 		if err != nil {
 			return nil, err
 		}
-		since, err := try.baseline(ctx, id)
+		since, err := try.baseline(ctx, id, false)
 		if err == nil && req.Msg.Label != "" && try.earlier == nil { // A label keeps more in the store.
 			_, err = svc.quotas.admit(ctx, spec.Tenant(req.Msg.Name))
 		}
@@ -67,15 +67,7 @@ func (svc checkpointService) labelled(ctx context.Context, try *attempt, id, lab
 	return nil, nil
 }
 
-// checkpoint returns a committed generation that holds all that the actor did before the call.
-func (svc checkpointService) checkpoint(ctx context.Context, id, label string) (*v1.CheckpointResponse, error) {
-	since, err := svc.baselineOf(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	return svc.checkpointSince(ctx, id, label, since)
-}
-
+// checkpointSince returns a committed generation that holds all that the actor did before the call.
 func (svc checkpointService) checkpointSince(ctx context.Context, id, label string, since baseline) (*v1.CheckpointResponse, error) {
 	var retries retrier
 	for {
@@ -93,13 +85,13 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 				return nil, rpc.Errorf(connect.CodeFailedPrecondition,
 					"%s lost its worker before it was suspended, and perhaps work that came after generation %d: resume it to go on from there", v.Spec.Name, h.Generation)
 			}
-			return &v1.CheckpointResponse{Generation: h.Generation, Epoch: h.Epoch}, cmp.Or(err, since.check(h))
+			return &v1.CheckpointResponse{Generation: h.Generation, Epoch: h.Epoch}, cmp.Or(err, since.check(ctx, h))
 		}
 		if v.State != placement.StateRunning {
 			return nil, errAtRest(v.Spec.Name, v.State)
 		}
 		// A label must not be taken from a whole state for one that lacks the caller's work.
-		if v.Epoch != since.epoch || since.delayed() {
+		if v.Epoch != since.epoch {
 			if err := svc.intact(ctx, id, since); err != nil {
 				return nil, err
 			}

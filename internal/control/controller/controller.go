@@ -110,7 +110,10 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error {
-		return rpc.Serve(running, l, config.Identity.PublicTLS(), s.admitJoiners(s.handler()))
+		api := rpc.NewServer(running, config.Identity.PublicTLS(), s.admitJoiners(s.handler()))
+		api.ConnContext = noteConnection
+		defer context.AfterFunc(running, func() { api.Close() })()
+		return rpc.ServeOn(api, l)
 	})
 	stopEtcd, err := s.openEtcd(running, group)
 	if err != nil {

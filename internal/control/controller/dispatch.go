@@ -50,7 +50,6 @@ func (t *term) command(ctx context.Context, c placement.Command) {
 	}
 	t.do(func(now time.Duration) {
 		t.endCommandLocked(c.Token)
-		t.strays.note(c, r)
 		if t.ctx.Err() == nil {
 			t.sched.Done(now, c.ID, c.Token, r)
 		}

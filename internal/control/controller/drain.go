@@ -3,16 +3,13 @@ package controller
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
@@ -20,7 +17,6 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/snapshot"
 )
 
 const (
@@ -35,12 +31,13 @@ const (
 type drain struct {
 	*attempt
 	nodes  []string
-	began  time.Time
 	stream *connect.ServerStream[v1.DrainResponse]
 	sent   *v1.DrainResponse
 	// residents has, by worker and actor, the first epoch in which the call has seen that actor there.
 	// It is kept with the call's mark, as a later leader cannot tell who has left.
 	residents map[string]map[string]uint64
+	// lost has the same for the actors that were no longer there when the call arrived.
+	lost map[string]map[string]uint64
 	// remaining holds the names of the actors that have not left, and why.
 	remaining   map[string]string
 	connections drainedConnections
@@ -59,14 +56,16 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 	if err != nil {
 		return err
 	}
-	d := &drain{attempt: try, began: rpc.Began(ctx), nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
-	err = svc.cordon(ctx, try, d.nodes, req.Msg.Next, true, d.enlistLocked)
+	d := &drain{attempt: try, nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
+	if err = d.findLost(ctx); err == nil {
+		err = svc.cordon(ctx, try, d.nodes, req.Msg.Next, true, d.enlistLocked)
+	}
 	end()
 	if err != nil {
 		return err
 	}
 	d.term.do(d.beginConnectionsLocked)
-	empty, err := d.await(ctx, d.began.Add(timeout))
+	empty, err := d.await(ctx, startOf(ctx).latest.Add(timeout))
 	d.connections.due = true
 	if err == nil && !empty && req.Msg.Force {
 		empty, err = d.force(ctx)
@@ -98,7 +97,7 @@ func (d *drain) enlistLocked(now time.Duration) (all []placement.View) {
 				known[id] = epoch
 			}
 		}
-		for id, epoch := range d.term.strays.since(node, d.began) {
+		for id, epoch := range d.lost[node] {
 			enlist(id, epoch)
 		}
 		for _, v := range d.term.sched.Residents(now, node) {
@@ -203,32 +202,4 @@ func (d *drain) conclude(ctx context.Context, empty bool) error {
 		return rpc.Errorf(connect.CodeAborted, "%s may be switched off, but connections were lost: %s", nodes, strings.Join(d.connections.early, "; "))
 	}
 	return unread
-}
-
-// losses reads the head of each resident, and returns by name how far those went back that lost an instance on a drained worker.
-func (d *drain) losses(ctx context.Context, empty bool) (map[string]string, error) {
-	var mu sync.Mutex
-	lost := map[string]string{}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(64)
-	for node, residents := range d.residents {
-		for id, epoch := range residents {
-			group.Go(func() error {
-				h, err := d.term.headOf(ctx, id)
-				if errors.Is(err, snapshot.ErrNotFound) { // It was being created.
-					return nil
-				}
-				if empty && h.Owner.Node == node { // It waits for a worker, which will record the loss.
-					h.Losses = append(h.Losses, h.Loss())
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				if i := slices.IndexFunc(h.Losses, func(l snapshot.Loss) bool { return l.Node == node && l.Epoch >= epoch }); i >= 0 {
-					lost[h.Spec.Name] = describeLoss(h.Spec.Name, h.Losses[i])
-				}
-				return err
-			})
-		}
-	}
-	return lost, group.Wait()
 }

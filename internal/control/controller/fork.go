@@ -31,6 +31,13 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 	if err != nil {
 		return nil, err
 	}
+	var since baseline
+	copiesPresent := generation == 0 && req.Template == ""
+	if copiesPresent {
+		if since, err = svc.baselineOf(ctx, parent.ID, false); err != nil {
+			return nil, err
+		}
+	}
 	actor := parent.Spec
 	actor.Name, actor.Shared, actor.Labels = req.NewName, false, map[string]string{}
 	maps.Copy(actor.Labels, parent.Spec.Labels)
@@ -39,8 +46,8 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 		actor.Lifetime = req.Lifetime.AsDuration()
 	}
 	return svc.create(ctx, try, actor, "", req.RequestId, func(id string, actor spec.Actor) error {
-		if generation == 0 && req.Template == "" {
-			if generation, err = svc.present(ctx, parent.ID); err != nil {
+		if copiesPresent {
+			if generation, err = svc.present(ctx, parent.ID, since); err != nil {
 				return err
 			}
 		}
@@ -78,7 +85,7 @@ func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h sna
 }
 
 // present returns a generation that holds the present state of an actor. For one whose restores fail, that is its newest.
-func (svc createService) present(ctx context.Context, id string) (uint64, error) {
+func (svc createService) present(ctx context.Context, id string, since baseline) (uint64, error) {
 	var stuck bool
 	svc.look(func(now time.Duration) {
 		v, _ := svc.sched.View(now, id)
@@ -96,6 +103,6 @@ func (svc createService) present(ctx context.Context, id string) (uint64, error)
 			return h.Generation, nil
 		}
 	}
-	saved, err := svc.checkpoints.checkpoint(ctx, id, "")
+	saved, err := svc.checkpoints.checkpointSince(ctx, id, "", since)
 	return saved.GetGeneration(), err
 }

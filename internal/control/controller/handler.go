@@ -43,15 +43,15 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)
+	allow(clockPath, leader, pki.Controller)
 	allow(reachPath, http.HandlerFunc(s.serveReach), pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
 	s.monitor(mux, leader)
-	return s.identify(mux)
+	return timeCalls(s.identify(mux))
 }
 
 // toLeader serves a call if this controller leads, and otherwise passes it on, once.
 func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
-	r = r.WithContext(rpc.WithBegan(r))
 	l, err := s.awaitLeader(r.Context())
 	voucher, _ := r.Context().Value(voucherKey{}).(*leader)
 	if err == nil && (l.local == nil && r.Header.Get(callerHeader) != "" || voucher != nil && voucher != l) {
@@ -68,6 +68,11 @@ func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
 		l.local.ServeHTTP(w, r.WithContext(ctx))
 		return
 	}
+	began, err := s.passStart(ctx, l, r.URL.Path)
+	if err != nil {
+		rpc.Refuse(w, r, err)
+		return
+	}
 	proxy := httputil.ReverseProxy{
 		Transport:     s.peers.Transport,
 		FlushInterval: -1,
@@ -75,10 +80,11 @@ func (s *server) toLeader(w http.ResponseWriter, r *http.Request) {
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Host = "https", l.address
 			p.Out.Header.Set(callerHeader, string(callerOf(ctx).role)+" "+callerOf(ctx).node)
-			rpc.SetBegan(p.Out.Header, rpc.Began(ctx))
+			p.Out.Header.Set(beganHeader, began)
 		},
+		ModifyResponse: passReconnect,
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			rpc.Refuse(w, r, rpc.Errorf(connect.CodeUnavailable, "the leading controller does not answer: %w", err))
+			rpc.Refuse(w, r, errLeaderSilent(err))
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))

@@ -65,11 +65,10 @@ func (svc lifecycleService) handOver(ctx context.Context, try *attempt, name str
 	if err != nil {
 		return nil, err
 	}
-	since, err := try.baseline(ctx, id)
+	since, err := try.baseline(ctx, id, true)
 	if err != nil {
 		return nil, err
 	}
-	since.faults = true
 	if try.earlier != nil { // A repetition may come long after the request's end.
 		since.last = max(try.earlier.Epoch, since.epoch) + 1
 	}

@@ -1,11 +1,8 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"iter"
-	"maps"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,59 +12,121 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// A call that has taken less than prompt to reach the leader is judged by epochs alone.
-const prompt = 100 * time.Millisecond
+const (
+	// A failover's last slack, in which the actor already runs again or is about to, is no part of it.
+	slack = 100 * time.Millisecond
+	// A call that is in doubt after lastDoubt is not repeated for a span that any new connection may have.
+	lastDoubt, slowHandshake = 5 * time.Second, 3 * time.Second
+)
 
 // A baseline says which of an actor's losses fall within a call: those of its epoch or a later one.
-// A caller that had to try for a while may have missed the start of one, so for that time the losses' own times count too.
 type baseline struct {
-	epoch          uint64
-	began, arrived time.Time
+	epoch uint64
 	// last, if not 0, is the last epoch that counts.
 	last uint64
 	// faults leaves out the rollbacks that users asked for.
 	faults bool
 }
 
-func baselineAt(ctx context.Context, epoch uint64) baseline {
-	return baseline{epoch: epoch, began: rpc.Began(ctx), arrived: time.Now()}
-}
-
-func (b baseline) delayed() bool { return b.arrived.Sub(b.began) >= prompt }
-
 func (b baseline) covers(l snapshot.Loss) bool {
-	if b.faults && l.Requested() || b.last != 0 && l.Epoch > b.last {
-		return false
-	}
-	return l.Epoch >= b.epoch || b.delayed() && l.At.After(b.began) && l.At.Before(b.arrived)
+	return l.Epoch >= b.epoch && (b.last == 0 || l.Epoch <= b.last) && !(b.faults && l.Requested())
 }
 
-// baselineOf returns the baseline of a call that arrives now. A failover that is under way falls within it.
-func (t *term) baselineOf(ctx context.Context, id string) (baseline, error) {
-	b := baselineAt(ctx, 0)
+// baseline returns that of the call's first attempt, which must put it in its mark.
+func (a *attempt) baseline(ctx context.Context, id string, faults bool) (baseline, error) {
+	if a.earlier != nil && a.earlier.Since != 0 {
+		return baseline{epoch: a.earlier.Since, faults: faults}, nil
+	}
+	return a.term.baselineOf(ctx, id, faults)
+}
+
+// baselineOf pins the epoch that an actor had when the call began. A failover that was under way then falls within the call.
+func (t *term) baselineOf(ctx context.Context, id string, faults bool) (baseline, error) {
+	began := startOf(ctx)
 	var v placement.View
-	t.look(func(now time.Duration) { v, _ = t.sched.View(now, id) })
-	if b.epoch = v.Epoch; v.Address != "" {
+	var known uint64
+	t.look(func(now time.Duration) {
+		v, _ = t.sched.View(now, id)
+		known = t.epochs.at(id, began.earliest.Add(slack))
+	})
+	b := baseline{epoch: v.Epoch, faults: faults}
+	if v.Address != "" && known >= v.Epoch {
 		return b, nil
 	}
 	h, err := t.headOf(ctx, id)
+	if err != nil {
+		return b, err
+	}
 	switch {
+	case v.Address != "":
 	case v.Phase == placement.Suspended:
 		b.epoch = h.Epoch + 1
+		if v.Epoch == 0 { // It has rested since before this term.
+			t.do(func(now time.Duration) {
+				if v, _ := t.sched.View(now, id); v.Phase == placement.Suspended && v.Epoch == 0 {
+					t.epochs.settle(id, b.epoch)
+				}
+			})
+		}
 	case h.Abandoned && len(h.Losses) > 0:
 		b.epoch = h.Losses[len(h.Losses)-1].Epoch
 	case v.Epoch == 0:
 		b.epoch = h.Epoch
 	}
+	missed, err := t.firstLoss(ctx, h, func(l snapshot.Loss) bool { return l.Epoch < b.epoch && !(faults && l.Requested()) })
+	if missed != nil {
+		b.epoch = missed.Epoch
+	}
 	return b, err
 }
 
-// baseline returns that of the call's first attempt, which must put it in its mark.
-func (a *attempt) baseline(ctx context.Context, id string) (baseline, error) {
-	if a.earlier != nil && a.earlier.Since != 0 {
-		return baselineAt(ctx, a.earlier.Since), nil
+// firstLoss returns the first of the losses in h that count and that are not known to have been over when the call began, or nil.
+// It fails if a repetition of the call could tell.
+func (t *term) firstLoss(ctx context.Context, h snapshot.Head, counts func(snapshot.Loss) bool) (*snapshot.Loss, error) {
+	began := startOf(ctx)
+	var v placement.View
+	var early, late uint64
+	t.look(func(now time.Duration) {
+		v, _ = t.sched.View(now, h.ID)
+		early, late = t.epochs.at(h.ID, began.earliest.Add(slack)), t.epochs.at(h.ID, began.latest.Add(slack))
+	})
+	var doubtful *snapshot.Loss
+	for i, l := range h.Losses {
+		if l.Epoch < early || !counts(l) {
+			continue
+		}
+		if h.Abandoned && i == len(h.Losses)-1 && v.Address == "" && v.Phase == placement.Running { // It is not over yet.
+			return &l, nil
+		}
+		// Neither is ever more than the time since the loss, on any machine's clock.
+		age := h.RanSince(l)
+		if v.Address != "" && age < time.Since(began.earliest) {
+			if a := (describeService{t}).describe(ctx, v)[0]; a.Epoch > l.Epoch {
+				age = max(age, a.Usage.GetUptime().AsDuration())
+			}
+		}
+		over := time.Now().Add(-age - slack)
+		if l.Epoch >= late && over.After(began.latest) {
+			return &l, nil
+		}
+		if doubtful == nil && over.After(began.earliest) {
+			doubtful = &l
+		}
 	}
-	return a.term.baselineOf(ctx, id)
+	if doubtful == nil {
+		return nil, nil
+	}
+	began.reconnect()
+	return doubtful, began.narrow()
+}
+
+// narrow fails a call if its repetition, on a new connection, would tell better when it began.
+func (c callStart) narrow() error {
+	if !c.timed || time.Since(c.latest) > lastDoubt && c.latest.Sub(c.earliest) < slowHandshake {
+		return nil
+	}
+	c.reconnect()
+	return rpc.Errorf(connect.CodeUnavailable, "work may have been lost since this connection was made: repeat the call on a new one")
 }
 
 // intact returns an error that says how far an actor went back, if it did within a call.
@@ -76,12 +135,13 @@ func (t *term) intact(ctx context.Context, id string, b baseline) error {
 	if err != nil {
 		return err
 	}
-	return b.check(h)
+	return b.check(ctx, h)
 }
 
-func (b baseline) check(h snapshot.Head) error {
+func (b baseline) check(ctx context.Context, h snapshot.Head) error {
 	for _, l := range h.Losses {
 		if b.covers(l) {
+			startOf(ctx).reconnect() // So its caller hears of it once.
 			return rpc.Errorf(connect.CodeAborted, "%s: check its state, and redo what is missing", describeLoss(h.Spec.Name, l))
 		}
 	}
@@ -97,49 +157,4 @@ func describeLoss(name string, l snapshot.Loss) string {
 	}
 	return fmt.Sprintf("%s lost its instance on %s and was rolled back to generation %d, which undoes up to %v of work",
 		name, l.Node, l.Generation, max(l.At.Sub(l.CutAt), 0).Round(100*time.Millisecond))
-}
-
-// strays remembers for a while, by worker, the actors whose heads this leader has read and found to name that worker.
-// A drain that reaches a new leader late finds its residents here.
-type strays map[string]*straysOfNode
-
-type straysOfNode struct {
-	last   time.Time
-	actors map[string]stray
-}
-
-type stray struct {
-	epoch uint64
-	at    time.Time
-	// taken says that at is when its successor ran, and not when its head was read.
-	taken bool
-}
-
-// note takes the result of a command that has read a head, or taken it from its owner.
-func (all strays) note(c placement.Command, r placement.Result) {
-	node, seen := c.From.Node, stray{epoch: c.Epoch, at: time.Now(), taken: true}
-	if r.Head != nil {
-		node, seen.epoch, seen.taken = r.Head.Owner.Node, r.Head.Epoch, false
-	}
-	if node == "" || r.Head == nil && (c.Kind != placement.Start || r.Outcome != placement.Done) {
-		return
-	}
-	of := all[node]
-	if of == nil || time.Since(of.last) > patience {
-		maps.DeleteFunc(all, func(_ string, s *straysOfNode) bool { return time.Since(s.last) > patience })
-		of = &straysOfNode{actors: map[string]stray{}}
-		all[node] = of
-	}
-	of.last, of.actors[c.ID] = seen.at, seen
-}
-
-// since gives the actors that were found to be a worker's after some time, and the epochs that they had there.
-func (all strays) since(node string, began time.Time) iter.Seq2[string, uint64] {
-	return func(yield func(string, uint64) bool) {
-		for id, s := range cmp.Or(all[node], &straysOfNode{}).actors {
-			if s.at.After(began) && !yield(id, s.epoch) {
-				return
-			}
-		}
-	}
 }

@@ -46,5 +46,6 @@ func (t *term) serve() http.Handler {
 	mux.Handle(api.NewQuotaServiceHandler(t.quotas, options))
 	mux.Handle(api.NewRelayServiceHandler(all, options))
 	(&overviews{describeService: describe, fleet: all.nodeService}).monitor(mux, options)
-	return mux
+	mux.HandleFunc(clockPath, t.serveClock)
+	return t.takeStart(mux)
 }

@@ -16,7 +16,9 @@ type term struct {
 	*server
 	ctx      context.Context
 	revision int64
-	start    time.Time
+	// id is no other term's, even after etcd has been emptied.
+	id    uint64
+	start time.Time
 	// warm is closed once workers have reported, and indexed once every actor has its record.
 	warm, indexed chan struct{}
 	// queued tells the writer that next is not empty.
@@ -38,7 +40,7 @@ type term struct {
 	watchers  map[*routeWatcher]bool
 	members   map[string]*presence
 	lifetimes lifetimes
-	strays    strays
+	epochs    epochLog
 }
 
 // A batch is writes to the index, and what waits for them.
@@ -58,11 +60,11 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		return err
 	}
 	t := &term{
-		server: s, ctx: ctx, revision: revision, start: time.Now(),
+		server: s, ctx: ctx, revision: revision, id: rand.Uint64(), start: time.Now(),
 		warm: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
-		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, strays: strays{},
+		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, epochs: epochLog{},
 	}
 	t.quotas, t.lifetimes.start = &quotaService{term: t}, t.start
 	for _, r := range x.Actors {
@@ -123,6 +125,11 @@ func (t *term) do(f func(now time.Duration)) {
 		t.endCommandLocked(token)
 	}
 	for _, id := range ready.Changed {
+		if v, ok := t.sched.View(now, id); ok {
+			t.epochs.note(v)
+		} else {
+			delete(t.epochs, id)
+		}
 		t.notifyLocked(id)
 	}
 	if len(t.next.entries)+len(t.next.commands) > 0 {

@@ -135,7 +135,7 @@ class Connection:
 
     @contextmanager
     def request(
-        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, waited: float = 0
+        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, began: float | None = None
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one attempt and gives its reply. A break, also while the reply is read, raises "unavailable"."""
         index, link = self._take()
@@ -148,7 +148,9 @@ class Connection:
         try:
             sock.on_silence = on_silence
             sock.settimeout(_time_left(deadline))
-            headers = {"Authorization": f"Bearer {self._key}", "Content-Type": kind, "Stet-Waited": str(int(waited * 1000))}
+            headers = {"Authorization": f"Bearer {self._key}", "Content-Type": kind}
+            if began is not None:  # The server counts back from when the connection was made.
+                headers["Stet-Waited"] = str(int((time.monotonic() - began) * 1000))
             try:
                 link.request(method, path, body, headers)
             except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
@@ -185,7 +187,7 @@ class Connection:
         deadline = began + timeout if timeout else None
 
         def attempt() -> Message:
-            with self.request("POST", f"/stet.v1.{procedure}", body, "application/json", deadline, time.monotonic() - began) as reply:
+            with self.request("POST", f"/stet.v1.{procedure}", body, "application/json", deadline, began) as reply:
                 answer: Message = json.loads(reply.read())
                 return answer
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import time
 from collections.abc import Mapping, Sequence
 from urllib.parse import urlsplit
 
@@ -12,9 +11,6 @@ from .errors import NotFoundException, failure
 from .files import Filesystem
 from .listing import SandboxInfo, SandboxPaginator, SandboxQuery, info
 from .pty import Pty
-
-# A call that is over within _PROMPT seconds has not waited through a failover. A loss is dated to within _SLACK.
-_PROMPT, _SLACK = 0.25, 0.05
 
 
 class Sandbox:
@@ -92,16 +88,6 @@ class Sandbox:
     def _call(self, method: str, timeout: float | None = None, **fields: object) -> Message:
         return self._connection.call(f"StetService/{method}", {"name": self.sandbox_id, "requestId": new_id(), **fields}, timeout)
 
-    def _lossless(self, method: str, **fields: object) -> Message:
-        """Makes a call that fails if the sandbox is rolled back meanwhile, also while the request is still on its way."""
-        began = time.monotonic()
-        answer = self._call(method, None, **fields)
-        if time.monotonic() - began > _PROMPT:
-            for loss in self._call("Losses").get("losses", []):
-                if float(loss["age"].rstrip("s")) + _SLACK < time.monotonic() - began:
-                    raise failure("aborted", f"{loss['text']}: check its state, and redo what is missing")
-        return answer
-
     def get_info(self, request_timeout: float | None = None) -> SandboxInfo:
         """Describes the sandbox."""
         return info(self._call("Inspect", request_timeout)["actor"])
@@ -140,7 +126,7 @@ class Sandbox:
 
     def checkpoint(self, label: str = "") -> int:
         """Saves the sandbox now and returns the generation. A label keeps it."""
-        return int(self._lossless("Checkpoint", label=label)["generation"])
+        return int(self._call("Checkpoint", label=label)["generation"])
 
     def _number(self, generation: int | str) -> int:
         if isinstance(generation, int):
@@ -156,7 +142,7 @@ class Sandbox:
 
     def pause(self) -> None:
         """Saves the sandbox and stops it, with its processes as they are."""
-        self._lossless("Suspend")
+        self._call("Suspend")
 
     def resume(self) -> None:
         """Returns once the sandbox runs."""
@@ -168,7 +154,7 @@ class Sandbox:
         if generation:
             self._call("Fork", newName=copy.sandbox_id, generation=self._number(generation))
         else:
-            self._lossless("Fork", newName=copy.sandbox_id)
+            self._call("Fork", newName=copy.sandbox_id)
         return copy
 
     def kill(self) -> bool:

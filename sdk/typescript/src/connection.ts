@@ -95,10 +95,10 @@ export class Connection {
    * Makes one attempt, and yields the pieces of its reply. A break throws "unavailable".
    * @internal
    */
-  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal, waitedMs = 0): AsyncGenerator<Buffer> {
+  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal, began?: number): AsyncGenerator<Buffer> {
     const index = this.first;
     const at = this.addresses[index] as Address;
-    const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, "Content-Length": body?.length ?? 0, "Stet-Waited": Math.round(waitedMs) };
+    const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, "Content-Length": body?.length ?? 0 };
     const sent = request({ ...at, agent: this.agent, method, path, headers, signal });
     const watch = setInterval(() => {
       const dead = (): void => void sent.destroy(new Error("it does not answer"));
@@ -107,6 +107,13 @@ export class Connection {
     }, silence);
     sent.on("error", () => undefined); // Once there is a reply, reading it fails too.
     try {
+      if (began !== undefined) {
+        const [socket] = (await once(sent, "socket")) as [TLSSocket];
+        // The server counts back from when the connection was made.
+        if (!socket.authorized) await Promise.race([once(socket, "secureConnect"), once(sent, "close")]);
+        if (sent.destroyed) throw new Error("the connection has closed");
+        sent.setHeader("Stet-Waited", Math.round(performance.now() - began));
+      }
       // In one write, all of a large body would be encrypted before any is sent.
       if (body && body.length > pieceSize) Readable.from(slices(body)).pipe(sent);
       else sent.end(body);
@@ -131,7 +138,7 @@ export class Connection {
   async call<Answer>(procedure: string, message: object): Promise<Answer> {
     const body = Buffer.from(JSON.stringify(message));
     const began = performance.now();
-    const reply = await retry(() => collect(this.request("POST", `/stet.v1.${procedure}`, "application/json", body, undefined, performance.now() - began)));
+    const reply = await retry(() => collect(this.request("POST", `/stet.v1.${procedure}`, "application/json", body, undefined, began)));
     return JSON.parse(reply.toString()) as Answer;
   }
 

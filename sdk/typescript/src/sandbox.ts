@@ -153,17 +153,6 @@ export class Sandbox {
     return this.target.connection.call(`StetService/${method}`, { name: this.sandboxId, requestId: newId(), ...fields });
   }
 
-  /** Makes a call that fails if the sandbox is rolled back meanwhile, also while the request is still on its way. */
-  private async lossless<Answer>(method: string, fields: object = {}): Promise<Answer> {
-    const [promptMs, slackMs, began] = [250, 50, performance.now()];
-    const answer = await this.call<Answer>(method, fields);
-    if (performance.now() - began < promptMs) return answer;
-    const { losses = [] } = await this.call<{ losses?: { age: string; text: string }[] }>("Losses");
-    const during = losses.find(({ age }) => parseFloat(age) * 1000 + slackMs < performance.now() - began);
-    if (during) throw failure("aborted", `${during.text}: check its state, and redo what is missing`);
-    return answer;
-  }
-
   /** Describes the sandbox. */
   async getInfo(options?: NoOptions): Promise<SandboxInfo> {
     checkOptions(options, {});
@@ -206,7 +195,7 @@ export class Sandbox {
   /** Saves the sandbox now and gives the generation. A label keeps it. */
   async checkpoint(label = "", options?: NoOptions): Promise<number> {
     checkOptions(options, {});
-    return Number((await this.lossless<{ generation: string }>("Checkpoint", { label })).generation);
+    return Number((await this.call<{ generation: string }>("Checkpoint", { label })).generation);
   }
 
   private async numberOf(generation: number | string): Promise<number> {
@@ -226,7 +215,7 @@ export class Sandbox {
   /** Saves the sandbox and stops it, with its processes as they are. */
   async pause(options?: NoOptions): Promise<void> {
     checkOptions(options, {});
-    await this.lossless("Suspend");
+    await this.call("Suspend");
   }
 
   /** Resolves once the sandbox runs. */
@@ -241,7 +230,7 @@ export class Sandbox {
     const { name, generation = 0 } = options;
     const copy = new Sandbox(name, this.target);
     if (generation) await this.call("Fork", { newName: copy.sandboxId, generation: await this.numberOf(generation) });
-    else await this.lossless("Fork", { newName: copy.sandboxId });
+    else await this.call("Fork", { newName: copy.sandboxId });
     return copy;
   }
 

@@ -173,8 +173,6 @@ type Handover struct {
 	Target            *Mark  `json:",omitempty"`
 	// To is the worker that a move asked for, if any.
 	To string `json:",omitempty"`
-	// Retried is the time before which a call need not report losses, for a caller that does not account for its own delays.
-	Retried time.Duration `json:",omitempty"`
 	// Force lets a drain stop the actors that remain at its timeout.
 	Force bool `json:",omitempty"`
 	// Aborted says that the call ran to its end and reported a loss.

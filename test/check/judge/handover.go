@@ -43,7 +43,7 @@ func (s *subject) successLosesNothing() {
 				found = old.first.End < call.End
 			}
 			unnamed := call.Verb == "drain" && call.Aborted && !strings.Contains(call.Err, s.name+" ")
-			if call.Verb != rollback && found && (call.Err == "" || unnamed) && s.heldAt(old, max(call.Start, call.Retried)) {
+			if call.Verb != rollback && found && (call.Err == "" || unnamed) && s.heldAt(old, call.Start) {
 				s.require(!s.forgets(next, old), Lossless, call.End, "a %s from %s reported no loss, but epoch %d answered write %d, and epoch %d began from write %d of epoch %d",
 					call.Verb, old.Node, old.Epoch, old.last.Writes, next.Epoch, next.Writes, next.Parent)
 			}

@@ -11,7 +11,7 @@ func times(n int, stories ...string) []string { return slices.Repeat(stories, n)
 
 var (
 	hideLosses     = Edit{"internal/control/controller/loss.go", "if b.covers(l) {", "if false {"}
-	trustSlowCalls = Edit{"internal/control/controller/lastloss.go", "for key := range lostOn {", "clear(lostOn); for key := range lostOn {"}
+	trustSlowCalls = Edit{"internal/control/controller/loss.go", "l.Epoch < early || !counts(l)", "l.Epoch < early || true"}
 )
 
 // Bugs has one or more for each promise.
@@ -83,7 +83,7 @@ var Bugs = []Bug{
 	{"move-hides-loss", judge.Lossless, history.Plain, times(8, "death-in-call"), []Edit{hideLosses, trustSlowCalls}},
 	{"slow-call-hides-loss", judge.Lossless, history.Plain, times(5, "death-in-slow-call"), []Edit{trustSlowCalls}},
 	{"drain-hides-loss", judge.Lossless, history.Plain, times(6, "death-in-drain"), []Edit{trustSlowCalls, {
-		"internal/control/controller/drain.go", "l.Node == node && l.Epoch >= epoch", "epoch == 0",
+		"internal/control/controller/drain_losses.go", "resided && l.Epoch >= epoch", "resided && epoch == 0",
 	}}},
 	{"failed-move-ends-source", judge.Lossless, history.Plain, times(6, "target-fails"), []Edit{{
 		"internal/node/life/handover.go", "h.thaw(func() { h.finish(err) })", "h.fail(err)",
@@ -146,7 +146,7 @@ var Bugs = []Bug{
 		"internal/snapshot/lifecycle.go", "target, err := h.restorable(generation)", "target, err := h.restorable(0)",
 	}}},
 	{"fork-without-cut", judge.Branches, history.Branching, times(2, "calm"), []Edit{{
-		"internal/control/controller/fork.go", `saved, err := svc.checkpoints.checkpoint(ctx, id, "")`, "saved, err := &v1.CheckpointResponse{}, error(nil)",
+		"internal/control/controller/fork.go", `saved, err := svc.checkpoints.checkpointSince(ctx, id, "", since)`, "saved, err := &v1.CheckpointResponse{}, error(nil)",
 	}}},
 	{"gateway-resends", judge.Delivered, history.DurableReplies, times(1, "calm"), []Edit{{
 		"internal/control/gateway/proxy.go", "return sent.Load(), err",

@@ -18,12 +18,8 @@ import (
 	"github.com/stet-run/stet/test/check/history"
 )
 
-const (
-	// repeatable is how many calls are remembered for repeating.
-	repeatable = 4
-	// After a call that took longer than prompt, the API leaves it to the caller to ask for losses. This one does not.
-	prompt = 250 * time.Millisecond
-)
+// repeatable is how many calls are remembered for repeating.
+const repeatable = 4
 
 // A rawClient leaves request ids and retries to its caller.
 type rawClient struct {
@@ -59,6 +55,7 @@ func attemptOf[Req, Res any, P interface {
 // persist is an impatient caller: it breaks off its first attempts, and goes to another
 // controller for each, until it has an answer or ctx ends.
 func (c *rawClient) persist(ctx context.Context, try attempt) (*v1.Actor, error) {
+	ctx = rpc.WithBegan(ctx)
 	for wait := time.Millisecond + mathrand.N(200*time.Millisecond); ; wait = min(4*wait, callTimeout) {
 		limited, cancel := context.WithTimeout(ctx, wait)
 		a, err := try(limited)
@@ -145,14 +142,7 @@ func (b *brancher) call(ctx context.Context, verb, fork string, try attempt) (*v
 func (b *brancher) hand(ctx context.Context, verb string, target *history.Mark, try attempt) {
 	h := &history.Handover{Verb: verb, Actor: b.name, Target: target}
 	_ = b.r.handover(ctx, h, func(ctx context.Context) error {
-		_, err := b.call(ctx, verb, "", func(ctx context.Context) (*v1.Actor, error) {
-			h.Retried = b.r.Now()
-			a, err := try(ctx)
-			if now := b.r.Now(); now-h.Retried > prompt {
-				h.Retried = now
-			}
-			return a, err
-		})
+		_, err := b.call(ctx, verb, "", try)
 		return err
 	})
 }

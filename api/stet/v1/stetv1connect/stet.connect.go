@@ -65,8 +65,6 @@ const (
 	StetServiceUpdateProcedure = "/stet.v1.StetService/Update"
 	// StetServiceRollbackProcedure is the fully-qualified name of the StetService's Rollback RPC.
 	StetServiceRollbackProcedure = "/stet.v1.StetService/Rollback"
-	// StetServiceLossesProcedure is the fully-qualified name of the StetService's Losses RPC.
-	StetServiceLossesProcedure = "/stet.v1.StetService/Losses"
 	// StetServiceHistoryProcedure is the fully-qualified name of the StetService's History RPC.
 	StetServiceHistoryProcedure = "/stet.v1.StetService/History"
 	// StetServiceCheckProcedure is the fully-qualified name of the StetService's Check RPC.
@@ -126,9 +124,6 @@ type StetServiceClient interface {
 	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// Rollback commits a kept generation again, under a higher number, and runs it.
 	Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error)
-	// Losses tells when actors were last rolled back. A call may be held up on its way while a failover passes,
-	// so a client whose Checkpoint, Fork, Move, Suspend or Drain took long fails it if a loss is younger than the call.
-	Losses(context.Context, *connect.Request[v1.LossesRequest]) (*connect.Response[v1.LossesResponse], error)
 	// History lists the generations that are kept.
 	History(context.Context, *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error)
 	// Check reads every kept generation of an actor and reports damage.
@@ -258,12 +253,6 @@ func NewStetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(stetServiceMethods.ByName("Rollback")),
 			connect.WithClientOptions(opts...),
 		),
-		losses: connect.NewClient[v1.LossesRequest, v1.LossesResponse](
-			httpClient,
-			baseURL+StetServiceLossesProcedure,
-			connect.WithSchema(stetServiceMethods.ByName("Losses")),
-			connect.WithClientOptions(opts...),
-		),
 		history: connect.NewClient[v1.HistoryRequest, v1.HistoryResponse](
 			httpClient,
 			baseURL+StetServiceHistoryProcedure,
@@ -356,7 +345,6 @@ type stetServiceClient struct {
 	fork        *connect.Client[v1.ForkRequest, v1.ForkResponse]
 	update      *connect.Client[v1.UpdateRequest, v1.UpdateResponse]
 	rollback    *connect.Client[v1.RollbackRequest, v1.RollbackResponse]
-	losses      *connect.Client[v1.LossesRequest, v1.LossesResponse]
 	history     *connect.Client[v1.HistoryRequest, v1.HistoryResponse]
 	check       *connect.Client[v1.CheckRequest, v1.CheckResponse]
 	listNodes   *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
@@ -444,11 +432,6 @@ func (c *stetServiceClient) Update(ctx context.Context, req *connect.Request[v1.
 // Rollback calls stet.v1.StetService.Rollback.
 func (c *stetServiceClient) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
 	return c.rollback.CallUnary(ctx, req)
-}
-
-// Losses calls stet.v1.StetService.Losses.
-func (c *stetServiceClient) Losses(ctx context.Context, req *connect.Request[v1.LossesRequest]) (*connect.Response[v1.LossesResponse], error) {
-	return c.losses.CallUnary(ctx, req)
 }
 
 // History calls stet.v1.StetService.History.
@@ -544,9 +527,6 @@ type StetServiceHandler interface {
 	Update(context.Context, *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error)
 	// Rollback commits a kept generation again, under a higher number, and runs it.
 	Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error)
-	// Losses tells when actors were last rolled back. A call may be held up on its way while a failover passes,
-	// so a client whose Checkpoint, Fork, Move, Suspend or Drain took long fails it if a loss is younger than the call.
-	Losses(context.Context, *connect.Request[v1.LossesRequest]) (*connect.Response[v1.LossesResponse], error)
 	// History lists the generations that are kept.
 	History(context.Context, *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error)
 	// Check reads every kept generation of an actor and reports damage.
@@ -672,12 +652,6 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(stetServiceMethods.ByName("Rollback")),
 		connect.WithHandlerOptions(opts...),
 	)
-	stetServiceLossesHandler := connect.NewUnaryHandler(
-		StetServiceLossesProcedure,
-		svc.Losses,
-		connect.WithSchema(stetServiceMethods.ByName("Losses")),
-		connect.WithHandlerOptions(opts...),
-	)
 	stetServiceHistoryHandler := connect.NewUnaryHandler(
 		StetServiceHistoryProcedure,
 		svc.History,
@@ -782,8 +756,6 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 			stetServiceUpdateHandler.ServeHTTP(w, r)
 		case StetServiceRollbackProcedure:
 			stetServiceRollbackHandler.ServeHTTP(w, r)
-		case StetServiceLossesProcedure:
-			stetServiceLossesHandler.ServeHTTP(w, r)
 		case StetServiceHistoryProcedure:
 			stetServiceHistoryHandler.ServeHTTP(w, r)
 		case StetServiceCheckProcedure:
@@ -875,10 +847,6 @@ func (UnimplementedStetServiceHandler) Update(context.Context, *connect.Request[
 
 func (UnimplementedStetServiceHandler) Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.RollbackResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Rollback is not implemented"))
-}
-
-func (UnimplementedStetServiceHandler) Losses(context.Context, *connect.Request[v1.LossesRequest]) (*connect.Response[v1.LossesResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Losses is not implemented"))
 }
 
 func (UnimplementedStetServiceHandler) History(context.Context, *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error) {
