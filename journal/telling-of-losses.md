@@ -22,16 +22,30 @@ whole call would pass etcd's limit on a request at about 500 workers, and a fail
 
 ## What epochs cannot tell
 
-A call that finds no leader is first served after the election, by when the failover may be over. It then looks like a call made afterwards. So a client says for how long it has
-been trying, and for that stretch alone the loss's own time counts. That is the one place where clocks of two machines meet, and no commit depends on it.
+A request that is held up until the failover is over looks like one that was sent afterwards. On real machines one sat in TCP for 3 s, on its way to a controller that was cut off, and succeeded.
+The first must fail and the second succeed, and the two runs differ only in how long the caller has waited. So no design does without elapsed time. It can do without comparing two machines' clocks.
 
-That was not enough. On real machines a request sat in TCP for 3 s, on its way to a controller that was cut off, arrived after the failover with a wait of zero, and succeeded.
-Only the caller knows when a call began, so after a slow one the clients now ask for the ages of the actor's losses, and compare them with their own clock's elapsed time.
+| Option | Result |
+|---|---|
+| Pin the epoch on arrival | Built first. It is the false success above. |
+| Clients ask for the ages of losses after a slow call | Built, then removed. `curl` did not ask, a label or a fork had already taken effect, and the age fell back on a wall clock: with one that had jumped and a leader that died, a checkpoint succeeded. |
+| Report each loss once, as `fsync` does an error | Reasoned only. Of two callers one is not told, and the first `stet checkpoint` after every failover would fail. |
+| A clock of the cluster, spread by heartbeats | Reasoned only. After a total restart two such clocks must be merged, and a jump forward makes losses look old. |
+| **Count from when the connection was made** | Kept. |
 
-A loss was first dated by its taker's wall clock. With a clock that had jumped and a leader that died during the call, a checkpoint succeeded again.
-The leader now dates it by its own clock if it ran the failover, or by the successor's uptime. The wall clock is left for a successor that has itself moved, stopped or changed its worker's process within the call.
+A request was sent after its connection was made, which the controller's kernel has timed, also while the controller was paused. So the server has a bound for every caller, and one who does nothing gets at worst a needless `aborted`, once.
+`Stet-Waited` is measured after connecting, and moves the span back over earlier attempts. If a loss lies within the span, such a caller is told to repeat on a new connection, where the span is one handshake. That is its ordinary retry.
+A follower converts the span to the leader's clock with one round trip, since its own request can be held up too.
+
+The leader knows which epoch each actor had at any moment of its term, so the span becomes an epoch, which the call's mark pins. For a call older than the term it needs a loss's least age. The head adds up the time that instances have run,
+and the present instance knows its uptime. Time at rest is not counted, so a call that spans an election may be told of a loss that came shortly before a suspension. A drain that old reads every head, as nobody else knows who was on its workers.
+
+What is left is a caller that cannot connect at all until the failover is over and does not say so. To the cluster that is a later call.
 
 The answer errs towards failing. Nobody knows what a dead worker did after its last cut, so an actor that was idle is named too, with "up to".
+
+An epoch that never ran loses nothing. Its worker knows that, and tells the leader, which may give the head to another while that worker lacks the store.
+Recording it in the head would have cost a swap before every thaw.
 
 ## Wrong guesses
 

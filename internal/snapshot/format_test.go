@@ -59,7 +59,7 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 					t.Skip()
 				}
 				target := rapid.SampledFrom(a.Head().Kept).Draw(t, "target").Generation
-				released, err := repo.Claim(bg, a.Head(), Owner{})
+				released, err := repo.Claim(bg, a.Head(), Owner{}, false)
 				must(t, err)
 				released.RollbackID++
 				h, err := repo.Rollback(bg, released, target)
@@ -67,7 +67,7 @@ func TestEveryKeptGenerationMatchesItsModel(t *testing.T) {
 				if again, err := repo.Rollback(bg, h, target); err != nil || again.Generation != h.Generation {
 					t.Fatalf("a repetition of the rollback to generation %d made %d: %v", h.Generation, again.Generation, err)
 				}
-				if _, err := repo.Claim(bg, released, second); !errors.Is(err, ErrFenced) {
+				if _, err := repo.Claim(bg, released, second, false); !errors.Is(err, ErrFenced) {
 					t.Fatalf("a claim on an outdated head: %v", err)
 				}
 				if saved[h.Generation] != nil {

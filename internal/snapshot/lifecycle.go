@@ -32,15 +32,16 @@ func (r *Repo) create(ctx context.Context, first Head) (Head, error) {
 // is zero. The caller must know that from runs it no longer. If the owner is not from,
 // or the actor has ended, it returns the head as it is and [ErrFenced].
 func (r *Repo) Takeover(ctx context.Context, id string, from, to Owner) (Head, error) {
-	return r.takeover(ctx, id, to, func(h *Head) bool { return h.Owner == from })
+	return r.takeover(ctx, id, to, false, func(h *Head) bool { return h.Owner == from })
 }
 
 // Claim is like [Repo.Takeover], but only from exactly the head that the caller has seen.
-func (r *Repo) Claim(ctx context.Context, seen Head, to Owner) (Head, error) {
-	return r.takeover(ctx, seen.ID, to, func(h *Head) bool { return h.Token == seen.Token })
+// With unrun, its owner is known never to have run the actor in that epoch, and no loss is recorded.
+func (r *Repo) Claim(ctx context.Context, seen Head, to Owner, unrun bool) (Head, error) {
+	return r.takeover(ctx, seen.ID, to, unrun, func(h *Head) bool { return h.Token == seen.Token })
 }
 
-func (r *Repo) takeover(ctx context.Context, id string, to Owner, expected func(*Head) bool) (Head, error) {
+func (r *Repo) takeover(ctx context.Context, id string, to Owner, unrun bool, expected func(*Head) bool) (Head, error) {
 	var epoch uint64
 	return r.update(ctx, id, func(h *Head, again bool) error {
 		switch {
@@ -51,7 +52,7 @@ func (r *Repo) takeover(ctx context.Context, id string, to Owner, expected func(
 		case !expected(h):
 			return ErrFenced
 		}
-		if h.owned() {
+		if h.owned() && !unrun {
 			h.Abandoned = true
 			h.lose(h.Latest())
 		}

@@ -116,8 +116,9 @@ func (c *cluster) address(host, port int) string { return fmt.Sprint(c.net, host
 
 func (c *cluster) addWorker(i int) {
 	name, n := fmt.Sprint("w", i), &node{}
-	store := cutStore{c.store, &n.isolated}
-	n.host = &fakeHost{dir: c.t.TempDir(), repo: snapshot.NewRepo(store), instances: map[string]*fakeInstance{}}
+	n.host = &fakeHost{dir: c.t.TempDir(), instances: map[string]*fakeInstance{}}
+	store := cutStore{cutStore{c.store, &n.isolated}, &n.host.storeless}
+	n.host.repo = snapshot.NewRepo(store)
 	config := worker.Config{Name: name, Listen: c.address(10+i, 7200), Identity: c.issue(pki.Worker, name), ShuttingDown: n.shuttingDown.Load}
 	config.Advertise = c.relay(config.Listen, &n.isolated)
 	for _, address := range c.controllers {

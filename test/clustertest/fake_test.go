@@ -42,6 +42,8 @@ type fakeHost struct {
 	repo *snapshot.Repo
 	// broken makes every start fail, and unsavable every checkpoint.
 	broken, unsavable atomic.Bool
+	// storeless cuts its worker off from the store alone.
+	storeless atomic.Bool
 	// cursed has the IDs of the actors whose starts alone fail.
 	cursed sync.Map
 	// delivered counts the requests that reached an actor and got no reply.
@@ -104,11 +106,11 @@ func (h *fakeHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instance
 	if head.Spec.Args[0] == "missing" {
 		return nil, &actor.StartError{Err: errors.New("missing: no such command")}
 	}
-	if _, cursed := h.cursed.Load(head.ID); cursed || h.broken.Load() {
-		return nil, errors.New("the disk is on fire")
-	}
 	if err := h.read(ctx); err != nil {
 		return nil, err
+	}
+	if _, cursed := h.cursed.Load(head.ID); cursed || h.broken.Load() {
+		return nil, errors.New("the disk is on fire")
 	}
 	saved, err := h.repo.Open(ctx, plan.From.Manifest)
 	if err != nil {

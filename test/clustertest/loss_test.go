@@ -188,6 +188,33 @@ func TestAnIdleConnectionHearsOfALossOnce(t *testing.T) {
 	}
 }
 
+// The start fails once it has the head. With the store away too, its worker cannot give that back.
+func TestAStartThatFailsLosesNoWork(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []bool{false, true} {
+		t.Run(fmt.Sprint("outage: ", outage), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 1)
+			urls := c.counting("w1", 1)
+			must(c.Suspend(c.ctx, "w1-0"))(t)
+			host := c.nodes["w1"].host
+			host.slow.Lock()
+			resumed := background(func() error { return errOf(c.Resume(c.ctx, "w1-0")) })
+			c.eventually("it is being rebuilt", func() bool { return host.reading.Load() > 0 })
+			c.addWorker(2)
+			c.awaitReady()
+			host.broken.Store(true)
+			host.storeless.Store(outage)
+			host.slow.Unlock()
+			check(t, resumed())
+			c.expect(urls, "w2")
+			if loss := c.inspect("w1-0").LastLoss; loss != nil {
+				t.Errorf("it is said to have lost work: %v", loss)
+			}
+		})
+	}
+}
+
 // plainClient returns a caller that sends each request once, and no header of Stet's.
 func (c *cluster) plainClient(address string, http2 bool) stetv1connect.StetServiceClient {
 	transport := &http.Transport{TLSClientConfig: c.issue(pki.Admin, "admin").ClientTLS(pki.Controller), ForceAttemptHTTP2: http2}

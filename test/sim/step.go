@@ -65,6 +65,9 @@ func (t *task) begin() {
 		t.store.read(t.ID, func(h head, ok bool) { t.swapped(h, map[bool]placement.Outcome{false: placement.Failed}[ok]) })
 	case life.Claim:
 		t.store.swap(t.ID, func(h *head) bool {
+			if h.Token == t.Head.Token && t.Unrun && t.sim.ran[life.Epoch{ID: t.ID, Epoch: h.Epoch}] {
+				t.sim.violate("epoch %d of %s has run, and ends without a loss", h.Epoch, t.ID)
+			}
 			h.Needs = t.Features
 			return h.Token == t.Head.Token && takeover(h.Owner, lease.Owner(t.Owner))(h)
 		}, t.swapped)

@@ -188,7 +188,7 @@ func (r *run) report() *placement.Report {
 		report.Standbys = append(report.Standbys, placement.Instance{ID: e.ID, Epoch: e.Epoch})
 	}
 	for _, e := range state.Spent {
-		report.Spent = append(report.Spent, placement.Instance{ID: e.ID, Epoch: e.Epoch})
+		report.Spent = append(report.Spent, placement.Instance{ID: e.ID, Epoch: e.Epoch, Unrun: e.Unrun})
 	}
 	return report
 }

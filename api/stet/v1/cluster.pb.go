@@ -585,7 +585,9 @@ type StartRequest struct {
 	HeadToken string `protobuf:"bytes,3,opt,name=head_token,json=headToken,proto3" json:"head_token,omitempty"`
 	Epoch     uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The head names the worker's lease already, as after a move.
-	Handed        bool `protobuf:"varint,5,opt,name=handed,proto3" json:"handed,omitempty"`
+	Handed bool `protobuf:"varint,5,opt,name=handed,proto3" json:"handed,omitempty"`
+	// The head's owner has said that it never ran that epoch.
+	Unrun         bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *StartRequest) GetEpoch() uint64 {
 func (x *StartRequest) GetHanded() bool {
 	if x != nil {
 		return x.Handed
+	}
+	return false
+}
+
+func (x *StartRequest) GetUnrun() bool {
+	if x != nil {
+		return x.Unrun
 	}
 	return false
 }
@@ -1781,7 +1790,9 @@ type Report_Instance struct {
 	// Whether it changes much more than a typical actor. Unset until the instance knows.
 	Hot *bool `protobuf:"varint,5,opt,name=hot,proto3,oneof" json:"hot,omitempty"`
 	// It has long been waiting for pages that its worker cannot fetch.
-	Starved       bool `protobuf:"varint,6,opt,name=starved,proto3" json:"starved,omitempty"`
+	Starved bool `protobuf:"varint,6,opt,name=starved,proto3" json:"starved,omitempty"`
+	// Of a spent epoch: it never ran, so nothing is lost with it.
+	Unrun         bool `protobuf:"varint,50,opt,name=unrun,proto3" json:"unrun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1861,6 +1872,13 @@ func (x *Report_Instance) GetHot() bool {
 func (x *Report_Instance) GetStarved() bool {
 	if x != nil {
 		return x.Starved
+	}
+	return false
+}
+
+func (x *Report_Instance) GetUnrun() bool {
+	if x != nil {
+		return x.Unrun
 	}
 	return false
 }
@@ -1966,14 +1984,14 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
-	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xb0\x04\n" +
+	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xc6\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
 	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x12.\n" +
 	"\x05spent\x18\x04 \x03(\v2\x18.stet.v1.Report.InstanceR\x05spent\x124\n" +
 	"\bstandbys\x18\x05 \x03(\v2\x18.stet.v1.Report.InstanceR\bstandbys\x127\n" +
-	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x1a\xbd\x01\n" +
+	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x1a\xd3\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -1982,7 +2000,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12\x10\n" +
 	"\x03cpu\x18\x04 \x01(\x02R\x03cpu\x12\x15\n" +
 	"\x03hot\x18\x05 \x01(\bH\x00R\x03hot\x88\x01\x01\x12\x18\n" +
-	"\astarved\x18\x06 \x01(\bR\astarvedB\x06\n" +
+	"\astarved\x18\x06 \x01(\bR\astarved\x12\x14\n" +
+	"\x05unrun\x182 \x01(\bR\x05unrunB\x06\n" +
 	"\x04_hot\x1a_\n" +
 	"\tForwarded\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -1990,14 +2009,15 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04lost\x18\x03 \x01(\tR\x04lost\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\x04R\x06serial\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
-	"\x16ResetForwardedResponse\"\x81\x01\n" +
+	"\x16ResetForwardedResponse\"\x97\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x1d\n" +
 	"\n" +
 	"head_token\x18\x03 \x01(\tR\theadToken\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06handed\x18\x05 \x01(\bR\x06handed\"r\n" +
+	"\x06handed\x18\x05 \x01(\bR\x06handed\x12\x14\n" +
+	"\x05unrun\x182 \x01(\bR\x05unrun\"r\n" +
 	"\x0ePrepareRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +

@@ -63,7 +63,7 @@ func (t *term) commandWorker(ctx context.Context, c placement.Command) placement
 	case placement.Prepare, placement.Drop:
 		res, err = t.worker(c.Address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, Drop: c.Kind == placement.Drop}))
 	case placement.Start:
-		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To}))
+		res, err = t.worker(c.Address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: c.ID, Lease: c.To.Lease, Epoch: c.Epoch, HeadToken: c.HeadToken, Handed: c.From == c.To, Unrun: c.Unrun}))
 	default:
 		to := &v1.Owner{Node: c.To.Node, Lease: c.To.Lease}
 		mode := stopModes[c.Kind]
@@ -90,7 +90,7 @@ func reportOf(r *v1.Report) *placement.Report {
 		report.Standbys = append(report.Standbys, placement.Instance{ID: in.Id, Epoch: in.Epoch})
 	}
 	for _, in := range r.Spent {
-		report.Spent = append(report.Spent, placement.Instance{ID: in.Id, Epoch: in.Epoch})
+		report.Spent = append(report.Spent, placement.Instance{ID: in.Id, Epoch: in.Epoch, Unrun: in.Unrun})
 	}
 	for _, f := range r.Forwarded {
 		report.Forwarded = append(report.Forwarded, placement.Forwarded{Actor: f.Id, Remote: f.Remote, Lost: f.Lost, Serial: f.Serial})
@@ -110,7 +110,7 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 		}
 		r.Head = &placement.Head{Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), Needs: string(h.Needs), Spec: h.Spec}
 	case placement.Release:
-		_, err = t.repo.Claim(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, snapshot.Owner{})
+		_, err = t.repo.Claim(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, snapshot.Owner{}, c.Unrun)
 	case placement.Suspend:
 		_, err = t.repo.Suspend(brief, c.ID)
 	case placement.Rollback:

@@ -59,6 +59,8 @@ type Command struct {
 	RollbackID           uint64
 	// IfIdle makes a Stop fail if the actor is busy, which is no error of the actor's.
 	IfIdle bool
+	// Unrun tells a Start or a Release that From never ran the head's epoch, so that nothing is lost.
+	Unrun bool
 
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure

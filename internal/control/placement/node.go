@@ -69,7 +69,7 @@ type tenure struct {
 	// drops wait for it to be heard again.
 	drops []Command
 	// spent has the epochs that it will never run again, by ID.
-	spent map[string]uint64
+	spent map[string]Instance
 	// silent says that it has missed renewals, and covered that its actors may have standbys for that.
 	silent, covered bool
 	// involved holds the actors with a command that this lease carries out or receives.
@@ -126,6 +126,8 @@ type Instance struct {
 	Hot *bool
 	// Starved says that it has long been waiting for pages which its worker cannot fetch.
 	Starved bool
+	// Unrun says of a spent epoch that it never ran.
+	Unrun bool
 }
 
 // lacksDisk reports whether an actor's files would run out of room on the node.
@@ -280,9 +282,9 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 	for _, in := range r.Standbys {
 		s.inherit(t, in)
 	}
-	t.spent = make(map[string]uint64, len(r.Spent))
+	t.spent = make(map[string]Instance, len(r.Spent))
 	for _, in := range r.Spent {
-		t.spent[in.ID] = in.Epoch
+		t.spent[in.ID] = in
 	}
 	for _, a := range gone.sorted() {
 		s.locate(a, nil)

@@ -150,15 +150,18 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		a.request.finish("its instance has ended")
 		s.setPhase(a, Running)
 	}
-	if t != nil && t.state != lease.Ended && t.spent[a.ID] < h.Epoch {
+	if t != nil && t.state != lease.Ended && t.spent[a.ID].Epoch < h.Epoch {
 		s.prompt(a, t, h)
 		return
 	}
 	s.hold(a, nil)
+	unrun := t != nil && t.spent[a.ID].Epoch == h.Epoch && t.spent[a.ID].Unrun
 	switch {
 	case t != nil && s.wantsRest(a):
-		a.lastError = "its instance on " + t.node.Name + " was lost"
-		s.send(a, Command{Kind: Release, From: h.Owner})
+		if !unrun {
+			a.lastError = "its instance on " + t.node.Name + " was lost"
+		}
+		s.send(a, Command{Kind: Release, From: h.Owner, Unrun: unrun})
 	case a.Rollback != 0:
 		s.send(a, Command{Kind: Rollback, Generation: a.Rollback, RollbackID: a.RollbackID})
 	case h.Phase == Exited:
@@ -182,7 +185,7 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 			a.head = h // A stale one is found out when it is used.
 			return
 		}
-		s.send(a, Command{Kind: Start, Epoch: h.Epoch, From: h.Owner, worker: to.current, target: to.current})
+		s.send(a, Command{Kind: Start, Epoch: h.Epoch, From: h.Owner, Unrun: unrun, worker: to.current, target: to.current})
 	}
 }
 

@@ -58,7 +58,9 @@ type life struct {
 	// placed says that it holds one of the node's places for a cold restore.
 	placed bool
 	// spent is an epoch that has ended here, while its head may still name this worker.
-	spent   uint64
+	spent uint64
+	// ran is the last epoch that may have run here. It is kept for as long as its head may name this worker.
+	ran     uint64
 	retryAt time.Duration
 }
 
@@ -187,6 +189,9 @@ func (l *life) own(head snapshot.Head) {
 
 // thaw lets the instance run, and then calls then. If it cannot, the instance ends.
 func (l *life) thaw(then func()) {
+	if l.cause == nil {
+		l.ran = l.plan.Epoch
+	}
 	l.do(Step{Kind: Thaw, Head: l.head}, func(r Result) {
 		if r.Err != nil {
 			l.fail(r.Err)
@@ -265,6 +270,11 @@ func (l *life) release(then func(error)) {
 			over(r.Err)
 			return
 		}
-		l.do(Step{Kind: Claim, Head: r.Head}, func(r Result) { over(r.Err) })
+		l.do(Step{Kind: Claim, Head: r.Head, Unrun: l.unrun(r.Head)}, func(r Result) { over(r.Err) })
 	})
+}
+
+// unrun reports whether head names an epoch of this worker's that never ran. Of an earlier process's that is not known.
+func (l *life) unrun(head snapshot.Head) bool {
+	return head.Owner == l.node.self && head.Epoch > l.ran
 }

@@ -73,6 +73,7 @@ func (n *Node) sorted() []*life {
 func (n *Node) Recovered(now time.Duration, id string, epoch uint64) {
 	n.now = now
 	l := n.life(id)
+	l.ran = epoch
 	l.state, l.instance = Fenced, instance{plan: Plan{Epoch: epoch}, owner: snapshot.Owner{Node: n.self.Node}}
 	l.advance()
 }
@@ -151,13 +152,20 @@ type Epoch struct {
 	Epoch uint64
 }
 
+// Spent is an epoch that has ended here. Unrun says that it never ran, if it was had under the open lease.
+type Spent struct {
+	ID    string
+	Epoch uint64
+	Unrun bool
+}
+
 // A Report is what the leader should know of a node.
 type Report struct {
 	// Running has the instances whose heads name Lease, the open one.
 	Lease   string
 	Running []Epoch
 	// Spent has the epochs that have ended here, although their heads may still name this worker.
-	Spent []Epoch
+	Spent []Spent
 	// Standbys has the epochs elsewhere for which a frozen successor waits here.
 	Standbys []Epoch
 }
@@ -170,7 +178,7 @@ func (n *Node) Report() Report {
 		case l.state.thawed() && l.owner == n.self:
 			r.Running = append(r.Running, Epoch{l.id, l.plan.Epoch})
 		case l.spent != 0:
-			r.Spent = append(r.Spent, Epoch{l.id, l.spent})
+			r.Spent = append(r.Spent, Spent{l.id, l.spent, l.spent > l.ran})
 		case l.standsBy():
 			r.Standbys = append(r.Standbys, Epoch{l.id, l.preparedBy.Epoch})
 		}

@@ -38,7 +38,9 @@ type Order struct {
 	Epoch     uint64
 	HeadToken string
 	// Handed says that the head names Lease already.
-	Handed    bool
+	Handed bool
+	// Unrun says that the head's owner has reported its epoch as spent without having run it.
+	Unrun     bool
 	Cut       snapshot.Kept
 	To        snapshot.Owner
 	ToAddress string

@@ -71,7 +71,7 @@ func (l *life) start(o *Order) {
 			l.launch(seen, why)
 		default:
 			// It lands on exactly the head that was seen, so the copy is still the one that it names.
-			l.do(Step{Kind: Claim, Head: seen, Owner: self}, func(r Result) {
+			l.do(Step{Kind: Claim, Head: seen, Owner: self, Unrun: o.Unrun || l.unrun(seen)}, func(r Result) {
 				if r.Err != nil {
 					l.finish(r.Err)
 				} else {

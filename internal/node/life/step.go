@@ -60,10 +60,12 @@ type Step struct {
 	Plan  Plan
 	// IfIdle makes a Cut fail if the actor is busy.
 	Slowed, IfIdle bool
-	Code           int
-	Cause          error
-	Address        string
-	Order          *Order
+	// Unrun says that the owner from which a Claim takes the head never ran its epoch.
+	Unrun   bool
+	Code    int
+	Cause   error
+	Address string
+	Order   *Order
 
 	then func(Result)
 	// optional says that a change of lease, or the program's exit, cancels it.

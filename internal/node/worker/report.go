@@ -63,7 +63,7 @@ func (w *worker) reportLocked() *v1.Report {
 		report.Standbys = append(report.Standbys, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch})
 	}
 	for _, e := range state.Spent {
-		report.Spent = append(report.Spent, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch})
+		report.Spent = append(report.Spent, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch, Unrun: e.Unrun})
 	}
 	return report
 }

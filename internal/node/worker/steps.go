@@ -55,7 +55,7 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	case life.Read:
 		res.Head, res.Err = repo.Head(ctx, s.ID)
 	case life.Claim:
-		res.Head, res.Err = repo.Claim(ctx, s.Head, s.Owner)
+		res.Head, res.Err = repo.Claim(ctx, s.Head, s.Owner, s.Unrun)
 	case life.Reclaim:
 		res.Head, res.Err = repo.Reclaim(ctx, s.ID, s.Epoch, s.Owner)
 	case life.Rebuild:
