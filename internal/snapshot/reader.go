@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pool"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 const (
@@ -106,7 +107,7 @@ func (s space) Load(ctx context.Context, want page.Ranges, put func([]byte, uint
 			}
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(blob.Immutable(ctx))
 	group.SetLimit(page.Width(ctx, parallelReads))
 	for batch := range spans(stored) {
 		group.Go(func() error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/stet-run/stet/internal/base/cork"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/store/blobdir"
@@ -212,7 +213,7 @@ func (n *node) listen(addr string, conf *tls.Config, handler http.Handler) error
 		ErrorLog:          slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelDebug),
 	}
 	context.AfterFunc(n.ctx, func() { server.Close() })
-	n.servers.Go(func() { n.fail(server.Serve(tls.NewListener(l, conf))) })
+	n.servers.Go(func() { n.fail(server.Serve(cork.Listener(l, conf))) })
 	return nil
 }
 

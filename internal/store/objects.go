@@ -36,6 +36,18 @@ func (n *node) Get(ctx context.Context, key string) (catalog.Object, error) {
 	return a.Object, err
 }
 
+func (n *node) Peek(key string) (o catalog.Object, found bool) {
+	group, err := n.groupOf(key)
+	if err != nil || n.host.Report(group).Closed {
+		return o, false
+	}
+	err = n.host.View(group, func(v catalog.View) (err error) {
+		o, err = v.Get(key)
+		return err
+	})
+	return o, err == nil
+}
+
 func (n *node) Do(ctx context.Context, c catalog.Command) error {
 	group, err := n.groupOf(c.Key)
 	if err != nil {

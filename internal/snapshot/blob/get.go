@@ -17,6 +17,17 @@ import (
 // emptySHA256 is the checksum of a request without a body.
 const emptySHA256 = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 
+// AnyAge is the Cache-Control of a request that any version of its object will satisfy. Stet's own store then
+// answers from one replica, which is quicker, and works while the others elect a leader.
+const AnyAge = "max-stale"
+
+type immutableKey struct{}
+
+// Immutable marks reads of objects that are never replaced. Such a read may still find one that has been deleted.
+func Immutable(ctx context.Context) context.Context {
+	return context.WithValue(ctx, immutableKey{}, true)
+}
+
 // get asks the server for an object, or for the span of it that a Range header names. The caller closes the answer's body.
 //
 // It passes by the SDK's client, whose middleware takes more processor time than the transfer of a frame. A restore makes thousands of these.
@@ -39,6 +50,9 @@ func (e *endpoint) get(ctx context.Context, bucket, key, span string) (*http.Res
 	err = options.HTTPSignerV4.SignHTTP(ctx, keys, req, emptySHA256, "s3", options.Region, now, func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 	if err != nil {
 		return nil, err
+	}
+	if ctx.Value(immutableKey{}) != nil {
+		req.Header.Set("Cache-Control", AnyAge)
 	}
 	resp, err := e.router.Do(req)
 	if err != nil || resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusPartialContent {

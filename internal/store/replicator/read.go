@@ -22,15 +22,14 @@ func (k *Keeper) Read(ctx context.Context, group int, e catalog.Extent, off, n i
 	skip := off % blobdir.Block
 	span := blobdir.Span{Extent: e, First: off / blobdir.Block, End: blobdir.Blocks(off + n)}
 	return k.gather(ctx, group, span, func(frames []byte) error {
+		joined := frames[:0] // One write costs much less than one for each frame.
 		for frame := range slices.Chunk(frames, blobdir.Frame) {
 			data := blobdir.Data(frame)[skip:]
 			data = data[:min(n, int64(len(data)))]
-			if _, err := w.Write(data); err != nil {
-				return err
-			}
-			skip, n = 0, n-int64(len(data))
+			joined, skip, n = append(joined, data...), 0, n-int64(len(data))
 		}
-		return nil
+		_, err := w.Write(joined)
+		return err
 	})
 }
 

@@ -11,10 +11,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 )
 
 func (q *request) getObject() error {
+	if q.r.Header.Get("Cache-Control") == blob.AnyAge {
+		if o, found := q.backend.Peek(q.objectKey()); found && q.sendObject(o) == nil {
+			return nil
+		}
+	}
 	o, err := q.backend.Get(q.ctx, q.objectKey())
 	for err == nil {
 		failure := q.sendObject(o)

@@ -39,6 +39,8 @@ const (
 // A Backend is a linearizable store of catalog keys. Its errors wrap a [catalog.Code] where one fits.
 type Backend interface {
 	Get(ctx context.Context, key string) (catalog.Object, error)
+	// Peek asks no other node, so the object that it finds may have been replaced or deleted.
+	Peek(key string) (_ catalog.Object, found bool)
 	List(ctx context.Context, q catalog.Query) (catalog.Page, error)
 	// Stage reads size bytes of body into a put's object. If it succeeds, Do must follow.
 	Stage(ctx context.Context, put *catalog.Command, body io.Reader, size int64) error

@@ -27,6 +27,8 @@ import (
 // A recorder is a backend in which every key holds the ten digits.
 type recorder struct{ done chan catalog.Command }
 
+func (recorder) Peek(string) (catalog.Object, bool) { return catalog.Object{}, false }
+
 func (recorder) Get(context.Context, string) (catalog.Object, error) {
 	return catalog.Object{Size: 10, ETag: "tag", Inline: []byte("0123456789"), Modified: 1e12}, nil
 }
