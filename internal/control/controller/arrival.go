@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -69,12 +70,17 @@ func timeCalls(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		quietSince := r.Context().Value(quietSinceKey{}).(*time.Time)
 		waited, timed := rpc.Waited(r)
-		began := callStart{quietSince.Add(-waited), time.Now().Add(-waited), timed, func() { w.Header().Set("Connection", "close") }}
+		began := callStart{quietSince.Add(-waited), time.Now().Add(-waited), timed, setOnce(w, "Connection", "close")}
 		h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callStartKey{}, began)))
 		if r.ProtoMajor == 1 { // Its requests take turns.
 			*quietSince = time.Now()
 		}
 	})
+}
+
+// setOnce returns a function that sets a header of the reply, and that a call's goroutines may share.
+func setOnce(w http.ResponseWriter, key, value string) func() {
+	return sync.OnceFunc(func() { w.Header().Set(key, value) })
 }
 
 func (t *term) serveClock(w http.ResponseWriter, _ *http.Request) {
@@ -119,7 +125,7 @@ func (t *term) takeStart(h http.Handler) http.Handler {
 				rpc.Refuse(w, r, errNotLeader)
 				return
 			}
-			began := callStart{t.start.Add(earliest), t.start.Add(latest), timed, func() { w.Header().Set(reconnectHeader, "1") }}
+			began := callStart{t.start.Add(earliest), t.start.Add(latest), timed, setOnce(w, reconnectHeader, "1")}
 			r = r.WithContext(context.WithValue(r.Context(), callStartKey{}, began))
 		}
 		h.ServeHTTP(w, r)
