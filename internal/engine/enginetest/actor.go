@@ -41,8 +41,9 @@ func Main(m *testing.M) {
 	if reexec.Init() {
 		return
 	}
-	dir, err := os.MkdirTemp("", "stet-host-files-")
-	if err == nil {
+	alive, janitorErr := startJanitor()
+	dir, err := os.MkdirTemp("", dirPrefix)
+	if err = errors.Join(err, janitorErr); err == nil {
 		hostFiles, err = fileref.OpenCache(dir, func(_ context.Context, h fileref.HostFile, _ io.Writer) error {
 			return fmt.Errorf("%s has changed during the test", h.Path)
 		})
@@ -53,6 +54,7 @@ func Main(m *testing.M) {
 	}
 	code := m.Run()
 	os.RemoveAll(dir)
+	alive.Close()
 	os.Exit(code)
 }
 
@@ -98,7 +100,7 @@ func New(t testing.TB) *Actor {
 func NewOnDisk(t testing.TB, size int64) *Actor {
 	t.Helper()
 	// The path of a test's own directory can be too long for a socket.
-	dir, err := os.MkdirTemp("", "stet-actor-")
+	dir, err := os.MkdirTemp("", dirPrefix)
 	a := &Actor{t: t, id: rand.Text(), disk: size, dir: dir, HostFiles: hostFiles, outputs: map[string]*Output{}}
 	a.must(err)
 	t.Cleanup(func() {
