@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"os/exec"
-	"strings"
 	"testing"
 
 	"github.com/stet-run/stet/test/check/plant"
@@ -22,19 +20,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a failed move ends the actor", "handover.go", "h.thaw(func() { h.finish(err) })", "h.fail(err)", "the move says"},
 		{"copies never expire", "life.go", "l.state == Frozen && n.now >= l.expiry", "l.state == Frozen && n.now >= l.expiry && func() bool { l.expiry += 1e12; return false }()", "2 instances"},
 	} {
-		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
-			overlay, err := plant.Overlay(t.Context(), t.TempDir(), plant.Bug{Name: bug.name, Edits: []plant.Edit{{File: dir + bug.file, Old: bug.old, New: bug.new}}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			out, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "NeverTwo|AMove|ACopy", ".").CombinedOutput()
-			for phrase := range strings.SplitSeq(bug.caught, "|") {
-				if err != nil && strings.Contains(string(out), phrase) {
-					return
-				}
-			}
-			t.Fatalf("no check says %q: %v\n%.2000s", bug.caught, err, out)
-		})
+		plant.Expect(t, bug.name, plant.Edit{File: dir + bug.file, Old: bug.old, New: bug.new}, "NeverTwo|AMove|ACopy", bug.caught)
 	}
 }

@@ -1,8 +1,6 @@
 package sched
 
 import (
-	"os/exec"
-	"strings"
 	"testing"
 
 	"github.com/stet-run/stet/test/check/plant"
@@ -18,17 +16,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"compaction is free", "plan.go", "p.compaction.credit -= float64(stored)", "", "CompactionIsOneAtATime"},
 		{"the window never shrinks", "window.go", "w.size+change*weight", "w.size+max(change, 0)*weight", "ANarrowLink"},
 	} {
-		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
-			edit := plant.Edit{File: "internal/node/sched/" + bug.file, Old: bug.old, New: bug.new}
-			overlay, err := plant.Overlay(t.Context(), t.TempDir(), plant.Bug{Name: bug.name, Edits: []plant.Edit{edit}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", bug.caught, ".").CombinedOutput()
-			if !strings.Contains(string(out), "--- FAIL: Test"+bug.caught) {
-				t.Fatalf("no test fails:\n%.2000s", out)
-			}
-		})
+		plant.Expect(t, bug.name, plant.Edit{File: "internal/node/sched/" + bug.file, Old: bug.old, New: bug.new}, bug.caught, "--- FAIL: Test"+bug.caught)
 	}
 }
