@@ -98,7 +98,7 @@ func (svc createService) runOnce(ctx context.Context, try *attempt, req *v1.RunR
 	if err := svc.images.chooseImage(ctx, &actor, s.Entrypoint); err != nil {
 		return nil, err
 	}
-	return svc.create(ctx, try, actor, req.GetNode(), req.GetRequestId(), func(id string, actor spec.Actor) error {
+	return svc.create(ctx, try, actor, "", req.GetNode(), req.GetRequestId(), func(id string, actor spec.Actor) error {
 		if err := svc.images.claimImage(ctx, actor); err != nil {
 			return err
 		}
@@ -117,7 +117,7 @@ func (svc createService) runOnce(ctx context.Context, try *attempt, req *v1.RunR
 
 // create reserves a name, has write make the head, and returns once the actor
 // runs. A repeated request joins the first. On failure it removes the actor.
-func (svc createService) create(ctx context.Context, try *attempt, actor spec.Actor, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
+func (svc createService) create(ctx context.Context, try *attempt, actor spec.Actor, parent, node, requestID string, write func(id string, actor spec.Actor) error) (*v1.Actor, error) {
 	// An actor is always its creator's tenant's.
 	bare := actor
 	bare.Name = strings.TrimPrefix(actor.Name, spec.Qualify(tenantOf(ctx), ""))
@@ -131,7 +131,7 @@ func (svc createService) create(ctx context.Context, try *attempt, actor spec.Ac
 		return nil, err
 	}
 	actor.URLSecret, actor.Expires = rand.Text(), expiry(actor.Lifetime)
-	id, fresh, err := svc.reserve(ctx, placement.Record{ID: snapshot.NewID(), Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node})
+	id, fresh, err := svc.reserve(ctx, placement.Record{Spec: actor, RequestID: requestID, Created: time.Now(), FirstNode: node}, parent)
 	if err != nil {
 		return nil, err
 	}
@@ -176,8 +176,8 @@ func (svc createService) awaitStart(ctx context.Context, id string) (*v1.Actor, 
 	return svc.conclude(ctx, v)
 }
 
-// reserve takes a name for r, or returns the actor that the same request has already launched.
-func (svc createService) reserve(ctx context.Context, r placement.Record) (id string, fresh bool, err error) {
+// reserve takes a name and an ID for r, or returns the actor that the same request has already launched.
+func (svc createService) reserve(ctx context.Context, r placement.Record, parent string) (id string, fresh bool, err error) {
 	if err := svc.informed(ctx); err != nil {
 		return "", false, err
 	}
@@ -196,6 +196,7 @@ func (svc createService) reserve(ctx context.Context, r placement.Record) (id st
 			}
 			overQuota, err = svc.quotas.admitActorLocked(now, limit, r.Spec), svc.sched.Room(now, r.FirstNode)
 			if overQuota == nil && err == nil {
+				r.ID, r.Inherited = svc.sched.NewID(snapshot.NewID), svc.sched.Inheritance(parent)
 				svc.sched.Create(r)
 			}
 		})

@@ -45,7 +45,7 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 	if req.Lifetime != nil {
 		actor.Lifetime = req.Lifetime.AsDuration()
 	}
-	return svc.create(ctx, try, actor, "", req.RequestId, func(id string, actor spec.Actor) error {
+	return svc.create(ctx, try, actor, parent.ID, "", req.RequestId, func(id string, actor spec.Actor) error {
 		if copiesPresent {
 			if generation, err = svc.present(ctx, parent.ID, since); err != nil {
 				return err

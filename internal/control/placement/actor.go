@@ -44,6 +44,8 @@ type Record struct {
 	// FirstNode, if set, is where it is to start. Started says that it has been seen to run.
 	FirstNode string `json:"first_node,omitempty"`
 	Started   bool   `json:"started,omitempty"`
+	// Inherited has the slots of a fork's ancestors, oldest first.
+	Inherited []int `json:"inherited,omitempty"`
 }
 
 // A Head is what the scheduler needs of an actor's head.
@@ -109,7 +111,8 @@ func (s *Scheduler) find(id string) *actor {
 	a := s.actors[id]
 	if a == nil {
 		a = &actor{Record: Record{ID: id}}
-		s.actors[id], s.unknown[a] = a, struct{}{}
+		s.add(a)
+		s.unknown[a] = struct{}{}
 		s.touch(a)
 	}
 	return a
@@ -162,6 +165,9 @@ func (s *Scheduler) forget(a *actor) {
 	s.hold(a, nil)
 	s.leave(a, nil)
 	s.timers.Set(a, timers.Never)
+	if s.actors[a.ID] != nil {
+		s.slotUsers[spec.Slot(a.ID)]--
+	}
 	delete(s.actors, a.ID)
 	delete(s.unknown, a)
 	s.write(Write{Actor: &Record{ID: a.ID}, Delete: true})
@@ -174,6 +180,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 	}
 	if a.at != nil {
 		delete(a.at.running, a)
+		a.at.node.occupy(a.slots(), -1)
 		a.lastOn = a.at.node
 	}
 	a.at, a.head, a.reason, a.retryAt, a.starved = t, nil, "", 0, false
@@ -182,6 +189,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 	}
 	if t != nil {
 		t.running[a] = struct{}{}
+		t.node.occupy(a.slots(), 1)
 		delete(s.unseen, a)
 		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
 		s.hold(a, nil)

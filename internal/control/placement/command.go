@@ -66,6 +66,7 @@ type Command struct {
 	worker, target *tenure
 	memory, disk   int64
 	hot            bool
+	slots          []int
 	sent           time.Duration
 }
 
@@ -113,7 +114,7 @@ func (s *Scheduler) post(a *actor, c Command) Command {
 	}
 	if c.target != nil {
 		c.To, c.ToAddress, c.memory, c.hot = c.target.owner, c.target.node.Address, a.need().memory, a.hot
-		c.disk = a.disk
+		c.disk, c.slots = a.disk, a.slots()
 	}
 	if a.head != nil {
 		c.HeadToken = a.head.Token
@@ -125,6 +126,7 @@ func (s *Scheduler) post(a *actor, c Command) Command {
 // expect adds the actor of a command to what is on its way to the node, or with -1 takes it away.
 func (n *node) expect(c *Command, by int) {
 	n.incoming += by
+	n.occupy(c.slots, by)
 	n.incomingDisk += int64(by) * c.disk
 	n.incomingMemory += int64(by) * c.memory
 	if c.hot {

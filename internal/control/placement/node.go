@@ -37,6 +37,8 @@ type node struct {
 	cpu                    float64
 	hot, incomingHot       int
 	incoming, outgoing     int
+	// slots counts the actors that may have each slot, of those that run here or are on their way.
+	slots map[int]int
 	// left holds the actors that a drain took from it and that do not run yet.
 	left actorSet
 	// forwarded is from its last report, which came at the time forwardedAt.

@@ -58,11 +58,12 @@ type need struct {
 	// warm is the worker on which it was suspended, which may have kept its data.
 	warm  *node
 	avoid []*node
+	slots []int
 }
 
 func (a *actor) need() need {
 	n := need{memory: max(a.memory, leastMemory), disk: a.disk, hot: a.hot, avoid: a.failedOn, published: len(a.Spec.Ports) > 0}
-	n.level = a.Spec.Level()
+	n.level, n.slots = a.Spec.Level(), a.slots()
 	if a.at != nil {
 		n.features, n.not = a.at.node.features, a.at.node
 	} else if a.head != nil {
@@ -127,6 +128,9 @@ func (s *Scheduler) cost(n *node, need need) float64 {
 	}
 	if need.hot {
 		cost += float64(n.hot + n.incomingHot)
+	}
+	if count := n.clashes(need.slots); count > 0 {
+		cost += clashCost + 10*float64(count)
 	}
 	if n.Next {
 		cost += 500
@@ -199,7 +203,11 @@ func (s *Scheduler) placeOn(name string, need need) (*node, error) {
 	}
 	why := "is no worker of this cluster"
 	if n := s.nodes[name]; n != nil {
-		if why = s.misfit(n, need); why == "" {
+		why = s.misfit(n, need)
+		if why == "" && need.not != nil && n != need.not && n.hasSlotOf(need.slots) {
+			why = "runs an actor whose files have the same device numbers"
+		}
+		if why == "" {
 			return n, nil
 		}
 	}

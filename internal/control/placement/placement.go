@@ -16,6 +16,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
 )
@@ -73,11 +74,13 @@ type Scheduler struct {
 	now     time.Duration
 	halted  bool
 
-	actors  map[string]*actor // By ID.
-	byName  map[string]*actor
-	names   *btree.BTreeG[string]
-	census  map[tally]int
-	unknown actorSet // Those whose phase is not known yet.
+	actors map[string]*actor // By ID.
+	byName map[string]*actor
+	names  *btree.BTreeG[string]
+	census map[tally]int
+	// slotUsers counts them by their own slot.
+	slotUsers [spec.Slots]int
+	unknown   actorSet // Those whose phase is not known yet.
 	// unseen holds those that should have run as the term began, until a report or their head says where.
 	unseen  actorSet
 	timers  timers.Queue[*actor]
@@ -137,7 +140,7 @@ func New(now time.Duration, config Config) *Scheduler {
 	}
 	for _, r := range config.Index.Actors {
 		a := &actor{Record: r}
-		s.actors[a.ID] = a
+		s.add(a)
 		if a.Phase != Removed {
 			s.name(a)
 		}

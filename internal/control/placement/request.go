@@ -59,7 +59,8 @@ func (s *Scheduler) Room(now time.Duration, node string) error {
 // Create reserves a name, which must be free, for an actor whose head is yet to be written.
 func (s *Scheduler) Create(r Record) {
 	a := &actor{Record: r}
-	s.actors[a.ID], a.Phase = a, ""
+	a.Phase = ""
+	s.add(a)
 	s.name(a)
 	s.setPhase(a, Creating)
 }

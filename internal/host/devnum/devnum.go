@@ -18,14 +18,17 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/spec"
 )
 
-// The numbers that [Choose] picks from are the minors from first up to end, in runs.
-// Those below are often the host's own.
+// The numbers that [Choose] picks from are the minors from first up to end: a run for each slot, and
+// then spare ones. Those below are often the host's own.
 const (
-	first = 1024
-	end   = first + 8192
 	run   = 4
+	first = 1024
+	spare = first + run*spec.Slots
+	end   = spare + run*512
 )
 
 // A Set is numbers that the caller has taken from the pool and not used yet.
@@ -34,10 +37,10 @@ type Set struct {
 	plugs map[uint64]*os.File
 }
 
-// Choose takes a device for each of wanted: that one if it is free, and otherwise, or for zero,
-// one at random. It returns them in order, with zero where it found none. Some process must have
+// Choose takes a device for each of wanted: that one if it is free, and otherwise, or for zero, one of
+// the slot's, or else a spare one. It returns them in order, with zero where it found none. Some process must have
 // called [Hold]. The caller closes the set.
-func Choose(wanted []uint64) (*Set, []uint64, error) {
+func Choose(wanted []uint64, slot int) (*Set, []uint64, error) {
 	p, err := findPool()
 	if err != nil {
 		return nil, nil, err
@@ -54,7 +57,7 @@ func Choose(wanted []uint64) (*Set, []uint64, error) {
 		err = locked(unix.LOCK_EX, p.refill)
 	}
 	if err == nil && slices.Contains(got, 0) {
-		err = p.inside(func() error { s.take(wanted, got); s.takeAny(got); return nil })
+		err = p.inside(func() error { s.take(wanted, got); s.takeOthers(got, slot); return nil })
 	}
 	if err != nil {
 		s.Close()
@@ -81,18 +84,20 @@ func (s *Set) take(wanted, got []uint64) (all bool) {
 	return all
 }
 
-// takeAny keeps new numbers side by side, so that two actors rarely have any in common.
-func (s *Set) takeAny(got []uint64) {
+// takeOthers fills the gaps in got, and leaves other slots alone. It keeps spare numbers side by side, so that two actors rarely have any in common.
+func (s *Set) takeOthers(got []uint64, slot int) {
 	const tries = 64
 	wanted := make([]uint64, len(got))
+	start, count := first+run*slot, min(run, len(got))
 	for range tries {
-		start := first + run*rand.N((end-first)/run)
-		for i := range wanted {
+		for i := range count {
 			wanted[i] = unix.Mkdev(0, uint32(start+i))
 		}
-		if s.take(wanted, got) {
+		s.take(wanted, got)
+		if !slices.Contains(got, 0) {
 			return
 		}
+		start, count = spare+run*rand.N((end-spare)/run), len(got)
 	}
 }
 

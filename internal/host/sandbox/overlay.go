@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/host/devnum"
 )
 
@@ -87,7 +88,7 @@ func (a *assembly) mountSystemDirs() error {
 	for _, dir := range dirs {
 		wanted = append(wanted, a.Devices.Overlays[dir])
 	}
-	numbers, devices, err := devnum.Choose(wanted)
+	numbers, devices, err := devnum.Choose(wanted, spec.Slot(a.ID))
 	if err != nil {
 		return err
 	}

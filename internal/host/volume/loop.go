@@ -21,6 +21,8 @@ const (
 	// Volumes use loop devices from firstLoop up, far from those that losetup picks.
 	firstLoop = 1 << 12
 	loopCount = 1 << 19
+	// spareLoops follow, for a volume whose own device is in use.
+	spareLoops = 1 << 18
 
 	// loopPatience is how long a restore waits for its device while an older copy of the actor gives it up.
 	loopPatience = 2 * time.Second
@@ -49,8 +51,16 @@ func EndOlderCopy(id string, epoch, device uint64) error {
 	return nil
 }
 
-// preferredLoop spreads actors over the devices, so that two on one host rarely want the same.
+// preferredLoop spreads actors over the devices, so that only two of one slot can want the same.
 func preferredLoop(id string) int { return firstLoop + int(crc32.ChecksumIEEE([]byte(id))%loopCount) }
+
+// otherLoop returns a device to try in place of one that is in use. It is never another actor's own.
+func otherLoop(inUse, own int) int {
+	if inUse == own || inUse >= firstLoop+loopCount {
+		return firstLoop + loopCount + rand.N(spareLoops)
+	}
+	return own
+}
 
 func loopPath(n int) string { return fmt.Sprintf("/dev/loop%d", n) }
 
@@ -81,7 +91,7 @@ func attachLoop(ctx context.Context, c Config, st *state) (*os.File, error) {
 		case err == nil:
 			return dev, nil
 		case errors.Is(err, unix.EBUSY) && !worthWaiting(c, st, time.Since(began)):
-			st.Loop = firstLoop + rand.N(loopCount)
+			st.Loop = otherLoop(st.Loop, preferredLoop(c.ID))
 		case errors.Is(err, unix.EBUSY), errors.Is(err, unix.ENXIO), errors.Is(err, fs.ErrNotExist):
 			time.Sleep(2 * time.Millisecond) // in use, or just being removed
 		default:
