@@ -28,10 +28,7 @@ cannot open, and what else changes a page.
 | Discards, `MADV_FREE`, truncation under a private mapping | empty the page | | the pause looks for holes |
 | KSM, huge page collapse, migration, swap | keep the content | | nothing |
 | Any write to shared memory | yes | | found by hashing, whoever wrote |
-| A pinned page of a shared file mapping | yes | the call | the kernel dirties it again as it lets go, and the pause flushes the volume |
-
-One gap is left, by reading and not by test. After a direct read *into a shared file mapping*, a page that was written back during the read is dirtied
-again by a kernel worker (`bio_check_pages_dirty`), a moment after the call has returned. A pause's flush in that moment would miss it until the next cut.
+| A pinned page of a shared file mapping | yes | the call | the kernel dirties it again as it lets go, [sometimes late](#a-direct-read-into-a-mapped-file) |
 
 ## Options
 
@@ -44,6 +41,25 @@ again by a kernel worker (`bio_check_pages_dirty`), a moment after the call has 
 
 The stop is cheap because few cuts need it. A change of up to 8 MiB is protected and left for the pause, which is its stop.
 Larger ones take one stop for each 128 MiB. With that stop taken out, the story `foreign_writes` failed in its first run.
+
+## A direct read into a mapped file
+
+A direct read dirties its pages before it begins. If writeback cleans one meanwhile, `bio_check_pages_dirty` leaves it to a work item to dirty it again,
+and the read returns first. A flush in that moment misses the new bytes, as the program's own `fsync` would. Our flushes ahead of a pause are just such writeback.
+
+A whole actor did not show it in 240 moves, since stopping takes longer than the work item. A test that cuts the volume right after the read did: 2 of 160 restored
+files had old bytes, at a load of 65 on 32 cores. Looking for any block that only the next cut has, 10 of 12 runs failed within 150 rounds.
+
+| Option | Verdict |
+|---|---|
+| Refuse `O_DIRECT` | Databases and `dd` ask for it, and not all fall back |
+| Have ext4 serve direct reads from the cache | It does so only with a data journal, verity or encryption |
+| Write all mapped pages again | Their whole size at each cut, and the mapping may be gone |
+| Wait until no page is pinned | The counters are the machine's, and the worker's own reads of memory pin pages |
+| **Queue a work item behind it on each processor, and wait for those** | Built. Reading `/proc/sys/vm/stat_refresh` does that. No run has failed since |
+
+The wait took 5 ms at the median at a load of 100. So it is made before the pause, only if the device has both served a read and taken a write, and again in the pause only after
+another read. It is no proof: ours can pass a work item that sleeps on a page's lock, and the kernel has no call that waits for that one item.
 
 ## Kernels
 

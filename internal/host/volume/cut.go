@@ -57,7 +57,7 @@ func (v *Volume) CutContext(ctx context.Context) (*Cut, error) {
 	if stop := v.stopFlushing.Load(); stop != nil {
 		(*stop)()
 	}
-	if err := v.flush(ctx); err != nil {
+	if err := v.flushStopped(ctx); err != nil {
 		return nil, err
 	}
 	c := &Cut{volume: v, empty: v.unchanged(), layout: new(layout)}

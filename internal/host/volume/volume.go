@@ -80,6 +80,7 @@ type Volume struct {
 	cutOpen      atomic.Bool
 	withheld     atomic.Int64                       // the blocks of the last Withhold
 	atCut        atomic.Int64                       // the bytes that the device had taken at the last cut
+	redirtied    atomic.Int64                       // the reads that it had served at the last awaitRedirtying
 	stopFlushing atomic.Pointer[context.CancelFunc] // of the latest Prepare
 	saved        saved
 	trimmed      trimmed
