@@ -95,7 +95,7 @@ var Bugs = []Bug{
 		"internal/snapshot/collect.go", "c.repo.store.Room(ctx) >= blob.Short", "false",
 	}}},
 	{"forks-share-nothing", judge.Restorable, history.Cramped, times(2, "calm"), []Edit{{
-		"internal/engine/memory/family.go", "site.Source, free); b.estate == nil {", "site.Source, free); true { b.estate = nil",
+		"internal/engine/memory/family.go", "if b.estate != nil {", "if b.estate = nil; false {",
 	}}},
 	{"image-removed-in-use", judge.Restorable, history.Imaged, times(1, "calm"), []Edit{{
 		"internal/control/controller/images.go", `users[e.Build]; user != ""`, "users[e.Build]; false",
