@@ -21,7 +21,7 @@ func (a *app) up() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Start a cluster on this machine, and bring back its actors",
-		Long: `Start three stores, three controllers, a gateway and some workers in the
+		Long: `Start three stores, three controllers, a gateway, an egress node and some workers in the
 background, in the directory that STET_DIR names, and return when they are ready.
 The directory remembers the flags. On a running cluster, this ends every fault.`,
 		Args: arguments(0, 0),

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -239,7 +240,7 @@ func TestRolesAreChecked(t *testing.T) {
 		contains(t, fmt.Sprint(err), "403")
 		contains(t, fmt.Sprint(errOf(in.Resume(c.ctx, config, "stream"))), "403")
 	}
-	contains(t, fmt.Sprint(errOf(in.ResumeForwarded(c.ctx, c.issue(pki.Gateway, "x").ClientTLS(pki.Worker), "stream"))), "403")
+	contains(t, fmt.Sprint(errOf(in.ResumeForwarded(c.ctx, c.issue(pki.Gateway, "x").ClientTLS(pki.Worker), "stream", time.Minute))), "403")
 
 	contains(t, c.post(c.controllers[0], "", "/members", false, nil), "unauthenticated")
 	for address, client := range map[string]*http.Client{

@@ -138,8 +138,22 @@ func BenchmarkGateway(b *testing.B) {
 
 func TestAGatewayFollowsAMoveThatNoControllerTellsOf(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 2)
+	for name, then := range map[string]func(*cluster){
+		"the old worker knows":         func(*cluster) {},
+		"the old worker has restarted": func(c *cluster) { c.kill("w1"); c.start("w1") },
+		"the old worker is off":        func(c *cluster) { c.kill("w1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			moveWithoutController(t, then)
+		})
+	}
+}
+
+func moveWithoutController(t *testing.T, then func(*cluster)) {
+	c := newCluster(t, 1, 3)
 	url := c.run("a", "w1")
+	equal(t, c.get(c.run("b", "w3")+"/add"), "1")
 	equal(t, c.get(url+"/add"), "1")
 	w2 := c.nodes["w2"].host
 	w2.slow.Lock()
@@ -148,5 +162,6 @@ func TestAGatewayFollowsAMoveThatNoControllerTellsOf(t *testing.T) {
 	c.kill("c1")
 	w2.slow.Unlock()
 	c.eventually("the actor has moved", func() bool { return len(w2.all()) == 1 })
+	then(c)
 	equal(t, c.get(url+"/add"), "2")
 }

@@ -37,6 +37,10 @@ const (
 	// ConnectPattern is answered by an egress node, as is ForwardPattern: with 101 once the far end has answered,
 	// with 502 if it has not, with 410 if the instance has been replaced, and with 503 if the node is stopping.
 	ConnectPattern = "GET /connect/{id}/{epoch}/{to}"
+	// ReadyPattern is answered by an egress node with 200, or with 503 if it is stopping.
+	ReadyPattern = "GET /ready"
+	// OwnerPattern is answered by any worker, with a MovedHeader for the instance that the actor's head names.
+	OwnerPattern = "GET /owners/{id}"
 )
 
 // Heirless is the query of a request to connect from an instance that has inherited no connection.
@@ -66,6 +70,9 @@ const LastReplies = time.Second
 // ErrRefused means that the node is well, and that nothing answers at the port.
 var ErrRefused = errors.New("nothing listens on the port")
 
+// ErrNoHost means that not even a node's kernel has answered.
+var ErrNoHost = errors.New("its host does not answer")
+
 // A Conn is a connection whose directions end apart, as those of TCP and TLS do.
 type Conn interface {
 	net.Conn
@@ -83,23 +90,43 @@ func (in Instance) ProbeURL() string {
 	return fmt.Sprintf("https://%s/actors/%s/%d", in.Address, in.ID, in.Epoch)
 }
 
+// OwnerURL returns the URL that matches OwnerPattern.
+func OwnerURL(worker, id string) string { return "https://" + worker + "/owners/" + id }
+
+// EgressReady reports whether the egress node at an address takes connections.
+func EgressReady(ctx context.Context, config *tls.Config, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/ready", nil)
+	if err != nil {
+		return false
+	}
+	res, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(req)
+	if err != nil {
+		return false
+	}
+	res.Body.Close()
+	return res.StatusCode == http.StatusOK
+}
+
 // Open begins a stream to a port of the instance, and returns the connection to [Run] it on.
 // If the worker knows no streams, that carries bare bytes. Ctx bounds only the opening.
 func (in Instance) Open(ctx context.Context, config *tls.Config, port, stream string) (conn Conn, bare bool, err error) {
-	conn, header, err := in.upgrade(ctx, config, "actors", port, stream)
+	conn, header, err := in.upgrade(ctx, config, "actors", port, stream, dialTimeout)
 	return conn, header.Get(StreamHeader) == "", err
 }
 
 // Resume returns a connection on which to Run a stream that was opened at this instance or an earlier one.
 // The error is ErrReset if the stream is gone.
 func (in Instance) Resume(ctx context.Context, config *tls.Config, stream string) (Conn, error) {
-	conn, _, err := in.upgrade(ctx, config, "streams", stream, stream)
+	conn, _, err := in.upgrade(ctx, config, "streams", stream, stream, dialTimeout)
 	return conn, err
 }
 
 // ResumeForwarded is like Resume, for the instance itself to call the worker at Address.
-func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stream string) (Conn, error) {
-	conn, _, err := in.upgrade(ctx, config, "forwarded", stream, stream)
+// The error is ErrNoHost if that host is not reached in time.
+func (in Instance) ResumeForwarded(ctx context.Context, config *tls.Config, stream string, reach time.Duration) (Conn, error) {
+	conn, _, err := in.upgrade(ctx, config, "forwarded", stream, stream, reach)
 	return conn, err
 }
 
@@ -109,20 +136,41 @@ func (in Instance) Connect(ctx context.Context, config *tls.Config, stream strin
 	if heirless {
 		name += "?" + Heirless
 	}
-	conn, _, err := in.upgrade(ctx, config, "connect", name, stream)
+	conn, _, err := in.upgrade(ctx, config, "connect", name, stream, egressReach)
 	return conn, err
 }
 
 // dialTimeout bounds the wait for a node itself, as against its answer.
 const dialTimeout = 3 * time.Second
 
-func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, stream string) (_ Conn, _ http.Header, err error) {
+// egressReach is enough for a first packet to be sent twice. An actor's connect waits meanwhile.
+const egressReach = 1200 * time.Millisecond
+
+// dial gives a node's host the time reach to answer, and the node dialTimeout.
+func dial(ctx context.Context, config *tls.Config, address string, reach time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(reach, dialTimeout))
+	defer cancel()
+	raw, err := (&net.Dialer{Timeout: reach}).DialContext(ctx, "tcp", address)
+	if failure, ok := errors.AsType[net.Error](err); ok && (failure.Timeout() || errors.Is(err, syscall.EHOSTUNREACH)) {
+		return nil, fmt.Errorf("%w: %w", ErrNoHost, err)
+	} else if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, stream string, reach time.Duration) (_ Conn, _ http.Header, err error) {
 	req, err := http.NewRequest(http.MethodGet, fmt.Sprintf("https://%s/%s/%s/%d/%s", in.Address, kind, in.ID, in.Epoch, name), nil)
 	if err != nil {
 		return nil, nil, err
 	}
 	req.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}, StreamHeader: {stream}}
-	conn, err := (&tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: dialTimeout}}).DialContext(ctx, "tcp", in.Address)
+	conn, err := dial(ctx, config, in.Address, reach)
 	if err != nil {
 		return nil, nil, err
 	}

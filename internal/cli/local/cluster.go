@@ -21,6 +21,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,9 +45,7 @@ const stateFile = "local.json"
 var (
 	subnet  = netip.MustParsePrefix("10.213.0.0/16")
 	hubAddr = netip.MustParseAddr("10.213.0.1")
-	// The hub is also the egress node.
-	egressAddr = netip.AddrPortFrom(hubAddr, config.EgressPort)
-	roles      = map[pki.Role]struct {
+	roles   = map[pki.Role]struct {
 		octet byte
 		port  uint16
 	}{
@@ -54,6 +53,7 @@ var (
 		pki.Store:      {2, config.StorePort},
 		pki.Gateway:    {3, config.GatewayPort},
 		pki.Worker:     {4, config.WorkerPort},
+		pki.Egress:     {5, config.EgressPort},
 	}
 )
 
@@ -203,7 +203,16 @@ func (c *cluster) cgroupName() string {
 	return fmt.Sprintf("stet-local-%x", sum[:6])
 }
 
-func (c *cluster) nodes() []node { return append(published(), nodesOf(pki.Worker, c.Workers)...) }
+func (c *cluster) nodes() []node {
+	return slices.Concat(published(), c.egressNodes(), nodesOf(pki.Worker, c.Workers))
+}
+
+func (c *cluster) egressNodes() []node {
+	if c.Direct {
+		return nil
+	}
+	return nodesOf(pki.Egress, 1)
+}
 
 func (c *cluster) node(name string) (node, error) {
 	var names []string

@@ -125,9 +125,6 @@ func runHub(c *cluster) error {
 	if err := serveOutbound(ns, egress, policy); err != nil {
 		return fmt.Errorf("provide outbound connections: %w", err)
 	}
-	if err := c.serveEgress(ns, egress, policy); err != nil {
-		return fmt.Errorf("run the egress node: %w", err)
-	}
 	for i, n := range published() {
 		f := os.NewFile(uintptr(firstListenerFD+i), n.name)
 		l, err := net.FileListener(f)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -23,10 +22,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
-	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/node/network"
-	"github.com/stet-run/stet/internal/node/relay"
 )
 
 const (
@@ -109,32 +105,6 @@ func (o *outbound) dialFlow(proto string, id stack.TransportEndpointID) (net.Con
 	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 	defer cancel()
 	return o.dial(ctx, proto, netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort))
-}
-
-// serveEgress runs the cluster's egress node, for the life of the process.
-func (c *cluster) serveEgress(ns, egress *os.File, policy network.Config) error {
-	authority, err := config.OpenCluster(c.dir)
-	if err != nil {
-		return err
-	}
-	f, err := authority.Issue(pki.Egress, config.NodeName(pki.Egress, 1), hubAddr.String())
-	if err != nil {
-		return err
-	}
-	node, err := f.EgressNode()
-	if err != nil {
-		return err
-	}
-	o := &outbound{egress: egress, policy: policy}
-	node.Dial = func(ctx context.Context, to netip.AddrPort) (net.Conn, error) { return o.dial(ctx, "tcp", to) }
-	err = network.Enter(ns, func() (err error) {
-		node.Listener, err = net.Listen("tcp4", egressAddr.String())
-		return err
-	})
-	if err == nil {
-		go func() { slog.Error("the egress node has failed", "error", relay.RunEgress(context.Background(), node)) }()
-	}
-	return err
 }
 
 // carryTCP answers the handshake only once the far end has, so that a refusal

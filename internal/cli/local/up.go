@@ -61,6 +61,9 @@ func Up(ctx context.Context, dir string, change func(*Settings), r Reporter) (e 
 			}
 			return err
 		}
+		if err := each(c.egressNodes(), func(n node) error { return c.awaitListening(ctx, n, 0) }); err != nil {
+			return err
+		}
 		e = c.endpoints()
 		return c.wake(ctx, r)
 	})
@@ -218,7 +221,9 @@ func (c *cluster) awaitReady(ctx context.Context, nodes []node, r Reporter) erro
 func unready(nodes []node, known []*v1.Node) (list []string) {
 	for _, n := range nodes {
 		i := slices.IndexFunc(known, func(k *v1.Node) bool { return k.Name == n.name })
-		if i < 0 {
+		if n.role == pki.Egress { // The controllers know nothing of it.
+			continue
+		} else if i < 0 {
 			list = append(list, n.name)
 		} else if k := known[i]; !slices.Contains([]string{"ready", "draining", "drained"}, k.State) {
 			list = append(list, fmt.Sprintf("%s (%s)", n.name, strings.TrimSuffix(k.State+": "+k.Detail, ": ")))

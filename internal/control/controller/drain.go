@@ -181,6 +181,7 @@ func (d *drain) force(ctx context.Context) (empty bool, err error) {
 func (d *drain) conclude(ctx context.Context, empty bool) error {
 	last := proto.CloneOf(d.sent)
 	lost, unread := d.losses(ctx, empty)
+	d.term.do(d.surveyLeftLocked)
 	last.Lost, last.Ended = lost, d.connections.describe()
 	if err := cmp.Or(d.term.sync(ctx), d.send(last)); err != nil {
 		return err

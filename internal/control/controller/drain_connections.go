@@ -50,6 +50,28 @@ func (d *drain) surveyConnectionsLocked(node placement.NodeView, progress *v1.Dr
 	}
 }
 
+// surveyLeftLocked takes in the connections that actors have lost since they left, with their egress node.
+func (d *drain) surveyLeftLocked(now time.Duration) {
+	names := map[string]map[string]bool{} // by worker
+	for _, residents := range d.residents {
+		for id := range residents {
+			v, ok := d.term.sched.View(now, id)
+			if !ok || slices.Contains(d.nodes, v.Node) {
+				continue
+			}
+			if names[v.Node] == nil {
+				names[v.Node] = map[string]bool{}
+			}
+			names[v.Node][v.Spec.Name] = true
+		}
+	}
+	for worker, left := range names {
+		node, _ := d.term.sched.Node(now, worker)
+		node.Forwarded = slices.DeleteFunc(node.Forwarded, func(f placement.Forwarded) bool { return f.Lost == "" || !left[f.Actor] })
+		d.surveyConnectionsLocked(node, nil)
+	}
+}
+
 // beginConnectionsLocked notes the losses that are no news to this drain.
 func (d *drain) beginConnectionsLocked(now time.Duration) {
 	d.connections = drainedConnections{earlier: map[uint64]bool{}, ended: map[uint64]string{}, forwarders: map[string]bool{}}

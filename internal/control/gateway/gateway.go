@@ -62,7 +62,9 @@ type gateway struct {
 	reach       reach
 	origins     origins
 	// loaded says that every route has been received once.
-	loaded         atomic.Bool
+	loaded atomic.Bool
+	// watching says that a controller is telling of changes.
+	watching       atomic.Bool
 	held, requests atomic.Int64
 	// busy counts the requests and connections that are being served.
 	busy atomic.Int64
@@ -72,6 +74,8 @@ type gateway struct {
 
 	mu     sync.RWMutex
 	routes map[string]*route // By the actor's ID.
+	// workers has the address of each that a route has named.
+	workers map[string]bool
 }
 
 // Run serves until ctx ends, and then lets its connections finish.
@@ -106,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 		ctx: lasting, reset: stop,
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
-		routes: map[string]*route{}, log: rpc.DebugLog(), failures: newFailures(), origins: origins,
+		routes: map[string]*route{}, workers: map[string]bool{}, log: rpc.DebugLog(), failures: newFailures(), origins: origins,
 		reach: reach{ctx: ctx, since: map[string]time.Time{}},
 	}
 	defer g.probes.CloseIdleConnections()

@@ -34,6 +34,7 @@ type place struct {
 	transport func() *http.Transport
 
 	probing   singleflight.Group
+	searching atomic.Bool
 	confirmed atomic.Pointer[time.Time]
 }
 
@@ -67,14 +68,18 @@ func (p *place) probe() <-chan singleflight.Result {
 			return nil, err
 		}
 		sent := time.Now()
+		late := time.AfterFunc(searchEvery, p.search)
+		defer late.Stop()
 		res, err := p.gateway.probes.RoundTrip(req)
 		if err != nil {
 			p.gateway.doubt(p.Address)
+			p.search()
 			return nil, err
 		}
 		res.Body.Close()
 		if res.StatusCode != http.StatusNoContent {
 			p.follow(res.Header.Get(tunnel.MovedHeader))
+			p.search()
 			return nil, errors.New(res.Status)
 		}
 		p.confirmed.Store(&sent)
@@ -85,7 +90,7 @@ func (p *place) probe() <-chan singleflight.Result {
 // follow takes a worker's word for where its instance has moved. That is quicker than a controller's, and needs none.
 func (p *place) follow(moved string) {
 	next := &v1.Route{Id: p.ID}
-	if _, err := fmt.Sscan(moved, &next.Epoch, &next.Address); err != nil {
+	if _, err := fmt.Sscan(moved, &next.Epoch, &next.Address); err != nil || next.Epoch <= p.Epoch {
 		return
 	}
 	g := p.gateway

@@ -111,6 +111,7 @@ func (g *gateway) watchOnce(ctx context.Context, config Config) error {
 		return err
 	}
 	defer stream.Close()
+	defer g.watching.Store(false)
 	for seen := map[string]bool{}; stream.Receive(); {
 		silence.Stop()
 		g.mu.Lock()
@@ -127,6 +128,8 @@ func (g *gateway) watchOnce(ctx context.Context, config Config) error {
 			}
 			seen = nil
 			g.loaded.Store(true)
+			g.watching.Store(true)
+			g.forgetWorkersLocked()
 		}
 		g.mu.Unlock()
 		if stream.Msg().Steady {
@@ -145,7 +148,8 @@ func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
 	if old := g.routes[r.Id]; old != nil {
 		close(old.replaced)
 		// With no address the last one is still the best guess: the leader may only be cut off from that worker.
-		if p := old.place; p != nil && len(r.Tokens) > 0 && r.Rest == "" && (r.Address == "" || p.Instance == at) {
+		// A worker's news may also be ahead of the leader's.
+		if p := old.place; p != nil && len(r.Tokens) > 0 && r.Rest == "" && (r.Address == "" || p.Instance == at || r.Epoch < p.Epoch) {
 			next.place = p
 		} else if p != nil {
 			p.retire()
@@ -156,7 +160,7 @@ func (g *gateway) applyLocked(ctx context.Context, r *v1.Route) {
 		return
 	}
 	if next.place == nil && r.Address != "" {
-		next.place = g.newPlace(ctx, at)
+		next.place, g.workers[at.Address] = g.newPlace(ctx, at), true
 	}
 	g.routes[r.Id] = next
 }

@@ -13,6 +13,8 @@ type Record struct {
 	// Prior and PriorSeq are the Lease and Seq that this lease replaced.
 	Prior    string `json:"prior,omitempty"`
 	PriorSeq uint64 `json:"prior_seq,omitempty"`
+	// Address is where the lease's worker is reached.
+	Address string `json:"address,omitempty"`
 }
 
 // Holds reports whether the lease can still be renewed.

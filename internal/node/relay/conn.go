@@ -18,7 +18,7 @@ import (
 
 const (
 	// silence is how long a worker that carries a forwarded connection may go unheard.
-	silence = 2 * time.Second
+	silence = 1500 * time.Millisecond
 	// patience is how long a connection waits for a peer that has vanished. That is enough for
 	// a worker to restart. One that has said that it will be back gets longPatience.
 	patience, longPatience = 4 * time.Second, 2 * time.Minute
@@ -135,9 +135,12 @@ var errHalted = fmt.Errorf("%w: its worker has no lease", tunnel.ErrPaused)
 // errAbandoned is the end of a connection whose peer has not come back.
 var errAbandoned = errors.New("the other node was not heard any more")
 
+// A dialer calls a connection's peer. Last is why the session before ended, if there was one.
+type dialer func(ctx context.Context, last error) (net.Conn, error)
+
 // start serves the connection until it ends or is stopped, and then calls done with the reason.
 // Dial is nil if it is the peer that calls.
-func (c *conn) start(ctx context.Context, wait time.Duration, dial func(context.Context) (net.Conn, error), done func(error)) {
+func (c *conn) start(ctx context.Context, wait time.Duration, dial dialer, done func(error)) {
 	ctx, stop := context.WithCancelCause(ctx)
 	stopped := make(chan struct{})
 	c.stop, c.stopped = stop, stopped
@@ -148,11 +151,11 @@ func (c *conn) start(ctx context.Context, wait time.Duration, dial func(context.
 	}()
 }
 
-func (c *conn) serve(ctx context.Context, wait time.Duration, dial func(context.Context) (net.Conn, error)) (err error) {
+func (c *conn) serve(ctx context.Context, wait time.Duration, dial dialer) (err error) {
 	next := c.first
 	for c.first = nil; ; {
 		if next == nil {
-			if next, err = c.awaitPeer(ctx, wait, dial); err != nil {
+			if next, err = c.awaitPeer(ctx, wait, dial, err); err != nil {
 				return err
 			}
 		}
@@ -173,13 +176,13 @@ func (c *conn) serve(ctx context.Context, wait time.Duration, dial func(context.
 	}
 }
 
-func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+func (c *conn) awaitPeer(ctx context.Context, wait time.Duration, dial dialer, last error) (net.Conn, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, wait, errAbandoned)
 	defer cancel()
 	c.waiting.Store(true)
 	defer c.waiting.Store(false)
 	if dial != nil {
-		return dial(ctx)
+		return dial(ctx, last)
 	}
 	select {
 	case transport := <-c.calls:

@@ -83,10 +83,12 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)
 	mux.HandleFunc(tunnel.ForwardPattern, e.serveResume)
+	mux.HandleFunc(tunnel.ReadyPattern, e.serveReady)
 	go func() {
 		for timers.Sleep(ctx, rememberFor) == nil {
 			e.count()
 		}
+		slog.Info("stopping once its connections have ended", "connections", e.count())
 		giveUp := time.Now().Add(cmp.Or(config.StopTimeout, DefaultStopTimeout))
 		for e.count() > 0 && time.Now().Before(giveUp) {
 			time.Sleep(50 * time.Millisecond)
@@ -149,6 +151,12 @@ func (e *egress) admit(id string, epoch uint64, heirless bool) bool {
 		<-stopped
 	}
 	return admitted
+}
+
+func (e *egress) serveReady(rw http.ResponseWriter, _ *http.Request) {
+	if e.stopping.Err() != nil {
+		rw.WriteHeader(http.StatusServiceUnavailable)
+	}
 }
 
 func (e *egress) serveConnect(rw http.ResponseWriter, req *http.Request) {

@@ -223,6 +223,15 @@ func (n *Node) ended(k *keptLink, c *forwardedConn, err error) {
 	n.config.Changed()
 }
 
+// loseEgress reports a connection that has gone with its egress node. Nobody else knows of it.
+func (n *Node) loseEgress(c *conn) {
+	n.egress.shun(c.Forwarder, errForwarderDead)
+	n.mu.Lock()
+	n.loseLocked(c.Actor, c.Remote, "its egress node at "+c.Forwarder+" is gone")
+	n.mu.Unlock()
+	n.config.Changed()
+}
+
 func (n *Node) loseLocked(actor string, remote netip.AddrPort, why string) {
 	f := Forwarded{actor, remote, why, rand.Uint64()}
 	slog.Warn("reset a forwarded connection", "actor", f.Actor, "remote", f.Remote, "cause", f.Lost)

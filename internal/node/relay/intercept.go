@@ -4,11 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"log/slog"
-	mathrand "math/rand/v2"
 	"net"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -19,37 +15,9 @@ import (
 const (
 	// maxOutbound bounds the connections that one actor has through egress nodes. Further ones are direct.
 	maxOutbound = 1024
-	// shunFor is how long an egress node that does not answer is left alone.
-	shunFor = 5 * time.Second
 	// handshakeTime bounds the wait for an actor that may have given up its attempt.
 	handshakeTime = 2 * time.Second
 )
-
-// An egressList is the egress nodes that a worker may use.
-type egressList struct {
-	addresses []string
-
-	mu      sync.Mutex
-	shunned map[string]time.Time
-}
-
-// candidates returns those that are worth a try, in random order.
-func (l *egressList) candidates() []string {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	all := slices.DeleteFunc(slices.Clone(l.addresses), func(a string) bool { return time.Since(l.shunned[a]) < shunFor })
-	mathrand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	return all
-}
-
-func (l *egressList) shun(address string, why error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if time.Since(l.shunned[address]) > time.Minute {
-		slog.Warn("an egress node takes no connections", "address", address, "error", why)
-	}
-	l.shunned[address] = time.Now()
-}
 
 // intercepted makes an actor's connection through an egress node. If that
 // fails for any reason the actor connects by itself, and so learns the true answer.

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -61,7 +60,6 @@ type Node struct {
 // The program's main function must call reexec.Init.
 func Open(config Config) (_ *Node, err error) {
 	n := &Node{config: config, sets: map[*Set]bool{}, links: map[string]*keptLink{}}
-	n.egress = &egressList{addresses: config.Egress, shunned: map[string]time.Time{}}
 	var found []held
 	if config.Dir != "" {
 		if n.holder, found, err = openHolder(config.Dir); err != nil {
@@ -69,6 +67,7 @@ func Open(config Config) (_ *Node, err error) {
 		}
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.egress = newEgressList(n.ctx, config.Egress, config.EgressTLS)
 	var forwarding []*conn
 	for _, h := range found {
 		switch c, err := n.recoverConn(h); {

@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
 
@@ -145,9 +144,9 @@ func (s *Set) Start() {
 }
 
 func (s *Set) startLocked(c *conn, wait time.Duration) {
-	var dial func(context.Context) (net.Conn, error)
+	var dial dialer
 	if c.Role == outbound {
-		dial = func(ctx context.Context) (net.Conn, error) { return s.callForwarder(ctx, c) }
+		dial = func(ctx context.Context, last error) (net.Conn, error) { return s.callForwarder(ctx, c, last) }
 	}
 	c.start(s.ctx, wait, dial, func(err error) {
 		if errors.Is(err, tunnel.ErrPaused) && !c.socket.isBroken() {
@@ -157,6 +156,9 @@ func (s *Set) startLocked(c *conn, wait time.Duration) {
 			slog.Warn("reset a connection whose forwarder is gone", "actor", s.id, "remote", c.Remote, "forwarder", c.Forwarder)
 		}
 		s.remove(c, err == nil)
+		if errors.Is(err, errAbandoned) && c.Egress && s.actor.Heard() {
+			go s.node.loseEgress(c)
+		}
 	})
 }
 
@@ -168,27 +170,6 @@ func (s *Set) remove(c *conn, orderly bool) {
 	delete(s.widened, c)
 	s.mu.Unlock()
 	c.close(orderly)
-}
-
-func (s *Set) callForwarder(ctx context.Context, c *conn) (net.Conn, error) {
-	forwarder := tunnel.Instance{Address: c.Forwarder, ID: s.id, Epoch: s.epoch}
-	config := s.node.config.TLS
-	if c.Egress {
-		config = s.node.config.EgressTLS
-	}
-	pace := &backoff.ExponentialBackOff{InitialInterval: 5 * time.Millisecond, MaxInterval: 200 * time.Millisecond, Multiplier: 2, RandomizationFactor: 0.3}
-	return backoff.Retry(ctx, func() (net.Conn, error) {
-		if !s.actor.Heard() {
-			return nil, errHalted
-		}
-		ctx, cancel := context.WithTimeout(ctx, silence)
-		defer cancel()
-		transport, err := forwarder.ResumeForwarded(ctx, config, c.Stream)
-		if errors.Is(err, tunnel.ErrReset) {
-			err = backoff.Permanent(err)
-		}
-		return transport, err
-	}, backoff.WithBackOff(pace))
 }
 
 // Open takes over a new connection to the actor, and joins it to the gateway that has asked for it.

@@ -139,7 +139,11 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 	ctx, cancel := context.WithTimeout(w.ctx, lease.TTL)
 	defer cancel()
 	if a.Way != lease.Controller {
-		record, wrote, err := lease.Update(ctx, w.store, w.Name, a.Apply)
+		record, wrote, err := lease.Update(ctx, w.store, w.Name, func(r lease.Record) (lease.Record, bool) {
+			next, write := a.Apply(r)
+			next.Address = w.Advertise
+			return next, write
+		})
 		return a.Judge(record, wrote, err), err
 	}
 	if a.Again {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cenkalti/backoff/v5"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -19,6 +20,9 @@ import (
 // An actor is stopped while the target of its move rebuilds it. So a target that has been quiet for
 // peerQuiet is pinged, and counts as dead unless it answers within peerPatience.
 const peerQuiet, peerPatience = 250 * time.Millisecond, 2 * time.Second
+
+// startPatience is how long a target that has the head is asked to run its actor.
+const startPatience = 30 * time.Second
 
 // peers calls the workers that actors move to.
 type peers struct{ client *http.Client }
@@ -46,7 +50,14 @@ func (p peers) send(ctx context.Context, address string, o *life.Order) error {
 	}
 	var res *connect.Response[v1.Outcome]
 	if o.Kind == life.Start {
-		res, err = p.at(address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: o.ID, Lease: o.Lease, Epoch: o.Epoch, HeadToken: o.HeadToken, Handed: o.Handed}))
+		// There may be no leader to send it again. A second one finds the instance running, and is stale.
+		res, err = backoff.Retry(ctx, func() (*connect.Response[v1.Outcome], error) {
+			res, err := p.at(address).Start(ctx, connect.NewRequest(&v1.StartRequest{Id: o.ID, Lease: o.Lease, Epoch: o.Epoch, HeadToken: o.HeadToken, Handed: o.Handed}))
+			if err == nil && res.Msg.Result != v1.Outcome_RESULT_DONE && res.Msg.Result != v1.Outcome_RESULT_STALE {
+				err = errors.New(res.Msg.Error)
+			}
+			return res, err
+		}, backoff.WithMaxElapsedTime(startPatience))
 	} else {
 		res, err = p.at(address).Prepare(ctx, connect.NewRequest(&v1.PrepareRequest{Id: o.ID, Lease: o.Lease, Epoch: o.Epoch, Cut: cut, Drop: o.Kind == life.Drop}))
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/relay"
 )
@@ -101,6 +102,22 @@ func (w tunnels) serveProbe(rw http.ResponseWriter, req *http.Request) {
 	if w.admit(rw, req) != nil {
 		rw.WriteHeader(http.StatusNoContent)
 	}
+}
+
+// serveOwner tells a gateway that hears no controller where an actor is.
+func (w tunnels) serveOwner(rw http.ResponseWriter, req *http.Request) {
+	ctx, cancel := context.WithTimeout(req.Context(), storeTimeout)
+	defer cancel()
+	head, err := w.repo.Head(ctx, req.PathValue("id"))
+	var record lease.Record
+	if err == nil && head.Owner.Node != "" {
+		record, _, err = lease.Update(ctx, w.store, head.Owner.Node, lease.Check{}.Apply)
+	}
+	if err != nil || record.Address == "" {
+		rw.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	rw.Header().Set(tunnel.MovedHeader, fmt.Sprint(head.Epoch, " ", record.Address))
 }
 
 func (w tunnels) serveTunnel(rw http.ResponseWriter, req *http.Request) {

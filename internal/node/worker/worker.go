@@ -232,6 +232,7 @@ func (w *worker) handler() http.Handler {
 	mux.Handle(stetv1connect.WorkerServicePrepareProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(stetv1connect.WorkerServiceStartProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveProbe), pki.Gateway))
+	mux.Handle(tunnel.OwnerPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveOwner), pki.Gateway))
 	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveTunnel), pki.Gateway))
 	mux.Handle(tunnel.ResumePattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveResume), pki.Gateway))
 	mux.Handle(tunnel.ForwardPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveForwarded), pki.Worker))
