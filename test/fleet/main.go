@@ -18,6 +18,11 @@
 //
 //	fleet --admin admin.yaml --actors 75 starts WORKER LANGUAGE...
 //
+// Moves drains a worker and moves its agents back, and measures their blackouts. With a pace, each language has its turn alone.
+// With "reference", the agents are those of the reference worker, and with "mixed" those of deaths.
+//
+//	fleet --admin admin.yaml --memory 1024 --files 1024 --calm 5s moves 10 WORKER typical c node
+//
 // To load the controllers and the store, emulate runs real workers whose actors have no process but commit
 // as the usual mix does, and crowd creates such actors. Emulate needs a copy of STET_DIR and this machine's name.
 // It logs their figures, and on SIGUSR1 stops them and checks every head.
@@ -91,7 +96,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | deaths COUNT WORKER COMMAND... | starts WORKER LANGUAGE... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -141,6 +146,8 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 			return nil, err
 		}
 		return f.Deaths(ctx, bench.WithoutHot(*actors, bench.Size{MemoryMiB: *memory, FilesMiB: *files}), args[2], count, *calm, args[3:])
+	case verb == "moves" && len(args) > 3:
+		return moves(ctx, f, args[1], args[2], args[3], args[4:])
 	case verb == "starts" && len(args) > 2:
 		return starts(ctx, f, args[1], args[2:])
 	case verb == "calm":

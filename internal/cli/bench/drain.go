@@ -12,14 +12,23 @@ func (t *trial) drain(ctx context.Context) error {
 	if err := t.gather(ctx); err != nil {
 		return err
 	}
+	err := t.blackouts(ctx, "drain", func(ctx context.Context) error { return t.Client.Drain(ctx, []string{t.subject}, nil) })
+	if err := errors.Join(err, t.Client.Uncordon(ctx, []string{t.subject})); err != nil {
+		return err
+	}
+	return t.check(ctx)
+}
+
+// blackouts measures each agent's longest silence while displace runs.
+func (t *trial) blackouts(ctx context.Context, name string, displace func(context.Context) error) error {
 	turns, longest := make([]uint64, len(t.agents)), make([]time.Duration, len(t.agents))
 	drained := make(chan error, 1)
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
 		began := time.Now()
-		drained <- t.Client.Drain(ctx, []string{t.subject}, nil)
-		t.add(anyPace, "drain time (s)", time.Since(began).Seconds())
+		drained <- displace(ctx)
+		t.add(anyPace, name+" time (s)", time.Since(began).Seconds())
 	}()
 	err := t.each(ctx, -1, func(ctx context.Context, i int, a *Agent) error {
 		for last, over := time.Now(), false; !over; {
@@ -41,13 +50,10 @@ func (t *trial) drain(ctx context.Context) error {
 			}
 			turns[i], longest[i], last = report.Turn, max(longest[i], time.Since(last)), time.Now()
 		}
-		t.add(a.Pace, "drain blackout (s)", longest[i].Seconds())
+		t.add(a.Pace, name+" blackout (s)", longest[i].Seconds())
 		return nil
 	})
-	if err := errors.Join(err, <-drained, t.Client.Uncordon(ctx, []string{t.subject})); err != nil {
-		return err
-	}
-	return t.check(ctx)
+	return errors.Join(err, <-drained)
 }
 
 // coldRestore suspends the first few agents in turn, and times their return from the store.
