@@ -109,6 +109,34 @@ The second review, of what changed after 5cecbc3:
 | An actor may be lost while it is being fetched, if its worker is cut off from the store for over 10 s | A new exception in the judge, for a new and documented eviction. It covers no actor that had been running for 3 s. |
 | The short lease's safety argument | No hole found by reading. A sealed majority meets every majority of votes; a voter that has forgotten its seal counts only after a grant that was asked for since, which neither the leader nor the store gives; and one testimony must know the store's last renewal. It assumes that no two running controllers have one name. |
 
+## The third review: every exception in the judge
+
+A model that had written neither the system nor the checker held each excuse in `judge` against the design. Each change has scripted histories in `TestVerdicts`.
+
+| Rule or exception | Verdict |
+|---|---|
+| Promise 9 left every `aborted` move to another rule, after seed 502 | The complaint of that run was wrong, but the mend was too wide: an `aborted` that named another actor escaped both rules. A move that names its own actor's loss now looks back to that actor's last answer, and needs a fault there. Every other failure is judged as before seed 502. |
+| A call need not report the loss of an instance that was loading | Weaker than promise 7, which has no such exception. Removed. |
+| A raw call of over 250 ms need not report a loss | Weaker than promise 7, and every call that meets a failover is that slow. Removed, with the fix in the system. |
+| A jump of a clock was a fault like any other | Weaker. It made a blip beside it excuse a failover, let any move fail and any connection stall, and hid outages. The judge now leaves jumps out of the history. |
+| The age in `inspect` is not judged for a minute after a jump | The manual has no such limit. Removed. |
+| No actor is judged in an outage that any move of it overlaps | Weaker than promise 8. Only a move that had begun by the start of a store's outage may wait, since its swap may be in doubt. None may in an outage of the controllers. |
+| A line on a connection may arrive any time after the next instance was heard | Sound through a move. After a failover it now needs a fault on a node that relays it, which is the network's delay in the limits of promise 6. |
+| A connection may stall for 10 s during any fault anywhere | Too wide. It needs a fault on a worker, gateway or egress node, or on most of a role. |
+| A stall counts only with the limits on speed | Sound. They are on in every run but the one in `go test`. |
+| A drain that names any connection excuses all on its worker | Too wide. It must name this actor's. |
+| An outbound connection may end in good order if any worker is killed | Against the manual. Removed. |
+| A fork may lack its URL once the controllers have lost their disks | The system was fixed and the excuse stayed. It now needs the gateway to be away too. |
+| An actor that is loading fails over when its worker's process is killed | Sound. That is a fault of its host, so promise 5 applies, and it must go back to the same generation. |
+| One that is being fetched fails over after 10 s without a store that others reach | Sound. Promise 8 is about an outage of the store, where it must wait; `outage-in-long-restore` holds it to that. |
+| The blip and the bound on a stop are 1 s, not 2 | The first follows the lease, the second is stricter. The design names neither. |
+| Resting actors give no pauses | Sound. They have no thread that reads the clock. |
+| A repeated generation in a rollback; the commit that `node recover` renumbers; the count of leftovers | As strict as the second review says. |
+| Request ids are forgotten with most controllers' disks | Sound. The design does not promise ids, and the manual states this. |
+
+The list of promises was drawn up again too. It lacked a labelled generation that stays, output that is whole across moves and failovers, `last_loss` in `inspect`, `drain --force`,
+drains between machines, faults of an egress node, and restores long enough for a fault to fall into them. All are checked now.
+
 ## Seed 302: "a suspend lost work"
 
 The judge was wrong. A request was sent while a suspension was under way, and the gateway held it. The suspension returned, the request woke the actor, the
