@@ -137,3 +137,15 @@ func moveInOutage(s *scene) {
 	s.wait(7, 7.5)
 	s.mend()
 }
+
+// sourceDiesInOutage takes the controllers away as an actor moves, and then kills the worker that could tell the gateway where it went.
+func sourceDiesInOutage(s *scene) {
+	actor, node := s.victim()
+	defer beside(func() { s.r.Move(s.ctx, actor, "") })()
+	s.wait(0.05, 0.4)
+	s.fail("pause", s.nodes(onControllers)...)
+	s.wait(0.3, 0.8)
+	s.fail("kill", node)
+	s.wait(2, 4)
+	s.mend()
+}

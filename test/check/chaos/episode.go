@@ -45,6 +45,7 @@ const (
 	onStores      lane = "store"
 	onControllers lane = "controller"
 	onGateway     lane = "gateway"
+	onEgress      lane = history.Egress
 	onAll         lane = "all"
 )
 
@@ -212,7 +213,7 @@ func (s *scene) cut(node, direction string, peers ...string) {
 
 // nodes returns the nodes of a lane in a random order.
 func (s *scene) nodes(of lane) (names []string) {
-	for _, i := range s.Perm(map[lane]int{onWorkers: workers, onStores: replicas, onControllers: replicas, onGateway: 1}[of]) {
+	for _, i := range s.Perm(map[lane]int{onWorkers: workers, onStores: replicas, onControllers: replicas, onGateway: 1, onEgress: s.c.egressNodes()}[of]) {
 		names = append(names, fmt.Sprintf("%s-%d", of, i+1))
 	}
 	return names

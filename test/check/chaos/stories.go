@@ -75,11 +75,15 @@ var stories = []story{
 	{"controllers-lost", onControllers, 2, func(s *scene) { s.fail("wipe", s.nodes(s.lane)...) }},
 
 	{"gateway-fault", onGateway, 6, oneNode},
+	{"egress-fault", onEgress, 6, withEgress(oneNode)},
 
 	{"death-in-takeover", onAll, 4, deathInTakeover},
 	{"death-in-slow-call", onAll, 3, deathInSlowCall},
 	{"outage-in-long-restore", onAll, 2, outageInLongRestore},
 	{"move-in-outage", onAll, 2, moveInOutage},
+	{"egress-dies-in-drain", onAll, 2, withEgress(egressDiesInDrain)},
+	{"egress-sleeps-through-death", onAll, 2, withEgress(egressSleepsThroughDeath)},
+	{"source-dies-in-outage", onAll, 2, sourceDiesInOutage},
 	{"voters-forget", onAll, 3, votersForget},
 	{"stores-fill-up", onAll, 1, storesFillUp},
 	{"leader-cut-off", onAll, 3, leaderCutOff},
@@ -295,7 +299,7 @@ func doubleOutage(s *scene) {
 }
 
 func powerCut(s *scene) {
-	all := slices.Concat(s.nodes(onWorkers), s.nodes(onStores), s.nodes(onControllers), s.nodes(onGateway))
+	all := slices.Concat(s.nodes(onWorkers), s.nodes(onStores), s.nodes(onControllers), s.nodes(onGateway), s.nodes(onEgress))
 	s.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	s.fail("kill", all...)
 }

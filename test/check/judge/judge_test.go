@@ -526,7 +526,17 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{"the same, if it named another actor's", Connected, func(s *script) { s.stream(reset, func() { s.drainAndDie("b: it") }) }},
 		{"its egress node dies", kept, func(s *script) { s.stream(reset, func() { s.fail("kill", "e", ms) }) }},
-		{"that breaks an inbound one", Connected, func(s *script) { s.stream(history.Stream{Err: "reset"}, func() { s.fail("kill", "e", ms) }) }},
+		{"it is paused for a moment", Connected, func(s *script) { s.stream(reset, func() { s.fail(history.Pause, "e", ms) }) }},
+		{"its worker is cut off from it", kept, func(s *script) { s.stream(reset, func() { s.fail(history.Isolate, "w1", lease, egress) }) }},
+		{"it dies in a drain that says nothing", Lossless, func(s *script) {
+			s.hand("drain")
+			s.stream(reset, func() { s.span(time.Second); s.fail("kill", "e", ms) })
+			s.work(ms)
+			s.checkpoint()
+			last(s.Handovers).End = s.Ended
+			s.restore("w2")
+		}},
+		{"its death breaks an inbound one", Connected, func(s *script) { s.stream(history.Stream{Err: "reset"}, func() { s.fail("kill", "e", ms) }) }},
 		{"it stalls while its worker is paused", kept, func(s *script) { s.stream(stalled, func() { s.fail(history.Pause, "w1", ms) }) }},
 		{"it stalls while a clock is wrong", Connected, func(s *script) { s.stream(stalled, func() { s.fail(history.Clock, "w1", ms) }) }},
 		{"an outbound one looks complete as its host dies", Connected, func(s *script) {

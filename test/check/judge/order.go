@@ -121,7 +121,7 @@ func (s *subject) oldOnesAreSilent() {
 			newest, firsts = b.Epoch, append(firsts, b)
 		} else if b.Epoch < newest {
 			next := firsts[slices.IndexFunc(firsts, func(f history.Beat) bool { return f.Epoch > b.Epoch })]
-			if b.After >= next.At || b.At > next.At+transit && !(b.Carried && s.mayCarry(b, next)) {
+			if b.After >= next.At || b.At > next.At+transit && (!b.Carried || !s.mayCarry(b, next)) {
 				blame(b.Epoch, b.At, "reached the outside")
 			}
 		}

@@ -19,6 +19,7 @@ func (s *subject) streamsSurvive() {
 			continue
 		}
 		s.require(s.mayBreak(c), Connected, c.End, "%s connection from %v broke after %d blocks: %s", way, c.Start, c.Blocks, c.Err)
+		s.drainsOwnUp(c)
 		s.require(!c.Orderly, Connected, c.End, "%s connection from %v was cut after %d blocks, and ended as if complete", way, c.Start, c.Blocks)
 	}
 }
@@ -33,9 +34,8 @@ func (s *subject) mayBreak(c history.Stream) bool {
 		return s.limits.Stop == 0 || s.mayStall(c)
 	}
 	near := history.Span{Start: c.Start - lease, End: c.End}
-	if c.Outbound && s.struck(near, egress) {
-		return true
-	}
+	// The relay is the node at the far end of its stream from the worker.
+	relay := map[bool]string{false: gateway, true: egress}[c.Outbound]
 	for _, node := range s.hosts(c.Span) {
 		blamed := c.Span
 		for _, call := range s.handovers(node, c.Span) {
@@ -48,13 +48,30 @@ func (s *subject) mayBreak(c history.Stream) bool {
 		if s.mayEnd(node, blamed) {
 			return true
 		}
-		if !c.Outbound && slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
-			return f.Overlaps(near) && (s.h.Roles[f.Node] == gateway || f.Node == node && f.Kind == history.Isolate && f.Length() > blip && s.cuts(f, gateway))
+		if slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+			brief := f.Length() <= blip && (f.Kind == history.Isolate || f.Kind == history.Pause)
+			return f.Overlaps(near) && !brief && (s.h.Roles[f.Node] == relay || f.Node == node && f.Kind == history.Isolate && s.cuts(f, relay))
 		}) {
 			return true
 		}
 	}
 	return false
+}
+
+// drainsOwnUp requires a drain to name an outbound connection that broke while the actor had yet to leave.
+func (s *subject) drainsOwnUp(c history.Stream) {
+	after, ok := firstAfter(s.Replies, c.End)
+	if !ok || !c.Outbound || c.Silent {
+		return
+	}
+	for _, call := range s.handovers(s.Instances[after.Epoch].Node, c.Span) {
+		died := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+			return s.h.Roles[f.Node] == egress && call.Start+arrival < f.Start && f.Start < c.End
+		})
+		if call.Verb == "drain" && call.Err == "" && died && s.born(after.Epoch).End < call.Start && after.End < call.End {
+			s.require(slices.ContainsFunc(call.Ended, s.named), Lossless, call.End, "a drain of %s was silent about a connection that broke with its egress node", call.Node)
+		}
+	}
 }
 
 func (s *subject) named(line string) bool { return strings.HasPrefix(line, s.name+": ") }

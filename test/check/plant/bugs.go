@@ -167,6 +167,15 @@ var Bugs = []Bug{
 	{"drain-leaves-connections", judge.Connected, history.Streaming, times(3, "drain-of-streams"), []Edit{{
 		"internal/control/placement/forwarded.go", "slices.Clone(n.forwarded)", "slices.Clone(n.forwarded[:0])",
 	}}},
+	{"labels-expire", judge.Durable, history.Plain, times(8, "calm"), []Edit{{
+		"internal/snapshot/head.go", `recent || k.Name != "" ||`, "recent ||",
+	}}},
+	{"log-starts-afresh", judge.Logged, history.Plain, times(1, "death"), []Edit{{
+		"internal/snapshot/outlog/log.go", "if len(present) == 0 {", "if len(present) >= 0 {",
+	}}},
+	{"inspect-hides-loss", judge.Shown, history.Plain, times(2, "death"), []Edit{{
+		"internal/control/wire/loss.go", "if l.Requested() {", "if true {",
+	}}},
 	{"list-shows-all", judge.Private, history.Tenant, times(1, "calm"), []Edit{{
 		"internal/control/controller/describe.go", "callerOf(ctx).role != tenantRole", "true",
 	}}},
