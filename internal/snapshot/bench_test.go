@@ -90,22 +90,34 @@ func BenchmarkHistory(b *testing.B) {
 	}
 }
 
-// BenchmarkHotHistory commits what a hot agent of a sixteenth of the full size changes in
-// each interval, on a clock of its own. Run it with -benchtime 10x and 2000x.
-func BenchmarkHotHistory(b *testing.B) {
-	for _, interval := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
-		b.Run(fmt.Sprint("interval=", interval), func(b *testing.B) { hotHistory(b, interval) })
+// An agent changes so many bytes a second at random, an eighth of them in its files. Its data has so many random bits in every other byte.
+type agent struct {
+	memory, files, rate int
+	bits                uint
+	interval            time.Duration
+}
+
+// BenchmarkAgentHistory commits what an agent changes in each interval, on a clock of its own. The hot one
+// has a sixteenth of the full size. Run it with -benchtime 10x and 2000x.
+func BenchmarkAgentHistory(b *testing.B) {
+	for name, a := range map[string]agent{
+		"hot":     {64 << 20, 320 << 20, 300 << 20 / 16, 8, 262 * time.Millisecond},
+		"slowhot": {64 << 20, 320 << 20, 300 << 20 / 16, 8, 5 * time.Second},
+		"typical": {200 << 20, 200 << 20, 5 << 20, 4, 650 * time.Millisecond},
+	} {
+		b.Run(name, a.history)
 	}
 }
 
-func hotHistory(b *testing.B, interval time.Duration) {
-	const chunk, rate = 4 * page.Size, 300 << 20 / 16
-	writes := int(rate * interval.Seconds() / chunk)
+func (of agent) history(b *testing.B) {
+	const chunk = 4 * page.Size
+	interval := of.interval
+	writes := int(float64(of.rate) * interval.Seconds() / chunk)
 	spaces := []struct {
 		name   string
 		data   []byte
 		writes int
-	}{{"memory", sample(64<<20, 8), writes * 7 / 8}, {"files", sample(320<<20, 8), writes / 8}}
+	}{{"memory", sample(of.memory, of.bits), writes * 7 / 8 * 5 / 4}, {"files", sample(of.files, of.bits), writes / 8}} // A chunk of memory lies across five pages.
 	store, _, a := newActor(b)
 	random := rand.New(rand.NewPCG(1, 2))
 	cut := Cut{Patchable: plenty}
