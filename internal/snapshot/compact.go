@@ -21,7 +21,7 @@ const (
 	// A restore fetches many of them, so they stay under five quarters of the live ones.
 	wasteShare = 2
 	// Each pack costs a restore one request, so only maxSmall may have under smallPack live bytes.
-	smallPack = 512 << 10
+	smallPack = 256 << 10
 	maxSmall  = 48
 	// One compaction moves about maxMove stored bytes, and holds moveBatch bytes of pages at once.
 	maxMove, moveBatch = 32 << 20, 16 << 20
@@ -101,19 +101,24 @@ func (g *Generation) live() map[string]int64 {
 	return live
 }
 
-// victims chooses the packs whose live bytes should move. It takes the emptiest, and enough of
+// A pack is one that compaction might empty. Its age is in generations.
+type pack struct {
+	key             string
+	live, size, age int64
+}
+
+// gain weighs what emptying it frees against what that copies. The live pages of a young pack may yet die by themselves.
+func (p pack) gain() float64 { return float64(p.age) * float64(p.size-p.live) / float64(p.live) }
+
+// victims chooses the packs whose live bytes should move: those that gain most, and enough of
 // them that the next compaction is some way off. It tolerates less waste if the store is short of room.
 func (g *Generation) victims(short bool) map[string]bool {
-	type pack struct {
-		key        string
-		live, size int64
-	}
 	var settled []pack
 	var waste, live int64
 	reads := g.live()
 	small := 0
 	for key, info := range g.manifest.Packs {
-		p := pack{key, reads[key], int64(info.Size)}
+		p := pack{key, reads[key], int64(info.Size), int64(g.manifest.Generation - info.Generation)}
 		if live += p.live; p.live > 0 && info.Generation+settle <= g.manifest.Generation {
 			settled, waste = append(settled, p), waste+p.size-p.live
 			if p.live < smallPack {
@@ -135,11 +140,9 @@ func (g *Generation) victims(short bool) map[string]bool {
 		allowed /= 4
 	}
 	if waste > max(allowed, smallPack) {
-		slices.SortFunc(settled, func(a, b pack) int {
-			return cmp.Or(cmp.Compare(a.live*b.size, b.live*a.size), cmp.Compare(a.key, b.key))
-		})
+		slices.SortFunc(settled, func(a, b pack) int { return cmp.Or(cmp.Compare(b.gain(), a.gain()), cmp.Compare(a.key, b.key)) })
 		for _, p := range settled {
-			if room > 0 && waste > allowed*3/4 && 2*p.live < p.size && !victims[p.key] {
+			if room > 0 && waste > allowed*7/8 && 2*p.live < p.size && !victims[p.key] {
 				victims[p.key], room, waste = true, room-p.live, waste-p.size+p.live
 			}
 		}

@@ -77,6 +77,7 @@ func (in *saver) compact() {
 	if err != nil && in.ctx.Err() == nil {
 		slog.Warn("compaction put off", "actor", in.record.Spec.Name, "error", err)
 	}
+	in.updateStatus(func(s *Status) { s.StoredBytes += stored })
 	in.client().Finish(sched.Compact, stored)
 }
 

@@ -84,7 +84,7 @@ type Status struct {
 	LastError           string
 	Checkpoints, Failed uint64
 	LastPause, MaxPause time.Duration
-	// ChangedBytes and StoredBytes add up all commits, before and after compression.
+	// ChangedBytes and StoredBytes add up all commits, before and after compression. StoredBytes also counts compaction.
 	ChangedBytes, StoredBytes uint64
 	// Memory is the bytes charged to the actor, and Staged those that its cut holds in the worker.
 	Memory, Staged int64
