@@ -126,13 +126,24 @@ func (c *cluster) add() int {
 	}
 	c.nodes = append(c.nodes, n)
 	n.s3 = must(blob.NewS3(c.clientConfig(i)))
-	c.t.Cleanup(func() { c.shutDown(i) })
+	c.t.Cleanup(func() {
+		c.shutDown(i)
+		n.eraseDisk()
+	})
 	return i
 }
 
 func (n *testNode) setDisk(disk *vfs.MemFS) {
 	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40})
 	n.disk, n.env.fs = disk, disk
+}
+
+// eraseDisk frees the disk's memory, which idle connections would otherwise hold on to while other tests run.
+func (n *testNode) eraseDisk() {
+	if n.disk != nil {
+		_ = n.disk.RemoveAll(n.cfg.Dir)
+		_ = blobdir.SyncDir(n.disk, "/")
+	}
 }
 
 func (c *cluster) clientConfig(nodes ...int) blob.Config {

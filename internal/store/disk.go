@@ -55,11 +55,13 @@ func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 		return nil, err
 	}
 	opts := &pebble.Options{
-		FS:                          disk,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   128 << 20,
-		MemTableSize:                16 << 20,
-		MemTableStopWritesThreshold: 4,
+		FS:                 disk,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// A busy node's log entries die in a memtable of this size, and its heads are found there. Memtables begin small, and count against the cache.
+		CacheSize:                   512 << 20,
+		MemTableSize:                64 << 20,
+		MemTableStopWritesThreshold: 3,
+		L0CompactionThreshold:       8,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		L0StopWritesThreshold:       48,
 		Logger:                      groups.Logger{Log: cfg.Log},

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -157,11 +158,23 @@ func (in *hollow) saveGranted(limit uint64) {
 		client.End(sched.Outcome{})
 		return
 	}
-	stats, err := in.saveLocked(client.Captured(in.ctx, size), "")
+	ctx := client.Captured(in.ctx, size)
+	awaitProcessor()
+	stats, err := in.saveLocked(ctx, "")
 	client.End(sched.Outcome{Committed: err == nil, Failed: err != nil, Stored: stats.StoredBytes, Grown: stats.GrownBytes})
 	if err == nil && in.writer.Load().Wasteful() {
 		client.Want(sched.Compact)
 	}
+}
+
+var runQueue = make(chan struct{}, 2)
+
+// awaitProcessor lets cuts begin only as fast as the process gets round to them. A real worker's scheduler keeps processors
+// free for its heartbeats, but those of the many workers in one emulator do not know of each other.
+func awaitProcessor() {
+	runQueue <- struct{}{}
+	runtime.Gosched()
+	<-runQueue
 }
 
 func (in *hollow) saveLocked(ctx context.Context, name string) (stats snapshot.Stats, err error) {

@@ -7,6 +7,7 @@
 //	fleet --admin admin.yaml storm acks.json WORKER...
 //	fleet --admin admin.yaml restore acks.json
 //	fleet --admin admin.yaml drain WORKER...
+//	fleet --admin admin.yaml endure DOOMED_WORKER...
 //
 // Deaths starts idle and typical agents of every language on one worker. Its command silences that worker's host at once,
 // and returns when the worker is ready again.
@@ -73,9 +74,9 @@ var (
 	leaseTerm = pflag.Duration("lease", 0, "emulate, scale: the workers' lease, if not the default")
 	interval  = pflag.Duration("interval", 0, "crowd, scale: the actors' interval, if not the default")
 	clients   = pflag.Int("clients", 32, "load: how many commit at once")
-	period    = pflag.Duration("period", 15*time.Second, "load: for how long; emulate, scale: the time between reports")
+	period    = pflag.Duration("period", 15*time.Second, "load, endure: for how long; emulate, scale: the time between reports")
 	label     = pflag.String("label", "storm", "storm: the name that keeps each checkpoint")
-	calm      = pflag.Duration("calm", 30*time.Second, "calm, drain, scale: how long to watch a fleet that is left alone")
+	calm      = pflag.Duration("calm", 30*time.Second, "calm, drain, endure, scale: how long to watch a fleet that is left alone")
 	soloPace  = pflag.String("pace", "", "starts: idle, typical or hot")
 	doomed    = pflag.StringSlice("doomed", nil, "drain: the `workers` that you will kill")
 )
@@ -96,7 +97,7 @@ func main() {
 	}
 }
 
-var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
+var errUsage = errors.New("usage: fleet --admin BUNDLE fill DIR WORKER... | calm WORKER... | storm FILE WORKER... | restore FILE | drain WORKER... | endure WORKER... | deaths COUNT WORKER COMMAND... | moves COUNT WORKER PACE [LANGUAGE...] | starts WORKER LANGUAGE... | crowd COUNT, or fleet emulate DIR HOST | scale STET DIR | load [STET] DIR")
 
 func connect(path string) (*client.Client, error) {
 	bundle, err := config.Load(path)
@@ -154,6 +155,8 @@ func run(ctx context.Context, args []string) ([]bench.Figure, error) {
 		return f.Calm(ctx, args[1:], *calm)
 	case verb == "drain":
 		return f.Drain(ctx, args[1:], *doomed, *calm)
+	case verb == "endure":
+		return f.Endure(ctx, args[1:], *calm, *period)
 	case verb == "storm":
 		acks, figures, err := f.Storm(ctx, args[2:], *label)
 		data, failed := json.Marshal(acks)

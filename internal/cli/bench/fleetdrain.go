@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,40 +22,53 @@ const askEvery = 4 * time.Second
 // cutAge finds, in the event of a restore, how long before its end the actor was stopped.
 var cutAge = regexp.MustCompile(`from a cut (\S+) old`)
 
-// Drain watches the fleet for a calm period, drains the workers all at once with the other filled ones next in line,
-// and has every
-// agent check its state. The agents of a worker in doomed, which the caller kills meanwhile,
-// are counted apart. It is an error if any other agent is seen to lose a turn.
+// Drain watches the fleet for a calm period, drains the workers all at once with the other filled ones next in line, and has every
+// agent check its state. Each has a connection in use throughout. The agents of a worker in doomed, which the caller kills meanwhile,
+// are counted apart. It is an error if any other agent loses work or its connection.
 func (f Fleet) Drain(ctx context.Context, workers, doomed []string, calm time.Duration) ([]Figure, error) {
+	return f.disturb(ctx, "drain", workers, doomed, calm, func(others []*fleetAgent) error {
+		var next []string
+		for _, a := range others {
+			next = append(next, a.node)
+		}
+		progress := func(r *v1.DrainResponse) { slog.Info("drain", "remaining", r.Remaining, "reason", r.Reason) }
+		return f.Client.Drain(ctx, workers, progress, slices.Compact(slices.Sorted(slices.Values(next)))...)
+	})
+}
+
+// Endure is [Fleet.Drain] with a period in place of the drain, in which the caller kills the doomed workers or anything else.
+func (f Fleet) Endure(ctx context.Context, doomed []string, calm, period time.Duration) ([]Figure, error) {
+	return f.disturb(ctx, "faults", doomed, doomed, calm, func([]*fleetAgent) error { return timers.Sleep(ctx, period) })
+}
+
+// disturb measures an event that takes the agents off some workers. If the event fails, it still returns the figures.
+func (f Fleet) disturb(ctx context.Context, name string, workers, doomed []string, calm time.Duration, event func(others []*fleetAgent) error) ([]Figure, error) {
 	leaving, others, err := f.agents(ctx, workers)
 	if err != nil {
 		return nil, err
 	}
 	var t tally
 	all := slices.Concat(leaving, others)
+	echoes, err := openEchoes(ctx, all)
+	defer echoes.stop()
+	if err != nil {
+		return nil, err
+	}
 	turns := followTurns(ctx, all)
 	defer turns.stop()
 	if err := f.during(ctx, others, &t, "others, calm", func() error { return timers.Sleep(ctx, calm) }); err != nil {
 		return nil, err
 	}
-	var next []string
-	for _, a := range others {
-		next = append(next, a.node)
-	}
 	began := time.Now()
-	slog.Info("draining", "workers", len(workers), "agents", len(leaving), "others", len(others))
-	err = f.during(ctx, others, &t, "others, drain", func() error {
-		return f.Client.Drain(ctx, workers, func(r *v1.DrainResponse) { slog.Info("drain", "remaining", r.Remaining, "reason", r.Reason) }, slices.Compact(slices.Sorted(slices.Values(next)))...)
-	})
+	slog.Info("beginning", "event", name, "workers", len(workers), "agents", len(leaving), "others", len(others))
+	failure := f.during(ctx, others, &t, "others, "+name, func() error { return event(others) })
 	ended := time.Now()
-	if err != nil {
-		return nil, err
-	}
-	t.add(anyPace, "drain (s)", ended.Sub(began).Seconds())
+	t.add(anyPace, name+" (s)", ended.Sub(began).Seconds())
 	if err := timers.Sleep(ctx, askEvery); err != nil {
 		return nil, err
 	}
 	turns.stop()
+	echoes.stop()
 
 	for _, a := range others {
 		if before, after := turns.of[a].rate(began.Add(-calm), began), turns.of[a].rate(began, ended); before > 0 && after > 0 {
@@ -62,31 +76,48 @@ func (f Fleet) Drain(ctx context.Context, workers, doomed []string, calm time.Du
 		}
 	}
 	err = each(all, fleetWidth, func(a *fleetAgent) error {
-		label, lost := "blackout (s)", turns.of[a].lost()
-		if slices.Contains(doomed, a.node) {
-			label, lost = "killed worker: since the restored cut (s)", false
-		}
-		restores := 0
-		err := f.Client.Events(ctx, a.Name, false, func(r *v1.Record) error {
-			m := cutAge.FindSubmatch(r.Data)
-			if m == nil || r.Time.AsTime().Before(began) {
-				return nil
-			}
-			age, err := time.ParseDuration(string(m[1]))
-			t.add(a.Pace, label, age.Seconds())
-			restores++
-			return err
-		})
-		if slices.Contains(workers, a.node) {
-			t.add(anyPace, "restores of a drained agent", float64(restores))
-		}
-		if lost {
+		ages, undone, err := f.restores(ctx, a, began)
+		label, echo := "blackout (s)", echoes.of[a]
+		switch {
+		case undone && slices.Contains(doomed, a.node):
+			label = "killed worker: since the restored cut (s)"
+		case undone || turns.of[a].lost():
 			err = errors.Join(err, fmt.Errorf("%s was rolled back", a.Name))
+		case echo.err != nil:
+			err = errors.Join(err, fmt.Errorf("%s lost its connection: %w", a.Name, echo.err))
+		case len(ages) > 0:
+			t.add(a.Pace, "moved: longest wait for an echo (s)", echo.longest.Seconds())
+		default:
+			t.add(a.Pace, "others: longest wait for an echo (s)", echo.longest.Seconds())
+		}
+		for _, age := range ages {
+			t.add(a.Pace, label, age.Seconds())
+		}
+		if slices.Contains(workers, a.node) {
+			t.add(anyPace, "restores of an agent that left", float64(len(ages)))
 		}
 		return errors.Join(err, a.Check(ctx))
 	})
 	t.add(anyPace, "requests that failed", float64(turns.failed))
-	return t.figures("drain"), err
+	return t.figures(name), errors.Join(failure, err)
+}
+
+// restores returns the age of the cut at each of an agent's restores since a time, and whether any of them undid work.
+func (f Fleet) restores(ctx context.Context, a *fleetAgent, since time.Time) (ages []time.Duration, undone bool, _ error) {
+	err := f.Client.Events(ctx, a.Name, false, func(r *v1.Record) error {
+		if r.Time.AsTime().Before(since) {
+			return nil
+		}
+		undone = undone || bytes.Contains(r.Data, []byte("its last instance ended"))
+		m := cutAge.FindSubmatch(r.Data)
+		if m == nil {
+			return nil
+		}
+		age, err := time.ParseDuration(string(m[1]))
+		ages = append(ages, age)
+		return err
+	})
+	return ages, undone, err
 }
 
 // A sighting is an agent's turn at some time.

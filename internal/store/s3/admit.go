@@ -18,8 +18,8 @@ const (
 	// turnTime ends the turn of a write that is still going. It is then waiting for
 	// an election, a disk or its client, which should not hold up the writes of other groups.
 	turnTime = 500 * time.Millisecond
-	// putWait is how long a put waits for admission.
-	putWait = time.Second
+	// requestWait is how long a put or a listing waits for admission.
+	requestWait = time.Second
 )
 
 // An admission lets writes begin in the order of their arrival, a few at a time. Those that wait cost no processor time,

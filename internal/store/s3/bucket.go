@@ -108,7 +108,12 @@ type listedObject struct {
 
 type listedPrefix struct{ Prefix string }
 
-func (q *request) listObjects() (err error) {
+func (q *request) listObjects() error {
+	leave, err := q.requestTurns.enter(q.ctx, requestWait) // It asks every group.
+	if err != nil {
+		return err
+	}
+	defer leave()
 	out := listing{Name: q.bucket, MaxKeys: maxKeys, EncodingType: q.query.Get("encoding-type")}
 	encode := func(s string) string { return s }
 	if out.EncodingType == "url" {

@@ -65,16 +65,16 @@ type Server struct {
 	slots   chan struct{}
 	buckets sync.Map // names known to exist; a bucket is never deleted
 
-	// Packs wait for admission. Reads, and swaps of heads and leases, do not.
-	commitTurns, putTurns  admission
-	packMemory, headMemory *semaphore.Weighted
+	// Packs and listings wait for admission. Reads, and swaps of heads and leases, do not.
+	commitTurns, requestTurns admission
+	packMemory, headMemory    *semaphore.Weighted
 }
 
 // NewServer returns a server in which the given bucket always exists.
 func NewServer(backend Backend, key sigv4.Key, bucket string, log *slog.Logger) *Server {
 	s := &Server{
 		Committed: func(int, time.Duration) {}, backend: backend, key: key, bucket: bucket, log: log, slots: make(chan struct{}, maxRequests),
-		commitTurns: newAdmission(), putTurns: newAdmission(), packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
+		commitTurns: newAdmission(), requestTurns: newAdmission(), packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
 	}
 	s.buckets.Store(bucket, true)
 	return s

@@ -46,7 +46,7 @@ func (q *request) put(c catalog.Command) error {
 		return err
 	}
 	if c.Condition == (catalog.Condition{}) {
-		leave, err := q.putTurns.enter(q.ctx, putWait)
+		leave, err := q.requestTurns.enter(q.ctx, requestWait)
 		if err != nil {
 			return err
 		}

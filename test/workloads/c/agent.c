@@ -108,15 +108,23 @@ static void check(void) {
   last = now_ms();
 }
 
-static void answer(int client) {
+// answer returns whether the connection stays open, as one does that "GET /echo" has upgraded.
+static int answer(int client, int echoing) {
+  static const char upgrade[] = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n";
   char request[4096] = "", reply[512];
-  if (read(client, request, sizeof request - 1) > 0) {
+  long got = read(client, request, sizeof request - 1);
+  if (got > 0 && (echoing || !strncmp(request, "GET /echo ", 10))) {
+    send(client, echoing ? request : upgrade, echoing ? (size_t)got : sizeof upgrade - 1, MSG_NOSIGNAL);
+    return 1;
+  }
+  if (got > 0) {
     if (!strncmp(request, "GET /check ", 11)) check();
     int n = snprintf(reply, sizeof reply, "HTTP/1.0 200 OK\r\n\r\n{\"turn\":%ld,\"gap_ms\":%.3f,\"bad\":\"%s\"}", turn, gap, bad);
     send(client, reply, n, MSG_NOSIGNAL);
     gap = 0;
   }
   close(client);
+  return 0;
 }
 
 int main(void) {
@@ -128,13 +136,14 @@ int main(void) {
   int listener = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
   MUST(bind(listener, (struct sockaddr *)&address, sizeof address) == 0 && listen(listener, 64) == 0);
   struct pollfd fds[64] = {{.fd = listener, .events = POLLIN}};
-  int count = 1;
+  int count = 1, echoing[64] = {0};
   for (last = now_ms();; step()) {
     if (poll(fds, count, sleep_ms) <= 0) continue;
     for (int i = count - 1; i > 0; i--) {
-      if (!fds[i].revents) continue;
-      answer(fds[i].fd);
+      if (!fds[i].revents || (echoing[i] = answer(fds[i].fd, echoing[i]))) continue;
       fds[i] = fds[--count];
+      echoing[i] = echoing[count];
+      echoing[count] = 0;
     }
     int client = fds[0].revents && count < 64 ? accept(listener, NULL, NULL) : -1;
     if (client >= 0) fds[count++] = (struct pollfd){.fd = client, .events = POLLIN};
