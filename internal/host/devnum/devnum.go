@@ -155,15 +155,22 @@ func Return(files []*os.File) error {
 	return locked(unix.LOCK_EX, func() error {
 		syscall.ForkLock.RLock() // A child that is being forked would be the last user.
 		defer syscall.ForkLock.RUnlock()
-		for _, f := range files {
+		devs := make([]uint64, len(files))
+		for i, f := range files {
+			var st unix.Statx_t
+			_ = unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &st) // Then it is not waited for.
+			devs[i] = unix.Mkdev(st.Dev_major, st.Dev_minor)
 			f.Close()
 		}
-		return refill()
+		return withPool(func(p *pool) error { return p.reclaim(devs) })
 	})
 }
 
 // refill plugs the numbers that have come free, if there is a pool.
-func refill() error {
+func refill() error { return withPool((*pool).refill) }
+
+// withPool runs f if there is a pool.
+func withPool(f func(*pool) error) error {
 	p, err := findPool()
 	if errors.Is(err, errNoPool) {
 		return nil
@@ -171,7 +178,7 @@ func refill() error {
 		return err
 	}
 	defer p.close()
-	if err := p.refill(); err != nil {
+	if err := f(p); err != nil {
 		return fmt.Errorf("reserve device numbers: %w", err)
 	}
 	return nil

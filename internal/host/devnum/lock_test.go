@@ -1,7 +1,8 @@
 package devnum
 
 import (
-	"os"
+	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,51 +10,64 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func lockOn(t *testing.T, dir string) Lock {
-	f, err := os.Open(dir)
-	if err != nil {
-		t.Fatal(err)
+// holdOn runs f under the lock on dir.
+func holdOn(t *testing.T, dir string, how int, f func()) {
+	l, err := openLock(dir)
+	if err == nil {
+		err = l.hold(how, func() error { f(); return nil })
 	}
-	return Lock{f}
+	if err != nil {
+		t.Error(err)
+	}
 }
 
-// Shared holders that overlap keep an exclusive one out for longer than its patience.
-func TestALockThatChangesHandsIsWaitedFor(t *testing.T) {
-	dir := t.TempDir()
+// shareWithoutRest keeps shared holders overlapping until the test ends, and counts those that hold the lock.
+func shareWithoutRest(t *testing.T, dir string) *atomic.Int32 {
 	var holders atomic.Int32
-	share := func() (leave chan struct{}) {
-		in, leave := make(chan struct{}), make(chan struct{})
-		l := lockOn(t, dir)
-		go func() {
-			_ = l.Guard(func() error { holders.Add(1); close(in); <-leave; holders.Add(-1); return nil })
-		}()
-		<-in
-		return leave
+	var sharers sync.WaitGroup
+	for range 8 {
+		sharers.Go(func() {
+			for t.Context().Err() == nil {
+				holdOn(t, dir, unix.LOCK_SH, func() { holders.Add(1); time.Sleep(5 * time.Millisecond); holders.Add(-1) })
+			}
+		})
 	}
-	leave := share()
-	beside, l := make(chan int32, 1), lockOn(t, dir)
-	go func() { _ = l.hold(unix.LOCK_EX, func() error { beside <- holders.Load(); return nil }) }()
-	for range 30 {
-		time.Sleep(patience / 20)
-		next := share()
-		close(leave)
-		leave = next
+	t.Cleanup(sharers.Wait)
+	for holders.Load() == 0 {
+		time.Sleep(time.Millisecond)
 	}
-	close(leave)
-	if n := <-beside; n != 0 {
-		t.Errorf("the exclusive holder ran beside %d others", n)
+	return &holders
+}
+
+func TestSharedHoldersThatOverlapLetAnExclusiveOneIn(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "lock")
+	holders := shareWithoutRest(t, dir)
+	for range 20 {
+		holdOn(t, dir, unix.LOCK_EX, func() {
+			if n := holders.Load(); n != 0 {
+				t.Errorf("the exclusive holder ran beside %d others", n)
+			}
+		})
 	}
 }
 
 func TestAStoppedHolderIsPassed(t *testing.T) {
-	dir := t.TempDir()
-	stopped := lockOn(t, dir)
-	defer stopped.file.Close()
-	if err := unix.Flock(int(stopped.file.Fd()), unix.LOCK_EX); err != nil {
-		t.Fatal(err)
-	}
-	ran := false
-	if err := lockOn(t, dir).Guard(func() error { ran = true; return nil }); err != nil || !ran {
-		t.Errorf("ran = %v, error = %v", ran, err)
+	t.Parallel()
+	for name, how := range map[string]int{"shared": unix.LOCK_SH, "exclusive": unix.LOCK_EX} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := filepath.Join(t.TempDir(), "lock")
+			holdOn(t, dir, how, func() {
+				shareWithoutRest(t, dir)
+				passed := make(chan struct{})
+				go holdOn(t, dir, unix.LOCK_EX, func() { close(passed) })
+				select {
+				case <-passed:
+				case <-time.After(time.Minute):
+					t.Error("an exclusive holder waits for ever")
+				}
+			})
+		})
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -158,6 +160,22 @@ func (p *pool) refill() error {
 		}
 		return nil
 	})
+}
+
+// reclaim refills until devs are plugged, or for a moment. A child that has just executed its program may still
+// be closing its copy of a descriptor, and a number that came free after the lock would go to the next mount.
+func (p *pool) reclaim(devs []uint64) error {
+	const moment = 50 * time.Millisecond
+	settled := func(dev uint64) bool {
+		var st unix.Stat_t
+		return unix.Minor(dev) < first || unix.Minor(dev) >= end || unix.Stat(plugPath(dev), &st) == nil && st.Dev == dev
+	}
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		err := errors.Join(p.refill(), p.inside(func() error { devs = slices.DeleteFunc(devs, settled); return nil }))
+		if err != nil || len(devs) == 0 || time.Since(began) > moment {
+			return err
+		}
+	}
 }
 
 // newPlug returns a detached mount that holds the lowest free number.
