@@ -62,15 +62,20 @@ type Cache struct {
 	repo    *Repo
 	id      string
 	stocked map[Ref]bool
+	// whole has the keys of the packs that Follow has copied.
+	whole map[string]bool
 }
 
 // NewCache returns an empty cache for an actor, in a directory that exists.
 func (r *Repo) NewCache(id, dir string) *Cache {
-	return &Cache{repo: r.WithCache(dir), id: id, stocked: map[Ref]bool{}}
+	return &Cache{repo: r.WithCache(dir), id: id, stocked: map[Ref]bool{}, whole: map[string]bool{}}
 }
 
 // Unlimited is a size that every generation fits.
 const Unlimited = math.MaxUint64
+
+// ErrTooLarge means that a generation does not fit in a cache's limit.
+var ErrTooLarge = errors.New("it does not fit in the cache")
 
 // Stock fetches what the cache lacks of the actor's newest generation, drops the packs that this
 // does not read, and returns the most that the cache can then hold. It fetches no page if that is over limit.
@@ -101,27 +106,34 @@ func (s *Cache) newest(ctx context.Context) (Head, *Generation, error) {
 }
 
 func (s *Cache) stockUpTo(ctx context.Context, h Head, g *Generation, limit uint64) (size uint64, _ error) {
+	size, err := s.prune(h, g.manifest, limit)
+	if err != nil {
+		return 0, err
+	}
+	return size, s.stock(ctx, slices.Collect(maps.Values(g.index))...)
+}
+
+// prune drops the packs that the head's newest generation does not read, and returns the size of those that it does.
+func (s *Cache) prune(h Head, m manifest, limit uint64) (size uint64, _ error) {
 	live := map[string]bool{cachePath(s.repo.cache, h.Latest().Manifest.Key): true}
-	for key, pack := range g.manifest.Packs {
+	for key, pack := range m.Packs {
 		live[cachePath(s.repo.cache, key)], size = true, size+pack.Size
 	}
 	if size > limit {
-		return 0, fmt.Errorf("its %d bytes do not fit in %d", size, limit)
+		return 0, fmt.Errorf("%w: %d bytes of %d", ErrTooLarge, size, limit)
 	}
 	maps.DeleteFunc(s.stocked, func(ref Ref, _ bool) bool {
-		_, read := g.manifest.Packs[ref.Key]
+		_, read := m.Packs[ref.Key]
 		return !read
 	})
+	maps.DeleteFunc(s.whole, func(key string, _ bool) bool { return !live[cachePath(s.repo.cache, key)] })
 	entries, err := os.ReadDir(s.repo.cache)
 	for _, entry := range entries {
 		if path := filepath.Join(s.repo.cache, entry.Name()); !live[path] {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	return size, s.stock(ctx, slices.Collect(maps.Values(g.index))...)
+	return size, err
 }
 
 // TopUp fetches what the cache lacks of one space of g.
@@ -133,7 +145,7 @@ func (s *Cache) stock(ctx context.Context, spaces ...extents) error {
 	var lacking extents
 	for _, space := range spaces {
 		for _, e := range space {
-			if e.frame.stored() && !s.stocked[e.frame.Ref] {
+			if e.frame.stored() && !s.stocked[e.frame.Ref] && !s.whole[e.frame.Key] {
 				lacking = append(lacking, e)
 			}
 		}

@@ -292,6 +292,8 @@ func (in *fakeInstance) Open(ctx context.Context, head snapshot.Head) (err error
 
 func (h *fakeHost) Warm(context.Context, string) error { return nil }
 
+func (h *fakeHost) Follow([]string) {}
+
 func (h *fakeHost) read(ctx context.Context) error {
 	h.reading.Add(1)
 	defer h.reading.Add(-1)

@@ -134,7 +134,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11, 0}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Owner struct {
@@ -902,6 +902,87 @@ func (*WarmResponse) Descriptor() ([]byte, []int) {
 	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
+type FollowRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They replace those of the last request.
+	Ids           []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowRequest) Reset() {
+	*x = FollowRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowRequest) ProtoMessage() {}
+
+func (x *FollowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
+func (*FollowRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FollowRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type FollowResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowResponse) Reset() {
+	*x = FollowResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowResponse) ProtoMessage() {}
+
+func (x *FollowResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
+func (*FollowResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
 type Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result Outcome_Result         `protobuf:"varint,1,opt,name=result,proto3,enum=stet.v1.Outcome_Result" json:"result,omitempty"`
@@ -916,7 +997,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1009,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[11]
+	mi := &file_stet_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1022,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetResult() Outcome_Result {
@@ -981,7 +1062,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1074,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[12]
+	mi := &file_stet_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1087,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StatusRequest) GetIds() []string {
@@ -1026,7 +1107,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1119,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[13]
+	mi := &file_stet_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1132,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusResponse) GetActors() []*Actor {
@@ -1070,7 +1151,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1163,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[14]
+	mi := &file_stet_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1176,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuthenticateRequest) GetSecret() string {
@@ -1114,7 +1195,7 @@ type AuthenticateResponse struct {
 
 func (x *AuthenticateResponse) Reset() {
 	*x = AuthenticateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1207,7 @@ func (x *AuthenticateResponse) String() string {
 func (*AuthenticateResponse) ProtoMessage() {}
 
 func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[15]
+	mi := &file_stet_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1220,7 @@ func (x *AuthenticateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateResponse.ProtoReflect.Descriptor instead.
 func (*AuthenticateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuthenticateResponse) GetTenant() string {
@@ -1165,7 +1246,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1258,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[16]
+	mi := &file_stet_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1271,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -1231,7 +1312,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1324,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[17]
+	mi := &file_stet_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1337,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AnnounceResponse) GetSuspects() []string {
@@ -1275,7 +1356,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1368,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[18]
+	mi := &file_stet_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1381,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RejoinRequest) GetPeerUrl() string {
@@ -1320,7 +1401,7 @@ type RejoinResponse struct {
 
 func (x *RejoinResponse) Reset() {
 	*x = RejoinResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1413,7 @@ func (x *RejoinResponse) String() string {
 func (*RejoinResponse) ProtoMessage() {}
 
 func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[19]
+	mi := &file_stet_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1426,7 @@ func (x *RejoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinResponse.ProtoReflect.Descriptor instead.
 func (*RejoinResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RejoinResponse) GetMembers() string {
@@ -1363,7 +1444,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1456,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[20]
+	mi := &file_stet_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1469,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 type Route struct {
@@ -1409,7 +1490,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1502,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[21]
+	mi := &file_stet_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1515,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Route) GetId() string {
@@ -1492,7 +1573,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1585,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[22]
+	mi := &file_stet_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1598,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*Route {
@@ -1555,7 +1636,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1648,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[23]
+	mi := &file_stet_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1661,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocateRequest) GetName() string {
@@ -1620,7 +1701,7 @@ type DozeRequest struct {
 
 func (x *DozeRequest) Reset() {
 	*x = DozeRequest{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1713,7 @@ func (x *DozeRequest) String() string {
 func (*DozeRequest) ProtoMessage() {}
 
 func (x *DozeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[24]
+	mi := &file_stet_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1726,7 @@ func (x *DozeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeRequest.ProtoReflect.Descriptor instead.
 func (*DozeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DozeRequest) GetId() string {
@@ -1663,7 +1744,7 @@ type DozeResponse struct {
 
 func (x *DozeResponse) Reset() {
 	*x = DozeResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1756,7 @@ func (x *DozeResponse) String() string {
 func (*DozeResponse) ProtoMessage() {}
 
 func (x *DozeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[25]
+	mi := &file_stet_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1769,7 @@ func (x *DozeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DozeResponse.ProtoReflect.Descriptor instead.
 func (*DozeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 type LocateResponse struct {
@@ -1708,7 +1789,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1801,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[26]
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1814,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -1799,7 +1880,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1892,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[27]
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1979,7 @@ type Report_Forwarded struct {
 
 func (x *Report_Forwarded) Reset() {
 	*x = Report_Forwarded{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1991,7 @@ func (x *Report_Forwarded) String() string {
 func (*Report_Forwarded) ProtoMessage() {}
 
 func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2122,10 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"MODE_EVICT\x10\x04\"\x1d\n" +
 	"\vWarmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
-	"\fWarmResponse\"\xf6\x01\n" +
+	"\fWarmResponse\"!\n" +
+	"\rFollowRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x10\n" +
+	"\x0eFollowResponse\"\xf6\x01\n" +
 	"\aOutcome\x12/\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x17.stet.v1.Outcome.ResultR\x06result\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
@@ -2108,12 +2192,13 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x04Doze\x12\x14.stet.v1.DozeRequest\x1a\x15.stet.v1.DozeResponse\x12K\n" +
 	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
-	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\xce\x04\n" +
+	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\x89\x05\n" +
 	"\rWorkerService\x120\n" +
 	"\x05Start\x12\x15.stet.v1.StartRequest\x1a\x10.stet.v1.Outcome\x124\n" +
 	"\aPrepare\x12\x17.stet.v1.PrepareRequest\x1a\x10.stet.v1.Outcome\x12.\n" +
 	"\x04Stop\x12\x14.stet.v1.StopRequest\x1a\x10.stet.v1.Outcome\x123\n" +
 	"\x04Warm\x12\x14.stet.v1.WarmRequest\x1a\x15.stet.v1.WarmResponse\x129\n" +
+	"\x06Follow\x12\x16.stet.v1.FollowRequest\x1a\x17.stet.v1.FollowResponse\x129\n" +
 	"\x06Status\x12\x16.stet.v1.StatusRequest\x1a\x17.stet.v1.StatusResponse\x12Q\n" +
 	"\x0eResetForwarded\x12\x1e.stet.v1.ResetForwardedRequest\x1a\x1f.stet.v1.ResetForwardedResponse\x12E\n" +
 	"\n" +
@@ -2135,7 +2220,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
@@ -2150,84 +2235,88 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*StopRequest)(nil),            // 10: stet.v1.StopRequest
 	(*WarmRequest)(nil),            // 11: stet.v1.WarmRequest
 	(*WarmResponse)(nil),           // 12: stet.v1.WarmResponse
-	(*Outcome)(nil),                // 13: stet.v1.Outcome
-	(*StatusRequest)(nil),          // 14: stet.v1.StatusRequest
-	(*StatusResponse)(nil),         // 15: stet.v1.StatusResponse
-	(*AuthenticateRequest)(nil),    // 16: stet.v1.AuthenticateRequest
-	(*AuthenticateResponse)(nil),   // 17: stet.v1.AuthenticateResponse
-	(*AnnounceRequest)(nil),        // 18: stet.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),       // 19: stet.v1.AnnounceResponse
-	(*RejoinRequest)(nil),          // 20: stet.v1.RejoinRequest
-	(*RejoinResponse)(nil),         // 21: stet.v1.RejoinResponse
-	(*WatchRoutesRequest)(nil),     // 22: stet.v1.WatchRoutesRequest
-	(*Route)(nil),                  // 23: stet.v1.Route
-	(*WatchRoutesResponse)(nil),    // 24: stet.v1.WatchRoutesResponse
-	(*LocateRequest)(nil),          // 25: stet.v1.LocateRequest
-	(*DozeRequest)(nil),            // 26: stet.v1.DozeRequest
-	(*DozeResponse)(nil),           // 27: stet.v1.DozeResponse
-	(*LocateResponse)(nil),         // 28: stet.v1.LocateResponse
-	(*Report_Instance)(nil),        // 29: stet.v1.Report.Instance
-	(*Report_Forwarded)(nil),       // 30: stet.v1.Report.Forwarded
-	nil,                            // 31: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 32: stet.v1.Actor
-	(*CheckpointRequest)(nil),      // 33: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 34: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 35: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 36: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 37: stet.v1.ExecResponse
-	(*Record)(nil),                 // 38: stet.v1.Record
+	(*FollowRequest)(nil),          // 13: stet.v1.FollowRequest
+	(*FollowResponse)(nil),         // 14: stet.v1.FollowResponse
+	(*Outcome)(nil),                // 15: stet.v1.Outcome
+	(*StatusRequest)(nil),          // 16: stet.v1.StatusRequest
+	(*StatusResponse)(nil),         // 17: stet.v1.StatusResponse
+	(*AuthenticateRequest)(nil),    // 18: stet.v1.AuthenticateRequest
+	(*AuthenticateResponse)(nil),   // 19: stet.v1.AuthenticateResponse
+	(*AnnounceRequest)(nil),        // 20: stet.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),       // 21: stet.v1.AnnounceResponse
+	(*RejoinRequest)(nil),          // 22: stet.v1.RejoinRequest
+	(*RejoinResponse)(nil),         // 23: stet.v1.RejoinResponse
+	(*WatchRoutesRequest)(nil),     // 24: stet.v1.WatchRoutesRequest
+	(*Route)(nil),                  // 25: stet.v1.Route
+	(*WatchRoutesResponse)(nil),    // 26: stet.v1.WatchRoutesResponse
+	(*LocateRequest)(nil),          // 27: stet.v1.LocateRequest
+	(*DozeRequest)(nil),            // 28: stet.v1.DozeRequest
+	(*DozeResponse)(nil),           // 29: stet.v1.DozeResponse
+	(*LocateResponse)(nil),         // 30: stet.v1.LocateResponse
+	(*Report_Instance)(nil),        // 31: stet.v1.Report.Instance
+	(*Report_Forwarded)(nil),       // 32: stet.v1.Report.Forwarded
+	nil,                            // 33: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 34: stet.v1.Actor
+	(*CheckpointRequest)(nil),      // 35: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 36: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 37: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 38: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 39: stet.v1.ExecResponse
+	(*Record)(nil),                 // 40: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	29, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	29, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	29, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
-	30, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	31, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	31, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	31, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	32, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
 	2,  // 6: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 7: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
 	1,  // 8: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	5,  // 9: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	32, // 10: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	31, // 11: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	23, // 12: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	23, // 13: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	34, // 10: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	33, // 11: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	25, // 12: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	25, // 13: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
 	3,  // 14: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	22, // 15: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	25, // 16: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	26, // 17: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	16, // 18: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	18, // 19: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	20, // 20: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	24, // 15: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	27, // 16: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	28, // 17: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	18, // 18: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	20, // 19: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	22, // 20: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
 	8,  // 21: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
 	9,  // 22: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
 	10, // 23: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
 	11, // 24: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	14, // 25: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	6,  // 26: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	33, // 27: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	34, // 28: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	35, // 29: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	35, // 30: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 31: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	24, // 32: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	28, // 33: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	27, // 34: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	17, // 35: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	19, // 36: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	21, // 37: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	13, // 38: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	13, // 39: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	13, // 40: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	12, // 41: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	15, // 42: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	7,  // 43: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	36, // 44: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	37, // 45: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	38, // 46: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	38, // 47: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	31, // [31:48] is the sub-list for method output_type
-	14, // [14:31] is the sub-list for method input_type
+	13, // 25: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	16, // 26: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	6,  // 27: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	35, // 28: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	36, // 29: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	37, // 30: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	37, // 31: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 32: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	26, // 33: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	30, // 34: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	29, // 35: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	19, // 36: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	21, // 37: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	23, // 38: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	15, // 39: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	15, // 40: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	15, // 41: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	12, // 42: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	14, // 43: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	17, // 44: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	7,  // 45: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	38, // 46: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	39, // 47: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	40, // 48: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	40, // 49: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	32, // [32:50] is the sub-list for method output_type
+	14, // [14:32] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -2239,14 +2328,14 @@ func file_stet_v1_cluster_proto_init() {
 		return
 	}
 	file_stet_v1_stet_proto_init()
-	file_stet_v1_cluster_proto_msgTypes[27].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -77,6 +77,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	t.requests.loaded = make(chan struct{})
 	go t.loadRequests()
 	go t.keepTime()
+	go t.tellFollowers()
 	if x.complete {
 		close(t.indexed)
 	} else {

@@ -15,7 +15,7 @@ const (
 	// So many workers that fit are compared for one actor. Few scatter the actors of a dead worker, which then
 	// restore side by side. A move is in no hurry, and must find the few empty workers of an upgrade.
 	candidates, moveCandidates = 16, 256
-	// warmth is how much more load is worth it for a worker that has a suspended actor's data.
+	// warmth is how much more load is worth it for a worker that has the actor's data.
 	warmth = 0.5
 	// leastMemory is what an actor is taken to need until it reports more.
 	leastMemory = 64 << 20
@@ -55,7 +55,7 @@ type need struct {
 	published bool
 	// not is the worker that it is leaving.
 	not *node
-	// warm is the worker on which it was suspended, which may have kept its data.
+	// warm is the worker on which it was suspended, or its follower. That may have its data.
 	warm  *node
 	avoid []*node
 	slots []int

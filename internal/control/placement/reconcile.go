@@ -178,7 +178,11 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		var err error
 		to := s.successor(a)
 		if to == nil {
-			to, err = s.placeOn(a.firstNode(), a.need())
+			need := a.need()
+			if a.Started && h.Phase == Running {
+				need.warm = s.follower(a, s.nodes[h.Owner.Node])
+			}
+			to, err = s.placeOn(a.firstNode(), need)
 		}
 		if s.dismiss(a, to); err != nil {
 			s.stall(a, err.Error())

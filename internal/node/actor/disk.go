@@ -108,7 +108,7 @@ func (in *parts) limitVolume(u volume.Usage, more int64) {
 func (h *Host) dropCaches() {
 	h.images.dropUnused()
 	h.mu.Lock()
-	copies := slices.DeleteFunc(slices.Collect(maps.Values(h.warm)), func(w *warmCopy) bool { return w.kept == 0 })
+	copies := slices.DeleteFunc(slices.Collect(maps.Values(h.warm)), func(w *warmCopy) bool { return w.kept+w.followed == 0 })
 	h.mu.Unlock()
 	for _, w := range copies {
 		h.drop(w)

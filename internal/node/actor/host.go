@@ -78,6 +78,7 @@ type Host struct {
 	patching  atomic.Bool
 	disk      disk
 	loads     *loads
+	following following
 	shares    *share.Table
 	// keeping is held while a suspended actor's warm copy is fetched.
 	keeping *semaphore.Weighted
@@ -133,6 +134,7 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	h.disk.joined = make(chan struct{}, 1)
 	go h.shareDisk()
+	go h.keepFollowing()
 	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {
 		return h.repo.GetHostFile(ctx, f.Hash, w)
 	})

@@ -29,7 +29,7 @@ const (
 )
 
 // A warmCopy is a cache with the pages of an actor that is about to move here, is being
-// restored here, or was suspended here. It may be dropped under its readers.
+// restored here, is followed, or was suspended here. It may be dropped under its readers.
 type warmCopy struct {
 	id, dir string
 	// ctx ends when it is dropped.
@@ -47,7 +47,9 @@ type warmCopy struct {
 	standby *helpers
 	// kept is its size, once its actor has been suspended here.
 	kept uint64
-	// stopKeeping ends the fetch that follows a suspension.
+	// followed is its size, if it is that of a followed actor.
+	followed uint64
+	// stopKeeping ends the fetch for a suspended or followed actor.
 	stopKeeping func()
 }
 
@@ -76,6 +78,10 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 func (h *Host) warmCopyOf(id string) *warmCopy {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	return h.warmCopyOfLocked(id)
+}
+
+func (h *Host) warmCopyOfLocked(id string) *warmCopy {
 	w := h.warm[id]
 	if w == nil {
 		w = &warmCopy{id: id, dir: filepath.Join(h.warmDir(), snapshot.NewID()), stopKeeping: func() {}}
@@ -217,7 +223,7 @@ func (h *Host) roomToKeep() uint64 {
 func (h *Host) noteKept(w *warmCopy, size, room uint64) (surplus []*warmCopy) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	w.kept = cmp.Or(size, w.kept)
+	w.kept, w.followed = cmp.Or(size, w.kept), 0
 	var sum uint64
 	for _, w := range slices.SortedFunc(maps.Values(h.warm), func(a, b *warmCopy) int { return b.used.Compare(a.used) }) {
 		if sum += w.kept; sum > room && w.kept > 0 {

@@ -27,6 +27,7 @@ type Host interface {
 	Recover(ctx context.Context) ([]Instance, error)
 	Rebuild(ctx context.Context, plan life.Plan) (Instance, error)
 	Warm(ctx context.Context, id string) error
+	Follow(ids []string)
 	Extend(lease string, deadline time.Duration) error
 	CPU() engine.Features
 	SetFloor(level int)
@@ -129,6 +130,8 @@ func (h *realHost) Disk() (size, spare int64) { return h.actors.Disk() }
 func (h *realHost) CPU() engine.Features { return engine.LocalCPU() }
 
 func (h *realHost) Warm(ctx context.Context, id string) error { return h.actors.Warm(ctx, id) }
+
+func (h *realHost) Follow(ids []string) { h.actors.Follow(ids) }
 
 func (h *realHost) Recover(ctx context.Context) (instances []Instance, _ error) {
 	found, err := h.actors.Recover(ctx)

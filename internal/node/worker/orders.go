@@ -61,6 +61,12 @@ func (s orders) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) 
 	return connect.NewResponse(&v1.WarmResponse{}), s.worker.host.Warm(ctx, req.Msg.Id)
 }
 
+// Follow implements the API.
+func (s orders) Follow(_ context.Context, req *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
+	s.worker.host.Follow(req.Msg.Ids)
+	return connect.NewResponse(&v1.FollowResponse{}), nil
+}
+
 func (s orders) obey(ctx context.Context, o *life.Order) (*connect.Response[v1.Outcome], error) {
 	reply, err := s.submit(ctx, o)
 	if err != nil {

@@ -61,6 +61,8 @@ const (
 	WorkerServiceStopProcedure = "/stet.v1.WorkerService/Stop"
 	// WorkerServiceWarmProcedure is the fully-qualified name of the WorkerService's Warm RPC.
 	WorkerServiceWarmProcedure = "/stet.v1.WorkerService/Warm"
+	// WorkerServiceFollowProcedure is the fully-qualified name of the WorkerService's Follow RPC.
+	WorkerServiceFollowProcedure = "/stet.v1.WorkerService/Follow"
 	// WorkerServiceStatusProcedure is the fully-qualified name of the WorkerService's Status RPC.
 	WorkerServiceStatusProcedure = "/stet.v1.WorkerService/Status"
 	// WorkerServiceResetForwardedProcedure is the fully-qualified name of the WorkerService's
@@ -327,6 +329,8 @@ type WorkerServiceClient interface {
 	Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error)
 	// Warm fetches the newest generation of an actor that is about to move here. Only workers call it.
 	Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error)
+	// Follow names the actors of other workers whose packs this one is to keep, as their likely successor.
+	Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
 	// ResetForwarded ends the connections that the worker forwards, and tells both their ends.
@@ -371,6 +375,12 @@ func NewWorkerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+WorkerServiceWarmProcedure,
 			connect.WithSchema(workerServiceMethods.ByName("Warm")),
+			connect.WithClientOptions(opts...),
+		),
+		follow: connect.NewClient[v1.FollowRequest, v1.FollowResponse](
+			httpClient,
+			baseURL+WorkerServiceFollowProcedure,
+			connect.WithSchema(workerServiceMethods.ByName("Follow")),
 			connect.WithClientOptions(opts...),
 		),
 		status: connect.NewClient[v1.StatusRequest, v1.StatusResponse](
@@ -418,6 +428,7 @@ type workerServiceClient struct {
 	prepare        *connect.Client[v1.PrepareRequest, v1.Outcome]
 	stop           *connect.Client[v1.StopRequest, v1.Outcome]
 	warm           *connect.Client[v1.WarmRequest, v1.WarmResponse]
+	follow         *connect.Client[v1.FollowRequest, v1.FollowResponse]
 	status         *connect.Client[v1.StatusRequest, v1.StatusResponse]
 	resetForwarded *connect.Client[v1.ResetForwardedRequest, v1.ResetForwardedResponse]
 	checkpoint     *connect.Client[v1.CheckpointRequest, v1.CheckpointResponse]
@@ -444,6 +455,11 @@ func (c *workerServiceClient) Stop(ctx context.Context, req *connect.Request[v1.
 // Warm calls stet.v1.WorkerService.Warm.
 func (c *workerServiceClient) Warm(ctx context.Context, req *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
 	return c.warm.CallUnary(ctx, req)
+}
+
+// Follow calls stet.v1.WorkerService.Follow.
+func (c *workerServiceClient) Follow(ctx context.Context, req *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
+	return c.follow.CallUnary(ctx, req)
 }
 
 // Status calls stet.v1.WorkerService.Status.
@@ -486,6 +502,8 @@ type WorkerServiceHandler interface {
 	Stop(context.Context, *connect.Request[v1.StopRequest]) (*connect.Response[v1.Outcome], error)
 	// Warm fetches the newest generation of an actor that is about to move here. Only workers call it.
 	Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error)
+	// Follow names the actors of other workers whose packs this one is to keep, as their likely successor.
+	Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error)
 	// Status describes the instances that run here, of those asked for.
 	Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error)
 	// ResetForwarded ends the connections that the worker forwards, and tells both their ends.
@@ -526,6 +544,12 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 		WorkerServiceWarmProcedure,
 		svc.Warm,
 		connect.WithSchema(workerServiceMethods.ByName("Warm")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workerServiceFollowHandler := connect.NewUnaryHandler(
+		WorkerServiceFollowProcedure,
+		svc.Follow,
+		connect.WithSchema(workerServiceMethods.ByName("Follow")),
 		connect.WithHandlerOptions(opts...),
 	)
 	workerServiceStatusHandler := connect.NewUnaryHandler(
@@ -574,6 +598,8 @@ func NewWorkerServiceHandler(svc WorkerServiceHandler, opts ...connect.HandlerOp
 			workerServiceStopHandler.ServeHTTP(w, r)
 		case WorkerServiceWarmProcedure:
 			workerServiceWarmHandler.ServeHTTP(w, r)
+		case WorkerServiceFollowProcedure:
+			workerServiceFollowHandler.ServeHTTP(w, r)
 		case WorkerServiceStatusProcedure:
 			workerServiceStatusHandler.ServeHTTP(w, r)
 		case WorkerServiceResetForwardedProcedure:
@@ -609,6 +635,10 @@ func (UnimplementedWorkerServiceHandler) Stop(context.Context, *connect.Request[
 
 func (UnimplementedWorkerServiceHandler) Warm(context.Context, *connect.Request[v1.WarmRequest]) (*connect.Response[v1.WarmResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Warm is not implemented"))
+}
+
+func (UnimplementedWorkerServiceHandler) Follow(context.Context, *connect.Request[v1.FollowRequest]) (*connect.Response[v1.FollowResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.WorkerService.Follow is not implemented"))
 }
 
 func (UnimplementedWorkerServiceHandler) Status(context.Context, *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {

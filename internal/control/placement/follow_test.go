@@ -1,0 +1,47 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestFollowersAreEvenStableAndChosenInAFailover(t *testing.T) {
+	const workers, actors = 20, 2000
+	f := newSlotFleet(t, workers)
+	for _, n := range f.nodeList {
+		n.Address = n.Name
+	}
+	followers := map[*actor]*node{}
+	for range actors {
+		a := f.create("")
+		a.Spec.Sooner, a.Phase = true, Running
+		followers[a] = f.follower(a, a.at.node)
+	}
+	lists := f.Followers().Lists()
+	for address, ids := range lists {
+		if len(ids) < actors/workers*2/3 || len(ids) > actors/workers*4/3 {
+			t.Errorf("%s follows %d actors", address, len(ids))
+		}
+	}
+	for a, n := range followers {
+		if n == a.at.node || !slices.Contains(lists[n.Address], a.ID) {
+			t.Fatalf("%s on %s is not followed by %s", a.ID, a.at.node.Name, n.Name)
+		}
+	}
+
+	dead := f.nodes["w0"].current
+	dead.silent = true
+	for a := range dead.running {
+		if f.tend(a); a.standby == nil || a.standby.command.target.node != followers[a] {
+			t.Fatalf("%s is not rebuilt on its follower: %+v", a.ID, a.standby)
+		}
+	}
+
+	gone := f.nodes["w1"]
+	gone.Cordoned = true
+	for a, was := range followers {
+		if now := f.follower(a, a.at.node); now == gone || was != gone && now != was {
+			t.Fatalf("the follower of %s went from %s to %s", a.ID, was.Name, now.Name)
+		}
+	}
+}

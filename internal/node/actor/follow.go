@@ -1,0 +1,131 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/node/sched"
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// A worker follows the actors that it is likely to take over: it keeps their packs in warm copies. See journal/followers.md.
+const (
+	// followAfter spares the store an actor's first seconds, in which it may be one of many that have just failed over.
+	followAfter = 10 * time.Second
+	// A copy is brought up to date when it is likely to lack followLag bytes, within these bounds.
+	followLag                   = 16 << 20
+	followSoonest, followLatest = 5 * time.Second, time.Minute
+	// The copies take at most one part in followShare of the disk's room.
+	followShare = 3
+)
+
+// following is the actors that a worker follows. Goroutines may share it.
+type following struct {
+	mu   sync.Mutex
+	byID map[string]*followed
+}
+
+// A followed belongs to [Host.keepFollowing] once it is listed.
+type followed struct {
+	id        string
+	last, due time.Time
+}
+
+// Follow replaces the list of the actors to follow. The copies of others expire.
+func (h *Host) Follow(ids []string) {
+	f := &h.following
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	old := f.byID
+	f.byID = make(map[string]*followed, len(ids))
+	for _, id := range ids {
+		if f.byID[id] = old[id]; old[id] == nil {
+			f.byID[id] = &followed{id: id, due: time.Now().Add(followAfter)}
+		}
+	}
+}
+
+// next returns the one that has been due for longest, or nil.
+func (f *following) next() (next *followed) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	for _, a := range f.byID {
+		if a.due.Before(now) && (next == nil || a.due.Before(next.due)) {
+			next = a
+		}
+	}
+	return next
+}
+
+// keepFollowing updates one copy at a time, while no rebuild is under way. It returns when the host is closed.
+func (h *Host) keepFollowing() {
+	for timers.Sleep(h.ctx, time.Second) == nil {
+		for a := h.following.next(); a != nil && h.loads.rebuilds.Load() == 0; a = h.following.next() {
+			began := time.Now()
+			fetched, err := h.follow(a.id)
+			wait := followSoonest
+			if errors.Is(err, snapshot.ErrTooLarge) {
+				wait = followLatest
+			} else if err == nil && !a.last.IsZero() {
+				// An actor that has been quiet may be about to work, so the wait only doubles.
+				since := began.Sub(a.last)
+				wait = time.Duration(float64(since) * min(followLag/float64(fetched+1), 2))
+			}
+			if err == nil {
+				a.last = began
+			}
+			a.due = began.Add(min(max(wait, followSoonest), followLatest))
+		}
+	}
+}
+
+// follow brings one copy up to date, unless its actor is here.
+func (h *Host) follow(id string) (fetched uint64, _ error) {
+	limit := h.roomToFollow(id)
+	h.mu.Lock()
+	if h.instances[id] != nil {
+		h.mu.Unlock()
+		return 0, nil
+	}
+	w := h.warmCopyOfLocked(id)
+	ctx, cancel := context.WithCancel(sched.InBackground(page.WithWidth(w.ctx, keptWidth)))
+	defer cancel()
+	w.stopKeeping = cancel
+	h.mu.Unlock()
+
+	w.stocking.Lock()
+	size, fetched, err := w.cache.Follow(ctx, limit)
+	w.stocking.Unlock()
+	if size > 0 {
+		h.mu.Lock()
+		w.followed, w.kept = size, 0
+		h.mu.Unlock()
+	}
+	if errors.Is(err, snapshot.ErrTooLarge) && ctx.Err() == nil {
+		h.drop(w)
+	}
+	if err != nil && ctx.Err() == nil {
+		slog.Debug("a followed actor's copy stays behind", "id", id, "reason", err)
+	}
+	return fetched, err
+}
+
+// roomToFollow returns the bytes that the copies of other actors leave to this one's.
+func (h *Host) roomToFollow(id string) uint64 {
+	all, others := uint64(room.Of(h.config.Dir).Free), uint64(0)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, w := range h.warm {
+		if all += w.followed; w.id != id {
+			others += w.followed
+		}
+	}
+	return all/followShare - min(others, all/followShare)
+}

@@ -1,0 +1,57 @@
+package snapshot
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// Follow is like [Cache.Stock], but copies whole packs as the manifest lists them. That takes more room
+// and far less processor time, since it reads no index. It also returns how many bytes it has fetched.
+// Nothing is verified until it is read.
+func (s *Cache) Follow(ctx context.Context, limit uint64) (size, fetched uint64, _ error) {
+	h, err := s.repo.Head(ctx, s.id)
+	if err != nil || h.Latest().Generation == 0 {
+		return 0, 0, err
+	}
+	m, err := s.repo.manifest(ctx, h.Latest().Manifest)
+	if err != nil {
+		return 0, 0, err
+	}
+	if size, err = s.prune(h, m, limit); err != nil {
+		return 0, 0, err
+	}
+	for key, pack := range m.Packs {
+		if s.whole[key] {
+			continue
+		}
+		if err := s.copyPack(ctx, key, pack.Size); err != nil {
+			return size, fetched, err
+		}
+		s.whole[key], fetched = true, fetched+pack.Size
+	}
+	return size, fetched, nil
+}
+
+func (s *Cache) copyPack(ctx context.Context, key string, size uint64) error {
+	group, ctx := errgroup.WithContext(blob.Patient(blob.Immutable(ctx)))
+	group.SetLimit(page.Width(ctx, parallelReads))
+	for off := uint64(0); off < size; off += maxSpan {
+		group.Go(func() error {
+			buffer := spanBuffers.Get()
+			defer spanBuffers.Put(buffer)
+			part := buffer[:min(maxSpan, size-off)]
+			err := blob.RetryOn(ctx, s.repo.downloads, len(part), func(ctx context.Context) error {
+				return s.repo.store.ReadAt(ctx, key, part, int64(off))
+			})
+			if err != nil {
+				return err
+			}
+			return s.repo.writeCache(key, part, off)
+		})
+	}
+	return group.Wait()
+}

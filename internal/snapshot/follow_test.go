@@ -1,0 +1,40 @@
+package snapshot
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+func TestAFollowerFetchesEachPackOnceAndRestoresWithoutTheStore(t *testing.T) {
+	store, repo, a := newActor(t)
+	dir := t.TempDir()
+	cache := repo.NewCache("a", dir)
+	for i := range uint64(6) {
+		a.write("m", i%3*100, 3000>>(i%3), 2*i+1)
+		ref := a.save(t).Latest().Manifest
+		size, fetched, err := cache.Follow(bg, Unlimited)
+		must(t, err)
+		if _, again, err := cache.Follow(bg, size); fetched == 0 || again != 0 || err != nil {
+			t.Fatalf("it fetched %d bytes, and then %d: %v", fetched, again, err)
+		}
+		if _, _, err := cache.Follow(bg, size-1); !errors.Is(err, ErrTooLarge) {
+			t.Fatalf("%d bytes fit in fewer: %v", size, err)
+		}
+
+		store.SetFault(func(blobtest.Op, func() error) error { return blob.ErrNotFound })
+		must(t, differs(repo.WithCache(dir), ref, a.now))
+		g, err := repo.WithCache(dir).Open(bg, ref)
+		must(t, err)
+		if files, _ := os.ReadDir(dir); len(files) != len(g.manifest.Packs) {
+			t.Fatalf("the cache has %d packs of %d", len(files), len(g.manifest.Packs))
+		}
+		store.SetFault(nil)
+	}
+	// A copy that has fallen behind still serves.
+	a.write("m", 50, 500, 99)
+	must(t, differs(repo.WithCache(dir), a.save(t).Latest().Manifest, a.now))
+}
