@@ -29,17 +29,6 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 	return t.memory.Rebuild(ctx, s.Memory, site, forks, page.Normalize(scratches))
 }
 
-// forked reports whether a state was saved by another actor than the one that restores it.
-func (t *Tree) forked(s *state) bool { return s.BootID != "" && s.BootID != t.config.Sandbox.BootID() }
-
-// announceFork has the programs of a fork that watch their boot id wake up to its change.
-func (t *Tree) announceFork(s *state) error {
-	if !t.forked(s) {
-		return nil
-	}
-	return t.config.Sandbox.AnnounceBoot()
-}
-
 // rebuildRoom returns how far a rebuild may go over the actor's limit: for helpers, scratch memory,
 // the page tables of what is passed on to forks, and files that are read on the way.
 func rebuildRoom(s *state) int64 { return 64<<20 + int64(len(s.Tasks.Processes))<<20 }

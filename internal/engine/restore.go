@@ -113,7 +113,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		name string
 		run  func() error
 	}{
-		{"start times", func() error { return t.keepStarts(s.Tasks) }},
+		{"start times", func() error { return t.keepStarts(s) }},
 		{"message queues and semaphores", func() error { return sysv.Restore(sb, s.IPC, tree.Procs) }},
 		{"memory", func() error { return spaces.Finish(ctx, tree.Procs, loader) }},
 		{"directories", func() error { return tree.EnterDirectories(opener) }},
@@ -124,6 +124,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"start times", func() error { return t.lendStarts(init) }},
 		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
 		{"processor time", func() error { return carryUsage(s, tree.Procs, opener) }},
+		{"random numbers", func() error { return t.reseedFork(s, tree.Procs, opener) }},
 		{"boot id", func() error { return t.announceFork(s) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
 	} {

@@ -12,10 +12,13 @@ func TestProcessorTimeNeverGoesBack(t *testing.T) {
 	enginetest.RunC(t, "testdata/usage.c")
 }
 
-func TestStartTimesOutlastARestartOfTheWorker(t *testing.T) {
+func TestStartAndProcessorTimeOutlastARestartOfTheWorker(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
-	out := a.Start("sh", "-c", `while read -r _; do echo "at $(cut -d' ' -f22 /proc/$$/stat)."; done`)
+	needKernel(t)
+	out := a.Start("sh", "-c", `look() { read -r line </proc/$$/stat; set -- $line; start=${22} used=$((${14} + ${15})); }
+		until look; [ $used -ge 20 ]; do :; done
+		while read -r _; do look; echo "at $start, busy $((used >= 20))."; done`)
 	out.Send("\n")
 	out.Expect(".\n")
 	first := out.String()

@@ -9,20 +9,30 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/procstat"
-	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// keepStarts has the processes of a restore show the start times that they had.
-func (t *Tree) keepStarts(s *task.State) (err error) {
-	starts := map[int]uint64{}
-	for _, p := range s.Processes {
+// keepStarts has the processes of a restore show the start times that they had, and the processor time that they have used.
+func (t *Tree) keepStarts(s *state) (err error) {
+	earlier := map[int]procstat.History{}
+	for _, h := range s.Histories {
+		earlier[h.Pid] = h
+	}
+	var histories []procstat.History
+	for _, p := range s.Tasks.Processes {
+		h := earlier[p.Pid]
+		if h.Start != p.Start { // Its pid has been used again, or it is new.
+			h = procstat.History{Pid: p.Pid, Start: p.Start}
+		}
+		if past := p.Past; past != nil {
+			h.Add(past.Process.User, past.Process.System, past.Children.User, past.Children.System)
+		}
 		if p.Start != 0 {
-			starts[p.Pid] = p.Start
+			histories = append(histories, h)
 		}
 	}
-	if len(starts) > 0 {
-		t.starts, err = procstat.Cover(t.config.Sandbox, starts)
+	if len(histories) > 0 {
+		t.starts, err = procstat.Cover(t.config.Sandbox, histories)
 	}
 	return err
 }

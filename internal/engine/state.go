@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/sysv"
 	"github.com/stet-run/stet/internal/engine/task"
@@ -31,6 +32,8 @@ type state struct {
 	Numbers             sandbox.Devices
 	BootID              string `cbor:",omitempty"` // A sandbox with another is a fork's.
 	Sessions            []slot
+	// Histories are as the last restore left them. Tasks has the processor time since.
+	Histories []procstat.History `cbor:",omitempty"`
 
 	Tasks       *task.State
 	Memory      *memory.State

@@ -1,8 +1,9 @@
-// Package procstat keeps the start times of restored processes.
+// Package procstat keeps the start times and processor time of restored processes.
 //
 // Programs tell a process from a later one with its pid by the start time in /proc/PID/stat, and
 // the kernel cannot be made to show an earlier one. So a restore mounts a file over each such file,
-// and the worker serves it through FUSE: the kernel's own line, with the old time in it.
+// and the worker serves it through FUSE: the kernel's own line, with the old start in it and the
+// processor time of earlier hosts added.
 // The kernel removes that mount with the process. See journal/what-programs-read-of-themselves.md.
 package procstat
 
@@ -21,23 +22,19 @@ import (
 // Device is what a [Server]'s connection is open on.
 const Device = "/dev/fuse"
 
-// A node is the number of a served file. It says all that there is to know of it, so
-// that a worker which has restarted can serve the files of the last.
+// A node is the number of a served file. With the attributes that the kernel keeps, it says all that
+// there is to know of it, so that a worker which has restarted can serve the files of the last.
 type node uint64
 
 const pidBits = 22
-
-func nodeOf(pid int, start uint64) node { return node(start<<pidBits | uint64(pid)) }
 
 func (n node) pid() int      { return int(n & (1<<pidBits - 1)) }
 func (n node) start() uint64 { return uint64(n >> pidBits) }
 
 // Start returns the start time that the actor sees for its process pid, in ticks. own is the one that the caller sees.
 func Start(sb *sandbox.Sandbox, pid int, own uint64) uint64 {
-	var st unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, fmt.Sprintf("%s/root/proc/%d/stat", sb.ProcPath(), pid), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &st)
-	if err == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
-		return node(st.Ino).start()
+	if h, ok := historyAt(fmt.Sprintf("%s/root/proc/%d/stat", sb.ProcPath(), pid)); ok {
+		return h.Start
 	}
 	return own + uint64(sb.BootOffset()/sandbox.Tick)
 }
@@ -51,9 +48,9 @@ func Abandoned(link string, st *unix.Stat_t) (path string, ok bool) {
 	return fmt.Sprintf("/proc/%d/stat", node(st.Ino).pid()), true
 }
 
-// Cover makes the stopped processes of a restore show the given start times, by their pids.
+// Cover makes the stopped processes of a restore show their histories.
 // Something that outlives the caller must hold the server's connection.
-func Cover(sb *sandbox.Sandbox, starts map[int]uint64) (s *Server, err error) {
+func Cover(sb *sandbox.Sandbox, histories []History) (s *Server, err error) {
 	conn, err := unix.Open(Device, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", Device, err)
@@ -69,11 +66,11 @@ func Cover(sb *sandbox.Sandbox, starts map[int]uint64) (s *Server, err error) {
 			return errors.Join(fmt.Errorf("mount: %w", err), unix.Close(conn))
 		}
 		defer func() { err = errors.Join(err, unix.Unmount(beside, unix.MNT_DETACH)) }()
-		if s, err = serve(conn, sb.HostID()); err != nil {
+		if s, err = serve(conn, sb.HostID(), histories); err != nil {
 			return err
 		}
-		for pid, start := range starts {
-			name := strconv.FormatUint(uint64(nodeOf(pid, start)), 10)
+		for _, h := range histories {
+			pid, name := h.Pid, strconv.FormatUint(uint64(h.node()), 10)
 			if err := unix.Mount(beside+"/"+name, fmt.Sprintf("/proc/%d/stat", pid), "", unix.MS_BIND, ""); err != nil {
 				return fmt.Errorf("cover the stat file of pid %d: %w", pid, err)
 			}
@@ -105,7 +102,7 @@ func newMount(conn int) (tree int, err error) {
 // Reopen serves the connection of an earlier process's server, and takes over the descriptor.
 func Reopen(sb *sandbox.Sandbox, conn int) (s *Server, err error) {
 	err = inMounts(sb, func() (err error) {
-		if s, err = serve(conn, sb.HostID()); err == nil {
+		if s, err = serve(conn, sb.HostID(), mountedHistories()); err == nil {
 			s.askAgain()
 		}
 		return err

@@ -31,19 +31,25 @@ type Server struct {
 	// Conn is its connection.
 	Conn *os.File
 
-	proc  int // The actor's /proc, without the mounts on it.
-	owner uint32
-	lines map[uint64][]byte // What each open file has last read from its start.
-	done  chan struct{}
+	proc      int // The actor's /proc, without the mounts on it.
+	owner     uint32
+	histories []History
+	used      map[node]ticks
+	lines     map[uint64][]byte // What each open file has last read from its start.
+	done      chan struct{}
 }
 
 // serve takes over conn. The caller must have the actor's mounts.
-func serve(conn, hostID int) (*Server, error) {
+func serve(conn, hostID int, histories []History) (*Server, error) {
 	proc, err := unix.OpenTree(unix.AT_FDCWD, "/proc", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err = errors.Join(err, unix.SetNonblock(conn, true)); err != nil {
 		return nil, errors.Join(fmt.Errorf("copy the mount of /proc: %w", err), unix.Close(conn))
 	}
-	s := &Server{os.NewFile(uintptr(conn), Device), proc, uint32(hostID), map[uint64][]byte{}, make(chan struct{})}
+	used := map[node]ticks{}
+	for _, h := range histories {
+		used[h.node()] = h.Used
+	}
+	s := &Server{os.NewFile(uintptr(conn), Device), proc, uint32(hostID), histories, used, map[uint64][]byte{}, make(chan struct{})}
 	go s.run()
 	return s, nil
 }
@@ -127,7 +133,8 @@ func (s *Server) attributes(n node) []byte {
 	if n == rootNode {
 		mode = unix.S_IFDIR | 0o500
 	}
-	return words(uint64(n), 0, 0, 0, 0, 0, 0, mode<<32, 1|owner<<32, owner, 1024)
+	used := s.used[n] // They stand in for the blocks and the three times.
+	return words(uint64(n), 0, used[0], used[1], used[2], used[3], 0, mode<<32, 1|owner<<32, owner, 1024)
 }
 
 // line returns the content of a file for a reader, or nil if its process has gone.
@@ -143,10 +150,14 @@ func (s *Server) line(n node, uid uint32) []byte {
 	if err != nil || unix.Fstat(fd, &st) != nil {
 		return nil
 	}
-	const first, start = 3, 22 // The fields after the name, as proc_pid_stat(5) counts.
+	const first, times, start = 3, 14, 22 // The fields after the name, as proc_pid_stat(5) counts.
 	name := bytes.LastIndexByte(line[:size], ')') + len(") ")
 	fields := bytes.Fields(line[name:size])
 	fields[start-first] = strconv.AppendUint(nil, n.start(), 10)
+	for i, earlier := range s.used[n] {
+		here, _ := strconv.ParseUint(string(fields[times+i-first]), 10, 64) // The kernel wrote it.
+		fields[times+i-first] = strconv.AppendUint(nil, earlier+here, 10)
+	}
 	if uid != st.Uid { // The kernel shows another user no addresses.
 		for _, i := range []int{26, 27, 28, 29, 30, 35, 45, 46, 47, 48, 49, 50, 51, 52} {
 			fields[i-first] = []byte("0")
