@@ -9,7 +9,14 @@ import (
 func TestProcessorTimeNeverGoesBack(t *testing.T) {
 	t.Parallel()
 	needKernel(t)
-	enginetest.RunC(t, "testdata/usage.c")
+	for _, linking := range []string{"-pie", "-static", "-static-pie"} {
+		t.Run(linking, func(t *testing.T) {
+			t.Parallel()
+			a := enginetest.New(t)
+			a.Install("/app/usage", enginetest.CompileC(t, "testdata/usage.c", linking))
+			a.Start("/app/usage").Serve()
+		})
+	}
 }
 
 func TestStartAndProcessorTimeOutlastARestartOfTheWorker(t *testing.T) {

@@ -20,31 +20,15 @@ func carryUsage(s *state, procs map[int]*tracee.Process, opener *fileref.Opener)
 	for _, p := range s.Tasks.Processes {
 		saved[p.Pid] = p
 	}
-	objects := map[fileref.ID]cputime.Object{}
+	code := codeFiles{opener, map[fileref.ID]cputime.Object{}}
 	for _, space := range s.Memory.Spaces {
 		p, past := procs[space.Pids[0]], saved[space.Pids[0]].Past
 		// A debugger may have breakpoints in those functions, and a filter may forbid the calls of their replacements.
 		if past == nil || slices.ContainsFunc(saved[p.NSPid].Threads, func(t *task.Thread) bool { return t.Debug != nil || len(t.Filters) > 0 }) {
 			continue
 		}
-		var lib cputime.Library
-		var found, wanted bool
-		for _, m := range space.Mappings {
-			if m.Kind != memory.PrivateFile || m.Prot&unix.PROT_EXEC == 0 {
-				continue
-			}
-			isLibrary := cputime.LibraryName.MatchString(string(opener.File(m.File).Path))
-			if isLibrary && found || !isLibrary && wanted {
-				continue
-			}
-			if _, read := objects[m.File]; !read {
-				objects[m.File] = cputime.ReadObject(p.Path(fmt.Sprintf("map_files/%x-%x", m.Start, m.End)), isLibrary)
-			}
-			if wanted = wanted || objects[m.File].Reads; isLibrary {
-				lib, found = objects[m.File].At(m.Start, m.End, m.Offset)
-			}
-		}
-		if !found || !wanted {
+		lib, ok := code.clockReader(p, &space)
+		if !ok {
 			continue
 		}
 		if err := cputime.Carry(p, lib, *past); err != nil {
@@ -52,4 +36,39 @@ func carryUsage(s *state, procs map[int]*tracee.Process, opener *fileref.Opener)
 		}
 	}
 	return nil
+}
+
+// codeFiles reads each file of code once.
+type codeFiles struct {
+	opener  *fileref.Opener
+	objects map[fileref.ID]cputime.Object
+}
+
+// clockReader returns the C library through which a process may read its clocks.
+func (c codeFiles) clockReader(p *tracee.Process, space *memory.AddressSpace) (lib cputime.Library, ok bool) {
+	var texts []memory.Mapping
+	for _, m := range space.Mappings {
+		if m.Kind == memory.PrivateFile && m.Prot&unix.PROT_EXEC != 0 {
+			texts = append(texts, m)
+		}
+	}
+	static := !slices.ContainsFunc(texts, func(m memory.Mapping) bool { return m.File != space.Exe })
+	var found, wanted bool
+	for _, m := range texts {
+		isLibrary := static || cputime.LibraryName.MatchString(string(c.opener.File(m.File).Path))
+		if isLibrary && found || !isLibrary && wanted {
+			continue
+		}
+		object, read := c.objects[m.File]
+		if path := p.Path(fmt.Sprintf("map_files/%x-%x", m.Start, m.End)); !read && static {
+			object = cputime.ReadStatic(path)
+		} else if !read {
+			object = cputime.ReadObject(path, isLibrary)
+		}
+		c.objects[m.File], wanted = object, wanted || object.Reads
+		if isLibrary {
+			lib, found = object.At(m.Start, m.End, m.Offset)
+		}
+	}
+	return lib, found && wanted
 }

@@ -178,11 +178,34 @@ done:
 	RET
 	QUAD $const_endMark
 
-TEXT ·addresses(SB), NOSPLIT, $0-24
+// It stands in for the syscall function of a static program that has none, for two arguments.
+TEXT ·plainCall(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ DI, AX
+	MOVQ SI, DI
+	MOVQ DX, SI
+	SYSCALL
+	TESTQ AX, AX
+	JGE  done
+	NEGL AX
+	MOVQ $const_errnoAt, CX
+	MOVQ (CX), CX
+	BYTE $0x64 // The next address is from FS.
+	MOVL AX, (CX)
+	MOVQ $-1, AX
+
+done:
+	TESTQ SP, SP // Never zero.
+	JZ   2(PC)
+	RET
+	QUAD $const_endMark
+
+TEXT ·addresses(SB), NOSPLIT, $0-32
 	LEAQ ·clockGettime(SB), AX
 	MOVQ AX, clock+0(FP)
 	LEAQ ·getrusage(SB), AX
 	MOVQ AX, usage+8(FP)
 	LEAQ ·times(SB), AX
 	MOVQ AX, ticks+16(FP)
+	LEAQ ·plainCall(SB), AX
+	MOVQ AX, plain+24(FP)
 	RET

@@ -11,17 +11,18 @@ import (
 func clockGettime() //nolint:unused // Assembly takes its address.
 func getrusage()    //nolint:unused // The same.
 func times()        //nolint:unused // The same.
+func plainCall()    //nolint:unused // The same.
 
 // addresses returns those of the replacements' first instructions.
-func addresses() (clock, usage, ticks unsafe.Pointer)
+func addresses() (clock, usage, ticks, plain unsafe.Pointer)
 
 const endMark = stub.EndMark //nolint:unused // Assembly uses it.
 
 // machineCode returns the replacements, and where each starts. A saved thread may be anywhere
 // in them, so a release that changes them must use another mark and address.
-var machineCode = sync.OnceValues(func() (code []byte, starts [3]int) {
-	clock, usage, ticks := addresses()
-	for i, start := range []unsafe.Pointer{clock, usage, ticks} {
+var machineCode = sync.OnceValues(func() (code []byte, starts [4]int) {
+	clock, usage, ticks, plain := addresses()
+	for i, start := range []unsafe.Pointer{clock, usage, ticks, plain} {
 		starts[i], code = len(code), append(code, stub.CodeAt(start)...)
 	}
 	return code, starts

@@ -8,6 +8,7 @@ package cputime
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -44,6 +45,7 @@ const (
 	headerAt = codeAt + page.Size
 	// The words of the header. Restores counts them, so that a call which one has interrupted starts again.
 	restoresAt, vdsoAt, syscallAt, entriesAt = headerAt, headerAt + 8, headerAt + 16, headerAt + 32
+	errnoAt                                  = headerAt + 24
 	entrySize                                = 32
 	mark                                     = "stetcpu1"
 )
@@ -76,8 +78,10 @@ func Carry(p *tracee.Process, lib Library, past Past) error {
 	if err != nil {
 		return err
 	}
-	table, _ := binary.Append(tracee.Words(restores+1, vdso, lib.syscall, 0), binary.LittleEndian, append(entries, entry{})) // Their size is fixed.
 	code, starts := machineCode()
+	replacement := func(i int) uint64 { return codeAt + uint64(len(mark)+starts[i]) }
+	header := tracee.Words(restores+1, vdso, cmp.Or(lib.syscall, replacement(len(lib.functions))), lib.errno)
+	table, _ := binary.Append(header, binary.LittleEndian, append(entries, entry{})) // Their size is fixed.
 	if _, err := p.WriteAt(append([]byte(mark), code...), codeAt); err != nil {
 		return err
 	}
@@ -85,7 +89,10 @@ func Carry(p *tracee.Process, lib Library, past Past) error {
 		return err
 	}
 	for i, function := range lib.functions {
-		if err := divert(p, function, codeAt+uint64(len(mark)+starts[i])); err != nil {
+		if function == 0 {
+			continue
+		}
+		if err := divert(p, function, replacement(i)); err != nil {
 			return err
 		}
 	}

@@ -18,8 +18,9 @@ var LibraryName = regexp.MustCompile(`/(libc\.so\.6|libc-2\.\d+\.so|ld-musl-x86_
 
 // A Library is where a C library has its functions: as offsets in its file, or as addresses.
 type Library struct {
-	functions [3]uint64 // In the order of machineCode's.
+	functions [3]uint64 // In the order of machineCode's. A static program has only those that it uses.
 	syscall   uint64    // It sets errno, which the replacements cannot.
+	errno     uint64    // Without that function, its offset from the thread pointer.
 }
 
 // An Object is what a file of code has to do with the clocks.
@@ -39,7 +40,7 @@ func ReadObject(path string, isLibrary bool) (o Object) {
 	defer file.Close()
 	if isLibrary {
 		var l Library
-		if findFunctions(file, jumpSize, map[string]*uint64{"clock_gettime": &l.functions[0], "getrusage": &l.functions[1], "times": &l.functions[2], "syscall": &l.syscall}) == nil {
+		if findFunctions(file, jumpSize, l.byName()) == nil {
 			o.library = l
 		}
 		return o
@@ -56,12 +57,44 @@ func ReadObject(path string, isLibrary bool) (o Object) {
 	return o
 }
 
+// ReadStatic looks at a program that has no C library beside it. It finds its own only by the symbol table.
+func ReadStatic(path string) (o Object) {
+	f, err := elf.Open(path)
+	if err != nil {
+		return o
+	}
+	defer f.Close()
+	if f.Section(".gopclntab") != nil { // Go makes its calls itself, and has many symbols.
+		return o
+	}
+	symbols, _ := f.Symbols() // It may have none.
+	var l Library
+	locate(f, symbols, jumpSize, l.byName())
+	errno := slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == "errno" && elf.ST_TYPE(s.Info) == elf.STT_TLS })
+	for _, p := range f.Progs {
+		if p.Type == elf.PT_TLS && p.Align > 0 && errno >= 0 { // That block ends at the thread pointer.
+			l.errno = symbols[errno].Value - p.Memsz - (p.Align-(p.Vaddr+p.Memsz)%p.Align)%p.Align
+		}
+	}
+	if l.functions == [3]uint64{} || l.syscall == 0 && l.errno == 0 {
+		return o
+	}
+	return Object{true, l}
+}
+
+func (l *Library) byName() map[string]*uint64 {
+	return map[string]*uint64{"clock_gettime": &l.functions[0], "getrusage": &l.functions[1], "times": &l.functions[2], "syscall": &l.syscall}
+}
+
 // At returns the addresses of the library's functions in a mapping of its file, if that holds them all.
 func (o Object) At(start, end, offset uint64) (l Library, ok bool) {
 	if l = o.library; l == (Library{}) {
 		return l, false
 	}
 	for _, at := range []*uint64{&l.functions[0], &l.functions[1], &l.functions[2], &l.syscall} {
+		if *at == 0 {
+			continue
+		}
 		if *at += start - offset; *at < start || *at+2*jumpSize > end {
 			return l, false
 		}
@@ -76,18 +109,23 @@ func findFunctions(file io.ReaderAt, room uint64, wanted map[string]*uint64) err
 		return err
 	}
 	symbols, err := f.DynamicSymbols()
-	for _, s := range symbols {
-		if to := wanted[s.Name]; to != nil && elf.ST_TYPE(s.Info) == elf.STT_FUNC && int(s.Section) < len(f.Sections) && s.Section != elf.SHN_UNDEF && s.Size >= room {
-			section := f.Sections[s.Section]
-			*to = s.Value - section.Addr + section.Offset
-		}
-	}
+	locate(f, symbols, room, wanted)
 	for name, to := range wanted {
 		if *to == 0 && err == nil {
 			err = fmt.Errorf("no function %s", name)
 		}
 	}
 	return err
+}
+
+// locate is findFunctions for those that are among symbols.
+func locate(f *elf.File, symbols []elf.Symbol, room uint64, wanted map[string]*uint64) {
+	for _, s := range symbols {
+		if to := wanted[s.Name]; to != nil && elf.ST_TYPE(s.Info) == elf.STT_FUNC && int(s.Section) < len(f.Sections) && s.Section != elf.SHN_UNDEF && s.Size >= room {
+			section := f.Sections[s.Section]
+			*to = s.Value - section.Addr + section.Offset
+		}
+	}
 }
 
 var vdsoOffset = sync.OnceValues(func() (offset uint64, err error) {
