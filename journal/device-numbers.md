@@ -26,14 +26,30 @@ No kernel gives two superblocks one number, so two copies on a kernel cannot be 
 ## The pool
 
 The kernel hands out the lowest free anonymous number. A mount namespace that a machine's workers share holds an empty tmpfs for every free number
-below 9,216. An overlay gets its number by dropping that tmpfs and mounting at once. Stet's other mounts take a shared lock, so that none
+below 11,264. An overlay gets its number by dropping that tmpfs and mounting at once. Stet's other mounts take a shared lock, so that none
 gets in between, and first plug what has come free. A sandbox's end returns its numbers under the lock.
-
-An actor has four numbers side by side, drawn from 8,192. Another actor of a full worker has them with a chance of 4%, and its volume's number with 0.014%.
 
 The first version passed after a move and failed after a death. The likely cause was other software on the same machine, which mounted under the
 numbers while the lease ran out. Workers now watch one another, and plug a killed one's numbers within milliseconds. Later one restore lost the number of `/etc` while many ran at once: the file system that covers
 `/proc/PID/stat` had been added without the lock, and two of those were found inside the range. Every new kind of mount needs `devnum.Guard`.
+
+## Keeping actors apart
+
+An actor has four numbers side by side, one of 2,048 slots. At first they were drawn at random, so another actor of a full worker had them at 4% of restores.
+
+| Option | Verdict |
+|---|---|
+| A slot for every actor of the fleet | 600,000 plugs on each machine: ten seconds to make, and still a matter of who hands them out |
+| One overlay for all system directories | A quarter of the clashes |
+| The worker refuses, and another is tried | With two workers there is no other, and a standby's work is wasted |
+| Workers report numbers, and the controller hands out free ones | Exact also for forks, but two more fields in the protocol and a write for each start |
+| **The slot follows from the ID; the controller draws IDs, and placement knows** | Chosen. Nothing new is sent or stored, and the volume's number follows too |
+
+The controller draws IDs until one falls into a slot that is no fuller than the average. So up to 2,048 actors all differ. Beyond that a slot has one actor in 2,048, which leaves 96% of full workers free, and
+placement takes one of the others only if no sound worker is left. A move to such a worker by name is refused.
+
+A fork keeps its parent's numbers where they are free, and otherwise takes its own slot. Placement counts it for both, and so spreads a family before it doubles up.
+If its own slot is taken too, as by another cluster on the machine, an actor gets one of 512 spare sets, and never another's slot.
 
 ## Inode numbers
 
@@ -58,6 +74,7 @@ let a stalled rebuild end its own successor. Now only a start that was refused e
 
 ## What is left
 
+- A family of forks that is larger than the cluster must share machines, and so must actors that the release before created, whose IDs were not drawn for their slots.
 - A killed worker's sandboxes free their numbers outside the lock. A mount that is under way just then, Stet's or other software's, can take one, and a successor on the same kernel then gets another.
   A local failover under load lost the number of `/opt` once, before the last mount was guarded. Holding each overlay in the pool until its number is plugged would close this, but pins dead volumes.
 - A host file that the actor has changed gets its copy's inode number, as it does whenever the kernel forgets it. Keeping the old one takes a file handle of the
@@ -78,5 +95,8 @@ reasoned about: a worker killed in between would lose its place. A host whose fi
   left 11 of 16 runs failing, and 8 of 12 once the redo unmounted first. The check stays, since the kernel allows that race.
 - **Cause:** watching the lock's directory showed its mark for a stopped holder, with no holder stopped. `flock` lets
   overlapping shared holders keep an exclusive one out, so after 2 s the waiter went on without the lock, and so did everyone else.
-- **Fix:** each new holder touches the directory, and a waiter gives up only if nobody did. 0 of 8 runs failed.
-- **Cost, not measured:** in a burst of starts the exclusive step waits until the shared holders leave a gap. A fair lock would bound that.
+- **First fix:** each new holder touched the directory, and a waiter gave up only if nobody did. Then one stopped shared holder kept every start on a machine waiting, since other shared ones came and went.
+- **Fix:** a waiter first locks a second file in the same way, so no shared holder passes an exclusive waiter. Only exclusive holders touch the directory.
+
+The test failed once more after the first fix. Logging showed that 2 of 117 sandboxes had not freed their numbers when their last descriptors were closed, and one did a millisecond later.
+A child that has just executed its program may still be closing its copies. A sandbox's end now keeps the lock until its numbers are plugged, for up to 50 ms.

@@ -28,13 +28,19 @@ finds in two passes. A property test shows that this never takes more pages than
 - **Files hardly matter.** A private mapping of a file is shared in the same way, and most of a small fork's memory is relocated data.
 - **A child may inherit what it does not need.** The pages cost nothing, but their page tables cost 2 MiB a GiB in each process. Plots are withheld with `MADV_DONTFORK`.
 
+- **A process has each origin once.** After `MREMAP_DONTUNMAP`, or a move whose hole is filled, it has it twice, and the second mapping went to a plot of its own, away from relatives that had not moved it.
+  Now both are cut from one plot, the inner one with `MREMAP_DONTUNMAP` as the program did. Only those origins are hashed beforehand, to learn which mapping needs them.
+- **Memory under `MADV_WIPEONFORK` is never shared.** It is with forks from before the advice. It is now left out only in a fork of the actor.
+
+The generator showed the last two, with up to 0.8 MiB of 23 too much. Its bound had first been raised to hide that. With them mended, the worst of 240 restores had 23 KiB more.
+
 Thirteen processes of three generations had 109 MiB; the test allows their restore 64 KiB more.
 
 ## What can still take more
 
 - Forks that are rebuilt in another order than they were made, as those of several threads, or orphans: a version may be loaded once more.
-- Pages that a process has moved out of a mapping which still covers their old place (`MREMAP_DONTUNMAP`). The generator's worst was 0.8 MiB of 23.
-  Its bound was raised to 1 MiB for that, which hid the gap. It is 256 KiB again, so such seeds fail until these pages stay shared.
+- Pages that were moved between two forks, if their old place was then written before the second: the first fork gets its own copy of what was moved. Its mapping would need pages of two plots,
+  and the kernel joins no mappings that a process has inherited apart, so `mremap` over it would fail. Repeating the move between the forks would work, but needs the history that a cut lacks.
 - Pages under `MADV_FREE` come back as ordinary ones, which the kernel cannot take.
 - A fork's pages are still staged and stored in full.
 

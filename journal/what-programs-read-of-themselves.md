@@ -28,7 +28,16 @@ Other clocks go straight on to the vDSO. A thread that spins on its clock is nea
 and a call that sees the count change starts again.
 
 At first every process was changed. Tests of memory then failed: a restored family took 16 KiB more for each process, and its library no longer equalled the saved one.
-Now only a process whose code imports one of those functions is. Static programs, Go's among them, and times in `/proc` still start afresh.
+Now only a process whose code imports one of those functions is. A static program's own copy of the library is found by its symbol table. It may lack `syscall`, through which the
+replacements set `errno`, so they then write that variable themselves.
+
+The file over `/proc/PID/stat` adds the time of earlier hosts too. The four sums lie in attributes that the kernel keeps for that file, so a restarted worker still needs no state.
+
+| What still starts afresh | Why |
+|---|---|
+| Go, and a stripped static program | They make the call in place, where no symbol names it. The kernel has no hook on a call's result but BPF, which it refused, and a tracer, which would stop each call. Searching their code for the instruction was only reasoned about: a wrong match corrupts a program. |
+| A child's time in `wait4`, and so in its parent's sum | The parent is nearly always inside that call at the cut, past any replacement, and a seccomp listener cannot reap for it. Crediting the parent at the restore was only reasoned about: `time` would charge it to whichever child ends next. This undercounts, and nothing goes back. |
+| `/proc/PID/task/TID/stat`, and a zombie | It would take a mount for each thread; a zombie's times are not read. |
 
 ## Timers and clocks
 

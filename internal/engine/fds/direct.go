@@ -39,11 +39,13 @@ type kernelView struct {
 
 type members = map[string]*kernel.Member
 
-var directView = sync.OnceValues(func() (*kernelView, error) {
+var directView = sync.OnceValues(func() (*kernelView, error) { return loadView(kernel.NewKind) })
+
+func loadView(newKind func(string, members) (*kernel.Kind, error)) (*kernelView, error) {
 	v, err := new(kernelView), kernel.Load()
 	kind := func(name string, m members) (k *kernel.Kind) {
 		if err == nil {
-			k, err = kernel.NewKind(name, m)
+			k, err = newKind(name, m)
 		}
 		return k
 	}
@@ -72,7 +74,7 @@ var directView = sync.OnceValues(func() (*kernelView, error) {
 		return nil, err
 	}
 	return v, nil
-})
+}
 
 // A sighting is what the kernel's memory showed of a description.
 type sighting struct {

@@ -3,12 +3,20 @@ package fds
 import (
 	"errors"
 	"testing"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
-// HideKernel makes the host seem to have no BTF, as far as locks and tables go, until the test ends.
+// HideKernel makes the host seem to lack structures that the reading of locks and tables needs, until the test ends.
 func HideKernel(t *testing.T) {
 	old, oldView := lockOffsets, directView
-	directView = func() (*kernelView, error) { return nil, errors.ErrUnsupported }
+	view, err := loadView(func(name string, m members) (*kernel.Kind, error) {
+		if name != "file" {
+			return nil, errors.ErrUnsupported
+		}
+		return kernel.NewKind(name, m)
+	})
+	directView = func() (*kernelView, error) { return view, err }
 	lockOffsets = func() (lockFields, error) { return lockFields{}, errors.ErrUnsupported }
 	t.Cleanup(func() { lockOffsets, directView = old, oldView })
 }

@@ -169,6 +169,20 @@ STORY(paged_out) {
 	CHECK(all(p, 4 * MIB, 2) && all(p + 4 * MIB, 4 * MIB, 1));
 }
 
+// Linux 6.18 names such a mapping without its system directory, and only for /usr/bin and /usr/lib does a link make up for that.
+STORY(system_files) {
+	const char *paths[] = {"/etc/ld.so.cache", "/usr/include/stdio.h"};
+	char *mapped[2], want[2][64];
+	for (int i = 0; i < 2; i++) {
+		int fd = open(paths[i], O_RDONLY);
+		CHECK(read(fd, want[i], 64) == 64 && (mapped[i] = map(PAGE, PROT_READ, MAP_PRIVATE, fd)) && close(fd) == 0);
+	}
+	for (int round = 0; round < 2; round++) {
+		ask("move");
+		for (int i = 0; i < 2; i++) CHECK(!memcmp(mapped[i], want[i], 64));
+	}
+}
+
 STORY(past_the_end) {
 	int fd = open("/tmp/file", O_RDWR | O_CREAT, 0600);
 	CHECK(ftruncate(fd, 3 * PAGE) == 0);

@@ -1,0 +1,18 @@
+# Random numbers in forks
+
+**Problem.** Two forks of one generation drew the same bytes from OpenSSL, in Python and in Node, and so would make the same TLS keys. OpenSSL does not use `MADV_WIPEONFORK`.
+It reseeds when `getpid` changes, and a fork of an actor keeps its pids.
+
+| Option | Verdict |
+|---|---|
+| Call `RAND_poll` in the restored process | Only reasoned about: a stopped thread may hold its lock, and Node has a generator for each thread. |
+| Find the generators in the heap, and change them | Only reasoned about: their layout differs by release, and a wrong match corrupts the program. |
+| Move the wall clock, which also makes it reseed | A time namespace has no offset for that clock. |
+| **Give OpenSSL alone a `getpid` that adds a random number** | Built. It is the library's own test for a fork, so it takes its own locks and reaches every generator. |
+
+`libcrypto.so` uses its pid only for random numbers, so its import is redirected. Node has OpenSSL built in and shares that import with `process.pid`, but exports
+`openssl_get_fork_id`, which is one jump; that is redirected. The new function is 13 bytes, and lies in the unused end of the file's last page of code. Each change is one pointer or one
+operand, so it does not matter where threads are stopped. A later `fork` still changes the sum.
+
+**What is left.** A program with OpenSSL built in and no such symbol; a draw that is under way at the cut; numbers that were drawn ahead, as by Node's `randomUUID`; other libraries' generators.
+Those have the boot id to watch. A failover or rollback is not reseeded: reading every mapped program's symbols would lengthen it, and only one copy goes on.
