@@ -83,7 +83,7 @@ func Find(path, name string) *Hook {
 func importSlot(f *elf.File, symbols []elf.Symbol, name string) uint64 {
 	number := 1 + slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == name })
 	for _, section := range f.Sections {
-		if section.Type != elf.SHT_RELA || number == 0 {
+		if section.Type != elf.SHT_RELA || number == 0 { //nolint:misspell // ELF's name
 			continue
 		}
 		data, _ := section.Data() // What cannot be read has no slot.
