@@ -38,12 +38,15 @@ func TestSpawnRefusesBadCommands(t *testing.T) {
 			t.Errorf("%+v gave %v", bad, err)
 		}
 	}
-	for _, id := range []string{"", strings.Repeat("x", 97), a.Start("true").Session().ID()} {
+	ended := a.Start("true").Session()
+	_, err := ended.Wait(t.Context()) // For a process that it restores, init holds one more descriptor.
+	must(t, err)
+	for _, id := range []string{"", strings.Repeat("x", 97), ended.ID()} {
 		if _, err := a.Tree.Spawn(t.Context(), id, engine.Command{Args: []string{"/bin/true"}}); err == nil {
 			t.Errorf("the session name %q was accepted", id)
 		}
 	}
-	must(t, a.Tree.Sessions()[0].Forget())
+	must(t, ended.Forget())
 	a.Move()
 	if after := a.Run("ls", "/proc/1/fd"); after != before {
 		t.Errorf("init had descriptors %q, and now has %q", before, after)
