@@ -53,9 +53,9 @@ func insist(ctx context.Context, s blob.Store, commit blob.Commit) (etag string,
 	}
 }
 
-// Far more writers than the nodes have turns all begin while no disk syncs, and time out and try again.
+// More writers than the nodes have turns all begin while no disk syncs, and time out and try again.
 func TestOverloadCostsTimeAndThenEnds(t *testing.T) {
-	const clients, writers = 10, 2000
+	const clients, writers = 10, 4000
 	c := newCluster(t, 3)
 	var hang sync.RWMutex
 	var opened atomic.Int64
@@ -98,7 +98,7 @@ func TestOverloadCostsTimeAndThenEnds(t *testing.T) {
 		t.Errorf("%d clients opened %d connections", clients, n)
 	}
 	objects := map[string][]byte{}
-	for w := 0; w < writers; w += 20 {
+	for w := 0; w < writers; w += 41 {
 		objects[last[w].Key], objects[last[w].PackKey] = last[w].Data, last[w].Pack
 	}
 	c.expect(0, objects)

@@ -12,12 +12,13 @@ import (
 )
 
 const (
-	// A node works on turnsPerCore writes of a kind for each of its processors, within these bounds.
-	// That is enough to share syncs, and few enough that Raft's heartbeats and the pings get a processor in time.
-	turnsPerCore, fewestTurns, mostTurns = 32, 64, 256
+	// For each of its processors, within these bounds, a node works on so many commits and so many puts and listings. That is enough
+	// to share syncs and to ride out a peer's death, and few enough that Raft's heartbeats and the pings get a processor in time.
+	commitsPerCore, requestsPerCore = 128, 32
+	fewestCores, mostCores          = 2, 8
 	// turnTime ends the turn of a write that is still going. It is then waiting for
 	// an election, a disk or its client, which should not hold up the writes of other groups.
-	turnTime = 500 * time.Millisecond
+	turnTime = time.Second
 	// requestWait is how long a put or a listing waits for admission.
 	requestWait = time.Second
 )
@@ -26,8 +27,8 @@ const (
 // so an overloaded node does as much as a busy one. Goroutines may share it.
 type admission struct{ turns *semaphore.Weighted }
 
-func newAdmission() admission {
-	return admission{semaphore.NewWeighted(int64(min(max(turnsPerCore*runtime.GOMAXPROCS(0), fewestTurns), mostTurns)))}
+func newAdmission(perCore int) admission {
+	return admission{semaphore.NewWeighted(int64(perCore * min(max(runtime.GOMAXPROCS(0), fewestCores), mostCores)))}
 }
 
 // enter waits for a turn, or fails with [catalog.ErrBusy] after maxWait.

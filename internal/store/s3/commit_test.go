@@ -109,6 +109,7 @@ func (b stuckBackend) Land(context.Context, catalog.Command, []byte) error {
 }
 
 func TestCommitsThatAreStuckKeepNoOthersOut(t *testing.T) {
+	const mostTurns = commitsPerCore * mostCores
 	backend, patient := stuckBackend{left: new(atomic.Int64), all: make(chan struct{})}, withPack
 	backend.left.Store(mostTurns + 1)
 	patient.MaxWait = time.Hour

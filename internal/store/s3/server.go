@@ -74,7 +74,8 @@ type Server struct {
 func NewServer(backend Backend, key sigv4.Key, bucket string, log *slog.Logger) *Server {
 	s := &Server{
 		Committed: func(int, time.Duration) {}, backend: backend, key: key, bucket: bucket, log: log, slots: make(chan struct{}, maxRequests),
-		commitTurns: newAdmission(), requestTurns: newAdmission(), packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
+		commitTurns: newAdmission(commitsPerCore), requestTurns: newAdmission(requestsPerCore),
+		packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
 	}
 	s.buckets.Store(bucket, true)
 	return s
