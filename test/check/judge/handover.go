@@ -66,8 +66,9 @@ func (s *subject) lossesShow() {
 }
 
 // refusedByTarget reports whether a move failed before its handover. The actor must then run on where it was.
-func refusedByTarget(call history.Handover) bool {
-	return call.Verb == "move" && strings.Contains(call.Err, "could not take it")
+// If its id was lost, the error is a repetition's, and the first attempt may have moved the actor.
+func (t *trial) refusedByTarget(call history.Handover) bool {
+	return call.Verb == "move" && strings.Contains(call.Err, "could not take it") && !t.forgetful(call.Span)
 }
 
 // lossesHaveCauses requires a fault on the worker of which a call says that it lost the actor. One on a move's target is none for its source.

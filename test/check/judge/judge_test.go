@@ -333,6 +333,15 @@ func TestVerdicts(t *testing.T) {
 		{"the same, if the suspension did lose a write", Lossless, func(s *script) { s.wakeAndDie(1) }},
 		{"a move fails at its target", kept, func(s *script) { s.failAtTarget(); s.work(ms) }},
 		{"the actor does not run on", Lossless, func(s *script) { s.failAtTarget(); s.restore("w1") }},
+		{"an attempt before the ids were lost has moved it", kept, func(s *script) {
+			s.during(history.Fault{Kind: history.Wipe, Node: "c"}, s.failAtTarget)
+			s.restore("w2")
+		}},
+		{"that one lost a write", Lossless, func(s *script) {
+			s.during(history.Fault{Kind: history.Wipe, Node: "c"}, s.failAtTarget)
+			s.work(ms)
+			s.restore("w2")
+		}},
 		{"the source is lost with the target", Lossless, func(s *script) { s.failAtTarget(); s.abort("a lost its instance on w1"); s.restore("w1") }},
 		{"a move fails for no reason", Restorable, func(s *script) {
 			s.hand("move")
