@@ -126,7 +126,7 @@ func FuzzCommitStream(f *testing.F) {
 	f.Add(sampleFrames)
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		s, backend := newServer()
-		stream(s, frames[:min(len(frames), maxKeys*blob.FrameHeaderSize)])
+		_, _ = stream(s, frames[:min(len(frames), maxKeys*blob.FrameHeaderSize)])
 		for range len(backend.done) {
 			if c := <-backend.done; len(c.Keys()) == 0 {
 				t.Fatal("a commit has no key")
