@@ -5,18 +5,19 @@ import (
 	"errors"
 	"slices"
 	"time"
-
-	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // prepare does all that can be done while the actor runs.
 func (c *cutter) prepare(ctx context.Context) (err error) {
 	b := newThrottle(ctx, c.Tree)
-	b.settle = func() error { return c.briefStop(ctx, func(*pause) {}) }
+	b.settle = func() error { return c.briefStop(ctx, nil, func(*pause) {}) }
 	defer func() {
 		longest, failure := b.release()
 		c.longest, err = max(c.longest, longest), errors.Join(err, failure)
 	}()
+	if err := c.meetNewcomers(ctx); err != nil {
+		return err
+	}
 	if c.Before != nil {
 		// It may be slow, so copy what there is first, and then what it left behind.
 		if err := errors.Join(c.copyAhead(ctx, b, false), c.Before(ctx)); err != nil {
@@ -34,9 +35,7 @@ func (c *cutter) copyAhead(ctx context.Context, b *throttle, last bool) error {
 	pids, _ := c.config.Sandbox.Cgroup().Procs() // A group that cannot be read is ending, which the stop reports.
 	pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == c.config.Sandbox.Pid() })
 	if c.memory.WorthArming(pids) {
-		// What cannot be armed is copied in the pause, which only costs time.
-		err := c.briefStop(ctx, func(p *pause) { _ = c.memory.Arm(p.Procs[1:]) })
-		if err != nil && !errors.Is(err, tracee.ErrBusy) {
+		if err := c.arm(ctx, pids); err != nil {
 			return err
 		}
 	}
@@ -46,10 +45,10 @@ func (c *cutter) copyAhead(ctx context.Context, b *throttle, last bool) error {
 	return c.memory.Ahead(ctx, b, last)
 }
 
-// briefStop stops the tree while during runs.
-func (c *cutter) briefStop(ctx context.Context, during func(*pause)) error {
+// briefStop stops the tree, and of its sleeping threads the wanted ones, while during runs.
+func (c *cutter) briefStop(ctx context.Context, wanted []int, during func(*pause)) error {
 	defer c.rush()()
-	p, err := c.stopAll(ctx)
+	p, err := c.stopAll(ctx, false, func(tid int) bool { return slices.Contains(wanted, tid) })
 	if err != nil {
 		return err
 	}

@@ -97,6 +97,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 		c.paused = 0
 		tried := time.Now()
 		cut, err := c.try(ctx)
+		t.caution.note(err)
 		t.waste.note(time.Now(), c.paused, err)
 		if err == nil {
 			t.slowStops = 0
@@ -149,10 +150,14 @@ type cutter struct {
 	longest       time.Duration
 }
 
-// stopAll stops the tree.
-func (c *cutter) stopAll(ctx context.Context) (*pause, error) {
+// stopAll stops the tree. Unless it is to be held, that passes over sleeping threads which are not wanted.
+func (c *cutter) stopAll(ctx context.Context, held bool, wanted func(tid int) bool) (*pause, error) {
 	if c.stopping.Limit = stopLimit(c.slowStops); c.Hold {
 		c.stopping.Limit = lastLimit // It has to stop anyway.
+	}
+	c.stopping.Daring, c.stopping.Wanted = c.caution.daring(), wanted
+	if held {
+		c.stopping.Daring = tracee.StopAll
 	}
 	p, err := c.stop(ctx, 0, c.stopping)
 	if errors.Is(err, tracee.ErrSlow) {
@@ -197,9 +202,7 @@ type capture struct {
 }
 
 func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
-	if err := c.checkCensus(); err != nil {
-		return nil, err
-	}
+	c.cuts++
 	if err := c.prepare(ctx); err != nil {
 		return nil, err
 	}
@@ -214,7 +217,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	defer c.allowForks()
 	relax := c.rush()
 	defer relax()
-	p, err := c.stopAll(ctx)
+	p, err := c.stopAll(ctx, c.Hold, func(tid int) bool { return !c.tasks.Knows(tid) })
 	if err != nil {
 		return nil, err
 	}
@@ -299,6 +302,10 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	err = errors.Join(err, beside.Wait())
 	if killed := p.Check(); killed != nil {
 		return killed // It explains any other error.
+	}
+	if err == nil {
+		c.tasks.Confirm()
+		err = c.crossCheck(p, k)
 	}
 	k.CPU = featuresFor(p.Procs)
 	k.Sessions = slices.Collect(maps.Values(slots))

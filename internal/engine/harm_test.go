@@ -16,6 +16,8 @@ import (
 
 	"github.com/moby/sys/reexec"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fileref"
@@ -134,6 +136,23 @@ func TestFreezeDuringACut(t *testing.T) {
 	}
 	a.Failover()
 	finishRestless(t, out)
+}
+
+// A freeze or the worker's death can fall between the calls that open and close it.
+func TestAUserfaultfdThatACutLeftBehindBlocksNoOther(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.Start("sh", "-c", "echo running; read line")
+	out.Expect("running\n")
+	g, err := tracee.Stop(t.Context(), a.Sandbox.Pid(), tracee.Options{Limit: enginetest.Timeout})
+	must(t, err)
+	const userModeOnly = 1
+	_, err = g.Procs[1].Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|userModeOnly)
+	_, failure := g.Release()
+	must(t, errors.Join(err, failure))
+	a.Move()
+	out.Send("\n")
+	out.Succeed()
 }
 
 func TestCutsRefuseNoAttachByAChild(t *testing.T) {

@@ -1,14 +1,20 @@
 package engine_test
 
 import (
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
-func TestMain(m *testing.M) { enginetest.Main(m) }
+func TestMain(m *testing.M) {
+	engine.CrossCheck = !slices.ContainsFunc(os.Args, func(arg string) bool { return strings.HasPrefix(arg, "-test.bench") })
+	enginetest.Main(m)
+}
 
 // TestState runs a program for each kind of state. Its first line says what it checks.
 func TestState(t *testing.T) {

@@ -3,10 +3,14 @@ package engine_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
+	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
@@ -22,14 +26,44 @@ func BenchmarkPause(b *testing.B) {
 	}
 }
 
+// BenchmarkSaturated cuts trees of up to the most tasks and processes that an actor may have, beside four spinning
+// sessions for each processor. It takes the whole machine. The first cut's pause is reported apart.
+func BenchmarkSaturated(b *testing.B) {
+	must(b, priority.Raise())
+	for _, shape := range []struct {
+		processes, threads int
+		wait               string
+	}{
+		{1, 1, "pause"}, {1, 500, "pause"}, {50, 1, "pause"}, {1, 4090, "pause"}, {1200, 1, "pause"}, {1000, 4, "pause"},
+		{1, 4090, "tick"}, {1200, 1, "tick"}, {1, 4090, "serve"}, {1200, 1, "serve"},
+	} {
+		b.Run(fmt.Sprintf("processes=%d/threads=%d/%s", shape.processes, shape.threads, shape.wait), func(b *testing.B) {
+			a := enginetest.New(b)
+			a.StartC("testdata/crowd.c", fmt.Sprint(shape.processes), fmt.Sprint(shape.threads), shape.wait).Expect("ready\n")
+			saturate(b)
+			measurePauses(b, a, 200*time.Millisecond)
+		})
+	}
+}
+
+func saturate(b *testing.B) {
+	for range 4 * runtime.NumCPU() {
+		spin := exec.Command("chrt", "--other", "0", "nice", "-n", "10", "sh", "-c", "while :; do :; done") // Which undoes the raise.
+		spin.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		must(b, spin.Start())
+		b.Cleanup(func() { _, _ = spin.Process.Kill(), spin.Wait() })
+	}
+}
+
 func measurePauses(b *testing.B, a *enginetest.Actor, gap time.Duration) {
-	a.Cut()
+	first := a.Cut().Pause
 	var pauses []time.Duration
 	for b.Loop() {
 		time.Sleep(gap)
 		pauses = append(pauses, a.Cut().Pause)
 	}
 	slices.Sort(pauses)
+	b.ReportMetric(first.Seconds()*1e3, "ms/first")
 	b.ReportMetric(pauses[len(pauses)/2].Seconds()*1e3, "ms/p50")
 	b.ReportMetric(pauses[len(pauses)*99/100].Seconds()*1e3, "ms/p99")
 	b.ReportMetric(float64(len(a.Last.State)), "B/state")

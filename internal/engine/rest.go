@@ -6,17 +6,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/task"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // A rest is what shows that a tree is still as a cut left it. See journal/resting-actors.md.
 type rest struct {
-	inputs   inputs
-	sleepers []sleeper
-	awake    bool      // Some thread was not waiting at the cut.
-	until    time.Time // When a timer first fires, or zero.
+	inputs  inputs
+	stirred []func() bool // One for each thread.
+	awake   bool          // Some thread was not waiting at the cut.
+	until   time.Time     // When a timer first fires, or zero.
 
 	mu      sync.Mutex
 	settled bool          // Every thread has been seen back in its call,
@@ -27,12 +26,6 @@ type rest struct {
 type inputs struct {
 	moved   uint64
 	packets string
-}
-
-// A sleeper is a thread that a cut has sent back into a call.
-type sleeper struct {
-	tid  int
-	call uint64 // With its tag.
 }
 
 func (t *Tree) inputs() inputs {
@@ -48,7 +41,7 @@ func (r *rest) note(g *tracee.Group) {
 			if r.awake = r.awake || !t.Waiting() || pending != 0; r.awake {
 				return
 			}
-			r.sleepers = append(r.sleepers, sleeper{tid: t.Tid, call: t.Regs.Orig_rax})
+			r.stirred = append(r.stirred, t.Stirred())
 		}
 	}
 }
@@ -79,16 +72,7 @@ func (t *Tree) Unchanged() bool {
 		return false
 	}
 	if !r.settled {
-		r.settled, r.cpu = !slices.ContainsFunc(r.sleepers, sleeper.stirred), cpu
+		r.settled, r.cpu = !slices.ContainsFunc(r.stirred, func(stirred func() bool) bool { return stirred() }), cpu
 	}
 	return r.settled && cpu == r.cpu && t.inputs() == r.inputs
-}
-
-// stirred reports whether the thread may have run its program. Counters cannot tell, because
-// every thread runs once to restart its call. But a call that returns takes its tag along.
-func (s sleeper) stirred() bool {
-	var r kernel.Reader
-	thread := r.Task(s.tid, 0)
-	call := r.Registers(thread).Number("orig_ax")
-	return r.Err != nil || thread.Number("__state") == 0 || call != s.call || call>>32 == 0
 }

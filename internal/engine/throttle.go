@@ -61,7 +61,7 @@ func (b *throttle) Settle() error { return b.settle() }
 
 // hold stops the tree while during runs, which is told how long that took.
 func (b *throttle) hold(during func(stopping time.Duration)) error {
-	p, err := b.tree.stop(b.ctx, 0, tracee.Options{Limit: firstLimit})
+	p, err := b.tree.stop(b.ctx, 0, tracee.Options{Limit: firstLimit, Daring: tracee.LeaveAll})
 	if err != nil {
 		return err
 	}

@@ -56,10 +56,13 @@ type Tree struct {
 	files     *fds.Tracker
 	slowStops int // Since the last cut.
 	tasks     task.Memo
+	caution   caution
+	cuts      int // Counts the attempts.
 	waste     waste
 	finder    fileref.Finder
 
 	tracing chan struct{}        // Holds a token while any thread of the actor is traced.
+	roster  tracee.Roster        // Belongs to whoever has the token.
 	load    atomic.Pointer[load] // Of a restore on demand.
 	streams gate                 // Shut while the whole tree is stopped.
 
@@ -81,6 +84,8 @@ type Tree struct {
 func Prepare() {
 	_ = tracee.Prepare() // Attach reports a failure.
 	fds.Warm()
+	task.Warm()
+	memory.Warm()
 }
 
 // Attach takes charge of a new sandbox, or of one that has outlived its worker. The
@@ -89,6 +94,8 @@ func Attach(c Config) (*Tree, error) {
 	if err := tracee.Prepare(); err != nil {
 		return nil, err
 	}
+	task.Warm()
+	memory.Warm()
 	init, err := tracee.ReadStatus(c.Sandbox.Pid())
 	if err != nil {
 		return nil, sandbox.ErrGone
@@ -217,6 +224,7 @@ func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pa
 	case p.whole:
 		if err = t.checkCensus(); err == nil {
 			options.Census, options.Slow = t.config.Sandbox.Cgroup().Procs, t.config.Sandbox.Cgroup().Throttle
+			options.Roster = &t.roster
 			p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
 		}
 	default:

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -120,7 +121,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	if err != nil {
 		return nil, err
 	}
-	describeRest := func() error { return parallel(rest, 32, c.describe) }
+	describeRest := func() error { return parallel.Each(rest, 32, c.describe) }
 	if err := script.Steps(c.checkCount, describeRest, c.checkCount, c.captureSocketsAndEpolls); err != nil {
 		return nil, err
 	}
@@ -314,6 +315,8 @@ func (c *capture) describeAnonymous(d *description, fd int, kind string) (err er
 		err = d.peekEvents(fd)
 	case "eventfd":
 		d.Kind, d.Eventfd = KindEventfd, parseEventfd(&info)
+	case "userfaultfd": // No program can make one. A cut that was interrupted has left it there, unused.
+		d.Kind, d.Eventfd = KindEventfd, &Eventfd{}
 	case "timerfd":
 		d.Kind = KindTimerfd
 		d.Timerfd, err = c.captureTimerfd(fd, info.text)
@@ -391,7 +394,7 @@ func (c *capture) innerID(id uint32) uint32 {
 }
 
 func closeAll(fds []int) {
-	_ = parallel(fds, 256, func(fd int) error {
+	_ = parallel.Each(fds, 256, func(fd int) error {
 		if fd >= 0 {
 			unix.Close(fd)
 		}

@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -27,6 +29,8 @@ import (
 // A kernelView is the fields that such a cut reads.
 type kernelView struct {
 	file, inode, dentry, eventfd, pipe, item *kernel.Kind
+	table                                    *kernel.Query
+	tableFields                              kernel.Column
 
 	private, node, flags, owner, mount, entry, pos          kernel.Member // of a file
 	mode, uid, gid, super, ino, locks                       kernel.Member // of an inode
@@ -69,7 +73,9 @@ func loadView(newKind func(string, members) (*kernel.Kind, error)) (*kernelView,
 		"rbn.rb_left": &v.left, "rbn.rb_right": &v.right, "ffd.file": &v.target, "ffd.fd": &v.targetFD,
 		"event.events": &v.targetEvents, "event.data": &v.targetData,
 	})
-	if err != nil {
+	v.table = kernel.NewQuery("task_struct")
+	v.tableFields = v.table.Add("files.fdt.max_fds", "files.fdt.open_fds", "files.fdt.close_on_exec", "files.fdt.fd")
+	if err = cmp.Or(err, v.table.Prepare()); err != nil {
 		slog.Warn("descriptors are read through /proc, which lengthens pauses", "reason", err)
 		return nil, err
 	}
@@ -104,8 +110,9 @@ func (c *capture) readDirectly(view *kernelView, tables []*table) (rest []*descr
 	r := &directReader{capture: c, kernelView: view, devices: map[uint64]uint64{}}
 	c.descs = make([]*description, 0, c.lastCount)
 	c.byAddress = make(map[uint64]*description, c.lastCount)
+	r.Err = parallel.Each(tables, 64, view.copyTable)
 	for _, t := range tables {
-		r.readTable(t, t == tables[0])
+		r.numberTable(t, t == tables[0])
 	}
 	c.lastCount = len(c.descs)
 	r.sight()
@@ -180,41 +187,55 @@ func (r *directReader) privates(descs []*description) (addresses []uint64) {
 	return addresses
 }
 
-func (r *directReader) readTable(t *table, ofInit bool) {
-	task := r.Task(t.tid, 0)
-	table := r.Struct("fdtable", r.Field("files_struct", task.Number("files"), "fdt"))
-	size := int(table.Number("max_fds")) / 8
-	open, closing := r.Block(table.Number("open_fds"), size), r.Block(table.Number("close_on_exec"), size)
+// copyTable lists a table's open descriptors, and the addresses of their descriptions.
+func (v *kernelView) copyTable(t *table) error {
+	var r kernel.Reader
+	task := t.proc.Threads[0].Address()
+	if task == 0 {
+		task = r.FindTask(t.tid)
+	}
+	row := r.Row(v.table, task, nil)
+	size := int(row.Word(v.tableFields, 0)) / 8
+	open, closing := r.Block(row.Word(v.tableFields, 1), size), r.Block(row.Word(v.tableFields, 2), size)
 	count := 0
 	for _, b := range open {
 		count += bits.OnesCount8(b)
 	}
 	slots := make([]slot, 0, count)
+	t.slots, t.addresses = make([]*slot, 0, count), make([]uint64, 0, count)
 	const chunk = 504 // descriptors, which one request holds
 	for first := 0; first < 8*size && r.Err == nil; first += chunk {
-		these := open[first/8 : min((first+chunk)/8, size)]
-		if !slices.ContainsFunc(these, func(b byte) bool { return b != 0 }) {
-			continue
-		}
-		files := r.Block(table.Number("fd")+8*uint64(first), 64*len(these))
+		these := bytes.TrimRight(open[first/8:min((first+chunk)/8, size)], "\x00")
+		files := r.Block(row.Word(v.tableFields, 3)+8*uint64(first), 64*len(these))
 		for fd := first; fd < first+8*len(these); fd++ {
 			address := binary.NativeEndian.Uint64(files[8*(fd-first):])
-			if address == 0 || open[fd/8]>>(fd%8)&1 == 0 || ofInit && slices.Contains(r.LeaveOut, fd) {
+			if address == 0 || open[fd/8]>>(fd%8)&1 == 0 {
 				continue
 			}
-			slots = append(slots, slot{table: t, tid: t.tid, fd: fd, open: true, desc: r.byAddress[address]})
+			slots = append(slots, slot{table: t, tid: t.tid, fd: fd, open: true})
 			s := &slots[len(slots)-1]
 			if closing[fd/8]>>(fd%8)&1 != 0 {
 				s.info.flags = unix.O_CLOEXEC
 			}
-			if s.desc == nil {
-				s.desc = &description{slot: s, address: address}
-				r.byAddress[address] = s.desc
-				r.number(s.desc)
-			}
-			t.slots = append(t.slots, s)
+			t.slots, t.addresses = append(t.slots, s), append(t.addresses, address)
 		}
 	}
+	return r.Err
+}
+
+// numberTable finds or numbers the descriptions of a copied table.
+func (r *directReader) numberTable(t *table, ofInit bool) {
+	for i, s := range t.slots {
+		if ofInit && slices.Contains(r.LeaveOut, s.fd) {
+			continue
+		}
+		if s.desc = r.byAddress[t.addresses[i]]; s.desc == nil {
+			s.desc = &description{slot: s, address: t.addresses[i]}
+			r.byAddress[s.desc.address] = s.desc
+			r.number(s.desc)
+		}
+	}
+	t.slots = slices.DeleteFunc(t.slots, func(s *slot) bool { return s.desc == nil })
 }
 
 // sight reads each description's file, inode and dentry.
@@ -308,7 +329,7 @@ func (r *directReader) readInfos(tables []*table, rest []*description) error {
 			}
 		}
 	}
-	err := parallel(slots, 32, func(s *slot) (err error) {
+	err := parallel.Each(slots, 32, func(s *slot) (err error) {
 		if s.info, err = r.long.read(s); err != nil {
 			return fmt.Errorf("%v: %w", s, err)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -37,7 +38,7 @@ func captureEpolls(some, all []*description) error {
 			byInode[d.inode] = append(byInode[d.inode], d)
 		}
 	}
-	return parallel(epolls, 2, func(d *description) error {
+	return parallel.Each(epolls, 2, func(d *description) error {
 		seen := map[int]int{}
 		d.Epoll = nil
 		inPlace, err := probeEntries(d.slot)

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
 // A likeness is what all descriptors of one description have in common.
@@ -56,7 +58,7 @@ func (c *capture) group(slots []*slot) error {
 		}
 	}
 	c.ranks = next
-	if err := parallel(families, 256, (*family).adoptWaiting); err != nil {
+	if err := parallel.Each(families, 256, (*family).adoptWaiting); err != nil {
 		return err
 	}
 	for _, s := range slots {
@@ -162,7 +164,7 @@ func (f *family) adoptChain(last ranks) (rest []*slot, err error) {
 		for i, l := range chain[1:] {
 			l.compared, l.previous = l.previous == chain[i].slot, chain[i].slot
 		}
-		err := parallel(chain[1:], 256, func(l *link) (err error) {
+		err := parallel.Each(chain[1:], 256, func(l *link) (err error) {
 			if !l.compared {
 				l.order, err = compareSlots(l.previous, l.slot)
 			}
@@ -198,7 +200,7 @@ func (f *family) adoptBetween(slots []*slot) error {
 		gaps[i] = &family{}
 	}
 	var mu sync.Mutex
-	err := parallel(slots, 16, func(s *slot) error {
+	err := parallel.Each(slots, 16, func(s *slot) error {
 		i, known, err := f.search(s)
 		if known {
 			s.desc = f.members[i]
@@ -210,7 +212,7 @@ func (f *family) adoptBetween(slots []*slot) error {
 		return nil
 	})
 	if err == nil {
-		err = parallel(gaps, 4, (*family).adoptWaiting)
+		err = parallel.Each(gaps, 4, (*family).adoptWaiting)
 	}
 	var members []*description
 	for i, d := range f.members {

@@ -4,6 +4,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/parallel"
 )
 
 // lookUpAhead keeps the opening of many handles from taking quadratic time. To open a directory that it has
@@ -45,7 +46,7 @@ func lookUpDirectories(parent int) {
 	}
 	defer unix.Close(fd)
 	entries, _ := readEntries(fd)
-	_ = parallel(entries, 256, func(e entry) error {
+	_ = parallel.Each(entries, 256, func(e entry) error {
 		if e.isDir {
 			_ = unix.Fstatat(fd, e.name, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fds/tty"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 )
 
@@ -95,7 +96,7 @@ func (c *capture) capturePipes() error {
 			filled = append(filled, p)
 		}
 	}
-	err := parallel(filled, 4, func(p *livePipe) error {
+	err := parallel.Each(filled, 4, func(p *livePipe) error {
 		if err := p.peek(); err != nil {
 			return fmt.Errorf("%v: copy the pipe's content: %w", p.ends[0].slot, err)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/sockets"
 	"github.com/stet-run/stet/internal/engine/sysv"
@@ -69,7 +70,7 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 	defer socks.Close()
 	each := func(f func(*layout) error) func() error {
 		return func() error {
-			return parallel(layouts, 1, func(l *layout) error {
+			return parallel.Each(layouts, 1, func(l *layout) error {
 				if err := f(l); err != nil {
 					return fmt.Errorf("descriptors of pid %d: %w", l.proc.NSPid, err)
 				}

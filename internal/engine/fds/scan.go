@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -19,6 +20,8 @@ type table struct {
 	tid   int // a live thread that has it
 	dir   int // that thread's fdinfo directory
 	slots []*slot
+	// addresses are those of the slots' descriptions in the kernel, while that is being read.
+	addresses []uint64
 }
 
 // A slot is a descriptor of a table or, for one in flight, of this process.
@@ -53,7 +56,7 @@ func distinctTables(procs []*tracee.Process) (tables []*table, err error) {
 	shared := tracee.Sharing(tracee.Descriptors, procs)
 	for _, p := range procs {
 		for _, t := range p.Threads[1:] {
-			if tracee.Compare(tracee.Descriptors, p.Pid, t.Tid) != 0 {
+			if !t.Shares(tracee.Descriptors, p.Threads[0]) {
 				return nil, tracee.Unsupported("a thread of pid %d with its own descriptor table", p.NSPid)
 			}
 		}
@@ -117,14 +120,14 @@ func (c *capture) scan(tables []*table) ([]*slot, error) {
 			}
 		}
 	}()
-	if err := parallel(tables, 2, (*table).list); err != nil {
+	if err := parallel.Each(tables, 2, (*table).list); err != nil {
 		return nil, err
 	}
 	var all []*slot
 	for _, t := range tables {
 		all = append(all, t.slots...)
 	}
-	err := parallel(all, 32, func(s *slot) (err error) {
+	err := parallel.Each(all, 32, func(s *slot) (err error) {
 		s.info, err = c.long.read(s)
 		if s.open = err == nil; err != nil && !errors.Is(err, unix.ENOENT) {
 			return fmt.Errorf("%v: %w", s, err)

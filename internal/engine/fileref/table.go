@@ -42,6 +42,7 @@ type Table struct {
 	entries []*entry
 	watched []watched
 	byName  map[name]*entry
+	places  sync.Map // From a Place to the function that names it.
 
 	ghostMu sync.Mutex // held while a ghost is saved
 	ghosts  []Ghost

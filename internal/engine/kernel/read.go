@@ -45,7 +45,9 @@ type Reader struct{ Err error }
 // Bytes returns size bytes from an address.
 func (r *Reader) Bytes(address uint64, size int) []byte {
 	p, _ := loaded()
-	data, request := make([]byte, size, max(size, 8)), make([]byte, requestHeader+requestRoom)
+	room := requests.Get().(*[gatherRoom]byte)
+	defer requests.Put(room)
+	data, request := make([]byte, size, max(size, 8)), room[:requestHeader+requestRoom]
 	for done := 0; done < size; done += copy(data[done:], request[requestHeader:][:longestRead]) {
 		binary.NativeEndian.PutUint64(request, address+uint64(done))
 		binary.NativeEndian.PutUint64(request[8:], uint64(min(size-done, longestRead)))

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -40,18 +41,24 @@ func (r *Reader) Struct(name string, address uint64) Struct {
 
 // Block is like Bytes, and quicker for over a few hundred.
 func (r *Reader) Block(address uint64, size int) []byte {
+	const largest = 64 << 20 // A size that was read from a structure as it was freed can be anything.
+	if size < 0 || size > largest {
+		r.Err = errors.Join(r.Err, errors.New("bad size in the kernel"))
+		return nil
+	}
 	program, err := structCopier()
 	if err != nil || size <= longestRead {
 		return r.Bytes(address, size)
 	}
-	data := make([]byte, (size+structRoom-1)/structRoom*structRoom+1)
-	for done := 0; done < size; done += structRoom {
-		request := data[done:][:structRoom+1] // The answer takes its place.
+	room := requests.Get().(*[gatherRoom]byte)
+	defer requests.Put(room)
+	data, request := make([]byte, size), room[:structRoom+1] // The answer takes its place.
+	for done := 0; done < size; done += copy(data[done:], request[:structRoom]) {
 		binary.NativeEndian.PutUint64(request, address+uint64(done))
 		binary.NativeEndian.PutUint64(request[8:], uint64(min(size-done, structRoom)))
 		r.run(program, request)
 	}
-	return data[:size]
+	return data
 }
 
 // Bytes returns a field, which is named as for [Offsets] but without the structure's name.

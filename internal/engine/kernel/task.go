@@ -16,14 +16,15 @@ func (r *Reader) Task(tid int, earlier uint64) Struct {
 		}
 		r.Err = nil
 	}
-	t := r.Struct("task_struct", r.findTask(tid))
+	t := r.Struct("task_struct", r.FindTask(tid))
 	if r.Err == nil && t.Number("pid") != uint64(tid) {
 		r.Err = fmt.Errorf("find thread %d: %w", tid, unix.ESRCH)
 	}
 	return t
 }
 
-func (r *Reader) findTask(tid int) uint64 {
+// FindTask returns the address of the task_struct of the thread with the host's id tid.
+func (r *Reader) FindTask(tid int) uint64 {
 	fd, err := unix.PidfdOpen(tid, unix.PIDFD_THREAD)
 	if err != nil {
 		if r.Err == nil {
@@ -39,11 +40,13 @@ func (r *Reader) findTask(tid int) uint64 {
 	return at - uint64(r.field("task_struct", "pid_links").offset)
 }
 
+// A task's registers lie at the top of its stack, below the room that FRED keeps where it is built in.
+// The last of them is the selector for user data.
+const taskStackSize, frameSize, fredRoom, userData = 16 << 10, 21 * 8, 16, 0x2b
+
 // Registers returns the pt_regs with which a task that is in the kernel goes back to its program.
 func (r *Reader) Registers(task Struct) Struct {
-	// They lie at the top of its stack, below the room that FRED keeps where it is built in.
-	const stackSize, fredRoom, userData = 16 << 10, 16, 0x2b
-	at := task.Number("stack") + stackSize - uint64(r.field("pt_regs", "").size)
+	at := task.Number("stack") + taskStackSize - frameSize
 	if regs := r.Struct("pt_regs", at-fredRoom); uint16(regs.Number("ss")) == userData {
 		return regs
 	}
@@ -52,16 +55,6 @@ func (r *Reader) Registers(task Struct) Struct {
 		r.Err = fmt.Errorf("find the registers of thread %d", task.Number("pid"))
 	}
 	return regs
-}
-
-// RegisterPermissions returns the record of which extended registers a process's first thread may use.
-func (r *Reader) RegisterPermissions(leader Struct) []byte {
-	fpu := leader.Address + uint64(len(leader.data)) // Since Linux 6.16.
-	if Has("task_struct", "thread.fpu") {
-		fpu = leader.At("thread.fpu")
-	}
-	perm := r.field("fpu", "perm")
-	return r.Bytes(fpu+uint64(perm.offset), perm.size)
 }
 
 // LastPid returns the last id that the pid namespace of a task's children has handed out.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -23,7 +24,7 @@ type Pending struct {
 	procs   []*tracee.Process
 	table   *fileref.Table
 	shared  *shmem.Set
-	files   sync.Map // backing to fileref.ID
+	files   sync.Map // from a mapping's place, or else its backing, to a mappedFile
 	parts   []*part
 	ready   int64         // the stage's memory that needed no page fault when the pause began
 	inTwins atomic.Uint64 // the bytes for which it has wanted twins
@@ -33,6 +34,7 @@ type Pending struct {
 // A part is the cut of one address space.
 type part struct {
 	*space
+	stamp stamp
 	state AddressSpace
 	vmas  []vma
 
@@ -62,9 +64,10 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 	_, c.ready = t.stage.Room()
 	c.ready = min(c.ready, t.due) // A host on which it is overdrawn is slower than the estimates.
 	err := each(len(groups), func(i int) error {
-		s, err := t.spaceOf(groups[i])
+		now := stampOf(groups[i][0])
+		s, err := t.spaceOf(groups[i], now)
 		if err == nil {
-			c.parts[i] = &part{space: s, state: AddressSpace{Space: s.name}}
+			c.parts[i] = &part{space: s, stamp: now, state: AddressSpace{Space: s.name}}
 			err = c.capture(c.parts[i], groups[i])
 		}
 		if err != nil {
@@ -83,10 +86,14 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 }
 
 // spaceOf returns the tracked space of processes that share one, or else an untracked one.
-func (t *Tracker) spaceOf(group []*tracee.Process) (*space, error) {
+func (t *Tracker) spaceOf(group []*tracee.Process, now stamp) (*space, error) {
 	dir := pidDir(group[0].Pid)
 	for _, p := range group {
 		s := t.spaces[p.Tgid]
+		if s != nil && now.id != 0 && s.memo.id == now.id {
+			s.tid = group[0].Pid
+			return s, nil
+		}
 		if s == nil || s.uffd < 0 || s.ownerExited() {
 			continue
 		}
@@ -111,7 +118,6 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 		func() error {
 			return script.Steps(
 				func() error { return c.describe(pt, p) },
-				func() error { return pt.list(p) },
 				func() error { return c.nameFiles(pt) },
 				func() error { return inFiles.takeFiles(pt.pagemap, pt.changedFiles(), pt.uffd < 0) },
 			)
@@ -186,7 +192,7 @@ func (c *Pending) nameFiles(pt *part) error {
 		case v.Kind == Segment:
 			_, err = c.shared.AddLink(pt.link(v))
 		case v.Kind == PrivateFile || v.Kind == SharedFile:
-			v.File, err = c.fileOf(pt, v)
+			err = c.nameFile(pt, i)
 		}
 		if err != nil {
 			return fmt.Errorf("mapping at %#x: %w", v.Start, err)
@@ -199,15 +205,37 @@ func (s *space) link(v *vma) string {
 	return fmt.Sprintf("%s/map_files/%x-%x", pidDir(s.tid), v.Start, v.End)
 }
 
-func (c *Pending) fileOf(pt *part, v *vma) (fileref.ID, error) {
-	if id, ok := c.files.Load(v.backing); ok {
-		return id.(fileref.ID), nil
+// A mappedFile is what one cut knows of a file.
+type mappedFile struct {
+	id    fileref.ID
+	locks uint64
+}
+
+// nameFile completes the part's ith mapping. Its file may have been renamed or locked since that was listed.
+func (c *Pending) nameFile(pt *part, i int) (err error) {
+	v := &pt.vmas[i]
+	if before := &pt.vmas[max(i-1, 0)]; i > 0 && v.openFile != 0 && before.openFile == v.openFile {
+		v.File, v.locks = before.File, before.locks
+		return nil
 	}
-	id, err := c.table.Add(pt.link(v))
-	if err == nil {
-		c.files.Store(v.backing, id)
+	var key any = v.place
+	if v.openFile == 0 {
+		key = v.backing
 	}
-	return id, err
+	known, ok := c.files.Load(key)
+	if !ok {
+		var f mappedFile
+		var r kernel.Reader
+		if f.id, err = c.table.Add(pt.link(v)); v.openFile != 0 {
+			f.locks = r.Field("inode", r.Field("file", v.openFile, "f_inode"), "i_flctx")
+		}
+		if err = errors.Join(err, r.Err); err != nil {
+			return err
+		}
+		known, _ = c.files.LoadOrStore(key, f)
+	}
+	v.File, v.locks = known.(mappedFile).id, known.(mappedFile).locks
+	return nil
 }
 
 // changedFiles returns the private mappings of files that may have pages of their own.
@@ -309,8 +337,6 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		}
 		state.Spaces, names, live[pt.space] = append(state.Spaces, pt.state), append(names, pt.name), true
 		t.keep(pt.space)
-		recycle(pt.vmas)
-		pt.vmas = nil
 	}
 	for pid, s := range t.spaces {
 		if !live[s] {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
 
@@ -44,6 +45,9 @@ const (
 	wordOperations
 	wordLineage // the root of its anon_vma, without which it has no private page
 	wordName
+	wordMount
+	wordEntry
+	wordAddress // of the mapping
 	recordWords
 	recordSize = 8 * recordWords
 )
@@ -91,12 +95,13 @@ func listMappings(tid int, stopped bool) ([]vma, error) {
 }
 
 func loadInspector() (*inspector, error) {
-	var start, end, flags, offset, space, count, file, inode, locks, operations, private, root, name uint64
+	var start, end, flags, offset, space, count, file, inode, locks, operations, private, root, name, mount, entry uint64
 	if err := kernel.Offsets(map[string]*uint64{
 		"vm_area_struct.vm_start": &start, "vm_area_struct.vm_end": &end, "vm_area_struct.vm_flags": &flags,
 		"vm_area_struct.vm_pgoff": &offset, "vm_area_struct.vm_mm": &space, "mm_struct.map_count": &count,
 		"vm_area_struct.vm_file": &file, "file.f_inode": &inode, "inode.i_flctx": &locks,
 		"vm_area_struct.vm_ops": &operations, "vm_area_struct.anon_vma": &private, "anon_vma.root": &root,
+		"file.f_path.mnt": &mount, "file.f_path.dentry": &entry,
 	}); err != nil {
 		return nil, err
 	}
@@ -104,6 +109,7 @@ func loadInspector() (*inspector, error) {
 	paths := [recordWords][]uint64{
 		wordStart: {start}, wordEnd: {end}, wordFlags: {flags}, wordPageOffset: {offset}, wordCount: {space, count},
 		wordFile: {file}, wordLocks: {file, inode, locks}, wordOperations: {operations}, wordLineage: {private, root},
+		wordMount: {file, mount}, wordEntry: {file, entry},
 	}
 	if kernel.Offsets(map[string]*uint64{"vm_area_struct.anon_name": &name}) == nil {
 		paths[wordName] = []uint64{name}
@@ -113,6 +119,9 @@ func loadInspector() (*inspector, error) {
 	for word, path := range paths {
 		code = append(code, asm.Mov.Imm(asm.R3, 0))
 		from := asm.R2
+		if word == wordAddress {
+			code = append(code, asm.Mov.Reg(asm.R3, from))
+		}
 		for i, offset := range path {
 			size := asm.DWord
 			if word == wordCount && i > 0 {
@@ -214,7 +223,7 @@ func (in *inspector) list(tid int) (vmas []vma, whole bool, err error) {
 			}
 			vmas = append(vmas, *decoded[bits])
 			v := &vmas[len(vmas)-1]
-			v.place(r)
+			v.complete(r)
 			v.Start, end = max(v.Start, end), v.End // While a process runs, a mapping can grow over earlier ones.
 		}
 		if n == 0 || n < readSize && len(vmas) == count {
@@ -233,10 +242,11 @@ func decodeFlags(bits uint64) *vma {
 	return v
 }
 
-// place completes a mapping that has its flags.
-func (v *vma) place(r record) {
+// complete fills in a mapping that has its flags.
+func (v *vma) complete(r record) {
 	v.Start, v.End, v.root, v.hasPrivate = r.word(wordStart), r.word(wordEnd), r.word(wordLineage), r.word(wordLineage) != 0
 	v.openFile, v.locks, v.nameAt = r.word(wordFile), r.word(wordLocks), r.word(wordName)
+	v.address, v.place = r.word(wordAddress), fileref.Place{r.word(wordMount), r.word(wordEntry)}
 	switch {
 	case v.openFile != 0 && r.word(wordFlags)&kernelMayShare != 0:
 		v.Kind, v.Offset = SharedFile, r.word(wordPageOffset)*page.Size

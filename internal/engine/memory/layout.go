@@ -15,16 +15,29 @@ import (
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
-// describe saves what the kernel knows of an address space apart from its mappings.
+// describe saves what the kernel knows of an address space apart from its pages.
 func (c *Pending) describe(pt *part, p *tracee.Process) (err error) {
-	as := &pt.state
-	if as.Layout, err = readLayout(p.Pid); err != nil {
-		return err
-	}
-	if as.Exe, err = c.table.Add(p.Path("exe")); err != nil {
+	if pt.state.Exe, err = c.table.AddAt(pt.stamp.exe, func() string { return p.Path("exe") }); err != nil {
 		return fmt.Errorf("executable: %w", err)
 	}
-	return learnSettings(p, as)
+	if pt.recall() {
+		return nil
+	}
+	if err = pt.read(p); err == nil {
+		pt.remember()
+	}
+	return err
+}
+
+// read finds the part's layout, settings and mappings.
+func (pt *part) read(p *tracee.Process) (err error) {
+	if pt.state.Layout, err = readLayout(p.Pid); err != nil {
+		return err
+	}
+	if err := learnSettings(p, &pt.state); err != nil {
+		return err
+	}
+	return pt.list(p)
 }
 
 // knownSettings maps the fields of the kernel's mm_struct that decide what askKernel
@@ -34,7 +47,7 @@ var knownSettings sync.Map
 // learnSettings is askKernel, without a call in the process if the kernel can be read.
 func learnSettings(p *tracee.Process, as *AddressSpace) error {
 	var r kernel.Reader
-	mm := r.Task(p.Pid, 0).Follow("mm", "mm_struct")
+	mm := r.Task(p.Pid, p.Threads[0].Address()).Follow("mm", "mm_struct")
 	fields := [...]uint64{mm.Number("flags"), mm.Number("def_flags")}
 	as.Layout.Brk = mm.Number("brk")
 	if known, ok := knownSettings.Load(fields); ok && r.Err == nil {

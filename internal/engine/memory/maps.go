@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -23,7 +24,8 @@ type vma struct {
 	Mapping
 	backing
 	// Only the inspector gives these addresses in the kernel: see [fileref.Mapped].
-	openFile, locks, nameAt, root uint64
+	address, openFile, locks, nameAt, root uint64
+	place                                  fileref.Place
 	// The maps file shows neither these nor the mapping's Flags.
 	hasPrivate bool   // It may have pages of its own.
 	tracked    bool   // It is registered with a userfaultfd.

@@ -139,6 +139,8 @@ type space struct {
 	// doubted may hold such pages too, among others that may be whole reservations.
 	doubted page.Ranges
 
+	memo memo
+
 	recent  WorkingSet
 	sampled time.Time
 
@@ -211,7 +213,7 @@ func (t *Tracker) WorthArming(pids []int) bool {
 	t.dropExited()
 	var sum uint64
 	for _, pid := range pids {
-		if armed, err := tracked(pidDir(pid)); armed || err != nil { // such as a zombie
+		if Armed(pid) {
 			continue
 		}
 		if proc, err := procfs.NewProc(pid); err == nil {
@@ -226,6 +228,12 @@ func (t *Tracker) WorthArming(pids []int) bool {
 		}
 	}
 	return false
+}
+
+// Armed reports whether Arm would do nothing for a running process.
+func Armed(pid int) bool {
+	armed, err := tracked(pidDir(pid))
+	return armed || err != nil // such as a zombie
 }
 
 func (t *Tracker) dropExited() {

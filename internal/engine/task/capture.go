@@ -2,7 +2,6 @@ package task
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/procstat"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -22,6 +22,7 @@ const (
 	membarrierGetRegistrations = 1 << 9
 	archGetComponents          = 0x1022
 	archRequestComponent       = 0x1023
+	recallShare                = 64 // How many threads are worth another goroutine.
 	lastPidFile                = "/proc/sys/kernel/ns_last_pid"
 )
 
@@ -33,6 +34,7 @@ type capturer struct {
 	procs   map[int]*Process       // By the host's id.
 	parents map[int]*tracee.Thread // By the host's id of the child.
 	threads map[*tracee.Thread]*Thread
+	members []*tracee.Thread // All but init.
 	// earlier is from the last cut, and learnt is for the next.
 	earlier, learnt map[int]*recall
 
@@ -44,27 +46,42 @@ type capturer struct {
 	sb        *sandbox.Sandbox
 }
 
-// Capture saves the tasks of a stopped tree whose root is the actor's init.
-// It asks the threads only what memo cannot tell, and updates that.
-func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *Memo) (*State, error) {
+// newCapturer reads init and lists the processes.
+func newCapturer(g *tracee.Group, sb *sandbox.Sandbox, memo *Memo) (*capturer, error) {
+	n, procs := len(memo.threads), len(g.Procs)
 	c := &capturer{
-		earlier: memo.threads, learnt: map[int]*recall{},
-		state: &State{}, files: files, init: g.Procs[0], sb: sb,
-		procs: map[int]*Process{}, parents: map[int]*tracee.Thread{}, threads: map[*tracee.Thread]*Thread{},
+		learnt: make(map[int]*recall, n), state: &State{}, init: g.Procs[0], sb: sb,
+		procs: make(map[int]*Process, procs), parents: make(map[int]*tracee.Thread, procs), threads: make(map[*tracee.Thread]*Thread, n),
 	}
-	var rootErr, oomErr error
-	c.initRoot, rootErr = files.Add(c.init.Path("root"))
-	c.initOOM, oomErr = readNumber(c.init.Path("oom_score_adj"))
+	var err error
+	c.initOOM, err = readNumber(c.init.Path("oom_score_adj"))
 	c.initLogin = readLogin(c.init)
-	if err := errors.Join(rootErr, oomErr, unix.SchedGetaffinity(c.init.Pid, &c.initCPUs)); err != nil {
+	if err := errors.Join(err, unix.SchedGetaffinity(c.init.Pid, &c.initCPUs)); err != nil {
 		return nil, fmt.Errorf("read init: %w", err)
 	}
-	if err := c.family(g); err != nil {
+	if c.initCPUs != memo.initCPUs {
+		*memo = Memo{initCPUs: c.initCPUs}
+	}
+	c.earlier = memo.threads
+	return c, c.family(g)
+}
+
+// Capture saves the tasks of a stopped tree whose root is the actor's init.
+// It asks the threads only what memo cannot tell, and [Memo.Confirm] updates that.
+func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *Memo) (*State, error) {
+	c, err := newCapturer(g, sb, memo)
+	if err != nil {
 		return nil, err
 	}
-	sharing := make(chan error, 1)
-	go func() { sharing <- c.checkSharing(g.Procs) }()
-	if err := errors.Join(g.QueryEach(c.thread), <-sharing); err != nil {
+	c.files = files
+	if c.initRoot, err = files.Add(c.init.Path("root")); err != nil {
+		return nil, fmt.Errorf("read init: %w", err)
+	}
+	if err := script.Steps(
+		func() error { return c.checkSharing(g.Procs) },
+		func() error { return parallel.Each(c.members, recallShare, c.recall) },
+		func() error { return g.QueryEach(c.thread) },
+	); err != nil {
 		return nil, err
 	}
 	for _, p := range g.Procs[1:] {
@@ -76,15 +93,14 @@ func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *M
 				return nil, err
 			}
 		}
-		err := c.signals(p)
-		if err == nil && readable() {
-			err = c.readReport(p)
-		}
-		if err != nil {
+		if err := c.signals(p); err != nil {
 			return nil, err
 		}
+		if readable() {
+			c.readReport(p)
+		}
 	}
-	memo.threads = c.learnt
+	memo.learnt = c.learnt
 	return c.state, nil
 }
 
@@ -126,10 +142,11 @@ func (c *capturer) family(g *tracee.Group) error {
 		}
 		saved := add(p.Threads[0].Status)
 		for _, s := range sharable {
-			if tracee.Compare(s.resource, p.Pid, c.parents[p.Tgid].Tid) == 0 {
+			if p.Threads[0].Shares(s.resource, c.parents[p.Tgid]) {
 				saved.Shares |= s.flag
 			}
 		}
+		c.members = append(c.members, p.Threads...)
 		for _, t := range p.Threads {
 			c.threads[t] = &Thread{Tid: t.NSTid, Debug: t.Debug}
 			c.learnt[t.Tid] = &recall{thread: c.threads[t], process: saved}
@@ -148,7 +165,7 @@ func (c *capturer) family(g *tracee.Group) error {
 func (c *capturer) checkSharing(procs []*tracee.Process) error {
 	for _, s := range sharable {
 		for p, other := range tracee.Sharing(s.resource, procs) {
-			if tracee.Compare(s.resource, p.Pid, c.parents[p.Tgid].Tid) != 0 {
+			if !p.Threads[0].Shares(s.resource, c.parents[p.Tgid]) {
 				return tracee.Unsupported("pid %d, which shares its %s with pid %d but not with its parent", p.NSPid, s.name, other.NSPid)
 			}
 		}
@@ -182,45 +199,38 @@ func readLogin(p *tracee.Process) int {
 
 // thread returns the query that saves one thread, and with its caller the process.
 func (c *capturer) thread(t *tracee.Thread) (tracee.Query, error) {
+	p, now := t.Process, c.learnt[t.Tid]
+	if p == c.init && readable() || now != nil && now.done {
+		return tracee.Query{}, nil
+	}
 	var s, more script.Script
-	p := t.Process
 	if t == p.Caller() && !readable() {
 		c.queryReports(&s, p)
 	}
 	if p == c.init {
 		return s.Query(func() error { return nil }), nil
 	}
-	var r kernel.Reader
-	saved, now, old := c.threads[t], c.learnt[t.Tid], cmp.Or(c.earlier[t.Tid], &recall{})
-	task := r.Task(t.Tid, old.address)
-	now.address, now.threadFrom = task.Address, threadSources(&r, task)
-	now.tally = tallyOf(task, "se.sum_exec_runtime")
+	saved := c.threads[t]
 	if t == p.Caller() {
-		if err := c.process(&s, p, &r, task, old); err != nil {
+		if err := c.process(&s, p, now.sameProcess); err != nil {
 			return tracee.Query{}, err
 		}
 	}
-	if same(now.threadFrom, old.threadFrom) {
-		saved.recallThread(old.thread)
-	} else {
+	if !now.sameThread {
 		saved.query(&s, &more, t.Status)
 	}
-	saved.Mask, saved.NoNewPrivs = t.Mask, t.Status.NoNewPrivs
-	err := saved.Scheduling.read(t, &c.initCPUs)
-	return s.Query(func() error { return errors.Join(run(&more, t), c.inspect(t, saved), c.directories(t, saved)) }), err
+	return s.Query(func() error { return errors.Join(run(&more, t), c.inspect(t, saved), c.directories(t, saved)) }), nil
 }
 
-// process adds to s the questions about a process that the last cut does not answer. task is its caller's.
-func (c *capturer) process(s *script.Script, p *tracee.Process, r *kernel.Reader, task kernel.Struct, old *recall) (err error) {
-	saved, now, signal := c.procs[p.Tgid], c.learnt[p.Caller().Tid], task.Follow("signal", "signal_struct")
-	if hasTimers(signal) || r.Err != nil {
+// process adds to s the questions about a process that the last cut does not answer.
+func (c *capturer) process(s *script.Script, p *tracee.Process, recalled bool) (err error) {
+	if saved := c.procs[p.Tgid]; p.HasTimers() {
 		if saved.Timers, err = listTimers(p); err != nil {
 			return err
 		}
 		saved.queryTimers(s)
 	}
-	if now.processFrom = processSources(r, task, signal); same(now.processFrom, old.processFrom) {
-		saved.recallProcess(old.process)
+	if recalled {
 		return nil
 	}
 	return c.queryProcess(s, p)
@@ -243,17 +253,27 @@ func (t *Thread) query(s, more *script.Script, status tracee.Status) {
 
 // inspect reads what the kernel tells a tracer about a thread.
 func (c *capturer) inspect(t *tracee.Thread, saved *Thread) error {
-	var errs [6]error
+	var errs [5]error
 	saved.Rseq, saved.RseqSize, saved.RseqSignature = t.Rseq.Addr, t.Rseq.Size, t.Rseq.Signature
 	saved.Extended, errs[0] = captureExtended(t)
-	saved.RobustList, errs[1] = t.RobustList()
-	saved.Filters, errs[2] = captureFilters(t, c.init.Threads[0].Status.SeccompFilters)
-	saved.Pending, errs[3] = capturePending(t, false)
-	saved.Regs, errs[4] = t.Portable()
+	saved.Pending, errs[1] = capturePending(t, false)
+	saved.Regs, errs[2] = t.Portable()
+	saved.Mask, saved.NoNewPrivs = t.Mask, t.Status.NoNewPrivs
+	if !c.learnt[t.Tid].sameThread {
+		errs[3] = c.readSettings(t, saved)
+	}
 	if p := t.Process; t == p.Caller() {
-		c.procs[p.Tgid].Pending, errs[5] = capturePending(t, true)
+		c.procs[p.Tgid].Pending, errs[4] = capturePending(t, true)
 	}
 	return errors.Join(errs[:]...)
+}
+
+// readSettings reads those of a thread that it need not be asked for.
+func (c *capturer) readSettings(t *tracee.Thread, saved *Thread) error {
+	var errs [2]error
+	saved.RobustList, errs[0] = t.RobustList()
+	saved.Filters, errs[1] = captureFilters(t, c.init.Threads[0].Status.SeccompFilters)
+	return errors.Join(errs[0], errs[1], saved.Scheduling.read(t, &c.initCPUs))
 }
 
 // readProcess reads what /proc tells of a process.
@@ -285,17 +305,11 @@ func (c *capturer) queryProcess(s *script.Script, p *tracee.Process) error {
 }
 
 // readReport finds out whether a process's parent could wait for it as stopped or continued, and how long it has run.
-func (c *capturer) readReport(p *tracee.Process) error {
+func (c *capturer) readReport(p *tracee.Process) {
 	const stopped, continued = 1, 2
-	var r kernel.Reader
-	signal := r.Task(p.Pid, c.learnt[p.Pid].address).Follow("signal", "signal_struct")
-	flags := signal.Number("flags")
+	signal := c.learnt[p.Caller().Tid].signal
 	c.noteUsage(p, signal)
-	c.procs[p.Tgid].Unreported = flags&continued != 0 || flags&stopped != 0 && signal.Number("group_exit_code") != 0
-	if errors.Is(r.Err, unix.ESRCH) {
-		return tracee.ErrBusy
-	}
-	return r.Err
+	c.procs[p.Tgid].Unreported = signal.flags&continued != 0 || signal.flags&stopped != 0 && signal.code != 0
 }
 
 // queryReports is like readReport for all of a parent's children, and asks that parent.
@@ -315,7 +329,7 @@ func (c *capturer) queryReports(s *script.Script, parent *tracee.Process) {
 // opens a descriptor in init, because the content of the file depends on the reader's namespace.
 func LastPid(init *tracee.Process) (pid int, err error) {
 	var r kernel.Reader
-	if last := r.LastPid(r.Task(init.Pid, 0)); r.Err == nil {
+	if last := r.LastPid(r.Task(init.Pid, init.Threads[0].Address())); r.Err == nil {
 		return last, nil
 	}
 	var s script.Script
@@ -333,12 +347,15 @@ func LastPid(init *tracee.Process) (pid int, err error) {
 }
 
 func (c *capturer) directories(t *tracee.Thread, saved *Thread) error {
+	if c.files == nil {
+		return nil // A memo does not keep them.
+	}
 	p := t.Process
 	for _, earlier := range p.Threads {
 		if earlier == t {
 			break
 		}
-		if tracee.Compare(tracee.Directories, earlier.Tid, t.Tid) == 0 {
+		if t.Shares(tracee.Directories, earlier) {
 			saved.DirectoriesOf = earlier.NSTid
 			return nil
 		}
@@ -346,8 +363,8 @@ func (c *capturer) directories(t *tracee.Thread, saved *Thread) error {
 	if t == p.Threads[0] && c.procs[p.Tgid].Shares&unix.CLONE_FS != 0 {
 		return nil
 	}
-	work, workErr := c.files.Add(t.Path("cwd"))
-	root, rootErr := c.files.Add(t.Path("root"))
+	work, workErr := c.files.AddAt(c.learnt[t.Tid].work, func() string { return t.Path("cwd") })
+	root, rootErr := c.files.AddAt(c.learnt[t.Tid].root, func() string { return t.Path("root") })
 	if err := errors.Join(workErr, rootErr); err != nil {
 		return fmt.Errorf("directories of pid %d: %w", t.NSTid, err)
 	}

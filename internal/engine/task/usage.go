@@ -15,8 +15,8 @@ type tally struct {
 	user, system uint64
 }
 
-func tallyOf(s kernel.Struct, total string) tally {
-	return tally{s.Number(total), s.Number("utime"), s.Number("stime"), s.Number("prev_cputime.utime"), s.Number("prev_cputime.stime")}
+func tallyOf(row kernel.Row, c kernel.Column) tally {
+	return tally{row.Word(c, 0), row.Word(c, 1), row.Word(c, 2), row.Word(c, 3), row.Word(c, 4)}
 }
 
 // usage splits the total as getrusage would.
@@ -30,8 +30,8 @@ func (t tally) usage() cputime.Usage {
 }
 
 // noteUsage completes the past of a process from the tallies of its threads, and of those that have ended.
-func (c *capturer) noteUsage(p *tracee.Process, signal kernel.Struct) {
-	saved, all := c.procs[p.Tgid], tallyOf(signal, "sum_sched_runtime")
+func (c *capturer) noteUsage(p *tracee.Process, signal signalView) {
+	saved, all := c.procs[p.Tgid], signal.tally
 	saved.Past = &cputime.Past{Threads: map[int]cputime.Usage{}}
 	for _, t := range p.Threads {
 		known := c.learnt[t.Tid]
@@ -39,5 +39,5 @@ func (c *capturer) noteUsage(p *tracee.Process, signal kernel.Struct) {
 		all.total, all.userTicks, all.systemTicks = all.total+known.tally.total, all.userTicks+known.tally.userTicks, all.systemTicks+known.tally.systemTicks
 	}
 	saved.Past.Process = all.usage()
-	saved.Past.Children = cputime.Usage{User: time.Duration(signal.Number("cutime")), System: time.Duration(signal.Number("cstime"))}
+	saved.Past.Children = cputime.Usage{User: time.Duration(signal.user), System: time.Duration(signal.system)}
 }

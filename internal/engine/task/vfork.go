@@ -27,7 +27,6 @@ func (c *capturer) vforking(t *tracee.Thread) error {
 		return fmt.Errorf("pid %d waits for the exec of a child that has changed too much: %w", t.NSTid, tracee.ErrBusy)
 	}
 	saved.recallThread(child)
-	c.learnt[t.Tid].tally = tallyOf(task, "se.sum_exec_runtime")
 	saved.Extended, saved.Filters = child.Extended, child.Filters[:filters] // No vector register outlives a call.
 	saved.Vforked, saved.Regs, saved.Mask, saved.NoNewPrivs = child.Tid, t.Regs, t.Mask, t.Status.NoNewPrivs
 	saved.Name, _, _ = bytes.Cut(task.Bytes("comm"), []byte{0})
@@ -47,10 +46,17 @@ func (c *capturer) vforking(t *tracee.Thread) error {
 	return errors.Join(append(errs[:], r.Err)...)
 }
 
+func appendFields(b []byte, s kernel.Struct, names ...string) []byte {
+	for _, name := range names {
+		b = append(b, s.Bytes(name)...)
+	}
+	return b
+}
+
 // vforkingProcess saves a process none of whose threads can answer.
 func (c *capturer) vforkingProcess(t *tracee.Thread, signal, handlers kernel.Struct) error {
 	saved, child := c.procs[t.Process.Tgid], c.procs[t.Vforked.Process.Tgid]
-	if hasTimers(signal) {
+	if t.Process.HasTimers() {
 		return fmt.Errorf("pid %d has timers, and waits for the exec of a child: %w", t.NSTid, tracee.ErrBusy)
 	}
 	saved.Dumpable, saved.Membarrier, saved.Tiles = child.Dumpable, child.Membarrier, child.Tiles

@@ -12,7 +12,7 @@ import (
 // A Query is a batch for one thread, and what to do with its results.
 type Query struct {
 	Calls []Call
-	// Then may use the thread, as the function that [Group.Each] calls may. The extended
+	// Then is nil to pass over the thread. It may use the thread, as the function that [Group.Each] calls may. The extended
 	// registers and own pending signals that it reads are those from just after the batch.
 	Then func([]Result) error
 }
@@ -32,11 +32,18 @@ func (g *Group) QueryEach(ask func(*Thread) (Query, error)) error {
 		var idle flight
 		var flights []flight
 		calling := map[*space]bool{}
+		var sleepers []*Thread
 		err := tr.each(func(t *Thread) error {
 			if t.state == vforking {
 				return nil
 			}
 			q, err := ask(t)
+			if q.Then == nil {
+				return err
+			}
+			if t.state == asleep {
+				sleepers = append(sleepers, t)
+			}
 			if len(q.Calls) == 0 {
 				idle = flight{append(idle.threads, t), append(idle.queries, q), 0}
 				return err
@@ -52,6 +59,9 @@ func (g *Group) QueryEach(ask func(*Thread) (Query, error)) error {
 			*f, calling[t.Process.space] = flight{append(f.threads, t), append(f.queries, q), f.size + size}, true
 			return err
 		})
+		if err == nil {
+			err = tr.rouse(sleepers...)
+		}
 		if err == nil && len(calling) > 1 {
 			err = tr.setScratches(true, func(t *Thread) bool { return calling[t.Process.space] })
 		}

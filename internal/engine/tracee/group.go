@@ -29,6 +29,9 @@ type Group struct {
 	discard bool
 	settled atomic.Bool // Stop has returned the group.
 	astray  atomic.Bool // Some thread runs injected code, and nobody waits for it.
+	woken   atomic.Bool // A sleeper has been stopped, and may have run before that.
+
+	sleepers []*Thread // Those that the stop has left alone.
 
 	shield shield
 	loans  []*loan // Belongs to whoever stops or releases the group.
@@ -113,12 +116,15 @@ func (tr *tracer) members() []*Thread {
 	return slices.DeleteFunc(slices.Clone(tr.threads), func(t *Thread) bool { return !t.isMember() })
 }
 
-// Check returns an error that wraps [ErrBusy] if a process has been killed since the
+// Check returns an error that wraps [ErrBusy] if a sleeper has run or a process has been killed since the
 // stop, or a call has let it take a stop or continuation that was on its way. Its parent
 // hears of those, so what was read of the group may not be of one instant.
 func (g *Group) Check() error {
 	return g.onTracers(func(tr *tracer) error {
-		threads := slices.DeleteFunc(tr.members(), func(t *Thread) bool { return t.state == vforking })
+		if err := tr.checkSleepers(); err != nil {
+			return err
+		}
+		threads := slices.DeleteFunc(tr.members(), func(t *Thread) bool { return t.state == vforking || t.state == asleep })
 		for _, t := range threads {
 			if t.jobMoved {
 				return fmt.Errorf("pid %d was being stopped or continued: %w", t.NSTid, ErrBusy)
@@ -169,7 +175,8 @@ func (g *Group) unmapScratches() error {
 			return err
 		}
 		return tr.each(func(t *Thread) error {
-			if t != t.Process.Caller() || t.Vforked != nil {
+			caller := t.Process.Caller()
+			if t != caller && caller.Sleep == nil || t.Vforked != nil || t.state == asleep {
 				return nil
 			}
 			return unlessGone(t.do(t.unmapScratch))
@@ -191,6 +198,10 @@ func (g *Group) Release() ([]Alarm, error) {
 	err = errors.Join(err, g.onTracers(func(tr *tracer) (err error) {
 		var clings, keeps bool
 		for _, t := range tr.threads {
+			if t.state == asleep {
+				t.noteAlarm()
+				continue
+			}
 			t.keep = t.keep && !g.astray.Load()
 			if t.state == stopped && !t.keep && !t.lost {
 				err = errors.Join(err, tr.detach(t))

@@ -11,27 +11,31 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 )
 
-// The kernel does not tell how much of a timeout is left. It does tell when a thread last
+// Unless a [Sleep] is known, the kernel does not tell how much of a timeout is left. It does tell when a thread last
 // ran, on its processor's task clock, which is when its sleep began. That clock leaves
 // out interrupts and time that a hypervisor stole, so a sleep seems no longer than it was.
 
 // A nap is a sleep that a thread was seen in shortly before a stop.
 type nap struct {
 	began    time.Duration // On the caller's monotonic clock.
+	ends     time.Duration // The same for its timeout, if the kernel has shown that.
 	switches int           // The thread's voluntary context switches then.
 	call     uint32        // The call that restart_syscall was continuing, if it was in that.
 }
 
 // lasted reports whether the now stopped thread was still in that sleep. The stop is one more switch.
-func (n nap) lasted(s Status) bool { return s.VoluntarySwitches == n.switches+1 }
+func (n nap) lasted(switches int) bool { return switches == n.switches+1 }
 
-// length returns how long the now stopped thread had slept in its call, or 0 if that is unknown.
-func (n nap) length(s Status) time.Duration {
-	if n.began == 0 || !n.lasted(s) {
-		return 0
+// left returns how much of its timeout the now stopped thread has left, or more if that is unknown.
+func (n nap) left(timeout time.Duration, switches int) time.Duration {
+	switch length := max(Monotonic()-n.began, 0); {
+	case !n.lasted(switches):
+	case n.ends != 0:
+		timeout = n.ends - Monotonic()
+	case n.began != 0:
+		timeout -= length - length/1000 // The two clocks may be tuned differently.
 	}
-	length := Monotonic() - n.began
-	return max(length-length/1000, 0) // The two clocks may be tuned differently.
+	return max(timeout, 0)
 }
 
 // observeNaps finds those of the running threads that sleep with a timeout, or in an

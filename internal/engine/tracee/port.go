@@ -84,6 +84,7 @@ var errNoDeputy = fmt.Errorf("the process that traces actors has ended: %w", Err
 
 // Prepare starts what a stop needs, so that the first one need not wait for it.
 func Prepare() error {
+	tasks()
 	_, err := deputy.Conn(time.Minute)
 	return err
 }

@@ -178,11 +178,11 @@ func (t *Thread) keepDeadline(n nap) {
 	original := nr
 	if nr == unix.SYS_RESTART_SYSCALL {
 		original = blockCalls[mark>>tagKindBit%tag(len(blockCalls))]
-		if original == 0 && n.lasted(t.Status) {
+		if original == 0 && n.lasted(t.switches) {
 			original = n.call
 		}
 		if original == 0 {
-			t.unseen = t.jobStop == 0 && !n.lasted(t.Status)
+			t.unseen = t.jobStop == 0 && !n.lasted(t.switches)
 			return
 		}
 	}
@@ -201,7 +201,7 @@ func (t *Thread) keepDeadline(n nap) {
 	now := t.Process.group.now()
 	if mark == 0 {
 		if timeout, ok := w.timeout(t); ok {
-			mark = timedTag(now, max(timeout-n.length(t.Status), 0))
+			mark = timedTag(now, n.left(timeout, t.switches))
 		}
 	}
 	if mark&tagTimed != 0 && w.failsOnStop {
@@ -362,9 +362,12 @@ func (t *Thread) noteAlarm() {
 	if t.Regs.Rax != restartNoHand || t.Regs.Orig_rax == noSyscall || mark&tagAlarm == 0 {
 		return
 	}
-	s, err := ReadStatus(t.Tid)
+	s, _, err := t.readStatus()
 	if err != nil {
 		return
+	}
+	if t.state == asleep { // It is as if it had been stopped just before.
+		s.VoluntarySwitches = t.Status.VoluntarySwitches - 1
 	}
 	g := t.Process.group
 	g.mu.Lock()

@@ -84,7 +84,7 @@ func (s *stopper) seizeSome(tr *tracer, tids []int, descend bool) (bool, error) 
 	}
 	// On a busy host, an id that was listed a moment ago may be a stranger's by now.
 	// Seizing pins it, and does not disturb the thread.
-	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return pidNamespace(t.Tid) != s.namespace })
+	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return !s.stillSeen(t.Tid) && pidNamespace(t.Tid) != s.namespace })
 	for i := 0; descend && i < len(threads); i++ {
 		children, _ := Children(threads[i].Tid) // A thread that has gone has none.
 		children = slices.DeleteFunc(children, func(child int) bool { _, listed := s.depths[child]; return listed })
@@ -101,7 +101,7 @@ func (s *stopper) seizeSome(tr *tracer, tids []int, descend bool) (bool, error) 
 		if refusal := outcome(answers[i]); refusal != nil {
 			s.setState(ended, t)
 			err = cmp.Or(err, s.explainRefusal(t.Tid, refusal))
-		} else if now := pidNamespace(t.Tid); now != s.namespace && now != "" {
+		} else if s.isStranger(t.Tid) {
 			s.setState(ended, t)
 			tr.threads = append(tr.threads, &Thread{Tid: t.Tid, tracer: tr, state: undead}) // The tracer's end frees it.
 			err = cmp.Or(err, fmt.Errorf("a thread's id was reused: %w", ErrBusy))
@@ -161,7 +161,7 @@ func (s *stopper) hunt(given []int) error {
 		}
 		var tids []int
 		for _, pid := range slices.Concat(given, pids) {
-			if t := s.threads[pid]; t == nil || t.state != stopped || slices.Contains(given, pid) {
+			if t := s.threads[pid]; t == nil || t.state != stopped && t.state != asleep || slices.Contains(given, pid) {
 				tids = append(tids, listThreads(pid)...)
 			}
 		}
@@ -177,6 +177,25 @@ func (s *stopper) hunt(given []int) error {
 		}
 	}
 	return nil
+}
+
+// stillSeen reports whether the kernel's memory shows that the thread is in the tree's namespace.
+func (s *stopper) stillSeen(tid int) bool {
+	address := s.roster.address(tid)
+	if address == 0 {
+		return false
+	}
+	k := sketchOf(tid, address)
+	return k != nil && k.namespace == s.roster.namespace(s.root)
+}
+
+// isStranger reports whether the thread is alive and outside the tree's namespace.
+func (s *stopper) isStranger(tid int) bool {
+	if s.stillSeen(tid) {
+		return false
+	}
+	now := pidNamespace(tid)
+	return now != s.namespace && now != ""
 }
 
 // pidNamespace names the thread's pid namespace, or nothing if the thread is gone.

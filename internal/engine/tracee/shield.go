@@ -29,9 +29,13 @@ type shield struct {
 // group asleep for another second. That lets a process which outlives the caller put back
 // what f has it change for a moment.
 //
+// It returns [ErrWoken] if the stop has left alone a sleeper that could wake meanwhile.
 // Calls in the group's processes wait until f returns, so f must make none. Shields may
 // overlap and nest.
 func (p *Process) Shield(f func() error) (err error) {
+	if !p.group.sheltered() {
+		return ErrWoken
+	}
 	s := &p.group.shield
 	s.mu.Lock()
 	if s.users == 0 {

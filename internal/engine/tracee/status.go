@@ -169,25 +169,8 @@ func listThreads(pid int) []int {
 // Walk lists the processes and threads of a running tree, root first. It may miss some
 // and name some that have gone.
 func Walk(root int) (pids, tids []int) {
-	pids, tids, _ = walk(root)
+	pids, tids, _ = new(Roster).walk(root)
 	return pids, tids
-}
-
-// walk also returns how many ancestors each thread's process has.
-func walk(root int) (pids, tids []int, depths map[int]int) {
-	pids, depths = []int{root}, map[int]int{root: 0}
-	for i := 0; i < len(pids); i++ {
-		for _, tid := range listThreads(pids[i]) {
-			tids, depths[tid] = append(tids, tid), depths[pids[i]]
-			children, _ := Children(tid) // A thread that has gone has none.
-			for _, child := range children {
-				if _, seen := depths[child]; !seen {
-					pids, depths[child] = append(pids, child), depths[tid]+1
-				}
-			}
-		}
-	}
-	return pids, tids, depths
 }
 
 // A Resource is something that threads may share.
@@ -212,19 +195,4 @@ func Compare(r Resource, a, b int) int {
 		return -1
 	}
 	return 1
-}
-
-// Sharing maps each process that shares r with an earlier one in procs to the first such one.
-func Sharing(r Resource, procs []*Process) map[*Process]*Process {
-	sorted := slices.Clone(procs)
-	slices.SortStableFunc(sorted, func(a, b *Process) int { return Compare(r, a.Pid, b.Pid) })
-	first := map[*Process]*Process{}
-	for i, head := 1, 0; i < len(sorted); i++ {
-		if Compare(r, sorted[head].Pid, sorted[i].Pid) == 0 {
-			first[sorted[i]] = sorted[head]
-		} else {
-			head = i
-		}
-	}
-	return first
 }

@@ -33,6 +33,11 @@ type Options struct {
 	Slow func() (release func())
 	// Direct does without the deputy. That is quicker, and right if no program has run yet.
 	Direct bool
+	// Roster, if set, saves work from one stop of a whole tree to the next.
+	Roster *Roster
+	// Daring lets it leave sleeping threads alone, apart from those for which Wanted, if set, is true.
+	Daring Daring
+	Wanted func(tid int) bool
 }
 
 const (
@@ -53,7 +58,9 @@ const (
 // exec or an exit. If it cannot within the limit, it lets go and returns an error that
 // wraps [ErrSlow]. The context also bounds later calls in the group.
 func Stop(ctx context.Context, root int, o Options) (*Group, error) {
-	_, tids, depths := walk(root)
+	o.Roster = cmp.Or(o.Roster, new(Roster))
+	_, tids, depths := o.Roster.walk(root)
+	o.Roster.describeSleeps(o.ClockOffset)
 	return stop(ctx, root, tids, depths, o)
 }
 
@@ -69,18 +76,22 @@ type stopper struct {
 	namespace string     // The tree's pid namespace.
 	threadsMu sync.Mutex // Guards threads and their states while tracers seize.
 	threads   map[int]*Thread
-	depths    map[int]int    // The listed threads' depths in the tree, or nil to stop no others.
-	round     int            // Counts the calls of seize.
-	next      int            // The tracer for the next thread.
-	debugged  map[int]bool   // The threads that a program was found to trace. threadsMu guards it.
-	dead      map[int]Status // The exited leaders that the last survey found.
+	depths    map[int]int // The listed threads' depths in the tree, or nil to stop no others.
+	round     int         // Counts the calls of seize.
+	wakings   int         // Counts those of them that were for sleepers.
+	roster    *Roster
+	next      int               // The tracer for the next thread.
+	debugged  map[int]bool      // The threads that a program was found to trace. threadsMu guards it.
+	surveyed  map[int][]*Thread // The members that the last survey found.
+	dead      map[int]Status    // The exited leaders that the last survey found.
 }
 
 func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Options) (*Group, error) {
-	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[int]*Thread{}, depths: depths, debugged: map[int]bool{}}
+	s := &stopper{Group: &Group{ctx: ctx, root: root, options: o}, namespace: pidNamespace(root), threads: map[int]*Thread{}, roster: cmp.Or(o.Roster, new(Roster)), depths: depths, debugged: map[int]bool{}}
 	if s.namespace == "" {
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
+	tids = s.leaveSleepers(tids)
 	if err := s.startTracers(min(1+len(tids)/threadsPerTracer, usualTracers, runtime.GOMAXPROCS(0))); err != nil {
 		return nil, err
 	}
@@ -112,6 +123,17 @@ func (s *stopper) observe(tids []int) (map[int]nap, error) {
 	if s.depths == nil {
 		return nil, nil // One thread is stopped for its alarm, and so has a tag, or is init.
 	}
+	naps := map[int]nap{}
+	tids = slices.DeleteFunc(slices.Clone(tids), func(tid int) bool {
+		seen := s.roster.threads[tid]
+		if seen != nil && seen.sleep != nil {
+			naps[tid] = nap{ends: seen.sleep.deadline, switches: seen.status.VoluntarySwitches}
+		}
+		return seen != nil && (seen.sleep != nil || seen.state == 0)
+	})
+	if len(tids) == 0 {
+		return naps, nil
+	}
 	found := make([]map[int]nap, len(s.tracers))
 	b := newBackoff()
 	err := s.onTracers(func(tr *tracer) error {
@@ -131,10 +153,10 @@ func (s *stopper) observe(tids []int) (map[int]nap, error) {
 		}
 		return nil
 	}, nil)
-	for _, naps := range found[1:] {
-		maps.Copy(found[0], naps)
+	for _, more := range found {
+		maps.Copy(naps, more)
 	}
-	return found[0], err
+	return naps, err
 }
 
 // stopEarly stops all but the late processes, and gives those their grace.
@@ -162,7 +184,7 @@ func (s *stopper) converge(tids []int, whole bool) error {
 			s.Began = time.Now()
 		}
 		err := s.seize(tids, pids, whole && len(tids) <= fewThreads)
-		if err == nil && whole && s.round > easyRounds && s.options.Slow != nil {
+		if err == nil && whole && s.round-s.wakings > easyRounds && s.options.Slow != nil {
 			err = s.hunt(pids)
 		}
 		if err != nil {
@@ -191,10 +213,12 @@ func (s *stopper) converge(tids []int, whole bool) error {
 		if t := s.threads[s.root]; t == nil || t.state != stopped {
 			return fmt.Errorf("stop pid %d: %w", s.root, errGone)
 		}
-		if err := s.onTracers((*tracer).survey, nil); err != nil || !whole {
+		if err := s.onTracers(s.survey, nil); err != nil || !whole {
 			return err
 		}
-		if tids, pids, err = s.missing(); err != nil || len(tids) == 0 {
+		if tids, pids = s.surveySleepers(), nil; len(tids) > 0 {
+			s.wakings++
+		} else if tids, pids, err = s.missing(); err != nil || len(tids) == 0 {
 			return err
 		}
 		if err := s.checkLimit(s.Began, tids[0]); err != nil {
@@ -236,7 +260,7 @@ func replaced(s Status) error { return fmt.Errorf("an exec replaced pid %d: %w",
 
 // survey reads the status and children of the tracer's stopped threads. One that has
 // been killed counts as running again.
-func (tr *tracer) survey() (err error) {
+func (s *stopper) survey(tr *tracer) (err error) {
 	for _, t := range tr.threads {
 		if t.state == undead {
 			if e, _ := t.poll(); e.isStop() {
@@ -246,9 +270,13 @@ func (tr *tracer) survey() (err error) {
 		if t.state != stopped && t.state != vforking {
 			continue
 		}
-		if t.Status, err = ReadStatus(t.Tid); err != nil {
+		if seen := s.roster.threads[t.Tid]; t.sketch == nil && seen != nil {
+			t.sketch = seen.sketch
+		}
+		if t.Status, t.sketch, err = t.readStatus(); err != nil {
 			return err
 		}
+		t.switches = t.Status.VoluntarySwitches
 		if t.Status.State == 't' && t.Status.TracerPid != tr.holder {
 			return replaced(t.Status)
 		}
@@ -258,11 +286,26 @@ func (tr *tracer) survey() (err error) {
 			t.state, t.Vforked = running, nil
 			continue
 		}
-		if t.Children, err = Children(t.Tid); err != nil {
+		if t.Children, err = t.sketch.children(t.Tid); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readStatus is like [ReadStatus], and also returns the sketch that it came from, if any.
+func (t *Thread) readStatus() (Status, *sketch, error) {
+	if t.state == asleep {
+		return t.Status, t.sketch, nil
+	}
+	if k := sketchOf(t.Tid, t.Address()); k != nil && k.status.State == 't' {
+		return k.status, k, nil
+	}
+	s, err := ReadStatus(t.Tid)
+	if t.state == vforking {
+		return s, sketchOf(t.Tid, t.Address()), err
+	}
+	return s, nil, err
 }
 
 // missing returns the threads that the last survey shows not to be at rest yet, and the
@@ -270,6 +313,7 @@ func (tr *tracer) survey() (err error) {
 func (s *stopper) missing() (tids, pids []int, err error) {
 	tids = ids(s.inState(running))
 	members := s.members()
+	s.surveyed = members
 	dead := map[int]Status{}
 	reached := 0
 	for queue := []int{s.root}; len(queue) > 0; queue = queue[1:] {
@@ -318,9 +362,11 @@ func (s *stopper) missing() (tids, pids []int, err error) {
 
 // members returns the stopped threads of each process, the leader first and the rest by id.
 func (s *stopper) members() map[int][]*Thread {
-	members := map[int][]*Thread{}
-	for _, t := range slices.Concat(s.inState(stopped), s.inState(vforking)) {
-		members[t.Status.Tgid] = append(members[t.Status.Tgid], t)
+	members := make(map[int][]*Thread, len(s.threads))
+	for _, t := range s.threads {
+		if t.state == stopped || t.state == asleep || t.state == vforking {
+			members[t.Status.Tgid] = append(members[t.Status.Tgid], t)
+		}
 	}
 	for tgid, threads := range members {
 		rank := func(t *Thread) int {
@@ -336,7 +382,14 @@ func (s *stopper) members() map[int][]*Thread {
 
 // assemble fills the group from the last survey.
 func (s *stopper) assemble() {
-	members, depths := s.members(), map[int]int{}
+	members, depths := s.surveyed, make(map[int]int, len(s.surveyed))
+	if members == nil {
+		members = s.members()
+	}
+	for i, t := range s.sleepers {
+		t.tracer = s.tracers[i%len(s.tracers)]
+		t.tracer.threads = append(t.tracer.threads, t)
+	}
 	for queue := []int{s.threads[s.root].Status.Tgid}; len(queue) > 0; queue = queue[1:] {
 		pid := queue[0]
 		threads := members[pid]
@@ -364,7 +417,7 @@ func (s *stopper) assemble() {
 // settle completes what is known of stopped threads, and readies them for injected calls.
 func (tr *tracer) settle(threads []*Thread, naps map[int]nap) error {
 	const dispatchSize, rseqSize = 32, 24
-	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return t.state == vforking })
+	threads = slices.DeleteFunc(threads, func(t *Thread) bool { return t.state == vforking || t.state == asleep })
 	answers, err := tr.askEach(threads, func(list []operation, t *Thread) []operation {
 		return append(list,
 			t.operation(unix.PTRACE_GETREGS, 0, regsBytes(&t.Regs)), // An exec by another thread may have replaced the one that was caught.
@@ -421,7 +474,7 @@ func (g *Group) alone(t *Thread, f func() error) (err error) {
 		return f()
 	}
 	t.Status, _ = ReadStatus(t.Tid) // Settling tells of one that is gone.
-	t.NSTid = t.Status.NSTid
+	t.NSTid, t.switches = t.Status.NSTid, t.Status.VoluntarySwitches
 	p := newProcess(g, t.Status.Tgid, []*Thread{t}, newSpace(t.Tid))
 	defer func() {
 		if !t.lost {

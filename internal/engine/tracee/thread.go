@@ -33,11 +33,16 @@ type Thread struct {
 	Vforked *Thread
 	// Debug says how a program traces it, or is nil.
 	Debug *Debugging
+	// Sleep is set if the stop has left it alone. Read that in place of Regs, Mask and Rseq, which change if it has to make a call.
+	Sleep *Sleep
+
+	sketch *sketch // From when the whole tree had stopped, or nil.
 
 	// The rest belongs to the tracer.
 	tracer     *tracer
 	state      threadState
 	ahead      readAhead   // Set only during a query's Then.
+	switches   int         // Its voluntary context switches when it stopped.
 	round      int         // Tells the round of the stop in which it was seized.
 	depth      int         // How many ancestors its process has in the tree.
 	caughtAt   uint64      // Its instruction pointer when it stopped.
@@ -59,6 +64,7 @@ type threadState int
 const (
 	running threadState = iota // Seized, and not yet stopped.
 	stopped
+	asleep   // Not seized: see sleepers.go.
 	vforking // Not stopped, but waiting for a child that is.
 	undead   // A seized leader that has exited before its other threads.
 	ended    // Reaped or detached.
@@ -140,6 +146,11 @@ func (t *Thread) do(f func() error) error {
 	return t.tracer.do(func() error {
 		switch t.state {
 		case stopped:
+			return f()
+		case asleep:
+			if err := t.tracer.rouse(t); err != nil {
+				return err
+			}
 			return f()
 		case vforking:
 			return fmt.Errorf("pid %d: %w", t.NSTid, errVforking)

@@ -120,7 +120,7 @@ func (tr *tracer) do(f func() error) (err error) {
 func (tr *tracer) endLocked() {
 	tr.reaper.Stop()
 	if r, ok := tr.port.(*relay); ok {
-		r.retire(len(tr.group.tracers) == 1 && !slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state != ended }))
+		r.retire(len(tr.group.tracers) == 1 && !slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state != ended && t.state != asleep }))
 	} else {
 		close(tr.direct)
 	}

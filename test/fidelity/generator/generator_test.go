@@ -22,7 +22,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	fds.CrossCheck = true
+	fds.CrossCheck, engine.CrossCheck = true, true
 	enginetest.Main(m)
 }
 

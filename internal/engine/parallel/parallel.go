@@ -1,4 +1,5 @@
-package fds
+// Package parallel shares many small steps of a pause among a few goroutines.
+package parallel
 
 import (
 	"runtime"
@@ -6,11 +7,11 @@ import (
 	"sync/atomic"
 )
 
-// parallel calls f for each item, on more goroutines only where each gets a share
+// Each calls f for each item, on more goroutines only where each gets a share
 // of so many items. It returns one of the errors.
-func parallel[T any](items []T, share int, f func(T) error) error {
-	// Past this many, goroutines only contend for the lock of our own descriptor table.
-	const most = 6
+func Each[T any](items []T, share int, f func(T) error) error {
+	// Past this many, goroutines only contend for the kernel's locks.
+	const most = 8
 	var (
 		next  atomic.Int64
 		first atomic.Pointer[error]

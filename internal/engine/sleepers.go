@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// CrossCheck makes every other cut also read the tree without any shortcut, and fail if the two differ.
+// It is for tests, which set it before their first cut.
+var CrossCheck bool
+
+// A caution says which sleeping threads a tree's stops leave alone. The zero value leaves all.
+type caution struct {
+	woken int // The attempts in a row that a sleeper has spoilt.
+	wary  int // How many more cuts stop those that the outside can wake.
+}
+
+// waryCuts keeps spoilt attempts to one cut in so many.
+const waryCuts = 16
+
+func (c *caution) daring() tracee.Daring {
+	const mostSpoilt = 3
+	switch {
+	case c.woken >= mostSpoilt:
+		return tracee.StopAll
+	case c.wary > 0:
+		return tracee.LeaveSheltered
+	}
+	return tracee.LeaveAll
+}
+
+// note counts an attempt that has ended with err.
+func (c *caution) note(err error) {
+	if errors.Is(err, tracee.ErrWoken) {
+		c.woken, c.wary = c.woken+1, waryCuts
+	} else if err == nil {
+		c.woken, c.wary = 0, max(c.wary-1, 0)
+	}
+}
+
+// crossCheck compares a capture with one that takes no shortcut, if that is asked for. Every
+// other cut goes without, since that stops the sleepers and so changes what the next one meets.
+func (c *cutter) crossCheck(p *pause, k *capture) error {
+	if !CrossCheck || c.cuts%2 == 1 || k.Tasks.Debugged() {
+		return nil
+	}
+	err := errors.Join(k.pages.CrossCheck(), k.Tasks.CrossCheck(p.Group, k.table, c.config.Sandbox))
+	return cmp.Or(p.Check(), err)
+}

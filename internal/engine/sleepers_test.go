@@ -1,0 +1,105 @@
+package engine_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/tracee"
+)
+
+// slept returns how often the threads of asleep.c have gone to sleep, once all have.
+func slept(out *enginetest.Output) string {
+	lines := strings.Count(out.String(), "\n")
+	out.Send("count\n")
+	out.ExpectCount("\n", lines+1)
+	return strings.Split(out.String(), "\n")[lines]
+}
+
+// cutPastSleepers takes cuts until one has woken none of the threads of asleep.c.
+func cutPastSleepers(t *testing.T, a *enginetest.Actor, out *enginetest.Output) {
+	t.Helper()
+	for range 40 { // The first asks them all, and every other is cross-checked.
+		before := slept(out)
+		if a.Cut(); slept(out) == before {
+			return
+		}
+	}
+	t.Fatal("every cut has woken a sleeping thread")
+}
+
+func TestSleepersThatACutLeftAloneGoOnAfterAFailover(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/asleep.c")
+	for range 2 { // The second time, they are in calls that a restore has begun again.
+		cutPastSleepers(t, a, out)
+		a.Cut()
+		cutPastSleepers(t, a, out)
+		a.Failover()
+	}
+	out.Send("wake\n")
+	out.Succeed()
+}
+
+func TestASleeperThatWakesInThePauseSpoilsTheCut(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/asleep.c")
+	cutPastSleepers(t, a, out)
+	pids, _ := tracee.Walk(a.Sandbox.Pid())
+	_, tids := tracee.Walk(pids[1])
+	ctx, cancel := context.WithTimeout(t.Context(), enginetest.Timeout)
+	defer cancel()
+	// The last is the child, which has to run in order to take its stop.
+	_, err := a.Tree.Cut(ctx, engine.CutOptions{Stopped: func() error { return unix.Kill(tids[len(tids)-1], unix.SIGSTOP) }})
+	if !errors.Is(err, tracee.ErrWoken) {
+		t.Fatalf("the cut's error is %v", err)
+	}
+	must(t, unix.Kill(tids[len(tids)-1], unix.SIGCONT))
+	slept(out)
+	a.Cut()
+	a.Failover()
+	out.Send("wake\n")
+	out.Succeed()
+}
+
+func TestTimeoutsOfSleepersEndAfterAFailover(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	out := a.StartC("testdata/timeouts.c")
+	out.Expect("ready\n")
+	a.Cut()
+	a.Cut()
+	out.Send("\n")
+	out.Expect("waiting\n")
+	time.Sleep(time.Second) // Any time will do, but then the waits have mostly begun.
+	a.Cut()
+	a.Failover()
+	out.Succeed()
+}
+
+func TestWhatOthersDoToASleepingProcessIsSaved(t *testing.T) {
+	t.Parallel()
+	source, err := os.ReadFile("testdata/meddle.c")
+	must(t, err)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/meddle.c")
+	steps := strings.Count(string(source), "\tSTEP(")
+	for step := 1; step <= steps; step++ {
+		out.ExpectCount("next\n", step)
+		a.Cut()
+		if a.Cut(); step == steps {
+			a.Failover()
+		}
+		out.Send("\n")
+	}
+	out.Succeed()
+}

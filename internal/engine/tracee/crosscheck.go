@@ -1,0 +1,57 @@
+package tracee
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// CrossCheck returns an error if /proc or kcmp contradicts what was read from the kernel's
+// memory, and stops the sleepers. It is for tests.
+func (g *Group) CrossCheck() error {
+	err := g.onTracers(func(tr *tracer) error {
+		for _, t := range tr.members() {
+			if t.sketch == nil || t.state == vforking {
+				continue
+			}
+			got := t.Status
+			want, err := ReadStatus(t.Tid)
+			if err != nil {
+				return err
+			}
+			// Timers run on, calls count as switches, and a twin is one more child.
+			want.State, want.TracerPid, want.Caught, want.VoluntarySwitches = got.State, got.TracerPid, 0, got.VoluntarySwitches
+			want.Pending, want.SharedPending = want.Pending&got.Pending, want.SharedPending&got.SharedPending
+			if t.state != asleep {
+				want.Blocked = got.Blocked
+			}
+			children, _ := Children(t.Tid)
+			if got != want || t.Tid != g.root && len(children) != len(t.Children) {
+				return fmt.Errorf("cross-check: a status is %+v with children %v, and by /proc %+v with %v", got, t.Children, want, children)
+			}
+			for r := AddressSpace; r <= Handlers; r++ {
+				if first := t.Process.Threads[0]; t.Shares(r, first) != (Compare(r, t.Tid, first.Tid) == 0) {
+					return fmt.Errorf("cross-check: pid %d shares otherwise by kcmp", t.NSTid)
+				}
+			}
+		}
+		return tr.rouse(slices.Clone(tr.threads)...)
+	}, nil)
+	if err == nil {
+		g.woken.Store(false) // That they could have woken would hide every difference.
+	}
+	return err
+}
+
+// SameCall reports whether two readings of a thread's registers differ only by a little in a deadline.
+func SameCall(a, b unix.PtraceRegs) bool {
+	_, first := splitCall(&a)
+	_, second := splitCall(&b)
+	const little = 5 * time.Second // A countdown stands still in each stop, and a loaded host has long ones.
+	if apart := time.Duration(max(first, second)-min(first, second)) * first.unit(); first&tagTimed != 0 && apart <= little {
+		a.Orig_rax = b.Orig_rax
+	}
+	return a == b
+}

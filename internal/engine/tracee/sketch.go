@@ -1,0 +1,217 @@
+package tracee
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+)
+
+// A sketch is what a stop needs to know of a thread. It comes from the kernel's memory in one
+// call, where /proc takes a dozen. Without one, a stop asks /proc.
+type sketch struct {
+	pulse
+	status    Status // It lacks Caught, and has a State only for a thread that a tracer holds.
+	namespace uint64
+	shares    [Handlers + 1]uint64 // The address of each resource.
+	childless bool
+	// timers says that its process may have one, and quirky that it is under job control, dispatches its own calls or is the child of a vfork.
+	timers, quirky bool
+}
+
+// A pulse stays the same for exactly as long as a thread sleeps.
+type pulse struct{ address, switches, state uint64 }
+
+// Bits of a task's state. Those above stateBits only qualify these.
+const interruptible, taskTraced, stateBits = 1, 8, 0x7ff
+
+// A pulseQuery is a query of a task that begins with its pulse.
+type pulseQuery struct {
+	*kernel.Query
+	pid, exited, state, onCPU, switches kernel.Column
+}
+
+func newPulseQuery() pulseQuery {
+	q := kernel.NewQuery("task_struct")
+	// The state comes before the counts, so that no run and sleep can fall between them unseen.
+	return pulseQuery{q, q.Add("pid"), q.Add("exit_state"), q.Add("__state"), q.Add("on_cpu"), q.Add("nvcsw", "nivcsw")}
+}
+
+// read returns the zero pulse unless the live thread tid is at that address.
+func (q *pulseQuery) read(tid int, address uint64, room []byte) (kernel.Row, pulse) {
+	var r kernel.Reader
+	row := r.Row(q.Query, address, room)
+	if r.Err != nil || row.Number(q.pid) != uint64(tid) || row.Number(q.exited) != 0 {
+		return row, pulse{}
+	}
+	p := pulse{address, row.Word(q.switches, 0) + row.Word(q.switches, 1), row.Number(q.state) & stateBits}
+	if p.state == interruptible && row.Number(q.onCPU) != 0 {
+		p.state = 0 // It has yet to save its registers.
+	}
+	return row, p
+}
+
+// A taskView is the queries by which a stop reads tasks.
+type taskView struct {
+	pulse, sketch, sleep pulseQuery
+
+	ids, tracing, levels, inner, namespace, counts, signals, caps kernel.Column // Of a sketch.
+	shares, children, timerList, timers, quirks                   kernel.Column
+	stack, segments, masks, rseq                                  kernel.Column // Of a sleep.
+	childrenAt, timerListAt                                       uint64
+}
+
+// tasks is nil on a host that does not show them.
+var tasks = sync.OnceValue(func() *taskView {
+	v := &taskView{pulse: newPulseQuery(), sketch: newPulseQuery(), sleep: newPulseQuery()}
+	q := v.sketch
+	v.ids, v.tracing = q.Add("tgid", "real_parent.tgid"), q.Add("ptrace", "parent.pid")
+	v.levels = q.Add("thread_pid.level", "signal.pids.1.level", "signal.pids.2.level", "signal.pids.3.level")
+	v.inner = q.Add("thread_pid.numbers.1.nr", "signal.pids.1.numbers.1.nr", "signal.pids.2.numbers.1.nr", "signal.pids.3.numbers.1.nr")
+	v.namespace = q.Add("thread_pid.numbers.1.ns")
+	v.counts = q.Add("signal.nr_threads", "fs.umask", "seccomp.filter_count", "atomic_flags")
+	v.signals = q.Add("pending.signal", "signal.shared_pending.signal", "blocked")
+	v.caps = q.Add("real_cred.cap_inheritable", "real_cred.cap_permitted", "real_cred.cap_effective", "real_cred.cap_bset", "real_cred.cap_ambient")
+	v.shares, v.children = q.Add("mm", "files", "fs", "sighand"), q.Add("children.next")
+	v.timerList = q.Add("signal", "signal.posix_timers")
+	v.timers = q.Add("signal.real_timer.is_queued|signal.real_timer.state", "signal.it_real_incr", "signal.it")
+	v.quirks = q.Add("jobctl", "syscall_dispatch.on_dispatch", "vfork_done")
+	q = v.sleep
+	v.stack, v.masks = q.Add("stack", "thread.sp"), q.Add("blocked", "real_blocked", "saved_sigmask", "restore_sigmask")
+	v.segments = q.Add("thread.fsbase", "thread.gsbase", "thread.ds", "thread.es", "thread.fsindex", "thread.gsindex")
+	v.rseq = q.Add("rseq.usrptr|rseq", "rseq.len|rseq_len", "rseq.sig|rseq_sig")
+	for _, err := range []error{
+		v.pulse.Prepare(), v.sketch.Prepare(), v.sleep.Prepare(),
+		kernel.Offsets(map[string]*uint64{"task_struct.children": &v.childrenAt, "signal_struct.posix_timers": &v.timerListAt}),
+	} {
+		if err != nil {
+			slog.Warn("every thread is stopped for every cut, which lengthens pauses", "reason", err)
+			return nil
+		}
+	}
+	return v
+})
+
+// rows keep garbage out of pauses.
+var rows = sync.Pool{New: func() any { return new([512]byte) }}
+
+// sketchOf returns nil unless the thread is alive, one pid namespace below the host's, and can be read.
+// The address that it had, or 0, saves the search.
+func sketchOf(tid int, address uint64) *sketch {
+	v := tasks()
+	if v == nil {
+		return nil
+	}
+	room := rows.Get().(*[512]byte)
+	defer rows.Put(room)
+	var row kernel.Row
+	var p pulse
+	if address != 0 {
+		row, p = v.sketch.read(tid, address, room[:])
+	}
+	if p.address == 0 {
+		var r kernel.Reader
+		if address = r.FindTask(tid); r.Err == nil {
+			row, p = v.sketch.read(tid, address, room[:])
+		}
+	}
+	if p.address == 0 || row.Number(v.levels) != 1 {
+		return nil
+	}
+	k := &sketch{pulse: p, status: v.status(row), namespace: row.Number(v.namespace), childless: row.Number(v.children) == address+v.childrenAt}
+	if p.state&taskTraced != 0 {
+		k.status.State = 't'
+	}
+	for r := AddressSpace; r <= Handlers; r++ {
+		k.shares[r] = row.Word(v.shares, int(r-AddressSpace))
+	}
+	set := func(b byte) bool { return b != 0 }
+	first := row.Word(v.timerList, 1) // An empty list_head points at itself.
+	k.timers = first != 0 && first != row.Number(v.timerList)+v.timerListAt || slices.ContainsFunc(row.Bytes(v.timers), set)
+	const stopSignal, stopDequeued = 0xffff, 1 << 16 // These stay after a job has been continued.
+	k.quirky = row.Word(v.quirks, 0)&^(stopSignal|stopDequeued) != 0 || row.Word(v.quirks, 1) != 0 || row.Word(v.quirks, 2) != 0
+	return k
+}
+
+func (v *taskView) status(row kernel.Row) Status {
+	number := func(c kernel.Column, n int) int { return int(row.Word(c, n)) }
+	inner := func(n int) int { // A group or session that began outside has no number inside.
+		if row.Word(v.levels, n) == 0 {
+			return 0
+		}
+		return number(v.inner, n)
+	}
+	s := Status{
+		Tgid: number(v.ids, 0), PPid: number(v.ids, 1), NSTid: inner(0), NSTgid: inner(1), NSPgid: inner(2), NSSid: inner(3),
+		Threads: number(v.counts, 0), Umask: uint32(number(v.counts, 1)), SeccompFilters: number(v.counts, 2), NoNewPrivs: number(v.counts, 3)&1 != 0,
+		Pending: row.Word(v.signals, 0), SharedPending: row.Word(v.signals, 1), Blocked: row.Word(v.signals, 2),
+		CapInheritable: row.Word(v.caps, 0), CapPermitted: row.Word(v.caps, 1), CapEffective: row.Word(v.caps, 2),
+		CapBounding: row.Word(v.caps, 3), CapAmbient: row.Word(v.caps, 4), VoluntarySwitches: number(v.sketch.switches, 0),
+	}
+	if number(v.tracing, 0) != 0 {
+		s.TracerPid = number(v.tracing, 1)
+	}
+	return s
+}
+
+// lasts reports whether the thread tid has not run since it had this pulse.
+func (p pulse) lasts(tid int) bool {
+	room := rows.Get().(*[512]byte)
+	defer rows.Put(room)
+	_, now := tasks().pulse.read(tid, p.address, room[:])
+	return now == p
+}
+
+// children is like [Children].
+func (k *sketch) children(tid int) ([]int, error) {
+	if k != nil && k.childless {
+		return nil, nil
+	}
+	return Children(tid)
+}
+
+// Address returns that of the thread's task_struct, or 0 if the stop has not read it.
+func (t *Thread) Address() uint64 {
+	if t.sketch == nil {
+		return 0
+	}
+	return t.sketch.address
+}
+
+// HasTimers reports whether the process may have a timer of any kind.
+func (p *Process) HasTimers() bool { return p.Threads[0].sketch == nil || p.Threads[0].sketch.timers }
+
+// Shares reports whether two threads of a stopped group share a resource.
+func (t *Thread) Shares(r Resource, other *Thread) bool {
+	if t.sketch == nil || other.sketch == nil {
+		return Compare(r, t.Tid, other.Tid) == 0
+	}
+	return t.sketch.shares[r] == other.sketch.shares[r]
+}
+
+// Sharing maps each process that shares r with an earlier one in procs to the first such one.
+func Sharing(r Resource, procs []*Process) map[*Process]*Process {
+	first := map[*Process]*Process{}
+	if r <= Handlers && !slices.ContainsFunc(procs, func(p *Process) bool { return p.Threads[0].sketch == nil }) {
+		owners := make(map[uint64]*Process, len(procs))
+		for _, p := range procs {
+			if address := p.Threads[0].sketch.shares[r]; owners[address] == nil {
+				owners[address] = p
+			} else {
+				first[p] = owners[address]
+			}
+		}
+		return first
+	}
+	sorted := slices.Clone(procs)
+	slices.SortStableFunc(sorted, func(a, b *Process) int { return Compare(r, a.Pid, b.Pid) })
+	for i, head := 1, 0; i < len(sorted); i++ {
+		if Compare(r, sorted[head].Pid, sorted[i].Pid) == 0 {
+			first[sorted[i]] = sorted[head]
+		} else {
+			head = i
+		}
+	}
+	return first
+}

@@ -1,0 +1,260 @@
+package tracee
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/parallel"
+)
+
+// Stopping a thread wakes it twice, and most threads are asleep. So a stop may leave those alone. They
+// are members of the group, with the state that a stop would have found, and [Group.Check] fails if one
+// has run. One that is needed for a call is stopped then. See journal/sleeping-threads.md.
+
+// A Daring says which sleepers a stop leaves alone.
+type Daring int
+
+// The degrees of daring.
+const (
+	StopAll Daring = iota
+	// LeaveSheltered leaves those that only a thread of the tree can wake.
+	LeaveSheltered
+	// LeaveAll also leaves those that a packet or a timer's signal can, if they are many.
+	LeaveAll
+)
+
+const (
+	// leastSleep is how far off a sleeper's timeout must be.
+	leastSleep = 120 * time.Millisecond
+	// fewDoubtful is how many sleepers that may well wake are not worth the risk of another attempt.
+	fewDoubtful = 32
+	// sleepersShare is how many are worth another goroutine.
+	sleepersShare = 128
+)
+
+// ErrWoken says that a thread which a stop had left alone has run, or could have. It wraps [ErrBusy].
+var ErrWoken = fmt.Errorf("a sleeping thread woke: %w", ErrBusy)
+
+// A Roster keeps what one stop of a tree has seen of its threads for the next. The zero value is empty.
+type Roster struct{ threads map[int]*sighting }
+
+// A sighting is a thread as it was shortly before a stop.
+type sighting struct {
+	*sketch
+	sleep *Sleep // nil unless it was in one.
+	fresh bool   // That began since the stop before.
+}
+
+// address returns that of the thread's task_struct, or 0.
+func (r *Roster) address(tid int) uint64 {
+	if seen := r.threads[tid]; seen != nil {
+		return seen.address
+	}
+	return 0
+}
+
+// walk lists the processes and threads of a running tree, root first, with how many ancestors
+// each thread's process has. It may miss some and name some that have gone.
+func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
+	seen := make(map[int]*sighting, len(r.threads))
+	pids, depths = []int{root}, make(map[int]int, len(r.threads))
+	depths[root] = 0
+	for i := 0; i < len(pids); i++ {
+		pid := pids[i]
+		threads, leader := []int{pid}, sketchOf(pid, r.address(pid))
+		if leader == nil || leader.status.Threads > 1 {
+			threads = listThreads(pid)
+		}
+		for _, tid := range threads {
+			k := leader
+			if tid != pid {
+				k = sketchOf(tid, r.address(tid))
+			}
+			if k != nil {
+				seen[tid] = &sighting{sketch: k}
+				if old := r.threads[tid]; old != nil && old.pulse == k.pulse {
+					seen[tid].sleep = old.sleep
+				}
+			}
+			tids, depths[tid] = append(tids, tid), depths[pid]
+			children, _ := k.children(tid) // A thread that has gone has none.
+			for _, child := range children {
+				if _, listed := depths[child]; !listed {
+					pids, depths[child] = append(pids, child), depths[tid]+1
+				}
+			}
+		}
+	}
+	r.threads = seen
+	return pids, tids, depths
+}
+
+// describeSleeps finds out what the threads that have fallen asleep since the last stop wait for.
+func (r *Roster) describeSleeps(offset time.Duration) {
+	var tids []int
+	for tid, seen := range r.threads {
+		if seen.state == interruptible && seen.sleep == nil {
+			tids = append(tids, tid)
+		}
+	}
+	_ = parallel.Each(tids, sleepersShare, func(tid int) error {
+		seen := r.threads[tid]
+		seen.sleep = sleepOf(tid, seen.pulse, offset)
+		seen.fresh = seen.sleep != nil && !seen.sleep.tagged
+		return nil
+	})
+}
+
+// mayLeave reports whether the thread is in that sleep, and has nothing that only its tracer can read.
+func (k *sketch) mayLeave(tid int, s *Sleep) bool {
+	return k != nil && s != nil && k.pulse == s.pulse && !k.quirky && k.status.TracerPid == 0 && k.status.Pending == 0 &&
+		(tid != k.status.Tgid || !k.timers && k.status.SharedPending == 0)
+}
+
+func (k *sketch) exposed(s *Sleep) bool { return s.exposed || k.timers }
+
+// leaveSleepers makes members of the threads that can be left alone, and returns the others.
+func (s *stopper) leaveSleepers(tids []int) (others []int) {
+	var sure, doubtful []int
+	soon := Monotonic() + leastSleep
+	for _, tid := range tids {
+		switch seen := s.roster.threads[tid]; {
+		case seen != nil && seen.status.TracerPid != 0:
+			return tids // Its debugger must be stopped too.
+		case s.options.Daring == StopAll || tid == s.root || seen == nil || seen.namespace != s.roster.namespace(s.root) || !seen.mayLeave(tid, seen.sleep),
+			seen.sleep.deadline != 0 && seen.sleep.deadline < soon,
+			seen.exposed(seen.sleep) && s.options.Daring < LeaveAll,
+			s.options.Wanted != nil && s.options.Wanted(tid):
+			others = append(others, tid)
+		case seen.exposed(seen.sleep) || seen.fresh:
+			doubtful = append(doubtful, tid)
+		default:
+			sure = append(sure, tid)
+		}
+	}
+	if len(doubtful) <= fewDoubtful {
+		others, doubtful = append(others, doubtful...), nil
+	}
+	threads := make([]Thread, len(sure)+len(doubtful))
+	for i, tid := range slices.Concat(sure, doubtful) {
+		seen := s.roster.threads[tid]
+		threads[i] = Thread{Tid: tid, Sleep: seen.sleep, Regs: seen.sleep.stopped, Mask: seen.sleep.Mask, Rseq: seen.sleep.Rseq, state: asleep, sketch: seen.sketch}
+		s.threads[tid], s.sleepers = &threads[i], append(s.sleepers, &threads[i])
+	}
+	return others
+}
+
+func (r *Roster) namespace(tid int) uint64 {
+	if seen := r.threads[tid]; seen != nil {
+		return seen.namespace
+	}
+	return 0
+}
+
+// surveySleepers is like [stopper.survey]. It gives up those that must be stopped after all, and returns them.
+func (s *stopper) surveySleepers() (woken []int) {
+	_ = parallel.Each(s.sleepers, sleepersShare, func(t *Thread) error {
+		k := sketchOf(t.Tid, t.sketch.address)
+		children, err := k.children(t.Tid)
+		if err != nil || !k.mayLeave(t.Tid, t.Sleep) || k.timers && !t.sketch.timers {
+			t.state = ended
+			return nil
+		}
+		t.sketch, t.Status, t.Children = k, k.status, children
+		return nil
+	})
+	s.sleepers = slices.DeleteFunc(s.sleepers, func(t *Thread) bool {
+		if t.state == ended {
+			woken = append(woken, t.Tid)
+		}
+		return t.state == ended
+	})
+	return woken
+}
+
+// checkSleepers returns [ErrWoken] if one that has not been stopped has run.
+func (tr *tracer) checkSleepers() error {
+	if tr.group.woken.Load() {
+		return ErrWoken
+	}
+	return parallel.Each(tr.threads, 4*sleepersShare, func(t *Thread) error {
+		if t.state == asleep && !t.Sleep.pulse.lasts(t.Tid) {
+			return ErrWoken
+		}
+		return nil
+	})
+}
+
+// sheltered reports whether nothing outside the tree can wake any of its threads.
+func (g *Group) sheltered() bool {
+	return !slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return t.sketch.exposed(t.Sleep) })
+}
+
+// rouse stops those of the tracer's threads that are asleep. Their Sleep still describes them.
+func (tr *tracer) rouse(threads ...*Thread) error {
+	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool { return t.state != asleep })
+	g, soon := tr.group, Monotonic()+leastSleep/4
+	for _, t := range threads {
+		if !t.Sleep.pulse.lasts(t.Tid) {
+			return ErrWoken
+		}
+		// One that wakes by itself just now could be back in the same call, with the same counts, when it stops.
+		if t.sketch.exposed(t.Sleep) || t.Sleep.deadline != 0 && t.Sleep.deadline < soon {
+			g.woken.Store(true)
+		}
+	}
+	answers, failure := tr.askEach(threads, func(list []operation, t *Thread) []operation {
+		return append(list, t.order(unix.PTRACE_SEIZE, 0), t.order(unix.PTRACE_INTERRUPT, 0))
+	})
+	for i, t := range threads {
+		if answers[i][0].err == nil {
+			t.state = running
+		}
+	}
+	late := func(t *Thread) bool { return t.state == running }
+	for b := newBackoff(); slices.ContainsFunc(threads, late) && b.elapsed() < stragglerPatience; {
+		if err := tr.gather(); err != nil {
+			return err
+		}
+	}
+	naps := map[int]nap{}
+	for _, t := range threads {
+		k := sketchOf(t.Tid, t.sketch.address)
+		naps[t.Tid] = nap{ends: t.Sleep.deadline, switches: t.sketch.status.VoluntarySwitches}
+		if t.state != stopped || k == nil || k.address != t.sketch.address || !naps[t.Tid].lasted(k.status.VoluntarySwitches) || t.Regs.Rip != t.Sleep.stopped.Rip {
+			delete(naps, t.Tid)
+			failure = ErrWoken
+		} else {
+			t.switches = k.status.VoluntarySwitches
+		}
+	}
+	if failure != nil {
+		g.woken.Store(true)
+		failure = ErrWoken
+	}
+	return cmp.Or(tr.settle(slices.DeleteFunc(threads, func(t *Thread) bool { return t.state != stopped }), naps), failure)
+}
+
+// Stirred returns a function that reports, after the release, whether a [Thread.Waiting] thread may have run its program.
+func (t *Thread) Stirred() func() bool {
+	tid, call, address := t.Tid, t.Regs.Orig_rax, t.Address()
+	if t.state == asleep {
+		p := t.Sleep.pulse
+		return func() bool { return !p.lasts(tid) }
+	}
+	// Counters cannot tell, because the thread runs once to restart its call. But a call that returns takes its tag along.
+	return func() bool {
+		var r kernel.Reader
+		thread := r.Task(tid, address)
+		now := r.Registers(thread).Number("orig_ax")
+		return r.Err != nil || thread.Number("__state") == 0 || now != call || now>>32 == 0
+	}
+}
+
+// CanLeaveSleepers reports whether this host shows enough of its tasks for [Options.Daring] to have an effect.
+func CanLeaveSleepers() bool { return tasks() != nil }
