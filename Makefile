@@ -1,13 +1,15 @@
 # Actors need root on their host, and so do the demo and the tests.
 ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env env "PATH=$$PATH")
 export CGO_ENABLED := 0
+# With the same flags everywhere, the tests reuse what the build has compiled.
+export GOFLAGS += -trimpath
 
 PREFIX ?= /usr/local
 
 .PHONY: build install dist demo test test-long lint setup
 
 build:
-	go build -trimpath -o bin/stet ./cmd/stet
+	go build -o bin/stet ./cmd/stet
 
 install: build
 	$(ROOT) install -D bin/stet $(PREFIX)/bin/stet
@@ -21,9 +23,9 @@ setup:
 demo: setup build
 	$(ROOT) scripts/demo.sh
 
-# Most packages start processes of their own, so each gets about four cores.
-TEST := $(ROOT) go test -p $$(( ($$(nproc) + 3) / 4 )) -timeout 40m
-LONG := ./test/e2e ./test/check ./test/fidelity/... ./test/manual ./sdk ./internal/engine/memory ./internal/engine/fds/... ./internal/engine/sockets
+# Most packages start processes of their own, so each gets about four cores. Vetting is left to lint.
+TEST := $(ROOT) env "STET_BINARY=$(CURDIR)/bin/stet" go test -count 1 -vet=off -p $$(( ($$(nproc) + 3) / 4 )) -timeout 40m
+LONG := ./test/e2e ./test/check ./test/clustertest ./test/sim ./test/fidelity/... ./test/manual ./sdk ./internal/engine/memory ./internal/engine/fds/... ./internal/engine/sockets
 # Of the long suites, these tests of the main job are in the usual run.
 MAIN_JOB := '^Test(ADrainedHostCanLoseItsPowerAtOnce|ActorsOutliveTheirWorkerTheirStoreAndTheCluster)'
 
