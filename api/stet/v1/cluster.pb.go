@@ -1239,7 +1239,9 @@ type AnnounceRequest struct {
 	// For a gateway, the origins that browsers are given, with * for a port's label. Empty if it serves none.
 	Origins string `protobuf:"bytes,3,opt,name=origins,proto3" json:"origins,omitempty"`
 	// For a gateway, the addresses of the workers that it has tried in vain for some time.
-	Unreachable   []string `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []string `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// For a controller, the last count of writes to the index that a leader has told it, or 0.
+	IndexSerial   uint64 `protobuf:"varint,50,opt,name=index_serial,json=indexSerial,proto3" json:"index_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,10 +1304,19 @@ func (x *AnnounceRequest) GetUnreachable() []string {
 	return nil
 }
 
+func (x *AnnounceRequest) GetIndexSerial() uint64 {
+	if x != nil {
+		return x.IndexSerial
+	}
+	return 0
+}
+
 type AnnounceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The workers that some gateway cannot reach, which this one should try too.
-	Suspects      []string `protobuf:"bytes,1,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	Suspects []string `protobuf:"bytes,1,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// The count of writes to the index, or 0 while that may be from a backup.
+	IndexSerial   uint64 `protobuf:"varint,50,opt,name=index_serial,json=indexSerial,proto3" json:"index_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1356,13 @@ func (x *AnnounceResponse) GetSuspects() []string {
 		return x.Suspects
 	}
 	return nil
+}
+
+func (x *AnnounceResponse) GetIndexSerial() uint64 {
+	if x != nil {
+		return x.IndexSerial
+	}
+	return 0
 }
 
 type RejoinRequest struct {
@@ -2143,14 +2161,16 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x13AuthenticateRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\".\n" +
 	"\x14AuthenticateResponse\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\x8a\x01\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xad\x01\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aorigins\x18\x03 \x01(\tR\aorigins\x12 \n" +
-	"\vunreachable\x18\x04 \x03(\tR\vunreachable\".\n" +
+	"\vunreachable\x18\x04 \x03(\tR\vunreachable\x12!\n" +
+	"\findex_serial\x182 \x01(\x04R\vindexSerial\"Q\n" +
 	"\x10AnnounceResponse\x12\x1a\n" +
-	"\bsuspects\x18\x01 \x03(\tR\bsuspects\"*\n" +
+	"\bsuspects\x18\x01 \x03(\tR\bsuspects\x12!\n" +
+	"\findex_serial\x182 \x01(\x04R\vindexSerial\"*\n" +
 	"\rRejoinRequest\x12\x19\n" +
 	"\bpeer_url\x18\x01 \x01(\tR\apeerUrl\"*\n" +
 	"\x0eRejoinResponse\x12\x18\n" +

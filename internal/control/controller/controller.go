@@ -72,6 +72,8 @@ type server struct {
 	workerClients  sync.Map    // From an address to its WorkerServiceClient.
 	undialled      chan string // The addresses of workers that a dial has just failed for.
 	leader         atomic.Pointer[leader]
+	// vouched is the last count of writes to the index that this process has heard of.
+	vouched atomic.Uint64
 	// term is set while this controller leads.
 	term atomic.Pointer[term]
 }

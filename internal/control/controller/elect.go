@@ -165,7 +165,10 @@ func (s *server) announce(ctx context.Context) error {
 		l := s.leader.Load()
 		call, cancel := context.WithTimeout(ctx, time.Second)
 		if l.address != "" {
-			_, _ = l.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: s.Advertise})) // Silence is the report.
+			res, err := l.control.Announce(call, connect.NewRequest(&v1.AnnounceRequest{Address: s.Advertise, IndexSerial: s.vouched.Load()}))
+			if err == nil && res.Msg.IndexSerial != 0 { // Otherwise silence is the report.
+				s.vouched.Store(res.Msg.IndexSerial)
+			}
 		}
 		select {
 		case <-call.Done():

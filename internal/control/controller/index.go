@@ -25,6 +25,7 @@ const (
 	leaseKeys  = indexPrefix + "leases/"
 	memberKeys = indexPrefix + "members/"
 	haltedKey  = indexPrefix + "halted"
+	serialKey  = indexPrefix + "serial"
 	// completeKey says that every head in the store has its record.
 	completeKey = indexPrefix + "complete"
 )
@@ -50,6 +51,7 @@ type index struct {
 	placement.Index
 	members  []member
 	complete bool
+	serial   uint64
 }
 
 func (s *server) loadIndex(ctx context.Context) (*index, error) {
@@ -115,6 +117,8 @@ func (x *index) add(key string, value []byte) error {
 		return appendJSON(&x.members, value)
 	case key == haltedKey:
 		return json.Unmarshal(value, &x.Halted)
+	case key == serialKey:
+		return json.Unmarshal(value, &x.serial)
 	case key == completeKey:
 		return json.Unmarshal(value, &x.complete)
 	}

@@ -32,6 +32,9 @@ type nodeService struct{ *term }
 // Announce implements the API.
 func (svc nodeService) Announce(ctx context.Context, req *connect.Request[v1.AnnounceRequest]) (*connect.Response[v1.AnnounceResponse], error) {
 	m := member{Name: callerOf(ctx).node, Role: callerOf(ctx).role, Address: req.Msg.Address, Peer: req.Msg.PeerAddress, Origins: req.Msg.Origins}
+	if m.Role == pki.Controller && req.Msg.IndexSerial != 0 {
+		svc.serial.witness(req.Msg.IndexSerial)
+	}
 	res := &v1.AnnounceResponse{}
 	svc.do(func(time.Duration) {
 		if old := svc.members[m.Name]; old == nil || old.member != m {
@@ -42,7 +45,9 @@ func (svc nodeService) Announce(ctx context.Context, req *connect.Request[v1.Ann
 			res.Suspects = svc.compareGatewaysLocked()
 		}
 	})
-	return connect.NewResponse(res), svc.sync(ctx)
+	err := svc.sync(ctx)
+	res.IndexSerial = svc.serial.vouch()
+	return connect.NewResponse(res), err
 }
 
 // compareGatewaysLocked tells the scheduler of the workers that no gateway reaches, and returns those that some do not.

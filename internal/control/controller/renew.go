@@ -130,6 +130,9 @@ func (svc leaseService) Renew(ctx context.Context, req *connect.Request[v1.Renew
 	if err := mayRenew(ctx, req.Msg); err != nil {
 		return nil, err
 	}
+	if err := await(ctx, svc.serial.trusted); err != nil {
+		return nil, err
+	}
 	for r := renewalOf(req.Msg); ; {
 		if res := svc.grant(r); res != nil {
 			return connect.NewResponse(res), svc.sync(ctx)
@@ -142,6 +145,9 @@ func (svc leaseService) Renew(ctx context.Context, req *connect.Request[v1.Renew
 
 // RenewAll implements the API.
 func (svc leaseService) RenewAll(ctx context.Context, req *connect.Request[v1.RenewAllRequest]) (*connect.Response[v1.RenewAllResponse], error) {
+	if err := await(ctx, svc.serial.trusted); err != nil {
+		return nil, err
+	}
 	answers := map[uint32]*v1.RenewResponse{}
 	for i, m := range req.Msg.Renewals {
 		if res := svc.grant(renewalOf(m)); res != nil {

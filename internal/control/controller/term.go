@@ -24,6 +24,7 @@ type term struct {
 	// queued tells the writer that next is not empty.
 	queued   chan struct{}
 	timer    *time.Timer
+	serial   *indexSerial
 	requests requests
 	checks   *checker
 	quotas   *quotaService
@@ -64,7 +65,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		warm: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
-		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, epochs: epochLog{},
+		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, epochs: epochLog{}, serial: newIndexSerial(x),
 	}
 	t.quotas, t.lifetimes.start = &quotaService{term: t}, t.start
 	for _, r := range x.Actors {
@@ -78,11 +79,19 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	go t.loadRequests()
 	go t.keepTime()
 	go t.tellFollowers()
-	if x.complete {
-		close(t.indexed)
-	} else {
-		go t.rebuild()
+	if vouched := s.vouched.Load(); vouched != 0 {
+		t.serial.witness(vouched)
 	}
+	go t.serial.mirror(ctx, s.store)
+	go func() {
+		switch {
+		case await(ctx, t.serial.trusted) != nil:
+		case x.complete:
+			close(t.indexed)
+		default:
+			t.rebuild()
+		}
+	}()
 	slog.Info("leading", "actors", len(x.Actors), "workers", len(x.Nodes))
 	s.term.Store(t)
 	defer s.term.Store(nil)
@@ -191,6 +200,8 @@ func (t *term) write() error {
 	for {
 		select {
 		case <-t.queued:
+		case <-t.serial.outdated:
+			return t.emptyIndex()
 		case <-t.ctx.Done():
 			return context.Cause(t.ctx)
 		}
@@ -199,12 +210,17 @@ func (t *term) write() error {
 		t.next = batch{}
 		t.mu.Unlock()
 		if len(b.entries) > 0 || b.synced != nil {
-			if err := t.commit(t.ctx, t.revision, b.entries); err != nil {
+			err := t.serial.count(b.entries, func(entries []entry) error { return t.commit(t.ctx, t.revision, entries) })
+			if err != nil {
 				return err
 			}
 		}
 		for _, command := range b.commands {
-			go command()
+			go func() {
+				if await(t.ctx, t.serial.trusted) == nil {
+					command()
+				}
+			}()
 		}
 		if b.synced != nil {
 			close(b.synced)

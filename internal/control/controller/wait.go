@@ -26,7 +26,7 @@ func (t *term) informed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	if await(ctx, t.indexed) != nil {
-		return rpc.Errorf(connect.CodeUnavailable, "the controllers are still listing the actors in the store: check that it is up")
+		return rpc.Errorf(connect.CodeUnavailable, "the controllers are still comparing their index with the store: check that it is up")
 	}
 	return nil
 }

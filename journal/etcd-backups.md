@@ -1,0 +1,17 @@
+# An etcd that comes back from a backup
+
+The manual said "never restore etcd". An old index lists leases that have been closed, which a leader grants before it has read their records, and for as long as the store is away.
+Reading the code showed more: it hides the actors that were made and suspended since, repeats a rollback that was under way, and removes an actor that was being created.
+
+| Option | Verdict |
+|---|---|
+| Read each lease's record before its first grant | Reasoned only. An election during an outage of the store would freeze every actor, and the actors' records stay wrong. |
+| Drop the index whenever all controllers have restarted | Reasoned only. `down` and `up` need it. |
+| Compare etcd's revision, or the inode of its directory | Reasoned only. A restore can raise the first, and a snapshot of the disk keeps the second. |
+| **Count the writes, and keep the count outside etcd** | Kept. |
+
+The store gets the count just after each write, at most five times a second, and never holds one up. Every running controller remembers it too, so an election needs no store.
+A leader grants, commands and answers about actors only once one of them has vouched for its index. One that is behind is emptied, which is a path that already existed.
+
+The price: after all controllers have restarted, they are away until the store answers. A backup passes for new only if all that it lacks was written during an outage of the store, when no lease can be closed and no head changed,
+or in the last 200 ms before all controllers stopped.
