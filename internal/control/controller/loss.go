@@ -29,7 +29,7 @@ type baseline struct {
 }
 
 func (b baseline) covers(l snapshot.Loss) bool {
-	return l.Epoch >= b.epoch && (b.last == 0 || l.Epoch <= b.last) && !(b.faults && l.Requested())
+	return l.Epoch >= b.epoch && (b.last == 0 || l.Epoch <= b.last) && (!b.faults || !l.Requested())
 }
 
 // baseline returns that of the call's first attempt, which must put it in its mark.
@@ -73,7 +73,7 @@ func (t *term) baselineOf(ctx context.Context, id string, faults bool) (baseline
 	case v.Epoch == 0:
 		b.epoch = h.Epoch
 	}
-	missed, err := t.firstLoss(ctx, h, func(l snapshot.Loss) bool { return l.Epoch < b.epoch && !(faults && l.Requested()) })
+	missed, err := t.firstLoss(ctx, h, func(l snapshot.Loss) bool { return l.Epoch < b.epoch && (!faults || !l.Requested()) })
 	if missed != nil {
 		b.epoch = missed.Epoch
 	}
