@@ -28,5 +28,4 @@ The neighbour then counted to 355 in 45 s and lost nothing.
 - The status never showed at first. ext4 also keeps 0.5% for the host's root, so writes failed while the worker thought that 5 MiB were left.
 - Withholding at all times made `df` show less than `--disk` on a host with 29 GiB free. It now starts only when the actors could fill the disk before the next look.
 - One `fallocate` can owe far more than the disk has, and would stop every neighbour. A volume that is local now owes at most its actor's memory limit.
-
-The output of an actor's commands is not counted against it: up to 22 MiB each.
+- Commands' output was not counted. 250 of them filled a worker of 4 GiB, and the neighbours were left without room. Each beyond the fourth now reserves its 22 MiB, or is refused.

@@ -37,6 +37,14 @@ func TestOnlyTheLargestActorFeelsAFullWorkerDisk(t *testing.T) {
 		t.Errorf("the small actor has the error %q", problem)
 	}
 
+	// The output of commands lies on that disk too.
+	for range 4 {
+		c.Run("exec", "-d", "large", "--", "sleep", "600")
+	}
+	if _, err := c.Try("exec", "-d", "large", "--", "yes"); err == nil || !strings.Contains(err.Error(), "too full") {
+		t.Errorf("a fifth command gave %v", err)
+	}
+
 	// A worker with room gives it the rest of its disk.
 	c.Run("move", "large")
 	c.Run("exec", "large", "--", "sh", "-c", "head -c 32M /dev/zero >more")

@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,8 @@ func (h *Host) limitVolumes() (spare int64) {
 		if !in.volume.Fetching() { // No more can be dirty. The rest was only asked for, with fallocate.
 			volumes[i].Owed = min(volumes[i].Owed, in.record.Spec.Memory)
 		}
+		held, owed := in.commands.Disk()
+		volumes[i].Held, volumes[i].Owed = volumes[i].Held+held, volumes[i].Owed+owed
 	}
 	d := room.Of(h.config.Dir)
 	more, spare := d.Share(volumes)
@@ -78,12 +81,20 @@ func (h *Host) limitVolumes() (spare int64) {
 	h.disk.spare.Store(spare)
 	for i, in := range instances {
 		in.updateStatus(func(s *Status) { s.Disk = volumes[i].Held + volumes[i].Owed })
+		in.diskLeft.Store(&more[i])
 		in.limitVolume(usages[i], more[i])
 	}
 	if spare < d.Floor() {
 		h.dropCaches()
 	}
 	return spare
+}
+
+func (in *parts) diskRoom() int64 {
+	if left := in.diskLeft.Load(); left != nil {
+		return *left
+	}
+	return math.MaxInt64
 }
 
 // limitVolume lets the actor's files grow by more bytes.

@@ -59,7 +59,7 @@ func (in *parts) complete(s command.Spec) (engine.Command, error) {
 func (in *parts) Commands() *command.Set { return in.commands }
 
 func (in *parts) openCommands() error {
-	in.commands = command.NewSet(in.ctx, command.Config{Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel})
+	in.commands = command.NewSet(in.ctx, command.Config{Dir: in.path(commandsDir), Epoch: in.record.Epoch, Spawn: in.spawn, Fail: in.cancel, Room: in.diskRoom})
 	return os.MkdirAll(in.path(commandsDir), 0o700)
 }
 

@@ -65,6 +65,8 @@ type parts struct {
 	loading sync.WaitGroup
 	// short says that it has run out of room because the worker has.
 	short atomic.Bool
+	// diskLeft is how much more it may take of the worker's disk, or nil before the first look.
+	diskLeft atomic.Pointer[int64]
 
 	mu     sync.Mutex // guards status
 	status Status

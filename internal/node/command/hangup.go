@@ -56,7 +56,7 @@ func (c *Command) hangUpWhenAbandoned() {
 func (s *Set) makeRoomLocked() error {
 	running := slices.DeleteFunc(s.List(), func(c *Command) bool { _, exit := c.Status(); return exit != nil })
 	if len(running) < maxRunning {
-		return nil
+		return s.checkRoom(len(running))
 	}
 	oldest := slices.MaxFunc(running, func(a, b *Command) int { return int(a.unreadFor() - b.unreadFor()) })
 	if oldest.unreadFor() == 0 {

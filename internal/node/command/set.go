@@ -53,6 +53,8 @@ type Config struct {
 	Spawn func(context.Context, Spec) (Process, error)
 	// Fail is called if output cannot be kept. It must bar further commits, and not block.
 	Fail func(error)
+	// Room, if not nil, returns how much more the actor may take of its worker's disk.
+	Room func() int64
 }
 
 // A Set is the commands of one instance. Goroutines may share it.

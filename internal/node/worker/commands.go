@@ -57,6 +57,9 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool) (*r
 	if errors.Is(err, command.ErrTaken) {
 		return nil, nil, rpc.Errorf(connect.CodeAlreadyExists, "%w; free the name with stet command rm, or choose another", err)
 	}
+	if errors.Is(err, command.ErrNoRoom) {
+		return nil, nil, rpc.Errorf(connect.CodeResourceExhausted, "%w: end some, remove files, or move the actor", err)
+	}
 	if errors.Is(err, unix.EAGAIN) {
 		err = fmt.Errorf("%w: the actor may have reached its limit of %d processes and threads", err, spec.MaxTasks)
 	}
