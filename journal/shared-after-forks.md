@@ -41,7 +41,7 @@ Thirteen processes of three generations had 109 MiB; the test allows their resto
 - Forks that are rebuilt in another order than they were made, as those of several threads, or orphans: a version may be loaded once more.
 - Pages that were moved between two forks, if their old place was then written before the second: the first fork gets its own copy of what was moved. Its mapping would need pages of two plots,
   and the kernel joins no mappings that a process has inherited apart, so `mremap` over it would fail. Repeating the move between the forks would work, but needs the history that a cut lacks.
-- Pages under `MADV_FREE` come back as ordinary ones, which the kernel cannot take.
+- A few pages under `MADV_FREE`: see below.
 - A fork's pages are still staged and stored in full.
 
 A rebuild also gets 64 MiB, and 1 MiB for each process, over the actor's limit until it ends.
@@ -50,4 +50,6 @@ A rebuild also gets 64 MiB, and 1 MiB for each process, over the actor's limit u
 
 - The kernel makes a file a process's executable only if it has an execute bit. One is lent for that moment, which moves the file's `ctime`.
 - An accounted mapping that is larger than the host's memory can be joined from smaller ones, but not asked for. It is mapped a GiB at a time.
+- Pages under `MADV_FREE` come back as ordinary ones, which the kernel cannot take at the limit. Refusing the advice would break programs that do not expect that, and no scan of page tables shows it. But the
+  cgroup's statistics, which each cut reads anyway, give their sum, and `/proc/kpageflags` tells which they are. From 16 MiB and a sixteenth of the memory, a cut first has the kernel drop them. That took 50 ms for 79 of 102 MiB, outside the pause.
 - `mlock` gives a process its own copy of each page. A mapping with shared pages is locked on fault only.

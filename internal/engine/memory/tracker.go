@@ -65,6 +65,7 @@ type Tracker struct {
 	// seen is from the last Ahead, and recopied is what pauses have copied since.
 	seen     cgroup.Resident
 	recopied int64
+	freed    dropper
 
 	attempts
 }

@@ -524,6 +524,18 @@ STORY(larger_than_the_host) {
 	CHECK(p[size - 1] == 1 && has_flag(p, "ac") && has_flag(p + size - 1, "ac"));
 }
 
+// The kernel could take such pages at the actor's limit, but not their restored copies.
+STORY(freed_pages_take_no_room) {
+	char *p = filled(96 * MIB, 1);
+	ask("cut");
+	long before = status_kib("RssAnon:");
+	CHECK(madvise(p + 8 * MIB, 80 * MIB, MADV_FREE) == 0);
+	memset(p + 40 * MIB, 2, 4 * MIB);
+	ask("move");
+	CHECK(status_kib("RssAnon:") < before - (60 << 10));
+	CHECK(all(p, 8 * MIB, 1) && all(p + 40 * MIB, 4 * MIB, 2) && all(p + 88 * MIB, 8 * MIB, 1));
+}
+
 STORY(forbidden_files) {
 	char name[64] = "";
 	struct stat st;
