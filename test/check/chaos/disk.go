@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -64,13 +65,7 @@ func (c *Cluster) erase(node string) error {
 
 // flip inverts one bit in each of up to n files below dir.
 func flip(random *rand.Rand, dir string, n int) error {
-	var files []string
-	_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error { // Files come and go meanwhile.
-		if err == nil && e.Type().IsRegular() {
-			files = append(files, path)
-		}
-		return nil
-	})
+	files := filesBelow(dir)
 	if len(files) == 0 {
 		return fmt.Errorf("%s has no files to damage", dir)
 	}
@@ -80,6 +75,35 @@ func flip(random *rand.Rand, dir string, n int) error {
 		}
 	}
 	return nil
+}
+
+// spoil flips a bit in each file below dir, or cuts it short, or removes it.
+func spoil(random *rand.Rand, dir string) error {
+	for _, path := range filesBelow(dir) {
+		var err error
+		switch random.IntN(4) {
+		case 0:
+			err = os.Remove(path)
+		case 1:
+			err = os.Truncate(path, random.Int64N(4096))
+		default:
+			err = flipIn(random, path)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
+			return err
+		}
+	}
+	return nil
+}
+
+func filesBelow(dir string) (files []string) {
+	_ = filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error { // Files come and go meanwhile.
+		if err == nil && e.Type().IsRegular() {
+			files = append(files, path)
+		}
+		return nil
+	})
+	return files
 }
 
 func flipIn(random *rand.Rand, path string) error {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"path/filepath"
 	"time"
 
 	"github.com/stet-run/stet/test/check/history"
@@ -50,4 +51,18 @@ func outageInLongRestore(s *scene) {
 	longRestore(s)
 	s.fail(s.pick("kill", "pause", "isolate"), s.nodes(onStores)[s.IntN(2):]...)
 	s.wait(5, 14)
+}
+
+// spoiltCopies damages what the other workers have fetched ahead, and then kills the worker whose actors they are to take.
+func spoiltCopies(s *scene) {
+	_, node := s.victim()
+	s.wait(2, 4)
+	for _, other := range s.nodes(onWorkers) {
+		if other != node {
+			damage := func() error { return spoil(s.Rand, filepath.Join(s.c.disk(other), "warm")) }
+			s.inflict(history.Fault{Kind: history.Spoil, Node: other}, damage, func() error { return nil })
+		}
+	}
+	s.fail("kill", node)
+	s.replaced(node)
 }

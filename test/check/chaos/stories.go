@@ -22,6 +22,7 @@ var stories = []story{
 	{"death-after-drain", onWorkers, 3, func(s *scene) { _, node := s.victim(); deathAfterDrain(s, node, record.Patience) }},
 	{"drain-of-streams", onWorkers, 2, func(s *scene) { deathAfterDrain(s, s.host(history.Streaming), record.Patience) }},
 	{"hasty-drain", onWorkers, 1, func(s *scene) { deathAfterDrain(s, s.host(history.Streaming), 1500*time.Millisecond) }},
+	{"spoilt-copies", onWorkers, 3, spoiltCopies},
 	{"forced-drain", onWorkers, 2, forcedDrain},
 	{"fault-in-long-restore", onWorkers, 4, faultInLongRestore},
 	{"forwarder-fails", onWorkers, 3, forwarderFails},

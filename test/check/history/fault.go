@@ -19,6 +19,8 @@ const (
 	Restart = "restart"
 	// Tracer kills the process that holds threads in a pause.
 	Tracer = "tracer"
+	// Spoil damages the copies that a worker keeps of stored data.
+	Spoil = "spoil"
 	// Neighbour runs an actor that takes all it can get.
 	Neighbour = "neighbour"
 )

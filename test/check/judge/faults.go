@@ -24,10 +24,10 @@ const (
 	egress     = history.Egress
 )
 
-// withoutClocks leaves out the jumps of clocks. No promise rests on a clock, so they excuse nothing.
-func withoutClocks(h *history.History) *history.History {
+// withoutHarmless leaves out the faults that excuse nothing: no promise rests on a clock, or on a worker's copy of stored data.
+func withoutHarmless(h *history.History) *history.History {
 	rest := *h
-	rest.Faults = slices.DeleteFunc(slices.Clone(h.Faults), func(f history.Fault) bool { return f.Kind == history.Clock })
+	rest.Faults = slices.DeleteFunc(slices.Clone(h.Faults), func(f history.Fault) bool { return f.Kind == history.Clock || f.Kind == history.Spoil })
 	return &rest
 }
 

@@ -130,7 +130,7 @@ type life struct {
 
 // Judge returns the verdict on a history.
 func Judge(h *history.History, limits Limits) *Verdict {
-	h = withoutClocks(h)
+	h = withoutHarmless(h)
 	t := &trial{Verdict: &Verdict{Checked: map[Promise]int{}}, h: h, limits: limits, storms: stormsOf(h)}
 	for _, name := range slices.Sorted(maps.Keys(h.Actors)) {
 		s := &subject{trial: t, Actor: h.Actors[name], name: name, lives: livesOf(h.Actors[name])}
