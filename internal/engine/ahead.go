@@ -18,11 +18,14 @@ func (c *cutter) prepare(ctx context.Context) (err error) {
 	if err := c.meetNewcomers(ctx); err != nil {
 		return err
 	}
-	if c.Before != nil {
-		// It may be slow, so copy what there is first, and then what it left behind.
-		if err := errors.Join(c.copyAhead(ctx, b, false), c.Before(ctx)); err != nil {
-			return err
-		}
+	if c.Before != nil && c.Hold { // An actor that is leaving may be out of reach from then on.
+		err = c.copyAhead(ctx, b, false)
+	}
+	if c.Before != nil && err == nil {
+		err = c.Before(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	b.Set(c.memory.Level()) // So that few processes start after those that are armed now.
 	return c.copyAhead(ctx, b, true)

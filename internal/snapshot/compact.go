@@ -23,8 +23,8 @@ const (
 	// Each pack costs a restore one request, so only maxSmall may have under smallPack live bytes.
 	smallPack = 256 << 10
 	maxSmall  = 48
-	// One compaction moves about maxMove stored bytes, and holds moveBatch bytes of pages at once.
-	maxMove, moveBatch = 32 << 20, 16 << 20
+	// One compaction moves about maxMove stored bytes, holds moveBatch bytes of pages at once, and fetches them moveWidth requests at a time.
+	maxMove, moveBatch, moveWidth = 32 << 20, 8 << 20, 4
 )
 
 // A compaction is a second copy of the live pages of some packs. The next generation reads those in their place.
@@ -170,7 +170,7 @@ func (p *packer) move(x index) (index, error) {
 		for len(s) > 0 {
 			n := s.prefix(moveBatch)
 			pages := &pageMap{pages: map[uint64][]byte{}}
-			if err := (space{p.repo, s[:n]}).Load(p.ctx, page.All(), pages.put); err != nil {
+			if err := (space{p.repo, s[:n]}).Load(page.WithWidth(p.ctx, moveWidth), page.All(), pages.put); err != nil {
 				return nil, err
 			}
 			var work errgroup.Group

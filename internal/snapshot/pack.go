@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A pack is full at packBytes or, on a narrow link, less, which leaves room for a last frame in a store's buffer of 8 MiB.
-	packBytes       = 8<<20 - frameBytes
-	parallelUploads = 4
+	// A pack is full at packBytes or, on a narrow link, less. With its last frame it has at most 4 MiB.
+	packBytes       = 4<<20 - frameBytes
+	parallelUploads = 8
 	parallelFrames  = 8
 )
 
@@ -74,8 +74,8 @@ func (p *packer) addRecord(v any) (Ref, error) {
 	return p.add(stored), nil
 }
 
-// flushLocked starts the open pack's upload. It blocks while too many
-// are under way, so that packs do not pile up in memory.
+// flushLocked starts the open pack's upload. It returns when the link has room for that,
+// so one cut can fill the link, and many do not pile up packs in memory.
 func (p *packer) flushLocked() {
 	key, data, buffer := p.key, p.open, p.buffer
 	if key == "" {
@@ -83,10 +83,14 @@ func (p *packer) flushLocked() {
 	}
 	p.key = ""
 	p.size = min(packBytes, p.repo.uploads.PackSize())
+	sending := make(chan struct{})
+	begin := sync.OnceFunc(func() { close(sending) })
 	p.uploads.Go(func() error {
+		defer begin()
 		defer packBuffers.Put(buffer)
-		return p.repo.put(p.ctx, key, data)
+		return p.repo.putAnd(p.ctx, key, data, begin)
 	})
+	<-sending
 }
 
 // takeOnly returns the open pack, not to be uploaded, if it is the only one and smaller than limit.

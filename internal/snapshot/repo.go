@@ -195,7 +195,13 @@ func insist(ctx context.Context, stalled func(error), step func() error) error {
 
 // put uploads an immutable object.
 func (r *Repo) put(ctx context.Context, key string, data []byte) error {
+	return r.putAnd(ctx, key, data, func() {})
+}
+
+// putAnd is put, and calls sending at each attempt that has its turn on the link.
+func (r *Repo) putAnd(ctx context.Context, key string, data []byte, sending func()) error {
 	return blob.RetryOn(ctx, r.uploads, len(data), func(ctx context.Context) error {
+		sending()
 		_, err := r.store.Put(ctx, key, data, blob.Condition{})
 		return err
 	})

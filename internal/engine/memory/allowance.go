@@ -6,17 +6,20 @@ import (
 )
 
 // A cut may take one allowance of extra memory, for its stage and its twin together: a fifth of
-// what the actor has. Rounds that have to spill anyway get a third of that, which is all that a
-// typical actor ever uses. The last rounds get another third, and the pause gets the rest.
-const allowanceShare = 5
+// what the actor has. The last rounds get two thirds of that, and the pause gets the rest.
+// Rounds that have to spill anyway get only leastStage, and so do all but the very last while the disk keeps up.
+const allowanceShare, leastStage = 5, stage.DefaultAllowance / 3
 
 // allow sizes the allowance for the cut that begins.
 func (t *Tracker) allow(has cgroup.Resident) {
 	t.due = max(stage.DefaultAllowance, (has.Private+has.Shared)/allowanceShare)
-	if t.allowance = t.due; t.overdrawn {
+	t.allowance = t.due
+	usual := int64(leastStage)
+	if t.overdrawn {
 		t.allowance *= 3 * allowanceShare
+		usual = t.allowance / 3
 	}
-	t.stage.SetLimits(t.allowance/3, t.allowance)
+	t.stage.SetLimits(usual, t.allowance)
 }
 
 // overdraw lets this cut keep all its pages in memory, as far as the node's budget goes, and reports whether that is news.
@@ -38,8 +41,12 @@ func (t *Tracker) weigh(bytes, unforkable uint64) backlog {
 	}
 	room = min(room, t.due)
 	third := t.allowance / 3
+	inMemory := max(third/2, leastStage)
+	if t.diskBound || t.overdrawn {
+		inMemory = third
+	}
 	b := backlog{
-		bytes: bytes, cheap: int64(bytes) <= third,
+		bytes: bytes, cheap: int64(bytes) <= inMemory,
 		slight: bytes <= slight, long: copyTime(unforkable, room) > shortPause,
 	}
 	if b.cheap {

@@ -120,17 +120,14 @@ func (in *saver) report(result saved) {
 	}
 }
 
-// shrink is by how much most data is smaller once stored.
-const shrink = 2
-
 // exceeds guesses whether a checkpoint would upload so many bytes. It stops nothing.
 func (in *saver) exceeds(limit uint64) bool {
 	memory := in.tree.Dirty()
-	if memory/shrink >= limit {
+	if memory/sched.Shrink >= limit {
 		return true
 	}
 	files, _ := in.volume.Dirty(in.ctx) // A volume that has failed ends the instance.
-	return (memory+files)/shrink >= limit
+	return (memory+files)/sched.Shrink >= limit
 }
 
 // sizeOf returns about what uploading changes will take.
@@ -138,5 +135,5 @@ func sizeOf(changes []page.Change) (size uint64) {
 	for _, c := range changes {
 		size += c.Written.Len()
 	}
-	return size / shrink
+	return size / sched.Shrink
 }

@@ -128,6 +128,10 @@ func (a *Actor) backlog(now time.Time) uint64 {
 	return a.size - min(a.sent, a.size)
 }
 
+// end returns when its cut would end on a modest link of its own. Large cuts are sent in that order, so
+// a smaller one overtakes a larger, but not for ever.
+func (a *Actor) end() time.Time { return a.began.Add(streamTime(a.size)) }
+
 // computing reports whether its cut is using a processor.
 func (a *Actor) computing(now time.Time) bool {
 	return (a.phase == admitted || a.phase == cutting) && now.Sub(a.began) < longCut

@@ -9,19 +9,19 @@ import "time"
 
 // These are all the constants that decide how a worker spends its bandwidth.
 const (
-	// aim is the greatest age of an actor's last commit, where the scheduler chooses.
+	// aim is the greatest age of an actor's last commit, where the scheduler chooses. It is also the first wait after a failure.
 	aim = 700 * time.Millisecond
 	// The cadence stretches so that cuts take at most one in processorShare of the node's
 	// processors, and pauses and waits for the store at most these shares of an actor's time.
 	processorShare, pauseShare, storeShare = 4, 33, 3
 	// longCut is when a cut stops counting as a user of a processor. It may be waiting for a disk.
 	longCut = 250 * time.Millisecond
-	// firstRetry is the wait after a failed checkpoint. It doubles, up to the actor's interval.
-	firstRetry = 500 * time.Millisecond
 	// patience is the longest that a job gives way to restores, or to a large cut that sends nothing yet.
 	patience = 5 * time.Second
 	// Of the byte budget, as a time, a node saves up mostSaved and an actor owes mostOwed. One part in repayShare repays debts.
 	mostSaved, mostOwed, repayShare = 5 * time.Second, 15 * time.Second, 32
+	// Shrink is by how much pages are expected to be smaller once stored.
+	Shrink = 2
 	// tick is how often a job that is due but not admitted is looked at again.
 	tick = 20 * time.Millisecond
 
@@ -40,3 +40,7 @@ const (
 
 // smooth moves a running average towards a sample.
 func smooth(average, sample time.Duration) time.Duration { return average + (sample-average)/8 }
+
+func streamTime(bytes uint64) time.Duration {
+	return time.Duration(float64(bytes) / streamRate * float64(time.Second))
+}

@@ -82,12 +82,12 @@ func (p *Plan) Captured(now time.Time, a *Actor, size uint64) {
 	a.phase, a.size, a.effort = uploading, size, smooth(a.effort, min(now.Sub(a.began), longCut))
 }
 
-// Send counts bytes that a cut is about to upload, and ranks them.
-func (p *Plan) Send(a *Actor, bytes int) Rank {
+// Send counts bytes that a cut is about to upload, and places them.
+func (p *Plan) Send(a *Actor, bytes int) Place {
 	if a.sent += uint64(bytes); max(a.sent, a.size) <= small {
-		return Small
+		return Place{Rank: Small}
 	}
-	return Large
+	return Place{Large, a.end()}
 }
 
 // End says how a cut ended.
@@ -101,6 +101,9 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 		}
 		p.budget.charge(&a.account, cost)
 		a.need, a.size, a.first, a.resting = cost, o.Stored, false, false
+		if o.Grown > small { // It is still filling its state, which is not saved until one more cut.
+			a.need = 0
+		}
 		a.pause, a.latency = smooth(a.pause, min(o.Pause, longCut)), smooth(a.latency, now.Sub(a.began))
 		if o.Stored <= small {
 			a.storing = smooth(a.storing, min(now.Sub(a.captured), a.Interval/storeShare))
@@ -110,7 +113,7 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 		a.need, a.size, a.resting = 0, 0, true
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
 	case o.Failed:
-		a.backoff = min(max(2*a.backoff, firstRetry), max(a.Interval, firstRetry))
+		a.backoff = min(max(2*a.backoff, aim), max(a.Interval, aim))
 		a.retry = now.Add(a.backoff)
 	}
 	a.phase, a.paid, a.hurried = waiting, 0, false
@@ -204,9 +207,10 @@ func (p *Plan) nextFor(kind Kind) (next *Actor) {
 
 // room is what a node has left for further cuts.
 type room struct {
-	link      Uplink
-	cutters   int
-	backlog   uint64
+	link    Uplink
+	cutters int
+	// sending has the actors whose large cuts have bytes to send.
+	sending   []*Actor
 	restoring bool
 }
 
@@ -214,7 +218,21 @@ func (r *room) count(now time.Time, a *Actor) {
 	if a.computing(now) {
 		r.cutters--
 	}
-	r.backlog += a.backlog(now)
+	if a.backlog(now) > 0 {
+		r.sending = append(r.sending, a)
+	}
+}
+
+// clear reports whether a large cut would wait for at most two windows. One that is no larger
+// than that itself overtakes those that are, unless they are late.
+func (r *room) clear(now time.Time, size uint64) bool {
+	short, ahead := 2*uint64(r.link.Window), uint64(0)
+	for _, b := range r.sending {
+		if size > short || b.size <= short || b.end().Before(now) {
+			ahead += b.backlog(now)
+		}
+	}
+	return ahead <= short
 }
 
 // yields reports whether a job that has been ready since then should still wait for restores.
@@ -226,7 +244,7 @@ func (r *room) admit(now time.Time, a *Actor) (Job, bool) {
 		a.ready = now
 	}
 	job := Job{Actor: a}
-	fits := a.size <= small || r.backlog <= 2*uint64(r.link.Window) && !r.yields(now, a.ready)
+	fits := a.size <= small || r.clear(now, a.size) && !r.yields(now, a.ready)
 	switch {
 	case r.cutters <= 0 || r.link.Full && !a.asked:
 		return job, false

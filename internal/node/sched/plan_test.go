@@ -87,6 +87,32 @@ func TestABurstOfStartsIsSavedAtTheLinksSpeed(t *testing.T) {
 	}
 }
 
+// Its heap is moved as it grows, so not all that it sends is growth.
+func TestAnActorThatFillsItsStateIsSavedWithoutSavingUp(t *testing.T) {
+	w := settled(t, 1, reference(budgetRate), 45, 27, 3)
+	p := w.add(steady(1e5), automatic)
+	for range 4 {
+		w.run(500 * time.Millisecond)
+		p.burst, p.growth = p.burst+300e6, p.growth+100e6
+	}
+	if w.run(5 * time.Second); p.burst > 0 {
+		t.Errorf("%.0f MB are unsaved", p.burst/1e6)
+	}
+}
+
+func TestAMiddlingCutOvertakesFarLargerOnes(t *testing.T) {
+	w := newWorld(1, reference(100*budgetRate))
+	w.rate = 100e6
+	p := w.add(steady(10e6), automatic)
+	w.run(10 * time.Second)
+	for range 8 {
+		w.start(steady(1e5), automatic)
+	}
+	if w.run(20 * time.Second); p.oldest() > 3*time.Second {
+		t.Errorf("it was %v old", p.oldest())
+	}
+}
+
 func TestOneLargeChangeDoesNotMakeAnActorWait(t *testing.T) {
 	w := settled(t, 1, reference(budgetRate), 45, 27, 3)
 	p := w.programs[45]

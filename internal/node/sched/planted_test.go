@@ -11,7 +11,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range []struct{ name, file, old, new, caught string }{
 		{"debts have no limit", "budget.go", "min(bytes-a.credit, b.rate*mostOwed.Seconds()-a.owed)", "bytes-a.credit", "NoPatternOfChanges"},
 		{"a burst is held against an actor", "plan.go", "!now.Before(a.probe) &&", "false &&", "OneLargeChange"},
-		{"large cuts queue after their pause", "plan.go", "r.backlog <= 2*uint64(r.link.Window)", "true", "LargeCutsWait"},
+		{"large cuts queue after their pause", "plan.go", "r.clear(now, a.size)", "true", "LargeCutsWait"},
+		{"a cut waits for far larger ones", "plan.go", "size > short", "true", "AMiddlingCut"},
+		{"packs go first come, first served", "window.go", "queue[i].End.After(t.End)", "false", "AMiddlingCut"},
+		{"a filling actor saves up", "plan.go", "o.Grown > small", "false", "AnActorThatFills"},
 		{"moves are charged", "plan.go", "a.first || a.hurried", "a.first", "AMoveOvertakes"},
 		{"compaction is free", "plan.go", "p.compaction.credit -= float64(stored)", "", "CompactionIsOneAtATime"},
 		{"the window never shrinks", "window.go", "w.size+change*weight", "w.size+max(change, 0)*weight", "ANarrowLink"},

@@ -85,7 +85,7 @@ func (c *Client) Hurry() { c.s.update(func(now time.Time) { c.s.plan.Hurry(now, 
 // Captured is [Plan.Captured]. The cut's uploads must be made under the context that it returns.
 func (c *Client) Captured(ctx context.Context, size uint64) context.Context {
 	c.s.update(func(now time.Time) { c.s.plan.Captured(now, c.a, size) })
-	return context.WithValue(ctx, rankerKey{}, ranker(func(size int) Rank {
+	return context.WithValue(ctx, rankerKey{}, ranker(func(size int) Place {
 		c.s.mu.Lock()
 		defer c.s.mu.Unlock()
 		return c.s.plan.Send(c.a, size)

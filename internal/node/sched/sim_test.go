@@ -141,8 +141,8 @@ func (w *world) step() {
 }
 
 // transfer moves one pack, and reports whether it arrived in time.
-func (w *world) transfer(rank Rank, size int, done func(ok bool)) {
-	t := &Transfer{Rank: rank, Size: size}
+func (w *world) transfer(place Place, size int, done func(ok bool)) {
+	t := &Transfer{Place: place, Size: size}
 	t.Start = func() {
 		limit := w.window.Grace() + 1500*time.Millisecond + seconds(float64(size)/(4<<20))
 		start := w.now
@@ -175,8 +175,8 @@ func (w *world) pump() {
 	}
 }
 
-// upload sends bytes as a packer does: four packs at once, each tried six times.
-func (w *world) upload(bytes int, rank func(int) Rank, done func(ok bool)) {
+// upload sends bytes as a packer does: eight packs at once, each tried six times.
+func (w *world) upload(bytes int, rank func(int) Place, done func(ok bool)) {
 	flying, failed := 0, false
 	var more func()
 	var try func(size, attempt int)
@@ -191,8 +191,8 @@ func (w *world) upload(bytes int, rank func(int) Rank, done func(ok bool)) {
 		})
 	}
 	more = func() {
-		for bytes > 0 && flying < 4 && !failed {
-			size := min(bytes, w.window.PackSize(), 8<<20)
+		for bytes > 0 && flying < 8 && !failed {
+			size := min(bytes, w.window.PackSize(), 4<<20)
 			bytes, flying = bytes-size, flying+1
 			try(size, 1)
 		}
@@ -211,7 +211,9 @@ type program struct {
 	// started is when it began, held the instant that its last commit holds, and firstSaved when the first one landed.
 	started, held, firstSaved time.Time
 	// burst is bytes that it has changed beyond its load. While it is asleep it changes none.
-	burst          float64
+	burst float64
+	// growth is the part of those that makes it larger.
+	growth         float64
 	asleep, broken bool
 	// wasteful has it ask for a compaction after each commit.
 	wasteful bool
@@ -273,7 +275,7 @@ func (p *program) grant(job Job) {
 	case job.Kind == Compact:
 		const moved = 16 << 20
 		p.compacting.add(1)
-		p.upload(moved, func(int) Rank { return Background }, func(bool) {
+		p.upload(moved, func(int) Place { return Place{Rank: Background} }, func(bool) {
 			p.compacting.add(-1)
 			p.compactions++
 			p.plan.Finish(p.actor, Compact, moved)
@@ -293,11 +295,11 @@ func (p *program) grant(job Job) {
 // cut takes a checkpoint that has begun.
 func (p *program) cut(done func()) {
 	at, asked, size := p.now, p.asked, uint64(1+p.dirty()*(0.9+0.2*p.Float64()))
-	burst, heavy := p.burst, 0
+	burst, grown, heavy := p.burst, uint64(p.growth), 0
 	if size > 64<<20 {
 		heavy = 1
 	}
-	p.asked, p.cuts = nil, p.cuts+1
+	p.asked, p.cuts, p.growth = nil, p.cuts+1, 0
 	finish := func(ok bool) {
 		if p.large.add(-heavy); ok {
 			p.commit(at, asked, burst)
@@ -307,7 +309,7 @@ func (p *program) cut(done func()) {
 		if p.wasteful {
 			p.plan.Want(p.now, p.actor, Compact)
 		}
-		p.end(Outcome{Committed: ok, Failed: !ok, Stored: size, Pause: p.cutTime / 3})
+		p.end(Outcome{Committed: ok, Failed: !ok, Stored: size, Grown: grown, Pause: p.cutTime / 3})
 		done()
 	}
 	p.cutters.add(1 - heavy)
@@ -319,7 +321,7 @@ func (p *program) cut(done func()) {
 		}
 		p.plan.Captured(p.now, p.actor, size)
 		p.step()
-		p.upload(int(size), func(n int) Rank { return p.plan.Send(p.actor, n) }, func(ok bool) {
+		p.upload(int(size), func(n int) Place { return p.plan.Send(p.actor, n) }, func(ok bool) {
 			p.world.after(p.latency, func() { finish(ok) })
 		})
 	})
