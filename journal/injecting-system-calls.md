@@ -18,6 +18,8 @@ The code is a straight line of `mov` and `syscall`, so it touches no stack, flag
 mask, loading the nine registers that it has used, and jumping back. A live tracer stops the thread before that part. The first
 call runs from the last 384 bytes of the vDSO, which no segment covers, and maps 1 MiB of scratch memory for the rest.
 
+Valgrind unmaps the vDSO, and was never saved. Such a process now lends the unused end of a file's last page of code, which costs it one private page.
+
 A fork is followed by a test that ends the child, which would otherwise run on as a second copy of the program.
 
 ## The end of a batch

@@ -58,6 +58,12 @@ type entry struct {
 // Carry has the clocks of a restored process go on from past. Its threads must have their saved
 // instruction pointers, which it may move back to the start of a function.
 func Carry(p *tracee.Process, lib Library, past Past) error {
+	vdso, err := vdsoClock(p)
+	if errors.Is(err, tracee.ErrNoVDSO) { // Valgrind, which unmaps it, runs no code that it has not seen mapped.
+		return nil
+	} else if err != nil {
+		return err
+	}
 	restores, old, err := readTable(p)
 	if errors.Is(err, errForeign) {
 		return nil
@@ -73,10 +79,6 @@ func Carry(p *tracee.Process, lib Library, past Past) error {
 	add(p.NSPid, ofChildren, past.Children)
 	for tid, u := range past.Threads {
 		add(tid, ofThread, u)
-	}
-	vdso, err := vdsoClock(p)
-	if err != nil {
-		return err
 	}
 	code, starts := machineCode()
 	replacement := func(i int) uint64 { return codeAt + uint64(len(mark)+starts[i]) }

@@ -35,8 +35,11 @@ func (r *restorer) placeVDSO(image []byte, kernels []Mapping) error {
 		return err
 	}
 	saved := slices.DeleteFunc(slices.Clone(r.Mappings), func(m Mapping) bool { return m.Kind != Special })
-	if len(saved) == 0 || len(kernels) == 0 {
+	if len(kernels) == 0 {
 		return errors.New("none is mapped")
+	}
+	if !slices.ContainsFunc(saved, func(m Mapping) bool { return m.Name == vdsoName }) {
+		return r.dropVDSO(saved, kernels)
 	}
 	sameShape := slices.EqualFunc(saved, kernels, func(a, b Mapping) bool {
 		return a.Name == b.Name && a.End-a.Start == b.End-b.Start && a.Start-saved[0].Start == b.Start-kernels[0].Start
@@ -45,6 +48,24 @@ func (r *restorer) placeVDSO(image []byte, kernels []Mapping) error {
 		return r.moveVDSO(kernels, saved[0].Start)
 	}
 	return r.standIn(saved, image, kernels, own)
+}
+
+// dropVDSO is for a program that has unmapped the vDSO's code. The data that it has left comes back if this kernel has the same.
+func (r *restorer) dropVDSO(saved, kernels []Mapping) error {
+	var aside, back plan
+	for _, m := range kernels {
+		size, spare := m.End-m.Start, r.spare.Start+m.Start-kernels[0].Start
+		if i := slices.IndexFunc(saved, func(o Mapping) bool { return o.Name == m.Name && o.End-o.Start == size }); i >= 0 {
+			aside.move(m.Start, spare, size)
+			back.move(spare, saved[i].Start, size)
+		} else {
+			aside.add("unmap "+m.Name, m.Start, unix.SYS_MUNMAP, m.Start, size)
+		}
+	}
+	if err := aside.run(r.proc, nil); err != nil {
+		return err
+	}
+	return back.run(r.proc, nil)
 }
 
 // moveVDSO moves the kernel's mappings by way of spare addresses, because the old

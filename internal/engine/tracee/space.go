@@ -211,6 +211,9 @@ var ownVDSO = sync.OnceValues(func() ([]byte, error) {
 	return image, nil
 })
 
+// ErrNoVDSO is the error of [Process.VDSOStart] for a process that has unmapped it, as Valgrind does.
+var ErrNoVDSO = errors.New("the process has no vDSO")
+
 // VDSOStart returns where the process has this kernel's vDSO.
 func (p *Process) VDSOStart() (uint64, error) {
 	r, err := mappedVDSO(p.Pid)
@@ -234,10 +237,10 @@ func mappedVDSO(pid int) (page.Range, error) {
 	if len(maps) == 0 {
 		return page.Range{}, errGone
 	}
-	return page.Range{}, Unsupported("a process that has unmapped its vDSO")
+	return page.Range{}, ErrNoVDSO
 }
 
-// nicheLocked returns the address of the unused tail of the process's vDSO.
+// nicheLocked returns the address of the unused tail of the process's vDSO, or else of other code.
 func (p *Process) nicheLocked() (uint64, error) {
 	if p.space.niche != 0 {
 		return p.space.niche, nil
@@ -259,15 +262,17 @@ func (p *Process) nicheLocked() (uint64, error) {
 			base = le.Uint64(auxv[8:])
 		}
 	}
-	found := make([]byte, len(used))
+	niche, found := base+uint64(len(used)), make([]byte, len(used))
 	if _, err := p.ReadAt(found, int64(base)); err != nil || !bytes.Equal(found, used) {
 		r, err := mappedVDSO(p.Pid)
+		niche = r.Start + uint64(len(used))
+		if errors.Is(err, ErrNoVDSO) {
+			niche, err = p.tailOfCode()
+		}
 		if err != nil {
 			return 0, err
 		}
-		base = r.Start
 	}
-	niche := base + uint64(len(used))
 	for _, t := range p.Threads {
 		if !p.made && t.caughtAt-niche < nicheSize {
 			return 0, fmt.Errorf("thread %d is still leaving an earlier cut: %w", t.NSTid, ErrBusy)

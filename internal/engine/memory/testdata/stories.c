@@ -536,6 +536,22 @@ STORY(freed_pages_take_no_room) {
 	CHECK(all(p, 8 * MIB, 1) && all(p + 40 * MIB, 4 * MIB, 2) && all(p + 88 * MIB, 8 * MIB, 1));
 }
 
+// Valgrind does this.
+STORY(without_a_vdso) {
+	char *vdso = (char *)getauxval(AT_SYSINFO_EHDR), *p = filled(MIB, 1), text[1 << 16];
+	slurp("/proc/self/maps", text, sizeof text);
+	char *line = strstr(text, "[vdso]");
+	while (line[-1] != '\n') line--;
+	CHECK(munmap(vdso, (char *)strtoul(strchr(line, '-') + 1, 0, 16) - vdso) == 0);
+	const char *requests[] = {"cut", "move", "cut", "abroad", "move"};
+	for (int i = 0; i < 5; i++) {
+		ask(requests[i]);
+		slurp("/proc/self/maps", text, sizeof text);
+		CHECK(all(p, MIB, 1 + i) && faults(vdso) && !strstr(text, "[vdso]") && strstr(text, "[vvar]"));
+		memset(p, 2 + i, MIB);
+	}
+}
+
 STORY(forbidden_files) {
 	char name[64] = "";
 	struct stat st;

@@ -1,0 +1,47 @@
+package tracee
+
+import (
+	"debug/elf"
+	"fmt"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/stet-run/stet/internal/base/page"
+)
+
+// tailOfCode returns a niche for a process without a vDSO: the end of a page of code that its file's segment does not fill.
+// What is written there is saved with the process, and never run again.
+func (p *Process) tailOfCode() (uint64, error) {
+	proc, err := procfs.NewProc(p.Pid)
+	if err != nil {
+		return 0, gone(err)
+	}
+	maps, err := proc.ProcMaps()
+	if err != nil {
+		return 0, gone(err)
+	}
+	for _, m := range maps {
+		if m.Perms.Execute && m.Perms.Private && !m.Perms.Write && m.Inode != 0 &&
+			endsUnused(p.Path(fmt.Sprintf("map_files/%x-%x", m.StartAddr, m.EndAddr)), uint64(m.Offset)+uint64(m.EndAddr-m.StartAddr)) {
+			return uint64(m.EndAddr) - nicheSize, nil
+		}
+	}
+	return 0, Unsupported("a process that has unmapped its vDSO, and whose code leaves no room")
+}
+
+// endsUnused reports whether a segment of the file's code ends in the page before the offset end, well short of a niche there.
+func endsUnused(path string, end uint64) bool {
+	const margin = 64 // A fork's new getpid goes right behind the segment.
+	f, err := elf.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	for _, s := range f.Progs {
+		used := s.Off + s.Filesz
+		if s.Type == elf.PT_LOAD && s.Flags&elf.PF_X != 0 && s.Filesz == s.Memsz && page.Ceil(used) == end && end-used >= nicheSize+margin {
+			return true
+		}
+	}
+	return false
+}
