@@ -136,6 +136,9 @@ func (s *Cache) prune(h Head, m manifest, limit uint64) (size uint64, _ error) {
 	return size, err
 }
 
+// Add puts a whole pack in the cache, which need not be in the store yet. Any goroutine may call it.
+func (s *Cache) Add(key string, pack []byte) error { return s.repo.writeCache(key, pack, 0) }
+
 // TopUp fetches what the cache lacks of one space of g.
 func (s *Cache) TopUp(ctx context.Context, g *Generation, space string) error {
 	return s.stock(ctx, g.index[space], g.index[patchPrefix+space])

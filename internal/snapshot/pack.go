@@ -29,6 +29,7 @@ type packer struct {
 	ctx     context.Context
 	uploads *errgroup.Group
 	newKey  func() string
+	beside  func(context.Context, string, []byte)
 
 	mu      sync.Mutex // guards the fields below
 	key     string     // of the open pack, or empty
@@ -88,6 +89,11 @@ func (p *packer) flushLocked() {
 	p.uploads.Go(func() error {
 		defer begin()
 		defer packBuffers.Put(buffer)
+		var copying sync.WaitGroup
+		defer copying.Wait()
+		if p.beside != nil {
+			copying.Go(func() { p.beside(p.ctx, key, data) })
+		}
 		return p.repo.putAnd(p.ctx, key, data, begin)
 	})
 	<-sending

@@ -25,6 +25,8 @@ type Cut struct {
 	Patchable func(space string) uint64
 	// Defer lets a small generation be stored by its commit, in one call, which may then fail with [ErrNotCommitted].
 	Defer bool
+	// Beside, if not nil, is given each pack while that is being stored. See [Cache.Add].
+	Beside func(ctx context.Context, key string, pack []byte)
 }
 
 // Stats is what a generation cost.
@@ -59,6 +61,7 @@ func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	cut.Defer = cut.Defer && !w.troubled && w.repo.store.Group(headPrefix+w.id) != blob.NoGroup
 	w.mu.Unlock()
 	_, err = w.withPacker(ctx, true, func(p *packer) (err error) {
+		p.beside = cut.Beside
 		u, err = w.pack(p, base, head.Generation+1, cut)
 		if err == nil && cut.Defer {
 			u.deferred.PackKey, u.deferred.Pack = p.takeOnly(blob.MaxCarried)

@@ -230,14 +230,14 @@ func (in *fakeInstance) Checkpoint(ctx context.Context, name string) (uint64, er
 	return in.save(ctx, snapshot.CommitOptions{Name: name})
 }
 
-func (in *fakeInstance) Carry(*sockets.Carry)              {}
-func (in *fakeInstance) Arrived() []sockets.End            { return nil }
-func (in *fakeInstance) NetNS() (*os.File, error)          { return nil, errors.ErrUnsupported }
-func (in *fakeInstance) Rehearsal() bool                   { return false }
-func (in *fakeInstance) Round(context.Context, bool) error { return nil }
-func (in *fakeInstance) Fence(context.Context) error       { return nil }
+func (in *fakeInstance) Carry(*sockets.Carry)                            {}
+func (in *fakeInstance) Arrived() []sockets.End                          { return nil }
+func (in *fakeInstance) NetNS() (*os.File, error)                        { return nil, errors.ErrUnsupported }
+func (in *fakeInstance) Rehearsal() bool                                 { return false }
+func (in *fakeInstance) Round(context.Context, bool, actor.Beside) error { return nil }
+func (in *fakeInstance) Fence(context.Context) error                     { return nil }
 
-func (in *fakeInstance) Cut(ctx context.Context, quiet func()) (kept snapshot.Kept, err error) {
+func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (kept snapshot.Kept, err error) {
 	quiet()
 	if in.last, err = in.cut(ctx, true); err != nil {
 		return kept, err
@@ -289,6 +289,8 @@ func (in *fakeInstance) Open(ctx context.Context, head snapshot.Head) (err error
 	}
 	return err
 }
+
+func (h *fakeHost) AddPack(string, string, []byte) error { return nil }
 
 func (h *fakeHost) Warm(context.Context, string) error { return nil }
 

@@ -133,3 +133,14 @@ func TestAnIdleActorThatFailsOverIsRightAndSavedAgain(t *testing.T) {
 		must(t, a.Check(t.Context()))
 	}
 }
+
+// A move's round waits for the store without end, which must not keep its instance from being ended.
+func TestAForcedDrainEndsAMoveThatWaitsForTheStore(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2")
+	c.Run("run", "--name=a", "--node=worker-1", "--interval=1h", "--", "sleep", "infinity")
+	c.Checkpoint("a")
+	c.Run("fault", "isolate", "worker-1", "--from=store")
+	_, _ = c.Try("node", "drain", "--force", "--timeout=1s", "worker-1") // It may tell of lost work.
+	awaitGone(c, "worker-1")
+}

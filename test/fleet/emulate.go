@@ -118,6 +118,7 @@ type hollowHost struct {
 
 func (hollowHost) Recover(context.Context) ([]worker.Instance, error) { return nil, nil }
 func (hollowHost) Follow([]string)                                    {}
+func (hollowHost) AddPack(string, string, []byte) error               { return nil }
 func (hollowHost) Warm(context.Context, string) error                 { return nil }
 func (hollowHost) Disk() (size, spare int64)                          { return 0, 0 }
 func (hollowHost) SetFloor(int)                                       {}

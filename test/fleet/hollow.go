@@ -61,25 +61,25 @@ func (h hollowHost) Rebuild(ctx context.Context, plan life.Plan) (worker.Instanc
 
 var errHollow = errors.New("an emulated actor has no process")
 
-func (in *hollow) ID() string                                  { return in.plan.Head.ID }
-func (in *hollow) Spec() spec.Actor                            { return in.plan.Head.Spec }
-func (in *hollow) Done() <-chan struct{}                       { return in.ctx.Done() }
-func (in *hollow) Err() error                                  { return context.Cause(in.ctx) }
-func (in *hollow) End(cause error)                             { in.end(cause) }
-func (in *hollow) Exited() <-chan int                          { return nil }
-func (in *hollow) Logs() *outlog.Log                           { return in.host.blank }
-func (in *hollow) Events() *outlog.Log                         { return in.host.blank }
-func (in *hollow) Dial(context.Context, int) (net.Conn, error) { return nil, errHollow }
-func (in *hollow) Now() actor.Moment                           { return 0 }
-func (in *hollow) Save(context.Context, actor.Moment) error    { return errHollow }
-func (in *hollow) Activity() (actor.Activity, error)           { return actor.Activity{}, nil }
-func (in *hollow) Carry(*sockets.Carry)                        {}
-func (in *hollow) Arrived() []sockets.End                      { return nil }
-func (in *hollow) NetNS() (*os.File, error)                    { return nil, errors.ErrUnsupported }
-func (in *hollow) Rehearsal() bool                             { return false }
-func (in *hollow) Round(context.Context, bool) error           { return nil }
-func (in *hollow) Fence(context.Context) error                 { return nil }
-func (in *hollow) Exit(context.Context, int) error             { return errHollow }
+func (in *hollow) ID() string                                      { return in.plan.Head.ID }
+func (in *hollow) Spec() spec.Actor                                { return in.plan.Head.Spec }
+func (in *hollow) Done() <-chan struct{}                           { return in.ctx.Done() }
+func (in *hollow) Err() error                                      { return context.Cause(in.ctx) }
+func (in *hollow) End(cause error)                                 { in.end(cause) }
+func (in *hollow) Exited() <-chan int                              { return nil }
+func (in *hollow) Logs() *outlog.Log                               { return in.host.blank }
+func (in *hollow) Events() *outlog.Log                             { return in.host.blank }
+func (in *hollow) Dial(context.Context, int) (net.Conn, error)     { return nil, errHollow }
+func (in *hollow) Now() actor.Moment                               { return 0 }
+func (in *hollow) Save(context.Context, actor.Moment) error        { return errHollow }
+func (in *hollow) Activity() (actor.Activity, error)               { return actor.Activity{}, nil }
+func (in *hollow) Carry(*sockets.Carry)                            {}
+func (in *hollow) Arrived() []sockets.End                          { return nil }
+func (in *hollow) NetNS() (*os.File, error)                        { return nil, errors.ErrUnsupported }
+func (in *hollow) Rehearsal() bool                                 { return false }
+func (in *hollow) Round(context.Context, bool, actor.Beside) error { return nil }
+func (in *hollow) Fence(context.Context) error                     { return nil }
+func (in *hollow) Exit(context.Context, int) error                 { return errHollow }
 
 func (in *hollow) Commands() *command.Set {
 	return command.NewSet(in.ctx, command.Config{Spawn: func(context.Context, command.Spec) (command.Process, error) { return nil, errHollow }})
@@ -208,7 +208,7 @@ func (in *hollow) Checkpoint(ctx context.Context, name string) (uint64, error) {
 	return in.Status().Generation, err
 }
 
-func (in *hollow) Cut(ctx context.Context, _ func()) (kept snapshot.Kept, err error) {
+func (in *hollow) Cut(ctx context.Context, _ func(), _ actor.Beside) (kept snapshot.Kept, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.held = true

@@ -28,6 +28,7 @@ var agents embed.FS
 type trial struct {
 	stet, packages string
 	address, netns string
+	node           string
 	turns, moves   int
 	drainEvery     int
 	sockets        int
@@ -41,6 +42,7 @@ func main() {
 	flag.StringVar(&t.packages, "packages", "", "directory with the clients' packages; the agents are written there")
 	flag.StringVar(&t.address, "address", "", "ip:port at which actors reach this machine")
 	flag.StringVar(&t.netns, "netns", "", "network namespace that has the address (default: this one)")
+	flag.StringVar(&t.node, "node", "", "the worker on which actors start, and so the first to be drained")
 	flag.IntVar(&t.turns, "turns", 500, "streamed turns, shared by four agents")
 	flag.IntVar(&t.moves, "moves", 100, "moves and drains during those")
 	flag.IntVar(&t.drainEvery, "drain-every", 5, "every how many of them is a drain; 0 for none, on a cluster without egress nodes")
@@ -113,7 +115,7 @@ func (t *trial) inspect(name string) (a actor, err error) {
 // start runs an actor that has the packages in /app, and trusts the mock.
 func (t *trial) start(name string, command ...string) error {
 	_, err := t.call(append([]string{
-		"run", "--name", name, "--copy", t.packages, "--port=8000", "--env=MODEL_URL=https://" + t.address, fmt.Sprint("--env=WORDS=", words),
+		"run", "--name", name, "--node", t.node, "--copy", t.packages, "--port=8000", "--env=MODEL_URL=https://" + t.address, fmt.Sprint("--env=WORDS=", words),
 		"--env=SSL_CERT_FILE=/app/" + authorityFile, "--env=NODE_EXTRA_CA_CERTS=/app/" + authorityFile, "--env=GIT_SSL_CAINFO=/app/" + authorityFile, "--",
 	}, command...)...)
 	return err

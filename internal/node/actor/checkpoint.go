@@ -17,6 +17,7 @@ import (
 type request struct {
 	name     string
 	handover *lastCut
+	beside   Beside
 	routine  bool // Nobody waits for it.
 }
 
@@ -73,7 +74,7 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 		}
 	}()
 
-	upload, err := in.upload(ctx, writer, c, !hold)
+	upload, err := in.upload(ctx, writer, c, req)
 	opts := snapshot.CommitOptions{Name: req.name}
 	if err == nil && hold {
 		opts.Handover, err = req.handover.await(upload)
@@ -110,8 +111,8 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	return saved{generation: upload.Generation, head: head, stats: upload.Stats, pause: c.Pause}
 }
 
-// upload makes everything durable that the cut refers to, except, if deferrable, a pack that its commit can carry.
-func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, deferrable bool) (upload *snapshot.Upload, err error) {
+// upload makes everything durable that the cut refers to, except a pack that its commit can carry.
+func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, req request) (upload *snapshot.Upload, err error) {
 	changes, err := in.changes(c)
 	if err != nil {
 		return nil, err
@@ -125,7 +126,7 @@ func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, de
 	group, ctx := errgroup.WithContext(in.client().Captured(ctx, sizeOf(changes)))
 	group.Go(func() error { return in.host.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
-		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: needs, At: c.At, Changes: changes, Patchable: in.host.patchable, Defer: deferrable})
+		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: needs, At: c.At, Changes: changes, Patchable: in.host.patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside})
 		return err
 	})
 	if err := group.Wait(); err != nil {

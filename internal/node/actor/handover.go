@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/snapshot"
@@ -13,12 +14,17 @@ const heldUpload = time.Minute
 
 var errCalledOff = errors.New("the handover was called off")
 
+// A Beside sends a pack straight to the target of a move. The store has it too, so it may fail in silence.
+type Beside = func(ctx context.Context, key string, pack []byte)
+
 // A departure is a handover or an exit under way. It has the instance's goroutine to itself, so no other cut is taken.
 type departure struct {
 	over chan struct{}
 	// unslow is set once the actor has been slowed, and last once it has been stopped.
 	unslow func() error
 	last   *lastCut
+	// rounds counts those whose commit is under way, which may outlast their call.
+	rounds sync.WaitGroup
 }
 
 // A lastCut is a checkpoint that keeps its actor stopped, and waits between its upload and its commit.
@@ -72,13 +78,16 @@ func (in *Instance) endDeparture(then func() error) (err error) {
 		err = d.unslow()
 	}
 	err = errors.Join(err, then())
-	close(d.over)
+	go func() {
+		d.rounds.Wait()
+		close(d.over)
+	}()
 	in.departure = nil
 	return err
 }
 
 // Round commits a checkpoint for a handover, outside the byte budget. From then until Thaw no other is taken.
-func (in *Instance) Round(ctx context.Context, slowed bool) error {
+func (in *Instance) Round(ctx context.Context, slowed bool, beside Beside) error {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	if err := in.depart(ctx); err != nil {
@@ -87,13 +96,20 @@ func (in *Instance) Round(ctx context.Context, slowed bool) error {
 	if d := in.departure; slowed && d.unslow == nil {
 		d.unslow = in.tree.Slow()
 	}
-	return in.save(ctx, request{}).err
+	result := make(chan error, 1) // A commit waits out an outage of the store, and a kill must not.
+	in.departure.rounds.Go(func() { result <- in.save(ctx, request{beside: beside}).err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // Cut stops the actor and uploads all that it has done. It returns the generation that Commit would
 // make of that. Quiet is called just before the actor stops, perhaps more than once. Whatever
 // the outcome, the actor may stay stopped until Thaw.
-func (in *Instance) Cut(ctx context.Context, quiet func()) (snapshot.Kept, error) {
+func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (snapshot.Kept, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	if err := in.depart(ctx); err != nil {
@@ -105,7 +121,7 @@ func (in *Instance) Cut(ctx context.Context, quiet func()) (snapshot.Kept, error
 	in.departure.last = c
 	go func() {
 		defer close(c.done)
-		c.result = in.save(ctx, request{handover: c})
+		c.result = in.save(ctx, request{handover: c, beside: beside})
 	}()
 	select {
 	case kept := <-c.uploaded:

@@ -74,6 +74,11 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	return err
 }
 
+// AddPack takes a pack of an actor that is about to move here, straight from its worker.
+func (h *Host) AddPack(id, key string, pack []byte) error {
+	return h.warmCopyOf(id).cache.Add(key, pack)
+}
+
 // warmCopyOf returns an actor's warm copy, which may be new, for some use other than keeping it.
 func (h *Host) warmCopyOf(id string) *warmCopy {
 	h.mu.Lock()

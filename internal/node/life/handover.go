@@ -93,10 +93,9 @@ func (h *handover) warm(then func()) {
 // round also proves that the store works before the actor stops.
 func (h *handover) round() {
 	began := h.node.now
-	h.try(Step{Kind: Round, Slowed: h.rounds.slowed}, func(Result) {
-		saving := h.node.now - began
+	h.try(Step{Kind: Round, Slowed: h.rounds.slowed > 0}, func(Result) {
 		h.warm(func() {
-			if h.rounds.next(h.node.now, saving, h.node.now-began, h.moves) == stop {
+			if h.rounds.next(h.node.now, h.node.now-began, h.moves) == stop {
 				h.cut()
 			} else {
 				h.round()

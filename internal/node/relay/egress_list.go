@@ -24,9 +24,10 @@ const (
 // An egressList is the egress nodes that a worker may use.
 type egressList struct {
 	// ctx ends with the worker.
-	ctx   context.Context
-	names []string
-	tls   *tls.Config
+	ctx        context.Context
+	names      []string
+	tls        *tls.Config
+	lookupHost func(ctx context.Context, name string) ([]string, error)
 
 	lookup sync.Mutex // Guards the next two.
 	// nodes has the addresses that each name last stood for.
@@ -38,7 +39,10 @@ type egressList struct {
 }
 
 func newEgressList(ctx context.Context, names []string, config *tls.Config) *egressList {
-	return &egressList{ctx: ctx, names: names, tls: config, nodes: map[string][]string{}, failed: map[string]bool{}}
+	return &egressList{
+		ctx: ctx, names: names, tls: config, lookupHost: net.DefaultResolver.LookupHost,
+		nodes: map[string][]string{}, failed: map[string]bool{},
+	}
 }
 
 // candidates returns the addresses of those that are worth a try, in random order.
@@ -60,7 +64,7 @@ func (l *egressList) resolve() (all []string) {
 		defer cancel()
 		for _, name := range l.names {
 			host, port, _ := net.SplitHostPort(name) // The settings have been checked.
-			hosts, err := net.DefaultResolver.LookupHost(ctx, host)
+			hosts, err := l.lookupHost(ctx, host)
 			if err != nil {
 				slog.Debug("look up an egress node", "error", err) // Its last addresses stay.
 				continue

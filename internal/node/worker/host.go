@@ -28,6 +28,7 @@ type Host interface {
 	Rebuild(ctx context.Context, plan life.Plan) (Instance, error)
 	Warm(ctx context.Context, id string) error
 	Follow(ids []string)
+	AddPack(id, key string, pack []byte) error
 	Extend(lease string, deadline time.Duration) error
 	CPU() engine.Features
 	SetFloor(level int)
@@ -59,8 +60,8 @@ type Steps interface {
 	Rehearsal() bool
 	Thaw(ctx context.Context, head snapshot.Head) error
 	Open(ctx context.Context, head snapshot.Head) error
-	Round(ctx context.Context, slowed bool) error
-	Cut(ctx context.Context, quiet func()) (snapshot.Kept, error)
+	Round(ctx context.Context, slowed bool, beside actor.Beside) error
+	Cut(ctx context.Context, quiet func(), beside actor.Beside) (snapshot.Kept, error)
 	Fence(ctx context.Context) error
 	Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error)
 	Exit(ctx context.Context, code int) error
@@ -128,6 +129,8 @@ func (h *realHost) SetFloor(level int) { h.actors.SetFloor(level) }
 func (h *realHost) Disk() (size, spare int64) { return h.actors.Disk() }
 
 func (h *realHost) CPU() engine.Features { return engine.LocalCPU() }
+
+func (h *realHost) AddPack(id, key string, pack []byte) error { return h.actors.AddPack(id, key, pack) }
 
 func (h *realHost) Warm(ctx context.Context, id string) error { return h.actors.Warm(ctx, id) }
 

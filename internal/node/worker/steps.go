@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
 )
@@ -65,10 +66,10 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	case life.Open:
 		res.Err = r.Open(ctx, s.Head)
 	case life.Round:
-		res.Err = r.Round(ctx, s.Slowed)
+		res.Err = r.Round(ctx, s.Slowed, l.peers.beside(s.Address, s.ID))
 	case life.Cut:
 		r.successor = s.Address
-		res.Cut, res.Err = r.lastCut(ctx, s.IfIdle, s.Address != "")
+		res.Cut, res.Err = r.lastCut(ctx, s.IfIdle, s.Address != "", l.peers.beside(s.Address, s.ID))
 	case life.Fence:
 		res.Err = r.Fence(ctx)
 	case life.Commit:
@@ -122,7 +123,7 @@ func (l *lives) thaw(ctx context.Context, r *running, head snapshot.Head) error 
 }
 
 // lastCut makes gateways hold new requests, and stops the instance.
-func (r *running) lastCut(ctx context.Context, ifIdle, moves bool) (snapshot.Kept, error) {
+func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.Beside) (snapshot.Kept, error) {
 	ctx, callOff := context.WithCancelCause(ctx)
 	defer callOff(nil)
 	r.Carry(r.connections.Depart())
@@ -134,7 +135,7 @@ func (r *running) lastCut(ctx context.Context, ifIdle, moves bool) (snapshot.Kep
 	if ifIdle {
 		quiet = func() { r.quietIfIdle(callOff) }
 	}
-	return r.Cut(ctx, sync.OnceFunc(quiet))
+	return r.Cut(ctx, sync.OnceFunc(quiet), beside)
 }
 
 // handOver gives the stopped instance's head away. If that works, those who wait on the instance are sent on.

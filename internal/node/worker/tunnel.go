@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/node/actor"
@@ -95,9 +96,27 @@ func (w *worker) noteMove(r *running) {
 	time.AfterFunc(remembered, func() { w.moves.Delete(key) })
 }
 
+// inTransit reports whether an instance is here, and stands still for a move that will soon be decided.
+func (w tunnels) inTransit(id, epoch string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := w.lives.built[id]
+	return r != nil && strconv.FormatUint(r.epoch, 10) == epoch && (w.running[id] != r || r.phase.Load() != open)
+}
+
+// serveProbe answers as soon as a move is decided. A gateway that asked again and again would come later.
 func (w tunnels) serveProbe(rw http.ResponseWriter, req *http.Request) {
-	if to, moved := w.moves.Load(req.PathValue("id") + "/" + req.PathValue("epoch")); moved {
-		rw.Header().Set(tunnel.MovedHeader, to.(string))
+	const longest, step = time.Second, 2 * time.Millisecond
+	id, epoch := req.PathValue("id"), req.PathValue("epoch")
+	for began := time.Now(); ; {
+		waits := w.inTransit(id, epoch)
+		if to, moved := w.moves.Load(id + "/" + epoch); moved {
+			rw.Header().Set(tunnel.MovedHeader, to.(string))
+			break
+		}
+		if !waits || time.Since(began) > longest || timers.Sleep(req.Context(), step) != nil {
+			break
+		}
 	}
 	if w.admit(rw, req) != nil {
 		rw.WriteHeader(http.StatusNoContent)

@@ -231,6 +231,7 @@ func (w *worker) handler() http.Handler {
 	mux.Handle(stetv1connect.WorkerServiceWarmProcedure, rpc.Only(service, pki.Worker))
 	mux.Handle(stetv1connect.WorkerServicePrepareProcedure, rpc.Only(service, pki.Controller, pki.Worker))
 	mux.Handle(stetv1connect.WorkerServiceStartProcedure, rpc.Only(service, pki.Controller, pki.Worker))
+	mux.Handle(packPattern, rpc.Only(http.HandlerFunc(w.servePack), pki.Worker))
 	mux.Handle(tunnel.ProbePattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveProbe), pki.Gateway))
 	mux.Handle(tunnel.OwnerPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveOwner), pki.Gateway))
 	mux.Handle(tunnel.OpenPattern, rpc.Only(http.HandlerFunc(tunnels{w}.serveTunnel), pki.Gateway))
