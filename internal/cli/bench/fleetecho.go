@@ -16,7 +16,7 @@ import (
 
 const (
 	// echoEvery is the rest between two numbers on an agent's connection.
-	echoEvery = time.Second
+	echoEvery = 2 * time.Second
 	// echoTimeout is how long a last number may take once the measurement is over.
 	echoTimeout = 30 * time.Second
 )
