@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/lag"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/replicator"
@@ -56,6 +57,7 @@ type node struct {
 	gossip  gossip
 	tickets *tickets
 	serving atomic.Bool
+	lag     lag.Meter
 
 	fill atomic.Pointer[fill]
 	room atomic.Int32 // a blob.Room, of the whole store
@@ -66,6 +68,9 @@ func (n *node) member() roster.Member {
 }
 
 func (n *node) groups() int { return len(n.roster.Load().Placement) }
+
+// Lag implements s3.Backend.
+func (n *node) Lag() time.Duration { return n.lag.Recent() }
 
 // await notes why the node is not in the store yet.
 func (n *node) await(why error) {
@@ -89,6 +94,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	}
 	defer n.shutDown()
 
+	n.servers.Go(func() { n.lag.Run(n.ctx) })
 	calls := newMux()
 	calls.Handle(helloPath, storesOnly(peer.Handle(n.serveHello)))
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
@@ -131,7 +137,7 @@ func (n *node) assemble() error {
 	n.witness, n.ledger = peer.NewWitness(seen), replicator.NewLedger(n.groups())
 	n.mesh = peer.NewMesh(peer.Config{
 		Client: n.client, Store: n.roster.Load().Store, Node: n.me.ID, Run: n.me.Run,
-		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping, Level: func() int { return n.roster.Load().Level },
+		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping, Lag: n.Lag, Level: func() int { return n.roster.Load().Level },
 		Outdated: func(witness string) { n.fail(fmt.Errorf("%w: %s has seen it further on", errOutdated, witness)) },
 	})
 	n.host, err = groups.Open(groups.Config{

@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -121,6 +122,7 @@ func (h *Host) Start() {
 				return
 			case <-t.C:
 			}
+			runtime.Gosched() // On a node that lags, time passes no faster than heartbeats get through its run queue.
 			for g := range h.replicas {
 				if r := h.replicas[g].Load(); r != nil {
 					r.do(r.tickLocked)

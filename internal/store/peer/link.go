@@ -26,7 +26,6 @@ type liveness struct {
 }
 
 func (s liveness) vouched() bool { return !s.since.IsZero() }
-func (s liveness) alive() bool   { return s.vouched() && time.Since(s.heard) < silence }
 
 func (l *link) state() liveness {
 	l.mu.Lock()
@@ -34,11 +33,11 @@ func (l *link) state() liveness {
 	return l.seen
 }
 
-func (l *link) answered() {
+func (m *Mesh) answered(l *link) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	if !l.seen.alive() {
+	if !m.alive(l.seen) {
 		l.seen.since = now
 	}
 	l.seen.heard = now
@@ -51,7 +50,7 @@ func (m *Mesh) open(to roster.Member) *link {
 		outbox: make(chan outgoing, outboxSize), seen: liveness{heard: time.Now()},
 	}
 	ping := func() {
-		ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+		ctx, cancel := context.WithTimeout(ctx, pingTimeout+m.excused())
 		defer cancel()
 		m.cfg.Ping(ctx, to.ID)
 	}

@@ -32,6 +32,8 @@ const (
 	pingTimeout = time.Second
 	// silence is how long a node may leave all calls unanswered and still count as alive.
 	silence = 600 * time.Millisecond
+	// A call waits for a processor about lagsPerCall times. That much of a silence is this node's own doing, up to mostExcused.
+	lagsPerCall, mostExcused = 8, 4 * time.Second
 	// steadyAfter is how long a node must have been alive to be given more work.
 	steadyAfter = time.Second
 )
@@ -48,6 +50,8 @@ type Config struct {
 	Level func() int
 	// Ping makes some call to a node. It is run for each node several times a second.
 	Ping func(context.Context, roster.NodeID)
+	// Lag returns how long goroutines have had to wait for a processor of late.
+	Lag func() time.Duration
 	// Outdated is told when a peer has proof that this node's disk has gone back in time.
 	Outdated func(witness string)
 }
@@ -117,7 +121,7 @@ func (m *Mesh) link(node roster.NodeID) *link {
 	return m.links[node]
 }
 
-// Silent returns how long ago a node last answered, or else became known. It is zero for this node.
+// Silent returns how long ago a node last answered, or else became known, less what this node's lag excuses. It is zero for this node.
 func (m *Mesh) Silent(node roster.NodeID) time.Duration {
 	if node == m.cfg.Node {
 		return 0
@@ -126,8 +130,14 @@ func (m *Mesh) Silent(node roster.NodeID) time.Duration {
 	if l == nil {
 		return math.MaxInt64
 	}
-	return time.Since(l.state().heard)
+	return m.silent(l.state())
 }
+
+func (m *Mesh) excused() time.Duration { return min(lagsPerCall*m.cfg.Lag(), mostExcused) }
+
+func (m *Mesh) silent(s liveness) time.Duration { return max(time.Since(s.heard)-m.excused(), 0) }
+
+func (m *Mesh) alive(s liveness) bool { return s.vouched() && m.silent(s) < silence }
 
 // Alive reports whether a node has answered lately.
 func (m *Mesh) Alive(node roster.NodeID) bool { return m.aliveFor(node, 0) }
@@ -141,7 +151,7 @@ func (m *Mesh) aliveFor(node roster.NodeID, d time.Duration) bool {
 		return node == m.cfg.Node
 	}
 	s := l.state()
-	return s.alive() && time.Since(s.since) >= d
+	return m.alive(s) && time.Since(s.since) >= d
 }
 
 // Watch returns a context that also ends when a node falls silent. A node that is silent
@@ -186,7 +196,7 @@ func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
 	}
 	switch resp.StatusCode {
 	case http.StatusOK, http.StatusInternalServerError:
-		l.answered()
+		m.answered(l)
 	case http.StatusGone:
 		m.cfg.Outdated(l.to.Name)
 	}

@@ -60,7 +60,7 @@ func (m *Mesh) Send(group int, message *raftpb.Message) {
 	if l == nil {
 		return
 	}
-	if s := l.state(); !s.vouched() || time.Since(s.heard) > giveUpAfter {
+	if s := l.state(); !s.vouched() || m.silent(s) > giveUpAfter {
 		return
 	}
 	select {
@@ -86,7 +86,7 @@ func (m *Mesh) pump(ctx context.Context, l *link) {
 func (m *Mesh) stream(ctx context.Context, l *link, first outgoing) error {
 	ctx, unwatch := m.Watch(ctx, l.to.ID)
 	defer unwatch()
-	ctx, cancel := context.WithTimeout(ctx, streamLife+giveUpAfter)
+	ctx, cancel := context.WithTimeout(ctx, streamLife+giveUpAfter+m.excused())
 	defer cancel()
 	life, end := context.WithTimeout(ctx, streamLife)
 	defer end()

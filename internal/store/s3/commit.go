@@ -30,7 +30,9 @@ const (
 // A commitStream is one client's connection for commits, which are Stet's own addition to S3. Each succeeds or fails alone.
 type commitStream struct {
 	*request
-	conn    net.Conn
+	conn net.Conn
+	// open ends with the connection. Commits that have been admitted go on, so that their work is not wasted.
+	open    context.Context
 	commits sync.WaitGroup
 
 	mu sync.Mutex // guards the rest
@@ -52,12 +54,11 @@ func (q *request) streamCommits() error {
 		return nil //nolint:nilerr // The client has gone.
 	}
 	q.leave() // Its commits are counted, each by itself.
-	s := &commitStream{request: q, conn: conn}
+	open, cancel := context.WithCancel(q.ctx)
+	s := &commitStream{request: q, conn: conn, open: open}
 	defer s.commits.Wait()
-	ctx, cancel := context.WithCancel(q.ctx)
 	defer cancel()
-	q.ctx = ctx
-	context.AfterFunc(ctx, func() { conn.Close() })
+	context.AfterFunc(open, func() { conn.Close() })
 	for err == nil { // A client repeats what a broken stream leaves unanswered.
 		err = s.receive(buffered.Reader)
 	}
@@ -108,7 +109,7 @@ func (s *commitStream) receive(r *bufio.Reader) error {
 
 func (s *commitStream) land(in blob.Entry) (etag string, _ error) {
 	if !in.Urgent() {
-		leave, err := s.commitTurns.enter(s.ctx, in.MaxWait)
+		leave, err := s.commitTurns.enter(s.open, in.MaxWait)
 		if err != nil {
 			return "", blob.Unsent(err)
 		}

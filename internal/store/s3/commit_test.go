@@ -41,7 +41,7 @@ func (*answerConn) SetWriteDeadline(time.Time) error { return nil }
 // stream serves frames, and returns their outcomes by ID and why it read no more.
 func stream(s *Server, frames []byte) (outcomes map[uint32]blob.Outcome, end error) {
 	conn := &answerConn{}
-	c := &commitStream{request: &request{Server: s, ctx: context.Background(), bucket: "stet", r: httptest.NewRequest("POST", "/", nil)}, conn: conn}
+	c := &commitStream{request: &request{Server: s, ctx: context.Background(), bucket: "stet", r: httptest.NewRequest("POST", "/", nil)}, conn: conn, open: context.Background()}
 	for r := bufio.NewReader(bytes.NewReader(frames)); end == nil; {
 		end = c.receive(r)
 	}
@@ -78,10 +78,7 @@ func TestABadCommitFailsAloneAndADamagedFrameEndsTheStream(t *testing.T) {
 
 func TestANodeWithoutTurnsOrMemoryRefusesPacksUnsentAndTakesHeads(t *testing.T) {
 	for name, exhaust := range map[string]func(*Server){
-		"turns": func(s *Server) {
-			for s.commitTurns.turns.TryAcquire(1) {
-			}
-		},
+		"turns":  func(s *Server) { s.commitTurns.used = s.commitTurns.most },
 		"memory": func(s *Server) { s.packMemory.TryAcquire(packMemory) },
 	} {
 		s, backend := newServer()

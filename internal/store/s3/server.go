@@ -51,6 +51,8 @@ type Backend interface {
 	Read(ctx context.Context, key string, o catalog.Object, off, n int64, w io.Writer) error
 	// Hints returns what [blob.GroupsHeader] and [blob.RoomHeader] tell.
 	Hints() (seats string, room blob.Room)
+	// Lag returns how long goroutines have had to wait for a processor of late.
+	Lag() time.Duration
 }
 
 // A Server is the HTTP handler.
@@ -66,7 +68,7 @@ type Server struct {
 	buckets sync.Map // names known to exist; a bucket is never deleted
 
 	// Packs and listings wait for admission. Reads, and swaps of heads and leases, do not.
-	commitTurns, requestTurns admission
+	commitTurns, requestTurns *admission
 	packMemory, headMemory    *semaphore.Weighted
 }
 
@@ -74,7 +76,7 @@ type Server struct {
 func NewServer(backend Backend, key sigv4.Key, bucket string, log *slog.Logger) *Server {
 	s := &Server{
 		Committed: func(int, time.Duration) {}, backend: backend, key: key, bucket: bucket, log: log, slots: make(chan struct{}, maxRequests),
-		commitTurns: newAdmission(commitsPerCore), requestTurns: newAdmission(requestsPerCore),
+		commitTurns: newAdmission(commitsPerCore, backend.Lag), requestTurns: newAdmission(requestsPerCore, backend.Lag),
 		packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
 	}
 	s.buckets.Store(bucket, true)

@@ -170,6 +170,8 @@ func FuzzRequest(f *testing.F) {
 	})
 }
 
+func (recorder) Lag() time.Duration { return 0 }
+
 func (recorder) Hints() (string, blob.Room) { return "L", blob.Short }
 
 func (r recorder) Land(ctx context.Context, c catalog.Command, _ []byte) error { return r.Do(ctx, c) }
