@@ -3,7 +3,7 @@
 # results, and prints "lap N" after each. When /app/stop appears it makes its last checks.
 # Any exit code but 0 is a failure.
 set -Eeuo pipefail
-exec 2>&1
+exec 2>&1 9>&1 # press.py writes to 9, since a function's redirection may have taken 1.
 trap 'echo "FAIL line $LINENO: $BASH_COMMAND"' ERR
 export HOME=/root PATH=$PATH:/usr/sbin:/usr/local/go/bin LC_ALL=C.UTF-8
 

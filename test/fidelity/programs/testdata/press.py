@@ -99,7 +99,7 @@ def fill_memory(limit: int) -> bytes:
 
 def main() -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-    sys.stdout = sys.stderr = open(f"/proc/{min(others())}/fd/1", "w")  # A command that asked would be stopped too.
+    sys.stdout = sys.stderr = open(f"/proc/{min(others())}/fd/9", "w")  # A command that asked would be stopped too.
     with undo:
         stop()
         limit_descriptors()
