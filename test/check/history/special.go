@@ -26,6 +26,8 @@ const (
 	Resting Kind = "resting"
 	// Cramped has filled its disk with a deleted file, and fits its memory only while its processes share pages.
 	Cramped Kind = "cramped"
+	// Threaded has many threads that mostly sleep, so that some wake during each cut.
+	Threaded Kind = "threaded"
 	// Imaged runs on an image that an admin keeps trying to remove.
 	Imaged Kind = "image"
 	// Streaming always has one connection open from the gateway, and one to the outside.
@@ -33,7 +35,7 @@ const (
 )
 
 // Special lists every kind but the plain one.
-var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Huge, Branching, Tenant, Resting, Cramped, Imaged, Streaming}
+var Special = []Kind{DurableReplies, SelfSaving, Sleeper, Large, Huge, Branching, Tenant, Resting, Cramped, Threaded, Imaged, Streaming}
 
 // IdleAfter is the setting of a [Sleeper].
 const IdleAfter = time.Second

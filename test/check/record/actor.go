@@ -54,6 +54,7 @@ var (
 		history.Tenant:         typical,
 		history.Resting:        {64, 1, 0, 0, 0, 0},
 		history.Cramped:        {256, 1, 25, 5, 0, 2 * time.Second},
+		history.Threaded:       typical,
 		history.Imaged:         typical,
 		history.Streaming:      typical,
 	}
@@ -120,6 +121,8 @@ func (a *actor) spec(outside net.PacketConn) *v1.Spec {
 	switch a.Kind {
 	case history.Cramped:
 		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"CRAMPED=1"}, 96<<20, 64<<20
+	case history.Threaded:
+		spec.Env = []string{"THREADED=1"}
 	case history.Huge:
 		spec.Env, spec.MemoryBytes, spec.DiskBytes = []string{"HUGE=1"}, 1<<30, 1<<30
 	case history.Streaming: // The service has one port for both protocols.

@@ -8,11 +8,12 @@
 // It reads the clock every TICK_MS, and asks for a checkpoint every ASK_MS unless that is 0.
 // With a TURN_MS of 0 it has no timer, and takes a turn for each request.
 // CRAMPED in its environment has it live at its limits, HUGE gives a large heap files to match, and CONSTANT names a file of its image.
-// It prints the count of each request.
+// THREADED adds threads that count their naps. It prints the count of each request.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
@@ -23,6 +24,7 @@
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 #include <time.h>
 #include <unistd.h>
@@ -30,12 +32,12 @@
 enum { PAGE = 4096, WORDS = PAGE / 8, PARTS = 16, LINEAGE = 8, CLIENTS = 64, BEAT_US = 50000, IDLE_US = 30000000 };
 // A heap of over SMALL pages is compared a piece at a time, so that it writes and answers while its memory loads.
 // It mostly changes parts of its first BUSY pages, which are then stored as patches.
-enum { SMALL = 2048, BUSY = 256, REQUESTS = 1024 };
+enum { SMALL = 2048, BUSY = 256, REQUESTS = 1024, NAPPERS = 64 };
 
 static long pages, blocks, turn, writes, epoch, instances, unchecked, tick_us, requests[REQUESTS], twice, interrupted;
 static unsigned long salt, nonce, (*heap)[WORDS];
 static long (*page_turn)[PARTS], (*block_turn)[PARTS], *shared;
-static int data, counter, journal, to_child[2], from_child[2];
+static int data, counter, journal, naps, to_child[2], from_child[2];
 static char bad[200], status[256], lineage[LINEAGE][400], claim[128] = "null";
 static const char *mapped_epoch;
 static atomic_long gap;
@@ -184,6 +186,26 @@ static void *watch_gaps(void *unused) {
   return unused;
 }
 
+// A napper counts in a register, in memory and in a file, and sleeps in a call of its own between the counts.
+static void *nap(void *argument) {
+  static volatile long counts[NAPPERS];
+  long me = (long)argument;
+  unsigned seed = me;
+  for (long own = 0, seen = 0, word = 0;;) {
+    int ms = 1 + rand_r(&seed) % (me % 8 ? 2000 : 50);
+    struct timespec rest = {ms / 1000, ms % 1000 * 1000000};
+    if (me % 3 == 0) nanosleep(&rest, 0);
+    else if (me % 3 == 1) poll(0, 0, ms);
+    else syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, &rest);
+    must(pread(naps, &seen, sizeof seen, me * sizeof seen), "naps");
+    expect(counts[me], own, "a thread's count in memory");
+    expect(seen, own, "a thread's count in a file");
+    counts[me] = seen = ++own;
+    must(pwrite(naps, &seen, sizeof seen, me * sizeof seen), "naps");
+  }
+  return 0;
+}
+
 // ask takes one step in asking for a checkpoint. An acknowledgment becomes its claim that so many writes are saved.
 static void ask(long now, long rest_us) {
   static const char request[] = "POST /checkpoint HTTP/1.0\r\n\r\n";
@@ -274,6 +296,8 @@ static void prepare(void) {
   if (ballast) fill_disk();
   pthread_t thread;
   if (tick_us) must(-pthread_create(&thread, 0, watch_gaps, 0), "thread");
+  if (getenv("THREADED")) naps = must(open("naps", O_RDWR | O_CREAT, 0600), "naps");
+  for (long i = 0; naps && i < NAPPERS; i++) must(-pthread_create(&thread, 0, nap, (void *)i), "thread");
   signal(SIGPIPE, SIG_IGN);
 }
 
