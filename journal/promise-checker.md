@@ -137,6 +137,8 @@ A model that had written neither the system nor the checker held each excuse in 
 One rule was then narrowed. With seed 733 a move took effect as all controllers were wiped, and its repetition, whose id they had lost, failed at another target. The judge took that error
 to mean that the actor must not have moved. It now lets such a call explain a move, and still no lost write.
 
+The planted `history-stays` was no longer caught: a full store now frees itself after 70 s even with that bug, within the recorder's patience. The judge now allows 60 s without a checkpoint.
+
 The list of promises was drawn up again too. It lacked a labelled generation that stays, output that is whole across moves and failovers, `last_loss` in `inspect`, `drain --force`,
 drains between machines, faults of an egress node, and restores long enough for a fault to fall into them. All are checked now.
 

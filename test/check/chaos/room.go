@@ -51,7 +51,7 @@ func storesFillUp(s *scene) {
 	_, node := s.victim()
 	hog := s.neighbour(node, "while :; do dd if=/dev/urandom of=noise bs=1M count=24 conv=notrunc 2>/dev/null; curl -s -X POST --unix-socket /run/stet/socket http://stet/checkpoint; sleep 0.3; done")
 	for _, store := range []string{"store-2", "store-3"} {
-		s.shrink("short-of-room", store, reserve+room)
+		s.shrink(history.ShortOfRoom, store, reserve+room)
 	}
 	s.wait(12, 14)
 	s.do(func() error { return s.r.Saved(s.ctx, s.r.Now()) })

@@ -31,6 +31,9 @@ const (
 	Recover = "recover"
 )
 
+// ShortOfRoom leaves a store room for the live data, and not for their history.
+const ShortOfRoom = "short-of-room"
+
 // Egress is the role of the nodes that a cluster does not list. Their names begin with it.
 const Egress = "egress"
 

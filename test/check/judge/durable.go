@@ -30,6 +30,22 @@ func (s *subject) acksHold() {
 	s.require(len(s.Damage) == 0, Durable, s.h.Ended, "kept generations cannot be read: %q", s.Damage)
 }
 
+// savedWhenShort bounds the wait for a checkpoint while the store has room for the live data.
+func (s *subject) savedWhenShort() {
+	for _, f := range s.h.Faults {
+		if f.Kind != history.ShortOfRoom || s.limits.Recovery == 0 {
+			continue
+		}
+		since := f.Start
+		for _, ack := range s.Acks[len(endedBefore(s.Acks, f.Start)):] {
+			if since < f.End {
+				s.require(min(ack.End, f.End)-since <= s.limits.Recovery, Back, ack.End, "it could not be saved from %v on, though %s had room for the live data", since, f.Node)
+			}
+			since = ack.End
+		}
+	}
+}
+
 // labelsStay requires a labelled generation to be kept.
 func (s *subject) labelsStay() {
 	if s.Listed {

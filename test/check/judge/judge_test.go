@@ -285,6 +285,13 @@ func TestVerdicts(t *testing.T) {
 		{"the same while the store is away", kept, func(s *script) {
 			outage(s, "w1", func() { s.fail("kill", "s", 61*time.Second); s.restore("w2") })
 		}},
+		{"a store that is short of room takes checkpoints", kept, func(s *script) {
+			s.during(history.Fault{Kind: history.ShortOfRoom, Node: "s"}, func() { s.work(50 * time.Second); s.checkpoint(); s.work(50 * time.Second) })
+			s.checkpoint()
+		}},
+		{"it takes none for a minute", Back, func(s *script) {
+			s.during(history.Fault{Kind: history.ShortOfRoom, Node: "s"}, func() { s.work(61 * time.Second); s.checkpoint() })
+		}},
 		{"it never returns", Back, func(s *script) { s.span(61 * time.Second) }},
 		{"the recorder gave up", Back, func(s *script) { s.Stuck = []string{"a"} }},
 		{"inspect names another origin", Back, func(s *script) { s.failover(); last(s.a.Views).RestoredFrom++ }},
