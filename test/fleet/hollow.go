@@ -142,7 +142,7 @@ func (in *hollow) saveGranted(limit uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	client, m := in.client(), in.memory
-	if !client.Begin() {
+	if !client.Begin(0) {
 		return
 	}
 	if !in.held {

@@ -1,8 +1,15 @@
 package memory
 
-// Dirty returns about how many bytes of tracked memory have been written since the last cut.
-func (t *Tracker) Dirty() (n uint64) {
+import "github.com/prometheus/procfs"
+
+// Dirty returns about how many bytes of memory the running processes have written since the last cut.
+func (t *Tracker) Dirty(pids []int) (n uint64) {
 	t.dropExited()
+	for _, pid := range pids {
+		if !Armed(pid) {
+			n += privateSize(pid)
+		}
+	}
 	for _, s := range t.spaces {
 		if s.uffd >= 0 {
 			vmas, _ := listMappings(s.tid, false) // A process may end at any time.
@@ -10,4 +17,14 @@ func (t *Tracker) Dirty() (n uint64) {
 		}
 	}
 	return n
+}
+
+// privateSize returns the bytes of a process's own memory, or 0 if it has gone.
+func privateSize(pid int) uint64 {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	status, _ := proc.NewStatus()
+	return status.RssAnon + status.VmSwap
 }

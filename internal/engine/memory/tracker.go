@@ -29,7 +29,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
@@ -217,10 +216,7 @@ func (t *Tracker) WorthArming(pids []int) bool {
 		if Armed(pid) {
 			continue
 		}
-		if proc, err := procfs.NewProc(pid); err == nil {
-			status, _ := proc.NewStatus() // One that has gone has none.
-			sum += status.RssAnon + status.VmSwap
-		}
+		sum += privateSize(pid)
 		if s := t.spaces[pid]; s != nil {
 			sum += s.recopied
 		}

@@ -27,6 +27,8 @@ type saver struct {
 	work   chan func()
 	// limit is that of the last cut that was granted.
 	limit atomic.Uint64
+	// charged is the memory, page cache included, that the actor had before its last granted cut.
+	charged atomic.Int64
 	// mayLoad is closed when it is the volume's turn to load.
 	mayLoad  chan struct{}
 	requests requests
@@ -50,6 +52,9 @@ func (in *saver) initSaving() {
 func (in *saver) beginSaving() {
 	go func() {
 		in.loading.Wait() // A routine cut would hurry the load of its memory, and wait for it.
+		if in.record.RestoredFrom > 0 {
+			in.charged.Store(in.memoryCharged())
+		}
 		in.client()
 	}()
 	go in.loadFiles()
@@ -79,8 +84,8 @@ func (in *saver) grant(job sched.Job) {
 
 // saveGranted takes the checkpoint that the scheduler has admitted, and answers those who wait for one.
 func (in *saver) saveGranted() {
-	client := in.client()
-	if !client.Begin() {
+	client, charged := in.client(), in.memoryCharged()
+	if !client.Begin(uint64(max(0, charged-in.charged.Load())) / sched.Shrink) {
 		return
 	}
 	label, waiters, more := in.requests.take(in.writer.Load().Head().CheckName)
@@ -88,6 +93,7 @@ func (in *saver) saveGranted() {
 		client.Ask()
 	}
 	if len(waiters) == 0 && !in.writer.Load().Compacted() && in.resting() {
+		in.charged.Store(charged)
 		client.End(sched.Outcome{Unchanged: true})
 		return
 	}
@@ -95,10 +101,16 @@ func (in *saver) saveGranted() {
 		client.End(sched.Outcome{})
 		return
 	}
+	in.charged.Store(charged)
 	result := in.saveBegun(in.ctx, request{name: label, routine: len(waiters) == 0})
 	for _, waiter := range waiters {
 		waiter.reply <- result
 	}
+}
+
+func (in *saver) memoryCharged() int64 {
+	bytes, _ := in.sandbox.Cgroup().MemoryUsage() // It fails only as the instance ends.
+	return bytes
 }
 
 // save takes a checkpoint for a move or a suspension, ahead of the scheduler's.

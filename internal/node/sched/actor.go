@@ -120,17 +120,16 @@ func (a *Actor) due(affordable time.Duration) time.Time {
 // A request overdraws the account, unless the last cut was one too and has not been paid for.
 func (a *Actor) funded() bool { return a.lack() < 1 || a.asked && (a.credit >= 0 || !a.answering) }
 
-// backlog returns the bytes that a large cut has still to send.
+// backlog returns the bytes that a large cut has still to send, or a part of them while it is being taken.
 func (a *Actor) backlog(now time.Time) uint64 {
 	if a.phase == waiting || a.size <= small || a.phase != uploading && now.Sub(a.began) >= patience {
 		return 0
 	}
+	if a.phase != uploading {
+		return a.size / overlap
+	}
 	return a.size - min(a.sent, a.size)
 }
-
-// end returns when its cut would end on a modest link of its own. Large cuts are sent in that order, so
-// a smaller one overtakes a larger, but not for ever.
-func (a *Actor) end() time.Time { return a.began.Add(streamTime(a.size)) }
 
 // computing reports whether its cut is using a processor.
 func (a *Actor) computing(now time.Time) bool {

@@ -22,11 +22,11 @@ const (
 	mostSaved, mostOwed, repayShare = 5 * time.Second, 15 * time.Second, 32
 	// Shrink is by how much pages are expected to be smaller once stored.
 	Shrink = 2
-	// tick is how often a job that is due but not admitted is looked at again.
-	tick = 20 * time.Millisecond
 
 	// small is the most bytes of a job that wait for no larger one.
 	small = 4 << 20
+	// Taking a cut can last overlap times as long as sending it, so that many are taken at once to keep the link busy.
+	overlap = 4
 	// A window is within these bounds, and holds packsInWindow packs.
 	narrowest, widest, packsInWindow = 2 << 20, 64 << 20, 4
 	// Fetches may go wider: many restores come at once, and nothing small suffers.
@@ -40,7 +40,3 @@ const (
 
 // smooth moves a running average towards a sample.
 func smooth(average, sample time.Duration) time.Duration { return average + (sample-average)/8 }
-
-func streamTime(bytes uint64) time.Duration {
-	return time.Duration(float64(bytes) / streamRate * float64(time.Second))
-}

@@ -22,31 +22,31 @@ type Link struct {
 // NewLink takes over a window.
 func NewLink(w *Window) *Link { return &Link{window: w} }
 
-// A ranker places the next transfer of a job.
-type ranker func(size int) Place
+// A ranker ranks the next transfer of a job.
+type ranker func(size int) Rank
 
 type rankerKey struct{}
 
 // InBackground gives the lowest rank to the transfers made under the result.
 func InBackground(ctx context.Context) context.Context {
-	return context.WithValue(ctx, rankerKey{}, ranker(func(int) Place { return Place{Rank: Background} }))
+	return context.WithValue(ctx, rankerKey{}, ranker(func(int) Rank { return Background }))
 }
 
-// placeOf places a transfer by its job. One that has none, such as a page that an actor waits for, goes by its size.
-func placeOf(ctx context.Context, size int) Place {
+// rankOf ranks a transfer by its job. One that has none, such as a page that an actor waits for, goes by its size.
+func rankOf(ctx context.Context, size int) Rank {
 	if rank, ok := ctx.Value(rankerKey{}).(ranker); ok {
 		return rank(size)
 	}
 	if size < narrowest/2 {
-		return Place{Rank: Small}
+		return Small
 	}
-	return Place{Rank: Large}
+	return Large
 }
 
 // Enter implements [blob.Link].
 func (l *Link) Enter(ctx context.Context, size int) (grace time.Duration, leave func(blob.Result), err error) {
 	turn := make(chan time.Duration, 1)
-	t := &Transfer{Place: placeOf(ctx, size), Size: max(size, 1), Start: func() { turn <- l.window.Grace() }}
+	t := &Transfer{Rank: rankOf(ctx, size), Size: max(size, 1), Start: func() { turn <- l.window.Grace() }}
 	l.update(func() { l.window.Add(t) })
 	for wait := stuck; err == nil; {
 		select {

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// tick is how often a job that is due but not admitted is looked at again.
+const tick = 20 * time.Millisecond
+
 // Config describes a node.
 type Config struct {
 	// Bandwidth is the bytes a second that routine checkpoints and compaction take on average.
@@ -61,9 +64,15 @@ func (p *Plan) Ask(a *Actor) { a.asked = true }
 // Quiet says whether an actor that had been working is now waiting.
 func (p *Plan) Quiet(a *Actor, quiet bool) { a.quiet = quiet }
 
-// Begin starts the cut that has been admitted. It returns false if another has taken its place.
-func (p *Plan) Begin(a *Actor) bool {
+// Begin starts the cut that has been admitted, of an actor that has grown by about so many stored bytes since its last.
+// It returns false if another has taken its place, or if it was taken for a small one and must be admitted again.
+func (p *Plan) Begin(a *Actor, grown uint64) bool {
 	if a.phase != admitted {
+		return false
+	}
+	mistaken := a.size <= small && grown > small && !a.asked
+	if a.size = max(a.size, grown); mistaken {
+		a.phase, a.credit, a.paid = waiting, a.credit+a.paid, 0
 		return false
 	}
 	a.phase, a.answering, a.asked = cutting, a.asked, false
@@ -82,12 +91,12 @@ func (p *Plan) Captured(now time.Time, a *Actor, size uint64) {
 	a.phase, a.size, a.effort = uploading, size, smooth(a.effort, min(now.Sub(a.began), longCut))
 }
 
-// Send counts bytes that a cut is about to upload, and places them.
-func (p *Plan) Send(a *Actor, bytes int) Place {
+// Send counts bytes that a cut is about to upload, and ranks them.
+func (p *Plan) Send(a *Actor, bytes int) Rank {
 	if a.sent += uint64(bytes); max(a.sent, a.size) <= small {
-		return Place{Rank: Small}
+		return Small
 	}
-	return Place{Large, a.end()}
+	return Large
 }
 
 // End says how a cut ended.
@@ -224,11 +233,11 @@ func (r *room) count(now time.Time, a *Actor) {
 }
 
 // clear reports whether a large cut would wait for at most two windows. One that is no larger
-// than that itself overtakes those that are, unless they are late.
+// than that itself does not wait for those that are: it takes turns with them.
 func (r *room) clear(now time.Time, size uint64) bool {
 	short, ahead := 2*uint64(r.link.Window), uint64(0)
 	for _, b := range r.sending {
-		if size > short || b.size <= short || b.end().Before(now) {
+		if size > short || b.size <= short {
 			ahead += b.backlog(now)
 		}
 	}

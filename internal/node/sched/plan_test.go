@@ -28,7 +28,7 @@ func steady(rate float64) load {
 // add starts a program that has nothing to save at first.
 func (w *world) add(l load, terms Terms) *program {
 	p := w.start(l, terms)
-	p.burst = 0
+	p.burst, p.growth = 0, 0
 	return p
 }
 
@@ -50,7 +50,7 @@ func TestHotActorsGetWhatTheOthersLeaveAndDelayNone(t *testing.T) {
 
 func TestLargeCutsWaitForTheLinkBeforeTheyBegin(t *testing.T) {
 	w := settled(t, 1, reference(100*budgetRate), 0, 0, 8)
-	if w.run(time.Minute); w.large.most > 3 || w.spent(time.Minute) < 0.5*w.rate {
+	if w.run(time.Minute); w.large.most > 4 || w.spent(time.Minute) < 0.65*w.rate {
 		t.Errorf("%d large cuts at once sent %.0f MB/s", w.large.most, w.spent(time.Minute)/1e6)
 	}
 }
@@ -79,6 +79,9 @@ func TestABurstOfStartsIsSavedAtTheLinksSpeed(t *testing.T) {
 	if i := slices.IndexFunc(w.programs, func(p *program) bool { return p.firstSaved.IsZero() }); i >= 0 {
 		t.Errorf("%s is unsaved after %v", w.programs[i].Name, w.now.Sub(epoch))
 	}
+	if w.large.most > 10 {
+		t.Errorf("%d large cuts were held at once", w.large.most)
+	}
 	w.forget()
 	w.run(3 * time.Second)
 	w.forget()
@@ -100,7 +103,7 @@ func TestAnActorThatFillsItsStateIsSavedWithoutSavingUp(t *testing.T) {
 	}
 }
 
-func TestAMiddlingCutOvertakesFarLargerOnes(t *testing.T) {
+func TestAMiddlingCutDoesNotWaitForFarLargerOnes(t *testing.T) {
 	w := newWorld(1, reference(100*budgetRate))
 	w.rate = 100e6
 	p := w.add(steady(10e6), automatic)
@@ -108,7 +111,7 @@ func TestAMiddlingCutOvertakesFarLargerOnes(t *testing.T) {
 	for range 8 {
 		w.start(steady(1e5), automatic)
 	}
-	if w.run(20 * time.Second); p.oldest() > 3*time.Second {
+	if w.run(time.Minute); p.oldest() > 3*time.Second {
 		t.Errorf("it was %v old", p.oldest())
 	}
 }

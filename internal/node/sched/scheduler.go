@@ -73,10 +73,14 @@ func (c *Client) Ask() { c.s.update(func(time.Time) { c.s.plan.Ask(c.a) }) }
 func (c *Client) Quiet(quiet bool) { c.s.update(func(time.Time) { c.s.plan.Quiet(c.a, quiet) }) }
 
 // Begin is [Plan.Begin].
-func (c *Client) Begin() bool {
+func (c *Client) Begin(grown uint64) bool {
 	c.s.mu.Lock()
-	defer c.s.mu.Unlock()
-	return c.s.plan.Begin(c.a)
+	begun := c.s.plan.Begin(c.a, grown)
+	c.s.mu.Unlock()
+	if !begun {
+		c.s.update(func(time.Time) {})
+	}
+	return begun
 }
 
 // Hurry is [Plan.Hurry].
@@ -85,7 +89,7 @@ func (c *Client) Hurry() { c.s.update(func(now time.Time) { c.s.plan.Hurry(now, 
 // Captured is [Plan.Captured]. The cut's uploads must be made under the context that it returns.
 func (c *Client) Captured(ctx context.Context, size uint64) context.Context {
 	c.s.update(func(now time.Time) { c.s.plan.Captured(now, c.a, size) })
-	return context.WithValue(ctx, rankerKey{}, ranker(func(size int) Place {
+	return context.WithValue(ctx, rankerKey{}, ranker(func(size int) Rank {
 		c.s.mu.Lock()
 		defer c.s.mu.Unlock()
 		return c.s.plan.Send(c.a, size)

@@ -23,9 +23,9 @@ func TestASchedulerGrantsOnItsOwnClock(t *testing.T) {
 			}
 			if kind != Cut {
 				c.Finish(kind, 0)
-			} else if c.Begin() {
+			} else if c.Begin(0) {
 				ctx := c.Captured(t.Context(), small)
-				if first, second := placeOf(ctx, small).Rank, placeOf(ctx, 1).Rank; first != Small || second != Large {
+				if first, second := rankOf(ctx, small), rankOf(ctx, 1); first != Small || second != Large {
 					t.Errorf("ranks %d and %d", first, second)
 				}
 				c.End(Outcome{Committed: true})

@@ -141,8 +141,8 @@ func (w *world) step() {
 }
 
 // transfer moves one pack, and reports whether it arrived in time.
-func (w *world) transfer(place Place, size int, done func(ok bool)) {
-	t := &Transfer{Place: place, Size: size}
+func (w *world) transfer(rank Rank, size int, done func(ok bool)) {
+	t := &Transfer{Rank: rank, Size: size}
 	t.Start = func() {
 		limit := w.window.Grace() + 1500*time.Millisecond + seconds(float64(size)/(4<<20))
 		start := w.now
@@ -176,7 +176,7 @@ func (w *world) pump() {
 }
 
 // upload sends bytes as a packer does: eight packs at once, each tried six times.
-func (w *world) upload(bytes int, rank func(int) Place, done func(ok bool)) {
+func (w *world) upload(bytes int, rank func(int) Rank, done func(ok bool)) {
 	flying, failed := 0, false
 	var more func()
 	var try func(size, attempt int)
@@ -227,7 +227,7 @@ type program struct {
 
 func (w *world) start(l load, terms Terms) *program {
 	terms.Phase = w.Float64()
-	p := &program{world: w, load: l, actor: w.plan.Join(w.now, terms), started: w.now, held: w.now, burst: l.First}
+	p := &program{world: w, load: l, actor: w.plan.Join(w.now, terms), started: w.now, held: w.now, burst: l.First, growth: l.First}
 	p.actor.Grant = p.grant
 	w.programs = append(w.programs, p)
 	w.step()
@@ -275,13 +275,14 @@ func (p *program) grant(job Job) {
 	case job.Kind == Compact:
 		const moved = 16 << 20
 		p.compacting.add(1)
-		p.upload(moved, func(int) Place { return Place{Rank: Background} }, func(bool) {
+		p.upload(moved, func(int) Rank { return Background }, func(bool) {
 			p.compacting.add(-1)
 			p.compactions++
 			p.plan.Finish(p.actor, Compact, moved)
 			p.step()
 		})
-	case !p.plan.Begin(p.actor):
+	case !p.plan.Begin(p.actor, uint64(p.growth)):
+		p.step()
 	case len(p.asked) == 0 && p.dirty() == 0:
 		p.held = p.now
 		p.end(Outcome{Unchanged: true})
@@ -321,7 +322,7 @@ func (p *program) cut(done func()) {
 		}
 		p.plan.Captured(p.now, p.actor, size)
 		p.step()
-		p.upload(int(size), func(n int) Place { return p.plan.Send(p.actor, n) }, func(ok bool) {
+		p.upload(int(size), func(n int) Rank { return p.plan.Send(p.actor, n) }, func(ok bool) {
 			p.world.after(p.latency, func() { finish(ok) })
 		})
 	})

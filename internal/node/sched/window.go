@@ -2,7 +2,6 @@ package sched
 
 import (
 	"slices"
-	"sort"
 	"time"
 )
 
@@ -17,15 +16,9 @@ const (
 	ranks
 )
 
-// A Place is where a transfer queues: by its rank, and there by when its job should end.
-type Place struct {
-	Rank Rank
-	End  time.Time
-}
-
 // A Transfer is one request to the store.
 type Transfer struct {
-	Place
+	Rank Rank
 	Size int
 	// Start is for the window's driver.
 	Start func()
@@ -58,12 +51,8 @@ func (w *Window) PackSize() int { return int(w.size) / packsInWindow }
 // Grace returns how much longer than on an idle store a transfer may take before it counts as lost.
 func (w *Window) Grace() time.Duration { return min(4*w.usual, stuck) }
 
-// Add queues a transfer, behind those whose jobs should end no later.
-func (w *Window) Add(t *Transfer) {
-	queue := w.waiting[t.Rank]
-	i := sort.Search(len(queue), func(i int) bool { return queue[i].End.After(t.End) })
-	w.waiting[t.Rank] = slices.Insert(queue, i, t)
-}
+// Add queues a transfer.
+func (w *Window) Add(t *Transfer) { w.waiting[t.Rank] = append(w.waiting[t.Rank], t) }
 
 // Withdraw takes a transfer out of the queue, and returns false if it has started.
 func (w *Window) Withdraw(t *Transfer) bool {
@@ -111,7 +100,7 @@ func (w *Window) Done(t *Transfer, took time.Duration, overloaded bool) {
 		}
 		// It creeps up, so that a store that has become slower for good is not taken for a full one.
 		w.quickest += min(took-w.quickest, w.delay) / 1024
-		queued := took - w.quickest - streamTime(uint64(t.Size))
+		queued := took - w.quickest - time.Duration(float64(t.Size)/streamRate*float64(time.Second))
 		change = min(max(1-float64(queued)/float64(w.delay), -0.5), 1)
 	}
 	w.size = min(max(w.size+change*weight, narrowest), w.widest)
