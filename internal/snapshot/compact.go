@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -17,15 +18,19 @@ import (
 const (
 	// A pack has settle generations for its hot pages to die by themselves.
 	settle = 4
-	// Dead bytes may come to one part in wasteShare of the pages' own size, and always to smallPack.
+	// Dead bytes may come to wastePercent of the pages' own size, and always to leastWaste.
 	// A restore fetches many of them, so they stay under five quarters of the live ones.
-	wasteShare = 2
-	// Each pack costs a restore one request, so only maxSmall may have under smallPack live bytes.
-	smallPack = 256 << 10
-	maxSmall  = 48
+	wastePercent, leastWaste = 40, 512 << 10
+	smallPack                = 128 << 10
 	// One compaction moves about maxMove stored bytes, holds moveBatch bytes of pages at once, and fetches them moveWidth requests at a time.
 	maxMove, moveBatch, moveWidth = 32 << 20, 8 << 20, 4
 )
+
+// Each pack costs a restore one request, and every manifest one entry. So only so many may have under so many live bytes.
+var crowds = []struct {
+	most int
+	live int64
+}{{48, smallPack}, {768, 1 << 20}}
 
 // A compaction is a second copy of the live pages of some packs. The next generation reads those in their place.
 type compaction struct {
@@ -116,34 +121,35 @@ func (g *Generation) victims(short bool) map[string]bool {
 	var settled []pack
 	var waste, live int64
 	reads := g.live()
-	small := 0
 	for key, info := range g.manifest.Packs {
 		p := pack{key, reads[key], int64(info.Size), int64(g.manifest.Generation - info.Generation)}
 		if live += p.live; p.live > 0 && info.Generation+settle <= g.manifest.Generation {
 			settled, waste = append(settled, p), waste+p.size-p.live
-			if p.live < smallPack {
-				small++
-			}
 		}
 	}
 	victims, room := map[string]bool{}, int64(maxMove)
-	if small > maxSmall {
-		slices.SortFunc(settled, func(a, b pack) int { return cmp.Or(cmp.Compare(a.live, b.live), cmp.Compare(a.key, b.key)) })
-		for _, p := range settled[:small-maxSmall/2] {
-			if room > 0 {
-				victims[p.key], room, waste = true, room-p.live, waste-p.size+p.live
+	take := func(p pack) {
+		if room > 0 && !victims[p.key] {
+			victims[p.key], room, waste = true, room-p.live, waste-p.size+p.live
+		}
+	}
+	slices.SortFunc(settled, func(a, b pack) int { return cmp.Or(cmp.Compare(a.live, b.live), cmp.Compare(a.key, b.key)) })
+	for _, crowd := range crowds {
+		if n := sort.Search(len(settled), func(i int) bool { return settled[i].live >= crowd.live }); n > crowd.most {
+			for _, p := range settled[:n-crowd.most/2] {
+				take(p)
 			}
 		}
 	}
-	allowed := min(g.weight.pages/wasteShare, live*5/4)
+	allowed := min(g.weight.pages*wastePercent/100, live*5/4)
 	if short {
 		allowed /= 4
 	}
-	if waste > max(allowed, smallPack) {
+	if waste > max(allowed, leastWaste) {
 		slices.SortFunc(settled, func(a, b pack) int { return cmp.Or(cmp.Compare(b.gain(), a.gain()), cmp.Compare(a.key, b.key)) })
 		for _, p := range settled {
-			if room > 0 && waste > allowed*7/8 && 2*p.live < p.size && !victims[p.key] {
-				victims[p.key], room, waste = true, room-p.live, waste-p.size+p.live
+			if waste > allowed*7/8 && 2*p.live < p.size {
+				take(p)
 			}
 		}
 	}
@@ -163,9 +169,10 @@ func (x index) in(packs map[string]bool) index {
 	return part
 }
 
-// move stores the pages of x again, and returns where they now are.
+// move stores the pages of x again, large spaces in packs of their own, and returns where they now are.
 func (p *packer) move(x index) (index, error) {
 	for name, s := range x {
+		p.flushOver(2 * smallPack)
 		// The pages may be far larger than what they compress to, so move a bounded number at once.
 		for len(s) > 0 {
 			n := s.prefix(moveBatch)

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -68,5 +69,31 @@ func TestOnlyPagesBeyondAnActorsGreatestSizeCountAsGrowth(t *testing.T) {
 	a.write("m", 1000, 500, 3)
 	if again := grown(); first < 0.9 || again > 0.1 {
 		t.Errorf("%.2f of the first upload was growth, and %.2f of one that took its place", first, again)
+	}
+}
+
+func TestAnActorThatOnlyAppendsKeepsFewPacks(t *testing.T) {
+	for _, size := range []int64{20 << 10, 200 << 10} {
+		g := &Generation{manifest: manifest{Packs: map[string]packInfo{}}, weight: weight{packs: map[string]int64{}}}
+		add := func(size int64) {
+			g.manifest.Generation++
+			key := fmt.Sprint(g.manifest.Generation)
+			g.manifest.Packs[key], g.weight.packs[key] = packInfo{uint64(size), g.manifest.Generation}, size
+		}
+		for range 1500 {
+			add(size)
+			var moved int64
+			for key := range g.victims(false) {
+				moved += g.weight.packs[key]
+				delete(g.weight.packs, key)
+				delete(g.manifest.Packs, key)
+			}
+			for ; moved > 0; moved -= packBytes {
+				add(min(moved, packBytes))
+			}
+		}
+		if n := len(g.manifest.Packs); n > 900 {
+			t.Errorf("appending %d bytes each time left %d packs", size, n)
+		}
 	}
 }

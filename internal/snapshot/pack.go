@@ -18,6 +18,8 @@ const (
 	packBytes       = 4<<20 - frameBytes
 	parallelUploads = 8
 	parallelFrames  = 8
+	// A cut's pack of over ownPack bytes ends with its space. Memory is rewritten far sooner than files, and would leave their packs mostly dead.
+	ownPack = 2 << 20
 )
 
 var packBuffers = pool.Pool[[packBytes + frameBytes]byte]{}
@@ -111,11 +113,18 @@ func (p *packer) takeOnly(limit int) (key string, data []byte) {
 	return key, slices.Clone(p.open)
 }
 
+// flushOver starts the open pack's upload if it has more than so many bytes.
+func (p *packer) flushOver(size int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.open) > size {
+		p.flushLocked()
+	}
+}
+
 // finish returns once every pack is durable.
 func (p *packer) finish() error {
-	p.mu.Lock()
-	p.flushLocked()
-	p.mu.Unlock()
+	p.flushOver(0)
 	return p.uploads.Wait()
 }
 

@@ -110,6 +110,9 @@ func (w *Writer) addChanges(p *packer, old index, cut Cut) (index, error) {
 	for _, c := range cut.Changes {
 		in := input{name: c.Space, data: c.Data, bases: old[c.Space], patches: old[patchPrefix+c.Space], prints: w.prints[c.Space]}
 		p.addPages(&work, in, c.Written)
+		if c.Written.Len() > ownPack && work.Wait() == nil {
+			p.flushOver(ownPack)
+		}
 	}
 	if err := work.Wait(); err != nil || p.ctx.Err() != nil {
 		return nil, firstCause(p.ctx, err)
