@@ -15,7 +15,7 @@
 //	fleet --admin admin.yaml --actors 16 --memory 1024 --files 1024 deaths 10 WORKER COMMAND...
 //
 // Starts runs the reference worker, or so many of its agents, all at once. It measures their first saves, and then their ages.
-// With --pace, it runs one agent of each language instead, with --memory and --files.
+// --memory and --files resize those that are not hot. With --pace, it runs one agent of each language instead, of that size.
 //
 //	fleet --admin admin.yaml --actors 75 starts WORKER LANGUAGE...
 //

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 
+	"github.com/spf13/pflag"
+
 	"github.com/stet-run/stet/internal/cli/bench"
 	"github.com/stet-run/stet/test/workloads"
 )
@@ -15,6 +17,11 @@ func starts(ctx context.Context, f bench.Fleet, worker string, names []string) (
 		}
 	}
 	group, err := bench.Reference(languages, *actors)
+	for i, m := range group.Members {
+		if pflag.CommandLine.Changed("memory") && m.Pace != bench.Hot {
+			group.Members[i].Load.MemoryMiB, group.Members[i].Load.FilesMiB = *memory, *files
+		}
+	}
 	if *soloPace != "" {
 		var solos []bench.Group
 		solos, err = bench.Solo(languages, []string{*soloPace}, bench.Size{MemoryMiB: *memory, FilesMiB: *files})
