@@ -224,6 +224,12 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return err
 }
 
+// Revoke ends all credentials that have been issued so far to a user, or to a node that is not listed.
+func (c *Client) Revoke(ctx context.Context, role, name string) error {
+	_, err := call(ctx, c, c.api.Revoke, &v1.RevokeRequest{Role: role, Name: name})
+	return err
+}
+
 // Scrub has a store node verify its data, and returns how many blobs it must repair.
 func (c *Client) Scrub(ctx context.Context, node string) (damaged uint64, err error) {
 	res, err := call(ctx, c, c.api.ScrubNode, &v1.ScrubNodeRequest{Name: node})

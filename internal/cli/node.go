@@ -31,7 +31,7 @@ func (a *app) node() *cobra.Command {
 func (a *app) removeNode() *cobra.Command {
 	return &cobra.Command{
 		Use: "rm NODE", Aliases: []string{"remove"}, Args: arguments(1, 1),
-		Short: "Forget a node that is down, or take a node out of the store",
+		Short: "Forget a node that is down, or take one out of the store, and revoke its credentials",
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
 			a.Step("removing %s", args[0])
 			if err := c.RemoveNode(ctx, args[0]); err != nil {

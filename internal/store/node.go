@@ -99,11 +99,14 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	calls.Handle(helloPath, storesOnly(peer.Handle(n.serveHello)))
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
 	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey}
+	key.Others = pki.WorkerKeys{Key: pki.StoreKey{Access: key.Access, Secret: key.Secret}, Identity: cfg.Identity}
 	objects := n.monitored(calls, s3.NewServer(n, key, cfg.Bucket, cfg.Log))
 	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), calls); err != nil {
 		return err
 	}
-	if err := n.listen(cfg.Listen, cfg.Identity.PublicTLS(), n.withHints(n.withRecovery(objects))); err != nil {
+	public := cfg.Identity.PublicTLS()
+	public.VerifyConnection = func(state tls.ConnectionState) error { return cfg.Identity.CheckPeer(&state) }
+	if err := n.listen(cfg.Listen, public, n.withHints(n.withRecovery(objects))); err != nil {
 		return err
 	}
 	if err := n.findStore(); err != nil {

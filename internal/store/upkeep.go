@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
@@ -39,6 +40,8 @@ func (n *node) upkeep() {
 	every(time.Second, n.dropAside)
 	// Gossip spreads a roster unless its writer dies before it has heard that it was committed.
 	every(5*time.Second, func() { _, _, _ = n.readRoster(n.ctx) })
+	every(2*time.Second, n.revocationReader(pki.RevokedWorkersKey))
+	every(2*time.Second, n.revocationReader(pki.RevokedOthersKey))
 	every(n.env.awayAfter/4, n.markAway)
 	every(n.env.pace.Audit, n.settleBlobs)
 	every(time.Hour, n.expireUploads)

@@ -14,6 +14,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/control/controller"
 )
@@ -104,11 +105,16 @@ func TestDeadNodesAreRemovedAndAControllerIsReplaced(t *testing.T) {
 	for _, name := range []string{"c3", "w1", "g"} {
 		refused(t, c.RemoveNode(c.ctx, name), connect.CodeFailedPrecondition, "is ready")
 	}
+	gateway := stetv1connect.NewControlServiceClient(c.as(pki.Gateway, "g", pki.Controller), "https://"+c.controllers[1])
 	c.kill("c3", "w1", "g")
 	for _, name := range []string{"c3", "w1", "g"} {
 		c.eventually(name+" is down", func() bool { return states()[name] == "down" })
 		check(t, c.RemoveNode(c.ctx, name))
 	}
+	c.eventually("g's credentials are refused", func() bool {
+		_, err := gateway.Locate(c.ctx, connect.NewRequest(&v1.LocateRequest{}))
+		return connect.CodeOf(err) == connect.CodeUnauthenticated
+	})
 	config := controller.Config{
 		Name: "c4", Dir: t.TempDir(), Listen: c.address(4, 7100), Advertise: c.address(4, 7100), Controllers: c.controllers,
 		Peers: map[string]string{"c4": c.address(4, 7101)}, Identity: c.issue(pki.Controller, "c4"),

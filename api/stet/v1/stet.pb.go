@@ -3349,6 +3349,102 @@ func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 	return file_stet_v1_stet_proto_rawDescGZIP(), []int{48}
 }
 
+type RevokeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *RevokeRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type RevokeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeResponse) Reset() {
+	*x = RevokeResponse{}
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeResponse) ProtoMessage() {}
+
+func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
+func (*RevokeResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
+}
+
 type ScrubNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3358,7 +3454,7 @@ type ScrubNodeRequest struct {
 
 func (x *ScrubNodeRequest) Reset() {
 	*x = ScrubNodeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3466,7 @@ func (x *ScrubNodeRequest) String() string {
 func (*ScrubNodeRequest) ProtoMessage() {}
 
 func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[49]
+	mi := &file_stet_v1_stet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3479,7 @@ func (x *ScrubNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeRequest.ProtoReflect.Descriptor instead.
 func (*ScrubNodeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{49}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ScrubNodeRequest) GetName() string {
@@ -3403,7 +3499,7 @@ type ScrubNodeResponse struct {
 
 func (x *ScrubNodeResponse) Reset() {
 	*x = ScrubNodeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3511,7 @@ func (x *ScrubNodeResponse) String() string {
 func (*ScrubNodeResponse) ProtoMessage() {}
 
 func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[50]
+	mi := &file_stet_v1_stet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3524,7 @@ func (x *ScrubNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubNodeResponse.ProtoReflect.Descriptor instead.
 func (*ScrubNodeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{50}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ScrubNodeResponse) GetDamaged() uint64 {
@@ -3447,7 +3543,7 @@ type HaltRequest struct {
 
 func (x *HaltRequest) Reset() {
 	*x = HaltRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3555,7 @@ func (x *HaltRequest) String() string {
 func (*HaltRequest) ProtoMessage() {}
 
 func (x *HaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[51]
+	mi := &file_stet_v1_stet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3568,7 @@ func (x *HaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltRequest.ProtoReflect.Descriptor instead.
 func (*HaltRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{51}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HaltRequest) GetRequestId() string {
@@ -3492,7 +3588,7 @@ type HaltResponse struct {
 
 func (x *HaltResponse) Reset() {
 	*x = HaltResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3600,7 @@ func (x *HaltResponse) String() string {
 func (*HaltResponse) ProtoMessage() {}
 
 func (x *HaltResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[52]
+	mi := &file_stet_v1_stet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3613,7 @@ func (x *HaltResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltResponse.ProtoReflect.Descriptor instead.
 func (*HaltResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{52}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HaltResponse) GetUnsaved() map[string]string {
@@ -3536,7 +3632,7 @@ type WakeRequest struct {
 
 func (x *WakeRequest) Reset() {
 	*x = WakeRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3644,7 @@ func (x *WakeRequest) String() string {
 func (*WakeRequest) ProtoMessage() {}
 
 func (x *WakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[53]
+	mi := &file_stet_v1_stet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3657,7 @@ func (x *WakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeRequest.ProtoReflect.Descriptor instead.
 func (*WakeRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{53}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WakeRequest) GetRequestId() string {
@@ -3581,7 +3677,7 @@ type WakeResponse struct {
 
 func (x *WakeResponse) Reset() {
 	*x = WakeResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3689,7 @@ func (x *WakeResponse) String() string {
 func (*WakeResponse) ProtoMessage() {}
 
 func (x *WakeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[54]
+	mi := &file_stet_v1_stet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3702,7 @@ func (x *WakeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeResponse.ProtoReflect.Descriptor instead.
 func (*WakeResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{54}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WakeResponse) GetPending() map[string]string {
@@ -3628,7 +3724,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3736,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[55]
+	mi := &file_stet_v1_stet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3749,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{55}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Token) GetId() string {
@@ -3697,7 +3793,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3805,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[56]
+	mi := &file_stet_v1_stet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3818,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{56}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CreateTokenRequest) GetTenant() string {
@@ -3757,7 +3853,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3865,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[57]
+	mi := &file_stet_v1_stet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3878,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{57}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -3809,7 +3905,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +3917,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[58]
+	mi := &file_stet_v1_stet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +3930,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{58}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListTokensRequest) GetTenant() string {
@@ -3853,7 +3949,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3961,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[59]
+	mi := &file_stet_v1_stet_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3974,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{59}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3897,7 +3993,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +4005,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[60]
+	mi := &file_stet_v1_stet_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4018,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{60}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -3940,7 +4036,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4048,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_stet_proto_msgTypes[61]
+	mi := &file_stet_v1_stet_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4061,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_stet_proto_rawDescGZIP(), []int{61}
+	return file_stet_v1_stet_proto_rawDescGZIP(), []int{63}
 }
 
 var File_stet_v1_stet_proto protoreflect.FileDescriptor
@@ -4255,7 +4351,13 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x14\n" +
-	"\x12RemoveNodeResponse\"&\n" +
+	"\x12RemoveNodeResponse\"V\n" +
+	"\rRevokeRequest\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"\x10\n" +
+	"\x0eRevokeResponse\"&\n" +
 	"\x10ScrubNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"-\n" +
 	"\x11ScrubNodeResponse\x12\x18\n" +
@@ -4295,7 +4397,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.stet.v1.TokenR\x06tokens\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse2\xf7\f\n" +
+	"\x13RevokeTokenResponse2\xb2\r\n" +
 	"\vStetService\x120\n" +
 	"\x03Run\x12\x13.stet.v1.RunRequest\x1a\x14.stet.v1.RunResponse\x12@\n" +
 	"\n" +
@@ -4320,7 +4422,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05Drain\x12\x15.stet.v1.DrainRequest\x1a\x16.stet.v1.DrainResponse0\x01\x12?\n" +
 	"\bUncordon\x12\x18.stet.v1.UncordonRequest\x1a\x19.stet.v1.UncordonResponse\x12E\n" +
 	"\n" +
-	"RemoveNode\x12\x1a.stet.v1.RemoveNodeRequest\x1a\x1b.stet.v1.RemoveNodeResponse\x12B\n" +
+	"RemoveNode\x12\x1a.stet.v1.RemoveNodeRequest\x1a\x1b.stet.v1.RemoveNodeResponse\x129\n" +
+	"\x06Revoke\x12\x16.stet.v1.RevokeRequest\x1a\x17.stet.v1.RevokeResponse\x12B\n" +
 	"\tScrubNode\x12\x19.stet.v1.ScrubNodeRequest\x1a\x1a.stet.v1.ScrubNodeResponse\x123\n" +
 	"\x04Halt\x12\x14.stet.v1.HaltRequest\x1a\x15.stet.v1.HaltResponse\x123\n" +
 	"\x04Wake\x12\x14.stet.v1.WakeRequest\x1a\x15.stet.v1.WakeResponse\x12H\n" +
@@ -4341,7 +4444,7 @@ func file_stet_v1_stet_proto_rawDescGZIP() []byte {
 	return file_stet_v1_stet_proto_rawDescData
 }
 
-var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_stet_v1_stet_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_stet_v1_stet_proto_goTypes = []any{
 	(*Spec)(nil),                  // 0: stet.v1.Spec
 	(*Outbound)(nil),              // 1: stet.v1.Outbound
@@ -4392,82 +4495,84 @@ var file_stet_v1_stet_proto_goTypes = []any{
 	(*UncordonResponse)(nil),      // 46: stet.v1.UncordonResponse
 	(*RemoveNodeRequest)(nil),     // 47: stet.v1.RemoveNodeRequest
 	(*RemoveNodeResponse)(nil),    // 48: stet.v1.RemoveNodeResponse
-	(*ScrubNodeRequest)(nil),      // 49: stet.v1.ScrubNodeRequest
-	(*ScrubNodeResponse)(nil),     // 50: stet.v1.ScrubNodeResponse
-	(*HaltRequest)(nil),           // 51: stet.v1.HaltRequest
-	(*HaltResponse)(nil),          // 52: stet.v1.HaltResponse
-	(*WakeRequest)(nil),           // 53: stet.v1.WakeRequest
-	(*WakeResponse)(nil),          // 54: stet.v1.WakeResponse
-	(*Token)(nil),                 // 55: stet.v1.Token
-	(*CreateTokenRequest)(nil),    // 56: stet.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 57: stet.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 58: stet.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 59: stet.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 60: stet.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 61: stet.v1.RevokeTokenResponse
-	nil,                           // 62: stet.v1.Spec.LabelsEntry
-	nil,                           // 63: stet.v1.Actor.UrlsEntry
-	nil,                           // 64: stet.v1.Actor.OriginsEntry
-	nil,                           // 65: stet.v1.ListRequest.LabelsEntry
-	nil,                           // 66: stet.v1.ForkRequest.LabelsEntry
-	nil,                           // 67: stet.v1.DrainResponse.WaitingEntry
-	nil,                           // 68: stet.v1.DrainResponse.LostEntry
-	nil,                           // 69: stet.v1.HaltResponse.UnsavedEntry
-	nil,                           // 70: stet.v1.WakeResponse.PendingEntry
-	(*durationpb.Duration)(nil),   // 71: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 72: google.protobuf.Timestamp
+	(*RevokeRequest)(nil),         // 49: stet.v1.RevokeRequest
+	(*RevokeResponse)(nil),        // 50: stet.v1.RevokeResponse
+	(*ScrubNodeRequest)(nil),      // 51: stet.v1.ScrubNodeRequest
+	(*ScrubNodeResponse)(nil),     // 52: stet.v1.ScrubNodeResponse
+	(*HaltRequest)(nil),           // 53: stet.v1.HaltRequest
+	(*HaltResponse)(nil),          // 54: stet.v1.HaltResponse
+	(*WakeRequest)(nil),           // 55: stet.v1.WakeRequest
+	(*WakeResponse)(nil),          // 56: stet.v1.WakeResponse
+	(*Token)(nil),                 // 57: stet.v1.Token
+	(*CreateTokenRequest)(nil),    // 58: stet.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 59: stet.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 60: stet.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 61: stet.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 62: stet.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 63: stet.v1.RevokeTokenResponse
+	nil,                           // 64: stet.v1.Spec.LabelsEntry
+	nil,                           // 65: stet.v1.Actor.UrlsEntry
+	nil,                           // 66: stet.v1.Actor.OriginsEntry
+	nil,                           // 67: stet.v1.ListRequest.LabelsEntry
+	nil,                           // 68: stet.v1.ForkRequest.LabelsEntry
+	nil,                           // 69: stet.v1.DrainResponse.WaitingEntry
+	nil,                           // 70: stet.v1.DrainResponse.LostEntry
+	nil,                           // 71: stet.v1.HaltResponse.UnsavedEntry
+	nil,                           // 72: stet.v1.WakeResponse.PendingEntry
+	(*durationpb.Duration)(nil),   // 73: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 74: google.protobuf.Timestamp
 }
 var file_stet_v1_stet_proto_depIdxs = []int32{
-	71, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
-	71, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
-	71, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
-	62, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
+	73, // 0: stet.v1.Spec.interval:type_name -> google.protobuf.Duration
+	73, // 1: stet.v1.Spec.idle_after:type_name -> google.protobuf.Duration
+	73, // 2: stet.v1.Spec.lifetime:type_name -> google.protobuf.Duration
+	64, // 3: stet.v1.Spec.labels:type_name -> stet.v1.Spec.LabelsEntry
 	1,  // 4: stet.v1.Spec.outbound:type_name -> stet.v1.Outbound
-	71, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
-	63, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
-	64, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
+	73, // 5: stet.v1.Actor.checkpoint_age:type_name -> google.protobuf.Duration
+	65, // 6: stet.v1.Actor.urls:type_name -> stet.v1.Actor.UrlsEntry
+	66, // 7: stet.v1.Actor.origins:type_name -> stet.v1.Actor.OriginsEntry
 	0,  // 8: stet.v1.Actor.spec:type_name -> stet.v1.Spec
-	72, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
+	74, // 9: stet.v1.Actor.created:type_name -> google.protobuf.Timestamp
 	4,  // 10: stet.v1.Actor.usage:type_name -> stet.v1.Usage
 	3,  // 11: stet.v1.Actor.last_loss:type_name -> stet.v1.Loss
-	72, // 12: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
-	72, // 13: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
-	72, // 14: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
-	71, // 15: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
-	71, // 16: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
-	71, // 17: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
+	74, // 12: stet.v1.Actor.expires:type_name -> google.protobuf.Timestamp
+	74, // 13: stet.v1.Loss.time:type_name -> google.protobuf.Timestamp
+	74, // 14: stet.v1.Loss.cut_time:type_name -> google.protobuf.Timestamp
+	73, // 15: stet.v1.Usage.last_pause:type_name -> google.protobuf.Duration
+	73, // 16: stet.v1.Usage.max_pause:type_name -> google.protobuf.Duration
+	73, // 17: stet.v1.Usage.uptime:type_name -> google.protobuf.Duration
 	0,  // 18: stet.v1.RunRequest.spec:type_name -> stet.v1.Spec
 	5,  // 19: stet.v1.RunArchiveRequest.run:type_name -> stet.v1.RunRequest
 	2,  // 20: stet.v1.RunResponse.actor:type_name -> stet.v1.Actor
-	65, // 21: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
+	67, // 21: stet.v1.ListRequest.labels:type_name -> stet.v1.ListRequest.LabelsEntry
 	2,  // 22: stet.v1.ListResponse.actors:type_name -> stet.v1.Actor
 	2,  // 23: stet.v1.InspectResponse.actor:type_name -> stet.v1.Actor
 	14, // 24: stet.v1.ExecStart.terminal:type_name -> stet.v1.TerminalSize
 	15, // 25: stet.v1.ExecRequest.start:type_name -> stet.v1.ExecStart
 	14, // 26: stet.v1.ExecRequest.resize:type_name -> stet.v1.TerminalSize
 	19, // 27: stet.v1.LogsRequest.after:type_name -> stet.v1.Cursor
-	72, // 28: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
+	74, // 28: stet.v1.Record.time:type_name -> google.protobuf.Timestamp
 	19, // 29: stet.v1.Record.cursor:type_name -> stet.v1.Cursor
 	2,  // 30: stet.v1.MoveResponse.actor:type_name -> stet.v1.Actor
 	2,  // 31: stet.v1.SuspendResponse.actor:type_name -> stet.v1.Actor
 	2,  // 32: stet.v1.ResumeResponse.actor:type_name -> stet.v1.Actor
-	66, // 33: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
-	71, // 34: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
-	71, // 35: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
+	68, // 33: stet.v1.ForkRequest.labels:type_name -> stet.v1.ForkRequest.LabelsEntry
+	73, // 34: stet.v1.ForkRequest.lifetime:type_name -> google.protobuf.Duration
+	73, // 35: stet.v1.UpdateRequest.lifetime:type_name -> google.protobuf.Duration
 	2,  // 36: stet.v1.UpdateResponse.actor:type_name -> stet.v1.Actor
 	2,  // 37: stet.v1.ForkResponse.actor:type_name -> stet.v1.Actor
 	2,  // 38: stet.v1.RollbackResponse.actor:type_name -> stet.v1.Actor
-	72, // 39: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
+	74, // 39: stet.v1.Generation.time:type_name -> google.protobuf.Timestamp
 	36, // 40: stet.v1.HistoryResponse.generations:type_name -> stet.v1.Generation
 	40, // 41: stet.v1.ListNodesResponse.nodes:type_name -> stet.v1.Node
-	71, // 42: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
-	67, // 43: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
-	68, // 44: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
-	69, // 45: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
-	70, // 46: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
-	72, // 47: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
-	55, // 48: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
-	55, // 49: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
+	73, // 42: stet.v1.DrainRequest.timeout:type_name -> google.protobuf.Duration
+	69, // 43: stet.v1.DrainResponse.waiting:type_name -> stet.v1.DrainResponse.WaitingEntry
+	70, // 44: stet.v1.DrainResponse.lost:type_name -> stet.v1.DrainResponse.LostEntry
+	71, // 45: stet.v1.HaltResponse.unsaved:type_name -> stet.v1.HaltResponse.UnsavedEntry
+	72, // 46: stet.v1.WakeResponse.pending:type_name -> stet.v1.WakeResponse.PendingEntry
+	74, // 47: stet.v1.Token.created:type_name -> google.protobuf.Timestamp
+	57, // 48: stet.v1.CreateTokenResponse.token:type_name -> stet.v1.Token
+	57, // 49: stet.v1.ListTokensResponse.tokens:type_name -> stet.v1.Token
 	5,  // 50: stet.v1.StetService.Run:input_type -> stet.v1.RunRequest
 	6,  // 51: stet.v1.StetService.RunArchive:input_type -> stet.v1.RunArchiveRequest
 	8,  // 52: stet.v1.StetService.List:input_type -> stet.v1.ListRequest
@@ -4489,41 +4594,43 @@ var file_stet_v1_stet_proto_depIdxs = []int32{
 	43, // 68: stet.v1.StetService.Drain:input_type -> stet.v1.DrainRequest
 	45, // 69: stet.v1.StetService.Uncordon:input_type -> stet.v1.UncordonRequest
 	47, // 70: stet.v1.StetService.RemoveNode:input_type -> stet.v1.RemoveNodeRequest
-	49, // 71: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
-	51, // 72: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
-	53, // 73: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
-	56, // 74: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
-	58, // 75: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
-	60, // 76: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
-	7,  // 77: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
-	7,  // 78: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
-	9,  // 79: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
-	11, // 80: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
-	13, // 81: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	17, // 82: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
-	20, // 83: stet.v1.StetService.Logs:output_type -> stet.v1.Record
-	20, // 84: stet.v1.StetService.Events:output_type -> stet.v1.Record
-	22, // 85: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
-	24, // 86: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
-	26, // 87: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
-	28, // 88: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
-	32, // 89: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
-	31, // 90: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
-	34, // 91: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
-	37, // 92: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
-	39, // 93: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
-	42, // 94: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
-	44, // 95: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
-	46, // 96: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
-	48, // 97: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
-	50, // 98: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
-	52, // 99: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
-	54, // 100: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
-	57, // 101: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
-	59, // 102: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
-	61, // 103: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
-	77, // [77:104] is the sub-list for method output_type
-	50, // [50:77] is the sub-list for method input_type
+	49, // 71: stet.v1.StetService.Revoke:input_type -> stet.v1.RevokeRequest
+	51, // 72: stet.v1.StetService.ScrubNode:input_type -> stet.v1.ScrubNodeRequest
+	53, // 73: stet.v1.StetService.Halt:input_type -> stet.v1.HaltRequest
+	55, // 74: stet.v1.StetService.Wake:input_type -> stet.v1.WakeRequest
+	58, // 75: stet.v1.StetService.CreateToken:input_type -> stet.v1.CreateTokenRequest
+	60, // 76: stet.v1.StetService.ListTokens:input_type -> stet.v1.ListTokensRequest
+	62, // 77: stet.v1.StetService.RevokeToken:input_type -> stet.v1.RevokeTokenRequest
+	7,  // 78: stet.v1.StetService.Run:output_type -> stet.v1.RunResponse
+	7,  // 79: stet.v1.StetService.RunArchive:output_type -> stet.v1.RunResponse
+	9,  // 80: stet.v1.StetService.List:output_type -> stet.v1.ListResponse
+	11, // 81: stet.v1.StetService.Inspect:output_type -> stet.v1.InspectResponse
+	13, // 82: stet.v1.StetService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	17, // 83: stet.v1.StetService.Exec:output_type -> stet.v1.ExecResponse
+	20, // 84: stet.v1.StetService.Logs:output_type -> stet.v1.Record
+	20, // 85: stet.v1.StetService.Events:output_type -> stet.v1.Record
+	22, // 86: stet.v1.StetService.Remove:output_type -> stet.v1.RemoveResponse
+	24, // 87: stet.v1.StetService.Move:output_type -> stet.v1.MoveResponse
+	26, // 88: stet.v1.StetService.Suspend:output_type -> stet.v1.SuspendResponse
+	28, // 89: stet.v1.StetService.Resume:output_type -> stet.v1.ResumeResponse
+	32, // 90: stet.v1.StetService.Fork:output_type -> stet.v1.ForkResponse
+	31, // 91: stet.v1.StetService.Update:output_type -> stet.v1.UpdateResponse
+	34, // 92: stet.v1.StetService.Rollback:output_type -> stet.v1.RollbackResponse
+	37, // 93: stet.v1.StetService.History:output_type -> stet.v1.HistoryResponse
+	39, // 94: stet.v1.StetService.Check:output_type -> stet.v1.CheckResponse
+	42, // 95: stet.v1.StetService.ListNodes:output_type -> stet.v1.ListNodesResponse
+	44, // 96: stet.v1.StetService.Drain:output_type -> stet.v1.DrainResponse
+	46, // 97: stet.v1.StetService.Uncordon:output_type -> stet.v1.UncordonResponse
+	48, // 98: stet.v1.StetService.RemoveNode:output_type -> stet.v1.RemoveNodeResponse
+	50, // 99: stet.v1.StetService.Revoke:output_type -> stet.v1.RevokeResponse
+	52, // 100: stet.v1.StetService.ScrubNode:output_type -> stet.v1.ScrubNodeResponse
+	54, // 101: stet.v1.StetService.Halt:output_type -> stet.v1.HaltResponse
+	56, // 102: stet.v1.StetService.Wake:output_type -> stet.v1.WakeResponse
+	59, // 103: stet.v1.StetService.CreateToken:output_type -> stet.v1.CreateTokenResponse
+	61, // 104: stet.v1.StetService.ListTokens:output_type -> stet.v1.ListTokensResponse
+	63, // 105: stet.v1.StetService.RevokeToken:output_type -> stet.v1.RevokeTokenResponse
+	78, // [78:106] is the sub-list for method output_type
+	50, // [50:78] is the sub-list for method input_type
 	50, // [50:50] is the sub-list for extension type_name
 	50, // [50:50] is the sub-list for extension extendee
 	0,  // [0:50] is the sub-list for field type_name
@@ -4560,7 +4667,7 @@ func file_stet_v1_stet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_stet_proto_rawDesc), len(file_stet_v1_stet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   71,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

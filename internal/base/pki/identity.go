@@ -18,6 +18,7 @@ type Identity struct {
 
 	pair      tls.Certificate
 	authority *x509.Certificate
+	revoked   revocations
 }
 
 // Parse reads what Identity.PEM wrote. It ignores text around the PEM blocks.
@@ -81,13 +82,13 @@ func (id *Identity) ServerTLS(allowed ...Role) *tls.Config {
 		if role, _ := Peer(&state); !slices.Contains(allowed, role) {
 			return fmt.Errorf("role %q may not connect here", role)
 		}
-		return nil
+		return id.CheckPeer(&state)
 	}
 	return c
 }
 
 // PublicTLS returns a new configuration for a server that also admits clients
-// without a certificate, and so must check their credentials itself.
+// without a certificate, and so must check their credentials itself, and call [Identity.CheckPeer].
 func (id *Identity) PublicTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -101,10 +102,11 @@ func (id *Identity) PublicTLS() *tls.Config {
 // servers of the given role, whatever their address.
 func (id *Identity) ClientTLS(peer Role) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.pair},
-		RootCAs:      id.Pool(),
-		ServerName:   peer.ServerName(),
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{id.pair},
+		RootCAs:          id.Pool(),
+		ServerName:       peer.ServerName(),
+		VerifyConnection: func(state tls.ConnectionState) error { return id.CheckPeer(&state) },
 	}
 }
 

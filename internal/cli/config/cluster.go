@@ -1,7 +1,6 @@
 package config
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -58,7 +57,8 @@ func NewCluster(controllers, stores []string) (*Cluster, error) {
 		s.S3Endpoints = append(s.S3Endpoints, "https://"+hostPort(host, StorePort))
 	}
 	if len(stores) > 0 {
-		s.S3AccessKey, s.S3SecretKey, s.S3CA = rand.Text()[:20], rand.Text()+rand.Text(), string(authority.CertPEM())
+		key := pki.NewStoreKey()
+		s.S3AccessKey, s.S3SecretKey, s.S3CA = key.Access, key.Secret, string(authority.CertPEM())
 	}
 	return c, nil
 }
@@ -123,6 +123,10 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 	f := File{Identity: string(id.PEM())}
 	if role.IsNode() && role != pki.Gateway && role != pki.Egress {
 		f.S3Bucket, f.S3AccessKey, f.S3SecretKey = s.S3Bucket, s.S3AccessKey, s.S3SecretKey
+	}
+	if role == pki.Worker && len(s.StorePeers) > 0 {
+		key := pki.StoreKey{Access: s.S3AccessKey, Secret: s.S3SecretKey}.ForWorker(name)
+		f.S3AccessKey, f.S3SecretKey = key.Access, key.Secret
 	}
 	if role == pki.Controller || role == pki.Worker {
 		f.S3Endpoints, f.S3Region, f.S3CA = s.S3Endpoints, s.S3Region, s.S3CA

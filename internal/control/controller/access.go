@@ -76,6 +76,10 @@ func (s *server) identify(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancelCause(r.Context())
 		defer cancel(nil)
+		if err := s.Identity.CheckPeer(r.TLS); err != nil {
+			rpc.Refuse(w, r, connect.NewError(connect.CodeUnauthenticated, err))
+			return
+		}
 		var c caller
 		c.role, c.node = pki.Peer(r.TLS)
 		passed, authorization := r.Header.Get(callerHeader), r.Header.Get("Authorization")

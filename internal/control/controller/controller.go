@@ -117,6 +117,8 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 		defer context.AfterFunc(running, func() { api.Close() })()
 		return rpc.ServeOn(api, l)
 	})
+	go s.watchRevocations(running, pki.RevokedWorkersKey)
+	go s.watchRevocations(running, pki.RevokedOthersKey)
 	stopEtcd, err := s.openEtcd(running, group)
 	if err != nil {
 		stop()

@@ -30,11 +30,12 @@ func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string
 	}
 	n, err := svc.node(ctx, name)
 	if err == nil {
-		err = try.mark(ctx, ledger.Mark{})
+		err = try.mark(ctx, ledger.Mark{Role: n.Role})
 	} else if try.earlier != nil && connect.CodeOf(err) == connect.CodeNotFound {
-		return nil
+		return svc.revoke(ctx, pki.Role(try.earlier.Role), name)
 	}
-	switch role := pki.Role(n.GetRole()); {
+	role := pki.Role(n.GetRole())
+	switch {
 	case err != nil:
 	case role == pki.Store:
 		err = svc.removeStore(ctx, n.Name)
@@ -49,7 +50,13 @@ func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string
 	default:
 		err = svc.removeMember(ctx, n.Name, role)
 	}
-	return cmp.Or(err, svc.sync(ctx))
+	if err = cmp.Or(err, svc.sync(ctx)); err != nil {
+		return err
+	}
+	if err := svc.revoke(ctx, role, name); err != nil {
+		return rpc.Errorf(connect.CodeUnavailable, "%s is removed, but needs 'stet revoke %s %[1]s': %[3]w", name, role, err)
+	}
+	return nil
 }
 
 // removeMember forgets a gateway or a controller, which also loses its vote in the embedded etcd.

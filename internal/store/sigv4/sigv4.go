@@ -38,7 +38,13 @@ const (
 )
 
 // A Key is the credential that requests are signed with.
-type Key struct{ Access, Secret string }
+type Key struct {
+	Access, Secret string
+	// Others, if not nil, knows further keys.
+	Others interface {
+		Secret(access string) (string, bool)
+	}
+}
 
 // A Signature is that of a verified request.
 type Signature struct {
@@ -81,12 +87,16 @@ func (k Key) Verify(r *http.Request, query url.Values, now time.Time) (*Signatur
 	}
 
 	access, scope, _ := strings.Cut(credential, "/")
+	secret, known := k.Secret, access == k.Access
+	if !known && k.Others != nil {
+		secret, known = k.Others.Secret(access)
+	}
 	parts, signed := strings.Split(scope, "/"), strings.Split(headers, ";")
 	at, err := time.Parse(timeFormat, s.time)
 	switch {
 	case err != nil || len(parts) != 4 || parts[0] != s.time[:8] || parts[2] != "s3" || parts[3] != "aws4_request":
 		return nil, ErrMalformed
-	case access != k.Access:
+	case !known:
 		return nil, ErrKey
 	case at.Sub(now) > maxSkew:
 		return nil, ErrSkew
@@ -100,7 +110,7 @@ func (k Key) Verify(r *http.Request, query url.Values, now time.Time) (*Signatur
 			return nil, ErrUnsigned
 		}
 	}
-	s.scope, s.key = scope, []byte("AWS4"+k.Secret)
+	s.scope, s.key = scope, []byte("AWS4"+secret)
 	for _, part := range parts {
 		s.key = mac(s.key, part)
 	}

@@ -16,7 +16,7 @@ import (
 
 // The key, the time and all signatures are those of the examples in S3's API reference.
 var (
-	exampleKey  = Key{"AKIAIOSFODNN7EXAMPLE", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}
+	exampleKey  = Key{Access: "AKIAIOSFODNN7EXAMPLE", Secret: "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"}
 	exampleTime = time.Date(2013, 5, 24, 0, 0, 0, 0, time.UTC)
 )
 
@@ -91,8 +91,8 @@ func TestRefusals(t *testing.T) {
 		{change: func(r *http.Request) { r.Method = http.MethodDelete }, want: ErrSignature},
 		{change: func(r *http.Request) { r.URL.RawQuery = "uploads" }, want: ErrSignature},
 		{change: func(r *http.Request) { r.Host = "other" }, want: ErrSignature},
-		{key: Key{"other", exampleKey.Secret}, want: ErrKey},
-		{key: Key{exampleKey.Access, "other"}, want: ErrSignature},
+		{key: Key{Access: "other", Secret: exampleKey.Secret}, want: ErrKey},
+		{key: Key{Access: exampleKey.Access, Secret: "other"}, want: ErrSignature},
 		{skew: 16 * time.Minute, want: ErrSkew},
 		{skew: -16 * time.Minute, want: ErrSkew},
 	} {

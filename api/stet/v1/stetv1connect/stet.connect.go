@@ -77,6 +77,8 @@ const (
 	StetServiceUncordonProcedure = "/stet.v1.StetService/Uncordon"
 	// StetServiceRemoveNodeProcedure is the fully-qualified name of the StetService's RemoveNode RPC.
 	StetServiceRemoveNodeProcedure = "/stet.v1.StetService/RemoveNode"
+	// StetServiceRevokeProcedure is the fully-qualified name of the StetService's Revoke RPC.
+	StetServiceRevokeProcedure = "/stet.v1.StetService/Revoke"
 	// StetServiceScrubNodeProcedure is the fully-qualified name of the StetService's ScrubNode RPC.
 	StetServiceScrubNodeProcedure = "/stet.v1.StetService/ScrubNode"
 	// StetServiceHaltProcedure is the fully-qualified name of the StetService's Halt RPC.
@@ -135,9 +137,11 @@ type StetServiceClient interface {
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.ServerStreamForClient[v1.DrainResponse], error)
 	// Uncordon ends a drain, and lets workers take actors again.
 	Uncordon(context.Context, *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error)
-	// RemoveNode forgets a node that is down. A store node may also be up; the call
+	// RemoveNode forgets a node that is down, and revokes it. A store node may also be up; the call
 	// returns once others hold its replicas, and that work goes on if the caller leaves.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
+	// Revoke ends all credentials that have been issued so far to a user, or to a node that is not listed.
+	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// ScrubNode has a store node verify all its data now.
 	ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error)
 	// Halt saves and stops every actor, and starts none until Wake.
@@ -289,6 +293,12 @@ func NewStetServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(stetServiceMethods.ByName("RemoveNode")),
 			connect.WithClientOptions(opts...),
 		),
+		revoke: connect.NewClient[v1.RevokeRequest, v1.RevokeResponse](
+			httpClient,
+			baseURL+StetServiceRevokeProcedure,
+			connect.WithSchema(stetServiceMethods.ByName("Revoke")),
+			connect.WithClientOptions(opts...),
+		),
 		scrubNode: connect.NewClient[v1.ScrubNodeRequest, v1.ScrubNodeResponse](
 			httpClient,
 			baseURL+StetServiceScrubNodeProcedure,
@@ -351,6 +361,7 @@ type stetServiceClient struct {
 	drain       *connect.Client[v1.DrainRequest, v1.DrainResponse]
 	uncordon    *connect.Client[v1.UncordonRequest, v1.UncordonResponse]
 	removeNode  *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
+	revoke      *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	scrubNode   *connect.Client[v1.ScrubNodeRequest, v1.ScrubNodeResponse]
 	halt        *connect.Client[v1.HaltRequest, v1.HaltResponse]
 	wake        *connect.Client[v1.WakeRequest, v1.WakeResponse]
@@ -464,6 +475,11 @@ func (c *stetServiceClient) RemoveNode(ctx context.Context, req *connect.Request
 	return c.removeNode.CallUnary(ctx, req)
 }
 
+// Revoke calls stet.v1.StetService.Revoke.
+func (c *stetServiceClient) Revoke(ctx context.Context, req *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {
+	return c.revoke.CallUnary(ctx, req)
+}
+
 // ScrubNode calls stet.v1.StetService.ScrubNode.
 func (c *stetServiceClient) ScrubNode(ctx context.Context, req *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {
 	return c.scrubNode.CallUnary(ctx, req)
@@ -538,9 +554,11 @@ type StetServiceHandler interface {
 	Drain(context.Context, *connect.Request[v1.DrainRequest], *connect.ServerStream[v1.DrainResponse]) error
 	// Uncordon ends a drain, and lets workers take actors again.
 	Uncordon(context.Context, *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error)
-	// RemoveNode forgets a node that is down. A store node may also be up; the call
+	// RemoveNode forgets a node that is down, and revokes it. A store node may also be up; the call
 	// returns once others hold its replicas, and that work goes on if the caller leaves.
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
+	// Revoke ends all credentials that have been issued so far to a user, or to a node that is not listed.
+	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// ScrubNode has a store node verify all its data now.
 	ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error)
 	// Halt saves and stops every actor, and starts none until Wake.
@@ -688,6 +706,12 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(stetServiceMethods.ByName("RemoveNode")),
 		connect.WithHandlerOptions(opts...),
 	)
+	stetServiceRevokeHandler := connect.NewUnaryHandler(
+		StetServiceRevokeProcedure,
+		svc.Revoke,
+		connect.WithSchema(stetServiceMethods.ByName("Revoke")),
+		connect.WithHandlerOptions(opts...),
+	)
 	stetServiceScrubNodeHandler := connect.NewUnaryHandler(
 		StetServiceScrubNodeProcedure,
 		svc.ScrubNode,
@@ -768,6 +792,8 @@ func NewStetServiceHandler(svc StetServiceHandler, opts ...connect.HandlerOption
 			stetServiceUncordonHandler.ServeHTTP(w, r)
 		case StetServiceRemoveNodeProcedure:
 			stetServiceRemoveNodeHandler.ServeHTTP(w, r)
+		case StetServiceRevokeProcedure:
+			stetServiceRevokeHandler.ServeHTTP(w, r)
 		case StetServiceScrubNodeProcedure:
 			stetServiceScrubNodeHandler.ServeHTTP(w, r)
 		case StetServiceHaltProcedure:
@@ -871,6 +897,10 @@ func (UnimplementedStetServiceHandler) Uncordon(context.Context, *connect.Reques
 
 func (UnimplementedStetServiceHandler) RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.RemoveNode is not implemented"))
+}
+
+func (UnimplementedStetServiceHandler) Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.StetService.Revoke is not implemented"))
 }
 
 func (UnimplementedStetServiceHandler) ScrubNode(context.Context, *connect.Request[v1.ScrubNodeRequest]) (*connect.Response[v1.ScrubNodeResponse], error) {

@@ -32,6 +32,8 @@ type Mark struct {
 	Residents map[string]uint64 `json:"residents,omitempty"`
 	// Manifest names the state that a rollback commits again.
 	Manifest string `json:"manifest,omitempty"`
+	// Role is that of a node that is being removed.
+	Role string `json:"role,omitempty"`
 	// Build names the stored copy of an image that is being removed.
 	Build string `json:"build,omitempty"`
 }

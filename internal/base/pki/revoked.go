@@ -1,0 +1,83 @@
+package pki
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// The keys of the lists of revocations in the store. That of workers grows with each replacement, and no worker needs it.
+const (
+	RevokedWorkersKey = "access/revoked-workers"
+	RevokedOthersKey  = "access/revoked"
+)
+
+// ErrRevoked means that a peer's credentials are no longer valid.
+var ErrRevoked = errors.New("revoked: get new ones from stet issue")
+
+// A RevocationList gives, by "ROLE/NAME", the Unix time until which all that was issued is revoked.
+type RevocationList map[string]int64
+
+// Revocation returns a list that revokes all that has been issued to a holder by now, and that list's key.
+func Revocation(role Role, node string) (key string, list RevocationList) {
+	if key = RevokedOthersKey; role == Worker {
+		key = RevokedWorkersKey
+	}
+	return key, RevocationList{string(role) + "/" + node: time.Now().Unix()}
+}
+
+// ParseRevocations reads a stored list. No data is an empty one.
+func ParseRevocations(data []byte) (RevocationList, error) {
+	list := RevocationList{}
+	if len(data) == 0 {
+		return list, nil
+	}
+	return list, json.Unmarshal(data, &list)
+}
+
+// Merge adds other to l, and reports whether that changed it.
+func (l RevocationList) Merge(other RevocationList) (changed bool) {
+	for holder, until := range other {
+		if l[holder] < until {
+			l[holder], changed = until, true
+		}
+	}
+	return changed
+}
+
+// revocations are all that a process has heard of.
+type revocations struct {
+	mu   sync.RWMutex
+	list RevocationList
+}
+
+// Revoke makes the identity refuse the listed credentials from now on.
+func (id *Identity) Revoke(list RevocationList) {
+	id.revoked.mu.Lock()
+	defer id.revoked.mu.Unlock()
+	if id.revoked.list == nil {
+		id.revoked.list = RevocationList{}
+	}
+	id.revoked.list.Merge(list)
+}
+
+func (id *Identity) check(role Role, node string, issued time.Time) error {
+	id.revoked.mu.RLock()
+	defer id.revoked.mu.RUnlock()
+	if until, ok := id.revoked.list[string(role)+"/"+node]; ok && issued.Unix() <= until {
+		return fmt.Errorf("the credentials of %s %s are %w", role, node, ErrRevoked)
+	}
+	return nil
+}
+
+// CheckPeer returns [ErrRevoked] if the certificate at the other end of a connection is. State may be nil.
+func (id *Identity) CheckPeer(state *tls.ConnectionState) error {
+	role, node := Peer(state)
+	if role == "" {
+		return nil
+	}
+	return id.check(role, node, state.VerifiedChains[0][0].NotBefore.Add(backdate))
+}
