@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/retry"
 )
 
 // A privateFS creates files that only their owner can read.
@@ -35,19 +35,20 @@ type patientFS struct {
 }
 
 func (p patientFS) persist(try func() error) error {
-	for n := 0; ; n++ {
-		err := try()
-		if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) {
-			return err
-		}
-		if n%600 == 0 {
-			p.log.Error("the disk is full: waiting for space for metadata")
-		}
-		if timers.Sleep(p.ctx, 100*time.Millisecond) != nil {
-			return err
-		}
+	if err := try(); !noRoom(err) {
+		return err
 	}
+	p.log.Error("the disk is full: waiting for space for metadata")
+	return retry.Do(p.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
+		err := try()
+		if noRoom(err) {
+			return err
+		}
+		return retry.Stop(err)
+	})
 }
+
+func noRoom(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 func (p patientFS) open(try func() (vfs.File, error)) (f vfs.File, err error) {
 	if err := p.persist(func() error { f, err = try(); return err }); err != nil {

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -65,6 +65,7 @@ func (n *node) ask(ctx context.Context, q question) (answer, error) {
 	defer cancel()
 	start := time.Now()
 	q.Privileged = privileged(ctx)
+	pace := retry.NewPace(2*time.Millisecond, 100*time.Millisecond)
 	for try := 0; ; try++ {
 		nodes, err := n.candidates(q.Group)
 		if err != nil {
@@ -78,7 +79,7 @@ func (n *node) ask(ctx context.Context, q question) (answer, error) {
 		} else if code == catalog.ErrClosed {
 			return answer{}, fmt.Errorf("%w: %s", catalog.ErrUnavailable, code.Error())
 		}
-		if timers.Sleep(ctx, time.Duration(try)*10*time.Millisecond) != nil {
+		if pace.Wait(ctx) != nil {
 			return answer{}, fmt.Errorf("%w: group %d does not answer", catalog.ErrUnavailable, q.Group)
 		}
 	}

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/controller"
 )
 
@@ -87,33 +87,33 @@ func (f File) Redeem(ctx context.Context, dir string, waiting func(error)) (File
 	return bundle, err
 }
 
-func (f File) fetchKey(ctx context.Context, waiting func(error)) ([]byte, error) {
-	for try := 0; ; try++ {
+func (f File) fetchKey(ctx context.Context, waiting func(error)) (key []byte, _ error) {
+	try := -1
+	err := retry.Do(ctx, 300*time.Millisecond, 300*time.Millisecond, func() error {
+		try++
 		id, err := pki.Parse([]byte(f.Identity))
 		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
-			return nil, fmt.Errorf("the token expired at %s, and this machine has not used it: make another with 'stet issue --token'",
+			err = fmt.Errorf("the token expired at %s, and this machine has not used it: make another with 'stet issue --token'",
 				invalid.Cert.NotAfter.Format(time.RFC3339))
-		} else if err != nil {
-			return nil, err
+		}
+		if err != nil {
+			return retry.Stop(err)
 		}
 		controllers, err := rpc.NewControllers(id, f.Controllers)
 		if err != nil {
-			return nil, err
+			return retry.Stop(err)
 		}
+		defer controllers.Close()
 		for range try % len(f.Controllers) {
 			controllers.Rotate()
 		}
-		key, err := askForKey(ctx, controllers)
-		if controllers.Close(); err == nil {
-			return key, nil
-		}
-		if try%100 == 0 {
+		key, err = askForKey(ctx, controllers)
+		if err != nil && try%100 == 0 {
 			waiting(err)
 		}
-		if err := timers.Sleep(ctx, 300*time.Millisecond); err != nil {
-			return nil, err
-		}
-	}
+		return err
+	})
+	return key, err
 }
 
 func askForKey(ctx context.Context, controllers *rpc.Controllers) ([]byte, error) {

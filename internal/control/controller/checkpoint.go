@@ -8,9 +8,9 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
 )
@@ -110,18 +110,22 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 }
 
 // A retrier paces the calls to an actor's worker while the actor moves. The zero value is ready.
-type retrier struct{ since, last time.Time }
+type retrier struct {
+	since, last time.Time
+	pace        retry.Pace
+}
 
 // after returns nil when a call that failed with err should be made again.
 func (r *retrier) after(ctx context.Context, err error) error {
 	if time.Since(r.last) > patience/4 {
-		r.since = time.Now()
+		r.since, r.pace = time.Now(), retry.NewPace(again, 4*again)
 	}
-	if r.last = time.Now(); !rpc.Passing(err) {
+	r.last = time.Now()
+	if !rpc.Passing(err) {
 		return err
 	}
 	if time.Since(r.since) > patience {
 		return rpc.Errorf(connect.CodeDeadlineExceeded, "the actor's worker does not answer: %s", rpc.Message(err))
 	}
-	return timers.Sleep(ctx, min(again+time.Since(r.since)/20, time.Second))
+	return r.pace.Wait(ctx)
 }

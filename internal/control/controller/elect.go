@@ -14,8 +14,8 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // leaderTTL is the seconds for which a dead leader keeps its place. Safety does not depend on it.
@@ -67,19 +67,19 @@ func (s *server) awaitLeader(ctx context.Context) (*leader, error) {
 
 // campaign leads or follows, one term after another.
 func (s *server) campaign(ctx context.Context) error {
-	for failures := 0; ; {
+	pace := retry.NewPace(5*time.Millisecond, 200*time.Millisecond)
+	for {
 		err := s.oneTerm(ctx)
 		s.setLeader("", nil)
 		if ctx.Err() != nil {
 			return nil
 		}
 		if err == nil {
-			failures = 0
+			pace.Reset()
 			continue
 		}
 		slog.Warn("looking for a leader", "cause", err)
-		_ = timers.Sleep(ctx, time.Duration(min(failures, 10))*20*time.Millisecond)
-		failures++
+		_ = pace.Wait(ctx) // The next term ends at once.
 	}
 }
 

@@ -26,8 +26,8 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // openEtcd sets s.etcd. If the embedded server fails later, so does the group.
@@ -138,23 +138,25 @@ func (s *server) etcdConfig() (*embed.Config, error) {
 // the others already know it: Raft allows no member to forget what it has promised.
 func (s *server) askToRejoin(ctx context.Context, config *embed.Config) error {
 	for _, address := range s.Controllers {
-		for ctx.Err() == nil {
+		var res *connect.Response[v1.RejoinResponse]
+		err := retry.Do(ctx, time.Second, time.Second, func() (err error) {
 			call, cancel := context.WithTimeout(ctx, 10*time.Second)
-			res, err := stetv1connect.NewControlServiceClient(s.peers, "https://"+address).Rejoin(call,
+			defer cancel()
+			res, err = stetv1connect.NewControlServiceClient(s.peers, "https://"+address).Rejoin(call,
 				connect.NewRequest(&v1.RejoinRequest{PeerUrl: config.AdvertisePeerUrls[0].String()}))
-			cancel()
-			if err == nil {
-				if res.Msg.Members != "" {
-					config.InitialCluster, config.ClusterState = res.Msg.Members, embed.ClusterStateFlagExisting
-				}
-				return nil
-			}
 			if !connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeFailedPrecondition {
-				break
+				return retry.Stop(err)
 			}
 			slog.Warn("waiting to rejoin the controllers", "error", err)
-			_ = timers.Sleep(ctx, time.Second)
+			return err
+		})
+		if err != nil {
+			continue
 		}
+		if res.Msg.Members != "" {
+			config.InitialCluster, config.ClusterState = res.Msg.Members, embed.ClusterStateFlagExisting
+		}
+		return nil
 	}
 	return ctx.Err()
 }

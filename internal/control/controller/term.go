@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/placement"
 )
@@ -252,18 +253,18 @@ func await(ctx context.Context, c <-chan struct{}) error {
 
 // rebuild makes a record for each head in the store.
 func (t *term) rebuild() {
-	for listed := false; !listed; {
-		listed = true
+	err := retry.Do(t.ctx, 200*time.Millisecond, 200*time.Millisecond, func() error {
 		for id, err := range t.repo.IDs(t.ctx) {
-			if listed = err == nil; !listed {
+			if err != nil {
 				slog.Warn("cannot list the actors in the store", "error", err)
-				break
+				return err
 			}
 			t.do(func(time.Duration) { t.sched.Discover(id) })
 		}
-		if !listed && timers.Sleep(t.ctx, 200*time.Millisecond) != nil {
-			return
-		}
+		return nil
+	})
+	if err != nil {
+		return
 	}
 	for done := false; !done && timers.Sleep(t.ctx, 20*time.Millisecond) == nil; {
 		t.do(func(time.Duration) {
