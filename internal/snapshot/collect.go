@@ -10,12 +10,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 const (
-	collectEvery = 2 * time.Second
+	// Garbage is looked for after so long, or after so many commits.
+	collectEvery, collectCommits = 2 * time.Second, 16
 	// A sweep comes this long after the last if there is cause for one, or sooner if the store is short of room.
 	sweepAfter, sweepSoon = time.Minute, 2 * collectEvery
 	// sweepAnyway catches what leaves no trace, such as an upload that landed long after its timeout.
@@ -63,6 +63,12 @@ func (w *Writer) supersedeLocked(u *Upload) {
 	for l := range w.lifetimesLocked {
 		if !reads(l.key) {
 			w.ledger.superseded = append(w.ledger.superseded, l)
+		}
+	}
+	if u.Generation%collectCommits == 0 {
+		select {
+		case w.collectNow <- struct{}{}:
+		default:
 		}
 	}
 	if w.compaction == u.compaction {
@@ -176,7 +182,13 @@ func (w *Writer) markUntidy() {
 // it also retires the unnamed generations, other than the newest and those that hold returns.
 func (w *Writer) Collect(ctx context.Context, hold func() []uint64) {
 	c := collector{Writer: w, hold: hold, swept: time.Now().Add(-rand.N(sweepSoon))}
-	for wait := rand.N(collectEvery); timers.Sleep(ctx, wait) == nil; wait = collectEvery {
+	for wait := rand.N(collectEvery); ; wait = collectEvery {
+		select {
+		case <-time.After(wait):
+		case <-w.collectNow:
+		case <-ctx.Done():
+			return
+		}
 		err := c.collect(ctx)
 		if err != nil && !c.failing && ctx.Err() == nil {
 			slog.Warn("collection put off", "actor", w.Head().Spec.Name, "error", err)

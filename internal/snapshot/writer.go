@@ -26,7 +26,8 @@ type Writer struct {
 	zero   time.Time
 	serial atomic.Uint64
 	// portable has it write the first format, for data that workers of any release may be given.
-	portable bool
+	portable   bool
+	collectNow chan struct{}
 	// short is the last that Collect has heard of the store's room.
 	short atomic.Bool
 
@@ -65,7 +66,7 @@ func (r *Repo) NewWriter(ctx context.Context, h Head) (*Writer, *Generation, err
 	base.State = nil
 	prefix := fmt.Sprintf("%s%d-%s-", dataPrefix(h.ID), h.Epoch, NewID()[:12])
 	ledger := packLedger{issued: map[string]bool{}, untidy: cur.Generation > 0 || cur.Epoch > 1 || cur.Spec.Seeded}
-	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger}, g, nil
+	return &Writer{repo: r, id: h.ID, epoch: h.Epoch, prefix: prefix, collectNow: make(chan struct{}, 1), zero: time.Now().Add(-cur.Ran), head: cur, base: &base, ledger: ledger}, g, nil
 }
 
 // Reclaim swaps the head of an instance that is still alive on node to.Node over to

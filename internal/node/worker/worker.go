@@ -23,8 +23,8 @@ import (
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/relay"
@@ -177,6 +177,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		group.Go(w.forwardUnderLease)
 		group.Go(w.watchUsage)
 		group.Go(w.watchStore)
+		group.Go(w.watchRevocations)
 		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker, pki.Monitor), w.handler())
 	})
 	if err := group.Wait(); parent.Err() == nil {
@@ -195,20 +196,19 @@ func (w *worker) prepare() error {
 		w.lives.recovered(in)
 	}
 	w.relay.Recovered()
-	for try := 0; ; try++ {
+	try := 0
+	return retry.Do(w.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
 		ctx, cancel := context.WithTimeout(w.ctx, storeTimeout)
+		defer cancel()
 		err := blob.Probe(ctx, w.store)
-		cancel()
 		if err == nil || errors.Is(err, blob.ErrUnfit) {
-			return err
+			return retry.Stop(err)
 		}
-		if try%50 == 10 {
+		if try++; try%50 == 10 {
 			slog.Warn("waiting for the store", "error", err)
 		}
-		if err := timers.Sleep(w.ctx, 100*time.Millisecond); err != nil {
-			return err
-		}
-	}
+		return err
+	})
 }
 
 func (w *worker) handler() http.Handler {
