@@ -37,6 +37,7 @@ func cutPastSleepers(t *testing.T, a *enginetest.Actor, out *enginetest.Output) 
 
 func TestSleepersThatACutLeftAloneGoOnAfterAFailover(t *testing.T) {
 	t.Parallel()
+	needKernel(t)
 	a := enginetest.New(t)
 	out := a.StartC("testdata/asleep.c")
 	for range 2 { // The second time, they are in calls that a restore has begun again.
@@ -51,6 +52,7 @@ func TestSleepersThatACutLeftAloneGoOnAfterAFailover(t *testing.T) {
 
 func TestASleeperThatWakesInThePauseSpoilsTheCut(t *testing.T) {
 	t.Parallel()
+	needKernel(t)
 	a := enginetest.New(t)
 	out := a.StartC("testdata/asleep.c")
 	cutPastSleepers(t, a, out)
@@ -69,6 +71,27 @@ func TestASleeperThatWakesInThePauseSpoilsTheCut(t *testing.T) {
 	a.Failover()
 	out.Send("wake\n")
 	out.Succeed()
+}
+
+func TestRelayedInputWaitsForAPauseUnlessThatIsHeld(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.Start("sleep", "3000")
+	ctx, cancel := context.WithTimeout(t.Context(), enginetest.Timeout)
+	defer cancel()
+	_, err := a.TryCut(engine.CutOptions{Stopped: func() error {
+		brief, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
+		defer cancel()
+		if a.Tree.AwaitPause(brief); brief.Err() == nil {
+			return errors.New("input did not wait for the pause")
+		}
+		return nil
+	}}, true)
+	must(t, err)
+	a.Tree.AwaitPause(ctx)
+	a.Hold()
+	a.Tree.AwaitPause(ctx)
+	must(t, ctx.Err())
 }
 
 func TestTimeoutsOfSleepersEndAfterAFailover(t *testing.T) {

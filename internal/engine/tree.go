@@ -61,10 +61,11 @@ type Tree struct {
 	waste     waste
 	finder    fileref.Finder
 
-	tracing chan struct{}        // Holds a token while any thread of the actor is traced.
-	roster  tracee.Roster        // Belongs to whoever has the token.
-	load    atomic.Pointer[load] // Of a restore on demand.
-	streams gate                 // Shut while the whole tree is stopped.
+	tracing  chan struct{}         // Holds a token while any thread of the actor is traced.
+	roster   tracee.Roster         // Belongs to whoever has the token.
+	load     atomic.Pointer[load]  // Of a restore on demand.
+	delicate atomic.Pointer[pause] // See AwaitPause.
+	streams  gate                  // Shut while the whole tree is stopped.
 
 	rest  atomic.Pointer[rest] // Of the last cut, while it may still describe the tree.
 	moved atomic.Uint64        // Counts what the worker has done to init and the streams.
@@ -204,6 +205,7 @@ type pause struct {
 	whole    bool
 	restored bool
 	load     *load
+	over     chan struct{} // nil unless the streams have been shut.
 }
 
 // stop stops the whole tree if tid is 0, or else that thread.
@@ -214,9 +216,6 @@ func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pa
 		return nil, context.Cause(ctx)
 	}
 	p := &pause{tree: t, whole: tid == 0}
-	if p.whole {
-		t.streams.shut()
-	}
 	monotonic, _ := t.config.Sandbox.Clocks()
 	options.ClockOffset, options.Filters = monotonic-tracee.Monotonic(), t.filters
 	switch err = t.checkRunnable(); {
@@ -224,7 +223,7 @@ func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pa
 	case p.whole:
 		if err = t.checkCensus(); err == nil {
 			options.Census, options.Slow = t.config.Sandbox.Cgroup().Procs, t.config.Sandbox.Cgroup().Throttle
-			options.Roster = &t.roster
+			options.Roster, options.Beginning = &t.roster, func() { p.shutOut(options.Daring) }
 			p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
 		}
 	default:
@@ -271,8 +270,29 @@ func (p *pause) end(discard bool) error {
 	return err
 }
 
+// shutOut keeps the worker from the tree's streams, and from waking the sleepers that a stop leaves alone.
+func (p *pause) shutOut(daring tracee.Daring) {
+	p.tree.streams.shut()
+	if p.over = make(chan struct{}); daring == tracee.LeaveAll {
+		p.tree.delicate.Store(p)
+	}
+}
+
+// AwaitPause returns once a pause that input from the network could spoil is over, or ctx has ended.
+// Such a pause is never held. Whoever relays that input calls it first.
+func (t *Tree) AwaitPause(ctx context.Context) {
+	if p := t.delicate.Load(); p != nil {
+		select {
+		case <-p.over:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (p *pause) unlock() {
-	if p.whole {
+	if p.whole && p.over != nil {
+		p.tree.delicate.Store(nil)
+		close(p.over)
 		p.tree.streams.open()
 	}
 	<-p.tree.tracing

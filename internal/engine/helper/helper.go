@@ -42,8 +42,8 @@ type start struct {
 func New(name string, serve func(conn *os.File)) *Process {
 	reexec.Register(name, func() {
 		signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP)
-		_ = priority.Raise()                // The worker has warned of a refusal.
-		timers.Pulse(20 * time.Millisecond) // Pauses wait for helpers.
+		_ = priority.Raise()                 // The worker has warned of a refusal.
+		timers.Pulse(250 * time.Millisecond) // Each beat costs an idle helper a quarter of a millisecond.
 		if _, err := os.Stdin.Write([]byte{0}); err == nil {
 			serve(os.Stdin)
 		}

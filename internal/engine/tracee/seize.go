@@ -182,11 +182,7 @@ func (s *stopper) hunt(given []int) error {
 // stillSeen reports whether the kernel's memory shows that the thread is in the tree's namespace.
 func (s *stopper) stillSeen(tid int) bool {
 	address := s.roster.address(tid)
-	if address == 0 {
-		return false
-	}
-	k := sketchOf(tid, address)
-	return k != nil && k.namespace == s.roster.namespace(s.root)
+	return address != 0 && namespaceOf(tid, address) == s.roster.namespace(s.root)
 }
 
 // isStranger reports whether the thread is alive and outside the tree's namespace.
@@ -255,31 +251,47 @@ func (tr *tracer) catch(threads []*Thread) error {
 	answers, _ := tr.askEach(threads, func(list []operation, t *Thread) []operation { // One that runs refuses the second.
 		return append(list, waiting(t.Tid, unix.WNOWAIT), t.operation(unix.PTRACE_GETREGS, 0, make([]byte, regsSize)))
 	})
+	var taken []*Thread
+	var events []event
+	var restarts []operation
+	var failure error
 	for i, t := range threads {
-		if err := t.caught(answers[i][0], answers[i][1]); err != nil {
-			return err
+		e, err := t.sighted(answers[i][0], answers[i][1])
+		if failure = cmp.Or(failure, err); !e.isStop() {
+			continue
+		}
+		taken, events = append(taken, t), append(events, e)
+		if t.jobStop == 0 && undoInterruption(&t.Regs) || undoRefusal(&t.Regs) {
+			restarts = append(restarts, t.operation(unix.PTRACE_SETREGS, 0, regsBytes(&t.Regs)))
 		}
 	}
-	return nil
+	_ = tr.ask(restarts...) // It fails for one that was killed just now, as every later request will.
+	for i, t := range taken {
+		failure = cmp.Or(failure, t.caught(events[i]))
+	}
+	return failure
 }
 
 func (t *Thread) catch() error { return t.tracer.catch([]*Thread{t}) }
 
-func (t *Thread) caught(wait, regs operation) error {
+// sighted returns the stop that the answers show the thread to be in, if any, and takes its registers.
+func (t *Thread) sighted(wait, regs operation) (event, error) {
 	e, err := t.polled(wait)
 	if err != nil || !e.isStop() {
 		if err == nil && !t.nudged.IsZero() && time.Since(t.nudged) > nudgeTime {
 			t.nudged, err = time.Time{}, t.ptrace(unix.PTRACE_INTERRUPT, 0)
 		}
-		return unlessGone(err)
+		return event{}, unlessGone(err)
 	}
 	if regs.err != nil || e != eventIn(wait.buf) {
-		return nil // It was killed just now, and the next poll reaps it.
+		return event{}, nil // It was killed just now, and the next poll reaps it.
 	}
 	copy(regsBytes(&t.Regs), regs.buf)
-	if (t.jobStop == 0 && undoInterruption(&t.Regs) || undoRefusal(&t.Regs)) && t.setRegs(&t.Regs) != nil {
-		return nil
-	}
+	return e, nil
+}
+
+// caught counts the thread as stopped, unless it must run on for a moment.
+func (t *Thread) caught(e event) error {
 	if sig := e.signal(); sig != 0 {
 		// Let it take the signal. It stops again before the handler's first instruction.
 		return unlessGone(errors.Join(t.ptrace(unix.PTRACE_INTERRUPT, 0), t.ptrace(unix.PTRACE_CONT, uintptr(sig))))

@@ -54,7 +54,9 @@ func (q *pulseQuery) read(tid int, address uint64, room []byte) (kernel.Row, pul
 
 // A taskView is the queries by which a stop reads tasks.
 type taskView struct {
-	pulse, sketch, sleep pulseQuery
+	pulse, home, sketch, sleep pulseQuery
+
+	homeNamespace kernel.Column
 
 	ids, tracing, levels, inner, namespace, counts, signals, caps kernel.Column // Of a sketch.
 	shares, children, timerList, timers, quirks                   kernel.Column
@@ -64,7 +66,8 @@ type taskView struct {
 
 // tasks is nil on a host that does not show them.
 var tasks = sync.OnceValue(func() *taskView {
-	v := &taskView{pulse: newPulseQuery(), sketch: newPulseQuery(), sleep: newPulseQuery()}
+	v := &taskView{pulse: newPulseQuery(), home: newPulseQuery(), sketch: newPulseQuery(), sleep: newPulseQuery()}
+	v.homeNamespace = v.home.Add("thread_pid.level", "thread_pid.numbers.1.ns")
 	q := v.sketch
 	v.ids, v.tracing = q.Add("tgid", "real_parent.tgid"), q.Add("ptrace", "parent.pid")
 	v.levels = q.Add("thread_pid.level", "signal.pids.1.level", "signal.pids.2.level", "signal.pids.3.level")
@@ -82,7 +85,7 @@ var tasks = sync.OnceValue(func() *taskView {
 	v.segments = q.Add("thread.fsbase", "thread.gsbase", "thread.ds", "thread.es", "thread.fsindex", "thread.gsindex")
 	v.rseq = q.Add("rseq.usrptr|rseq", "rseq.len|rseq_len", "rseq.sig|rseq_sig")
 	for _, err := range []error{
-		v.pulse.Prepare(), v.sketch.Prepare(), v.sleep.Prepare(),
+		v.pulse.Prepare(), v.home.Prepare(), v.sketch.Prepare(), v.sleep.Prepare(),
 		kernel.Offsets(map[string]*uint64{"task_struct.children": &v.childrenAt, "signal_struct.posix_timers": &v.timerListAt}),
 	} {
 		if err != nil {
@@ -161,6 +164,17 @@ func (p pulse) lasts(tid int) bool {
 	defer rows.Put(room)
 	_, now := tasks().pulse.read(tid, p.address, room[:])
 	return now == p
+}
+
+// namespaceOf is the namespace of a sketch at less cost. It returns 1 for a thread that has none at that address.
+func namespaceOf(tid int, address uint64) uint64 {
+	room := rows.Get().(*[512]byte)
+	defer rows.Put(room)
+	v := tasks()
+	if row, p := v.home.read(tid, address, room[:]); p.address != 0 && row.Word(v.homeNamespace, 0) == 1 {
+		return row.Word(v.homeNamespace, 1)
+	}
+	return 1
 }
 
 // children is like [Children].

@@ -58,6 +58,14 @@ func (r *Roster) address(tid int) uint64 {
 	return 0
 }
 
+// sketch returns one of the running thread. That of a sleeper may be from an earlier stop, which the survey makes up for.
+func (r *Roster) sketch(tid int) *sketch {
+	if seen := r.threads[tid]; seen != nil && seen.sleep != nil && seen.lasts(tid) {
+		return seen.sketch
+	}
+	return sketchOf(tid, r.address(tid))
+}
+
 // walk lists the processes and threads of a running tree, root first, with how many ancestors
 // each thread's process has. It may miss some and name some that have gone.
 func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
@@ -66,14 +74,14 @@ func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
 	depths[root] = 0
 	for i := 0; i < len(pids); i++ {
 		pid := pids[i]
-		threads, leader := []int{pid}, sketchOf(pid, r.address(pid))
+		threads, leader := []int{pid}, r.sketch(pid)
 		if leader == nil || leader.status.Threads > 1 {
 			threads = listThreads(pid)
 		}
 		for _, tid := range threads {
 			k := leader
 			if tid != pid {
-				k = sketchOf(tid, r.address(tid))
+				k = r.sketch(tid)
 			}
 			if k != nil {
 				seen[tid] = &sighting{sketch: k}
@@ -166,6 +174,7 @@ func (s *stopper) surveySleepers() (woken []int) {
 			return nil
 		}
 		t.sketch, t.Status, t.Children = k, k.status, children
+		s.roster.threads[t.Tid].sketch = k
 		return nil
 	})
 	s.sleepers = slices.DeleteFunc(s.sleepers, func(t *Thread) bool {

@@ -33,6 +33,8 @@ type Options struct {
 	Slow func() (release func())
 	// Direct does without the deputy. That is quicker, and right if no program has run yet.
 	Direct bool
+	// Beginning, if set, is called just before the first thread is told to stop.
+	Beginning func()
 	// Roster, if set, saves work from one stop of a whole tree to the next.
 	Roster *Roster
 	// Daring lets it leave sleeping threads alone, apart from those for which Wanted, if set, is true.
@@ -181,6 +183,9 @@ func (s *stopper) stopEarly(tids []int) error {
 func (s *stopper) converge(tids []int, whole bool) error {
 	for pids := []int(nil); ; {
 		if s.Began.IsZero() {
+			if s.options.Beginning != nil {
+				s.options.Beginning()
+			}
 			s.Began = time.Now()
 		}
 		err := s.seize(tids, pids, whole && len(tids) <= fewThreads)
@@ -425,32 +430,31 @@ func (tr *tracer) settle(threads []*Thread, naps map[int]nap) error {
 			t.operation(unix.PTRACE_GET_RSEQ_CONFIGURATION, rseqSize, make([]byte, rseqSize)),
 			t.operation(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, dispatchSize, make([]byte, dispatchSize)))
 	})
+	var changes []operation
 	for i := 0; err == nil && i < len(threads); i++ {
 		t, mask, rseq, dispatch := threads[i], answers[i][1].buf, answers[i][2].buf, answers[i][3].buf
 		t.Mask, t.Rseq = le.Uint64(mask), Rseq{le.Uint64(rseq), le.Uint32(rseq[8:]), le.Uint32(rseq[12:])}
+		before := t.Regs
 		if err = t.checkInjectable(dispatch); err == nil && !t.ownStop() {
 			err = t.hideStop(naps[t.Tid])
 		}
+		if err == nil && t.Regs != before {
+			changes = append(changes, t.operation(unix.PTRACE_SETREGS, 0, regsBytes(&t.Regs)))
+		}
 	}
-	return err
+	return cmp.Or(err, tr.ask(changes...))
 }
 
-// hideStop sets the thread's registers so that the stop does not show in what it was doing.
+// hideStop changes the thread's Regs so that the stop does not show in what it was doing.
 func (t *Thread) hideStop(n nap) error {
-	before := t.Regs
-	var err error
 	if t.unwind(); t.Regs.Orig_rax == noSyscall {
-		err = t.abortRseq()
-	} else {
-		err = t.finishTransfer()
-		t.keepDeadline(n)
-		t.keepWaiting()
-		t.markSeen()
+		return t.abortRseq()
 	}
-	if err != nil || t.Regs == before {
-		return err
-	}
-	return t.setRegs(&t.Regs)
+	err := t.finishTransfer()
+	t.keepDeadline(n)
+	t.keepWaiting()
+	t.markSeen()
+	return err
 }
 
 // rescue settles a thread of a failed stop if its call would otherwise end short or lose its tag.

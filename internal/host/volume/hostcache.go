@@ -98,9 +98,7 @@ func (c *hostCache) tend() error {
 				return os.NewSyscallError("evict blocks", err)
 			}
 			debug.FreeOSMemory() // a quiet server would keep the buffers of its last burst
-			if !policy.used {
-				unmapProgram()
-			}
+			unmapProgram()
 		}
 	}
 }

@@ -18,6 +18,7 @@ func unmapProgram() {
 		if n, _ := fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); n < 3 || access[1] == 'w' {
 			return // Its code and constants come first.
 		}
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_NOHUGEPAGE) // Or each fault brings 2 MiB back.
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_DONTNEED)
 	}
 }

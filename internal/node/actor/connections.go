@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"context"
 	"os"
 
 	"github.com/stet-run/stet/internal/engine/sockets"
@@ -12,6 +13,9 @@ func (in *parts) Carry(c *sockets.Carry) { in.tree.Carry(c) }
 
 // Arrived returns, once, the worker's ends of the connections that a move has brought. The caller must close them.
 func (in *parts) Arrived() []sockets.End { return in.tree.Arrived() }
+
+// AwaitPause returns once no cut is under way that input from the network could spoil, or ctx has ended.
+func (in *parts) AwaitPause(ctx context.Context) { in.tree.AwaitPause(ctx) }
 
 // NetNS opens the actor's network namespace.
 func (in *parts) NetNS() (*os.File, error) { return in.sandbox.NetNS() }

@@ -92,5 +92,6 @@ func (in *parts) Dial(ctx context.Context, port int) (net.Conn, error) {
 		return nil, err
 	}
 	defer netns.Close()
+	in.AwaitPause(ctx)
 	return network.Dial(ctx, netns, port)
 }

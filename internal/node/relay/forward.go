@@ -136,7 +136,7 @@ func (n *Node) keepLocked(k *keptLink, netns *os.File, wait time.Duration) {
 	var serving sync.WaitGroup
 	for _, c := range k.conns {
 		serving.Add(1)
-		c.end = gated{c.socket, n.live}
+		c.end = gated{c.socket, n.live, func(context.Context) {}}
 		c.start(n.ctx, wait, nil, func(err error) {
 			defer serving.Done()
 			n.ended(k, c, err)

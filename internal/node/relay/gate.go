@@ -15,6 +15,8 @@ import (
 type gated struct {
 	*socket
 	live func() bool
+	// turn returns when the actor may be woken.
+	turn func(context.Context)
 }
 
 func (g gated) Await(ctx context.Context, offset uint64) (uint64, error) {
@@ -26,6 +28,7 @@ func (g gated) Await(ctx context.Context, offset uint64) (uint64, error) {
 }
 
 func (g gated) Deliver(ctx context.Context, p []byte) error {
+	g.turn(ctx)
 	if !g.live() {
 		return errHalted
 	}
@@ -33,6 +36,7 @@ func (g gated) Deliver(ctx context.Context, p []byte) error {
 }
 
 func (g gated) Finish(ctx context.Context) error {
+	g.turn(ctx)
 	if !g.live() {
 		return errHalted
 	}

@@ -28,7 +28,8 @@ var ErrLater = errors.New("the connection is on its way")
 type Actor interface {
 	// Heard reports whether the instance may act and be heard at this instant.
 	Heard() bool
-	// Moment and SaveMoment are those of package actor.
+	// AwaitPause, Moment and SaveMoment are those of package actor.
+	AwaitPause(ctx context.Context)
 	Moment() uint64
 	SaveMoment(ctx context.Context, moment uint64) error
 }
@@ -96,7 +97,7 @@ func (s *Set) addLocked(c *conn) {
 }
 
 func (s *Set) gate(c *conn) {
-	g := gated{c.socket, s.actor.Heard}
+	g := gated{c.socket, s.actor.Heard, s.actor.AwaitPause}
 	if c.end = g; s.durable && c.Role == inbound {
 		c.end = &durable{gated: g, actor: s.actor, widen: func() { s.widen(c) }}
 	}
