@@ -8,7 +8,6 @@ package enginetest
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -101,7 +100,7 @@ func NewOnDisk(t testing.TB, size int64) *Actor {
 	t.Helper()
 	// The path of a test's own directory can be too long for a socket.
 	dir, err := os.MkdirTemp("", dirPrefix)
-	a := &Actor{t: t, id: rand.Text(), disk: size, dir: dir, HostFiles: hostFiles, outputs: map[string]*Output{}}
+	a := &Actor{t: t, id: newID(t), disk: size, dir: dir, HostFiles: hostFiles, outputs: map[string]*Output{}}
 	a.must(err)
 	t.Cleanup(func() {
 		a.Kill()
@@ -296,7 +295,7 @@ func (a *Actor) Failover() {
 func (a *Actor) Fork() {
 	a.t.Helper()
 	a.Kill()
-	a.id = rand.Text()
+	a.id = newID(a.t)
 	a.Failover()
 }
 

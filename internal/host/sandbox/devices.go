@@ -43,7 +43,8 @@ func (s *Sandbox) Devices() Devices { return s.devices }
 // noteDevices fills in s.devices. It returns files that hold the overlays, so that their numbers come free at
 // a moment of the caller's choice, and before them one that holds the volume, which is slow to unmount.
 func (s *Sandbox) noteDevices() (held []*os.File, err error) {
-	volume, err := s.openInProc("root", unix.O_PATH)
+	// The volume's mount on the root would, up to Linux 6.18 at least, hold all the locked mounts below it.
+	volume, err := s.openInProc("root/dev/shm", unix.O_PATH)
 	if err != nil {
 		return nil, err
 	}
