@@ -30,7 +30,7 @@ func Down(ctx context.Context, dir string, save bool, r Reporter) error {
 		if err := c.destroy(); err != nil || unsaved == nil {
 			return err
 		}
-		return fmt.Errorf("the cluster is down, but its actors will come back from their last checkpoints: %w", unsaved)
+		return fmt.Errorf("the cluster is down, but actors will come back from their last checkpoints: %w", unsaved)
 	})
 }
 
@@ -52,10 +52,11 @@ func (c *cluster) halt(ctx context.Context, hub *os.File, r Reporter) error {
 	if err != nil {
 		return err
 	}
+	var failures []error
 	for _, name := range slices.Sorted(maps.Keys(unsaved)) {
-		r.Warn("%s was not saved, and will come back from its last checkpoint: %s", name, unsaved[name])
+		failures = append(failures, fmt.Errorf("%s was not saved: %s", name, unsaved[name]))
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 // destroy kills whatever runs, and removes the cluster's cgroups. Its namespaces,

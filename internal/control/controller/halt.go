@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // A haltService stops and starts all actors at once.
@@ -23,6 +25,22 @@ func (svc haltService) Halt(ctx context.Context, req *connect.Request[v1.HaltReq
 			return v.State == placement.StateSuspended, v.LastError
 		})
 		return &v1.HaltResponse{Unsaved: unsaved}, err
+	})
+}
+
+// confirmUnsaved makes problems agree with the heads: an actor may have an error and yet be saved, or have lost its worker without one.
+func (svc haltService) confirmUnsaved(ctx context.Context, ids []string, problems map[string]string) error {
+	var mu sync.Mutex
+	return svc.eachHead(ctx, ids, func(h snapshot.Head) error {
+		mu.Lock()
+		defer mu.Unlock()
+		switch name := h.Spec.Name; {
+		case h.Abandoned:
+			problems[name] = cmp.Or(problems[name], "it has lost its worker")
+		case h.Owner == snapshot.Owner{}:
+			delete(problems, name)
+		}
+		return nil
 	})
 }
 
@@ -80,5 +98,8 @@ func (svc haltService) halt(ctx context.Context, try *attempt, on bool, judge fu
 			problems[v.Spec.Name] = problem
 		}
 	}
-	return problems, svc.sync(ctx)
+	if on {
+		err = svc.confirmUnsaved(ctx, ids, problems)
+	}
+	return problems, cmp.Or(err, svc.sync(ctx))
 }

@@ -66,8 +66,11 @@ type Node struct {
 	// interceptor is nil unless the configuration asks for it.
 	interceptor *interceptor
 
+	stopKeeping func()
+
+	restricting sync.Mutex
 	// restricted holds the slots that have rules of their own.
-	restricted sync.Map
+	restricted map[int]restriction
 
 	mu    sync.Mutex
 	links map[string]int // slots, by actor
@@ -93,7 +96,7 @@ func Open(c Config) (*Node, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{config: c, ns: c.Namespace, links: map[string]int{}, taken: map[int]bool{}, next: rand.N(slots)}
+	n := &Node{config: c, ns: c.Namespace, links: map[string]int{}, taken: map[int]bool{}, restricted: map[int]restriction{}, next: rand.N(slots)}
 	links, err := n.list()
 	if err != nil {
 		return nil, fmt.Errorf("list links: %w", err)
@@ -119,6 +122,7 @@ func Open(c Config) (*Node, error) {
 		n.interceptor.close()
 		return nil, errors.Join(err, n.dns.Close())
 	}
+	n.stopKeeping = n.keepRules()
 	return n, nil
 }
 
@@ -288,6 +292,7 @@ func (n *Node) Disconnect(id string) error {
 
 // Close stops answering DNS. It removes the rules unless a link still needs them.
 func (n *Node) Close() error {
+	n.stopKeeping()
 	links, err := n.list()
 	if err == nil && len(links) == 0 {
 		err = Enter(n.ns, removeRules)

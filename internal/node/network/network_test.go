@@ -209,6 +209,28 @@ func TestLinkLifecycle(t *testing.T) {
 	}))
 }
 
+func TestRulesComeBackAfterAFlush(t *testing.T) {
+	w := nt.NewWorld(t)
+	node, service := w.Node(t), echo(t, w.Outside, nt.Public)
+	free, confined := actor(t, node, "free"), nt.Namespace(t)
+	link, err := node.Connect("confined", confined)
+	must(t, err)
+	must(t, errors.Join(link.Restrict(nil), link.Open()))
+	must(t, network.Enter(w.Host, func() error {
+		conn := new(nftables.Conn)
+		conn.FlushRuleset()
+		return conn.Flush()
+	}))
+	for began := time.Now(); nt.Reach(free, "tcp", service, 10, time.Second) != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatal("the actor stays cut off")
+		}
+	}
+	if err := nt.Reach(confined, "tcp", service, 10, patience); !errors.Is(err, unix.ECONNREFUSED) {
+		t.Errorf("the confined actor got %v, want a refusal", err)
+	}
+}
+
 func TestDialReachesEveryKindOfListener(t *testing.T) {
 	ns := actor(t, nt.NewWorld(t).Node(t), "a")
 	for i, host := range []string{"127.0.0.1", "::1", network.Address.String(), "0.0.0.0"} {

@@ -19,39 +19,53 @@ func linkTable(slot int) *nftables.Table {
 // Restrict refuses all that the actor sends outside the ranges, and with none its DNS queries too.
 // The worker's own rules still hold within them. Call it before Open.
 func (l *Link) Restrict(allow []netip.Prefix) error {
-	l.node.restricted.Store(l.slot, true)
-	err := Enter(l.node.ns, func() error {
-		conn, t := new(nftables.Conn), linkTable(l.slot)
-		conn.DelTable(conn.AddTable(t))
-		conn.AddTable(t)
-		// After the link's address has become the source, so that a refusal finds its way back.
-		chain := conn.AddChain(&nftables.Chain{
-			Table: t, Name: "outbound", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: new(*nftables.ChainPriorityRaw + 1),
-		})
-		fromLink := matchMeta(expr.MetaKeyIIF, binary.NativeEndian.AppendUint32(nil, uint32(l.Index))...)
-		rule := func(parts ...exprs) {
-			conn.AddRule(&nftables.Rule{Table: t, Chain: chain, Exprs: slices.Concat(fromLink, slices.Concat(parts...))})
-		}
-		if len(allow) > 0 {
-			for _, p := range append(slices.Clone(allow), netip.PrefixFrom(gateway, 32)) {
-				rule(matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4), MatchAddr(Destination, p), exprs{&expr.Verdict{Kind: expr.VerdictAccept}})
-			}
-		}
-		rule(matchProto(unix.IPPROTO_TCP), exprs{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
-		rule(exprs{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}})
-		return conn.Flush()
-	})
-	if err != nil {
+	n, r := l.node, restriction{l.Index, allow}
+	n.restricting.Lock()
+	defer n.restricting.Unlock()
+	n.restricted[l.slot] = r
+	if err := Enter(n.ns, func() error { return r.install(l.slot) }); err != nil {
 		return fmt.Errorf("restrict outbound traffic: %w", err)
 	}
 	return nil
 }
 
+// A restriction is what the actor behind the link with that index may reach.
+type restriction struct {
+	link  int
+	allow []netip.Prefix
+}
+
+// install replaces a slot's table in the calling thread's namespace at once.
+func (r restriction) install(slot int) error {
+	conn, t := new(nftables.Conn), linkTable(slot)
+	conn.DelTable(conn.AddTable(t))
+	conn.AddTable(t)
+	// After the link's address has become the source, so that a refusal finds its way back.
+	chain := conn.AddChain(&nftables.Chain{
+		Table: t, Name: "outbound", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: new(*nftables.ChainPriorityRaw + 1),
+	})
+	fromLink := matchMeta(expr.MetaKeyIIF, binary.NativeEndian.AppendUint32(nil, uint32(r.link))...)
+	rule := func(parts ...exprs) {
+		conn.AddRule(&nftables.Rule{Table: t, Chain: chain, Exprs: slices.Concat(fromLink, slices.Concat(parts...))})
+	}
+	if len(r.allow) > 0 {
+		for _, p := range append(slices.Clone(r.allow), netip.PrefixFrom(gateway, 32)) {
+			rule(matchMeta(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4), MatchAddr(Destination, p), exprs{&expr.Verdict{Kind: expr.VerdictAccept}})
+		}
+	}
+	rule(matchProto(unix.IPPROTO_TCP), exprs{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
+	rule(exprs{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}})
+	return conn.Flush()
+}
+
 // unrestrict removes the rules of a link that is gone.
 func (n *Node) unrestrict(slot int) error {
-	if _, was := n.restricted.LoadAndDelete(slot); !was {
+	n.restricting.Lock()
+	defer n.restricting.Unlock()
+	if _, was := n.restricted[slot]; !was {
 		return nil
 	}
+	delete(n.restricted, slot)
 	return Enter(n.ns, func() error {
 		conn := new(nftables.Conn)
 		conn.DelTable(conn.AddTable(linkTable(slot)))
