@@ -15,16 +15,21 @@ import (
 
 // browse returns the document that a real browser makes of a page.
 func browse(t *testing.T, url string) string {
+	dom, err := browser(t, "--dump-dom", url).Output()
+	must(t, err)
+	return string(dom)
+}
+
+// browser returns a command for Chromium, which can reach only this machine.
+func browser(t *testing.T, last ...string) *exec.Cmd {
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + t.TempDir(), "--dump-dom", url,
+		"--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE *.localhost", "--no-proxy-server", "--user-data-dir=" + t.TempDir(),
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox")
 	}
-	dom, err := exec.CommandContext(t.Context(), "chromium", args...).Output()
-	must(t, err)
-	return string(dom)
+	return exec.CommandContext(t.Context(), "chromium", append(args, last...)...)
 }
 
 func TestTheStatusPageShowsRisksAndDrainsInABrowser(t *testing.T) {
