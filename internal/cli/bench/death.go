@@ -42,6 +42,9 @@ type victim struct {
 
 // death measures one of the subject, and readies the group for the next.
 func (t *trial) death(ctx context.Context) error {
+	if t.died {
+		_ = timers.Sleep(ctx, t.Rest) // Its error is the next call's too.
+	}
 	err := t.measureDeath(ctx, func(ctx context.Context) error { return t.Command(ctx, "fault", "kill", t.subject) })
 	if err != nil {
 		return err
@@ -49,6 +52,7 @@ func (t *trial) death(ctx context.Context) error {
 	if err := t.renew(ctx); err != nil {
 		return err
 	}
+	t.died = true
 	return t.follow(ctx)
 }
 

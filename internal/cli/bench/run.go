@@ -27,6 +27,8 @@ type Bench struct {
 	Together bool
 	// Settle is how long the group is watched before the first death.
 	Settle time.Duration
+	// Rest is how long it is left alone before each later one, in which the cluster gets over the last.
+	Rest time.Duration
 	// Generations, if not 0, replaces all the above with a history that long, saved at each Interval.
 	Generations int
 	Interval    time.Duration
@@ -42,6 +44,7 @@ type trial struct {
 	// subject is the worker that is measured, killed and drained.
 	subject string
 	agents  []*Agent
+	died    bool // a subject has
 	// started, if not nil, hears of each agent that has filled its state.
 	started func(*Agent)
 	// startsAtOnce, if not 0, is how many agents fill their state at a time.
