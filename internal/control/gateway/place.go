@@ -46,7 +46,12 @@ func (g *gateway) newPlace(ctx context.Context, at tunnel.Instance) *place {
 			Proxy: refuseReplay,
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 				_, port, _ := net.SplitHostPort(address)
-				return p.open(ctx, port)
+				conn, err := p.open(ctx, port)
+				// The transport would keep it for later, while a server that takes one client at a time waits for its request.
+				if gone := ctx.Value(requestKey{}).(context.Context).Err(); err == nil && gone != nil {
+					return nil, errors.Join(gone, conn.Close())
+				}
+				return conn, err
 			},
 			DisableCompression: true, MaxIdleConnsPerHost: 1024, IdleConnTimeout: idleTimeout,
 			MaxResponseHeaderBytes: http.DefaultMaxHeaderBytes,
@@ -127,8 +132,12 @@ func (c *placeConn) NetConn() net.Conn {
 
 type sentKey struct{}
 
+// A requestKey leads from a dial, which outlasts its request, to that request's context.
+type requestKey struct{}
+
 // trackSending returns a context for a request that sets sent before any of it leaves.
 func trackSending(ctx context.Context, sent *atomic.Bool) context.Context {
+	ctx = context.WithValue(ctx, requestKey{}, ctx)
 	return httptrace.WithClientTrace(context.WithValue(ctx, sentKey{}, sent), &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { sent.Store(true) },
 	})
