@@ -88,7 +88,7 @@ func (r *restorer) restore(ctx context.Context, vdso []byte, content page.Space)
 		return nil, fmt.Errorf("settings: %w", err)
 	}
 	mapAll := func() error { return r.mapAll(r.proc, r.Mappings, r.inherited.mappings) }
-	if err := script.Steps(func() error { return r.clear(vdso) }, r.attachSegments, mapAll); err != nil {
+	if err := script.Steps(func() error { return r.clear(vdso) }, r.attachSegments, mapAll, r.readCodeAhead); err != nil {
 		return nil, err
 	}
 	s, err := openSpace(r.proc)
