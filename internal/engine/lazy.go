@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +33,8 @@ type Demand struct {
 	// Turn, if not nil, holds back the load of the pages that nothing has touched until it returns.
 	// Its context ends when something waits for them.
 	Turn func(context.Context) (done func())
+	// Width, if not 0, is how many requests that load makes at once until then.
+	Width int
 	// Ended is called once for each restore, when its memory is loaded or that is given up.
 	// After an error the tree waits for ever, and must be killed.
 	Ended func(error)
@@ -70,7 +74,7 @@ func beginLoad(loader *memory.Loader, d *Demand, p *pause) error {
 	for _, fd := range given {
 		p.load.held = append(p.load.held, int32(fd))
 	}
-	loader.Start(d.Turn)
+	loader.Start(d.Turn, cmp.Or(d.Width, max(2, runtime.GOMAXPROCS(0)/2)))
 	return nil
 }
 

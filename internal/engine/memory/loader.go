@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -56,7 +55,7 @@ func (l *Loader) Userfaults() (fds []int) {
 
 // Start begins the load in the background: the working sets at once, and the rest once turn returns,
 // unless that is nil. Its context ends when someone waits for the load.
-func (l *Loader) Start(turn func(context.Context) (done func())) {
+func (l *Loader) Start(turn func(context.Context) (done func()), width int) {
 	l.work.Go(func() {
 		defer close(l.done)
 		_ = each(len(l.all), func(i int) error {
@@ -70,7 +69,7 @@ func (l *Loader) Start(turn func(context.Context) (done func())) {
 			cancel()
 		}
 		for _, s := range l.all {
-			s.loadAll()
+			s.loadAll(width)
 		}
 		l.err = context.Cause(l.ctx)
 	})
@@ -170,8 +169,8 @@ func (s *lazySpace) need(ctx context.Context, rs ...page.Range) bool {
 	return err == nil
 }
 
-func (s *lazySpace) loadAll() {
-	gently, stop := context.WithCancel(page.WithWidth(s.loader.ctx, max(2, runtime.GOMAXPROCS(0)/2)))
+func (s *lazySpace) loadAll(width int) {
+	gently, stop := context.WithCancel(page.WithWidth(s.loader.ctx, width))
 	defer stop()
 	defer context.AfterFunc(s.loader.hurried, stop)()
 	_ = s.need(gently, everywhere) || s.need(s.loader.ctx, everywhere)

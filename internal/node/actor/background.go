@@ -1,42 +1,15 @@
 package actor
 
 import (
-	"context"
 	"log/slog"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/host/volume"
-	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/node/sched"
-	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // latestLoad is when a volume loads itself, if its turn has not come.
 const latestLoad = 10 * time.Minute
-
-// A volume of up to smallVolume bytes is loaded at once if over busyFiles of them have just been written.
-const smallVolume, busyFiles = 1 << 30, 1 << 20
-
-// hotMemory is how much an actor has just rewritten if it is hot.
-const hotMemory = 256 << 20
-
-// ranked lets the others go first when a hot actor fails over. It is as large as several of them, and has lost far more already.
-func ranked(ctx context.Context, saved *snapshot.Generation, why life.Occasion) context.Context {
-	if why == life.Recovery && saved.Recent("mem/") > hotMemory {
-		return sched.InBackground(ctx)
-	}
-	return ctx
-}
-
-// fetchAhead begins the load of a volume whose actor was at work on it. Each block that
-// such an actor has to ask for stops it for milliseconds.
-func (in builder) fetchAhead(ctx context.Context, saved *snapshot.Generation) error {
-	if in.Rehearsal() || saved.Recent(volume.Space) < busyFiles || saved.Space(volume.Space).Present().Len() > smallVolume {
-		return nil
-	}
-	return in.volume.Hurry(ctx)
-}
 
 // loadFiles fetches the blocks that the actor has not asked for, removes its warm copy,
 // and then helps it over its cold page cache. Any earlier, that would compete with the load.

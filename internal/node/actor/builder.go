@@ -133,7 +133,7 @@ func (in builder) blame(ctx context.Context, err error) error {
 }
 
 func (in builder) restore(ctx context.Context, saved *snapshot.Generation, why life.Occasion) error {
-	group, ctx := errgroup.WithContext(ranked(ctx, saved, why))
+	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return in.logs.Load(ctx, saved.Space(outlog.LogSpace)) })
 	group.Go(func() error { return in.events.Load(ctx, saved.Space(outlog.EventSpace)) })
 	group.Go(func() error { return in.commands.Load(ctx, saved) })

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -24,24 +22,20 @@ const (
 	maxOnDemand = 2
 	// An actor is idle if its last few generations have changed less memory than this.
 	idleChange = 4 << 20
-	// The untouched memory of idle actors is loaded maxBackfills at a time, once
-	// no other rebuild is under way or they have waited for longestYield.
-	maxBackfills, longestYield = 2, 3 * time.Second
 	// lastLoad is how long a worker that stops waits for an actor's memory. The actor is lost without it.
 	lastLoad = 20 * time.Second
 )
 
 // A loads decides which of a node's actors run before their memory is loaded. Goroutines may share it.
 type loads struct {
-	busy, backfills *semaphore.Weighted
-	// rebuilds counts those under way.
-	rebuilds atomic.Int32
+	busy *semaphore.Weighted
+	wave *wave
 	// failed has the IDs of the actors whose last load on demand failed.
 	failed sync.Map
 }
 
-func newLoads() *loads {
-	return &loads{busy: semaphore.NewWeighted(maxOnDemand), backfills: semaphore.NewWeighted(maxBackfills)}
+func newLoads(w *wave) *loads {
+	return &loads{busy: semaphore.NewWeighted(maxOnDemand), wave: w}
 }
 
 // choose returns how to load an actor on demand, or nil if it is to be loaded first. The caller calls Ended.
@@ -59,7 +53,7 @@ func (l *loads) choose(id string, why life.Occasion, saved *snapshot.Generation)
 	default:
 		// What counts is the return to full speed. Faults only delay that of a busy actor, and an idle one has few.
 		if saved.Recent("mem/") < idleChange {
-			return l.backfill()
+			return &engine.Demand{Least: 32 << 20, Turn: l.wave.backfillTurn, Width: backfillWidth, Ended: func(error) {}}
 		}
 		return nil
 	}
@@ -67,19 +61,6 @@ func (l *loads) choose(id string, why life.Occasion, saved *snapshot.Generation)
 		return nil
 	}
 	return d
-}
-
-// backfill leaves the link and the processors to the actors that cannot work without all their memory.
-func (l *loads) backfill() *engine.Demand {
-	turn := func(ctx context.Context) (done func()) {
-		for began := time.Now(); l.rebuilds.Load() > 0 && time.Since(began) < longestYield && timers.Sleep(ctx, 10*time.Millisecond) == nil; {
-		}
-		if l.backfills.Acquire(ctx, 1) != nil {
-			return func() {}
-		}
-		return func() { l.backfills.Release(1) }
-	}
-	return &engine.Demand{Least: 32 << 20, Turn: turn, Ended: func(error) {}}
 }
 
 // restoreTree rebuilds the processes of saved from src, and leaves their memory to be loaded on demand if it can.

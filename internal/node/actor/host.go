@@ -72,11 +72,14 @@ type Host struct {
 	config    Config
 	repo      *snapshot.Repo
 	hostFiles *fileref.Cache
+	// usedPaths has the host files that other workers have yet to be told of.
+	usedPaths chan string
 	images    *imageCache
 	budget    *stage.Budget
 	scheduler *sched.Scheduler
 	patching  atomic.Bool
 	disk      disk
+	wave      *wave
 	loads     *loads
 	following following
 	shares    *share.Table
@@ -111,9 +114,10 @@ func OpenHost(config Config) (*Host, error) {
 	h := &Host{
 		ballast: make([]byte, ballastBytes), config: config, repo: snapshot.NewRepo(store).WithLinks(scheduler.Uploads, scheduler.Fetches),
 		budget: stage.NewBudget(config.StageMemory), scheduler: scheduler,
-		loads: newLoads(), keeping: semaphore.NewWeighted(1),
+		wave: newWave(), keeping: semaphore.NewWeighted(1),
 		instances: map[string]*Instance{}, warm: map[string]*warmCopy{}, savedFiles: map[string]*savedFile{},
 	}
+	h.loads = newLoads(h.wave)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if h.needs, err = json.Marshal(engine.LocalCPU()); err != nil {
 		return nil, err
@@ -138,7 +142,12 @@ func OpenHost(config Config) (*Host, error) {
 	h.hostFiles, err = fileref.OpenCache(filepath.Join(config.Dir, "hostfiles"), func(ctx context.Context, f fileref.HostFile, w io.Writer) error {
 		return h.repo.GetHostFile(ctx, f.Hash, w)
 	})
-	return h, err
+	if err != nil {
+		return nil, err
+	}
+	h.usedPaths = make(chan string, 64)
+	go h.learnHostFiles()
+	return h, nil
 }
 
 func (h *Host) actorsDir() string { return filepath.Join(h.config.Dir, "actors") }

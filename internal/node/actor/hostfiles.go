@@ -42,6 +42,7 @@ func (h *Host) saveHostFiles(ctx context.Context, files []fileref.HostFile) erro
 				return fmt.Errorf("save host file %s: %w", f.Path, err)
 			}
 			entry.saved = true
+			h.noteHostFile(f)
 			return nil
 		})
 	}

@@ -42,8 +42,6 @@ func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
 	ctx, cancel := in.bound(ctx)
 	defer cancel()
 	defer h.scheduler.Restoring()()
-	h.loads.rebuilds.Add(1)
-	defer h.loads.rebuilds.Add(-1)
 	if err := in.rebuild(ctx, plan); err != nil {
 		in.End(err)
 		return nil, err
@@ -54,6 +52,8 @@ func (h *Host) Rebuild(ctx context.Context, plan life.Plan) (*Instance, error) {
 
 func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 	began, from, b := time.Now(), plan.From, builder{in.parts}
+	giveWay := in.host.wave.hurry()
+	defer giveWay()
 	if err := in.destroy(); err != nil {
 		return fmt.Errorf("clear an earlier instance: %w", err)
 	}
@@ -86,11 +86,18 @@ func (in *Instance) rebuild(ctx context.Context, plan life.Plan) error {
 		in.begin = func(ctx context.Context, head snapshot.Head) error { return in.launch(ctx, cmd, head) }
 		return err
 	}
+	if plan.Why == life.Recovery && isHot(saved) {
+		giveWay()
+		ctx = in.host.wave.last(ctx)
+	}
+	if plan.Why == life.Recovery { // The lease has yet to end. Any other start has a caller who waits.
+		b.fetchAhead(saved)
+	}
 	if err := b.restore(ctx, saved, plan.Why); err != nil {
 		return fmt.Errorf("restore generation %d: %w", from.Generation, err)
 	}
-	if err := b.fetchAhead(ctx, saved); err != nil {
-		return err
+	if plan.Why != life.Recovery {
+		b.fetchAhead(saved)
 	}
 	took := time.Since(began)
 	slog.Info("rebuilt", "actor", in.record.Spec.Name, "epoch", plan.Epoch, "early", !plan.Final, "rehearsal", in.Rehearsal(),
