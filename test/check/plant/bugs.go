@@ -117,7 +117,7 @@ var Bugs = []Bug{
 	{"load-hides-writes", judge.Whole, history.Large, times(3, "calm"), []Edit{
 		{"internal/engine/memory/lazy.go", "r.is == isPresent {", "r.is&isPresent != 0 {"},
 		// Many processors load it before it has run.
-		{"internal/engine/memory/loader.go", "s.loadAll()", "unix.Nanosleep(&unix.Timespec{Nsec: 2e8}, nil); s.loadAll()"},
+		{"internal/engine/memory/loader.go", "s.loadAll(width)", "unix.Nanosleep(&unix.Timespec{Nsec: 2e8}, nil); s.loadAll(width)"},
 	}},
 	{"reply-before-commit", judge.Answered, history.DurableReplies, times(2, "death"), []Edit{{
 		"internal/node/relay/gate.go", "result <- d.actor.SaveMoment(waiting, moment)", "go d.actor.SaveMoment(ctx, moment+1)\nresult <- nil",
