@@ -57,15 +57,15 @@ func TestASleeperThatWakesInThePauseSpoilsTheCut(t *testing.T) {
 	out := a.StartC("testdata/asleep.c")
 	cutPastSleepers(t, a, out)
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
-	_, tids := tracee.Walk(pids[1])
+	child := pids[2]
 	ctx, cancel := context.WithTimeout(t.Context(), enginetest.Timeout)
 	defer cancel()
-	// The last is the child, which has to run in order to take its stop.
-	_, err := a.Tree.Cut(ctx, engine.CutOptions{Stopped: func() error { return unix.Kill(tids[len(tids)-1], unix.SIGSTOP) }})
+	// The child has to run in order to take its stop.
+	_, err := a.Tree.Cut(ctx, engine.CutOptions{Stopped: func() error { return unix.Kill(child, unix.SIGSTOP) }})
 	if !errors.Is(err, tracee.ErrWoken) {
 		t.Fatalf("the cut's error is %v", err)
 	}
-	must(t, unix.Kill(tids[len(tids)-1], unix.SIGCONT))
+	must(t, unix.Kill(child, unix.SIGCONT))
 	slept(out)
 	a.Cut()
 	a.Failover()

@@ -63,7 +63,8 @@ func newCapturer(g *tracee.Group, sb *sandbox.Sandbox, memo *Memo) (*capturer, e
 		*memo = Memo{initCPUs: c.initCPUs}
 	}
 	c.earlier = memo.threads
-	return c, c.family(g)
+	c.family(g)
+	return c, nil
 }
 
 // Capture saves the tasks of a stopped tree whose root is the actor's init.
@@ -79,6 +80,9 @@ func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *M
 	}
 	if err := script.Steps(
 		func() error { return c.checkSharing(g.Procs) },
+		func() error {
+			return parallel.Each(g.Zombies, recallShare, func(z tracee.Status) error { return c.readStat(c.procs[z.Tgid], z.Tgid, true) })
+		},
 		func() error { return parallel.Each(c.members, recallShare, c.recall) },
 		func() error { return g.QueryEach(c.thread) },
 	); err != nil {
@@ -123,7 +127,7 @@ var sharable = []struct {
 }
 
 // family lists the processes with their relations.
-func (c *capturer) family(g *tracee.Group) error {
+func (c *capturer) family(g *tracee.Group) {
 	add := func(s tracee.Status) *Process {
 		parent := c.parents[s.Tgid]
 		p := &Process{Pid: s.NSTgid, Session: max(s.NSSid, initPid), Group: max(s.NSPgid, initPid), Parent: parent.Process.NSPid, ParentThread: parent.NSTid}
@@ -154,11 +158,8 @@ func (c *capturer) family(g *tracee.Group) error {
 		}
 	}
 	for _, z := range g.Zombies {
-		if err := c.readStat(add(z), z.Tgid, true); err != nil {
-			return err
-		}
+		add(z)
 	}
-	return nil
 }
 
 // checkSharing refuses processes that share something, unless through their parents.
@@ -408,5 +409,6 @@ func (c *capturer) signals(p *tracee.Process) error {
 		}
 	}
 	saved.noteWallTimers(p.Pid)
+	saved.noteDistantAlarm(p)
 	return nil
 }

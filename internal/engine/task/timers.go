@@ -160,6 +160,14 @@ func (p *Process) noteWallTimers(tid int) {
 	}
 }
 
+// noteDistantAlarm saves the one timer for which a process need not be asked.
+func (p *Process) noteDistantAlarm(live *tracee.Process) {
+	if left, every, ok := live.DistantAlarm(); ok {
+		interval := tracee.Words(uint64(every/time.Second), uint64(every%time.Second/time.Microsecond))
+		p.Intervals = map[int][]byte{unix.ITIMER_REAL: withValue(interval, left, time.Microsecond)}
+	}
+}
+
 // span reads a timespec, or with a unit of a microsecond a timeval.
 func span(b []byte, unit time.Duration) time.Duration {
 	const century = 100 * 365 * 24 * 3600

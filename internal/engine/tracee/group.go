@@ -31,7 +31,8 @@ type Group struct {
 	astray  atomic.Bool // Some thread runs injected code, and nobody waits for it.
 	woken   atomic.Bool // A sleeper has been stopped, and may have run before that.
 
-	sleepers []*Thread // Those that the stop has left alone.
+	sleepers  []*Thread     // Those that the stop has left alone.
+	calmUntil time.Duration // It counts on the pause to be over by then, on the caller's monotonic clock.
 
 	shield shield
 	loans  []*loan // Belongs to whoever stops or releases the group.
@@ -120,6 +121,9 @@ func (tr *tracer) members() []*Thread {
 // stop, or a call has let it take a stop or continuation that was on its way. Its parent
 // hears of those, so what was read of the group may not be of one instant.
 func (g *Group) Check() error {
+	if err := g.checkAlarms(); err != nil {
+		return err
+	}
 	return g.onTracers(func(tr *tracer) error {
 		if err := tr.checkSleepers(); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/engine/kernel"
 )
@@ -12,19 +13,22 @@ import (
 // call, where /proc takes a dozen. Without one, a stop asks /proc.
 type sketch struct {
 	pulse
-	status    Status // It lacks Caught, and has a State only for a thread that a tracer holds.
+	status    Status // It lacks Caught, and has a State only for a zombie, or a thread that a tracer holds.
 	namespace uint64
 	shares    [Handlers + 1]uint64 // The address of each resource.
 	childless bool
-	// timers says that its process may have one, and quirky that it is under job control, dispatches its own calls or is the child of a vfork.
-	timers, quirky bool
+	// quirky says that it is under job control, dispatches its own calls or is the child of a vfork.
+	quirky bool
+	// alarm is when its process's ITIMER_REAL fires, on the caller's monotonic clock, or 0. timers says that it may have another.
+	alarm, alarmEvery time.Duration
+	timers            bool
 }
 
 // A pulse stays the same for exactly as long as a thread sleeps.
 type pulse struct{ address, switches, state uint64 }
 
 // Bits of a task's state. Those above stateBits only qualify these.
-const interruptible, taskTraced, stateBits = 1, 8, 0x7ff
+const interruptible, taskTraced, zombie, stateBits = 1, 8, 0x20, 0x7ff
 
 // A pulseQuery is a query of a task that begins with its pulse.
 type pulseQuery struct {
@@ -38,15 +42,17 @@ func newPulseQuery() pulseQuery {
 	return pulseQuery{q, q.Add("pid"), q.Add("exit_state"), q.Add("__state"), q.Add("on_cpu"), q.Add("nvcsw", "nivcsw")}
 }
 
-// read returns the zero pulse unless the live thread tid is at that address.
+// read returns the zero pulse unless the thread tid is at that address, and has not been reaped.
 func (q *pulseQuery) read(tid int, address uint64, room []byte) (kernel.Row, pulse) {
 	var r kernel.Reader
 	row := r.Row(q.Query, address, room)
-	if r.Err != nil || row.Number(q.pid) != uint64(tid) || row.Number(q.exited) != 0 {
+	if r.Err != nil || row.Number(q.pid) != uint64(tid) || row.Number(q.exited)&^zombie != 0 {
 		return row, pulse{}
 	}
 	p := pulse{address, row.Word(q.switches, 0) + row.Word(q.switches, 1), row.Number(q.state) & stateBits}
-	if p.state == interruptible && row.Number(q.onCPU) != 0 {
+	if row.Number(q.exited) == zombie {
+		p.state = zombie
+	} else if p.state == interruptible && row.Number(q.onCPU) != 0 {
 		p.state = 0 // It has yet to save its registers.
 	}
 	return row, p
@@ -59,7 +65,7 @@ type taskView struct {
 	homeNamespace kernel.Column
 
 	ids, tracing, levels, inner, namespace, counts, signals, caps kernel.Column // Of a sketch.
-	shares, children, timerList, timers, quirks                   kernel.Column
+	shares, children, timerList, timers, alarm, quirks            kernel.Column
 	stack, segments, masks, rseq                                  kernel.Column // Of a sleep.
 	childrenAt, timerListAt                                       uint64
 }
@@ -74,11 +80,12 @@ var tasks = sync.OnceValue(func() *taskView {
 	v.inner = q.Add("thread_pid.numbers.1.nr", "signal.pids.1.numbers.1.nr", "signal.pids.2.numbers.1.nr", "signal.pids.3.numbers.1.nr")
 	v.namespace = q.Add("thread_pid.numbers.1.ns")
 	v.counts = q.Add("signal.nr_threads", "fs.umask", "seccomp.filter_count", "atomic_flags")
-	v.signals = q.Add("pending.signal", "signal.shared_pending.signal", "blocked")
 	v.caps = q.Add("real_cred.cap_inheritable", "real_cred.cap_permitted", "real_cred.cap_effective", "real_cred.cap_bset", "real_cred.cap_ambient")
 	v.shares, v.children = q.Add("mm", "files", "fs", "sighand"), q.Add("children.next")
 	v.timerList = q.Add("signal", "signal.posix_timers")
-	v.timers = q.Add("signal.real_timer.is_queued|signal.real_timer.state", "signal.it_real_incr", "signal.it")
+	v.timers = q.Add("signal.it")
+	v.alarm = q.Add("signal.real_timer.is_queued|signal.real_timer.state", "signal.real_timer._softexpires", "signal.it_real_incr")
+	v.signals = q.Add("pending.signal", "signal.shared_pending.signal", "blocked") // After the timers that send them.
 	v.quirks = q.Add("jobctl", "syscall_dispatch.on_dispatch", "vfork_done")
 	q = v.sleep
 	v.stack, v.masks = q.Add("stack", "thread.sp"), q.Add("blocked", "real_blocked", "saved_sigmask", "restore_sigmask")
@@ -99,7 +106,7 @@ var tasks = sync.OnceValue(func() *taskView {
 // rows keep garbage out of pauses.
 var rows = sync.Pool{New: func() any { return new([512]byte) }}
 
-// sketchOf returns nil unless the thread is alive, one pid namespace below the host's, and can be read.
+// sketchOf returns nil unless the thread is one pid namespace below the host's, and can be read.
 // The address that it had, or 0, saves the search.
 func sketchOf(tid int, address uint64) *sketch {
 	v := tasks()
@@ -125,6 +132,8 @@ func sketchOf(tid int, address uint64) *sketch {
 	k := &sketch{pulse: p, status: v.status(row), namespace: row.Number(v.namespace), childless: row.Number(v.children) == address+v.childrenAt}
 	if p.state&taskTraced != 0 {
 		k.status.State = 't'
+	} else if p.state == zombie {
+		k.status.State = 'Z'
 	}
 	for r := AddressSpace; r <= Handlers; r++ {
 		k.shares[r] = row.Word(v.shares, int(r-AddressSpace))
@@ -132,6 +141,11 @@ func sketchOf(tid int, address uint64) *sketch {
 	set := func(b byte) bool { return b != 0 }
 	first := row.Word(v.timerList, 1) // An empty list_head points at itself.
 	k.timers = first != 0 && first != row.Number(v.timerList)+v.timerListAt || slices.ContainsFunc(row.Bytes(v.timers), set)
+	if k.alarmEvery = time.Duration(row.Word(v.alarm, 2)); row.Word(v.alarm, 0) != 0 {
+		k.alarm = max(time.Duration(row.Word(v.alarm, 1)), 1)
+	} else if k.alarmEvery != 0 { // It starts again when its signal is taken.
+		k.timers = true
+	}
 	const stopSignal, stopDequeued = 0xffff, 1 << 16 // These stay after a job has been continued.
 	k.quirky = row.Word(v.quirks, 0)&^(stopSignal|stopDequeued) != 0 || row.Word(v.quirks, 1) != 0 || row.Word(v.quirks, 2) != 0
 	return k
@@ -171,7 +185,7 @@ func namespaceOf(tid int, address uint64) uint64 {
 	room := rows.Get().(*[512]byte)
 	defer rows.Put(room)
 	v := tasks()
-	if row, p := v.home.read(tid, address, room[:]); p.address != 0 && row.Word(v.homeNamespace, 0) == 1 {
+	if row, p := v.home.read(tid, address, room[:]); p.address != 0 && p.state != zombie && row.Word(v.homeNamespace, 0) == 1 {
 		return row.Word(v.homeNamespace, 1)
 	}
 	return 1
@@ -193,8 +207,22 @@ func (t *Thread) Address() uint64 {
 	return t.sketch.address
 }
 
-// HasTimers reports whether the process may have a timer of any kind.
-func (p *Process) HasTimers() bool { return p.Threads[0].sketch == nil || p.Threads[0].sketch.timers }
+// hasTimers reports whether the thread's process may have any but an alarm that is due after that time.
+func (k *sketch) hasTimers(until time.Duration) bool {
+	return k == nil || k.timers || k.alarm != 0 && k.alarm <= until
+}
+
+// HasTimers reports whether the process may have a timer other than a [Process.DistantAlarm].
+func (p *Process) HasTimers() bool { return p.Threads[0].sketch.hasTimers(p.group.calmUntil) }
+
+// DistantAlarm returns the process's ITIMER_REAL, if that is its only timer and [Group.Check] fails once it has fired.
+func (p *Process) DistantAlarm() (left, every time.Duration, ok bool) {
+	k := p.Threads[0].sketch
+	if p.HasTimers() || k.alarm == 0 {
+		return 0, 0, false
+	}
+	return max(k.alarm-Monotonic(), 0), k.alarmEvery, true
+}
 
 // Shares reports whether two threads of a stopped group share a resource.
 func (t *Thread) Shares(r Resource, other *Thread) bool {

@@ -3,6 +3,7 @@ package tracee
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -58,15 +59,15 @@ func (r *Roster) address(tid int) uint64 {
 	return 0
 }
 
-// sketch returns one of the running thread. That of a sleeper may be from an earlier stop, which the survey makes up for.
+// sketch returns one of the running thread. That of a sleeper or zombie may be from an earlier stop, which the survey makes up for.
 func (r *Roster) sketch(tid int) *sketch {
-	if seen := r.threads[tid]; seen != nil && seen.sleep != nil && seen.lasts(tid) {
+	if seen := r.threads[tid]; seen != nil && (seen.sleep != nil || seen.settledZombie()) && seen.lasts(tid) {
 		return seen.sketch
 	}
 	return sketchOf(tid, r.address(tid))
 }
 
-// walk lists the processes and threads of a running tree, root first, with how many ancestors
+// walk lists the processes and live threads of a running tree, root first, with how many ancestors
 // each thread's process has. It may miss some and name some that have gone.
 func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
 	seen := make(map[int]*sighting, len(r.threads))
@@ -75,6 +76,10 @@ func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
 	for i := 0; i < len(pids); i++ {
 		pid := pids[i]
 		threads, leader := []int{pid}, r.sketch(pid)
+		if leader.settledZombie() {
+			seen[pid] = &sighting{sketch: leader}
+			continue
+		}
 		if leader == nil || leader.status.Threads > 1 {
 			threads = listThreads(pid)
 		}
@@ -119,27 +124,31 @@ func (r *Roster) describeSleeps(offset time.Duration) {
 }
 
 // mayLeave reports whether the thread is in that sleep, and has nothing that only its tracer can read.
-func (k *sketch) mayLeave(tid int, s *Sleep) bool {
+func (g *Group) mayLeave(tid int, k *sketch, s *Sleep) bool {
 	return k != nil && s != nil && k.pulse == s.pulse && !k.quirky && k.status.TracerPid == 0 && k.status.Pending == 0 &&
-		(tid != k.status.Tgid || !k.timers && k.status.SharedPending == 0)
+		(tid != k.status.Tgid || !k.hasTimers(g.calmUntil) && k.status.SharedPending == 0)
 }
 
-func (k *sketch) exposed(s *Sleep) bool { return s.exposed || k.timers }
+// exposed reports whether something outside the tree could end that sleep during the pause.
+func (g *Group) exposed(k *sketch, s *Sleep) bool { return s.exposed || k.hasTimers(g.calmUntil) }
 
 // leaveSleepers makes members of the threads that can be left alone, and returns the others.
 func (s *stopper) leaveSleepers(tids []int) (others []int) {
 	var sure, doubtful []int
-	soon := Monotonic() + leastSleep
+	if s.calmUntil = Monotonic() + leastSleep; s.options.Daring == StopAll {
+		s.calmUntil = math.MaxInt64
+		return tids
+	}
 	for _, tid := range tids {
 		switch seen := s.roster.threads[tid]; {
 		case seen != nil && seen.status.TracerPid != 0:
 			return tids // Its debugger must be stopped too.
-		case s.options.Daring == StopAll || tid == s.root || seen == nil || seen.namespace != s.roster.namespace(s.root) || !seen.mayLeave(tid, seen.sleep),
-			seen.sleep.deadline != 0 && seen.sleep.deadline < soon,
-			seen.exposed(seen.sleep) && s.options.Daring < LeaveAll,
+		case tid == s.root || seen == nil || seen.namespace != s.roster.namespace(s.root) || !s.mayLeave(tid, seen.sketch, seen.sleep),
+			seen.sleep.deadline != 0 && seen.sleep.deadline < s.calmUntil,
+			s.exposed(seen.sketch, seen.sleep) && s.options.Daring < LeaveAll,
 			s.options.Wanted != nil && s.options.Wanted(tid):
 			others = append(others, tid)
-		case seen.exposed(seen.sleep) || seen.fresh:
+		case s.exposed(seen.sketch, seen.sleep) || seen.fresh:
 			doubtful = append(doubtful, tid)
 		default:
 			sure = append(sure, tid)
@@ -169,7 +178,7 @@ func (s *stopper) surveySleepers() (woken []int) {
 	_ = parallel.Each(s.sleepers, sleepersShare, func(t *Thread) error {
 		k := sketchOf(t.Tid, t.sketch.address)
 		children, err := k.children(t.Tid)
-		if err != nil || !k.mayLeave(t.Tid, t.Sleep) || k.timers && !t.sketch.timers {
+		if err != nil || !s.mayLeave(t.Tid, k, t.Sleep) || s.exposed(k, t.Sleep) && !s.exposed(t.sketch, t.Sleep) {
 			t.state = ended
 			return nil
 		}
@@ -186,6 +195,37 @@ func (s *stopper) surveySleepers() (woken []int) {
 	return woken
 }
 
+// settledZombie reports whether the whole process has ended, and only waits to be reaped.
+func (k *sketch) settledZombie() bool {
+	return k != nil && k.state == zombie && k.status.Threads == 1 && k.status.TracerPid == 0
+}
+
+// surveyZombies returns the statuses of the processes that were zombies before the stop, and still are.
+func (s *stopper) surveyZombies() map[int]Status {
+	var pids []int
+	for pid, seen := range s.roster.threads {
+		if seen.settledZombie() {
+			pids = append(pids, pid)
+		}
+	}
+	_ = parallel.Each(pids, sleepersShare, func(pid int) error {
+		seen := s.roster.threads[pid]
+		if k := sketchOf(pid, seen.address); k != nil && k.pulse == seen.pulse {
+			seen.sketch = k
+		} else {
+			seen.sketch = new(sketch)
+		}
+		return nil
+	})
+	statuses := make(map[int]Status, len(pids))
+	for _, pid := range pids {
+		if seen := s.roster.threads[pid]; seen.settledZombie() {
+			statuses[pid] = seen.status
+		}
+	}
+	return statuses
+}
+
 // checkSleepers returns [ErrWoken] if one that has not been stopped has run.
 func (tr *tracer) checkSleepers() error {
 	if tr.group.woken.Load() {
@@ -199,9 +239,19 @@ func (tr *tracer) checkSleepers() error {
 	})
 }
 
+// checkAlarms returns [ErrWoken] if a [Process.DistantAlarm] may have fired.
+func (g *Group) checkAlarms() error {
+	for _, p := range g.Procs {
+		if left, _, ok := p.DistantAlarm(); ok && left == 0 {
+			return ErrWoken
+		}
+	}
+	return nil
+}
+
 // sheltered reports whether nothing outside the tree can wake any of its threads.
 func (g *Group) sheltered() bool {
-	return !slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return t.sketch.exposed(t.Sleep) })
+	return !slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return g.exposed(t.sketch, t.Sleep) })
 }
 
 // rouse stops those of the tracer's threads that are asleep. Their Sleep still describes them.
@@ -213,7 +263,7 @@ func (tr *tracer) rouse(threads ...*Thread) error {
 			return ErrWoken
 		}
 		// One that wakes by itself just now could be back in the same call, with the same counts, when it stops.
-		if t.sketch.exposed(t.Sleep) || t.Sleep.deadline != 0 && t.Sleep.deadline < soon {
+		if t.Sleep.exposed || t.sketch.hasTimers(soon) || t.Sleep.deadline != 0 && t.Sleep.deadline < soon {
 			g.woken.Store(true)
 		}
 	}

@@ -319,11 +319,15 @@ func (s *stopper) missing() (tids, pids []int, err error) {
 	tids = ids(s.inState(running))
 	members := s.members()
 	s.surveyed = members
-	dead := map[int]Status{}
+	dead, old := map[int]Status{}, s.surveyZombies()
 	reached := 0
 	for queue := []int{s.root}; len(queue) > 0; queue = queue[1:] {
 		pid := queue[0]
 		threads := members[pid]
+		if status, ok := old[pid]; ok {
+			dead[pid] = status
+			continue
+		}
 		alive := 0
 		if len(threads) > 0 && threads[0].Tid == pid {
 			alive = threads[0].Status.Threads
