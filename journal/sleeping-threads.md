@@ -1,0 +1,45 @@
+# A cut that leaves sleeping threads alone
+
+**Problem.** The promise is a pause under 100 ms, and an actor may have 4,096 tasks. On 8 idle cores 4,000 sleeping threads paused for 182 ms and 1,200 sleeping
+processes for 248 ms. No tuning could mend that. A C program that does nothing but seize, interrupt, wait for, read and detach 4,000 threads
+takes 100 ms with one tracer, and 65 to 70 ms with four or eight: each thread is woken twice, and each wake costs 6 to 10 µs.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More tracers, or the freezer | Both still wake every thread twice. The first is the figure above; the second was only reasoned about. |
+| Stop and read sleepers early, and release them last | Whoever needs one of them is paused all that time. Only reasoned about. |
+| Keep sleepers traced between cuts, with a trap at the end of their call | It holds the program, but the call itself still ends and takes its data. Every wake would pass through the tracer. Only reasoned about. |
+| Reuse a thread's last record while its tag lasts | A thread that has run once since, as each does that wakes every second, must be stopped again. Only reasoned about. |
+| **Read a sleeper from the kernel's memory, and check afterwards that it has not run** | Chosen. It needs no history, and the program is not touched. |
+
+## How it is made sure
+
+- **What is read.** The registers are on the thread's kernel stack, and the vector registers where the last switch saved them. Only calls that have
+  had no effect while they sleep qualify: not a write, nor a read that waits for a count. The timeout is the queued timer on that stack, which is exact,
+  where the old estimate from scheduler clocks was not.
+- **That it has not run.** Its state and its counts of switches are read before the pause, once all others have stopped, and after everything has been captured.
+  [Counters were rejected before](resting-actors.md), because a thread runs once after each stop. One that is never stopped does not.
+- **That it can do no harm if it runs.** A wake only spoils the cut, except while a queue is emptied for a moment. Those steps all go through the
+  [shield](shielding-errands.md), which refuses unless every sleeper is *sheltered*: only a thread of the tree can wake it, and its timeout is 120 ms away.
+- **What others do to it.** Limits, priorities, blocked signals, its group, its pages and the names of its files change without a wake. None of those is remembered
+  by whether it has run: each is read, or [recalled by the kernel's fields](cheap-cuts.md).
+- **The cross-check.** In the generator and the engine's tests, every other cut then stops the sleepers, asks them everything, and compares.
+  It found that `sigsuspend` marks its saved mask only as it wakes, where `ppoll` does so before it sleeps. At first it found nothing in most threads,
+  since stopping them counted as a wake, which hid the difference behind a retry.
+
+## Sleepers that a packet can wake
+
+Up to 32 of them are simply stopped. More are left alone, and the worker holds back what it relays to the actor for the length of the pause. If one wakes all the same,
+the next 16 cuts stop them all. That leaves the case of thousands of threads that are woken all the time by something which the worker does not carry.
+
+## The first cut
+
+A new thread must be asked for its settings, and a new process for a userfaultfd. That took 430 ms for 1,200 processes. They are now met in brief stops of 48 processes
+or 256 threads, which leave the rest alone.
+
+## A fault that was found on the way
+
+A freeze between the injected calls that open and close the userfaultfd left it in the program, and every later cut was refused for it. The worker's death could do the same.
+No program can make one, so it is now saved as an idle eventfd.
