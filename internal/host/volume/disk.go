@@ -27,13 +27,16 @@ type disk struct {
 	size  uint64
 	store storage
 
-	mu     sync.Mutex // guards what follows, and is held while current slots change
-	local  blockSet   // content is in the storage
-	remote blockSet   // content is in the base only; blocks in neither are zeros
-	second blockSet   // the second slot is the current one
-	since  changes    // since the open cut, or else the last committed one
-	cut    *changes   // the open cut, if any
-	moved  blockSet   // blocks of the open cut whose current slot is no longer the cut's
+	// To change what follows takes changing and then mu, and to read it either. The storage is never
+	// written under mu, so that no read waits behind a write that a busy host holds up.
+	changing, mu sync.Mutex
+
+	local  blockSet // content is in the storage
+	remote blockSet // content is in the base only; blocks in neither are zeros
+	second blockSet // the second slot is the current one
+	since  changes  // since the open cut, or else the last committed one
+	cut    *changes // the open cut, if any
+	moved  blockSet // blocks of the open cut whose current slot is no longer the cut's
 }
 
 // changes are two disjoint sets.
@@ -105,42 +108,58 @@ func (d *disk) read(p []byte, off uint64) error {
 
 func (d *disk) write(p []byte, off uint64) error {
 	all := span(p, off)
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	leaving := d.inCut(all)
+	if err := errors.Join(d.put(p, off, page.Ranges{all}.Subtract(leaving), false), d.put(p, off, leaving, true)); err != nil {
+		return err
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.leaveCutLocked(all)
+	d.leaveCutLocked(leaving)
 	d.since.written.add(all)
 	d.since.discarded.remove(all)
-	return d.putLocked(p, off)
+	d.local.add(all)
+	d.remote.remove(all)
+	return nil
 }
 
 // fill stores content from the base, except for blocks that have changed meanwhile.
 func (d *disk) fill(p []byte, off uint64) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	missing := d.remote.within(span(p, off))
+	if err := d.put(p, off, missing, false); err != nil {
+		return err
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, r := range d.remote.within(span(p, off)) {
-		if err := d.putLocked(part(p, off, r), r.Start); err != nil {
-			return err
-		}
+	for _, r := range missing {
+		d.local.add(r)
+		d.remote.remove(r)
 	}
 	return nil
 }
 
-func (d *disk) putLocked(p []byte, off uint64) error {
-	for r, second := range d.second.split(span(p, off)) {
-		if err := d.store.write(part(p, off, r), d.slot(r, second).Start); err != nil {
-			return err
+// put writes some ranges of p, which starts at off, to their current slots or the others. Precondition: changing is held.
+func (d *disk) put(p []byte, off uint64, ranges page.Ranges, others bool) error {
+	for _, all := range ranges {
+		for r, second := range d.second.split(all) {
+			if err := d.store.write(part(p, off, r), d.slot(r, second != others).Start); err != nil {
+				return err
+			}
 		}
 	}
-	d.local.add(span(p, off))
-	d.remote.remove(span(p, off))
 	return nil
 }
 
 // discard makes the blocks of all read as zeros, and absent from later cuts.
 func (d *disk) discard(all page.Range) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	var unused []page.Range
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.leaveCutLocked(all)
+	d.leaveCutLocked(d.inCut(all))
 	for _, r := range d.remote.within(all) {
 		d.remote.remove(r)
 		d.since.discarded.add(r)
@@ -149,27 +168,33 @@ func (d *disk) discard(all page.Range) error {
 		d.local.remove(r)
 		d.since.written.remove(r)
 		d.since.discarded.add(r)
-		if err := d.free(d.slotsLocked(r, false)); err != nil {
-			return err
-		}
+		unused = append(unused, d.slotsLocked(r, false)...)
 	}
-	return nil
+	d.mu.Unlock()
+	return d.free(unused)
 }
 
-// leaveCutLocked makes sure that no current slot in all is one of the open cut's.
-func (d *disk) leaveCutLocked(all page.Range) {
+// inCut returns the blocks of all whose current slot is the open cut's. Precondition: changing is held.
+func (d *disk) inCut(all page.Range) (blocks page.Ranges) {
 	if d.cut == nil {
-		return
+		return nil
 	}
-	for _, inCut := range d.cut.written.within(all) {
-		for run, moved := range d.moved.split(inCut) {
-			if moved {
-				continue
+	for _, written := range d.cut.written.within(all) {
+		for run, moved := range d.moved.split(written) {
+			if !moved {
+				blocks = blocks.Append(run)
 			}
-			d.moved.add(run)
-			for r, second := range d.second.split(run) {
-				d.second.assign(r, !second)
-			}
+		}
+	}
+	return blocks
+}
+
+// leaveCutLocked makes the other slots of blocks from inCut their current ones.
+func (d *disk) leaveCutLocked(blocks page.Ranges) {
+	for _, run := range blocks {
+		d.moved.add(run)
+		for r, second := range d.second.split(run) {
+			d.second.assign(r, !second)
 		}
 	}
 }
@@ -211,6 +236,8 @@ func (d *disk) mark() error {
 	if err := d.release(false); err != nil {
 		return err
 	}
+	d.changing.Lock()
+	defer d.changing.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.cut, d.since = new(d.since), changes{}
@@ -245,6 +272,8 @@ func (d *disk) release(committed bool) error {
 }
 
 func (d *disk) closeCut(committed bool) (unused []page.Range) {
+	d.changing.Lock()
+	defer d.changing.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.cut == nil {

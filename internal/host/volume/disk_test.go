@@ -208,3 +208,30 @@ func TestAnImageNeverShowsThroughWhatWasWrittenOrDiscarded(t *testing.T) {
 		}
 	})
 }
+
+// stuckStorage holds each write until it is told to go on.
+type stuckStorage struct {
+	memoryStorage
+	entered, goOn chan struct{}
+}
+
+func (s stuckStorage) write(p []byte, off uint64) error {
+	s.entered <- struct{}{}
+	<-s.goOn
+	return s.memoryStorage.write(p, off)
+}
+
+func TestAReadDoesNotWaitForAWrite(t *testing.T) {
+	store := stuckStorage{make(memoryStorage, 4*page.Size), make(chan struct{}), make(chan struct{})}
+	d, written := newDisk(2*page.Size, store, nil), make(chan error)
+	ones, got := bytes.Repeat([]byte{1}, page.Size), make([]byte, page.Size)
+	go func() { written <- errors.Join(d.write(ones, 0), d.mark(), d.write(make([]byte, page.Size), 0)) }()
+	<-store.entered
+	store.goOn <- struct{}{}
+	<-store.entered
+	if check(t, d.read(got, 0)); !bytes.Equal(got, ones) {
+		t.Error("a block that is being moved to its other slot reads as neither its old content nor its new")
+	}
+	close(store.goOn)
+	check(t, <-written)
+}
