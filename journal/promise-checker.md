@@ -138,6 +138,7 @@ One rule was then narrowed. With seed 733 a move took effect as all controllers 
 to mean that the actor must not have moved. It now lets such a call explain a move, and still no lost write.
 
 The planted `history-stays` was no longer caught: a full store now frees itself after 70 s even with that bug, within the recorder's patience. The judge now allows 60 s without a checkpoint.
+`rest-hides-writes` was missed once every witness printed its writes, since unsaved output also ends a rest. The resting one prints nothing.
 
 The list of promises was drawn up again too. It lacked a labelled generation that stays, output that is whole across moves and failovers, `last_loss` in `inspect`, `drain --force`,
 drains between machines, faults of an egress node, and restores long enough for a fault to fall into them. All are checked now.

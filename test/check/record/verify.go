@@ -44,6 +44,9 @@ func verify(ctx context.Context, r *Recorder) error {
 				}
 			}
 		})
+		if a.Kind == history.Resting { // It prints nothing.
+			return nil
+		}
 		return a.readLog(ctx)
 	})
 }

@@ -8,7 +8,8 @@
 // It reads the clock every TICK_MS, and asks for a checkpoint every ASK_MS unless that is 0.
 // With a TURN_MS of 0 it has no timer, and takes a turn for each request.
 // CRAMPED in its environment has it live at its limits, HUGE gives a large heap files to match, and CONSTANT names a file of its image.
-// THREADED adds threads that count their naps. It prints the count of each request.
+// THREADED adds threads that count their naps. It prints the count of each request,
+// unless TICK_MS is 0: output alone would show that a resting one has changed.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
@@ -238,7 +239,7 @@ static int answer(int fd) {
     if (requests[id % REQUESTS] == id) twice = id;
     requests[id % REQUESTS] = id, writes++;
     expect(write(journal, "w", 1), 1, "a write");
-    must(dprintf(1, "%ld\n", writes), "output");
+    if (tick_us) must(dprintf(1, "%ld\n", writes), "output");
   }
   if (!id) check_more(unchecked);
   for (long ago = 0; ago < 32 && ago < id; ago++) took |= (long)(requests[(id - ago) % REQUESTS] == id - ago) << ago;
