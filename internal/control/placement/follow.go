@@ -23,9 +23,8 @@ type followed struct {
 	on *node
 }
 
-// wantsFollower leaves out a hot actor, whose copy would be out of date at once, and one whose
-// cadence says that requests cost money or that seconds do not count.
-func (a *actor) wantsFollower() bool { return a.Spec.Sooner && !a.hot }
+// wantsFollower leaves out an actor whose cadence says that requests cost money, or that seconds do not count.
+func (a *actor) wantsFollower() bool { return a.Spec.Sooner }
 
 // candidates includes workers that are silent, next in line or of an older release. To leave those out would move many copies for a short while.
 func (s *Scheduler) candidates() (all []candidate) {

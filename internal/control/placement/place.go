@@ -16,7 +16,8 @@ const (
 	// restore side by side. A move is in no hurry, and must find the few empty workers of an upgrade.
 	candidates, moveCandidates = 16, 256
 	// warmth is how much more load is worth it for a worker that has the actor's data.
-	warmth = 0.5
+	// A failover is in more of a hurry than a resume, and puts up with one more hot neighbour.
+	warmth, failoverWarmth = 0.5, 1.5
 	// leastMemory is what an actor is taken to need until it reports more.
 	leastMemory = 64 << 20
 	// A new actor is refused unless some worker has one part in reserve of its memory left. So
@@ -56,9 +57,10 @@ type need struct {
 	// not is the worker that it is leaving.
 	not *node
 	// warm is the worker on which it was suspended, or its follower. That may have its data.
-	warm  *node
-	avoid []*node
-	slots []int
+	warm   *node
+	warmth float64
+	avoid  []*node
+	slots  []int
 }
 
 func (a *actor) need() need {
@@ -69,7 +71,7 @@ func (a *actor) need() need {
 	} else if a.head != nil {
 		n.features, n.level = a.head.Needs, max(n.level, a.head.Spec.Level())
 		if a.head.Phase == Suspended {
-			n.warm = a.lastOn
+			n.warm, n.warmth = a.lastOn, warmth
 		}
 	}
 	return n
@@ -153,7 +155,7 @@ func (s *Scheduler) place(need need) (*node, error) {
 		wanted = moveCandidates
 	}
 	if n := need.warm; n != nil && s.misfit(n, need) == "" {
-		best, least = n, s.cost(n, need)-warmth
+		best, least = n, s.cost(n, need)-need.warmth
 	}
 	for i := 0; i < len(s.nodeList) && wanted > 0; i++ {
 		j := i + s.rand.IntN(len(s.nodeList)-i)

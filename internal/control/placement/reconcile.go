@@ -180,7 +180,7 @@ func (s *Scheduler) follow(a *actor, h *Head) {
 		if to == nil {
 			need := a.need()
 			if a.Started && h.Phase == Running {
-				need.warm = s.follower(a, s.nodes[h.Owner.Node])
+				need.warm, need.warmth = s.follower(a, s.nodes[h.Owner.Node]), failoverWarmth
 			}
 			to, err = s.placeOn(a.firstNode(), need)
 		}

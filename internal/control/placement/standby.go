@@ -46,7 +46,7 @@ func (s *Scheduler) tend(a *actor) {
 		s.timers.Set(a, s.now+time.Second)
 	default:
 		need := a.need()
-		need.not, need.warm = nil, s.follower(a, t.node)
+		need.not, need.warm, need.warmth = nil, s.follower(a, t.node), failoverWarmth
 		if to, err := s.place(need); err == nil && to != t.node {
 			a.standBy(s.post(a, Command{Kind: Prepare, Epoch: a.epoch, worker: to.current, target: to.current}))
 		}
