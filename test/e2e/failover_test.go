@@ -1,7 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -107,6 +111,36 @@ func TestActorsOutliveTheirWorkerTheirStoreAndTheCluster(t *testing.T) {
 	c.Up()
 	if after := turnOf(t, a); after < before {
 		t.Errorf("went back from turn %d to %d", before, after)
+	}
+	must(t, a.Check(t.Context()))
+}
+
+func TestAFailoverGoesToTheFollowerAndDoesNotTrustItsCopy(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "3")
+	a := startAgent(t, c, "c", "worker-1", 0)
+	var follower string
+	var packs []string
+	c.Eventually(func() error {
+		for _, follower = range []string{"worker-2", "worker-3"} {
+			if packs, _ = filepath.Glob(c.Node(follower).Disk + "/warm/*/*"); len(packs) > 2 {
+				return nil
+			}
+		}
+		return errors.New("no worker follows the actor")
+	})
+	for _, pack := range packs {
+		if f, err := os.OpenFile(pack, os.O_WRONLY, 0); err == nil { // It may have been dropped.
+			_, err = f.WriteAt(bytes.Repeat([]byte("damage"), 1000), 100)
+			must(t, errors.Join(err, f.Close()))
+		}
+	}
+	turn := turnOf(t, a)
+	c.Checkpoint(a.Name)
+	c.Run("fault", "wipe", "worker-1")
+	now := c.Await(a.Name, func(now localtest.Actor) bool { return now.State == "running" && now.Node != "worker-1" })
+	if now.Node != follower || turnOf(t, a) < turn {
+		t.Errorf("%s followed it to turn %d, and now: %+v", follower, turn, now)
 	}
 	must(t, a.Check(t.Context()))
 }

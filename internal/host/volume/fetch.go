@@ -41,20 +41,23 @@ type fetcher struct {
 	hurried atomic.Bool
 	began   atomic.Bool // the load
 	stalls  stalls
+	// storing is shared by the small reads that have been served, until the rest of their bundles is stored.
+	storing sync.RWMutex
 
 	mu       sync.Mutex
 	inFlight map[uint64]chan struct{} // by the unit's offset; guarded by mu
 }
 
-// need returns once no block of r is missing.
-func (f *fetcher) need(r page.Range) {
+// need calls read once no block of r is missing, and then returns.
+func (f *fetcher) need(r page.Range, read func()) {
 	f.stalls.count(time.Now(), 1)
 	defer func() { f.stalls.count(time.Now(), -1) }()
 	// After many small writes, neighbouring blocks lie in as many bundles. A small read takes only its own.
 	if r.Len() < smallRead {
-		f.fetch(r)
+		f.needFew(r, read)
 		return
 	}
+	defer read()
 	first := r.Start - r.Start%fetchUnit
 	sequential := first > 0 && len(f.disk.missing(page.Range{Start: first - page.Size, End: first})) == 0
 	var waits []chan struct{}
@@ -70,6 +73,34 @@ func (f *fetcher) need(r page.Range) {
 	for _, done := range waits {
 		<-done
 	}
+}
+
+// needFew is need for a small read. It does not wait for the other blocks of its bundles, which take longer to store than its own to arrive.
+func (f *fetcher) needFew(r page.Range, read func()) {
+	missing := func() page.Ranges { return f.disk.missing(r) }
+	f.storing.Lock()
+	brought := len(missing()) == 0 // by the last read
+	f.storing.Unlock()
+	if brought {
+		read()
+		return
+	}
+	served := make(chan struct{})
+	serve := sync.OnceFunc(func() {
+		read()
+		f.storing.RLock()
+		close(served)
+	})
+	go func() {
+		f.get(true, missing, func(p []byte, off uint64) {
+			if f.put(p, off); len(missing()) == 0 {
+				serve()
+			}
+		})
+		serve()
+		f.storing.RUnlock()
+	}()
+	<-served
 }
 
 func (f *fetcher) startLocked(unit uint64) chan struct{} {
@@ -91,7 +122,7 @@ func (f *fetcher) startLocked(unit uint64) chan struct{} {
 
 // fetch brings the missing blocks of r, and those that come with them.
 func (f *fetcher) fetch(r page.Range) {
-	f.get(true, func() page.Ranges { return f.disk.missing(r) })
+	f.get(true, func() page.Ranges { return f.disk.missing(r) }, f.put)
 }
 
 // fetchAhead brings blocks that a restore is likely to ask for, one after another, all at once.
@@ -101,18 +132,18 @@ func (f *fetcher) fetchAhead(early page.Ranges) {
 			all = append(all, f.disk.missing(r)...)
 		}
 		return all
-	})
+	}, f.put)
 }
 
-// get orders blocks until missing returns none.
-func (f *fetcher) get(together bool, missing func() page.Ranges) {
+// get orders blocks until missing returns none, and passes them to put.
+func (f *fetcher) get(together bool, missing func() page.Ranges, put func([]byte, uint64)) {
 	defer f.base.watch()()
 	insist("fetch blocks", func() error {
 		want := missing()
 		if len(want) == 0 {
 			return nil
 		}
-		return f.base.order(order{want, together}, f.put)
+		return f.base.order(order{want, together}, func(p []byte, off uint64) error { put(p, off); return nil })
 	})
 }
 
@@ -124,7 +155,7 @@ func (f *fetcher) loadAll(first []uint32) {
 		for _, r := range units {
 			if !f.hurried.Load() && len(f.eager(r)) > 0 {
 				began := time.Now()
-				f.fetch(r)
+				f.get(true, func() page.Ranges { return f.disk.missing(r) }, f.putGently)
 				time.Sleep(min(time.Since(began), longestRest))
 			}
 		}
@@ -136,7 +167,7 @@ func (f *fetcher) loadAll(first []uint32) {
 				}
 			}
 			return all
-		})
+		}, f.put)
 	}
 	var units []page.Range
 	for _, unit := range first {
@@ -157,11 +188,22 @@ func (f *fetcher) loadAll(first []uint32) {
 	f.done.Store(true)
 }
 
-func (f *fetcher) put(p []byte, off uint64) error {
+func (f *fetcher) put(p []byte, off uint64) {
 	if err := f.disk.fill(p, off); err != nil {
 		f.fail(err)
 	}
-	return nil
+}
+
+// putGently holds the disk only briefly, and lets reads that wait for blocks go first.
+func (f *fetcher) putGently(p []byte, off uint64) {
+	const pause, mostPauses = 500 * time.Microsecond, 8
+	for piece := range slices.Chunk(p, smallRead) {
+		for i := 0; i < mostPauses && f.stalls.waits() && !f.hurried.Load(); i++ {
+			time.Sleep(pause)
+		}
+		f.put(piece, off)
+		off += uint64(len(piece))
+	}
 }
 
 // insist calls try until it succeeds, and logs ever fewer of its failures.

@@ -77,8 +77,7 @@ func (fs *diskFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.Rea
 	fs.history.note(span(p, in.Offset))
 	err := fs.disk.read(p, in.Offset)
 	if errors.Is(err, errRemote) {
-		fs.fetcher.need(span(p, in.Offset))
-		err = fs.disk.read(p, in.Offset)
+		fs.fetcher.need(span(p, in.Offset), func() { err = fs.disk.read(p, in.Offset) })
 	}
 	must(err)
 	return fuse.ReadResultData(p), fuse.OK

@@ -32,6 +32,13 @@ func (s *stalls) count(now time.Time, by int) {
 	s.since, s.waiting, s.misses = now, s.waiting+by, s.misses+max(by, 0)
 }
 
+// waits reports whether a miss is under way.
+func (s *stalls) waits() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.waiting > 0
+}
+
 // starved ends a period.
 func (s *stalls) starved(now time.Time) bool {
 	s.count(now, 0)

@@ -127,10 +127,40 @@ func (s *supplier) load(ctx context.Context, o order, put func([]byte, uint64) e
 	if err != nil {
 		return err
 	}
-	if bundled, ok := base.(page.Bundled); ok && o.Together {
-		o.Want = bundled.Together(o.Want)
+	bundled, ok := base.(page.Bundled)
+	switch {
+	case !ok || !o.Together:
+		return base.Load(ctx, o.Want, put)
+	case o.Want.Len() < smallRead:
+		return loadFirst(ctx, base, o.Want, bundled.Together(o.Want), put)
 	}
-	return base.Load(ctx, o.Want, put)
+	return base.Load(ctx, bundled.Together(o.Want), put)
+}
+
+// loadFirst loads a few bundles, and passes on the blocks of first before the others.
+func loadFirst(ctx context.Context, base page.Space, first, all page.Ranges, put func([]byte, uint64) error) error {
+	var mu sync.Mutex
+	later := map[uint64][]byte{}
+	err := base.Load(ctx, all, func(p []byte, off uint64) error {
+		have := page.Ranges{span(p, off)}
+		for _, r := range have.Intersect(first) {
+			if err := put(part(p, off, r), r.Start); err != nil {
+				return err
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, r := range have.Subtract(first) {
+			later[r.Start] = slices.Clone(part(p, off, r))
+		}
+		return nil
+	})
+	for off, p := range later {
+		if err == nil {
+			err = put(p, off)
+		}
+	}
+	return err
 }
 
 // A customer is the server's side. Goroutines may share it.
