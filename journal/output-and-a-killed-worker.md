@@ -14,5 +14,5 @@ The spool names where the tape ended, so the next worker counts how much of it w
 
 **Cost.** 1 GiB through `stet exec` took 6.32 and 6.33 s against 5.48 and 5.55 s, alternately, on a shared machine at a load near 100.
 
-**Left.** Only a pipe can be spliced, so a terminal can still lose one read. Input has the mirror problem, and gets an error instead of a cure: a note of
+**Left.** Only a pipe can be spliced, so a terminal is read into a mapping of the spool that is filled with 0xff first. That stands in for the count, and is wrong only for a piece that ends in that byte. Input has the mirror problem, and gets an error instead of a cure: a note of
 doubt is written before each write and taken back after it.

@@ -10,10 +10,14 @@ func Spooled(t *outlog.Log) engine.Conduit { return spooled{journal: t} }
 
 type spooled struct {
 	engine.Direct
-	journal *outlog.Log
+	journal  *outlog.Log
+	terminal bool
 }
 
 func (s spooled) Read(fd int, stderr bool, p []byte) (int, error) {
+	if s.terminal {
+		return s.journal.TakeUnspliced(fd, streamOf(stderr), p)
+	}
 	return s.journal.Take(fd, streamOf(stderr), p)
 }
 
@@ -31,10 +35,7 @@ type conduit struct {
 }
 
 func (c *Command) conduit() conduit {
-	if c.TTY {
-		return conduit{engine.Direct{}, c} // The kernel splices only from a pipe.
-	}
-	return conduit{Spooled(c.journal), c}
+	return conduit{spooled{journal: c.journal, terminal: c.TTY}, c}
 }
 
 // Write leaves a note of doubt, which the note of what was written takes back.

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // SpoolSuffix makes the name of a log's spool, the file that holds what was last taken from a
@@ -15,6 +18,9 @@ import (
 const SpoolSuffix = ".spool"
 
 const spoolHeader = 9
+
+// A spool whose stream has the bit padded goes on with unread, a byte that no UTF-8 text holds.
+const padded, unread = 0x80, "\xff"
 
 // Take is a read from a pipe that does not block, after which the caller appends the bytes to the
 // log. If the process is killed in between, the next [Open] does that. Calls must take turns.
@@ -38,6 +44,29 @@ func (t *Log) Take(pipe int, stream Stream, p []byte) (n int, err error) {
 	return spool.ReadAt(p[:moved], spoolHeader)
 }
 
+// TakeUnspliced is [Log.Take] for a terminal, from which the kernel does not splice. The bytes are read straight
+// into the spool. Their count does not outlive a killed process, so any 0xff at their end is then lost.
+func (t *Log) TakeUnspliced(fd int, stream Stream, p []byte) (int, error) {
+	spool, err := os.OpenFile(t.file.Name()+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	defer spool.Close()
+	blank := append(binary.LittleEndian.AppendUint64(nil, uint64(t.End())), byte(stream)|padded)
+	blank = append(blank, strings.Repeat(unread, page.Size-spoolHeader)...)
+	if _, err := spool.Write(blank); err != nil { // Within one page, that is whole or not at all.
+		return 0, err
+	}
+	mapped, err := unix.Mmap(int(spool.Fd()), 0, len(blank), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return 0, err
+	}
+	n, err := unix.Read(fd, mapped[spoolHeader:min(spoolHeader+len(p), len(mapped))])
+	n = copy(p, mapped[spoolHeader:][:max(n, 0)])
+	_ = unix.Munmap(mapped) // It fails only for a range that is not mapped.
+	return n, err
+}
+
 // unspool appends what an earlier process had taken and not appended.
 func (t *Log) unspool() error {
 	data, err := os.ReadFile(t.file.Name() + SpoolSuffix)
@@ -47,6 +76,9 @@ func (t *Log) unspool() error {
 		return err
 	}
 	end, stream, data := int64(binary.LittleEndian.Uint64(data)), Stream(data[spoolHeader-1]), data[spoolHeader:]
+	if stream&padded != 0 {
+		stream, data = stream&^padded, data[:lastRead(data)]
+	}
 	err = t.Follow(context.Background(), end, false, func(r Record) error {
 		if r.Stream == stream {
 			data = data[min(len(r.Data), len(data)):]
@@ -57,6 +89,14 @@ func (t *Log) unspool() error {
 		return err
 	}
 	return t.Append(stream, data)
+}
+
+func lastRead(data []byte) int {
+	n := len(data)
+	for n > 0 && data[n-1] == unread[0] {
+		n--
+	}
+	return n
 }
 
 // Remove deletes the log's files. It can be read until it is closed.

@@ -36,13 +36,17 @@ func TestWhatWasTakenArrivesOnceWhereverTheProcessDies(t *testing.T) {
 		defer func() { tp.Close() }()
 		var want, got [3][]byte
 		buf := make([]byte, 32<<10)
+		take, most := (*outlog.Log).Take, 4000
+		if rapid.Bool().Draw(t, "terminal") {
+			take, most = (*outlog.Log).TakeUnspliced, 1000
+		}
 		for i := range rapid.IntRange(1, 12).Draw(t, "pieces") {
 			stream := rapid.SampledFrom([]outlog.Stream{outlog.Stdout, outlog.Stderr}).Draw(t, "stream")
-			piece := bytes.Repeat([]byte{byte(i), 1, 2}, rapid.IntRange(0, 4000).Draw(t, "size"))
+			piece := bytes.Repeat([]byte{byte(i), 0xff, 2}, rapid.IntRange(0, most).Draw(t, "size"))
 			_, err := unix.Write(pipe[1], piece)
 			check(err)
 			want[stream] = append(want[stream], piece...)
-			n, err := tp.Take(pipe[0], stream, buf)
+			n, err := take(tp, pipe[0], stream, buf)
 			if n != len(piece) || n == 0 && !errors.Is(err, unix.EAGAIN) {
 				t.Fatalf("took %d of %d bytes: %v", n, len(piece), err)
 			}
