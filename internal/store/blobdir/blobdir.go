@@ -198,3 +198,9 @@ func (s *Dir) Remove(group int, blob catalog.Ticket) error {
 	}
 	return err
 }
+
+// InSegment reports whether the directory has a blob, and keeps it in a segment.
+func (s *Dir) InSegment(group int, blob catalog.Ticket) bool {
+	segment, _ := s.log.find(group, blob)
+	return segment != nil
+}

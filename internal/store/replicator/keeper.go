@@ -94,8 +94,17 @@ func (k *Keeper) Start() {
 		k.wg.Go(func() { k.tend(ctx, g) })
 	}
 	k.wg.Go(func() {
-		for timers.Sleep(ctx, time.Second) == nil {
+		var due, large []drop
+		for timers.Sleep(ctx, lingerSmall) == nil {
 			for _, d := range k.Ledger.due() {
+				if k.BlobDir.InSegment(d.group, d.blob) {
+					k.remove(d.group, d.blob)
+				} else {
+					large = append(large, d)
+				}
+			}
+			due, large = olderThan(large, linger)
+			for _, d := range due {
 				k.remove(d.group, d.blob)
 			}
 		}

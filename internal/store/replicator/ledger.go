@@ -9,8 +9,8 @@ import (
 	"github.com/stet-run/stet/internal/store/catalog"
 )
 
-// linger is how long a dropped blob stays, for reads that looked it up just before.
-const linger = 3 * time.Second
+// linger is how long a dropped blob stays, for reads that looked it up just before. A small one is read at once.
+const linger, lingerSmall = 3 * time.Second, 500 * time.Millisecond
 
 // A Ledger records where a node's blob directory differs from its catalogs. It is a groups.Observer.
 // Goroutines may share it.
@@ -120,15 +120,19 @@ func (l *Ledger) settle(group int, w want) {
 	})
 }
 
-// due removes and returns the drops that have lingered enough.
-func (l *Ledger) due() []drop {
+// due removes and returns the drops that have lingered enough for a small blob.
+func (l *Ledger) due() (due []drop) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	due, l.dropped = olderThan(l.dropped, lingerSmall)
+	return due
+}
+
+// olderThan splits drops that are in the order of their times.
+func olderThan(drops []drop, age time.Duration) (old, young []drop) {
 	n := 0
-	for n < len(l.dropped) && time.Since(l.dropped[n].at) >= linger {
+	for n < len(drops) && time.Since(drops[n].at) >= age {
 		n++
 	}
-	due := l.dropped[:n:n]
-	l.dropped = l.dropped[n:]
-	return due
+	return drops[:n:n], drops[n:]
 }
