@@ -68,6 +68,7 @@ func BenchmarkInterfaces(b *testing.B) {
 func timeGo(b *testing.B, c *client.Client, inputs string, durable bool) (out string) {
 	ctx, files := b.Context(), c.Files("a")
 	files.Durable = durable
+	labels := map[string]string{"k": "v"}
 	timed := func(name string, call func() error) {
 		began := time.Now()
 		check(b, call())
@@ -92,7 +93,7 @@ func timeGo(b *testing.B, c *client.Client, inputs string, durable bool) (out st
 		}
 	}
 	state("create", "running", func() (*v1.Actor, error) {
-		return c.Run(ctx, &v1.Spec{Name: "a", Args: []string{"sleep", "infinity"}}, "", nil)
+		return c.Run(ctx, &v1.Spec{Name: "a", Args: []string{"sleep", "infinity"}, Labels: labels}, "", nil)
 	})
 	for _, size := range append(slices.Repeat([]string{"1KB"}, 9), "200MB") {
 		data, err := os.ReadFile(filepath.Join(inputs, size))
@@ -101,7 +102,15 @@ func timeGo(b *testing.B, c *client.Client, inputs string, durable bool) (out st
 		same("read-"+size, data, func() ([]byte, error) { return files.Read(ctx, "f") })
 	}
 	check(b, files.Remove(ctx, "f"))
-	for range 9 {
+	for i := range uint32(9) {
+		state("publish", "running", func() (*v1.Actor, error) {
+			return c.Update(ctx, &v1.UpdateRequest{Name: "a", Publish: []uint32{8000 + i}})
+		})
+		state("list-labelled", "running", func() (a *v1.Actor, err error) {
+			for a, err = range c.ListLabelled(ctx, labels, "", 0) {
+			}
+			return a, err
+		})
 		state("inspect", "running", func() (*v1.Actor, error) { return c.Inspect(ctx, "a") })
 		same("command", []byte("hi\n"), command("echo", "hi"))
 	}

@@ -13,7 +13,7 @@ async function timed<T>(name: string, call: () => Promise<T>): Promise<T> {
   return result;
 }
 
-const sandbox = await timed("create", () => Sandbox.create({ durable: durable === "true" }));
+const sandbox = await timed("create", () => Sandbox.create({ durable: durable === "true", metadata: { k: "v" } }));
 for (const [size, repeats] of [["1KB", 9], ["200MB", 1]] as const) {
   const data = readFileSync(`${inputs}/${size}`);
   for (let i = 0; i < repeats; i++) {
@@ -22,7 +22,9 @@ for (const [size, repeats] of [["1KB", 9], ["200MB", 1]] as const) {
   }
   await sandbox.files.remove("f");
 }
-for (let i = 0; i < 9; i++) {
+for (let port = 8000; port < 8009; port++) {
+  assert.ok(port in (await timed("publish", () => sandbox.publish(port))).urls);
+  assert.equal((await timed("list-labelled", () => Sandbox.list({ query: { metadata: { k: "v" } } }))).length, 1);
   assert.equal((await timed("inspect", () => sandbox.getInfo())).state, "running");
   assert.equal((await timed("command", () => sandbox.commands.run(["echo", "hi"]))).stdout, "hi\n");
 }

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from stet import Sandbox
+from stet import Sandbox, SandboxQuery
 
 T = TypeVar("T")
 inputs, durable = Path(sys.argv[1]), sys.argv[2] == "true"
@@ -19,14 +19,16 @@ def timed(name: str, call: Callable[[], T]) -> T:
     return result
 
 
-sandbox = timed("create", lambda: Sandbox.create(durable=durable))
+sandbox = timed("create", lambda: Sandbox.create(durable=durable, metadata={"k": "v"}))
 for size, repeats in ("1KB", 9), ("200MB", 1):
     data = (inputs / size).read_bytes()
     for _ in range(repeats):
         timed(f"write-{size}", lambda: sandbox.files.write("f", data))
         assert timed(f"read-{size}", lambda: sandbox.files.read("f", "bytes")) == data
     sandbox.files.remove("f")
-for _ in range(9):
+for port in range(8000, 8009):
+    assert port in timed("publish", lambda: sandbox.publish(port)).urls
+    assert len(timed("list-labelled", lambda: [*Sandbox.list(query=SandboxQuery({"k": "v"}))])) == 1
     assert timed("inspect", sandbox.get_info).state == "running"
     assert timed("command", lambda: sandbox.commands.run(["echo", "hi"])).stdout == "hi\n"
 output = timed("output-100MB", lambda: sandbox.commands.run(["sh", "-c", "yes 123456789 | head -c 100000000"]))

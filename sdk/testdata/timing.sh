@@ -10,10 +10,12 @@ timed() {
   echo "$1 $((${EPOCHREALTIME/[.,]/} - began))e-3"
 }
 
-cli_create() { stet run --name a -- sleep infinity; }
+cli_create() { stet run --name a --label k=v -- sleep infinity; }
 cli_write() { stet cp "$1" a:f; }
 cli_read() { stet cp a:f got; }
 cli_inspect() { stet inspect a; }
+cli_publish() { stet publish a "$1"; }
+cli_list() { stet ls --label k=v; }
 cli_command() { stet exec a -- sh -c "$1"; }
 cli_output() { cat out; }
 cli_pause() { stet suspend a; }
@@ -23,10 +25,12 @@ cli_kill() { stet rm b; }
 
 api() { curl -sS --fail --cacert "$STET_CA" -H "Authorization: Bearer $STET_API_KEY" "${STET_API_URL%%,*}/stet.v1.$1" "${@:2}"; }
 call() { api "StetService/$1" --json "{$2, \"requestId\": \"$$-$RANDOM\"}"; }
-curl_create() { call Run '"spec": {"name": "a", "args": ["sleep", "infinity"]}'; }
+curl_create() { call Run '"spec": {"name": "a", "args": ["sleep", "infinity"], "labels": {"k": "v"}}'; }
 curl_write() { api 'FileService/Content?name=a&path=f' -T "$1"; }
 curl_read() { api 'FileService/Content?name=a&path=f' -o got; }
 curl_inspect() { call Inspect '"name": "a"'; }
+curl_publish() { call Update "\"name\": \"a\", \"publish\": [$1]"; }
+curl_list() { call List '"labels": {"k": "v"}'; }
 curl_command() {
   local request="{\"name\": \"a\", \"args\": [\"sh\", \"-c\", \"$1\"]}" length
   printf -v length '\\x%02x' "${#request}"
@@ -46,7 +50,11 @@ for size in 1KB{,,,,,,,,} 200MB; do
   cmp got "$size"
 done
 stet exec a -- rm f
-for _ in {1..9}; do
+for port in {8000..8008}; do
+  timed publish publish "$port"
+  grep -q "$port" out
+  timed list-labelled list
+  grep -q running out
   timed inspect inspect
   grep -q running out
   timed command command "echo hi"
