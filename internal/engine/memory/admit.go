@@ -25,6 +25,7 @@ var harmless = func() (set [512]bool) {
 		unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME, unix.SYS_GETSOCKOPT, unix.SYS_SETSOCKOPT,
 		unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGRETURN, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_RT_SIGSUSPEND, unix.SYS_SIGALTSTACK,
 		unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_RESTART_SYSCALL, unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY, unix.SYS_TIMES,
+		unix.SYS_ALARM, unix.SYS_SETITIMER, unix.SYS_GETITIMER, unix.SYS_TIME, unix.SYS_UMASK, unix.SYS_GETPGRP,
 		unix.SYS_GETPID, unix.SYS_GETPPID, unix.SYS_GETTID, unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETGID, unix.SYS_GETEGID, unix.SYS_CAPGET,
 		unix.SYS_GETRUSAGE, unix.SYS_GETRANDOM, unix.SYS_UNAME, unix.SYS_SYSINFO, unix.SYS_PRLIMIT64, unix.SYS_GETCPU, unix.SYS_MEMBARRIER,
 		unix.SYS_SCHED_YIELD, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SET_ROBUST_LIST, unix.SYS_RSEQ, unix.SYS_MPROTECT,
@@ -64,6 +65,8 @@ func (l *Loader) admit(pid int, nr uint64, args [6]uint64) bool {
 		const wait, wake, waitBitset, wakeBitset, flags = 0, 1, 9, 10, 128 | 256
 		op := uint32(args[1]) &^ flags
 		return op == wait || op == wake || op == waitBitset || op == wakeBitset
+	case unix.SYS_KILL: // Signal 0 only asks whether the process exists.
+		return int32(args[1]) == 0
 	case unix.SYS_TGKILL: // A tracer does not hear of these two in time.
 		return unix.Signal(int32(args[2])) != unix.SIGKILL && unix.Signal(int32(args[2])) != unix.SIGCONT
 	case unix.SYS_PRCTL:
