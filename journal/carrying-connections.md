@@ -51,6 +51,27 @@ carry: a state must stay under 512 MiB. Behind an egress node the actor's round 
 window at the egress node. Under cgroup v1 sockets are not counted at all until they have a limit of their own.
 A limit of 192 MiB made restores of stalled sockets fail, although we raised it for the restore, so it is now above all that a cut can save.
 
+## When is a forwarder dead?
+
+A connection used to wait 2 s for its peer and then 4 s more, which a worker needs to restart. But the causes can be told apart.
+
+| The new attempt gets | So | The connection |
+|---|---|---|
+| No answer to its first packet | The host is gone, or cut off | Ends when the host has been silent for 2 s in all, about when its lease would |
+| A refusal from an egress node's host | The process has died, and it keeps nothing | Ends at once |
+| A refusal from a worker's host, or a handshake that hangs | The process is restarting or busy | Waits 4 s |
+
+The price is that a gap of 2 s in the network, which plain TCP would ride out, ends connections. Reading the forwarder's lease from the store would be certain,
+but an egress node has none; that was only reasoned about.
+
+Failing an egress node for the first time showed three faults. One that was stopping made workers shun its name, and so its successor too. A dead one cost a `connect` 3 s
+in every 8, as actors did the probing. And a drain could not tell of its death. To be failed, a local cluster's egress node had to leave the hub, so its traffic now crosses the hub's stack as direct traffic does.
+
+## Finding an actor without a controller
+
+The old worker's word fails if that worker restarts or is switched off before the gateway asks. Gateways have no key to the store, so any worker reads the head for them, and the
+owner's address from its lease record. Asking every worker whether it runs the actor was only reasoned about: there are 2,000.
+
 ## What went wrong
 
 - The first version took the worker's end of an intercepted connection for a direct one whenever the actor had closed its own. The move failed, and lost nothing.

@@ -53,6 +53,27 @@ starve a cut: they carry a mark, and are left out.
 Semaphore undo values are not shown either, but the kernel refuses to take one past the range of a short. A `semop` that is sure to
 roll back therefore answers "is it below n?", and bisection finds the value.
 
+## Netlink answers and urgent bytes
+
+Both were "passing" obstacles that did not pass: a program that was stopped inside `getaddrinfo` was never saved.
+
+Programs check that a netlink message comes from port 0, and only the kernel can send one that does.
+
+| Option | |
+|---|---|
+| Refuse netlink sockets | Only reasoned about: `getifaddrs` has no fallback, so Node's `os.networkInterfaces` throws. |
+| Have the kernel echo the saved bytes in an error | Only reasoned about: a filter can cut the tail of a message, but not the error's header. |
+| Report `ENOBUFS` | What a listener must expect anyway. A program that waits for an answer may give up at it, so it is the last resort. |
+| **Ask again** | Built. An actor's network is the same on every host. A dump that is under way has its request in the kernel's memory, and that of any other follows from its messages. The restore reads on to the first unread message. |
+
+An urgent byte hid a loss as well. Once a program has taken it, `poll` no longer shows it, but `SIOCINQ` and every peek still end at its place. So the bytes behind it were dropped
+without a word. The place is now read from the kernel's memory, for sockets that have something to read.
+
+One run in ten of the new test read a wrong byte, with the urgent one behind megabytes that were unsent. The header has 16 bits for the distance, so Linux announces a false place, and
+we take it that a repeated packet let that stand; we did not trace it. A cut that opens a send queue can cause such a repeat, so that state is still refused.
+
+A deleted socket's inode leaked because the restore binds a new one, and nothing listed the old. Accepted sockets hold their listener's too.
+
 ## Cost
 
 `go test ./internal/engine/sockets -run '^$' -bench Pause` gives the whole pause of a small program, median in ms:
