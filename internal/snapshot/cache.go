@@ -15,6 +15,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/room"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // WithCache returns a repo that looks in the directory of a [Cache] before it asks the store.
@@ -89,11 +90,17 @@ func (s *Cache) Stock(ctx context.Context, limit uint64) (size uint64, _ error) 
 
 // StockAll is Stock without a limit. It returns the head and the generation that it has fetched.
 func (s *Cache) StockAll(ctx context.Context) (Head, *Generation, error) {
-	h, g, err := s.newest(ctx)
-	if err == nil {
-		_, err = s.stockUpTo(ctx, h, g, Unlimited)
+	for failed := uint64(0); ; {
+		h, g, err := s.newest(ctx)
+		if err == nil {
+			_, err = s.stockUpTo(ctx, h, g, Unlimited)
+		}
+		// Nothing keeps a generation of a running actor from being collected meanwhile.
+		if !errors.Is(err, blob.ErrNotFound) || h.Generation == failed {
+			return h, g, err
+		}
+		failed = h.Generation
 	}
-	return h, g, err
 }
 
 func (s *Cache) newest(ctx context.Context) (Head, *Generation, error) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -274,5 +275,26 @@ func TestTogetherNamesTheLivePagesOfTheSameFrames(t *testing.T) {
 		if got := a.base.Space("m").(page.Bundled).Together(span(first, 1)); !slices.Equal(got, want) {
 			t.Errorf("with page %d come %v, want %v", first, got, want)
 		}
+	}
+}
+
+func TestACacheTurnsToANewerGenerationWhenItsOwnIsCollected(t *testing.T) {
+	store, repo, a := newActor(t)
+	a.write("m", 0, 500, 1)
+	old := a.save(t).Latest().Manifest.Key
+	var collected atomic.Bool
+	store.SetFault(func(op blobtest.Op, do func() error) error {
+		if op.Key != old {
+			return do()
+		}
+		if !collected.Swap(true) {
+			a.write("m", 0, 500, 3)
+			a.save(t)
+		}
+		return blob.ErrNotFound
+	})
+	h, _, err := repo.NewCache("a", t.TempDir()).StockAll(bg)
+	if err != nil || h.Generation != 2 {
+		t.Errorf("got generation %d and %v, want the second", h.Generation, err)
 	}
 }

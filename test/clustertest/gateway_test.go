@@ -165,3 +165,18 @@ func moveWithoutController(t *testing.T, then func(*cluster)) {
 	then(c)
 	equal(t, c.get(url+"/add"), "2")
 }
+
+func TestAnActorAnswersWhileTheTargetOfItsMoveIsStuck(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	url := c.run("a", "w1")
+	w2 := c.nodes["w2"].host
+	w2.slow.Lock()
+	moved := background(func() error { return errOf(c.Move(c.ctx, "a", "w2")) })
+	c.eventually("the target rebuilds the actor", func() bool { return w2.reading.Load() > 0 })
+	equal(t, c.get(url+"/add"), "1")
+	w2.slow.Unlock()
+	check(t, moved())
+	equal(t, c.get(url+"/add"), "2")
+	equal(t, c.where("a"), "running on w2 in epoch 2")
+}

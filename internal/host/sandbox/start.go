@@ -145,9 +145,11 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 	if err := st.save(c.Dir); err != nil {
 		return nil, err
 	}
-	if _, err := cgroup.Create(st.Cgroup, st.Limits); err != nil {
+	group, err := cgroup.Create(st.Cgroup, st.Limits)
+	if err != nil {
 		return nil, err
 	}
+	defer group.Boost()() // Init loads in it, while a moved actor stands still.
 	if st.HostID, err = claimIDs(st.Cgroup.Unified); err != nil {
 		return nil, fmt.Errorf("claim host ids: %w", err)
 	}

@@ -38,7 +38,8 @@ func memorySpaces(g *snapshot.Generation) (names []string, size uint64) {
 
 // update brings the pages up to a generation, and reports whether it holds all of its memory.
 // It holds none of an actor whose forks make that more than its limit, or that the host can hardly spare.
-func (p *preloaded) update(ctx context.Context, g *snapshot.Generation, limit int64) bool {
+// It calls yield between pages.
+func (p *preloaded) update(ctx context.Context, g *snapshot.Generation, limit int64, yield func()) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	names, size := memorySpaces(g)
@@ -52,7 +53,19 @@ func (p *preloaded) update(ctx context.Context, g *snapshot.Generation, limit in
 		p.pages.Retain(nil)
 		return false
 	}
-	return !slices.ContainsFunc(names, func(name string) bool { return p.pages.Fill(ctx, name, g.Space(name)) != nil })
+	return !slices.ContainsFunc(names, func(name string) bool { return p.pages.Fill(ctx, name, yielding{g.Space(name), yield}) != nil })
+}
+
+type yielding struct {
+	page.Space
+	yield func()
+}
+
+func (y yielding) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
+	return y.Space.Load(ctx, want, func(p []byte, off uint64) error {
+		y.yield()
+		return put(p, off)
+	})
 }
 
 func (p *preloaded) forgetChangesLocked(g *snapshot.Generation, names []string) {
@@ -108,7 +121,7 @@ func (in builder) restoreProcesses(ctx context.Context, saved *snapshot.Generati
 	}
 	// A rehearsal need not fill memory that has just been read whole, and would fit even if no page were
 	// shared. That is most of what it, and its end, would add to the blackout.
-	if why == life.Move && in.Rehearsal() && memory.update(ctx, saved, limit-limit/8) {
+	if why == life.Move && in.Rehearsal() && memory.update(ctx, saved, limit-limit/8, func() {}) {
 		in.tree.LeaveHollow()
 		return in.tree.Restore(ctx, saved.State, saved)
 	}

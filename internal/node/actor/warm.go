@@ -69,7 +69,8 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	defer w.stocking.Unlock()
 	head, saved, err := w.cache.StockAll(ctx)
 	if w.stocked = err == nil; w.stocked {
-		w.memory.update(ctx, saved, head.Spec.Memory)
+		// Actors that are being rebuilt stand still, and this one does not.
+		w.memory.update(ctx, saved, head.Spec.Memory, func() { h.wave.yield(ctx) })
 	}
 	return err
 }
@@ -239,6 +240,9 @@ func (h *Host) noteKept(w *warmCopy, size, room uint64) (surplus []*warmCopy) {
 }
 
 func removeCache(dir string) {
+	if gone := dir + ".gone"; os.Rename(dir, gone) == nil { // So that nothing more is written to it.
+		dir = gone
+	}
 	if err := os.RemoveAll(dir); err != nil {
 		slog.Warn("remove a warm copy", "error", err)
 	}

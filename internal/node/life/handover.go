@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot"
 )
+
+// firstBlackout is how long a move may keep its actor stopped before the commit. It then
+// lets the actor run for a breather and begins anew, with twice the time: a slow restore must get through too.
+const firstBlackout, breather = 4 * time.Second, time.Second
 
 // errUnopened refuses a Stop for an instance that has not reached the store since it began.
 var errUnopened = errors.New("save: its worker cannot read its last generation from the store")
@@ -21,20 +26,27 @@ func (l *life) stop(o *Order) {
 		l.finish(ErrStale)
 	default:
 		h := &handover{life: l, moves: o.To != snapshot.Owner{}}
-		if h.warms = h.moves; h.moves {
-			l.become(HandingOver)
-		} else {
-			l.become(Suspending)
+		if h.moves && o.Kind == Stop {
+			h.blackout = firstBlackout
 		}
-		if !l.open {
-			h.abort(errUnopened)
-			return
-		}
-		h.warm(func() { // The bulk goes first, while routine checkpoints go on.
-			h.rounds.began = l.node.now
-			h.round()
-		})
+		h.begin()
 	}
+}
+
+func (h *handover) begin() {
+	if h.warms = h.moves; h.moves {
+		h.become(HandingOver)
+	} else {
+		h.become(Suspending)
+	}
+	if !h.open {
+		h.abort(errUnopened)
+		return
+	}
+	h.warm(func() { // The bulk goes first, while routine checkpoints go on.
+		h.rounds.began = h.node.now
+		h.round()
+	})
 }
 
 // giveUp releases the head of an actor that does not run here.
@@ -59,18 +71,27 @@ type handover struct {
 	rounds       rounds
 	// offer is the Prepare that the target has been sent.
 	offer *Order
+	// blackout is the time that the last cut and the rebuild may take, or zero for any.
+	blackout time.Duration
+	// delay precedes the next step.
+	delay time.Duration
 }
 
 // try takes a step after whose failure the actor runs on.
 func (h *handover) try(s Step, then func(Result)) {
 	overtaken := func() bool { return h.owner != h.node.self || h.exit != nil }
 	s.optional, s.Address = true, h.order.ToAddress
+	s.Delay, h.delay = h.delay, 0
+	began := h.node.now
 	h.do(s, func(r Result) {
 		switch remote := s.Kind == Warm || s.Kind == Send; {
 		case overtaken():
 			h.abort(ErrStale)
 		case r.Err == nil:
 			then(r)
+		case s.Limit > 0 && h.node.now-began >= s.Limit && h.cause == nil:
+			h.withdraw()
+			h.thaw((&handover{life: h.life, moves: true, blackout: 2 * h.blackout, delay: breather}).begin)
 		case s.Kind == Warm && errors.Is(r.Err, context.DeadlineExceeded):
 			h.warms = false // A target that is only slow makes for a longer blackout, and nothing worse.
 			then(r)
@@ -105,13 +126,15 @@ func (h *handover) round() {
 }
 
 func (h *handover) cut() {
-	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle}, func(r Result) {
+	began := h.node.now
+	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle, Limit: h.blackout}, func(r Result) {
 		if !h.moves {
 			h.commit()
 			return
 		}
 		h.offer = &Order{Kind: Prepare, ID: h.id, Lease: h.order.To.Lease, Epoch: h.plan.Epoch, Cut: r.Cut}
-		h.try(Step{Kind: Send, Order: h.offer}, func(Result) { h.commit() })
+		left := max(h.blackout-(h.node.now-began), h.blackout/8)
+		h.try(Step{Kind: Send, Order: h.offer, Limit: left}, func(Result) { h.commit() })
 	})
 }
 
@@ -145,13 +168,18 @@ func (h *handover) post(o *Order) {
 	h.node.ready.Steps = append(h.node.ready.Steps, &Step{Kind: Send, ID: h.id, Address: h.order.ToAddress, Order: o})
 }
 
-// abort lets the actor run on. Precondition: the Commit has not been sent.
-func (h *handover) abort(err error) {
+// withdraw has the target drop what it was offered.
+func (h *handover) withdraw() {
 	if h.offer != nil {
 		drop := *h.offer
 		drop.Kind = Drop
 		h.post(&drop) // A copy that this misses expires.
 	}
+}
+
+// abort lets the actor run on. Precondition: the Commit has not been sent.
+func (h *handover) abort(err error) {
+	h.withdraw()
 	switch {
 	case h.cause != nil:
 	case h.order.Kind == ForceStop && !errors.Is(err, ErrStale):

@@ -3,6 +3,7 @@ package life
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/stet-run/stet/internal/snapshot"
 )
@@ -66,6 +67,8 @@ type Step struct {
 	Cause   error
 	Address string
 	Order   *Order
+	// It begins after Delay. Limit, if not zero, is the time after which it fails.
+	Delay, Limit time.Duration
 
 	then func(Result)
 	// optional says that a change of lease, or the program's exit, cancels it.

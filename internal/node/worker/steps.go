@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/wire"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/life"
@@ -46,9 +47,17 @@ func stepTimeout(s *life.Step, r *running) time.Duration {
 
 // step carries out s. R is the actor's instance, if it has one.
 func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Result) {
+	if s.Delay > 0 {
+		_ = timers.Sleep(ctx, s.Delay) // The step then finds that it has been canceled.
+	}
 	if limit := stepTimeout(s, r); limit > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
+	if s.Limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, s.Limit)
 		defer cancel()
 	}
 	repo, began := l.worker.repo, time.Now()

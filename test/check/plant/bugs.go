@@ -130,8 +130,8 @@ var Bugs = []Bug{
 		"generation, err := in.Status().Generation+1, error(nil)\ngo in.Checkpoint(in.ctx, label)",
 	}}},
 	{"sleep-unsaved", judge.Sleeps, history.Sleeper, times(2, "calm"), []Edit{{
-		"internal/node/life/handover.go", "if !l.open {",
-		"if o.IfIdle { l.ended = func() { l.release(l.finish) }; l.interrupt(ErrKilled); return }\nif !l.open {",
+		"internal/node/life/handover.go", "if !h.open {",
+		"if h.order.IfIdle { h.ended = func() { h.release(h.finish) }; h.interrupt(ErrKilled); return }\nif !h.open {",
 	}}},
 	{"wake-drops-request", judge.Sleeps, history.Sleeper, times(2, "calm"), []Edit{{
 		"internal/control/gateway/proxy.go", "r.wake()", "if r.wake(); true { return refusal{http.StatusServiceUnavailable, \"asleep\"} }",
