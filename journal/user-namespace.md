@@ -17,6 +17,9 @@ Only reasoned about: one range for all actors (they would share the kernel's per
 range hashed from the actor's ID (collisions are likely enough at 75 a node), and `chown` at restore
 (it reads and dirties every inode).
 
+Separate ranges were not enough. The kernel also counts inotify's instances and watches, timers and queued signals against the user who *made* a namespace, and that was root.
+An actor with 1,024 inotify instances left none to its neighbours or to the host. The builder now makes it as the first user of the actor's range.
+
 ## Secrets
 
 To let root write under `/usr`, the host's root must map to the actor's, which then owns

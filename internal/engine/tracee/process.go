@@ -107,10 +107,26 @@ func (p *Process) TakeFD(fd int) (int, error) {
 	if err == nil {
 		var own int
 		if own, err = unix.PidfdGetfd(pidfd, fd, 0); err == nil {
-			return own, nil
+			return leaveSpare(own)
 		}
 	}
 	return -1, fmt.Errorf("take descriptor %d of pid %d: %w", fd, p.NSPid, gone(err))
+}
+
+var ownLimit = sync.OnceValue(func() uint64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for a bad argument.
+	return limit.Cur
+})
+
+// leaveSpare closes a new descriptor if it is among the last that this process can have, which are for its other actors.
+// The kernel gives the lowest free number.
+func leaveSpare(fd int) (int, error) {
+	if limit := ownLimit(); uint64(fd) >= limit-min(limit/8, 512) {
+		unix.Close(fd)
+		return -1, Unsupported("its open files, too many for the worker's RLIMIT_NOFILE of %d", limit)
+	}
+	return fd, nil
 }
 
 // GiveFDs copies the caller's descriptors into the process, and returns their numbers

@@ -42,6 +42,12 @@ func openLock(dir string) (l Lock, err error) {
 	return l, err
 }
 
+// Files returns what a child needs for [InheritedLock]. The caller must close them.
+func (l Lock) Files() [2]*os.File { return [2]*os.File{l.file, l.queue} }
+
+// InheritedLock returns the lock whose Files are open from descriptor fd on.
+func InheritedLock(fd uintptr) Lock { return Lock{os.NewFile(fd, dir), os.NewFile(fd+1, dir+".queue")} }
+
 // Guard is like the function of that name, for a moment after a call of it.
 func (l Lock) Guard(mount func() error) error { return l.hold(unix.LOCK_SH, mount) }
 

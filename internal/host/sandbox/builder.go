@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 const (
@@ -111,6 +112,14 @@ func startChild(p plan) (c child, err error) {
 	}
 	defer stderr.Close()
 	files := []uintptr{stdin.Fd(), stderr.Fd(), stderr.Fd()}
+	devices, err := devnum.OpenLock()
+	if err != nil {
+		return c, err
+	}
+	for _, f := range devices.Files() {
+		defer f.Close()
+		files = append(files, f.Fd())
+	}
 	for _, dir := range p.Paths.Legacy() {
 		tasks, err := os.OpenFile(filepath.Join(dir, "tasks"), os.O_WRONLY, 0)
 		if err != nil {
@@ -120,13 +129,19 @@ func startChild(p plan) (c child, err error) {
 		files = append(files, tasks.Fd())
 	}
 	ids := []syscall.SysProcIDMap{{HostID: p.HostID, Size: IDs}}
+	// The kernel counts inotify's instances and watches, timers and queued signals against the user who made the namespace.
+	// If that were root, one actor could use them up for all.
+	if err := setEffectiveUser(p.HostID); err != nil {
+		return c, err
+	}
+	defer func() { err = errors.Join(err, setEffectiveUser(0)) }()
 	pid, err := syscall.ForkExec(reexec.Self(), []string{enterName}, &syscall.ProcAttr{
 		Env:   helperEnv,
 		Files: files,
 		Sys: &syscall.SysProcAttr{
 			Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWUTS,
 			UidMappings: ids, GidMappings: ids, GidMappingsEnableSetgroups: true,
-			// The child keeps the host's root id for now, since this program may be private to it.
+			// The child is root for files until its exec, since this program may be private to root.
 			AmbientCaps: []uintptr{unix.CAP_SETUID, unix.CAP_SETGID, unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SYS_TIME, unix.CAP_DAC_OVERRIDE},
 			UseCgroupFD: true, CgroupFD: int(group.Fd()),
 			Setsid: true,

@@ -45,3 +45,15 @@ func withFileCreds(uid, gid int, effective uint64, f func() error) error {
 	}
 	return errors.Join(err, become(0, 0, ^uint64(0)))
 }
+
+// setEffectiveUser changes that id of the calling thread alone, which keeps its capabilities and stays root for files.
+func setEffectiveUser(uid int) error {
+	const noSetuidFixup, unchanged = 1 << 2, ^uintptr(0) // SECBIT_NO_SETUID_FIXUP
+	if err := unix.Prctl(unix.PR_SET_SECUREBITS, noSetuidFixup, 0, 0, 0); err != nil {
+		return err
+	}
+	if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, unchanged, uintptr(uid), unchanged); errno != 0 {
+		return errno
+	}
+	return errors.Join(unix.Setfsuid(0), unix.Prctl(unix.PR_SET_SECUREBITS, 0, 0, 0, 0))
+}

@@ -14,10 +14,7 @@ import (
 
 // enter turns the builder's child into init. It returns only if it fails.
 func enter(p plan) error {
-	devices, err := devnum.OpenLock()
-	if err != nil {
-		return err
-	}
+	devices := devnum.InheritedLock(3)
 	steps := []struct {
 		name string
 		run  func() error
@@ -44,10 +41,10 @@ func enter(p plan) error {
 }
 
 // joinCgroups moves this thread into n version 1 cgroups, whose task lists are open
-// from descriptor 3. Moving only oneself avoids a lock that waits for every processor.
+// from descriptor 5. Moving only oneself avoids a lock that waits for every processor.
 func joinCgroups(n int) error {
 	for i := range n {
-		if _, err := unix.Write(3+i, []byte("0")); err != nil {
+		if _, err := unix.Write(5+i, []byte("0")); err != nil {
 			return err
 		}
 	}

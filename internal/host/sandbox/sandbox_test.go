@@ -55,6 +55,22 @@ func TestWhatTheActorSees(t *testing.T) {
 	}
 }
 
+// The kernel counts what a namespace uses of several limits against its owner.
+func TestNoTwoSandboxesHaveOneOwner(t *testing.T) {
+	t.Parallel()
+	owners := map[uint32]bool{0: true}
+	for range 2 {
+		ns, err := run(t, newConfig(t), "true", "").Namespace("user")
+		check(t, err)
+		owner, err := unix.IoctlGetUint32(int(ns.Fd()), unix.NS_GET_OWNER_UID)
+		check(t, err, ns.Close())
+		if owners[owner] {
+			t.Errorf("user %d owns the namespace", owner)
+		}
+		owners[owner] = true
+	}
+}
+
 func TestFilter(t *testing.T) {
 	t.Parallel()
 	c := newConfig(t)

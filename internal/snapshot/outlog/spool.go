@@ -7,10 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/retry"
 )
 
 // SpoolSuffix makes the name of a log's spool, the file that holds what was last taken from a
@@ -22,10 +24,26 @@ const spoolHeader = 9
 // A spool whose stream has the bit padded goes on with unread, a byte that no UTF-8 text holds.
 const padded, unread = 0x80, "\xff"
 
+// openSpool outwaits a lack of descriptors, as during the restore of an actor that has very many: a failure would end this one.
+func (t *Log) openSpool() (spool *os.File, err error) {
+	open := func() error {
+		if spool, err = os.OpenFile(t.file.Name()+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600); errors.Is(err, unix.EMFILE) {
+			return err
+		}
+		return nil
+	}
+	if open() != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		defer cancel()
+		_ = retry.Do(ctx, time.Millisecond, 100*time.Millisecond, open) // Err has the outcome.
+	}
+	return spool, err
+}
+
 // Take is a read from a pipe that does not block, after which the caller appends the bytes to the
 // log. If the process is killed in between, the next [Open] does that. Calls must take turns.
 func (t *Log) Take(pipe int, stream Stream, p []byte) (n int, err error) {
-	spool, err := os.OpenFile(t.file.Name()+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600)
+	spool, err := t.openSpool()
 	if err != nil {
 		return 0, err
 	}
@@ -47,7 +65,7 @@ func (t *Log) Take(pipe int, stream Stream, p []byte) (n int, err error) {
 // TakeUnspliced is [Log.Take] for a terminal, from which the kernel does not splice. The bytes are read straight
 // into the spool. Their count does not outlive a killed process, so any 0xff at their end is then lost.
 func (t *Log) TakeUnspliced(fd int, stream Stream, p []byte) (int, error) {
-	spool, err := os.OpenFile(t.file.Name()+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600)
+	spool, err := t.openSpool()
 	if err != nil {
 		return 0, err
 	}
