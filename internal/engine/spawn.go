@@ -127,7 +127,7 @@ func launch(init *tracee.Process, record *slot, c Command) (err error) {
 			calls = append(calls, tracee.NewCall(unix.SYS_RT_SIGACTION, sig, tracee.Words(0, 0, 0, 0), nil, 8))
 		}
 	}
-	calls = append(calls, tracee.NewCall(unix.SYS_CLOSE_RANGE, 3, ^uint32(0), 0))
+	calls = append(calls, tracee.NewCall(unix.SYS_CLOSE_RANGE, 3, ^uint32(0), 0), task.LimitSignals())
 	if err := errors.Join(child.Run(calls...), task.DropPrivilege(child, init, c.User)); err != nil {
 		return err
 	}

@@ -15,6 +15,18 @@ const (
 	sigsetSize = 8
 )
 
+// mostPending bounds the queued signals and the timers of an actor's user. The kernel takes the square of a queue's
+// length to show it, and all actors of a host draw on one allowance.
+const mostPending = 8192
+
+// LimitSignals returns the call by which a new command takes that limit, unless the host's is lower.
+func LimitSignals() tracee.Call {
+	limit := unix.Rlimit{Max: mostPending}
+	_ = unix.Getrlimit(unix.RLIMIT_SIGPENDING, &limit) // It cannot fail.
+	most := min(limit.Max, mostPending)
+	return tracee.NewCall(unix.SYS_PRLIMIT64, 0, unix.RLIMIT_SIGPENDING, tracee.Words(most, most), nil)
+}
+
 // catchable yields the signals that can have an action.
 func catchable() iter.Seq[int] {
 	return func(yield func(int) bool) {
