@@ -92,7 +92,7 @@ func filter() program {
 		load(dataNr),
 		when(bpf.JumpEqual, []uint32{unix.SYS_PRCTL},
 			load(dataArgs),
-			when(bpf.JumpEqual, []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH}, answer(unix.EINVAL)),
+			when(bpf.JumpEqual, []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SET_MDWE}, answer(unix.EINVAL)),
 			allow),
 		refuse(unix.SYS_FCNTL, unix.EINVAL, unix.F_NOTIFY),
 		// The keys of encrypted directories would not be saved.
