@@ -23,7 +23,7 @@ func TestColdStartsQueueAndMovesDoNot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 2)
 	moved, host := c.counting("w2", 1), c.nodes["w1"].host
-	slots := int32(max(8, runtime.GOMAXPROCS(0)/2))
+	slots := int32(max(8, 2*runtime.GOMAXPROCS(0)))
 	host.slow.Lock()
 	var calls []func() error
 	for i := range slots + 5 {

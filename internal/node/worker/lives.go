@@ -30,7 +30,7 @@ type lives struct {
 
 func newLives(w *worker) *lives {
 	l := &lives{
-		worker: w, peers: newPeers(w.Identity), node: life.New(w.Name, 4*max(2, runtime.GOMAXPROCS(0))),
+		worker: w, peers: newPeers(w.Identity), node: life.New(w.Name, max(8, 2*runtime.GOMAXPROCS(0))),
 		cancels: map[*life.Step]context.CancelFunc{}, callers: map[*life.Order]chan<- life.Reply{}, built: map[string]*running{},
 	}
 	l.alarm = time.AfterFunc(timers.Never, func() { l.tell(func(time.Duration) {}) })
