@@ -57,7 +57,9 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 		return err
 	}
 	d := &drain{attempt: try, nodes: slices.Compact(slices.Sorted(slices.Values(req.Msg.Nodes))), stream: stream, residents: map[string]map[string]uint64{}}
-	if err = d.findLost(ctx); err == nil {
+	deadline := startOf(ctx).latest.Add(timeout)
+	err = d.findLost(ctx, deadline)
+	if err == nil {
 		err = svc.cordon(ctx, try, d.nodes, req.Msg.Next, true, d.enlistLocked)
 	}
 	end()
@@ -65,7 +67,7 @@ func (svc drainService) Drain(ctx context.Context, req *connect.Request[v1.Drain
 		return err
 	}
 	d.term.do(d.beginConnectionsLocked)
-	empty, err := d.await(ctx, startOf(ctx).latest.Add(timeout))
+	empty, err := d.await(ctx, deadline)
 	d.connections.due = true
 	if err == nil && !empty && req.Msg.Force {
 		empty, err = d.force(ctx)

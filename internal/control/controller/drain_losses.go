@@ -9,13 +9,15 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // findLost looks for the actors that the workers have lost, or were losing, between the call's start and its arrival.
-func (d *drain) findLost(ctx context.Context) error {
+func (d *drain) findLost(ctx context.Context, deadline time.Time) error {
 	t, began := d.term, startOf(ctx)
 	if err := t.informed(ctx); err != nil || d.earlier != nil {
 		return err
@@ -35,7 +37,7 @@ func (d *drain) findLost(ctx context.Context) error {
 	var mu sync.Mutex
 	d.lost = map[string]map[string]uint64{}
 	drained := func(l snapshot.Loss) bool { return slices.Contains(d.nodes, l.Node) }
-	return t.eachHead(ctx, ids, func(h snapshot.Head) error {
+	err := t.eachHead(ctx, ids, func(h snapshot.Head) error {
 		first, err := t.firstLoss(ctx, h, drained)
 		if first == nil && drained(h.Loss()) {
 			first = new(h.Loss())
@@ -50,6 +52,10 @@ func (d *drain) findLost(ctx context.Context) error {
 		}
 		return err
 	})
+	if err != nil && connect.CodeOf(err) == connect.CodeUnknown && time.Now().Before(deadline) { // A drain outwaits the store.
+		return rpc.Errorf(connect.CodeUnavailable, "the drain has not begun, as the store does not answer: %w", err)
+	}
+	return err
 }
 
 // losses returns by name how far those residents went back that lost an instance on a drained worker.
@@ -87,7 +93,7 @@ func (t *term) eachHead(ctx context.Context, ids []string, f func(snapshot.Head)
 			ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 			defer cancel()
 			h, err := t.repo.Head(ctx, id)
-			if errors.Is(err, snapshot.ErrNotFound) { // It is being created.
+			if errors.Is(err, snapshot.ErrNotFound) || errors.Is(err, snapshot.ErrCorrupt) { // It is being created, or can run nowhere.
 				return nil
 			} else if err != nil {
 				return err
