@@ -39,13 +39,10 @@ func newLoads(w *wave) *loads {
 }
 
 // choose returns how to load an actor on demand, or nil if it is to be loaded first. The caller calls Ended.
-func (l *loads) choose(id string, why life.Occasion, saved *snapshot.Generation, preloaded bool) *engine.Demand {
+func (l *loads) choose(id string, why life.Occasion, saved *snapshot.Generation) *engine.Demand {
 	// After a failure the next restore loads everything first, and so reports what is wrong.
 	if _, failed := l.failed.LoadAndDelete(id); failed {
 		return nil
-	}
-	if preloaded { // Its faults wait for no store, and the load is soon over.
-		return &engine.Demand{Least: 32 << 20, Ended: func(error) {}}
 	}
 	d := &engine.Demand{Ended: func(error) { l.busy.Release(1) }}
 	switch why {
@@ -69,7 +66,7 @@ func (l *loads) choose(id string, why life.Occasion, saved *snapshot.Generation,
 // restoreTree rebuilds the processes of saved from src, and leaves their memory to be loaded on demand if it can.
 func (in builder) restoreTree(ctx context.Context, saved *snapshot.Generation, src page.Source, why life.Occasion) error {
 	loads := in.host.loads
-	d := loads.choose(in.ID(), why, saved, why == life.Move && src != page.Source(saved))
+	d := loads.choose(in.ID(), why, saved)
 	if d == nil {
 		return in.tree.Restore(ctx, saved.State, src)
 	}
