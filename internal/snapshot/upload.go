@@ -166,8 +166,12 @@ func (w *Writer) pack(p *packer, base *Generation, number uint64, cut Cut) (*Upl
 	}
 	next.manifest = m
 	ref, err := p.addRecord(m)
-	next.largest = max(next.weight.stored, base.largest)
-	p.stats.GrownBytes = min(uint64(next.largest-base.largest), p.stats.StoredBytes)
+	largest := base.largest
+	if largest == 0 { // It is the generation that the writer began with.
+		largest = weightOf(base.index).stored
+	}
+	next.largest = max(next.weight.stored, largest)
+	p.stats.GrownBytes = min(uint64(next.largest-largest), p.stats.StoredBytes)
 	return &Upload{Stats: p.stats, Generation: number, next: next, ref: ref, compaction: c}, err
 }
 

@@ -120,12 +120,16 @@ func (in *saver) save(ctx context.Context, req request) saved {
 	return in.saveBegun(ctx, req)
 }
 
+// faultTime is about what the first write to a page after a cut costs the actor.
+const faultTime = 1500 * time.Nanosecond
+
 // report tells the scheduler how a checkpoint ended.
 func (in *saver) report(result saved) {
 	client := in.client()
 	client.End(sched.Outcome{
 		Committed: result.err == nil, Failed: result.err != nil,
 		Stored: result.stats.StoredBytes, Grown: result.stats.GrownBytes, Pause: result.pause,
+		Faults: time.Duration(result.stats.ChangedBytes/page.Size) * faultTime,
 	})
 	if result.err == nil && in.writer.Load().Wasteful() {
 		client.Want(sched.Compact)

@@ -38,7 +38,8 @@ type Outcome struct {
 	Unchanged bool
 	// Stored is what it uploaded, and Grown the part by which the actor is larger than ever before.
 	Stored, Grown uint64
-	Pause         time.Duration
+	// Pause is how long it stopped the actor, and Faults what the tracking of its pages had cost that.
+	Pause, Faults time.Duration
 }
 
 // A phase is how far an actor's checkpoint has come.
@@ -85,6 +86,9 @@ type Actor struct {
 	// Running averages of a cut's time, its pause, the time from its start to its commit, and a small one's time in the store.
 	effort, pause, latency, storing time.Duration
 
+	// faults are those of its last two cuts. The lesser counts, so that one burst delays nothing.
+	faults [2]time.Duration
+
 	// wants has the time at which each kind of background job was asked for, or zero.
 	wants [kinds]time.Time
 }
@@ -93,7 +97,7 @@ type Actor struct {
 func (a *Actor) period(affordable time.Duration) time.Duration {
 	age := a.Interval
 	if a.Sooner {
-		age = min(age, max(aim, affordable, pauseShare*a.pause, storeShare*a.storing))
+		age = min(age, max(aim, affordable, pauseShare*(a.pause+min(a.faults[0], a.faults[1])), storeShare*a.storing))
 	}
 	return age - min(a.latency, age/8)
 }

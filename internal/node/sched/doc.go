@@ -12,7 +12,7 @@ const (
 	// aim is the greatest age of an actor's last commit, where the scheduler chooses. It is also the first wait after a failure.
 	aim = 700 * time.Millisecond
 	// The cadence stretches so that cuts take at most one in processorShare of the node's
-	// processors, and pauses and waits for the store at most these shares of an actor's time.
+	// processors, and pauses with write faults, and waits for the store, at most these shares of an actor's time.
 	processorShare, pauseShare, storeShare = 4, 33, 3
 	// longCut is when a cut stops counting as a user of a processor. It may be waiting for a disk.
 	longCut = 250 * time.Millisecond

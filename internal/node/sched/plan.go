@@ -42,7 +42,7 @@ func NewPlan(now time.Time, c Config) *Plan {
 
 // Join adds an actor that has begun to run.
 func (p *Plan) Join(now time.Time, terms Terms) *Actor {
-	a := &Actor{Terms: terms, first: true, began: now, saved: now}
+	a := &Actor{Terms: terms, first: true, began: now, saved: now, faults: [2]time.Duration{0, terms.Interval}}
 	p.actors = append(p.actors, a)
 	return a
 }
@@ -111,15 +111,16 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 		p.budget.charge(&a.account, cost)
 		a.need, a.size, a.first, a.resting = cost, o.Stored, false, false
 		if o.Grown > small { // It is still filling its state, which is not saved until one more cut.
-			a.need = 0
+			a.need, o.Faults = 0, 0
 		}
+		a.faults = [2]time.Duration{a.faults[1], o.Faults}
 		a.pause, a.latency = smooth(a.pause, min(o.Pause, longCut)), smooth(a.latency, now.Sub(a.began))
 		if o.Stored <= small {
 			a.storing = smooth(a.storing, min(now.Sub(a.captured), a.Interval/storeShare))
 		}
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
 	case o.Unchanged:
-		a.need, a.size, a.resting = 0, 0, true
+		a.need, a.size, a.faults[1], a.resting = 0, 0, 0, true
 		a.saved, a.backoff, a.probe, a.quiet = a.began, 0, time.Time{}, false
 	case o.Failed:
 		a.backoff = min(max(2*a.backoff, aim), max(a.Interval, aim))

@@ -207,6 +207,13 @@ func TestLongPausesComeLessOften(t *testing.T) {
 	}
 }
 
+func TestWriteFaultsStretchAHotActorsCadenceWhateverTheBudget(t *testing.T) {
+	w := settled(t, 1, reference(100*budgetRate), 0, 1, 1)
+	if w.run(time.Minute); w.programs[1].cuts > 15 || w.oldestOf("hot") > 6*time.Second || w.oldestOf("typical") > time.Second {
+		t.Errorf("%d hot cuts in a minute; %v", w.programs[1].cuts, w)
+	}
+}
+
 func TestAFailingActorBacksOffAndComesBack(t *testing.T) {
 	w := settled(t, 1, reference(budgetRate), 1, 0, 0)
 	p := w.programs[0]

@@ -310,7 +310,7 @@ func (p *program) cut(done func()) {
 		if p.wasteful {
 			p.plan.Want(p.now, p.actor, Compact)
 		}
-		p.end(Outcome{Committed: ok, Failed: !ok, Stored: size, Grown: grown, Pause: p.cutTime / 3})
+		p.end(Outcome{Committed: ok, Failed: !ok, Stored: size, Grown: grown, Pause: p.cutTime / 3, Faults: time.Duration(size) * 3 / 4})
 		done()
 	}
 	p.cutters.add(1 - heavy)
