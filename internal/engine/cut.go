@@ -156,6 +156,7 @@ func (c *cutter) stopAll(ctx context.Context, held bool, wanted func(tid int) bo
 		c.stopping.Limit = lastLimit // It has to stop anyway.
 	}
 	c.stopping.Daring, c.stopping.Wanted = c.caution.daring(), wanted
+	c.stopping.Expected = 2 * c.lastPause
 	if held {
 		c.stopping.Daring = tracee.StopAll
 	}
@@ -217,7 +218,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	defer c.allowForks()
 	relax := c.rush()
 	defer relax()
-	p, err := c.stopAll(ctx, c.Hold, func(tid int) bool { return !c.tasks.Knows(tid) })
+	p, err := c.stopAll(ctx, c.Hold, c.unknown)
 	if err != nil {
 		return nil, err
 	}
@@ -238,7 +239,8 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	} else {
 		err = errors.Join(err, p.end(false))
 	}
-	c.count(time.Since(p.Began))
+	c.lastPause = time.Since(p.Began)
+	c.count(c.lastPause)
 	relax()
 	k.splits.log(filepath.Base(c.config.Sandbox.Cgroup().UnifiedPath()), p.Began, err)
 	if err != nil {

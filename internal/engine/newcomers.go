@@ -17,6 +17,9 @@ import (
 // processBatch and threadBatch each take about 20 ms.
 const processBatch, threadBatch = 48, 256
 
+// unknown reports whether a cut will have to ask the thread. Init is never asked.
+func (c *cutter) unknown(tid int) bool { return !c.tasks.Knows(tid) && tid != c.config.Sandbox.Pid() }
+
 // meetNewcomers leaves the pause less than a batch of threads that no cut has asked. It first refuses too large a tree.
 func (c *cutter) meetNewcomers(ctx context.Context) error {
 	group := c.config.Sandbox.Cgroup()
@@ -31,7 +34,10 @@ func (c *cutter) meetNewcomers(ctx context.Context) error {
 	slices.Sort(pids)
 	var batch []int
 	room := threadBatch
-	for _, tid := range slices.DeleteFunc(tids, c.tasks.Knows) {
+	for _, tid := range tids {
+		if !c.unknown(tid) {
+			continue
+		}
 		batch, room = append(batch, tid), room-1
 		if _, leads := slices.BinarySearch(pids, tid); leads {
 			room -= threadBatch / processBatch
@@ -52,7 +58,10 @@ func (c *cutter) meetNewcomers(ctx context.Context) error {
 // arm starts tracking the writes of the running processes. What cannot be armed is copied in the pause, which only costs time.
 func (c *cutter) arm(ctx context.Context, pids []int) error {
 	if len(pids) <= processBatch || !tracee.CanLeaveSleepers() {
-		_, err := c.stopForBatch(ctx, nil, func(p *pause) { _ = c.memory.Arm(p.Procs[1:]) })
+		err := c.briefStop(ctx, pids, func(p *pause) { _ = c.memory.Arm(p.Procs[1:]) })
+		if errors.Is(err, tracee.ErrBusy) {
+			return nil
+		}
 		return err
 	}
 	for batch := range slices.Chunk(slices.DeleteFunc(slices.Clone(pids), memory.Armed), processBatch) {
@@ -67,14 +76,14 @@ func (c *cutter) arm(ctx context.Context, pids []int) error {
 }
 
 // stopForBatch is a brief stop that may fail for a passing obstacle, and reports whether it has not.
-// After one for a batch, the actor runs for as long as it was stopped.
+// The actor then runs for as long as it was stopped.
 func (c *cutter) stopForBatch(ctx context.Context, batch []int, during func(*pause)) (ok bool, err error) {
 	began := time.Now()
 	err = c.briefStop(ctx, batch, during)
 	if errors.Is(err, tracee.ErrBusy) {
 		return false, nil
 	}
-	if err == nil && batch != nil {
+	if err == nil {
 		err = timers.Sleep(ctx, time.Since(began))
 	}
 	return err == nil, err

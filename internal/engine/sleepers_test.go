@@ -73,6 +73,33 @@ func TestASleeperThatWakesInThePauseSpoilsTheCut(t *testing.T) {
 	out.Succeed()
 }
 
+func TestATreeThatSleepsIsNotStoppedAtAll(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	out := a.StartC("testdata/asleep.c")
+	switches := func() (sum int) {
+		_, tids := tracee.Walk(a.Sandbox.Pid())
+		for _, tid := range tids {
+			status, err := tracee.ReadStatus(tid)
+			must(t, err)
+			sum += status.VoluntarySwitches
+		}
+		return sum
+	}
+	slept(out)
+	for tries, touched := 0, true; touched; tries++ {
+		before := switches()
+		a.Cut()
+		if touched = switches() != before; tries == 100 {
+			t.Fatal("every cut has woken a thread")
+		}
+	}
+	a.Failover()
+	out.Send("wake\n")
+	out.Succeed()
+}
+
 func TestRelayedInputWaitsForAPauseUnlessThatIsHeld(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)

@@ -57,6 +57,7 @@ type Tree struct {
 	slowStops int // Since the last cut.
 	tasks     task.Memo
 	caution   caution
+	lastPause time.Duration
 	cuts      int // Counts the attempts.
 	waste     waste
 	finder    fileref.Finder

@@ -11,6 +11,7 @@ import (
 // CrossCheck returns an error if /proc or kcmp contradicts what was read from the kernel's
 // memory, and stops the sleepers. It is for tests.
 func (g *Group) CrossCheck() error {
+	g.untouched = false
 	err := g.onTracers(func(tr *tracer) error {
 		for _, t := range tr.members() {
 			if t.sketch == nil || t.state == vforking {

@@ -32,6 +32,7 @@ type Group struct {
 	woken   atomic.Bool // A sleeper has been stopped, and may have run before that.
 
 	sleepers  []*Thread     // Those that the stop has left alone.
+	untouched bool          // They were all of its threads.
 	calmUntil time.Duration // It counts on the pause to be over by then, on the caller's monotonic clock.
 
 	shield shield

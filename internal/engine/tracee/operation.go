@@ -41,6 +41,15 @@ var afterRequest func()
 // ask runs any number of operations, as [runOperations] does, and returns the first error.
 // That of a thread which has died is errGone.
 func (tr *tracer) ask(list ...operation) (first error) {
+	if len(list) == 0 {
+		return nil
+	}
+	if err := tr.connect(); err != nil {
+		for i := range list {
+			list[i].err = err
+		}
+		return err
+	}
 	for from, to := 0, 1; from < len(list); from, to = to, to+1 {
 		if from > 0 && list[from].inherit(&list[from-1]) {
 			continue

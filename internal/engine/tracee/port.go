@@ -71,7 +71,7 @@ func (r request) written(size, result int) int {
 // A relay is the port to one of the deputy's threads. One goroutine at a time may use it.
 type relay struct {
 	conn    int
-	tid     int      // Of that thread.
+	tid     int      // Of that thread, or 0 in an empty relay.
 	deputy  *os.File // The connection that it was started through.
 	cpu     int      // That the thread is bound to, or -1.
 	message *[largestMessage]byte
@@ -150,6 +150,9 @@ func takeSpare(conn *os.File) []*relay {
 
 // retire ends the tracer, or keeps it as a spare if it may be idle and turns out to be.
 func (r *relay) retire(idle bool) {
+	if r.tid == 0 {
+		return
+	}
 	if idle {
 		if rested, _ := askOne(r, request{op: opRest}, nil); rested == 1 { // After an error it is ended.
 			select {
@@ -166,6 +169,9 @@ func (r *relay) retire(idle bool) {
 // They take turns, and waking another processor for each would cost more than the request.
 // It only saves time, so a refusal is no error.
 func (r *relay) join() (leave func()) {
+	if r.tid == 0 {
+		return func() {}
+	}
 	var here, anywhere unix.CPUSet
 	cpu := currentCPU()
 	if here.Set(cpu); cpu != r.cpu {

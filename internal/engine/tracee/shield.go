@@ -33,7 +33,7 @@ type shield struct {
 // Calls in the group's processes wait until f returns, so f must make none. Shields may
 // overlap and nest.
 func (p *Process) Shield(f func() error) (err error) {
-	if !p.group.sheltered() {
+	if !p.group.allSheltered() {
 		return ErrWoken
 	}
 	s := &p.group.shield

@@ -25,7 +25,7 @@ const (
 	StopAll Daring = iota
 	// LeaveSheltered leaves those that only a thread of the tree can wake.
 	LeaveSheltered
-	// LeaveAll also leaves those that a packet or a timer's signal can, if they are many.
+	// LeaveAll also leaves those that a packet or a timer's signal can, if they are many, or if no thread then has to be stopped.
 	LeaveAll
 )
 
@@ -132,21 +132,34 @@ func (g *Group) mayLeave(tid int, k *sketch, s *Sleep) bool {
 // exposed reports whether something outside the tree could end that sleep during the pause.
 func (g *Group) exposed(k *sketch, s *Sleep) bool { return s.exposed || k.hasTimers(g.calmUntil) }
 
+// sheltered reports whether only a thread of the tree could.
+func (g *Group) sheltered(k *sketch, s *Sleep) bool {
+	return !g.exposed(k, s) && !s.endsBefore(g.calmUntil)
+}
+
+func (s *Sleep) endsBefore(t time.Duration) bool { return s.deadline != 0 && s.deadline < t }
+
 // leaveSleepers makes members of the threads that can be left alone, and returns the others.
 func (s *stopper) leaveSleepers(tids []int) (others []int) {
-	var sure, doubtful []int
-	if s.calmUntil = Monotonic() + leastSleep; s.options.Daring == StopAll {
+	s.calmUntil = Monotonic() + leastSleep
+	if s.options.Daring == StopAll || slices.ContainsFunc(tids, s.roster.traced) { // A debugger must be stopped with its threads.
 		s.calmUntil = math.MaxInt64
 		return tids
 	}
+	home, over := s.roster.namespace(s.root), Monotonic()+min(s.options.Expected, leastSleep)
+	needed := func(tid int) bool {
+		seen := s.roster.threads[tid]
+		return seen == nil || seen.namespace != home || !s.mayLeave(tid, seen.sketch, seen.sleep) || seen.sleep.endsBefore(over) ||
+			s.options.Wanted != nil && s.options.Wanted(tid)
+	}
+	if s.untouched = s.options.Daring == LeaveAll && s.options.Expected > 0 && !slices.ContainsFunc(tids, needed); s.untouched {
+		s.leave(tids)
+		return nil
+	}
+	var sure, doubtful []int
 	for _, tid := range tids {
 		switch seen := s.roster.threads[tid]; {
-		case seen != nil && seen.status.TracerPid != 0:
-			return tids // Its debugger must be stopped too.
-		case tid == s.root || seen == nil || seen.namespace != s.roster.namespace(s.root) || !s.mayLeave(tid, seen.sketch, seen.sleep),
-			seen.sleep.deadline != 0 && seen.sleep.deadline < s.calmUntil,
-			s.exposed(seen.sketch, seen.sleep) && s.options.Daring < LeaveAll,
-			s.options.Wanted != nil && s.options.Wanted(tid):
+		case tid == s.root || needed(tid) || seen.sleep.endsBefore(s.calmUntil), s.exposed(seen.sketch, seen.sleep) && s.options.Daring < LeaveAll:
 			others = append(others, tid)
 		case s.exposed(seen.sketch, seen.sleep) || seen.fresh:
 			doubtful = append(doubtful, tid)
@@ -157,13 +170,22 @@ func (s *stopper) leaveSleepers(tids []int) (others []int) {
 	if len(doubtful) <= fewDoubtful {
 		others, doubtful = append(others, doubtful...), nil
 	}
-	threads := make([]Thread, len(sure)+len(doubtful))
-	for i, tid := range slices.Concat(sure, doubtful) {
+	s.leave(slices.Concat(sure, doubtful))
+	return others
+}
+
+func (s *stopper) leave(tids []int) {
+	threads := make([]Thread, len(tids))
+	for i, tid := range tids {
 		seen := s.roster.threads[tid]
 		threads[i] = Thread{Tid: tid, Sleep: seen.sleep, Regs: seen.sleep.stopped, Mask: seen.sleep.Mask, Rseq: seen.sleep.Rseq, state: asleep, sketch: seen.sketch}
 		s.threads[tid], s.sleepers = &threads[i], append(s.sleepers, &threads[i])
 	}
-	return others
+}
+
+func (r *Roster) traced(tid int) bool {
+	seen := r.threads[tid]
+	return seen != nil && seen.status.TracerPid != 0
 }
 
 func (r *Roster) namespace(tid int) uint64 {
@@ -249,21 +271,24 @@ func (g *Group) checkAlarms() error {
 	return nil
 }
 
-// sheltered reports whether nothing outside the tree can wake any of its threads.
-func (g *Group) sheltered() bool {
-	return !slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return g.exposed(t.sketch, t.Sleep) })
+// allSheltered reports whether nothing outside the tree can wake any of its threads.
+func (g *Group) allSheltered() bool {
+	return !slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return !g.sheltered(t.sketch, t.Sleep) })
 }
 
 // rouse stops those of the tracer's threads that are asleep. Their Sleep still describes them.
 func (tr *tracer) rouse(threads ...*Thread) error {
 	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool { return t.state != asleep })
 	g, soon := tr.group, Monotonic()+leastSleep/4
+	if len(threads) > 0 && g.untouched && !g.allSheltered() {
+		return ErrWoken // Another could run beside its call.
+	}
 	for _, t := range threads {
 		if !t.Sleep.pulse.lasts(t.Tid) {
 			return ErrWoken
 		}
 		// One that wakes by itself just now could be back in the same call, with the same counts, when it stops.
-		if t.Sleep.exposed || t.sketch.hasTimers(soon) || t.Sleep.deadline != 0 && t.Sleep.deadline < soon {
+		if t.Sleep.exposed || t.sketch.hasTimers(soon) || t.Sleep.endsBefore(soon) {
 			g.woken.Store(true)
 		}
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	// Daring lets it leave sleeping threads alone, apart from those for which Wanted, if set, is true.
 	Daring Daring
 	Wanted func(tid int) bool
+	// Expected, if set, is a generous guess at the length of the pause. A tree that will sleep for that long may not be stopped at all.
+	Expected time.Duration
 }
 
 const (
@@ -94,7 +96,9 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
 	tids = s.leaveSleepers(tids)
-	if err := s.startTracers(min(1+len(tids)/threadsPerTracer, usualTracers, runtime.GOMAXPROCS(0))); err != nil {
+	if s.untouched {
+		s.addTracer(new(relay))
+	} else if err := s.startTracers(min(1+len(tids)/threadsPerTracer, usualTracers, runtime.GOMAXPROCS(0))); err != nil {
 		return nil, err
 	}
 	var err error
@@ -215,7 +219,7 @@ func (s *stopper) converge(tids []int, whole bool) error {
 				return err
 			}
 		}
-		if t := s.threads[s.root]; t == nil || t.state != stopped {
+		if t := s.threads[s.root]; t == nil || t.state != stopped && t.state != asleep {
 			return fmt.Errorf("stop pid %d: %w", s.root, errGone)
 		}
 		if err := s.onTracers(s.survey, nil); err != nil || !whole {

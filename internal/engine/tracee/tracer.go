@@ -57,7 +57,19 @@ func (g *Group) startTracers(n int) (err error) {
 	return nil
 }
 
-// addTracer starts a tracer, which is direct if r is nil.
+// connect gives a tracer that was started with an empty relay a real one.
+func (tr *tracer) connect() error {
+	if r, ok := tr.port.(*relay); !ok || r.tid != 0 {
+		return nil
+	}
+	relays, err := dial(1, tr.group.options)
+	if err == nil {
+		tr.port, tr.holder = relays[0], relays[0].tid
+	}
+	return err
+}
+
+// addTracer starts a tracer, which is direct if r is nil. With an empty one, it does without the deputy until its first request.
 func (g *Group) addTracer(r *relay) {
 	tr := &tracer{group: g, index: len(g.tracers), done: make(chan struct{})}
 	if r != nil {
