@@ -35,7 +35,8 @@ const busyShare, quietShare = 10, 100
 // watchQuiet tells the scheduler when the actor stops working, as when it begins to wait for its model.
 func (in *saver) watchQuiet(period time.Duration) {
 	var last time.Duration
-	for busy := false; timers.Sleep(in.ctx, period) == nil; {
+	// All actors look at the same instants, so that the worker wakes once for them.
+	for busy := false; timers.Sleep(in.ctx, time.Until(time.Now().Truncate(period).Add(period))) == nil; {
 		used, _ := in.sandbox.Cgroup().CPUTime() // It fails only as the instance ends.
 		if now := used-last > period/busyShare || busy && used-last >= period/quietShare; now != busy {
 			busy = now
