@@ -21,7 +21,7 @@ type caution struct {
 const waryCuts = 16
 
 func (c *caution) daring() tracee.Daring {
-	const mostSpoilt = 3
+	const mostSpoilt = 4
 	switch {
 	case c.woken >= mostSpoilt:
 		return tracee.StopAll
@@ -34,7 +34,10 @@ func (c *caution) daring() tracee.Daring {
 // note counts an attempt that has ended with err.
 func (c *caution) note(err error) {
 	if errors.Is(err, tracee.ErrWoken) {
-		c.woken, c.wary = c.woken+1, waryCuts
+		// The next stop includes those that woke, which is enough unless it is others each time.
+		if c.woken++; c.woken > 1 || errors.Is(err, tracee.ErrExposed) {
+			c.wary = waryCuts
+		}
 	} else if err == nil {
 		c.woken, c.wary = 0, max(c.wary-1, 0)
 	}

@@ -29,12 +29,12 @@ type shield struct {
 // group asleep for another second. That lets a process which outlives the caller put back
 // what f has it change for a moment.
 //
-// It returns [ErrWoken] if the stop has left alone a sleeper that could wake meanwhile.
+// It returns [ErrExposed] if the stop has left alone a sleeper that could wake meanwhile.
 // Calls in the group's processes wait until f returns, so f must make none. Shields may
 // overlap and nest.
 func (p *Process) Shield(f func() error) (err error) {
 	if !p.group.allSheltered() {
-		return ErrWoken
+		return ErrExposed
 	}
 	s := &p.group.shield
 	s.mu.Lock()

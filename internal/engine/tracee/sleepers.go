@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,12 +35,17 @@ const (
 	leastSleep = 120 * time.Millisecond
 	// fewDoubtful is how many sleepers that may well wake are not worth the risk of another attempt.
 	fewDoubtful = 32
+	// restlessStops is for how long a thread that has spoilt a pause is not left alone.
+	restlessStops = 100
 	// sleepersShare is how many are worth another goroutine.
 	sleepersShare = 128
 )
 
 // ErrWoken says that a thread which a stop had left alone has run, or could have. It wraps [ErrBusy].
 var ErrWoken = fmt.Errorf("a sleeping thread woke: %w", ErrBusy)
+
+// ErrExposed is the [ErrWoken] for a step that cannot be taken beside a sleeper which could wake. [LeaveSheltered] avoids it.
+var ErrExposed = fmt.Errorf("%w, or could have", ErrWoken)
 
 // A Roster keeps what one stop of a tree has seen of its threads for the next. The zero value is empty.
 type Roster struct{ threads map[int]*sighting }
@@ -49,6 +55,18 @@ type sighting struct {
 	*sketch
 	sleep *Sleep // nil unless it was in one.
 	fresh bool   // That began since the stop before.
+	// restless counts the stops that will still include it, since it has woken in a pause.
+	restless int
+}
+
+// follow takes over what still holds of the sighting before, if there was one.
+func (seen *sighting) follow(old *sighting) {
+	if old == nil {
+		return
+	}
+	if seen.restless = max(old.restless-1, 0); old.pulse == seen.pulse {
+		seen.sleep = old.sleep
+	}
 }
 
 // address returns that of the thread's task_struct, or 0.
@@ -90,9 +108,7 @@ func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
 			}
 			if k != nil {
 				seen[tid] = &sighting{sketch: k}
-				if old := r.threads[tid]; old != nil && old.pulse == k.pulse {
-					seen[tid].sleep = old.sleep
-				}
+				seen[tid].follow(r.threads[tid])
 			}
 			tids, depths[tid] = append(tids, tid), depths[pid]
 			children, _ := k.children(tid) // A thread that has gone has none.
@@ -149,7 +165,7 @@ func (s *stopper) leaveSleepers(tids []int) (others []int) {
 	home, over := s.roster.namespace(s.root), Monotonic()+min(s.options.Expected, leastSleep)
 	needed := func(tid int) bool {
 		seen := s.roster.threads[tid]
-		return seen == nil || seen.namespace != home || !s.mayLeave(tid, seen.sketch, seen.sleep) || seen.sleep.endsBefore(over) ||
+		return seen == nil || seen.restless > 0 || seen.namespace != home || !s.mayLeave(tid, seen.sketch, seen.sleep) || seen.sleep.endsBefore(over) ||
 			s.options.Wanted != nil && s.options.Wanted(tid)
 	}
 	if s.untouched = s.options.Daring == LeaveAll && s.options.Expected > 0 && !slices.ContainsFunc(tids, needed); s.untouched {
@@ -250,15 +266,20 @@ func (s *stopper) surveyZombies() map[int]Status {
 
 // checkSleepers returns [ErrWoken] if one that has not been stopped has run.
 func (tr *tracer) checkSleepers() error {
-	if tr.group.woken.Load() {
-		return ErrWoken
-	}
-	return parallel.Each(tr.threads, 4*sleepersShare, func(t *Thread) error {
+	g, woke := tr.group, new(atomic.Bool)
+	_ = parallel.Each(tr.threads, 4*sleepersShare, func(t *Thread) error {
 		if t.state == asleep && !t.Sleep.pulse.lasts(t.Tid) {
-			return ErrWoken
+			g.options.Roster.threads[t.Tid].restless = restlessStops
+			woke.Store(true)
 		}
 		return nil
 	})
+	if g.woken.Load() {
+		return ErrExposed
+	} else if woke.Load() {
+		return ErrWoken
+	}
+	return nil
 }
 
 // checkAlarms returns [ErrWoken] if a [Process.DistantAlarm] may have fired.
@@ -281,7 +302,7 @@ func (tr *tracer) rouse(threads ...*Thread) error {
 	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool { return t.state != asleep })
 	g, soon := tr.group, Monotonic()+leastSleep/4
 	if len(threads) > 0 && g.untouched && !g.allSheltered() {
-		return ErrWoken // Another could run beside its call.
+		return ErrExposed // Another could run beside its call.
 	}
 	for _, t := range threads {
 		if !t.Sleep.pulse.lasts(t.Tid) {
