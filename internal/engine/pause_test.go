@@ -36,6 +36,7 @@ func BenchmarkSaturated(b *testing.B) {
 	}{
 		{1, 1, "pause"}, {1, 500, "pause"}, {50, 1, "pause"}, {1, 4090, "pause"}, {1200, 1, "pause"}, {1000, 4, "pause"},
 		{1, 4090, "tick"}, {1200, 1, "tick"}, {1, 4090, "serve"}, {1200, 1, "serve"},
+		{1, 2000, "fidget"}, {1, 4090, "fidget"}, {600, 1, "fidget"}, {1200, 1, "fidget"},
 	} {
 		b.Run(fmt.Sprintf("processes=%d/threads=%d/%s", shape.processes, shape.threads, shape.wait), func(b *testing.B) {
 			a := enginetest.New(b)

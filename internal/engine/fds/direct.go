@@ -246,7 +246,16 @@ func (r *directReader) sight() {
 		for i := range addresses {
 			addresses[i] = address(i)
 		}
-		r.Gather(kind, addresses, func(i int, c kernel.Copy) { use(i, &r.sightings[i], c) })
+		const share = 512
+		var firsts []int
+		for first := 0; first < len(addresses) && r.Err == nil; first += share {
+			firsts = append(firsts, first)
+		}
+		r.Err = cmp.Or(r.Err, parallel.Each(firsts, 1, func(first int) error {
+			var own kernel.Reader
+			own.Gather(kind, addresses[first:min(first+share, len(addresses))], func(i int, c kernel.Copy) { use(first+i, &r.sightings[first+i], c) })
+			return own.Err
+		}))
 	}
 	each(r.file, func(i int) uint64 { return r.descs[i].address }, func(i int, s *sighting, c kernel.Copy) {
 		info := &r.descs[i].slot.info
@@ -268,7 +277,10 @@ func (r *directReader) sight() {
 		if within := at - s.entry; within < uint64(len(c)) && within+length <= uint64(len(c)) {
 			s.name = string(c[within:][:length])
 		} else {
-			s.name = string(r.Bytes(at, int(min(length, unix.NAME_MAX))))
+			var own kernel.Reader
+			if name := own.Bytes(at, int(min(length, unix.NAME_MAX))); own.Err == nil { // Without one it is asked through /proc.
+				s.name = string(name)
+			}
 		}
 	})
 	for i := range r.sightings {

@@ -270,6 +270,11 @@ func (c *Pending) copy(ctx context.Context, pt *part, mem int, pages page.Ranges
 
 // MappedFiles returns each mapping of a file at the cut.
 func (c *Pending) MappedFiles() (files []fileref.Mapped) {
+	var most int
+	for _, pt := range c.parts {
+		most += len(pt.vmas)
+	}
+	files = make([]fileref.Mapped, 0, min(most, 32*len(c.parts)))
 	for _, pt := range c.parts {
 		for i := range pt.vmas {
 			if v := &pt.vmas[i]; v.File != 0 {

@@ -152,17 +152,29 @@ func (c *capturer) recall(t *tracee.Thread) error {
 	if now.sameProcess {
 		now.process.recallProcess(old.process)
 	}
-	if now.done = t.Sleep != nil && now.sameThread && (t != p.Caller() || now.sameProcess && !p.HasTimers() && t.Status.SharedPending == 0); !now.done {
+	// Timers send signals during the pause, and only a tracer can read those that are pending.
+	plain := t.Address() != 0 && t.Debug == nil && t.Status.Pending == 0 && (t.Sleep != nil || !p.HasTimers())
+	if now.done = plain && now.sameThread && (t != p.Caller() || now.sameProcess && !p.HasTimers() && t.Status.SharedPending == 0); !now.done {
 		return nil
 	}
-	s := t.Sleep
-	saved.Regs, saved.Mask, saved.NoNewPrivs, now.sleep = s.Regs, s.Mask, t.Status.NoNewPrivs, s
+	return errors.Join(now.readRegisters(t, old), c.directories(t, saved))
+}
+
+// readRegisters does without the tracer what [capturer.inspect] does for a thread with no pending signal.
+func (now *recall) readRegisters(t *tracee.Thread, old *recall) (err error) {
+	saved, s := now.thread, t.Sleep
+	if now.sleep = s; s == nil {
+		s = &tracee.Sleep{Mask: t.Mask, Rseq: t.Rseq}
+		if s.Regs, err = t.Portable(); err != nil {
+			return err
+		}
+	}
+	saved.Regs, saved.Mask, saved.NoNewPrivs = s.Regs, s.Mask, t.Status.NoNewPrivs
 	saved.Rseq, saved.RseqSize, saved.RseqSignature = s.Rseq.Addr, s.Rseq.Size, s.Rseq.Signature
-	var err error
 	if saved.Extended = old.thread.Extended; old.sleep != s {
 		saved.Extended, err = savedExtended(t)
 	}
-	return errors.Join(err, c.directories(t, saved))
+	return err
 }
 
 // keep returns a copy of from, and whether old is one.

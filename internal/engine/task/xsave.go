@@ -12,6 +12,7 @@ import (
 
 const (
 	legacySize               = 416 // The x87 and SSE registers, without the reserved bytes after them.
+	maskOffset               = 28  // Which bits of MXCSR exist is the processor's business.
 	inUseOffset              = 512 // The bitmap of the components that are not in their initial state.
 	legacyBits               = 0b11
 	headerEnd                = 576
@@ -43,6 +44,7 @@ var localLayout = sync.OnceValue(func() layout {
 
 func (l layout) split(area []byte) Extended {
 	e := Extended{Legacy: bytes.Clone(area[:legacySize]), Components: map[int][]byte{}}
+	clear(e.Legacy[maskOffset:][:4])
 	for n, c := range l {
 		if le.Uint64(area[inUseOffset:])>>n&1 != 0 {
 			e.add(n, area[c.offset:][:c.size])
@@ -60,7 +62,6 @@ func (e Extended) add(n int, data []byte) {
 
 // join writes e over area, which holds a new thread's registers.
 func (l layout) join(area []byte, e Extended) error {
-	const maskOffset = 28 // Which bits of MXCSR exist is the processor's business.
 	mask := le.Uint32(area[maskOffset:])
 	copy(area[:legacySize], e.Legacy)
 	le.PutUint32(area[maskOffset:], mask)
@@ -106,7 +107,7 @@ func restoreExtended(t *tracee.Thread, e Extended) error {
 	return nil
 }
 
-// savedExtended is like captureExtended for a sleeper, from where the kernel has saved them.
+// savedExtended is like captureExtended, from where the kernel has saved them.
 func savedExtended(t *tracee.Thread) (Extended, error) {
 	var r kernel.Reader
 	v := sources()
@@ -132,7 +133,7 @@ func (l layout) splitSaved(area []byte, keys uint64) Extended {
 		copy(e.Legacy[x87At:sseAt], area[x87At:])
 	}
 	if inUse&(sse|avx) != 0 {
-		copy(e.Legacy[controlAt:x87At], area[controlAt:])
+		copy(e.Legacy[controlAt:maskOffset], area[controlAt:])
 	}
 	if inUse&sse != 0 {
 		copy(e.Legacy[sseAt:], area[sseAt:])

@@ -1,5 +1,5 @@
 // Starts the given numbers of processes and of threads in each, which all sleep. With "tick" each wakes once a
-// second. With "serve" each waits in epoll for a timer, as for a client, and together they get 200 requests a second.
+// second, and with "fidget" ten times. With "serve" each waits in epoll for a timer, as for a client, and together they get 200 requests a second.
 #include <sys/timerfd.h>
 
 static const char *how = "pause";
@@ -9,6 +9,8 @@ static void *idle(void *arg) {
 	long phase = gettid() * 2654435761L % 1000;
 	if (!strcmp(how, "tick"))
 		for (usleep(1000 * phase);; sleep(1)) {}
+	if (!strcmp(how, "fidget"))
+		for (usleep(100 * phase);; usleep(100000)) {}
 	if (!strcmp(how, "serve")) {
 		long period = all * 5000000L, first = 1 + period * phase / 1000 + gettid() * 7919L % 5000000, requests;
 		int timer = timerfd_create(CLOCK_MONOTONIC, 0), poller = epoll_create1(0);

@@ -71,11 +71,14 @@ func (r request) written(size, result int) int {
 // A relay is the port to one of the deputy's threads. One goroutine at a time may use it.
 type relay struct {
 	conn    int
-	tid     int      // Of that thread, or 0 in an empty relay.
+	tid     int      // Of that thread.
 	deputy  *os.File // The connection that it was started through.
 	cpu     int      // That the thread is bound to, or -1.
 	message *[largestMessage]byte
 }
+
+// empty reports whether it is the zero relay, which leads nowhere yet.
+func (r *relay) empty() bool { return r.message == nil }
 
 var messages = sync.Pool{New: func() any { return new([largestMessage]byte) }}
 
@@ -150,7 +153,7 @@ func takeSpare(conn *os.File) []*relay {
 
 // retire ends the tracer, or keeps it as a spare if it may be idle and turns out to be.
 func (r *relay) retire(idle bool) {
-	if r.tid == 0 {
+	if r.empty() {
 		return
 	}
 	if idle {
@@ -169,7 +172,7 @@ func (r *relay) retire(idle bool) {
 // They take turns, and waking another processor for each would cost more than the request.
 // It only saves time, so a refusal is no error.
 func (r *relay) join() (leave func()) {
-	if r.tid == 0 {
+	if r.empty() {
 		return func() {}
 	}
 	var here, anywhere unix.CPUSet

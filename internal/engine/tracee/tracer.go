@@ -59,7 +59,7 @@ func (g *Group) startTracers(n int) (err error) {
 
 // connect gives a tracer that was started with an empty relay a real one.
 func (tr *tracer) connect() error {
-	if r, ok := tr.port.(*relay); !ok || r.tid != 0 {
+	if r, ok := tr.port.(*relay); !ok || !r.empty() {
 		return nil
 	}
 	relays, err := dial(1, tr.group.options)
