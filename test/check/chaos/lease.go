@@ -1,6 +1,12 @@
 package chaos
 
-import "slices"
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"github.com/stet-run/stet/test/check/history"
+)
 
 // falseAlarm has successors rebuild a worker's actors, which then go on and are saved again. At its death those copies are stale.
 func falseAlarm(s *scene) {
@@ -42,6 +48,37 @@ func votersForget(s *scene) {
 	}
 	s.mend()
 	s.wait(2, 3)
+	s.open = lasting
+}
+
+// controllersFromBackup sets all controllers back to before a failover, and lets the worker that was fenced reach them, but no store.
+// Their disks still list its lease.
+func controllersFromBackup(s *scene) {
+	controllers := s.nodes(onControllers)
+	s.fail("kill", controllers...)
+	for _, name := range controllers {
+		s.do(func() error { return s.c.run(s.ctx, "cp", "-a", s.c.disk(name), s.c.disk(name)+".old") })
+	}
+	s.mend()
+	_, node := s.victim()
+	for _, store := range s.nodes(onStores) {
+		s.cut(store, "both", node)
+	}
+	lasting := s.open
+	s.open = nil
+	s.cut(node, "both", "controller", "gateway")
+	s.replaced(node)
+	for _, name := range controllers {
+		s.inflict(history.Fault{Kind: history.OldDisk, Node: name}, s.command("kill", name), s.command("start", name))
+	}
+	for _, name := range controllers {
+		disk := s.c.disk(name)
+		s.do(func() error {
+			return errors.Join(s.c.erase(name), s.c.run(s.ctx, "cp", "-aT", disk+".old", disk), os.RemoveAll(disk+".old"))
+		})
+	}
+	s.mend()
+	s.wait(3, 5)
 	s.open = lasting
 }
 

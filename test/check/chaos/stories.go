@@ -50,6 +50,7 @@ var stories = []story{
 	{"fault-in-move", onWorkers, 4, faultInMove},
 	{"fault-in-nap", onWorkers, 3, faultInNap},
 	{"starved-in-restore", onWorkers, 1, starvedInRestore},
+	{"starved-in-move", onWorkers, 2, starvedInMove},
 	{"stall-in-move", onWorkers, 2, stallInMove},
 	{"block-servers-die", onWorkers, 1, func(s *scene) { _, node := s.victim(); s.crash(node, blockServer); s.replaced() }},
 	{"watchdog-dies", onWorkers, 1, watchdogDies},
@@ -85,6 +86,7 @@ var stories = []story{
 	{"egress-dies-in-drain", onAll, 2, withEgress(egressDiesInDrain)},
 	{"egress-sleeps-through-death", onAll, 2, withEgress(egressSleepsThroughDeath)},
 	{"source-dies-in-outage", onAll, 2, sourceDiesInOutage},
+	{"controllers-from-backup", onAll, 2, controllersFromBackup},
 	{"voters-forget", onAll, 3, votersForget},
 	{"stores-fill-up", onAll, 1, storesFillUp},
 	{"leader-cut-off", onAll, 3, leaderCutOff},
@@ -252,6 +254,17 @@ func stallInMove(s *scene) {
 	s.mend()
 }
 
+// starvedInMove cuts the source or the target of a move off from the store, for longer than the actor may be kept stopped.
+func starvedInMove(s *scene) {
+	actor, node := s.victim()
+	target := s.other(node)
+	defer beside(func() { s.r.Move(s.ctx, actor, target) })()
+	s.wait(0, 0.3)
+	s.cut(s.pick(node, target), s.pick("both", "in"), "store")
+	s.wait(5, 8)
+	s.mend()
+}
+
 // watchdogDies leaves only the kernel to silence a hung worker's actors.
 func watchdogDies(s *scene) {
 	_, node := s.victim()
@@ -334,6 +347,6 @@ func oldDisk(s *scene) {
 	s.do(func() error { return s.c.run(s.ctx, "cp", "-a", disk, disk+".old") })
 	s.mend()
 	s.wait(2, 4)
-	s.inflict(history.Fault{Kind: "old-disk", Node: node}, s.command("kill", node), s.command("start", node))
+	s.inflict(history.Fault{Kind: history.OldDisk, Node: node}, s.command("kill", node), s.command("start", node))
 	s.do(func() error { return errors.Join(os.RemoveAll(disk), os.Rename(disk+".old", disk)) })
 }

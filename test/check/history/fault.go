@@ -25,9 +25,10 @@ const (
 	Neighbour = "neighbour"
 )
 
-// Wipe empties a node's disk, and Recover rebuilds the store from a node's last copy.
+// Wipe empties a node's disk, OldDisk puts back an earlier copy of it, and Recover rebuilds the store from a node's last copy.
 const (
 	Wipe    = "wipe"
+	OldDisk = "old-disk"
 	Recover = "recover"
 )
 

@@ -13,10 +13,12 @@ const (
 	skipped = 1_000_000
 )
 
-// forgetful reports whether most controllers' disks were emptied during the span, which loses the request ids.
+// forgetful reports whether most controllers' disks were emptied or set back during the span, which loses the request ids.
 func (t *trial) forgetful(span history.Span) bool {
 	return slices.ContainsFunc(t.storms, func(s storm) bool {
-		wipes := slices.DeleteFunc(slices.Clone(s.faults), func(f history.Fault) bool { return f.Kind != history.Wipe || !f.Overlaps(span) })
+		wipes := slices.DeleteFunc(slices.Clone(s.faults), func(f history.Fault) bool {
+			return f.Kind != history.Wipe && f.Kind != history.OldDisk || !f.Overlaps(span)
+		})
 		spared, all := t.spared(controller, wipes)
 		return all > 0 && 2*spared <= all
 	})
