@@ -20,6 +20,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/idle"
 	"github.com/stet-run/stet/internal/store/lag"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/record"
@@ -217,6 +218,7 @@ func (n *node) listen(addr string, conf *tls.Config, handler http.Handler) error
 		}),
 		BaseContext:       func(net.Listener) context.Context { return n.ctx },
 		ReadHeaderTimeout: 10 * time.Second,
+		ConnState:         idle.New(n.env.maxIdle).Track,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    32 << 10,
 		ErrorLog:          slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelDebug),

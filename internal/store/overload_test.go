@@ -1,18 +1,25 @@
 package store
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -103,4 +110,58 @@ func TestOverloadCostsTimeAndThenEnds(t *testing.T) {
 	}
 	c.expect(0, objects)
 	c.waitReady()
+}
+
+func TestIdleConnectionsGiveWay(t *testing.T) {
+	t.Parallel()
+	const limit, clients = 8, 12
+	c := newCluster(t, 3)
+	for i, n := range c.nodes {
+		n.env.maxIdle = limit
+		c.start(i)
+	}
+	c.waitReady()
+	conf, closed := c.nodes[0].cfg.Identity.ClientTLS(pki.Store), make(chan int, clients)
+	conf.NextProtos = nil
+	for i := range clients {
+		conn := must(tls.Dial("tcp", c.nodes[0].cfg.Listen, conf))
+		defer conn.Close()
+		must(io.WriteString(conn, "HEAD / HTTP/1.1\r\nHost: store\r\n\r\n"))
+		r := bufio.NewReader(conn)
+		must(http.ReadResponse(r, &http.Request{Method: http.MethodHead})).Body.Close()
+		go func() {
+			_, _ = r.ReadByte()
+			closed <- i
+		}()
+	}
+	c.eventually("close idle connections", func() error {
+		if len(closed) != clients-limit {
+			return fmt.Errorf("%d are closed", len(closed))
+		}
+		return nil
+	})
+}
+
+func TestALackOfDescriptorsIsNoDamage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var short atomic.Bool
+	for i, n := range c.nodes {
+		n.env.fs = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if short.Load() && op.Kind == errorfs.OpOpen && strings.Contains(op.Path, dataDir) {
+				return syscall.EMFILE
+			}
+			return nil
+		}))
+		c.start(i)
+	}
+	c.waitReady()
+	c.put(0, "key", content(1, 50_000))
+	c.waitBlobs(3, c.all()...)
+	c.waitReady()
+	short.Store(true)
+	if _, _, err := c.nodes[0].s3.Get(t.Context(), "key"); err == nil {
+		t.Fatal("the read opened no file")
+	}
+	c.waitReady() // No repair could succeed now.
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/idle"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/replicator"
 )
@@ -28,12 +29,14 @@ type environment struct {
 	pace replicator.Pace
 	// awayAfter is how long a member may be silent before others take over its replicas.
 	awayAfter time.Duration
+	// maxIdle bounds the idle connections of each server.
+	maxIdle int
 	// opened, if not nil, is shown the node's blobs.
 	opened func(*blobdir.Dir)
 }
 
 func production() environment {
-	return environment{fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute}
+	return environment{fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit()}
 }
 
 // errOutdated ends a life whose disk no longer holds all that it has promised.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,10 +62,14 @@ func (e *endpoint) call(ctx context.Context, verb, key string, request func(*s3.
 
 // pick returns the least busy endpoint among those that hold a key, which also steers calls
 // away from one that hangs. The leader wins a tie. It never returns except.
+//
+// Once a node has failed or is slow, one that has never answered is only probed. A whole zone may be down,
+// and a call that tried its nodes one after another would run out of attempts.
 func (b *bucket) pick(key string, except *endpoint) *endpoint {
 	name := *b.name + "/" + key
 	var best *endpoint
 	var bestLoad int64
+	wary := b.groups() > 0 && (except != nil || slices.ContainsFunc(b.endpoints, func(e *endpoint) bool { return e.suspect.Load() }))
 	first := rand.IntN(len(b.endpoints))
 	for i := range b.endpoints {
 		e := b.endpoints[(first+i)%len(b.endpoints)]
@@ -79,11 +84,14 @@ func (b *bucket) pick(key string, except *endpoint) *endpoint {
 		case Forwards:
 			load += 2 * forwardLoad
 		}
-		if e.suspect.Load() {
+		suspect, untried := e.suspect.Load(), wary && e.router.seats.Load() == nil
+		if suspect {
 			load += suspectLoad
-			if seat != Forwards && e.probing.CompareAndSwap(false, true) {
-				go b.probe(e)
-			}
+		} else if untried {
+			load += suspectLoad / 2
+		}
+		if (suspect || untried) && seat != Forwards && e.probing.CompareAndSwap(false, true) {
+			go b.probe(e)
 		}
 		if best == nil || load < bestLoad {
 			best, bestLoad = e, load

@@ -90,3 +90,28 @@ func TestAReadThatIsCalledOffKeepsItsConnection(t *testing.T) {
 		t.Error("the connection was closed")
 	}
 }
+
+func TestANewClientDoesNotTryADeadZoneNodeByNode(t *testing.T) {
+	servers := []http.HandlerFunc{func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(blob.GroupsHeader, "-")
+	}}
+	for range 60 {
+		servers = append(servers, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	}
+	s := bucketOn(t, servers...)
+	put := func(ctx context.Context) error {
+		_, err := s.Put(ctx, "key", nil, blob.Condition{})
+		return err
+	}
+	for put(t.Context()) != nil {
+	}
+	failed := 0
+	for range 20 {
+		if put(t.Context()) != nil {
+			failed++
+		}
+	}
+	if failed > 1 {
+		t.Errorf("%d calls went to dead nodes, though one had answered", failed)
+	}
+}

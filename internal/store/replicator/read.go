@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"syscall"
 
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -116,7 +117,7 @@ func (k *Keeper) serveRead(_ *http.Request, args readArgs, w io.Writer) error {
 // readBlobDir reads the local copy, and books its repair if it is at fault.
 func (k *Keeper) readBlobDir(group int, span *blobdir.Span, emit func([]byte) error) error {
 	err := k.BlobDir.Read(group, span, emit)
-	if _, sink := errors.AsType[sinkError](err); err == nil || sink {
+	if _, sink := errors.AsType[sinkError](err); err == nil || sink || exhausted(err) {
 		return err
 	}
 	damaged := !errors.Is(err, fs.ErrNotExist)
@@ -124,4 +125,9 @@ func (k *Keeper) readBlobDir(group int, span *blobdir.Span, emit func([]byte) er
 		k.Log.Warn("found a damaged copy", "group", group, "blob", span.Blob.String(), "block", span.First, "err", err)
 	}
 	return err
+}
+
+// exhausted reports whether a read failed for want of descriptors or memory, which says nothing about the copy.
+func exhausted(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
