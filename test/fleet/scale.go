@@ -32,6 +32,8 @@ type trial struct {
 	*rig
 	api    *client.Client
 	doomed []string
+	// twentieth is the process that has that share of the workers.
+	twentieth string
 	// alive counts the workers that should be ready.
 	alive int
 }
@@ -55,7 +57,7 @@ func scale(ctx context.Context, stet, dir string) error {
 		do       func(context.Context) (string, error)
 	}{
 		{"found", time.Minute, t.found}, {"join", time.Minute, t.join}, {"create", time.Hour, t.create}, {"calm", *calm + time.Minute, t.calm},
-		{"gateway", time.Minute, t.addGateway}, {"deaths", 2 * time.Minute, t.kill}, {"drain", 15 * time.Minute, t.drain},
+		{"gateway", time.Minute, t.addGateway}, {"deaths", 2 * time.Minute, t.kill}, {"twentieth", 2 * time.Minute, t.killTwentieth}, {"drain", 15 * time.Minute, t.drain},
 		{"new leader", time.Minute, t.depose}, {"stall", 2 * time.Minute, t.stall}, {"list", 5 * time.Minute, t.list},
 		{"check", 10 * time.Minute, t.check},
 	} {
@@ -142,7 +144,9 @@ func (t *trial) found(ctx context.Context) (string, error) {
 func (t *trial) join(ctx context.Context) (string, error) {
 	for n := 1; t.alive < *workers; n++ {
 		count := 1
-		if n > victims {
+		if n == victims+1 {
+			count = max(*workers/20, 1)
+		} else if n > victims {
 			count = min(perProcess, *workers-t.alive)
 		}
 		name, err := t.startWorkers(n, count)
@@ -151,6 +155,8 @@ func (t *trial) join(ctx context.Context) (string, error) {
 		}
 		if t.alive += count; n <= victims {
 			t.doomed = append(t.doomed, name)
+		} else if n == victims+1 {
+			t.twentieth = name
 		}
 	}
 	_, err := t.await(ctx, func(nodes []*v1.Node) bool { return ready(nodes, pki.Worker) == t.alive })
@@ -204,6 +210,17 @@ func (t *trial) kill(ctx context.Context) (string, error) {
 		t.mu.Unlock()
 	}
 	return note, nil
+}
+
+// killTwentieth silences a twentieth of the workers at once.
+func (t *trial) killTwentieth(ctx context.Context) (string, error) {
+	count, began := max(*workers/20, 1), time.Now()
+	t.signal(t.twentieth, syscall.SIGSTOP)
+	t.alive -= count
+	_, err := t.await(ctx, t.whole)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return fmt.Sprintf("%d workers; all ran after %.1f s", count, t.started.Sub(began).Seconds()), err
 }
 
 // drain empties 3% of the workers, as one batch of an upgrade does.

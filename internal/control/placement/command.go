@@ -6,7 +6,8 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 )
 
-// maxReads bounds the heads that are read at once.
+// maxReads bounds the heads that are read at once, or the number of workers if that is more.
+// A busy store takes tenths of a second over each, and a twentieth of the fleet may be waiting.
 const maxReads = 256
 
 // A Kind is a kind of command.
@@ -179,7 +180,7 @@ func (s *Scheduler) read(a *actor) {
 }
 
 func (s *Scheduler) startReads() {
-	for len(s.toRead) > 0 && s.reading < maxReads {
+	for len(s.toRead) > 0 && s.reading < max(maxReads, len(s.nodeList)) {
 		a := s.toRead[0]
 		s.toRead, a.queued = s.toRead[1:], false
 		if s.actors[a.ID] == a && a.command == nil && a.head == nil && (a.at == nil || a.Phase == "" || a.starved) {
