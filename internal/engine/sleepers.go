@@ -13,17 +13,18 @@ var CrossCheck bool
 
 // A caution says which sleeping threads a tree's stops leave alone. The zero value leaves all.
 type caution struct {
-	woken int // The attempts in a row that a sleeper has spoilt.
-	wary  int // How many more cuts stop those that the outside can wake.
+	woken  int // The attempts in a row that a sleeper has spoilt.
+	failed int // Those that have failed otherwise.
+	wary   int // How many more cuts stop those that the outside can wake.
 }
 
 // waryCuts keeps spoilt attempts to one cut in so many.
 const waryCuts = 16
 
 func (c *caution) daring() tracee.Daring {
-	const mostSpoilt = 4
+	const mostSpoilt, everyFailed = 4, 4
 	switch {
-	case c.woken >= mostSpoilt:
+	case c.woken >= mostSpoilt, c.failed%everyFailed == everyFailed-1: // A sleeping call may be all that holds a closed file.
 		return tracee.StopAll
 	case c.wary > 0:
 		return tracee.LeaveSheltered
@@ -39,7 +40,9 @@ func (c *caution) note(err error) {
 			c.wary = waryCuts
 		}
 	} else if err == nil {
-		c.woken, c.wary = 0, max(c.wary-1, 0)
+		*c = caution{wary: max(c.wary-1, 0)}
+	} else if !errors.Is(err, tracee.ErrSlow) {
+		c.failed++
 	}
 }
 

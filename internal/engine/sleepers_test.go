@@ -136,6 +136,39 @@ func TestTimeoutsOfSleepersEndAfterAFailover(t *testing.T) {
 	out.Succeed()
 }
 
+func TestASleeperThatMustBeStoppedAfterAllKeepsItsDeadline(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	a.StartC("testdata/patient.c").Expect("waiting\n")
+	pids, _ := tracee.Walk(a.Sandbox.Pid())
+	ctx, cancel := context.WithTimeout(t.Context(), enginetest.Timeout)
+	defer cancel()
+	for ; !tracee.AsleepOutside(pids[1], unix.SYS_WRITE); time.Sleep(time.Millisecond) {
+		must(t, ctx.Err())
+	}
+	init, err := tracee.ReadStatus(pids[0])
+	must(t, err)
+	options := tracee.Options{Limit: enginetest.Timeout, Filters: init.SeccompFilters, Roster: new(tracee.Roster), Daring: tracee.LeaveAll, Expected: time.Millisecond}
+	stop := func() *tracee.Thread {
+		g, err := tracee.Stop(ctx, pids[0], options)
+		must(t, err)
+		_, err = g.Release()
+		must(t, err)
+		return g.Procs[1].Threads[0]
+	}
+	left := stop()
+	for left.Sleep == nil {
+		left = stop()
+	}
+	time.Sleep(100 * time.Millisecond)                                       // A timeout that began again would end so much later.
+	options.Beginning = func() { must(t, unix.Kill(pids[1], unix.SIGUSR1)) } // It is blocked, and only a tracer can read it.
+	stopped := stop()
+	if later := int64(stopped.Regs.Orig_rax>>32) - int64(left.Regs.Orig_rax>>32); stopped.Sleep != nil || later >= 100 {
+		t.Errorf("its deadline has moved by %d ms; it was stopped: %v", later, stopped.Sleep == nil)
+	}
+}
+
 func TestWhatOthersDoToASleepingProcessIsSaved(t *testing.T) {
 	t.Parallel()
 	source, err := os.ReadFile("testdata/meddle.c")

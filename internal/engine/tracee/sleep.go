@@ -127,7 +127,7 @@ func kindOfRead(tid int, number, flags uint64) (_ sleepKind, known bool) {
 // sleepOf describes the sleep of the thread tid, which had that pulse, or returns nil.
 // offset is the tree's monotonic clock less the caller's.
 func sleepOf(tid int, p pulse, offset time.Duration) *Sleep {
-	const userCS64, trapFlag, selector = 0x33, 0x100, 0xffff
+	const userCS64, trapFlag, selector, compatCall = 0x33, 0x100, 0xffff, 2
 	v := tasks()
 	var r kernel.Reader
 	row, now := v.sleep.read(tid, p.address, nil)
@@ -137,7 +137,7 @@ func sleepOf(tid int, p pulse, offset time.Duration) *Sleep {
 	copy(regsBytes(regs), stack.Registers())
 	regs.Cs, regs.Ss = regs.Cs&selector, regs.Ss&selector
 	copy(regsBytes(regs)[21*8:], row.Bytes(v.segments))
-	if now != p || r.Err != nil || regs.Cs != userCS64 || regs.Eflags&trapFlag != 0 || int64(regs.Rax) != -int64(unix.ENOSYS) || regs.Rcx != regs.Rip {
+	if now != p || r.Err != nil || regs.Cs != userCS64 || regs.Eflags&trapFlag != 0 || int64(regs.Rax) != -int64(unix.ENOSYS) || row.Word(v.stack, 2)&compatCall != 0 {
 		return nil // The last two tell a SYSCALL instruction from a fault and from INT 0x80.
 	}
 	nr, mark := splitCall(regs)

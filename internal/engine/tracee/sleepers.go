@@ -168,7 +168,10 @@ func (s *stopper) leaveSleepers(tids []int) (others []int) {
 		return seen == nil || seen.restless > 0 || seen.namespace != home || !s.mayLeave(tid, seen.sketch, seen.sleep) || seen.sleep.endsBefore(over) ||
 			s.options.Wanted != nil && s.options.Wanted(tid)
 	}
-	if s.untouched = s.options.Daring == LeaveAll && s.options.Expected > 0 && !slices.ContainsFunc(tids, needed); s.untouched {
+	s.untouched = s.options.Daring == LeaveAll && s.options.Expected > 0 && !slices.ContainsFunc(tids, func(tid int) bool {
+		return needed(tid) || s.roster.threads[tid].status.SeccompFilters > s.options.Filters // See tieToTracer.
+	})
+	if s.untouched {
 		s.leave(tids)
 		return nil
 	}
@@ -226,11 +229,16 @@ func (s *stopper) surveySleepers() (woken []int) {
 	})
 	s.sleepers = slices.DeleteFunc(s.sleepers, func(t *Thread) bool {
 		if t.state == ended {
-			woken = append(woken, t.Tid)
+			woken, s.naps[t.Tid] = append(woken, t.Tid), t.nap()
 		}
 		return t.state == ended
 	})
 	return woken
+}
+
+// nap returns that of a thread which was left alone. Its call may have no tag, however long it has lasted.
+func (t *Thread) nap() nap {
+	return nap{ends: t.Sleep.deadline, switches: t.sketch.status.VoluntarySwitches}
 }
 
 // settledZombie reports whether the whole process has ended, and only waits to be reaped.
@@ -330,7 +338,7 @@ func (tr *tracer) rouse(threads ...*Thread) error {
 	naps := map[int]nap{}
 	for _, t := range threads {
 		k := sketchOf(t.Tid, t.sketch.address)
-		naps[t.Tid] = nap{ends: t.Sleep.deadline, switches: t.sketch.status.VoluntarySwitches}
+		naps[t.Tid] = t.nap()
 		if t.state != stopped || k == nil || k.address != t.sketch.address || !naps[t.Tid].lasted(k.status.VoluntarySwitches) || t.Regs.Rip != t.Sleep.stopped.Rip {
 			delete(naps, t.Tid)
 			failure = ErrWoken

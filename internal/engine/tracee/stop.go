@@ -465,13 +465,15 @@ func (t *Thread) hideStop(n nap) error {
 	return err
 }
 
-// rescue settles a thread of a failed stop if its call would otherwise end short or lose its tag.
+// rescue settles a thread of a failed stop if its call would otherwise end short, lose its tag or start its timeout again.
 func (s *stopper) rescue(t *Thread) {
-	if !t.leavingTransfer() && t.Regs.Rax != restartBlock || t.lost {
+	nr, mark := splitCall(&t.Regs)
+	untagged := waits[nr].failsOnStop && mark == 0 && s.naps[t.Tid].ends != 0
+	if !t.leavingTransfer() && t.Regs.Rax != restartBlock && !untagged || t.lost {
 		return
 	}
 	if t.Process != nil {
-		_ = t.tracer.settle([]*Thread{t}, nil) // After an error the thread is as after SIGSTOP.
+		_ = t.tracer.settle([]*Thread{t}, s.naps) // After an error the thread is as after SIGSTOP.
 		return
 	}
 	s.threadsMu.Lock()
