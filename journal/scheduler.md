@@ -68,8 +68,8 @@ so such a page cannot have changed. The rule is now a bound on dead bytes and no
 | A third | 14.2 | 3.30 | 2.0 |
 | Half | 12.1 | 3.00 | 2.5 |
 
-That is `BenchmarkHotHistory` at 300 ms, over 900 generations. We had guessed that compacting harder stores less. It stores more: history keeps each copy's original for a minute.
-Half was kept, but no more than five quarters of the stored size, since a restore of well-compressed memory pays for the dead bytes.
+That is `BenchmarkAgentHistory` at 300 ms, over 900 generations. We had guessed that compacting harder stores less. It stores more: history keeps each copy's original for a minute.
+[Later](compaction.md) the choice of victims changed, and with it this bound. At first half was kept, but no more than five quarters of the stored size, since a restore of well-compressed memory pays for the dead bytes.
 
 ### Cadence
 

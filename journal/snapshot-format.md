@@ -41,7 +41,7 @@ After 2,000 generations 300 ms apart, a hot agent stored 3.6 times its live size
 Whatever compaction moves in that minute is kept twice. So we guessed that compacting young packs later would do, and it got worse: 3.9 on a cluster. A young pack has a ninth of
 file blocks among its memory pages. Those outlive the rest, and held it just above the limit of an eighth for a second minute.
 
-`BenchmarkHotHistory` at 300 ms, one run each, with the limits and the order of packing edited by hand. Memory fetched is what a restore reads for each live byte.
+`BenchmarkAgentHistory` at 300 ms, one run each, with the limits and the order of packing edited by hand. Memory fetched is what a restore reads for each live byte.
 
 | Limit, young / old packs | Packed apart | Generations | Stored at the peak, for each live byte | Sent (MB/s) | Memory fetched |
 |---|---|---|---|---|---|

@@ -36,7 +36,7 @@ func (t *Tracker) Ahead(ctx context.Context, throttle Throttle, last bool) error
 			return nil
 		}
 		left := t.weigh(r.left(), r.unforkable())
-		if pace.stalled(left) && t.diskBound && t.overdraw() {
+		if pace.stalled(left) && pace.level >= min(Slowed, pace.highest) && t.diskBound && t.overdraw() {
 			pace.last, left = 0, t.weigh(r.left(), r.unforkable())
 		}
 		if !pace.next(left) {

@@ -23,7 +23,7 @@ func (t *Tracker) allow(has cgroup.Resident) {
 }
 
 // overdraw lets this cut keep all its pages in memory, as far as the node's budget goes, and reports whether that is news.
-// It is for a disk that the actor outruns: slowed to that disk's pace, it would lose most of its time.
+// It is for a disk that even a slowed actor outruns: held to that disk's pace, it would lose most of its time.
 func (t *Tracker) overdraw() bool {
 	if t.overdrawn {
 		return false

@@ -110,7 +110,7 @@ func (p *Plan) End(now time.Time, a *Actor, o Outcome) {
 		}
 		p.budget.charge(&a.account, cost)
 		a.need, a.size, a.first, a.resting = cost, o.Stored, false, false
-		if o.Grown > small { // It is still filling its state, which is not saved until one more cut.
+		if o.Grown > small+o.Stored/16 { // It is still filling its state, which is not saved until one more cut.
 			a.need, o.Faults = 0, 0
 		}
 		a.faults = [2]time.Duration{a.faults[1], o.Faults}

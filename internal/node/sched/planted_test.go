@@ -13,7 +13,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a burst is held against an actor", "plan.go", "!now.Before(a.probe) &&", "false &&", "OneLargeChange"},
 		{"large cuts queue after their pause", "plan.go", "r.clear(now, a.size)", "true", "LargeCutsWait"},
 		{"a cut waits for far larger ones", "plan.go", "size > short", "true", "AMiddlingCut"},
-		{"a filling actor saves up", "plan.go", "o.Grown > small", "false", "AnActorThatFills"},
+		{"a filling actor saves up", "plan.go", "o.Grown > small+o.Stored/16", "false", "AnActorThatFills"},
 		{"a first cut is taken for a small one", "plan.go", "grown > small && !a.asked", "false", "ABurstOfStarts"},
 		{"moves are charged", "plan.go", "a.first || a.hurried", "a.first", "AMoveOvertakes"},
 		{"compaction is free", "plan.go", "p.compaction.credit -= float64(stored)", "", "CompactionIsOneAtATime"},
