@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/nscall"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -141,60 +141,59 @@ func (c *capture) enqueue(s Socket) bool {
 
 // addAll adds sockets. Most of the work is reading options, which many threads can do at once.
 func (c *capture) addAll(socks []Socket) error {
-	commons := make([]Common, len(socks))
-	step := func(do func(s Socket, com *Common) error) func(int) error {
-		return func(i int) error {
-			if err := do(socks[i], &commons[i]); err != nil {
-				return fmt.Errorf("socket of pid %d: %w", socks[i].NSPid, err)
-			}
-			return nil
+	all := make([]*sighting, len(socks))
+	for i, s := range socks {
+		all[i] = &sighting{Socket: s}
+	}
+	step := func(share int, do func(*sighting) error) func() error {
+		return func() error {
+			return parallel.Each(all, share, func(s *sighting) error {
+				if err := do(s); err != nil {
+					return fmt.Errorf("socket of pid %d: %w", s.NSPid, err)
+				}
+				return nil
+			})
 		}
 	}
-	err := inParallel(len(socks), step(func(s Socket, com *Common) (err error) {
-		*com, err = c.identify(s)
-		return err
-	}))
-	for i := 0; i < len(socks) && err == nil; i++ { // while this thread is in the namespace
-		err = step(func(_ Socket, com *Common) error { return c.learnKind(com.kind()) })(i)
-	}
-	if err == nil {
-		err = inParallel(len(socks), step(func(s Socket, com *Common) error {
-			if com.Protocol == unix.IPPROTO_TCP { // Those that will only be reset need none.
+	here := len(all) + 1 // while this thread is in the namespace
+	for _, next := range []func() error{
+		step(socketsShare, func(s *sighting) (err error) {
+			if s.com, err = c.identify(s.Socket); err == nil && s.com.Family == unix.AF_UNIX {
+				s.names, err = readUnixNames(s.FD)
+			}
+			return err
+		}),
+		step(here, func(s *sighting) error { return c.learnKind(s.com.kind()) }),
+		step(socketsShare, func(s *sighting) error {
+			if s.com.Protocol == unix.IPPROTO_TCP { // Those that will only be reset need none.
 				return nil
 			}
-			return c.saveOptions(s.FD, com)
-		}))
-	}
-	for i := 0; i < len(socks) && err == nil; i++ {
-		err = step(func(s Socket, com *Common) error { return c.add(s, *com) })(i)
-	}
-	return err
-}
-
-// inParallel calls do with each number below n, on a few goroutines if that pays, and gives up at the first error.
-func inParallel(n int, do func(int) error) error {
-	const most, worthOne = 8, 32
-	var group errgroup.Group
-	var next atomic.Int64
-	work := func() error {
-		for i := int(next.Add(1)); i <= n; i = int(next.Add(1)) {
-			if err := do(i - 1); err != nil {
-				next.Store(int64(n))
-				return err
-			}
+			return c.saveOptions(s.FD, &s.com)
+		}),
+		step(here, c.add),
+	} {
+		if err := next(); err != nil {
+			return err
 		}
-		return nil
 	}
-	for range min(n/worthOne, most-1) {
-		group.Go(work)
-	}
-	return cmp.Or(work(), group.Wait())
+	return nil
 }
 
-func (c *capture) add(s Socket, com Common) error {
+// socketsShare is how many sockets are worth another goroutine.
+const socketsShare = 32
+
+// A sighting is what has been read of a socket so far.
+type sighting struct {
+	Socket
+	com   Common
+	names unixNames
+}
+
+func (c *capture) add(s *sighting) error {
+	com := s.com
 	switch {
 	case com.Family == unix.AF_UNIX:
-		return c.addUnix(s, com)
+		return c.addUnix(s.Socket, com, s.names)
 	case com.Family == unix.AF_NETLINK:
 		return c.addNetlink(s.FD, com)
 	case com.Type == unix.SOCK_STREAM:

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/nscall"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -131,7 +132,7 @@ func (c *capture) linkTCP() error {
 			return nil
 		})
 	}
-	if err := inParallel(len(todo), func(i int) error { return todo[i]() }); err != nil {
+	if err := parallel.Each(todo, socketsShare, func(save func() error) error { return save() }); err != nil {
 		return err
 	}
 	if err := c.saveClosedClients(connected); err != nil {

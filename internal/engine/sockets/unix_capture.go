@@ -26,7 +26,7 @@ type unixSocket struct {
 	unaccepted []*unixSocket
 }
 
-func (c *capture) addUnix(s Socket, com Common) (err error) {
+func (c *capture) addUnix(s Socket, com Common, names unixNames) (err error) {
 	if c.unixTable == nil {
 		if c.unixTable, err = c.dumpUnix(); err != nil {
 			return err
@@ -40,7 +40,7 @@ func (c *capture) addUnix(s Socket, com Common) (err error) {
 	c.unix = append(c.unix, u)
 	c.state.Unix = append(c.state.Unix, u.Unix)
 	u.ShutRead, u.ShutWrite = e.shutdown&shutRead != 0, e.shutdown&shutWrite != 0
-	if err := c.saveNames(s.FD, u); err != nil {
+	if err := c.saveNames(s.FD, u, names); err != nil {
 		return err
 	}
 	if e.state == listening {
@@ -50,24 +50,31 @@ func (c *capture) addUnix(s Socket, com Common) (err error) {
 	return c.saveUnixQueue(s.FD, u)
 }
 
-func (c *capture) saveNames(fd int, u *unixSocket) error {
-	name, err := getAddress(unix.SYS_GETSOCKNAME, fd)
-	if err != nil {
-		return fmt.Errorf("get address: %w", err)
+// unixNames are what can be asked of many Unix sockets at once.
+type unixNames struct {
+	own, peer []byte
+	creds     *unix.Ucred
+}
+
+func readUnixNames(fd int) (n unixNames, err error) {
+	if n.own, err = getAddress(unix.SYS_GETSOCKNAME, fd); err != nil {
+		return n, fmt.Errorf("get address: %w", err)
 	}
-	u.Name = decodeUnix(name)
-	if u.entry.hasPeer {
-		if name, err = getAddress(unix.SYS_GETPEERNAME, fd); err != nil {
-			return fmt.Errorf("get peer's address: %w", err)
-		}
-		u.peerName = decodeUnix(name)
+	if n.peer, err = getAddress(unix.SYS_GETPEERNAME, fd); err != nil && !errors.Is(err, unix.ENOTCONN) {
+		return n, fmt.Errorf("get peer's address: %w", err)
 	}
-	creds, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
-	if err != nil {
-		return fmt.Errorf("get peer's credentials: %w", err)
+	if n.creds, err = unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED); err != nil {
+		return n, fmt.Errorf("get peer's credentials: %w", err)
 	}
-	if creds.Uid != math.MaxUint32 { // a datagram socket may have none
-		u.peerCreds = c.innerCreds(creds)
+	return n, nil
+}
+
+func (c *capture) saveNames(fd int, u *unixSocket, names unixNames) (err error) {
+	if u.Name = decodeUnix(names.own); u.entry.hasPeer {
+		u.peerName = decodeUnix(names.peer)
+	}
+	if names.creds.Uid != math.MaxUint32 { // a datagram socket may have none
+		u.peerCreds = c.innerCreds(names.creds)
 	}
 	if u.Name != nil && !abstract(u.Name) {
 		u.File, err = c.boundFile(fd, u.Type != unix.SOCK_DGRAM && u.entry.hasPeer)
