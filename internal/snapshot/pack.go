@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A pack is full at packBytes or, on a narrow link, less. With its last frame it has at most 4 MiB.
-	packBytes       = 4<<20 - frameBytes
+	// A pack is full at packBytes or, on a narrow link, less.
+	packBytes       = 4 << 20
 	parallelUploads = 8
 	parallelFrames  = 8
 	// A cut's pack of over ownPack bytes ends with its space. Memory is rewritten far sooner than files, and would leave their packs mostly dead.
