@@ -89,3 +89,45 @@ func TestAnEgressNodeFails(t *testing.T) {
 		}
 	})
 }
+
+// However a program waits on an outside connection, it wakes after a failover.
+func TestNoWaitOutlastsAHostsDeath(t *testing.T) {
+	t.Parallel()
+	const waiter = `
+import select, socket, sys, threading
+def read(c):
+    c.recv(1)
+def read_after_shutdown(c):
+    c.shutdown(socket.SHUT_WR)
+    c.recv(1)
+def write(c):
+    while True:
+        c.sendall(bytes(100000))
+def edge(c):
+    events = select.epoll()
+    events.register(c, select.EPOLLIN | select.EPOLLET)
+    events.poll()
+    c.recv(1)
+def wait(how, c):
+    try:
+        how(c)
+    except ConnectionError:
+        sys.stdout.write(f"{how.__name__} woke\n")
+for how in read, read_after_shutdown, write, edge:
+    threading.Thread(target=wait, args=(how, socket.create_connection(("far.example", 8000)))).start()
+print("connected")
+threading.Event().wait()`
+	for _, flag := range []string{"--direct", "--direct=false"} {
+		t.Run(flag, func(t *testing.T) {
+			c := localtest.Start(t, "--workers=2", flag)
+			networktest.Listen(t, c.World.Outside, ":8000") // It never accepts, and so never reads.
+			c.Run("run", "--name=a", "--node=worker-1", "--", "python3", "-uc", waiter)
+			awaitOutput(c, "connected")
+			c.Checkpoint("a")
+			c.Run("fault", "kill", "worker-1")
+			for _, how := range []string{"read", "read_after_shutdown", "write", "edge"} {
+				awaitOutput(c, how+" woke")
+			}
+		})
+	}
+}
