@@ -71,7 +71,7 @@ Below 1GiB of memory, rates and the worker's bandwidth shrink in proportion.
 	f.BoolVar(&b.Together, "together", false, "kill a store node and the leading controller with the worker")
 	f.IntVar(&b.Drains, "drains", 1, "drains, each followed by a cold restore, a warm resume and a fork")
 	f.DurationVar(&b.Settle, "settle", 0, "watch ages, uploads, processor time and acknowledgments for this long before the first death")
-	f.DurationVar(&b.Rest, "rest", 30*time.Second, "leave the agents alone for this long between deaths")
+	f.DurationVar(&b.Rest, "rest", 30*time.Second, "leave the agents alone for this long before --settle, and between deaths")
 	f.IntVar(&b.Generations, "generations", 0, "instead, compare storage and restores after 10 generations and after this many more")
 	f.DurationVar(&b.Interval, "interval", spec.DefaultInterval, "time between those generations")
 	f.Var(&b.bandwidth, "bandwidth", "the worker's bytes a second for routine checkpoints (default: 100 MB, shrunk with --memory)")

@@ -43,7 +43,7 @@ type victim struct {
 // death measures one of the subject, and readies the group for the next.
 func (t *trial) death(ctx context.Context) error {
 	if t.died {
-		_ = timers.Sleep(ctx, t.Rest) // Its error is the next call's too.
+		t.rest(ctx)
 	}
 	err := t.measureDeath(ctx, func(ctx context.Context) error { return t.Command(ctx, "fault", "kill", t.subject) })
 	if err != nil {
@@ -55,6 +55,9 @@ func (t *trial) death(ctx context.Context) error {
 	t.died = true
 	return t.follow(ctx)
 }
+
+// rest lets the cluster get over a start or a death. If ctx ends, the next call fails.
+func (t *trial) rest(ctx context.Context) { _ = timers.Sleep(ctx, t.Rest) }
 
 // measureDeath kills the group's worker at a random moment, and measures what each agent loses.
 func (t *trial) measureDeath(ctx context.Context, kill func(context.Context) error) error {

@@ -27,7 +27,7 @@ type Bench struct {
 	Together bool
 	// Settle is how long the group is watched before the first death.
 	Settle time.Duration
-	// Rest is how long it is left alone before each later one, in which the cluster gets over the last.
+	// Rest is how long it is left alone before that watch, and before each later death.
 	Rest time.Duration
 	// Generations, if not 0, replaces all the above with a history that long, saved at each Interval.
 	Generations int
