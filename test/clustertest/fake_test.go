@@ -44,6 +44,8 @@ type fakeHost struct {
 	broken, unsavable atomic.Bool
 	// storeless cuts its worker off from the store alone.
 	storeless atomic.Bool
+	// fetching makes its instances say that they wait for pages.
+	fetching atomic.Bool
 	// cursed has the IDs of the actors whose starts alone fail.
 	cursed sync.Map
 	// delivered counts the requests that reached an actor and got no reply.
@@ -174,7 +176,7 @@ func (in *fakeInstance) Status() actor.Status {
 		now = in.writer.Head().Latest()
 	default:
 	}
-	return actor.Status{Epoch: in.plan.Epoch, Generation: now.Generation, CutAt: now.CutAt, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20}
+	return actor.Status{Waiting: in.host.fetching.Load(), Epoch: in.plan.Epoch, Generation: now.Generation, CutAt: now.CutAt, RestoredFrom: in.plan.From.Generation, Memory: 1 << 20}
 }
 
 // A fakeCut is uploaded, and keeps its actor stopped until it is closed.

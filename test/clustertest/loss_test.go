@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -213,6 +214,19 @@ func TestAStartThatFailsLosesNoWork(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnActorWhoseWorkerCannotFetchItsPagesGoesOnElsewhere(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls := c.counting("w1", 1)
+	must(c.Checkpoint(c.ctx, "w1-0", ""))(t)
+	c.nodes["w1"].host.fetching.Store(true)
+	c.nodes["w1"].host.storeless.Store(true)
+	c.eventually("it says why it waits", func() bool { return strings.Contains(c.inspect("w1-0").LastError, "reach the store") })
+	c.eventually("it runs elsewhere", func() bool { return c.where("w1-0") == "running on w2 in epoch 2" })
+	c.expect(urls, "w2")
+	equal(t, c.inspect("w1-0").LastLoss.GetNode(), "w1")
 }
 
 // plainClient returns a caller that sends each request once, and no header of Stet's.

@@ -136,3 +136,26 @@ func TestAMonitorReadsEveryRolesMetricsAndNothingElse(t *testing.T) {
 	says("may not call", "status")
 	says("may not call", "node", "rm", "store-1")
 }
+
+// The files are written some generations earlier, so that a restore leaves them to the background. It may still outrun the fault.
+func TestFilesCanBeReadAlthoughTheirWorkerLosesTheStoreAsTheyLoad(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-1", "--interval", "0", "--", "sleep", "infinity")
+	want := c.Run("exec", "a", "--", "sh", "-c", "head -c 200M /dev/urandom | tee data | cksum")
+	for range 9 {
+		c.Checkpoint("a")
+	}
+	c.Run("fork", "a", "b")
+	node := c.Inspect("b").Node
+	c.Run("fault", "isolate", node, "--from", "store")
+	c.Eventually(func() error { // A command that the failover catches is undone.
+		got, err := c.Try("exec", "b", "--", "sh", "-c", "cksum <data")
+		if err == nil && got != want {
+			t.Fatalf("the file has the sum %q, not %q", got, want)
+		}
+		return err
+	})
+	now := c.Inspect("b")
+	t.Logf("it was read on %s in epoch %d, and %s is cut off", now.Node, now.Epoch, node)
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -69,19 +70,32 @@ func (in *Instance) Thaw(ctx context.Context, head snapshot.Head) error {
 // End takes the instance apart. Unless the cause is [ErrDetached], nothing of it stays.
 func (in *Instance) End(cause error) { in.ending.Do(func() { in.end(cause) }) }
 
+// kill removes the record first, so that no later worker takes the remains for an actor.
+func (in *Instance) kill() error {
+	err := os.RemoveAll(in.path(recordFile))
+	if in.sandbox != nil {
+		err = errors.Join(err, in.sandbox.Kill())
+	}
+	return err
+}
+
 func (in *Instance) end(cause error) {
 	in.cancel(cause)
+	detached := errors.Is(in.Err(), ErrDetached)
+	// A cut under way may wait for as long as the processes live, as for the locks of one that forks without end.
+	impatience := time.AfterFunc(time.Second, func() {
+		if !detached {
+			_ = in.kill() // It is repeated below.
+		}
+	})
 	errs := []error{in.endDeparture(func() error { return nil })}
 	in.running.Wait()
+	impatience.Stop()
 
 	_, noRecord := os.Stat(in.path(recordFile))
-	keep := errors.Is(in.Err(), ErrDetached) && noRecord == nil && in.finishLoad() == nil
+	keep := detached && noRecord == nil && in.finishLoad() == nil
 	if !keep {
-		// The record goes first, so that no later worker takes the remains for an actor.
-		errs = append(errs, os.RemoveAll(in.path(recordFile)))
-		if in.sandbox != nil {
-			errs = append(errs, in.sandbox.Kill())
-		}
+		errs = append(errs, in.kill())
 	}
 	if in.tree != nil {
 		errs = append(errs, in.tree.Close())
