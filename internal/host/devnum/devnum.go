@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -156,12 +157,14 @@ func Return(files []*os.File) error {
 		syscall.ForkLock.RLock() // A child that is being forked would be the last user.
 		defer syscall.ForkLock.RUnlock()
 		devs := make([]uint64, len(files))
+		var closing sync.WaitGroup // An overlay's end waits for every processor, and one wait can serve all.
 		for i, f := range files {
 			var st unix.Statx_t
 			_ = unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &st) // Then it is not waited for.
 			devs[i] = unix.Mkdev(st.Dev_major, st.Dev_minor)
-			f.Close()
+			closing.Go(func() { f.Close() })
 		}
+		closing.Wait()
 		return withPool(func(p *pool) error { return p.reclaim(devs) })
 	})
 }

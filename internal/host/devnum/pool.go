@@ -143,10 +143,12 @@ func (p *pool) refill() error {
 	plug, dev, err := newPlug()
 	if err != nil {
 		return err
-	} else if unix.Minor(dev) >= end {
-		return unix.Close(plug)
 	}
-	defer func() { unix.Close(plug) }()
+	// Closing a mount that was never attached waits for every processor, and the caller has the lock.
+	defer func() { go unix.Close(plug) }()
+	if unix.Minor(dev) >= end {
+		return nil
+	}
 	return p.inside(func() error {
 		for unix.Minor(dev) < end {
 			_ = unix.Mkdir(plugPath(dev), 0o700) // It stays from an earlier plug, or the move fails.
