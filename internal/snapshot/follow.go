@@ -11,8 +11,8 @@ import (
 
 // Follow is like [Cache.Stock], but copies whole packs as the manifest lists them. That takes more room
 // and far less processor time, since it reads no index. It also returns how many bytes it has fetched.
-// Nothing is verified until it is read.
-func (s *Cache) Follow(ctx context.Context, limit uint64) (size, fetched uint64, _ error) {
+// Nothing is verified until it is read. Limit is told how much the last few generations have stored.
+func (s *Cache) Follow(ctx context.Context, limit func(recent uint64) uint64) (size, fetched uint64, _ error) {
 	h, err := s.repo.Head(ctx, s.id)
 	if err != nil || h.Latest().Generation == 0 {
 		return 0, 0, err
@@ -21,7 +21,13 @@ func (s *Cache) Follow(ctx context.Context, limit uint64) (size, fetched uint64,
 	if err != nil {
 		return 0, 0, err
 	}
-	if size, err = s.prune(h, m, limit); err != nil {
+	var recent uint64
+	for _, pack := range m.Packs {
+		if m.isRecent(pack) {
+			recent += pack.Size
+		}
+	}
+	if size, err = s.prune(h, m, limit(recent)); err != nil {
 		return 0, 0, err
 	}
 	for key, pack := range m.Packs {

@@ -13,15 +13,16 @@ func TestAFollowerFetchesEachPackOnceAndRestoresWithoutTheStore(t *testing.T) {
 	store, repo, a := newActor(t)
 	dir := t.TempDir()
 	cache := repo.NewCache("a", dir)
+	upTo := func(limit uint64) func(uint64) uint64 { return func(uint64) uint64 { return limit } }
 	for i := range uint64(6) {
 		a.write("m", i%3*100, 3000>>(i%3), 2*i+1)
 		ref := a.save(t).Latest().Manifest
-		size, fetched, err := cache.Follow(bg, Unlimited)
+		size, fetched, err := cache.Follow(bg, upTo(Unlimited))
 		must(t, err)
-		if _, again, err := cache.Follow(bg, size); fetched == 0 || again != 0 || err != nil {
+		if _, again, err := cache.Follow(bg, upTo(size)); fetched == 0 || again != 0 || err != nil {
 			t.Fatalf("it fetched %d bytes, and then %d: %v", fetched, again, err)
 		}
-		if _, _, err := cache.Follow(bg, size-1); !errors.Is(err, ErrTooLarge) {
+		if _, _, err := cache.Follow(bg, upTo(size-1)); !errors.Is(err, ErrTooLarge) {
 			t.Fatalf("%d bytes fit in fewer: %v", size, err)
 		}
 

@@ -191,16 +191,21 @@ func unpack(s extents, span []byte, put func([]byte, uint64) error) (err error) 
 	return nil
 }
 
+// isRecent reports whether a pack is from one of the last few generations.
+func (m *manifest) isRecent(pack packInfo) bool {
+	const few = 8
+	return pack.Generation+few > m.Generation
+}
+
 // Recent returns how many bytes of the spaces whose names begin so were written in the last few generations.
 // It tells a hot actor from a typical one, and that from an idle one.
 func (g *Generation) Recent(prefix string) (size uint64) {
-	const few = 8
 	for name, s := range g.index {
 		if !strings.HasPrefix(strings.TrimPrefix(name, patchPrefix), prefix) {
 			continue
 		}
 		for _, e := range s {
-			if e.frame.stored() && g.manifest.Packs[e.frame.Key].Generation+few > g.manifest.Generation {
+			if e.frame.stored() && g.manifest.isRecent(g.manifest.Packs[e.frame.Key]) {
 				size += e.Len()
 			}
 		}

@@ -23,6 +23,8 @@ const (
 	followSoonest, followLatest = 5 * time.Second, time.Minute
 	// The copies take at most one part in followShare of the disk's room.
 	followShare = 3
+	// An actor is busy if its last few generations have stored more than this.
+	busyStored = 2 << 20
 )
 
 // following is the actors that a worker follows. Goroutines may share it.
@@ -88,7 +90,6 @@ func (h *Host) keepFollowing() {
 
 // follow brings one copy up to date, unless its actor is here.
 func (h *Host) follow(id string) (fetched uint64, _ error) {
-	limit := h.roomToFollow(id)
 	h.mu.Lock()
 	if h.instances[id] != nil {
 		h.mu.Unlock()
@@ -101,11 +102,15 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 	h.mu.Unlock()
 
 	w.stocking.Lock()
-	size, fetched, err := w.cache.Follow(ctx, limit)
+	var busy bool
+	size, fetched, err := w.cache.Follow(ctx, func(recent uint64) uint64 {
+		busy = recent > busyStored
+		return h.roomToFollow(id, busy)
+	})
 	w.stocking.Unlock()
 	if size > 0 {
 		h.mu.Lock()
-		w.followed, w.kept = size, 0
+		w.followed, w.busy, w.kept = size, busy, 0
 		h.mu.Unlock()
 	}
 	if errors.Is(err, snapshot.ErrTooLarge) && ctx.Err() == nil {
@@ -117,13 +122,14 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 	return fetched, err
 }
 
-// roomToFollow returns the bytes that the copies of other actors leave to this one's.
-func (h *Host) roomToFollow(id string) uint64 {
+// roomToFollow returns the bytes that the copies of other actors leave to this one's. A busy actor, which
+// cannot work before all its memory is in, takes the room of idle ones. Those find that out at their next update.
+func (h *Host) roomToFollow(id string, busy bool) uint64 {
 	all, others := uint64(room.Of(h.config.Dir).Free), uint64(0)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, w := range h.warm {
-		if all += w.followed; w.id != id {
+		if all += w.followed; w.id != id && (w.busy || !busy) {
 			others += w.followed
 		}
 	}

@@ -47,8 +47,9 @@ type warmCopy struct {
 	standby *helpers
 	// kept is its size, once its actor has been suspended here.
 	kept uint64
-	// followed is its size, if it is that of a followed actor.
+	// followed is its size, if it is that of a followed actor, which may be busy.
 	followed uint64
+	busy     bool
 	// stopKeeping ends the fetch for a suspended or followed actor.
 	stopKeeping func()
 }
