@@ -70,6 +70,9 @@ func (in *Instance) Thaw(ctx context.Context, head snapshot.Head) error {
 // End takes the instance apart. Unless the cause is [ErrDetached], nothing of it stays.
 func (in *Instance) End(cause error) { in.ending.Do(func() { in.end(cause) }) }
 
+// cutPatience is how long an instance that ends waits for its cut to give up.
+const cutPatience = 2 * time.Second
+
 // kill removes the record first, so that no later worker takes the remains for an actor.
 func (in *Instance) kill() error {
 	err := os.RemoveAll(in.path(recordFile))
@@ -83,14 +86,23 @@ func (in *Instance) end(cause error) {
 	in.cancel(cause)
 	detached := errors.Is(in.Err(), ErrDetached)
 	// A cut under way may wait for as long as the processes live, as for the locks of one that forks without end.
-	impatience := time.AfterFunc(time.Second, func() {
-		if !detached {
-			_ = in.kill() // It is repeated below.
+	stopped := make(chan error, 1)
+	go func() {
+		err := in.endDeparture(func() error { return nil })
+		in.running.Wait()
+		stopped <- err
+	}()
+	var errs []error
+	select {
+	case err := <-stopped:
+		errs = append(errs, err)
+	case <-time.After(cutPatience):
+		if detached { // The other actors' lease does not wait. The next worker finds this one as after a crash.
+			slog.Warn("leaving an actor in the middle of a checkpoint", "id", in.ID())
+			return
 		}
-	})
-	errs := []error{in.endDeparture(func() error { return nil })}
-	in.running.Wait()
-	impatience.Stop()
+		errs = append(errs, in.kill(), <-stopped)
+	}
 
 	_, noRecord := os.Stat(in.path(recordFile))
 	keep := detached && noRecord == nil && in.finishLoad() == nil
