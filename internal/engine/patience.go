@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -14,11 +15,15 @@ const checkpointTime, checkpointTries = 10 * time.Second, 2
 // throttledTries is how many cuts may be given up for their length: the last two slow the actor all they can.
 const throttledTries = 4
 
+// searchTries is how many cuts may go to finding watched files. A program that is starting adds more during a slow search.
+const searchTries = 5
+
 // WorthAnotherCut reports whether a checkpoint that began then should go on, after so many
 // cuts of which the last failed with err. Even a slow first cut is followed by a second,
 // because it may have spent its time finding what that one needs, such as watched files.
 // A pause that was given up for its length has likewise made the next more likely to work.
 func WorthAnotherCut(err error, began time.Time, cuts int) bool {
 	return errors.Is(err, memory.ErrNotYet) || errors.Is(err, memory.ErrTooMuch) && cuts < throttledTries ||
+		errors.Is(err, fileref.ErrSearched) && cuts < searchTries ||
 		errors.Is(err, tracee.ErrBusy) && (cuts < checkpointTries || time.Since(began) < checkpointTime)
 }

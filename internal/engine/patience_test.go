@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -17,6 +18,9 @@ func TestASlowFirstCutDoesNotUseUpACheckpoint(t *testing.T) {
 	}
 	if !engine.WorthAnotherCut(memory.ErrTooMuch, longAgo, 3) {
 		t.Error("gave up on an actor that writes fast")
+	}
+	if !engine.WorthAnotherCut(fileref.ErrSearched, longAgo, 3) || engine.WorthAnotherCut(fileref.ErrSearched, longAgo, 50) {
+		t.Error("wrong about an actor that adds watches during a slow search")
 	}
 	if engine.WorthAnotherCut(tracee.ErrBusy, longAgo, 2) || engine.WorthAnotherCut(errors.ErrUnsupported, now, 1) || engine.WorthAnotherCut(nil, now, 1) {
 		t.Error("went on for no gain")

@@ -136,8 +136,11 @@ func (f *Finder) find(sb *sandbox.Sandbox, all []watched) error {
 		misses[id] = f.misses[id] + 1
 	}
 	f.known, f.misses = s.found, misses
-	return fmt.Errorf("new inotify watches had to be found: %w", tracee.ErrBusy)
+	return ErrSearched
 }
+
+// ErrSearched is the error of a cut that has spent its time finding what the next one needs.
+var ErrSearched = fmt.Errorf("new inotify watches had to be found: %w", tracee.ErrBusy)
 
 type search struct {
 	sb      *sandbox.Sandbox
