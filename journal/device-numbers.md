@@ -76,6 +76,7 @@ let a stalled rebuild end its own successor. Now only a start that was refused e
 
 - A family of forks that is larger than the cluster must share machines, and so must actors that the release before created, whose IDs were not drawn for their slots.
 - A killed worker's sandboxes free their numbers outside the lock. A mount that is under way just then, Stet's or other software's, can take one, and a successor on the same kernel then gets another.
+  The likeliest taker was a new sandbox's `/proc`, whose process cannot plug numbers first; it now looks at what it got, and mounts again.
   A local failover under load lost the number of `/opt` once, before the last mount was guarded. Holding each overlay in the pool until its number is plugged would close this, but pins dead volumes.
 - A host file that the actor has changed gets its copy's inode number, as it does whenever the kernel forgets it. Keeping the old one takes a file handle of the
   lower layer, and so a capability that would let the inner overlay read the host's secrets.

@@ -32,6 +32,11 @@ const (
 	end   = spare + run*512
 )
 
+// InPool reports whether dev is one that [Choose] may pick.
+func InPool(dev uint64) bool {
+	return unix.Major(dev) == 0 && unix.Minor(dev) >= first && unix.Minor(dev) < end
+}
+
 // A Set is numbers that the caller has taken from the pool and not used yet.
 type Set struct {
 	pool  *pool

@@ -170,7 +170,7 @@ func (p *pool) reclaim(devs []uint64) error {
 	const moment = 50 * time.Millisecond
 	settled := func(dev uint64) bool {
 		var st unix.Stat_t
-		return unix.Minor(dev) < first || unix.Minor(dev) >= end || unix.Stat(plugPath(dev), &st) == nil && st.Dev == dev
+		return !InPool(dev) || unix.Stat(plugPath(dev), &st) == nil && st.Dev == dev
 	}
 	for began := time.Now(); ; time.Sleep(time.Millisecond) {
 		err := errors.Join(p.refill(), p.inside(func() error { devs = slices.DeleteFunc(devs, settled); return nil }))

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -70,16 +72,7 @@ func changeRoot(devices devnum.Lock) error {
 	if err := mountAt(newRoot, newRoot, "", unix.MS_BIND|unix.MS_REC, ""); err != nil { // a locked mount cannot become the root
 		return err
 	}
-	err := devices.Guard(func() error {
-		const inert = unix.MS_NOSUID | unix.MS_NOEXEC
-		return errors.Join(
-			unix.Unshare(unix.CLONE_NEWIPC), // It comes with a file system.
-			mountAt("proc", newRoot+"/proc", "proc", inert|unix.MS_NODEV, ""),
-			mountAt("sysfs", newRoot+"/sys", "sysfs", inert|unix.MS_NODEV|unix.MS_RDONLY, ""),
-			mountAt("devpts", newRoot+"/dev/pts", "devpts", inert, "newinstance,ptmxmode=0666,mode=0620,gid=5,max=1024"),
-			mountAt("mqueue", newRoot+"/dev/mqueue", "mqueue", inert|unix.MS_NODEV, ""))
-	})
-	if err != nil {
+	if err := devices.Guard(mountKernelDirs); err != nil {
 		return err
 	}
 	if err := errors.Join(coverKernelFiles(), unix.Chdir(newRoot)); err != nil {
@@ -89,6 +82,35 @@ func changeRoot(devices devnum.Lock) error {
 		return err
 	}
 	return errors.Join(unix.Unmount(".", unix.MNT_DETACH), unix.Chdir("/"))
+}
+
+// mountKernelDirs mounts what belongs to this process's namespaces. It cannot plug the device numbers that have
+// come free, as a killed worker's do. So if it gets one, it gives that back and leaves the others a moment to do so.
+func mountKernelDirs() error {
+	const inert, tries, moment = unix.MS_NOSUID | unix.MS_NOEXEC, 3, 20 * time.Millisecond
+	dirs := []string{newRoot + "/proc", newRoot + "/sys", newRoot + "/dev/pts", newRoot + "/dev/mqueue"}
+	for try := 1; ; try++ {
+		err := errors.Join(
+			unix.Unshare(unix.CLONE_NEWIPC), // It comes with a file system.
+			mountAt("proc", dirs[0], "proc", inert|unix.MS_NODEV, ""),
+			mountAt("sysfs", dirs[1], "sysfs", inert|unix.MS_NODEV|unix.MS_RDONLY, ""),
+			mountAt("devpts", dirs[2], "devpts", inert, "newinstance,ptmxmode=0666,mode=0620,gid=5,max=1024"),
+			mountAt("mqueue", dirs[3], "mqueue", inert|unix.MS_NODEV, ""))
+		if err != nil || try == tries || !slices.ContainsFunc(dirs, hasPoolDevice) {
+			return err
+		}
+		for _, dir := range dirs {
+			if err := unix.Unmount(dir, 0); err != nil {
+				return fmt.Errorf("unmount %s: %w", dir, err)
+			}
+		}
+		time.Sleep(moment)
+	}
+}
+
+func hasPoolDevice(path string) bool {
+	var st unix.Stat_t
+	return unix.Stat(path, &st) == nil && devnum.InPool(st.Dev)
 }
 
 func loopbackUp() error {
