@@ -23,7 +23,7 @@ The coding itself is cheap. But a typical actor's pack is about 1 MiB, and there
 
 [Operating a fleet](../docs/operate.md#cost) has the table and its assumptions. Two things decide it.
 
-- At the full budget the store is sized by its network, and nearly all of that traffic is dead within two minutes. Coding or moving old data then saves nothing, and coding young data saves at most a quarter.
+- At the full budget the store is sized by its processors and its network, and nearly all of that traffic is dead within two minutes. Coding or moving old data then saves nothing, and coding young data saves at most a quarter.
 - A quiet fleet is sized by its disks. Coding old data then halves the bill, but moving it to an outside service divides it by three.
 
 ## The choice

@@ -86,7 +86,7 @@ Between the runs all workers were restarted with a newer build, and so was the c
 
 ## Sixty workers against a cap
 
-The runs above had no cap during the drain. [A later one](../docs/operate.md#a-drain-of-60-workers-measured), at b4b36ed, had. In a rehearsal without a cap a target of two cores took two
+The runs above had no cap during the drain. A later one, at b4b36ed, had: 4,500 actors left 60 workers of 2 cores in 290 s under a cap of 188 MB/s, with no rollback, and typical blackouts of 0.86 s at the median and 2.3 s at p99. In a rehearsal without a cap a target of two cores took two
 actors a second, so 50 would fetch about 550 MB/s, and the cap was a third of that. The agents had 4 MiB to rewrite where they had 8, to save machine time.
 
 The drain moved 13 to 23 actors a second, unevenly: 7 workers were empty when over half of the actors had yet to move. One of those was the worker that we destroyed, so

@@ -3,7 +3,8 @@
 ## The problem
 
 The run with 2,000 workers had made no routine commits. Emulated actors now have a small memory that changes at the mix's rates, and their workers' real scheduler has them commit, compact and collect.
-[The operators' page](../docs/operate.md#commits-of-150000-actors-emulated) has the machines and the figures. The target was the default cadence for ten minutes with every head checked, and all three were missed.
+The target was the default cadence for ten minutes with every head checked. The first three attempts, on 42 store VMs of 4 cores and 21 emulators of 8, missed all of it.
+The fourth met it; [the operators' page](../docs/operate.md#commits-of-150000-actors-emulated) has its figures.
 
 ## Three attempts
 
@@ -20,12 +21,40 @@ The collapse itself was plain: workers missed heartbeats, the leader asked for 1
 The check of the heads reached one VM's actors, and failed for 1,257 of them. The emulator had passed unsorted ranges to a function that needs sorted ones, and so left writes out of its cuts. A test now shows that failure
 and its cure, but at this size no head has been verified. For the same reason the runs' packs were smaller than meant.
 
-## What a commit costs there
+## What a commit cost there
 
 390 commits a second for each core, against over 700 with four busy clients. A worker has about one commit a second for each of 42 nodes, so nothing is batched on the way in. Context switches took 22% of a node, and syncs 13%.
 On three nodes of the running fleet, spacing the log's syncs by 4 ms and blobs' by 8 saved nothing. On three others, 8 and 15 ms, and 4 for Raft's messages, saved about a fifth. We left both out.
 
-## Open
+## The fourth attempt
 
-Overload should cost time and then end. A cap of 512 commits in progress on a node made no difference to a local store that 4,000 writers overloaded: its pings starved first, and it refused everything as cut off. We left it out.
-The next steps are a bound on the connections that a worker opens in a second, and a way for pings and heads past the queue of packs.
+It ran ec627d4, after [commit streams and admission](overload.md). Two rehearsals at an eighth and a tenth of the size chose the machines.
+
+| Build, on three nodes | Commits a second | For each core |
+|---|---|---|
+| Streams | 10,500 | 800 |
+| And memtables of 64 MiB, a larger cache and later compaction of level 0, on other VMs | 8,900 | About 1,000 |
+| The whole fleet, on 24 nodes | 85,600 | 1,150 |
+
+In the first profile Pebble's compactions took a fifth of a node and its lookups a seventh. Fewer, larger nodes helped too: a node's batches grow with its share of the commits.
+
+| What it showed | Change |
+|---|---|
+| Reading all heads back left 19,000 connections on each node, whose limit was 20,000 files. Reads failed, and counted their copies as damaged. | A node keeps at most a quarter of its limit idle. A lack of descriptors is no damage. |
+| A new client spent its six attempts on nodes of the frozen zone, since it prefers a node that it has not tried. | After a failure, untried nodes are only probed. |
+| The leader restarted the actors of 100 workers at 600 a second. That is its 256 reads of heads in flight at 0.4 s each, which we inferred and did not trace. False alarms may also have used up the allowance for standbys. | It reads as many at once as there are workers. Not run at this size. |
+
+## Tried for large packs and the tail
+
+Both were tried together as uncommitted changes, in turn with the plain build on four VMs, twice each.
+
+| Change | Result | Verdict |
+|---|---|---|
+| Write large blobs with `O_DIRECT` | 91 and 102 MB/s a core, against 74 and 76 | Left out. It is still not twice MinIO, and a hot actor's restore would read its newest packs from the disk. |
+| Two batches of small blobs in flight to each node | p99 at 70% of the load: 83 and 233 ms, against 142 and 216 | Left out: the VMs' noise is larger than any gain. |
+
+## The drain
+
+It was prepared for 60 workers. Sixteen of 121 machines never started, and the wait used up the machine time, so it ran with 16 (a4aa07a).
+The draining worker that we destroyed had been emptied within 7 s, since a drain takes workers roughly in turn. We had added a second victim that was not draining, for that case.
+Its actors lost 4.7 s at the median. A new leader took about 2 s, and their cuts were about 1 s old, as workers of 2 cores stretch their cadence.

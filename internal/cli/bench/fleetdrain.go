@@ -54,6 +54,7 @@ func (f Fleet) disturb(ctx context.Context, name string, workers, doomed []strin
 	if err != nil {
 		return nil, err
 	}
+	others = slices.DeleteFunc(others, func(a *fleetAgent) bool { return slices.Contains(doomed, a.node) })
 	turns := followTurns(ctx, all)
 	defer turns.stop()
 	if err := f.during(ctx, others, &t, "others, calm", func() error { return timers.Sleep(ctx, calm) }); err != nil {
