@@ -57,8 +57,10 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	}
 	if s.Limit > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, s.Limit)
+		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
+		// A deadline would be passed to the peer, whose answer could then come before it.
+		defer time.AfterFunc(s.Limit, cancel).Stop()
 	}
 	repo, began := l.worker.repo, time.Now()
 	switch s.Kind {
