@@ -23,10 +23,9 @@ func (t *trial) drain(ctx context.Context) error {
 func (t *trial) blackouts(ctx context.Context, name string, displace func(context.Context) error) error {
 	turns, longest := make([]uint64, len(t.agents)), make([]time.Duration, len(t.agents))
 	drained := make(chan error, 1)
-	finished := make(chan struct{})
+	finished, began := make(chan struct{}), time.Now()
 	go func() {
 		defer close(finished)
-		began := time.Now()
 		drained <- displace(ctx)
 		t.add(anyPace, name+" time (s)", time.Since(began).Seconds())
 	}()
@@ -51,7 +50,11 @@ func (t *trial) blackouts(ctx context.Context, name string, displace func(contex
 			turns[i], longest[i], last = report.Turn, max(longest[i], time.Since(last)), time.Now()
 		}
 		t.add(a.Pace, name+" blackout (s)", longest[i].Seconds())
-		return nil
+		ages, _, err := Fleet{t.Client}.restores(ctx, &fleetAgent{Agent: *a}, began)
+		for _, age := range ages {
+			t.add(a.Pace, name+", last cut to thaw (s)", age.Seconds())
+		}
+		return err
 	})
 	return errors.Join(err, <-drained)
 }
