@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/node/network"
 )
@@ -115,6 +116,7 @@ func (s Settings) policy() (network.Config, error) {
 // runHub is the hub process.
 func runHub(c *cluster) error {
 	ns, egress := os.NewFile(hubFD, "hub"), os.NewFile(egressFD, "egress")
+	_ = priority.Raise() // It is the cluster's network. The nodes warn of a refusal.
 	policy, err := c.policy()
 	if err != nil {
 		return err
