@@ -36,9 +36,12 @@ func (c *cutter) copyAhead(ctx context.Context, b *throttle, last bool) error {
 		return nil
 	}
 	pids, _ := c.config.Sandbox.Cgroup().Procs() // A group that cannot be read is ending, which the stop reports.
+	if err := checkCrowd(len(pids)); err != nil {
+		return err
+	}
 	pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == c.config.Sandbox.Pid() })
-	if c.memory.WorthArming(pids) {
-		if err := c.arm(ctx, pids); err != nil {
+	if unarmed := c.memory.WorthArming(pids); len(unarmed) > 0 {
+		if err := c.arm(ctx, unarmed); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -64,7 +63,7 @@ func (c *cutter) arm(ctx context.Context, pids []int) error {
 		}
 		return err
 	}
-	for batch := range slices.Chunk(slices.DeleteFunc(slices.Clone(pids), memory.Armed), processBatch) {
+	for batch := range slices.Chunk(pids, processBatch) {
 		more, err := c.stopForBatch(ctx, batch, func(p *pause) {
 			_ = c.memory.Arm(slices.DeleteFunc(slices.Clone(p.Procs[1:]), func(p *tracee.Process) bool { return !slices.Contains(batch, p.Tgid) }))
 		})

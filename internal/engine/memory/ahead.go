@@ -19,6 +19,10 @@ import (
 // Protecting in slices, each just before it is copied, wastes fewer faults and copies. Each costs a stop.
 const sliceSize = 128 << 20
 
+// longestLook is when a look at running processes passes over the rest, which only costs time. Each waits
+// for its process's lock, and in a fork bomb that is held for seconds.
+const longestLook = 2 * time.Second
+
 // Ahead follows a Ready that was false. It protects the pages that the running actor has written, and stages them round after
 // round until few are left or their number stops falling. If it is the last before a pause,
 // which should then follow at once, it slows an actor for which that would be long.
@@ -81,8 +85,12 @@ func (t *Tracker) beginRound() *round {
 			r.sweeps = append(r.sweeps, sweep{space: s})
 		}
 	}
+	began := time.Now()
 	_ = each(len(r.sweeps), func(i int) error {
 		w := &r.sweeps[i]
+		if w.pending = w.owed; time.Since(began) > longestLook {
+			return nil
+		}
 		w.doubted = slices.DeleteFunc(w.doubted, func(r page.Range) bool { return w.uffd.unprotect(r) == nil })
 		w.vmas, _ = listMappings(w.tid, false) // A process may end at any time.
 		w.areas = w.registerNew(w.vmas)

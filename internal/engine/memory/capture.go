@@ -67,6 +67,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 		now := stampOf(groups[i][0])
 		s, err := t.spaceOf(groups[i], now)
 		if err == nil {
+			s.id = now.id
 			c.parts[i] = &part{space: s, stamp: now, state: AddressSpace{Space: s.name}}
 			err = c.capture(c.parts[i], groups[i])
 		}
@@ -90,7 +91,7 @@ func (t *Tracker) spaceOf(group []*tracee.Process, now stamp) (*space, error) {
 	dir := pidDir(group[0].Pid)
 	for _, p := range group {
 		s := t.spaces[p.Tgid]
-		if s != nil && now.id != 0 && s.memo.id == now.id {
+		if s != nil && now.id != 0 && s.id == now.id {
 			s.tid = group[0].Pid
 			return s, nil
 		}

@@ -1,17 +1,19 @@
 package memory
 
-import "github.com/prometheus/procfs"
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
 
 // Dirty returns about how many bytes of memory the running processes have written since the last cut.
 func (t *Tracker) Dirty(pids []int) (n uint64) {
-	t.dropExited()
-	for _, pid := range pids {
-		if !Armed(pid) {
-			n += privateSize(pid)
-		}
+	for _, pid := range t.unarmed(pids) {
+		n += privateSize(pid)
 	}
+	began := time.Now()
 	for _, s := range t.spaces {
-		if s.uffd >= 0 {
+		if s.uffd >= 0 && time.Since(began) < longestLook {
 			vmas, _ := listMappings(s.tid, false) // A process may end at any time.
 			n += s.owed.Union(s.unprotected(s.registerNew(vmas))).Len()
 		}

@@ -60,8 +60,21 @@ var stamps = sync.OnceValue(func() *stampView {
 func Warm() { stamps() }
 
 func stampOf(p *tracee.Process) stamp {
+	return stampAt(p.Threads[0].Address())
+}
+
+// spaceID returns the id in the stamp of a running process, without waiting for any lock.
+func spaceID(pid int) uint64 {
 	var r kernel.Reader
-	v, task := stamps(), p.Threads[0].Address()
+	if task := r.FindTask(pid); r.Err == nil {
+		return stampAt(task).id
+	}
+	return 0
+}
+
+func stampAt(task uint64) stamp {
+	var r kernel.Reader
+	v := stamps()
 	if v == nil || task == 0 {
 		return stamp{}
 	}

@@ -128,6 +128,7 @@ func (t *Tracker) drop(pid int) {
 // even if the process executes another program.
 type space struct {
 	name         string
+	id           uint64 // as in a stamp
 	pid          int
 	tid          int // of a thread that was alive when last seen
 	pidfd        int
@@ -149,7 +150,7 @@ type space struct {
 }
 
 func openSpace(p *tracee.Process) (*space, error) {
-	s := &space{pid: p.Tgid, tid: p.Pid, pidfd: -1, pagemap: -1, mem: -1, uffd: -1}
+	s := &space{id: stampOf(p).id, pid: p.Tgid, tid: p.Pid, pidfd: -1, pagemap: -1, mem: -1, uffd: -1}
 	var errs [3]error
 	s.pidfd, errs[0] = unix.PidfdOpen(p.Tgid, 0)
 	s.pagemap, errs[1] = openProc(p.Path("pagemap"))
@@ -207,30 +208,37 @@ func anyTracked(pagemap int) (bool, error) {
 // armAbove is how much copying is worth a stop to avoid.
 const armAbove = 4 << 20
 
-// WorthArming reports whether the running processes whose writes are not tracked yet are worth
+// WorthArming returns the running processes whose writes are not tracked yet, if they are worth
 // a stop for Arm. Without it, each cut copies all their memory in the pause.
-func (t *Tracker) WorthArming(pids []int) bool {
-	t.dropExited()
+func (t *Tracker) WorthArming(pids []int) []int {
 	var sum uint64
+	pids = t.unarmed(pids)
 	for _, pid := range pids {
-		if Armed(pid) {
-			continue
-		}
 		sum += privateSize(pid)
 		if s := t.spaces[pid]; s != nil {
 			sum += s.recopied
 		}
-		if sum > armAbove { // Each look waits for a process that is forking.
-			return true
+		if sum > armAbove {
+			return pids
 		}
 	}
-	return false
+	return nil
 }
 
-// Armed reports whether Arm would do nothing for a running process.
-func Armed(pid int) bool {
-	armed, err := tracked(pidDir(pid))
-	return armed || err != nil // such as a zombie
+// unarmed returns those of the running processes for which Arm would do something.
+func (t *Tracker) unarmed(pids []int) []int {
+	t.dropExited()
+	armed := map[uint64]bool{}
+	for _, s := range t.spaces {
+		armed[s.id] = armed[s.id] || s.uffd >= 0
+	}
+	return slices.DeleteFunc(slices.Clone(pids), func(pid int) bool {
+		if s, id := t.spaces[pid], spaceID(pid); id != 0 && (s == nil || s.id != 0) {
+			return armed[id]
+		}
+		is, err := tracked(pidDir(pid)) // This look waits for a process that is forking.
+		return is || err != nil         // such as a zombie
+	})
 }
 
 func (t *Tracker) dropExited() {
