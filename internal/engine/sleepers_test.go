@@ -169,6 +169,22 @@ func TestASleeperThatMustBeStoppedAfterAllKeepsItsDeadline(t *testing.T) {
 	}
 }
 
+func TestAnIgnoredSignalForAStoppedThreadWakesNoSleeper(t *testing.T) {
+	t.Parallel()
+	for _, threads := range []string{"1", "40"} {
+		a := enginetest.New(t)
+		out := a.StartC("testdata/bystanders.c", threads)
+		out.Expect("running\n")
+		pids, _ := tracee.Walk(a.Sandbox.Pid())
+		for range 6 {
+			_, err := a.TryCut(engine.CutOptions{Stopped: func() error { return unix.Kill(pids[1], unix.SIGCHLD) }}, true)
+			must(t, err)
+		}
+		out.Send("\n")
+		out.Succeed()
+	}
+}
+
 func TestWhatOthersDoToASleepingProcessIsSaved(t *testing.T) {
 	t.Parallel()
 	source, err := os.ReadFile("testdata/meddle.c")

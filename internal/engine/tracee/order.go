@@ -15,9 +15,42 @@ import (
 // call that is caught as it returns the refusal is made again. That matters in a sandbox whose
 // attaches do not wait for the end of a pause, as one from an earlier release.
 
+// Nor does the kernel drop an ignored signal that is addressed to a traced thread, as SIGCHLD is to the
+// parent. It wakes another thread of the process for it. So those in calls that any wake makes fail,
+// the fragile ones, stop before their siblings and go on after them.
+
 // waveAt returns the wave for a depth in the tree. Nothing attaches to an actor's init, so
 // the root needs no wave of its own.
-func waveAt(depth int) int { return max(depth, 1) }
+func waveAt(depth int, fragile bool) int {
+	if fragile {
+		return 2*max(depth, 1) + 1
+	}
+	return 2 * max(depth, 1)
+}
+
+// fragile reports whether the thread has siblings, and may be in such a call.
+func (r *Roster) fragile(tid int) bool {
+	seen := r.threads[tid]
+	switch {
+	case seen == nil || seen.status.Threads == 1:
+		return false
+	case seen.sleep != nil:
+		return seen.sleep.fragile
+	}
+	return seen.childless && tid != seen.status.Tgid // It may be on its way into one.
+}
+
+// fragile is the same for a stopped thread.
+func (t *Thread) fragile() bool {
+	nr, _ := splitCall(&t.Regs)
+	switch {
+	case len(t.Process.Threads) == 1:
+		return false
+	case t.Waiting():
+		return waits[nr].failsOnStop && t.Regs.Rax == restartNoHand
+	}
+	return len(t.Children) == 0 && t.Tid != t.Process.Tgid
+}
 
 // byWave groups items by their wave, the lowest first.
 func byWave[T any](items []T, wave func(T) int) (waves [][]T) {
@@ -57,7 +90,7 @@ func (g *Group) detachAll() (err error) {
 		if attaching(&t.Regs) {
 			return math.MaxInt
 		}
-		return waveAt(t.depth)
+		return waveAt(t.depth, t.fragile())
 	}) {
 		shares := map[*tracer][]*Thread{}
 		for _, t := range wave {

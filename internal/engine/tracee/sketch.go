@@ -17,6 +17,7 @@ type sketch struct {
 	namespace uint64
 	shares    [Handlers + 1]uint64 // The address of each resource.
 	childless bool
+	reaper    bool // Its process has waited for a child before.
 	// quirky says that it is under job control, dispatches its own calls or is the child of a vfork.
 	quirky bool
 	// alarm is when its process's ITIMER_REAL fires, on the caller's monotonic clock, or 0. timers says that it may have another.
@@ -81,7 +82,7 @@ var tasks = sync.OnceValue(func() *taskView {
 	v.namespace = q.Add("thread_pid.numbers.1.ns")
 	v.counts = q.Add("signal.nr_threads", "fs.umask", "seccomp.filter_count", "atomic_flags")
 	v.caps = q.Add("real_cred.cap_inheritable", "real_cred.cap_permitted", "real_cred.cap_effective", "real_cred.cap_bset", "real_cred.cap_ambient")
-	v.shares, v.children = q.Add("mm", "files", "fs", "sighand"), q.Add("children.next")
+	v.shares, v.children = q.Add("mm", "files", "fs", "sighand"), q.Add("children.next", "signal.cmin_flt")
 	v.timerList = q.Add("signal", "signal.posix_timers")
 	v.timers = q.Add("signal.it")
 	v.alarm = q.Add("signal.real_timer.is_queued|signal.real_timer.state", "signal.real_timer._softexpires", "signal.it_real_incr")
@@ -138,6 +139,7 @@ func sketchOf(tid int, address uint64) *sketch {
 	for r := AddressSpace; r <= Handlers; r++ {
 		k.shares[r] = row.Word(v.shares, int(r-AddressSpace))
 	}
+	k.reaper = row.Word(v.children, 1) != 0
 	set := func(b byte) bool { return b != 0 }
 	first := row.Word(v.timerList, 1) // An empty list_head points at itself.
 	k.timers = first != 0 && first != row.Number(v.timerList)+v.timerListAt || slices.ContainsFunc(row.Bytes(v.timers), set)

@@ -21,6 +21,7 @@ type Sleep struct {
 	stopped  unix.PtraceRegs // What the thread's Regs would be.
 	tagged   bool            // An earlier stop has seen this call.
 	exposed  bool            // Something other than a thread of the tree, or its timeout, can end it.
+	fragile  bool            // Any wake makes it fail.
 	deadline time.Duration   // On the caller's monotonic clock, or 0.
 }
 
@@ -159,6 +160,7 @@ func sleepOf(tid int, p pulse, offset time.Duration) *Sleep {
 	} else if nr == unix.SYS_RT_SIGSUSPEND || row.Word(v.masks, 3) != 0 { // The first sets that flag only as it wakes.
 		s.Mask = row.Word(v.masks, 2)
 	}
+	s.fragile = kind.restart == restartNoHand && waits[nr].failsOnStop
 	s.interrupt(nr, mark, kind, offset)
 	s.Regs, _ = (&Thread{Regs: *regs}).Portable() // Its only error is for a call that is not known.
 	return s

@@ -48,7 +48,10 @@ var ErrWoken = fmt.Errorf("a sleeping thread woke: %w", ErrBusy)
 var ErrExposed = fmt.Errorf("%w, or could have", ErrWoken)
 
 // A Roster keeps what one stop of a tree has seen of its threads for the next. The zero value is empty.
-type Roster struct{ threads map[int]*sighting }
+type Roster struct {
+	threads   map[int]*sighting
+	processes int
+}
 
 // A sighting is a thread as it was shortly before a stop.
 type sighting struct {
@@ -119,7 +122,7 @@ func (r *Roster) walk(root int) (pids, tids []int, depths map[int]int) {
 			}
 		}
 	}
-	r.threads = seen
+	r.threads, r.processes = seen, len(pids)
 	return pids, tids, depths
 }
 
@@ -190,7 +193,31 @@ func (s *stopper) leaveSleepers(tids []int) (others []int) {
 		others, doubtful = append(others, doubtful...), nil
 	}
 	s.leave(slices.Concat(sure, doubtful))
-	return others
+	return append(s.takeBackFragile(others), others...)
+}
+
+// takeBackFragile takes back the sleepers that must be stopped if those threads are, and returns them. See order.go.
+func (s *stopper) takeBackFragile(stopping []int) (tids []int) {
+	const alone = 2 // With init, which sends none.
+	addressed := map[int]bool{}
+	for _, tid := range stopping {
+		if seen := s.roster.threads[tid]; seen != nil && (!seen.childless || seen.reaper || tid == seen.status.Tgid && s.roster.processes > alone) {
+			addressed[seen.status.Tgid] = true
+		}
+	}
+	return s.takeBack(func(t *Thread) bool { return t.Sleep.fragile && addressed[t.sketch.status.Tgid] })
+}
+
+// takeBack returns the sleepers that pass a test, which are then to be stopped like any other thread.
+func (s *stopper) takeBack(test func(*Thread) bool) (tids []int) {
+	s.sleepers = slices.DeleteFunc(s.sleepers, func(t *Thread) bool {
+		if !test(t) {
+			return false
+		}
+		t.state, tids = ended, append(tids, t.Tid)
+		return true
+	})
+	return tids
 }
 
 func (s *stopper) leave(tids []int) {
@@ -227,12 +254,11 @@ func (s *stopper) surveySleepers() (woken []int) {
 		s.roster.threads[t.Tid].sketch = k
 		return nil
 	})
-	s.sleepers = slices.DeleteFunc(s.sleepers, func(t *Thread) bool {
-		if t.state == ended {
-			woken, s.naps[t.Tid] = append(woken, t.Tid), t.nap()
-		}
-		return t.state == ended
-	})
+	woken = s.takeBack(func(t *Thread) bool { return t.state == ended })
+	woken = append(s.takeBackFragile(woken), woken...)
+	for _, tid := range woken {
+		s.naps[tid] = s.threads[tid].nap()
+	}
 	return woken
 }
 
@@ -330,7 +356,7 @@ func (tr *tracer) rouse(threads ...*Thread) error {
 		}
 	}
 	late := func(t *Thread) bool { return t.state == running }
-	for b := newBackoff(); slices.ContainsFunc(threads, late) && b.elapsed() < stragglerPatience; {
+	for b := newBackoff(); slices.ContainsFunc(threads, late) && b.elapsed() < callLimit && (b.elapsed() < stragglerPatience || g.ctx.Err() == nil); {
 		if err := tr.gather(); err != nil {
 			return err
 		}
