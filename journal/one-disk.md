@@ -56,3 +56,18 @@ had a median of 10 and a worst of 61, against 2.4 and 3.4 earlier.
 ## A wrong guess
 
 We suspected the raised processor priority of compression and the stores. The agent was runnable in only 28 of those 385 samples.
+
+## It was a lock after all
+
+Later the same sampler, run on the block server too, showed the agent in one read for up to 189 ms while no thread of the server waited for the disk. A read and a write took the same lock, and a write held it while it filled
+the host's cache. A flush before a cut sends 128 large writes at once, and a read stood in line behind them all. Writes now hold that lock only to update the map.
+
+The hot C agent with 4 GiB of files, on one 8-core machine whose disk the three stores share, one run each. A sample is taken every 5 ms of a read that has lasted over 30 ms.
+
+| | Samples | Longest read, ms |
+|---|---|---|
+| Before | 578 | 189 |
+| After | 0 | |
+| After, the Java agent | 6 | 60 |
+
+All three runs ended early, because the stores filled the disk.

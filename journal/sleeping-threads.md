@@ -43,3 +43,10 @@ or 256 threads, which leave the rest alone.
 
 A freeze between the injected calls that open and close the userfaultfd left it in the program, and every later cut was refused for it. The worker's death could do the same.
 No program can make one, so it is now saved as an idle eventfd.
+
+## Ignored signals
+
+A test of sleepers once saw `sigtimedwait` fail with `EINTR`. The kernel drops an ignored signal only if the thread that it is addressed to is not traced. So a child's exit during a stop woke
+a sibling of its stopped parent. A program that reaps children without end showed that in 4 runs of 4, and in 8 of 8 with every thread stopped: the old order had the same gap, between one seize and the next.
+Threads in calls that any wake makes fail now stop before their siblings, go on after them, and are not left alone beside a stopped parent. With an order that went only by the call, 3 of 70 runs of 30 cuts still failed, since a thread
+on its way back into its call looked like any other. A stop that is given up still releases in any order.
