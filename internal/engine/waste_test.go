@@ -31,3 +31,13 @@ func TestFailedCutsStopAnActorForAtMostAFiftiethOfItsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAttemptsThatAdaptToASlowHostDelayNoOther(t *testing.T) {
+	var w waste
+	now := time.Unix(1e9, 0)
+	for _, err := range []error{ErrAdapting, tracee.ErrWoken, ErrAdapting, tracee.ErrExposed} {
+		if w.note(now, wasteAtOnce, err); w.wait(now) != 0 {
+			t.Fatalf("the next attempt waits for %v after %q", w.wait(now), err)
+		}
+	}
+}

@@ -85,8 +85,11 @@ func (in *saver) cutVolume(ctx context.Context) (*volume.Cut, error) {
 	defer cancel()
 	files, err := in.volume.CutContext(limited)
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
-		in.flushLimit = min(in.flushLimit*3/2, longestFlush)
-		return nil, fmt.Errorf("%w: files did not reach the disk in %v", tracee.ErrBusy, round(time.Since(began)))
+		cause := tracee.ErrBusy
+		if in.flushLimit = min(in.flushLimit*3/2, longestFlush); in.flushLimit < longestFlush/2 {
+			cause = engine.ErrAdapting
+		}
+		return nil, fmt.Errorf("%w: files did not reach the disk in %v", cause, round(time.Since(began)))
 	}
 	in.flushLimit = min(max(usualFlush, 2*time.Since(began)), in.flushLimit)
 	return files, err
