@@ -8,7 +8,8 @@ int main(int argc, char **argv) {
 		struct timespec before, fast, after;
 		struct timeval day;
 		unsigned cpu = -1;
-		uint64_t random = 0, state[512];
+		uint64_t random = 0;
+		static _Alignas(4096) uint64_t state[512]; // The kernel's function refuses one that crosses a page.
 		CHECK(!syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &before) && !f[0](CLOCK_MONOTONIC, (long)&fast, 0, 0, 0));
 		CHECK(!syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &after) && before.tv_sec <= fast.tv_sec && fast.tv_sec <= after.tv_sec);
 		long now = syscall(SYS_time, 0);
