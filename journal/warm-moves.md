@@ -9,7 +9,7 @@ one for 9.0 s, against targets of 1 and 5. The typical one then ran slowly for f
 
 | Option | |
 |---|---|
-| Send pages straight from the source to the target | Reasoned only. It saves one hop for the last cut, but that cut must be committed anyway before the handover, and it would be a second path for the same bytes |
+| Send pages straight from the source to the target | Dismissed at first, as the last cut must be committed anyway. [Built later](#straight-to-the-target), and kept |
 | Restore early on the target, and patch the stopped tree with each round | Reasoned only. It would take filling memory out of the blackout, but every kind of state would need a way to be patched |
 | Resume at once and load memory on demand | Built, and kept for large actors: see [its page](memory-on-demand.md) |
 | **Copy the actor's packs to the target's disk, and restore as usual** | Built |
@@ -69,6 +69,60 @@ That ends with the worker, which a limit on the cgroup would not.
 
 This buys answers, not work: the agent crawls through a round of about 6 s to be silent for 4 s less. After either kind of move it did almost nothing for 7 to over 11 s,
 while its files were written to the target's disk at about 300 MB/s. We did not profile that; those writes take one lock.
+
+## Where the blackout went
+
+With the target's memory decoded ahead, between machines of 8 cores, in milliseconds:
+
+| | Last cut and upload | Index | Volume and sandbox | Processes | Commit and thaw | A client's longest wait |
+|---|---|---|---|---|---|---|
+| Typical, 200 MiB | 16 to 39 | 12 to 16 | 34 to 67 | 38 to 99, once 261 | 15 to 20, once 45 | 170 to 410 |
+| Typical, 1 GiB | 21 to 42 | 13 to 24 | 39 to 68 | 150 to 280 | 17 to 21 | 330 to 450 |
+| Hot, 1 GiB | 840 to 1,400 | 89 to 390 | 34 to 59 | 310 to 700 | 30 to 37 | 1,150 to 2,270 |
+
+So a typical actor waits for the copy of its memory, and a hot one for its last change. One slowed round was not enough: it carries what was changed at full speed, and takes so long
+that even a fiftieth of the rate leaves a second's worth. Slowed rounds now go on while they take over 1.2 s and shrink. The price is about 7 s of crawling in a move of 30.
+
+## Straight to the target
+
+The source gives each pack to the target's cache while it stores it. The cache was never trusted, so nothing else changed. Both ways were in one build, and took turns by epoch.
+
+| | Read back from the store (before b7a0d93) | Sent straight |
+|---|---|---|
+| Typical Node, 1 GiB: the index (ms) | 18 to 38 | 9 to 31 |
+| Hot C: the target's part of a round at full speed (s) | 3.0 to 3.5 | 1.3 to 1.6 |
+| Hot C: the time that it crawls (s) | 8.8 to 10.8 | 5.6 to 7.7, once 13 with a round more |
+| Hot C: a client's longest wait (s) | 0.56, 0.64, 0.71, 0.78 | 0.43, 0.51, 0.54, 0.57 |
+
+Our earlier guess, that it saves only one hop of the last cut, missed the rounds: each is shorter, so less changes during it. It doubles what the source sends.
+Overlapping the rebuild with the last upload as well was not built. It would save a typical actor about 10 ms.
+
+## Applying only the last change
+
+| Way | |
+|---|---|
+| Rebuild early, and patch the stopped tree | Only reasoned about. A process needs its sandbox, whose root is the volume, and a mounted ext4 cannot take another's blocks. |
+| Fill a process outside the sandbox, and fork the actor from it | Only reasoned about. Its pages would be charged to the wrong cgroup, and its address space belong to the wrong user namespace. |
+| Thaw at once, and load on demand from the decoded copy | Built in 08a2f5c, and removed |
+
+On demand, the processes of a Node agent of 1 GiB took 39 to 74 ms, and once 166, against 130 to 200. But its client waited as long: 0.26 to 0.49 s against 0.31 to 0.39. A trace showed why. The agent
+took 77 faults one after another, of 0.1 to 10 ms, until the load was over, and was then stopped again for its tracking. It would also lose work if its worker were killed meanwhile.
+
+A gateway asked every tenth of the time that it had waited. The workers now hold its question until the move is decided.
+
+## A busy target
+
+In a drain of 38 reference agents between machines of 8 cores, the sandbox took up to 300 ms and the processes up to 420. Init loaded at an ordinary actor's weight, and the
+decoding for the next move competed with the rebuild. Init now goes first, and the decoding gives way. That drain also found that nothing keeps a running actor's generation while a target fetches it; the move failed when it was collected.
+
+## A bound
+
+Nothing but a minute's timeout ended a last cut or a rebuild that hung, with the actor stopped. Failing the move after 4 s would keep an actor with a slow restore from ever moving. So it runs for a second,
+and the move begins anew with twice the time. Without that second the rounds were so quick that it answered nobody in between. The limit must not be the call's deadline: the target got that rounded down, and its early failure ended the move.
+
+The stalls of over 10 s on a saturated local cluster were not the moves'. With 44 busy loops on 4 cores, no blackout of 60 passed 1.1 s. Two checkers beside 36 loops did see stalls of a minute, also with no move under way,
+and old datagrams that arrived up to 35 s late. The hub, which all their traffic crosses, ran at ordinary priority, and they shared a session with the loops. With both raised, beside 30 loops, 59 connections of 59 were kept.
+We changed both at once, so their shares are not known.
 
 ## A copy on a likely successor
 
