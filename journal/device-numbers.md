@@ -106,3 +106,15 @@ The test went on failing, in 4 of 80 runs on a busy machine with Linux 6.18. Log
 - Tests drew IDs at random, so another test's actor took the slot between two sandboxes. They now reserve slots, as a controller does.
 
 The second file changed nothing in a burst: 75 starts on 8 cores took 0.88 to 0.96 s before, and 0.88 to 0.94 s after (`BenchmarkStart`, three alternating runs).
+
+## Grace periods under the lock
+
+With eight local clusters on one busy 32-core machine, a start took up to 10 s. Sampling showed the lock held alone for 80% of the time, mostly in `synchronize_rcu_expedited`:
+closing the probe that finds the lowest free number waits for one, and so does the end of each overlay. The probe is now closed in the background, and an actor's overlays end side by side.
+
+| 75 starts at once on 8 cores, three alternating runs (s) | Before | After |
+|---|---|---|
+| Idle | 1.18, 1.25, 1.26 | 1.10, 1.12, 1.18 |
+| With 16 busy loops | 1.66, 2.00, 1.71 | 1.93, 1.86, 1.37 |
+
+That is `BenchmarkStart/75`. The gain is about 8% on an idle machine, and within the noise on a busy one and on two cores. We had expected more, and did not time the 32-core machine again.
