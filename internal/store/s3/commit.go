@@ -76,6 +76,10 @@ func (s *commitStream) receive(r *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
+	if err := s.key.Recheck(s.sig); err != nil {
+		s.answer(h.ID, "", blob.Unsent(err))
+		return err
+	}
 	memory, weight := s.packMemory, buffer.Room(h.Size())+commitOverhead
 	if h.PackSize == 0 {
 		memory = s.headMemory

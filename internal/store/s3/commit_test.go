@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
@@ -41,7 +42,9 @@ func (*answerConn) SetWriteDeadline(time.Time) error { return nil }
 // stream serves frames, and returns their outcomes by ID and why it read no more.
 func stream(s *Server, frames []byte) (outcomes map[uint32]blob.Outcome, end error) {
 	conn := &answerConn{}
-	c := &commitStream{request: &request{Server: s, ctx: context.Background(), bucket: "stet", r: httptest.NewRequest("POST", "/", nil)}, conn: conn, open: context.Background()}
+	s.key = sigv4.Key{}
+	q := &request{Server: s, ctx: context.Background(), bucket: "stet", r: httptest.NewRequest("POST", "/", nil), sig: &sigv4.Signature{}}
+	c := &commitStream{request: q, conn: conn, open: context.Background()}
 	for r := bufio.NewReader(bytes.NewReader(frames)); end == nil; {
 		end = c.receive(r)
 	}
@@ -86,6 +89,36 @@ func TestANodeWithoutTurnsOrMemoryRefusesPacksUnsentAndTakesHeads(t *testing.T) 
 		got, _ := stream(s, framesOf(withPack, blob.Entry{Key: "other", Data: []byte("x"), Size: 1}))
 		if got[0].Code != "SlowDown" || !got[0].Unsent || got[1].ETag == "" || len(backend.done) != 1 {
 			t.Errorf("no %s: %d commits landed, with the outcomes %v", name, len(backend.done), got)
+		}
+	}
+}
+
+// A revocable is the keys of others, which all have one secret.
+type revocable struct{ revoked atomic.Bool }
+
+func (r *revocable) Secret(string) (string, bool) { return "secret", !r.revoked.Load() }
+
+func TestARevokedKeyCommitsNoMoreOnItsOpenStream(t *testing.T) {
+	s, backend := newServer()
+	var keys revocable
+	s.key.Others = &keys
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(blob.GroupsHeader, "L")
+		w.Header().Set(blob.StreamsHeader, "1")
+		s.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	store, err := blob.NewS3(blob.Config{Endpoints: []string{server.URL}, Bucket: "stet", AccessKey: "worker", SecretKey: "secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := store.Get(t.Context(), "head"); err != nil || store.Group("head") == blob.NoGroup {
+		t.Fatalf("it has not heard of streams: %v", err)
+	}
+	for _, revoked := range []bool{false, true} {
+		keys.revoked.Store(revoked)
+		if _, err := store.Commit(t.Context(), blob.Commit{Key: "head", Data: []byte("x")}); (err != nil) != revoked || len(backend.done) != 1 {
+			t.Errorf("revoked %v: %d commits have landed, and the last got %v", revoked, len(backend.done), err)
 		}
 	}
 }

@@ -48,6 +48,7 @@ type Key struct {
 
 // A Signature is that of a verified request.
 type Signature struct {
+	access string
 	// Payload is the body's SHA-256 in hex, [Unsigned], or the name of a chunked encoding.
 	Payload string
 
@@ -87,10 +88,7 @@ func (k Key) Verify(r *http.Request, query url.Values, now time.Time) (*Signatur
 	}
 
 	access, scope, _ := strings.Cut(credential, "/")
-	secret, known := k.Secret, access == k.Access
-	if !known && k.Others != nil {
-		secret, known = k.Others.Secret(access)
-	}
+	secret, known := k.secret(access)
 	parts, signed := strings.Split(scope, "/"), strings.Split(headers, ";")
 	at, err := time.Parse(timeFormat, s.time)
 	switch {
@@ -110,7 +108,7 @@ func (k Key) Verify(r *http.Request, query url.Values, now time.Time) (*Signatur
 			return nil, ErrUnsigned
 		}
 	}
-	s.scope, s.key = scope, []byte("AWS4"+secret)
+	s.access, s.scope, s.key = access, scope, []byte("AWS4"+secret)
 	for _, part := range parts {
 		s.key = mac(s.key, part)
 	}
@@ -118,6 +116,21 @@ func (k Key) Verify(r *http.Request, query url.Values, now time.Time) (*Signatur
 		return nil, ErrSignature
 	}
 	return s, nil
+}
+
+func (k Key) secret(access string) (secret string, known bool) {
+	if access == k.Access || k.Others == nil {
+		return k.Secret, access == k.Access
+	}
+	return k.Others.Secret(access)
+}
+
+// Recheck returns [ErrKey] if the key of a verified request has been revoked since.
+func (k Key) Recheck(s *Signature) error {
+	if _, known := k.secret(s.access); !known {
+		return ErrKey
+	}
+	return nil
 }
 
 // matches reports whether claimed signs these lines, and if so makes it the last signature.
