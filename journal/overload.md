@@ -16,6 +16,7 @@ In each case the store did less the more it was asked for. We reproduced it in o
 |---|---|
 | A slow answer kept its connection busy, so the next commit opened another. A timeout closed it. Handshakes then slowed both ends. | One upgraded connection carries a worker's commits to a node, answered in any order. A timeout leaves it open, unless it has been silent for 4 s. |
 | A node began all that it was sent. Its run queue grew until pings took over 0.6 s, and it cancelled the copies and proposals under way and refused new ones as cut off. | Commits wait for a turn, which costs a parked goroutine. The turns shrink while goroutines wait over 75 ms for a processor. Eight times that lag is taken off a peer's silence, and Raft's ticks pass through the run queue. |
+| With idle processors and a slow disk, turns ended by time alone, so commits piled up until all timed out. The race detector showed it: its run of the test did not end in three minutes. | Only as many late commits as the limit stop counting, and the limit shrinks as they end. This came after the fleet's runs. |
 | Work was done for callers that had left, and then done again. | A commit carries half of its caller's time as the longest that it may wait, and is refused unsent after that. A refusal doubles the next attempt's time. Admitted work outlives its connection. |
 | A refusal made its node suspect, which sent probes and moved the load to nodes that forward. | `SlowDown` is an answer. |
 | The second copy of a slow commit joined the same queues. | It may wait 250 ms at most. |

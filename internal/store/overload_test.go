@@ -128,7 +128,11 @@ func TestIdleConnectionsGiveWay(t *testing.T) {
 		defer conn.Close()
 		must(io.WriteString(conn, "HEAD / HTTP/1.1\r\nHost: store\r\n\r\n"))
 		r := bufio.NewReader(conn)
-		must(http.ReadResponse(r, &http.Request{Method: http.MethodHead})).Body.Close()
+		answer, err := http.ReadResponse(r, &http.Request{Method: http.MethodHead})
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer.Body.Close()
 		go func() {
 			_, _ = r.ReadByte()
 			closed <- i

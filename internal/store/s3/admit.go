@@ -20,9 +20,12 @@ const (
 	// So Raft's heartbeats and the pings get through, however little of its processors the node really has.
 	maxLag      = 75 * time.Millisecond
 	fewestTurns = 8
-	// turnTime ends the turn of work that is still going on a node that does not lag. It is then waiting
-	// for an election, a disk or its client, which should not hold up the writes of other groups.
+	// Work that is still going after turnTime, on a node that does not lag, is waiting for an election, a disk or its client.
+	// It then stops counting, so that it does not hold up the writes of other groups.
 	turnTime = time.Second
+	// A commit waits for no client, so late ones mean a slow store. No more of them stop counting than the
+	// limit, and as they end that shrinks, down to slowTurns. A slow disk needs that many to share its syncs.
+	slowTurns = 64
 	// requestWait is how long a put or a listing waits for admission.
 	requestWait = time.Second
 )
@@ -32,16 +35,21 @@ const (
 type admission struct {
 	lag  func() time.Duration
 	most int
+	// local says that the work depends on nothing but the store.
+	local bool
 
-	mu          sync.Mutex
-	limit, used int
-	adjusted    time.Time
-	waiting     list.List // of channels, each closed when its turn begins
+	mu sync.Mutex
+	// used counts the turns, and excused the work that is going on after its turn.
+	limit, used, excused int
+	// slow says that local work has ended late since the limit was adjusted.
+	slow     bool
+	adjusted time.Time
+	waiting  list.List // of channels, each closed when its turn begins
 }
 
-func newAdmission(perCore int, lag func() time.Duration) *admission {
+func newAdmission(perCore int, local bool, lag func() time.Duration) *admission {
 	most := perCore * min(max(runtime.GOMAXPROCS(0), fewestCores), mostCores)
-	return &admission{lag: lag, most: most, limit: most}
+	return &admission{lag: lag, most: most, local: local, limit: most}
 }
 
 // enter waits for a turn, or fails with [catalog.ErrBusy] after maxWait.
@@ -60,7 +68,7 @@ func (a *admission) enter(ctx context.Context, maxWait time.Duration) (leave fun
 			return nil, catalog.ErrBusy
 		}
 	}
-	t := &ticket{admission: a}
+	t := &ticket{admission: a, began: time.Now()}
 	a.update(func() { t.overdue = time.AfterFunc(turnTime, t.expire) })
 	return func() { a.update(t.endLocked) }, nil
 }
@@ -81,37 +89,46 @@ func (a *admission) update(change func()) {
 	change()
 	if periods := int(min(time.Since(a.adjusted)/lag.Period, 64)); periods > 0 {
 		a.adjusted = time.Now()
-		if a.lag() > maxLag {
+		switch {
+		case a.lag() > maxLag:
 			a.limit = max(a.limit*3/4, fewestTurns)
-		} else {
+		case a.slow && a.limit >= slowTurns:
+			a.limit = max(a.limit*3/4, slowTurns)
+		case a.excused == 0 || !a.local || a.limit < slowTurns:
 			a.limit = min(a.limit+periods*(a.limit/8), a.most)
 		}
+		a.slow = false
 	}
 	for ; a.used < a.limit && a.waiting.Len() > 0; a.used++ {
 		close(a.waiting.Remove(a.waiting.Front()).(chan struct{}))
 	}
 }
 
-// A ticket is a turn that has begun. Its admission's mutex guards it.
+// A ticket is work that has been admitted. Its admission's mutex guards it.
 type ticket struct {
 	*admission
-	overdue *time.Timer // nil once it has ended
+	began   time.Time
+	overdue *time.Timer // nil once its turn is over
 }
 
 func (t *ticket) expire() {
 	t.update(func() {
-		if t.overdue != nil && t.lag() > maxLag {
+		switch {
+		case t.overdue == nil:
+		case t.lag() > maxLag || t.local && t.excused >= t.limit:
 			t.overdue.Reset(turnTime)
-		} else {
-			t.endLocked()
+		default:
+			t.overdue, t.used, t.excused = nil, t.used-1, t.excused+1
 		}
 	})
 }
 
 func (t *ticket) endLocked() {
-	if t.overdue != nil {
-		t.overdue.Stop()
-		t.overdue = nil
-		t.used--
+	t.slow = t.slow || t.local && time.Since(t.began) > turnTime
+	if t.overdue == nil {
+		t.excused--
+		return
 	}
+	t.overdue.Stop()
+	t.overdue, t.used = nil, t.used-1
 }

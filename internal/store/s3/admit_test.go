@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,7 @@ import (
 func TestAdmissionFollowsTheLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lag atomic.Int64
-		a := newAdmission(commitsPerCore, func() time.Duration { return time.Duration(lag.Load()) })
+		a := newAdmission(requestsPerCore, false, func() time.Duration { return time.Duration(lag.Load()) })
 		// admitted counts the work that may begin at once after ten seconds of use. None of it ends by itself.
 		admitted := func() (n int) {
 			for range 100 {
@@ -43,6 +44,41 @@ func TestAdmissionFollowsTheLag(t *testing.T) {
 		lag.Store(int64(time.Second))
 		if got := admitted(); got != fewestTurns {
 			t.Errorf("a node that lags gives %d turns", got)
+		}
+	})
+}
+
+// One disk serves 100 commits a second, in order, to far more writers than that. The processors are idle.
+func TestCommitsDoNotPileUpBehindASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(commitsPerCore, true, func() time.Duration { return 0 })
+		disk, began := make(chan struct{}, 1), time.Now()
+		var served, late atomic.Int64
+		var writers sync.WaitGroup
+		for range 4000 {
+			writers.Go(func() {
+				for time.Since(began) < 2*time.Minute {
+					leave, err := a.enter(t.Context(), 5*time.Second)
+					if err != nil {
+						continue
+					}
+					admitted := time.Now()
+					disk <- struct{}{}
+					time.Sleep(10 * time.Millisecond)
+					<-disk
+					leave()
+					if at := admitted.Sub(began); at > time.Minute && at < 2*time.Minute {
+						served.Add(1)
+						if time.Since(admitted) > 5*time.Second {
+							late.Add(1)
+						}
+					}
+				}
+			})
+		}
+		writers.Wait()
+		if served.Load() < 5500 || late.Load() > 0 {
+			t.Errorf("the second minute admitted %d commits, of which %d took over 5 s", served.Load(), late.Load())
 		}
 	})
 }

@@ -76,7 +76,7 @@ type Server struct {
 func NewServer(backend Backend, key sigv4.Key, bucket string, log *slog.Logger) *Server {
 	s := &Server{
 		Committed: func(int, time.Duration) {}, backend: backend, key: key, bucket: bucket, log: log, slots: make(chan struct{}, maxRequests),
-		commitTurns: newAdmission(commitsPerCore, backend.Lag), requestTurns: newAdmission(requestsPerCore, backend.Lag),
+		commitTurns: newAdmission(commitsPerCore, true, backend.Lag), requestTurns: newAdmission(requestsPerCore, false, backend.Lag),
 		packMemory: semaphore.NewWeighted(packMemory), headMemory: semaphore.NewWeighted(headMemory),
 	}
 	s.buckets.Store(bucket, true)
