@@ -58,7 +58,8 @@ func (s *subject) lossesShow() {
 		between := history.Span{Start: old.last.Start, End: next.first.End}
 		asked := slices.ContainsFunc(s.handovers(old.Node, between), func(h history.Handover) bool { return h.Verb == rollback })
 		v, ok := firstAfter(s.Views, next.first.End)
-		if ok && v.Epoch == next.Epoch && !asked && s.forgets(next, old) {
+		// With neither its worker nor the store to ask, inspect gives no generation and no loss.
+		if known := v.Live || v.Generation != 0; ok && known && v.Epoch == next.Epoch && !asked && s.forgets(next, old) {
 			s.require(v.Loss != nil && v.Loss.Generation >= old.Generation && v.Loss.Generation <= next.Generation, Shown, v.End,
 				"epoch %d lost work on %s and went back to generation %d, and the last loss in inspect is %v", old.Epoch, old.Node, next.Generation, v.Loss)
 		}

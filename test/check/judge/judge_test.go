@@ -384,6 +384,7 @@ func TestVerdicts(t *testing.T) {
 		{"it hides one", Lossless, func(s *script) { s.work(ms); s.hand("drain"); last(s.Handovers).Force = true; s.restore("w2") }},
 		{"inspect shows a loss", kept, func(s *script) { s.showLoss(&history.Loss{Node: "w1", Generation: 1}) }},
 		{"it does not", Shown, func(s *script) { s.showLoss(nil) }},
+		{"it can ask nobody", kept, func(s *script) { s.showLoss(nil); last(s.a.Views).Live = false }},
 		{"a labelled generation is gone", Durable, func(s *script) { s.a.Listed, s.a.Pinned = true, 1 }},
 		{"a log", kept, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: s.writes} }},
 		{"it ends early", Logged, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: 3} }},
