@@ -85,7 +85,8 @@ func (h *Host) limitVolumes() (spare int64) {
 		in.limitVolume(usages[i], more[i])
 	}
 	if spare < d.Floor() {
-		h.dropCaches()
+		h.images.dropUnused()
+		h.dropWarmCopies(instances)
 	}
 	return spare
 }
@@ -115,12 +116,16 @@ func (in *parts) limitVolume(u volume.Usage, more int64) {
 	}
 }
 
-// dropCaches removes what only saves fetching from the store.
-func (h *Host) dropCaches() {
-	h.images.dropUnused()
+// dropWarmCopies removes those that only save fetching from the store.
+func (h *Host) dropWarmCopies(running []*parts) {
 	h.mu.Lock()
 	copies := slices.DeleteFunc(slices.Collect(maps.Values(h.warm)), func(w *warmCopy) bool { return w.kept+w.followed == 0 })
 	h.mu.Unlock()
+	for _, in := range running { // One that has moved here has its copy until its volume's turn to load.
+		if w := in.warmCopy; w != nil && w.ctx.Err() == nil {
+			copies = append(copies, w)
+		}
+	}
 	for _, w := range copies {
 		h.drop(w)
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
-	"github.com/stet-run/stet/internal/base/room"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/sched"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -21,7 +20,7 @@ const (
 	// A copy is brought up to date when it is likely to lack followLag bytes, within these bounds.
 	followLag                   = 16 << 20
 	followSoonest, followLatest = 5 * time.Second, time.Minute
-	// The copies take at most one part in followShare of the disk's room.
+	// The copies take at most one part in followShare of the room that is spare for further actors.
 	followShare = 3
 	// An actor is busy if its last few generations have stored more than this.
 	busyStored = 2 << 20
@@ -125,7 +124,7 @@ func (h *Host) follow(id string) (fetched uint64, _ error) {
 // roomToFollow returns the bytes that the copies of other actors leave to this one's. A busy actor, which
 // cannot work before all its memory is in, takes the room of idle ones. Those find that out at their next update.
 func (h *Host) roomToFollow(id string, busy bool) uint64 {
-	all, others := uint64(room.Of(h.config.Dir).Free), uint64(0)
+	all, others := uint64(max(0, h.disk.spare.Load())), uint64(0)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, w := range h.warm {

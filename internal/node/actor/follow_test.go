@@ -1,21 +1,31 @@
 package actor
 
 import (
+	"context"
 	"testing"
-
-	"github.com/stet-run/stet/internal/base/room"
 )
 
-func TestABusyActorsCopyTakesTheRoomOfIdleOnes(t *testing.T) {
-	dir := t.TempDir()
-	whole := 2 * uint64(room.Of(dir).Size)
-	other := &warmCopy{id: "other", followed: whole}
-	h := &Host{config: Config{Dir: dir}, warm: map[string]*warmCopy{other.id: other}}
-	if idle, busy := h.roomToFollow("a", false), h.roomToFollow("a", true); idle != 0 || busy < whole/followShare {
+func TestCopiesTakeOnlySpareRoomAndBusyOnesFirst(t *testing.T) {
+	other := &warmCopy{id: "other", followed: 4 << 30}
+	h := &Host{warm: map[string]*warmCopy{other.id: other}}
+	h.disk.spare.Store(2 << 30)
+	if idle, busy := h.roomToFollow("a", false), h.roomToFollow("a", true); idle != 0 || busy != 6<<30/followShare {
 		t.Errorf("beside an idle copy there are %d bytes for an idle one, and %d for a busy one", idle, busy)
 	}
 	other.busy = true
 	if left := h.roomToFollow("a", true); left != 0 {
 		t.Errorf("beside a busy copy there are %d bytes", left)
+	}
+}
+
+func TestAShortDiskDropsEveryCopyButThatOfAMoveUnderWay(t *testing.T) {
+	h := &Host{warm: map[string]*warmCopy{"followed": {followed: 1}, "suspended": {kept: 1}, "arrived": {}, "arriving": {}}}
+	for id, w := range h.warm {
+		w.id, w.dir = id, t.TempDir()+"/copy"
+		w.ctx, w.cancel = context.WithCancel(t.Context())
+	}
+	h.dropWarmCopies([]*parts{{warmCopy: h.warm["arrived"]}, {}})
+	if len(h.warm) != 1 || h.warm["arriving"] == nil {
+		t.Errorf("left: %v", h.warm)
 	}
 }
