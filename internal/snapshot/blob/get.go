@@ -37,18 +37,10 @@ func (e *endpoint) get(ctx context.Context, bucket, key, span string) (*http.Res
 	if err != nil {
 		return nil, err
 	}
-	req.Header.Set("X-Amz-Content-Sha256", emptySHA256)
 	if span != "" {
 		req.Header.Set("Range", span)
 	}
-	options := e.client.Options()
-	keys, err := options.Credentials.Retrieve(ctx)
-	if err != nil {
-		return nil, err
-	}
-	now := time.Now().Add(time.Duration(e.clockAhead.Load()))
-	err = options.HTTPSignerV4.SignHTTP(ctx, keys, req, emptySHA256, "s3", options.Region, now, func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
-	if err != nil {
+	if err := e.sign(req); err != nil {
 		return nil, err
 	}
 	if ctx.Value(immutableKey{}) != nil {
@@ -60,6 +52,18 @@ func (e *endpoint) get(ctx context.Context, bucket, key, span string) (*http.Res
 	}
 	defer resp.Body.Close()
 	return nil, e.refusal(resp)
+}
+
+// sign signs a request that has no body.
+func (e *endpoint) sign(req *http.Request) error {
+	req.Header.Set("X-Amz-Content-Sha256", emptySHA256)
+	options := e.client.Options()
+	keys, err := options.Credentials.Retrieve(req.Context())
+	if err != nil {
+		return err
+	}
+	now := time.Now().Add(time.Duration(e.clockAhead.Load()))
+	return options.HTTPSignerV4.SignHTTP(req.Context(), keys, req, emptySHA256, "s3", options.Region, now, func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 }
 
 // refusal returns the error in an answer. If that blames this host's clock, later requests go by the server's.

@@ -115,3 +115,27 @@ func TestANewClientDoesNotTryADeadZoneNodeByNode(t *testing.T) {
 		t.Errorf("%d calls went to dead nodes, though one had answered", failed)
 	}
 }
+
+func TestAStreamIsSignedByTheServersClockOnceThatHasObjected(t *testing.T) {
+	var inTime atomic.Bool
+	s := bucketOn(t, func(w http.ResponseWriter, r *http.Request) {
+		now := time.Now().Add(time.Hour).UTC()
+		w.Header().Set("Date", now.Format(http.TimeFormat))
+		w.Header().Set(blob.GroupsHeader, "L")
+		w.Header().Set(blob.StreamsHeader, "1")
+		if r.Method == http.MethodPost {
+			signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
+			inTime.Store(now.Sub(signed).Abs() < 15*time.Minute)
+			w.WriteHeader(http.StatusForbidden)
+			_, _ = io.WriteString(w, "<Error><Code>RequestTimeTooSkewed</Code></Error>")
+		}
+	})
+	if _, _, err := s.Get(t.Context(), "head"); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []bool{false, true} {
+		if _, err := s.Commit(t.Context(), blob.Commit{Key: "head"}); !errors.Is(err, blob.ErrUnsent) || inTime.Load() != want {
+			t.Errorf("signed in time: %v, with %v", inTime.Load(), err)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package blob
 
 import (
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -252,14 +251,7 @@ func (e *endpoint) openStream() (io.ReadWriteCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	const unsigned = "UNSIGNED-PAYLOAD"
-	req.Header.Set("X-Amz-Content-Sha256", unsigned)
-	options := e.client.Options()
-	keys, err := options.Credentials.Retrieve(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := options.HTTPSignerV4.SignHTTP(ctx, keys, req, unsigned, "s3", options.Region, time.Now()); err != nil {
+	if err := e.sign(req); err != nil {
 		return nil, err
 	}
 	req.Header.Set("Connection", "Upgrade")
@@ -273,9 +265,5 @@ func (e *endpoint) openStream() (io.ReadWriteCloser, error) {
 		return conn, nil
 	}
 	defer resp.Body.Close()
-	var refusal smithy.GenericAPIError
-	if xml.NewDecoder(resp.Body).Decode(&refusal) != nil {
-		return nil, fmt.Errorf("the store answers %s", resp.Status)
-	}
-	return nil, &refusal
+	return nil, e.refusal(resp)
 }
