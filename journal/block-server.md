@@ -43,3 +43,5 @@ benchmark's agents read all their files at random.
 
 Nearly all of the fall is the program's own pages, which all servers share and which a resting one now unmaps. The host gains only what the proportional column shows. For restored volumes that was
 9.2 before and 5.6 now, in a run of twelve. Unmapping after the first burst left 17.6 resident, since the collector reads the program's tables again.
+
+A server that was cut now and then never counted as resting, and held 38 to 40 MB, most of it the program again. It now unmaps at each eviction, and asks for small pages there.

@@ -32,7 +32,19 @@ On 8 cores beside 32 spinning sessions, the p99 of 100 pauses was 8 ms for the f
 | Option | Verdict |
 |---|---|
 | Read every answer from the kernel's memory | It depends on what bits mean, which changes between releases: this kernel has moved the dumpable flag. Comparing bytes needs only their names, and a missing name means asking. A test changes 32 settings in turn and compares with a cut that asks. |
-| Leave sleeping threads unstopped | One that woke would run beside a capture that has emptied its queues for a moment. Seizing without interrupting does not hold it, and the freezer wakes it anyway. Only reasoned about. |
+| Leave sleeping threads unstopped | One that woke would run beside a capture that has emptied its queues for a moment. [Taken later](sleeping-threads.md), with a rule for that. |
+
+## Mappings, and the idle cost
+
+A process's mappings and layout are kept while the kernel's count of write locks on its address space stands. That holds for a running process too. Two things change without the lock, and are read
+each time: whether a mapping has its first private page, and a mapped file's name and locks. Each structure is read by one BPF call that follows its pointers, where a whole `task_struct` used to be copied.
+For 1,200 sleeping processes those two changes took the pause from 61 to 27 ms.
+
+The scan for written pages stays, since another process can write to a sleeper's memory. It is the largest part of what is left for Node. The kernel's quick scan may not report a page table that a discard has freed, and
+reading the tables through BPF races with the kernel's own changes, so both were only reasoned about.
+
+A profile of the whole cluster found costs that had nothing to do with cuts. Each helper's timer beat 50 times a second, which kept Go's monitor thread awake for 12 ms of each second: it now beats 4 times.
+Every actor read its processor time on a timer of its own, and they now wake together.
 
 ## Chains of forks
 
