@@ -45,7 +45,11 @@ func (c *cutter) meetNewcomers(ctx context.Context) error {
 			continue
 		}
 		// What is not learnt now is asked in the pause, which also reports any lasting error.
-		learn := func(p *pause) { _ = c.tasks.Learn(p.Group, c.config.Sandbox, batch) }
+		learn := func(p *pause) {
+			if err := c.tasks.Learn(p.Group, c.config.Sandbox, batch); errors.Is(err, tracee.ErrWoken) {
+				c.caution.note(err)
+			}
+		}
 		if more, err := c.stopForBatch(ctx, batch, learn); !more {
 			return err
 		}

@@ -21,9 +21,10 @@ const searchTries = 5
 // WorthAnotherCut reports whether a checkpoint that began then should go on, after so many
 // cuts of which the last failed with err. Even a slow first cut is followed by a second,
 // because it may have spent its time finding what that one needs, such as watched files.
-// A pause that was given up for its length has likewise made the next more likely to work.
+// A pause that was given up for its length, or that a sleeper spoilt, has likewise made the next more likely to work.
 func WorthAnotherCut(err error, began time.Time, cuts int) bool {
 	return errors.Is(err, memory.ErrNotYet) || errors.Is(err, memory.ErrTooMuch) && cuts < throttledTries ||
+		errors.Is(err, tracee.ErrWoken) && cuts <= mostSpoilt ||
 		errors.Is(err, fileref.ErrSearched) && cuts < searchTries ||
 		errors.Is(err, tracee.ErrBusy) && (cuts < checkpointTries || time.Since(began) < checkpointTime)
 }

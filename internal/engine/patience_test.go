@@ -22,6 +22,9 @@ func TestASlowFirstCutDoesNotUseUpACheckpoint(t *testing.T) {
 	if !engine.WorthAnotherCut(fileref.ErrSearched, longAgo, 3) || engine.WorthAnotherCut(fileref.ErrSearched, longAgo, 50) {
 		t.Error("wrong about an actor that adds watches during a slow search")
 	}
+	if !engine.WorthAnotherCut(tracee.ErrWoken, longAgo, 4) {
+		t.Error("gave up before an attempt that stops every sleeper")
+	}
 	if engine.WorthAnotherCut(tracee.ErrBusy, longAgo, 2) || engine.WorthAnotherCut(errors.ErrUnsupported, now, 1) || engine.WorthAnotherCut(nil, now, 1) {
 		t.Error("went on for no gain")
 	}

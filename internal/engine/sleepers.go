@@ -18,11 +18,14 @@ type caution struct {
 	wary   int // How many more cuts stop those that the outside can wake.
 }
 
+// mostSpoilt is after how many such attempts in a row no sleeper is left alone.
+const mostSpoilt = 4
+
 // waryCuts keeps spoilt attempts to one cut in so many.
 const waryCuts = 16
 
 func (c *caution) daring() tracee.Daring {
-	const mostSpoilt, everyFailed = 4, 4
+	const everyFailed = 4
 	switch {
 	case c.woken >= mostSpoilt, c.failed%everyFailed == everyFailed-1: // A sleeping call may be all that holds a closed file.
 		return tracee.StopAll
