@@ -58,7 +58,10 @@ func (in *Instance) Thaw(ctx context.Context, head snapshot.Head) error {
 	}
 	if in.writer.Load() == nil {
 		latest := head.Latest()
-		in.updateStatus(func(s *Status) { s.Generation, s.CutAt = latest.Generation, cmp.Or(latest.CutAt, in.record.Started) })
+		// Another machine's clock dated the cut. From here on its age goes by this one's monotonic clock.
+		now := time.Now()
+		cutAt := now.Add(-max(0, now.Sub(cmp.Or(latest.CutAt, in.record.Started, now))))
+		in.updateStatus(func(s *Status) { s.Generation, s.CutAt = latest.Generation, cutAt })
 	}
 	if in.departure == nil {
 		return nil
