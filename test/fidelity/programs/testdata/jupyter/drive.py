@@ -15,6 +15,8 @@ def run(code: str) -> str:
     return "".join(text).strip()
 
 
+# The kernel gives up on a flush after 10 s, and the pressure step stops it for longer.
+run("import sys; sys.stdout.flush_timeout = sys.stderr.flush_timeout = 300")
 run("import hashlib; chain = b''; data = bytearray(30 << 20)")
 chain, data, lap = b"", bytearray(30 << 20), 0
 while not os.path.exists("stop"):
