@@ -32,7 +32,7 @@ func successorDies(s *scene) {
 }
 
 // votersForget restarts most controllers at about the end of a cut-off worker's lease, and then lets it reach them, but no store.
-// They have forgotten their seals, and there is no leader to refuse it.
+// They have forgotten their seals, and are kept apart so that there is no leader to refuse it.
 func votersForget(s *scene) {
 	_, node := s.victim()
 	s.wait(5, 5.5) // Its last long grant runs out.
@@ -42,10 +42,14 @@ func votersForget(s *scene) {
 	lasting := s.open
 	s.open = nil
 	s.cut(node, "both", "controller", "gateway")
-	s.wait(1.2, 2.2)
-	for _, controller := range s.nodes(onControllers)[s.IntN(2):] {
-		s.fail("kill", controller)
-	}
+	s.wait(1.4, 2.2)
+	controllers := s.nodes(onControllers)
+	s.fail("kill", controllers[1:]...)
+	passing := s.open
+	s.open = lasting
+	s.cut(controllers[0], "both", "controller", node) // It remembers its seal.
+	s.cut(controllers[1], "both", "controller")
+	lasting, s.open = s.open, passing
 	s.mend()
 	s.wait(2, 3)
 	s.open = lasting
