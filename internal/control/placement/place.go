@@ -77,6 +77,8 @@ func (a *actor) need() need {
 	return n
 }
 
+const unanswering = "does not answer"
+
 // misfit says why a worker cannot take an actor, or returns "".
 func (s *Scheduler) misfit(n *node, need need) string {
 	switch {
@@ -85,7 +87,7 @@ func (s *Scheduler) misfit(n *node, need need) string {
 	case len(n.tenures) == 0:
 		return "is down"
 	case !s.answers(n.current) || n.current.silent:
-		return "does not answer"
+		return unanswering
 	case max(need.level, s.floor) > max(n.Level, 1):
 		return "runs a release that is too old for it"
 	case n.Cordoned && !need.anywhere:

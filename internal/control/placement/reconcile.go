@@ -100,7 +100,11 @@ func (s *Scheduler) steer(a *actor) {
 		s.send(a, Command{Kind: Stop, Epoch: a.epoch, IfIdle: a.IfIdle, worker: t})
 	case moving:
 		to, err := s.placeOn(a.request.node, a.need())
-		if err != nil {
+		if err != nil && s.awaitsTarget(a.request) {
+			a.reason = err.Error()
+			s.timers.Set(a, s.now+targetPoll)
+			return
+		} else if err != nil {
 			a.request.finish(err.Error())
 			s.timers.Set(a, s.now)
 			return

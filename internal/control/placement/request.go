@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -21,9 +23,23 @@ type Request struct {
 	// sent says that the instance of epoch was told to move.
 	sent  bool
 	epoch uint64
+	// until is when a move stops waiting for a target that does not answer.
+	until time.Duration
 
 	done bool
 	err  error
+}
+
+// targetPoll is how often a move looks at a target that does not answer.
+const targetPoll = 50 * time.Millisecond
+
+// awaitsTarget reports whether a move that found no worker should look again. One that has
+// missed a heartbeat is soon either back or dead, and a blip should fail no call.
+func (s *Scheduler) awaitsTarget(r *Request) bool {
+	r.until = cmp.Or(r.until, s.now+reachable)
+	return s.now < r.until && slices.ContainsFunc(s.nodeList, func(n *node) bool {
+		return (r.node == "" || r.node == n.Name) && s.misfit(n, need{}) == unanswering
+	})
 }
 
 // Result reports whether the request is over, and why if it failed.

@@ -1,0 +1,27 @@
+package placement
+
+import "testing"
+
+func TestAMoveWaitsOutABlipOfItsOnlyTarget(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		f := newSlotFleet(t, 2)
+		a := f.create("")
+		a.Phase = Running
+		target := f.nodes["w0"]
+		if target == a.at.node {
+			target = f.nodes["w1"]
+		}
+		target.current.silent = true
+		r := f.Move(a.ID, "")
+		if f.steer(a); r.done || r.sent {
+			t.Fatalf("during the blip: %+v", r)
+		}
+		if target.current.silent = !returns; !returns {
+			f.now += reachable
+			a.at.heard = f.now
+		}
+		if f.steer(a); r.sent != returns || (r.err == nil) != returns {
+			t.Fatalf("the target returns: %v, and the move is %+v", returns, r)
+		}
+	}
+}
