@@ -30,7 +30,7 @@ const (
 var crowds = []struct {
 	most int
 	live int64
-}{{48, smallPack}, {768, 1 << 20}}
+}{{28, smallPack}, {768, 1 << 20}}
 
 // A compaction is a second copy of the live pages of some packs. The next generation reads those in their place.
 type compaction struct {

@@ -89,13 +89,16 @@ func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 	store, repo, a := newActor(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	a.write("m", 0, size, 1)
+	packs := 0 // The most of the second half: they rise and fall.
 	for generation := range uint64(2000) {
 		for range 12 {
 			a.write("m", random.Uint64N(size), 1, 2*generation+3)
 			a.edit("m", random.Uint64N(size), 1, 1<<random.UintN(pageParts), 1)
 		}
 		if a.save(t); generation%10 == 9 {
-			must(t, a.Sweep(bg))
+			if must(t, a.Sweep(bg)); generation >= 1000 {
+				packs = max(packs, len(keys(t, store, "data/")))
+			}
 		}
 	}
 	report, err := repo.Check(bg, "a")
@@ -103,7 +106,7 @@ func TestHistoryCostsNeitherStorageNorRestoreRequests(t *testing.T) {
 	if len(report.Problems) > 0 || report.LiveBytes != size*page.Size || report.StoredBytes > 3*report.LiveBytes {
 		t.Errorf("after 2,000 generations: %+v", report)
 	}
-	if packs, layers := len(keys(t, store, "data/")), len(a.base.layers); packs > 80 || layers > 5 {
+	if layers := len(a.base.layers); packs > 80 || layers > 5 {
 		t.Errorf("%d packs and %d layers", packs, layers)
 	}
 	headHolds(t, repo, "a", a.now)
