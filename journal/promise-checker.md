@@ -217,3 +217,40 @@ On one machine a fault is one node hit; an episode has one to eleven. On separat
 - A connection's stall counts only if the limits that depend on speed are on, as for a sleeper's requests. That changes no verdict above.
 - The 80 actors of a worker that was cut off for 30 s answered from elsewhere after at most 3.2, 3.3, 3.5 and 3.7 s; the third had its worker hung.
 - Each of the 46 planted bugs was caught on some build between 4437a91 and e1cbc23. They were not all run on one build.
+
+### With the stricter judge
+
+On separate machines a script on each played its part of a seeded timetable: kills, pauses, hangs, wipes and cuts by packet filter, 7 s apart, alone or together.
+Power losses fell at unrelated times. Clocks were put off by 1 to 300 s, either way, for about 40% of the time on each machine, and the checker drained a worker every 25 s.
+A worker's death was a kill of its cgroup behind a cut link; only stores and controllers lost power.
+
+| Build | Where | Faults | Violations |
+|---|---|---|---|
+| b414326 | Seeds 731, 732, 741 and 742, two clusters on each 8-core VM, with the older judge | 807 | The judge's error: a worker that was cut off from its egress node for 8 s lost a connection |
+| dc6940f | 8 VMs | 92, and 61 jumps | A move reported a loss of 11 s before the call, dated by a wrong clock. f19a05f compares no clocks |
+| 7eba8a3, db23ef1, 5f883f6 | Seeds 733 to 738 and 743, two on each VM | 708 | A forced drain that never ended, three times; the lost id above; pauses of 115 ms at p99 with seed 738 |
+| 31e14f6 | 8 VMs | 99, and 85 jumps | None |
+| 347762a, ec69413 | Seeds 739, 745 and 760, one on each machine | 475 | None |
+| 347762a | 8 VMs | 100, and 89 jumps | The script's error: a move failed 70 ms before the recorded start of the fault that broke it |
+| a5f4bd0 | Seed 751 | 176 | The judge's error: it wanted a last loss of an `inspect` that could reach neither worker nor store |
+| a5f4bd0 | 8 VMs | 120, and 83 jumps | An age of 0; pauses of 113 ms at p99 on workers with 2 cores |
+| 0cb68e7 | Seeds 763 and 1012; 8 VMs | 201; 50, and 44 jumps | The age of 0 twice more, before its fix |
+
+| Bug | How it showed | Fix |
+|---|---|---|
+| `drain --force` could not end an instance whose move was waiting for the store | Actors stayed unsaved on a worker without the store until the recorder gave up | A round of a move ends with its context |
+| A restored cut's age was taken from another machine's wall clock | An age of 0 on a worker whose clock was behind, beside answered writes that a failover then lost. The removed exception had hidden it | It goes by the monotonic clock from the thaw |
+
+- The two runs with long pauses were on saturated hosts: two clusters on 8 cores at a load of 60 to 90, and 20 actors with their moves and failovers on workers with 2 cores.
+  In the first the workers' own p99 was 20 to 60 ms by actor, so most of it was the wait for a processor afterwards. In the second it was 132 ms. Those workers had no real-time class, which takes 4 processors,
+  and had given 68 to 82 ms in three earlier runs. Nothing was changed in the system for these. Later runs had one cluster on each VM, and workers with 4 cores.
+- That machine's clock was about 130 ms from the checker's: its last answer before each of six kills and pauses came 116 to 200 ms early. The script now measures each machine's offset.
+- One cluster of VMs never formed its store. Probably its new nodes met one of the previous run that had not yet been stopped, and so waited to catch up from it; that is not proven. The script now stops all first.
+- `forgetful-voters` was caught only by a race. The controller that was not restarted remembered its seal, and closed the lease at the first heartbeat. The story now keeps it from the worker.
+
+| Changed test | Finding |
+|---|---|
+| f69a976, which waits for a command before it counts init's descriptors | Sound. The comparison is the same. |
+| ee50a9b and d22809a, in the pressure step of the real programs | Sound. One moves the harness's report to another descriptor. The other lengthens a program's own timeout, which the harness's stop ran out with no restore. |
+| a040fb1 and e00e1b2, in the store's tests of overload | No assertion was removed or loosened. |
+| 5e6e0fa, the count of packs | Stricter. The bound of 80 now holds for every tenth generation of the second half, not only the last. |
