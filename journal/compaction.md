@@ -27,3 +27,5 @@ because each pack of files then counted as small and was copied for that.
 A typical agent went from 2.31 to 2.07 MB/s, of which 1.8 are its checkpoints. The price is in its restore: 193 packs in place of 116, and 2.7 bytes of memory fetched for each live one in place of 2.3.
 
 With the lower bound, an actor that appends 200 KB at each commit would have gained a pack each time for ever. So there is a second one, of 768 packs under 1 MiB.
+
+The lower bound also let a generation reach 88 packs in a test that allows 80, so 28 small packs are now tolerated in place of 48. The tables above are with 48.

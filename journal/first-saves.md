@@ -41,3 +41,37 @@ its 5 GiB into cold memory was saved 18.9 s later, of which the flush took 16. W
 | Left for three hot cuts of 650 MB | 39.5 |
 
 That is a cut every 49 s. With no compaction at all it would be 41 s, and the upload and the restore come on top. Only older neighbours or a larger budget can buy the rest.
+
+## Old against new
+
+A third of the reference worker with four times its budget, on 32 cores. Three runs of each build, alternately; each cell is the range of their worst actor. No agent found its state wrong.
+
+    stet bench --reference --workloads c,java,node,python --actors 25 --bandwidth 133333333 --workers 2 --windows 0 --drains 0 --settle 25s --deaths 1 --scratch /dev/shm [--stet OLD]
+
+| Seconds | 5cecbc3 | a257fe3 | On the one disk: 5cecbc3 | ef5a272, before write faults counted |
+|---|---|---|---|---|
+| Filled to saved, idle and typical | 24 to over 30 | 8.3 to 8.9 | 26 to 27 | 24 to over 30 |
+| The same, hot | over 30 | 3.8 to 7.7 | over 30 | 15 to over 30 |
+| Age, idle and typical | 5.1 | 0.70 to 0.77 | 5.1 to 5.2 | 0.85 to 1.03 |
+| Age, hot | 8.4 to 9.1 | 5.1 to 5.4 | 7.9 to 15 | 11 to 32 |
+| Lost, hot | 11.7 to 16.7 | 6.8 to 7.6 | 10.4 to 12.9 | 4.5 to 14.1 |
+| The same, had it died at its oldest checkpoint | 16.5 to 17.3 | 9.6 to 11.3 | 16 to 22 | 14 to 44 |
+| Processors beside the agents | 3.9 to 4.7 | 5.3 to 5.8 | 3.4 to 4.1 | 3.8 to 4.4 |
+| MB/s sent | 86 to 89 | 113 to 129 | 48 to 82 | 81 to 107 |
+
+The runs on the disk were watched for 20 s, straight after the first saves. There the new build is no better for hot actors: the old one had been moved first, which saves them at once.
+
+With the store on three other machines, which took 300 MB/s from an idle worker of 8 cores:
+
+| `fleet starts` | Result |
+|---|---|
+| A typical agent of 1 GiB and 5 GiB, filled to saved | 2.9, 3.9, 4.6, 4.7 and 6.5 s; 18.9 before these changes, in cold memory |
+| A hot one, whose 3.9 GB take the link 13 s | 19 s |
+| 75 agents of 100 MiB and 50 MiB at once, three of them hot and full-size | Filled after 23 and 24 s, and saved after 83 and 86. Their 8.0 and 8.9 GB would take the link 27 and 30 s. The worker had no idle processor |
+| 75 of 200 MiB and 200 MiB | More than that machine's memory and disk, with either admission |
+| 25 with a third of the budget, over 5 minutes | Hot: up to 58 s old, on 13 MB/s. The others: 0.72 s at p99. 32.3 MB/s of 33.3 were sent |
+
+## What slowing costs
+
+A hot agent alone, with the whole cluster on 8 cores and one disk, had 42 to 52% more memory and was 13 to 41% slower. It now has 25 to 40% more and is 35 to 61% slower, in one run for each of three languages.
+Part of that is the stores, which share its processors and its disk, and part is the rule that slows it before it may pass its allowance. We did not separate the two. Of the memory, about 200 MB is the worker's heap, which all its actors share.

@@ -34,7 +34,7 @@ One rule was only reasoned about: admit a cut when its bytes over its age are un
 for all the neighbours.
 
 **Hot actors miss their 40 s, by arithmetic.** A typical agent stores 1.9 MB/s at a 0.6 s cadence and 1.7 at 5 s, so 27 of them and the idle ones leave 45 MB/s. The hot agent's cut is 660 MB, not 500.
-Three of those take 44 s, before compaction and the restore. Only older neighbours would buy the rest.
+Three of those take 44 s, before compaction and the restore. Only older neighbours would buy the rest. [The measured bytes](first-saves.md#why-40-s-is-out-of-reach-within-the-budget) say the same.
 
 ### What the simulator found
 
