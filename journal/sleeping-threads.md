@@ -50,3 +50,18 @@ A test of sleepers once saw `sigtimedwait` fail with `EINTR`. The kernel drops a
 a sibling of its stopped parent. A program that reaps children without end showed that in 4 runs of 4, and in 8 of 8 with every thread stopped: the old order had the same gap, between one seize and the next.
 Threads in calls that any wake makes fail now stop before their siblings, go on after them, and are not left alone beside a stopped parent. With an order that went only by the call, 3 of 70 runs of 30 cuts still failed, since a thread
 on its way back into its call looked like any other. A stop that is given up still releases in any order.
+
+## A tree that sleeps is not stopped at all
+
+For a small actor the stop itself was a third of the cut, with a second stop to end each timed wait. If every thread will sleep for twice the last pause, none is stopped, and the tracer process is not called.
+A quiet Node program's checkpoint went from 27 to 16 ms of processor time, and a Python program's from 21 to 16; the first figure of each pair was taken under a profiler, on another machine.
+
+## Results, and what is left
+
+[The manual](../docs/performance.md#pauses) has the slower run of each shape. An earlier run on the same kind of machine was up to twice as quick at p99, and kept every shape that sleeps or ticks under 100 ms.
+
+- **Threads that keep waking must still be stopped,** at 25 to 50 µs each. With 200 wakes a second by timerfds, which the worker cannot hold back, 1,200 processes took 98 / 114 ms and 4,090 threads with 8,180 descriptors 210 / 407.
+  The bare ptrace calls for that many threads take 65 ms, so no tuning will bring those under the promise. A hold that does not wake a thread would: a queue on the actor's link, or a processor that a real-time thread keeps to itself. Neither was built.
+- **The promise checker** ran `blip` beside 32 spinners on 8 cores, at a load of 75 to 85 with its own four workers. It failed promise 4, with a p99 of 130 ms for the gap that actors see, which includes their wait for a processor.
+  The workers' own stops reached 100 ms eight times in those 6 minutes; the two that were looked at waited for the volume's flush. The run has no control, so it does not show how much of that gap the cuts caused.
+- **A lone hot agent** is slowed by 35% on 8 cores, against 24% in the last release, whose checkpoints of it were three times as old. Write faults are the likely cause, and only a longer cadence would lessen those. That was not profiled or tried.
