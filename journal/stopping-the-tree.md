@@ -94,3 +94,9 @@ A session can only be inherited, so a restore plans its forks: stand-ins for dea
 it, and children forked before their parent's `setsid`. A property test runs the plan on a model of the kernel. Of 100,000 random
 histories, every one without subreapers was rebuilt, and none was rebuilt wrongly. Each cut makes the plan too, so that a family
 which it cannot rebuild is refused then and not at the restore. CRIU's `session02` is such a family.
+
+## Leaving the vDSO on a starved host
+
+`TestACutLetsThreadsLeaveTheVDSO` failed once in 13 full runs, on a machine that other work held at a load of about 90: its thread, which only reads the clock, "did not stop". The likely cause is that each nudge out of the vDSO waits for a processor.
+We tried ending the nudges at half of a limit that had grown to 200 ms. With 16 busy loops on two cores, both runs then failed: one had 19 of 40 cuts inside the vDSO, and the other got no held cut. The unchanged code finished no run in 150 s there, and passed both with 8 loops.
+The change was dropped, and the fault is open. A nudge should probably wait until its thread has run.
