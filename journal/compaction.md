@@ -29,3 +29,15 @@ A typical agent went from 2.31 to 2.07 MB/s, of which 1.8 are its checkpoints. T
 With the lower bound, an actor that appends 200 KB at each commit would have gained a pack each time for ever. So there is a second one, of 768 packs under 1 MiB.
 
 The lower bound also let a generation reach 88 packs in a test that allows 80, so 28 small packs are now tolerated in place of 48. The tables above are with 48.
+
+## Result
+
+The real agent, three runs on one machine of 8 cores. Each figure is the median of seven.
+
+| Build | Stored for each live byte | First answer after 10, and 2,000 (s) | All data read (s) |
+|---|---|---|---|
+| cf0991a | 2.84 | 0.21, 0.17 | 1.0, 1.3 |
+| Between those | 2.83 | 0.22, 0.33 | 1.2, 2.5 |
+| 5e6e0fa | 2.83 | 0.25, 0.29 | 1.5, 2.0 |
+
+The first answer is within the spread of the seven, which reaches 0.4 to 0.9 s. Reading all data is always slower, since it fetches dead bytes from more packs.

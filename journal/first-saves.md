@@ -75,3 +75,6 @@ With the store on three other machines, which took 300 MB/s from an idle worker 
 
 A hot agent alone, with the whole cluster on 8 cores and one disk, had 42 to 52% more memory and was 13 to 41% slower. It now has 25 to 40% more and is 35 to 61% slower, in one run for each of three languages.
 Part of that is the stores, which share its processors and its disk, and part is the rule that slows it before it may pass its allowance. We did not separate the two. Of the memory, about 200 MB is the worker's heap, which all its actors share.
+
+A typical agent alone has 13 to 14% more memory in C and Node. b414326 had 12% in a run beside the new build's 14, so the 3 to 8% that we had believed did not come from this benchmark.
+The largest part that is the actor's own is 21 MB of hashes for patches. Java had 29% and, watched for four times as long, 47%; we did not find out how much of that is its own heap.

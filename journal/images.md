@@ -50,3 +50,5 @@ and placement skips workers of a lower level. A made-up processor feature would 
 
 On the host's files, no checkpoint worked while apt ran dpkg: apt keeps `status` open, and dpkg links it to `status-old` and replaces it. An overlay hides the inode number of
 such a file, so the sandbox now looks for its other name in the same directory.
+
+On one other machine the first read of an image's 11,478 files took 8.3 s, where it usually takes 2.5 to 2.8.
