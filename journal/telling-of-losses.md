@@ -42,6 +42,9 @@ and the present instance knows its uptime. Time at rest is not counted, so a cal
 
 What is left is a caller that cannot connect at all until the failover is over and does not say so. To the cluster that is a later call.
 
+One comparison of wall clocks is left nearby. A labelled checkpoint that is repeated after its leader died takes a newer generation with that label for its own, if the cut is dated after its mark.
+With a worker's clock ahead, that could be the cut of another call with the same label which was under way. The head would have to name the request. This is from reading, and was never seen.
+
 The answer errs towards failing. Nobody knows what a dead worker did after its last cut, so an actor that was idle is named too, with "up to".
 
 An epoch that never ran loses nothing. Its worker knows that, and tells the leader, which may give the head to another while that worker lacks the store.
