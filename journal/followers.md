@@ -21,6 +21,10 @@ On one machine the transfer was half the processor time of [the wave](wave-of-re
 |---|---|---|---|
 | No copy | 3 | 3.5 to 12.6 | 3.5 to 29, median 17 |
 | With followers, for the five that had one | 7 | 1.4 to 2.6 | 1.4 to 18 |
+| All followed, and misses made cheaper (`20c8eaa`) | 10 | 2.0 at the median, 5.1 at worst | Seconds lost: 3.6 and 44 |
+| Busy actors' copies get room first (`02ead66`) | 8 | 1.6 and 2.3 | Seconds lost: 2.2 and 5.7 |
+
+The last two rows had other actors, and so another spread over the successors: in the first, half of them went to one. We did not find the cause of the 44 s.
 
 The copies took 0.5 to 6.6 GB on a worker, about 0.8 GB an agent. On a 10 Gbit/s network, with one actor for each successor, the transfer should fit in the lease's wait
 without them; we had no such network.
@@ -37,5 +41,7 @@ without them; we had no such network.
 
 Hot actors were left out at first, as their copy would always be out of date. It is not: they commit twice a minute. And the typical Node and shell agents were placed
 without a copy in all seven deaths, and took 2.4 to 4.4 s to answer. We think that they counted as hot, which begins at 10 MiB a second.
+
+A drain of 75 actors filled one small disk. The copies of actors that had arrived were not dropped with the others, and followers measured their share by free space that volumes were owed. Both are mended, and that drain was not run again.
 
 The copy did not end the climb, since a miss cost nearly as much from it as from the store. [That was the block server.](wave-of-rebuilds.md#the-climb)

@@ -40,6 +40,16 @@ A local cluster on a shared 32-core machine, one small Python server, and a requ
 The seeded test (`internal/control/lease/vote_test.go`) runs one worker, three voters and changing leaders with a clock 1% slow. It passed 1,500 seeds, and caught four planted bugs
 by seeds 1, 5, 30 and 115: heartbeats that hide a renewal in the store, a seal that does not hold, no vote assumed before a restart, and a restart that looks like the same run.
 
+### An hour on bad hosts
+
+Three 2-core machines held a controller and a store node each, beside four spinners. Two 2-core workers ran 12 agents each, four of which never rest, and two spinners. Every machine lost 1% of what it sent, and delayed the rest by up to 100 ms.
+Every 100 s one controller or store node was killed or paused for 30 s.
+
+| Build | Minutes | Faults | Failovers | Freezes | Renewals with under 0.5 s left |
+|---|---|---|---|---|---|
+| `dc6940f` | 55 | 33 | 0 | 0 | 0 |
+| `2263a05` | 63 | 38 | 0 | 0 | 1, with 0.35 s |
+
 ## What went wrong
 
 - With the leader dead too, the actor ran after 2 s and was answered after 6. The gateway's stream of routes hung on the dead controller until HTTP/2's pings gave up.

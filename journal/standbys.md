@@ -60,4 +60,4 @@ This was not built. A move's target is such a copy for some seconds, so the same
 | Memory while all is well | None | 1 GiB more for each actor, so twice the fleet's |
 | Bytes while all is well | None | Every commit is read once, so each node fetches as much as it sends |
 
-Keeping only the packs, on the successor's disk, would spare the memory and the network's share of the wait. It is the next thing to try for busy actors.
+Keeping only the packs, on the successor's disk, would spare the memory and the network's share of the wait. [That is what was built next.](followers.md)

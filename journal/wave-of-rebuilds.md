@@ -52,3 +52,40 @@ A single-threaded Python agent also stood still for exactly 1 s after most failo
 ## A local cluster's own costs
 
 The dead worker shares the kernel, so each rebuild waits 0.3 to 0.7 s for its loop device to come free. That is in every figure from one machine.
+
+## What is left: 38 sandboxes at once
+
+On 32 cores and Linux 6.18 the sandboxes are now the largest part, though the 8-core profile had cleared them. Each takes 1.5 to 2.2 s with 70% of the processors idle, against 0.2 to 0.5 for twelve on Linux 7.3.
+Then come 0.5 to 1.1 s for the processes, and about 0.6 from there to the thaw, as the head is read and swapped only after the rebuild.
+
+We did not split that wait between the old volumes' end and the lock of [device numbers](device-numbers.md). The lock is the suspect: a start takes it eight times, and nearly all finish together.
+Before an RCU wait was taken out from under it, they took 2.3 to 3.2 s. Next to try: mount without the lock and redo a mount that got a number of the pool, and swap the head while the rebuild runs.
+
+These were tried on that machine, in one or two deaths each, and none stood out from the noise. They were not kept.
+
+| Change | Typical agents' median first answer (s) |
+|---|---|
+| None | 3.8, 4.1 |
+| The volume's load begins before its mount | 4.2, 4.1 |
+| Also, idle and hot actors let busy ones build their sandboxes first | 4.0 |
+| Or also, memory is decoded while the sandbox is built | 4.6, 3.9 |
+
+## Against the last release
+
+`17b30ae` and `5cecbc3`, in this order, with the command in [the manual](../docs/performance.md#the-reference-worker). Seconds lost are median / worst.
+
+| Build | Deaths | Idle | Typical | Hot | Processors beside the agents | Withheld by the host (s) |
+|---|---|---|---|---|---|---|
+| Old | 1 | 9.0 / 12.0 | 19.2 / 26.1 | 64 / 65 | 3.0 | 49 |
+| New | 5 | 4.3 / 7.1 | 6.5 / 9.1 | 58 / 68 | 4.4 | 62 |
+| Old | 1 | 9.5 / 12.0 | 17.0 / 30.3 | 58 / 76 | 3.1 | 6 |
+| New | 5 | 4.5 / 5.9 | 7.2 / 21.8 | 47 / 78 | 4.3 | 310 |
+| New, `--together` | 2 | 4.4 / 5.7 | 7.2 / 7.9 | 50 / 65 | 4.8 | 1,748 |
+
+The last run met its time limit in the check after its second death. All other checks passed. The 21.8 s is a slow climb, whose cause we did not find.
+Hot actors' age is set by the byte budget. Their climb is worse than the last release's: 9 s against 2.
+
+## A long turn
+
+A Python program with 1 GiB of memory and 5 GiB of files ran for 42 minutes under one `stet exec`, on a local cluster. Each step hashed and rewrote pieces of both, in a chain. Its worker was killed and wiped ten times.
+Its output and its final digest of all that state were those of a run outside Stet, on `dc6940f` and again on `02ead66`.
