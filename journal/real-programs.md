@@ -39,3 +39,15 @@ Nor did they in about 1,670 more seeds on overloaded virtual machines, over a qu
 
 Two tests each failed once, and got a fix for a guessed cause. Stress runs did not confirm either guess: `closed_peers` passed 3,071 times with its fix
 taken out and 3,609 times with it, and `system_watches` passed 428 times.
+
+## Twenty rounds under pressure
+
+Three runs failed for reasons that were not Stet's.
+
+- **The machine's disk.** A local cluster keeps three copies of a minute's history on it, and a pressed program spills all its memory there. With 20 GB free, four to eight programs ran it short between rounds 4 and 14. The suite now runs in groups.
+- **A lost report.** The pressure step wrote to the program's standard output, which a shell function had just redirected.
+- **IPython's own timeout.** It gives up on a flush after 10 s, and the pressure step had stopped it for that long.
+
+Trying other ordinary programs by hand found three lasting blockers. Valgrind [has no vDSO](injecting-system-calls.md). `PR_SET_MDWE` keeps injected code out, and is now unavailable.
+A full queue of signals, half a million on that host, stalled a move for minutes: `PTRACE_PEEKSIGINFO` walks the queue from its head for each entry. Commands now get a limit of 8,192.
+These stay refused by name: `gdb` at `catch fork` or `catch exec`, a debugger on a stopped job, `strace --seccomp-bpf`, `strace` of a process that has changed its user, and a process at its `RLIMIT_AS`, `RLIMIT_DATA` or limit on mappings.
