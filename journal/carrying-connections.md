@@ -32,7 +32,7 @@ We expected forwarding to win, since it costs nothing until a move. Then the fir
 both ends kept the connection for the next request. A drain would wait its 15 minutes nearly every time, and then reset connections that may be waiting for a model.
 We thought of ending those on which the far end spoke last, but TLS 1.3 sends session tickets after the client's first request.
 
-With an egress node a drain takes as long as its moves. It cost 2.5 ms for each request and 8 ms for each connection, where a round trip was about 1 ms;
+With an egress node a drain takes as long as its moves. On machines of 4 cores it cost 2.5 ms for each request and 8 ms for each connection, where a round trip was about 1 ms;
 most of the second is a TLS handshake for each connection. Downloads were faster, probably only because those machines' own packets are larger than an actor's 1,500 bytes.
 It can reset a dead instance's connections before its replacement is heard, which forwarding cannot. Against it: its death resets the connections of many
 hosts' actors, all traffic crosses two more processes, and its own replacement has the drain's problem, though it can wait for hours at little cost.
