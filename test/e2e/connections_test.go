@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -245,6 +246,7 @@ func askOnce(address, text string) error {
 // talkToCommand talks to cat, through stet exec.
 func (c *crowd) talkToCommand(cluster *localtest.Cluster) {
 	cmd := cluster.Command(context.Background(), "exec", "-i", "a", "--", "cat")
+	cmd.Stderr = os.Stderr // It says why it has ended.
 	in, err := cmd.StdinPipe()
 	must(c.t, err)
 	out, err := cmd.StdoutPipe()
