@@ -235,6 +235,9 @@ A worker's death was a kill of its cgroup behind a cut link; only stores and con
 | a5f4bd0 | Seed 751 | 176 | The judge's error: it wanted a last loss of an `inspect` that could reach neither worker nor store |
 | a5f4bd0 | 8 VMs | 120, and 83 jumps | An age of 0; pauses of 113 ms at p99 on workers with 2 cores |
 | 0cb68e7 | Seeds 763 and 1012; 8 VMs | 201; 50, and 44 jumps | The age of 0 twice more, before its fix |
+| 5e6e0fa | Seeds 911 to 915, one on each VM; 931 to 933 with chosen stories | 1,054; 54 | None, in 1,351 failovers and 2,226 handovers of the first five |
+| 5e6e0fa | 8 VMs | 209, and 148 jumps | None, in 427 failovers and 987 handovers |
+| 5e6e0fa | 80 actors on one worker, seeds 923 to 925 | 5 | Pauses of 109 and 108 ms at p99 in two of the three. They were not run again |
 
 | Bug | How it showed | Fix |
 |---|---|---|
@@ -252,5 +255,6 @@ A worker's death was a kill of its cgroup behind a cut link; only stores and con
 |---|---|
 | f69a976, which waits for a command before it counts init's descriptors | Sound. The comparison is the same. |
 | ee50a9b and d22809a, in the pressure step of the real programs | Sound. One moves the harness's report to another descriptor. The other lengthens a program's own timeout, which the harness's stop ran out with no restore. |
-| a040fb1 and e00e1b2, in the store's tests of overload | No assertion was removed or loosened. |
+| a040fb1 and e00e1b2, in the store's tests of overload | Sound. The writers doubled with the turns, and about as many of their keys are read back. |
+| 31e446e, in `TestLargeCutsWaitForTheLinkBeforeTheyBegin` | Looser. It allows 4 large cuts at once where it allowed 3, and fails with 3. It asks for 65% of the link where it asked for 50%. No promise names that count, and its planted bug is still caught. |
 | 5e6e0fa, the count of packs | Stricter. The bound of 80 now holds for every tenth generation of the second half, not only the last. |
