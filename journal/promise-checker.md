@@ -258,3 +258,13 @@ A worker's death was a kill of its cgroup behind a cut link; only stores and con
 | a040fb1 and e00e1b2, in the store's tests of overload | Sound. The writers doubled with the turns, and about as many of their keys are read back. |
 | 31e446e, in `TestLargeCutsWaitForTheLinkBeforeTheyBegin` | Looser. It allows 4 large cuts at once where it allowed 3, and fails with 3. It asks for 65% of the link where it asked for 50%. No promise names that count, and its planted bug is still caught. |
 | 5e6e0fa, the count of packs | Stricter. The bound of 80 now holds for every tenth generation of the second half, not only the last. |
+
+## A review of the last three narrowings
+
+A model that had not written them read each. All three old rules were wrong, and no fault of the system was found behind them. But each new rule excuses more than its case, and the results of 5e6e0fa were judged with them as they are.
+
+| Rule | Too wide for | The smaller condition, untested |
+|---|---|---|
+| A worker that is cut off from its egress node | Cuts of 1 to 2 s, and ones that ended before the connection began | A cut of 2 s or more that overlaps the connection |
+| A move whose request id was lost | A call that began after the wipe, and a restart on the source | The call began before the last wipe, and the actor changed its node or skipped an epoch |
+| No last loss in an `inspect` that reaches neither worker nor store | Any empty answer, after which the loss is never checked | Only beside a fault of the store, and then judge the next view |

@@ -139,11 +139,11 @@ func (b stuckBackend) Land(context.Context, catalog.Command, []byte) error {
 }
 
 func TestCommitsThatAreStuckKeepNoOthersOut(t *testing.T) {
-	const mostTurns = commitsPerCore * mostCores
 	backend, patient := stuckBackend{left: new(atomic.Int64), all: make(chan struct{})}, withPack
-	backend.left.Store(mostTurns + 1)
 	patient.MaxWait = time.Hour
 	s := NewServer(backend, sigv4.Key{}, "stet", slog.New(slog.DiscardHandler))
+	mostTurns := s.commitTurns.most // It depends on the processors.
+	backend.left.Store(int64(mostTurns + 1))
 	got, _ := stream(s, framesOf(slices.Repeat([]blob.Entry{patient}, mostTurns+1)...))
 	for id := range uint32(mostTurns + 1) {
 		if got[id].ETag == "" {
