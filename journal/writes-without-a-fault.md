@@ -56,10 +56,13 @@ files had old bytes, at a load of 65 on 32 cores. Looking for any block that onl
 | Have ext4 serve direct reads from the cache | It does so only with a data journal, verity or encryption |
 | Write all mapped pages again | Their whole size at each cut, and the mapping may be gone |
 | Wait until no page is pinned | The counters are the machine's, and the worker's own reads of memory pin pages |
-| **Queue a work item behind it on each processor, and wait for those** | Built. Reading `/proc/sys/vm/stat_refresh` does that. No run has failed since |
+| **Queue a work item behind it on each processor, and wait for those** | Built. Reading `/proc/sys/vm/stat_refresh` does that. It narrows the gap |
 
 The wait took 5 ms at the median at a load of 100. So it is made before the pause, only if the device has both served a read and taken a write, and again in the pause only after
 another read. It is no proof: ours can pass a work item that sleeps on a page's lock, and the kernel has no call that waits for that one item.
+
+The test then did fail: once in 16 full runs, and in 14 of 102 with eight copies at once. Waiting on every cut left 1 of 35 failing, and waiting twice 3 of 48. A cut now repeats the wait and the flush until two flushes in a row
+find nothing, which left 2 of 77. **So the gap is not closed.** The work item is one for the whole machine, and we suspect that it sleeps on another volume's page. The block server sees both the read and the write that overlap, and could tell for certain; that is untried.
 
 ## Kernels
 

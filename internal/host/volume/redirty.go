@@ -22,23 +22,27 @@ func (v *Volume) awaitRedirtying(ctx context.Context) (waited bool, err error) {
 	if err != nil || stat.reads == v.redirtied.Load() {
 		return false, cmp.Or(v.Err(), err)
 	}
+	if err = passQueues(ctx); err == nil {
+		v.redirtied.Store(stat.reads)
+	}
+	return true, err
+}
+
+func passQueues(ctx context.Context) error {
 	done := make(chan error, 1)
 	go func() {
 		_, err := os.ReadFile(everyQueue)
 		done <- err
 	}()
 	select {
-	case err = <-done:
+	case err := <-done:
+		return err
 	case <-ctx.Done():
-		err = ctx.Err()
+		return ctx.Err()
 	}
-	if err == nil {
-		v.redirtied.Store(stat.reads)
-	}
-	return true, err
 }
 
-// flushStopped is flush for a volume that nothing is changing, and misses nothing.
+// flushStopped is flush for a volume that nothing is changing. It also waits for the pages that are dirtied late.
 func (v *Volume) flushStopped(ctx context.Context) error {
 	if err := v.flush(ctx); err != nil {
 		return err
@@ -47,5 +51,20 @@ func (v *Volume) flushStopped(ctx context.Context) error {
 	if err != nil || !waited {
 		return err
 	}
-	return v.flush(ctx)
+	// The wait passes a work item that sleeps on a page's lock, as behind a flush. So go on until a flush finds nothing twice.
+	const mostFlushes = 6 // The file system also writes by itself.
+	for quiet, flushes := 0, 1; ; flushes++ {
+		before, beforeErr := v.written()
+		err := cmp.Or(beforeErr, v.flush(ctx))
+		after, afterErr := v.written()
+		if quiet++; after != before {
+			quiet = 0
+		}
+		if err = cmp.Or(err, afterErr); err != nil || quiet == 2 || flushes == mostFlushes {
+			return err
+		}
+		if err := passQueues(ctx); err != nil {
+			return err
+		}
+	}
 }
