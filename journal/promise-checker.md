@@ -261,9 +261,9 @@ A worker's death was a kill of its cgroup behind a cut link; only stores and con
 
 ## A review of the last three narrowings
 
-A model that had not written them read each. All three old rules were wrong, and no fault of the system was found behind them. But each new rule excuses more than its case, and the results of 5e6e0fa were judged with them as they are.
+A model that had not written them read each. All three old rules were wrong, and no fault of the system was found behind them. But each new rule excuses more than its case, and the results of 5e6e0fa were judged with the wide rules. All three now have the smaller condition.
 
-| Rule | Too wide for | The smaller condition, untested |
+| Rule | Too wide for | The smaller condition |
 |---|---|---|
 | A worker that is cut off from its egress node | Cuts of 1 to 2 s, and ones that ended before the connection began | A cut of 2 s or more that overlaps the connection |
 | A move whose request id was lost | A call that began after the wipe, and a restart on the source | The call began before the last wipe, and the actor changed its node or skipped an epoch |

@@ -47,7 +47,9 @@ func (s *subject) endsHaveCauses() {
 	for i := 1; i < len(s.lives); i++ {
 		old, next := s.lives[i-1], s.lives[i]
 		between := history.Span{Start: old.last.Start, End: next.first.End}
-		calls := slices.DeleteFunc(s.handovers(old.Node, between), s.refusedByTarget)
+		stayed := next.Node == old.Node && next.Epoch == old.Epoch+1 // Then no attempt has moved it.
+		refused := func(h history.Handover) bool { return s.refusedByTarget(h) || stayed && saysRefused(h) }
+		calls := slices.DeleteFunc(s.handovers(old.Node, between), refused)
 		switch excused, lost := s.mayEnd(old.Node, between) || s.lostLoading(old, next) || s.forced(old.Node, between), s.forgets(next, old); {
 		case slices.ContainsFunc(calls, func(h history.Handover) bool { return h.Verb == rollback }):
 			s.Handovers++
@@ -66,7 +68,7 @@ func (s *subject) endsHaveCauses() {
 			s.require(excused || between.Length() >= history.IdleAfter, Sleeps, between.End, "epoch %d was suspended while in use", old.Epoch)
 		case !excused && slices.ContainsFunc(s.Repeats, func(r history.Repeat) bool { return r.Overlaps(between) }):
 			s.require(false, Once, between.End, "epoch %d was replaced when a call was repeated", old.Epoch)
-		case !excused && slices.ContainsFunc(s.handovers(old.Node, between), s.refusedByTarget):
+		case !excused && slices.ContainsFunc(s.handovers(old.Node, between), refused):
 			s.require(false, Lossless, between.End, "a move failed at its target, and epoch %d did not run on", old.Epoch)
 		default:
 			s.Failovers++

@@ -13,6 +13,8 @@ const (
 	lease = 6 * time.Second
 	// blip is the longest interruption of a worker that must cause no failover: two thirds of its default lease.
 	blip = time.Second
+	// egressSilence is how long an egress node waits for a worker before it resets its connections.
+	egressSilence = 2 * time.Second
 )
 
 // The roles of nodes.

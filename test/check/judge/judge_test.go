@@ -342,10 +342,12 @@ func TestVerdicts(t *testing.T) {
 		{"the actor does not run on", Lossless, func(s *script) { s.failAtTarget(); s.restore("w1") }},
 		{"an attempt before the ids were lost has moved it", kept, func(s *script) {
 			s.during(history.Fault{Kind: history.Wipe, Node: "c"}, s.failAtTarget)
+			last(s.Handovers).Start = last(s.Faults).Start - 1
 			s.restore("w2")
 		}},
 		{"that one lost a write", Lossless, func(s *script) {
 			s.during(history.Fault{Kind: history.Wipe, Node: "c"}, s.failAtTarget)
+			last(s.Handovers).Start = last(s.Faults).Start - 1
 			s.work(ms)
 			s.restore("w2")
 		}},
@@ -384,7 +386,10 @@ func TestVerdicts(t *testing.T) {
 		{"it hides one", Lossless, func(s *script) { s.work(ms); s.hand("drain"); last(s.Handovers).Force = true; s.restore("w2") }},
 		{"inspect shows a loss", kept, func(s *script) { s.showLoss(&history.Loss{Node: "w1", Generation: 1}) }},
 		{"it does not", Shown, func(s *script) { s.showLoss(nil) }},
-		{"it can ask nobody", kept, func(s *script) { s.showLoss(nil); last(s.a.Views).Live = false }},
+		{"it can ask nobody", kept, func(s *script) {
+			s.during(history.Fault{Kind: history.Isolate, Node: "c"}, func() { s.showLoss(nil); last(s.a.Views).Live = false })
+		}},
+		{"it says nothing although the store is there", Shown, func(s *script) { s.showLoss(nil); last(s.a.Views).Live = false }},
 		{"a labelled generation is gone", Durable, func(s *script) { s.a.Listed, s.a.Pinned = true, 1 }},
 		{"a log", kept, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: s.writes} }},
 		{"it ends early", Logged, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: 3} }},

@@ -50,7 +50,8 @@ func (s *subject) mayBreak(c history.Stream) bool {
 		}
 		if slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
 			brief := f.Length() <= blip && (f.Kind == history.Isolate || f.Kind == history.Pause)
-			return f.Overlaps(near) && !brief && (s.h.Roles[f.Node] == relay || f.Node == node && f.Kind == history.Isolate && s.cuts(f, relay))
+			cutOff := f.Node == node && f.Kind == history.Isolate && s.cuts(f, relay) && (!c.Outbound || f.Length() >= egressSilence && f.Overlaps(c.Span))
+			return f.Overlaps(near) && !brief && (s.h.Roles[f.Node] == relay || cutOff)
 		}) {
 			return true
 		}
