@@ -354,7 +354,9 @@ type RenewResponse struct {
 	// The worker said that it is leaving, and nothing depends on it any more.
 	Drained bool `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The level that every worker has which is given actors. Unset means 1.
-	Floor         uint32 `protobuf:"varint,30,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor uint32 `protobuf:"varint,30,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Not 0 while the worker is cordoned, and different for each cordon. It then takes no further actor.
+	Cordon        uint64 `protobuf:"varint,60,opt,name=cordon,proto3" json:"cordon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *RenewResponse) GetFloor() uint32 {
 	return 0
 }
 
+func (x *RenewResponse) GetCordon() uint64 {
+	if x != nil {
+		return x.Cordon
+	}
+	return 0
+}
+
 // A Report lists every actor that a worker runs under one lease.
 type Report struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -426,8 +435,12 @@ type Report struct {
 	// The epochs that have ended for good, although their heads may still name the worker. Others may take those.
 	Spent []*Report_Instance `protobuf:"bytes,4,rep,name=spent,proto3" json:"spent,omitempty"`
 	// The instances elsewhere for which a frozen successor waits here.
-	Standbys      []*Report_Instance  `protobuf:"bytes,5,rep,name=standbys,proto3" json:"standbys,omitempty"`
-	Forwarded     []*Report_Forwarded `protobuf:"bytes,20,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Standbys  []*Report_Instance  `protobuf:"bytes,5,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	Forwarded []*Report_Forwarded `protobuf:"bytes,20,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
+	// The cordon that the worker keeps to, or 0. A worker of an earlier release leaves it unset.
+	Cordon *uint64 `protobuf:"varint,60,opt,name=cordon,proto3,oneof" json:"cordon,omitempty"`
+	// Under a cordon: the actors that it took on before, and that may yet run here, each with the epoch that it would have.
+	Arriving      []*Report_Instance `protobuf:"bytes,61,rep,name=arriving,proto3" json:"arriving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +513,20 @@ func (x *Report) GetStandbys() []*Report_Instance {
 func (x *Report) GetForwarded() []*Report_Forwarded {
 	if x != nil {
 		return x.Forwarded
+	}
+	return nil
+}
+
+func (x *Report) GetCordon() uint64 {
+	if x != nil && x.Cordon != nil {
+		return *x.Cordon
+	}
+	return 0
+}
+
+func (x *Report) GetArriving() []*Report_Instance {
+	if x != nil {
+		return x.Arriving
 	}
 	return nil
 }
@@ -2078,19 +2105,22 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"disk_bytes\x18( \x01(\x03R\tdiskBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18) \x01(\x03R\rdiskFreeBytes\x12\x14\n" +
 	"\x05level\x18\x1e \x01(\rR\x05level\x12\x14\n" +
-	"\x05floor\x18\x1f \x01(\rR\x05floor\"~\n" +
+	"\x05floor\x18\x1f \x01(\rR\x05floor\"\x96\x01\n" +
 	"\rRenewResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12%\n" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
-	"\x05floor\x18\x1e \x01(\rR\x05floor\"\xc6\x04\n" +
+	"\x05floor\x18\x1e \x01(\rR\x05floor\x12\x16\n" +
+	"\x06cordon\x18< \x01(\x04R\x06cordon\"\xa4\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
 	"\tinstances\x18\x03 \x03(\v2\x18.stet.v1.Report.InstanceR\tinstances\x12.\n" +
 	"\x05spent\x18\x04 \x03(\v2\x18.stet.v1.Report.InstanceR\x05spent\x124\n" +
 	"\bstandbys\x18\x05 \x03(\v2\x18.stet.v1.Report.InstanceR\bstandbys\x127\n" +
-	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x1a\xd3\x01\n" +
+	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x12\x1b\n" +
+	"\x06cordon\x18< \x01(\x04H\x00R\x06cordon\x88\x01\x01\x124\n" +
+	"\barriving\x18= \x03(\v2\x18.stet.v1.Report.InstanceR\barriving\x1a\xd3\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -2106,7 +2136,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06remote\x18\x02 \x01(\tR\x06remote\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\tR\x04lost\x12\x16\n" +
-	"\x06serial\x18\x04 \x01(\x04R\x06serial\"\x17\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serialB\t\n" +
+	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
 	"\x16ResetForwardedResponse\"\x97\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
@@ -2291,55 +2322,56 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	31, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
 	31, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
 	32, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	2,  // 6: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
-	0,  // 7: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	1,  // 8: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	5,  // 9: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	34, // 10: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	33, // 11: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	25, // 12: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	25, // 13: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	3,  // 14: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	24, // 15: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	27, // 16: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	28, // 17: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	18, // 18: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	20, // 19: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	22, // 20: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	8,  // 21: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	9,  // 22: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	10, // 23: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	11, // 24: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	13, // 25: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	16, // 26: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	6,  // 27: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	35, // 28: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	36, // 29: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	37, // 30: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	37, // 31: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 32: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	26, // 33: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	30, // 34: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	29, // 35: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	19, // 36: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	21, // 37: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	23, // 38: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	15, // 39: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	15, // 40: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	15, // 41: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	12, // 42: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	14, // 43: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	17, // 44: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	7,  // 45: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	38, // 46: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	39, // 47: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	40, // 48: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	40, // 49: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	32, // [32:50] is the sub-list for method output_type
-	14, // [14:32] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	31, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
+	2,  // 7: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
+	0,  // 8: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
+	1,  // 9: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
+	5,  // 10: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	34, // 11: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	33, // 12: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	25, // 13: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	25, // 14: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	3,  // 15: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	24, // 16: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	27, // 17: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	28, // 18: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	18, // 19: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	20, // 20: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	22, // 21: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	8,  // 22: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	9,  // 23: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	10, // 24: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	11, // 25: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	13, // 26: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	16, // 27: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	6,  // 28: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	35, // 29: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	36, // 30: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	37, // 31: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	37, // 32: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 33: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	26, // 34: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	30, // 35: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	29, // 36: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	19, // 37: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	21, // 38: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	23, // 39: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	15, // 40: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	15, // 41: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	15, // 42: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	12, // 43: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	14, // 44: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	17, // 45: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	7,  // 46: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	38, // 47: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	39, // 48: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	40, // 49: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	40, // 50: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	33, // [33:51] is the sub-list for method output_type
+	15, // [15:33] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }
@@ -2348,6 +2380,7 @@ func file_stet_v1_cluster_proto_init() {
 		return
 	}
 	file_stet_v1_stet_proto_init()
+	file_stet_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
 	file_stet_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -272,9 +272,11 @@ type Actor struct {
 	// When it will be removed, if it has a lifetime.
 	Expires *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Every tenant may fork it.
-	Shared        bool `protobuf:"varint,26,opt,name=shared,proto3" json:"shared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shared bool `protobuf:"varint,26,opt,name=shared,proto3" json:"shared,omitempty"`
+	// Neither its worker nor the store has answered: generation, restored_from, checkpoint_age and last_loss say nothing.
+	GenerationUnknown bool `protobuf:"varint,60,opt,name=generation_unknown,json=generationUnknown,proto3" json:"generation_unknown,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Actor) Reset() {
@@ -436,6 +438,13 @@ func (x *Actor) GetExpires() *timestamppb.Timestamp {
 func (x *Actor) GetShared() bool {
 	if x != nil {
 		return x.Shared
+	}
+	return false
+}
+
+func (x *Actor) GetGenerationUnknown() bool {
+	if x != nil {
+		return x.GenerationUnknown
 	}
 	return false
 }
@@ -2205,7 +2214,7 @@ type ForkRequest struct {
 	// A kept generation, or 0 for the actor as it is now.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	RequestId  string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// In place of name: a shared actor of the default tenant, whose newest generation is then the default.
+	// In place of name: a shared actor of the default tenant. The copy starts from its newest generation, and no other may be named.
 	Template string `protobuf:"bytes,5,opt,name=template,proto3" json:"template,omitempty"`
 	// Added to the labels that the copy inherits.
 	Labels map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -4094,7 +4103,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_entrypoint\" \n" +
 	"\bOutbound\x12\x14\n" +
-	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xac\x06\n" +
+	"\x05allow\x18\x01 \x03(\tR\x05allow\"\xdb\x06\n" +
 	"\x05Actor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -4118,7 +4127,8 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05usage\x18\x0f \x01(\v2\x0e.stet.v1.UsageR\x05usage\x12*\n" +
 	"\tlast_loss\x18( \x01(\v2\r.stet.v1.LossR\blastLoss\x124\n" +
 	"\aexpires\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x16\n" +
-	"\x06shared\x18\x1a \x01(\bR\x06shared\x1a7\n" +
+	"\x06shared\x18\x1a \x01(\bR\x06shared\x12-\n" +
+	"\x12generation_unknown\x18< \x01(\bR\x11generationUnknown\x1a7\n" +
 	"\tUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
