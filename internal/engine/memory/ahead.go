@@ -114,7 +114,7 @@ func (r *round) unforkable() (n uint64) {
 		if w := &r.sweeps[i]; w.twinless || forkTime(w.saved.Len()) > longPause {
 			n += w.pending.Len()
 		} else {
-			n += w.pending.Intersect(flagged(w.vmas, DontFork|WipeOnFork)).Len()
+			n += w.pending.Intersect(beyondTwins(w.vmas)).Len()
 		}
 	}
 	return n

@@ -26,12 +26,18 @@ type twin struct {
 	headroom func()
 }
 
+// beyondTwins returns the mappings whose pages no twin can keep. A fork lacks some. It loses
+// those of a file, even its private ones, when that is truncated.
+func beyondTwins(vmas []vma) page.Ranges {
+	return spansOf(vmas, func(v *vma) bool { return v.Flags&(DontFork|WipeOnFork) != 0 || v.Kind == PrivateFile })
+}
+
 // wantsTwin reports whether a twin would make the pause shorter.
 func (c *Pending) wantsTwin(pt *part) bool {
 	if m := c.tracker.Method; m != Auto {
 		return m == Twin
 	}
-	gain := pt.dirty.Subtract(flagged(pt.vmas, DontFork|WipeOnFork)).Len()
+	gain := pt.dirty.Subtract(beyondTwins(pt.vmas)).Len()
 	return copyTime(gain, c.ready) > forkTime(pt.data.Len()) && c.tracker.forkable(c.inTwins.Add(gain))
 }
 
@@ -81,7 +87,7 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 		return err
 	}
 	lacking, err := notInherited(tw.proc, pt.vmas, pt.dirty)
-	tw.lacking = lacking.Union(pt.unsure)
+	tw.lacking = lacking.Union(beyondTwins(pt.vmas))
 	return err
 }
 

@@ -59,6 +59,18 @@ func TestLosingTheTwinCostsOnlyTime(t *testing.T) {
 	}
 }
 
+// Truncating a file takes the private pages of all its mappings, also from a twin.
+func TestTruncationAfterTheCutChangesNoSavedPage(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, memory.Twin, enginetest.CompileC(t, "testdata/rewriter.c"))
+	for n := range 8 {
+		out.Send("\n")
+		out.ExpectCount("ok\n", n+1)
+		a.Cut()
+		a.Failover()
+	}
+}
+
 func TestTwinNeedsNoRoomUnderTheActorsLimit(t *testing.T) {
 	t.Parallel()
 	const size = 128 << 20
