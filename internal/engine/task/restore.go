@@ -101,7 +101,9 @@ func (tree *Tree) Finish(cut Clocks, now func() Clocks) error {
 	if err := tree.eachLive(tree.stopJob); err != nil {
 		return err
 	}
-	if err := tree.allLive(tree.finishProcess); err != nil {
+	if err := tree.withEndingClock(func(clock int32) error {
+		return tree.allLive(func(saved *Process, p *tracee.Process) error { return tree.finishProcess(saved, p, clock) })
+	}); err != nil {
 		return err
 	}
 	// Whatever changes credentials in a shared address space undoes this for all.
@@ -161,14 +163,14 @@ func (tree *Tree) stopJob(saved *Process, p *tracee.Process) (err error) {
 	return nil
 }
 
-func (tree *Tree) finishProcess(saved *Process, p *tracee.Process) error {
+func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock int32) error {
 	first := p.Threads[0]
 	if saved.OOMScoreAdjust != nil {
 		if err := os.WriteFile(p.Path("oom_score_adj"), []byte(strconv.Itoa(*saved.OOMScoreAdjust)), 0); err != nil {
 			return err
 		}
 	}
-	if err := saved.createTimers(first); err != nil {
+	if err := saved.createTimers(first, endingClock); err != nil {
 		return err
 	}
 	var s script.Script

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,8 @@ type Timer struct {
 	Setting []byte
 	// Due is when it expires, if it was set for a time on the wall clock.
 	Due time.Duration `cbor:",omitempty"`
+	// Ended says that it counted the processor time of a task that is gone. The other fields then describe one that is silent.
+	Ended bool `cbor:",omitempty"`
 }
 
 const (
@@ -37,6 +40,7 @@ var separators = strings.NewReplacer("/", " ", ".", " ")
 // listTimers reads all of a process's timers but their settings, in order of id.
 func listTimers(p *tracee.Process) (timers []Timer, err error) {
 	text, err := tracee.ReadFile(p.Path("timers"))
+	owners := sync.OnceValue(func() map[int32]int { return clockOwners(p) })
 	for r := strings.NewReader(separators.Replace(string(text))); err == nil && r.Len() > 0; {
 		var t Timer
 		var how, whom string
@@ -49,34 +53,13 @@ func listTimers(p *tracee.Process) (timers []Timer, err error) {
 		} else if how == "none" || whom == "tid" {
 			t.Notify = notifyNone // Nobody hears of a timer whose thread has exited.
 		}
-		if err := t.nameClock(p); err != nil {
+		if err := t.nameClock(p, owners, whom == "tid"); err != nil {
 			return nil, err
 		}
 		timers = append(timers, t)
 	}
 	slices.SortFunc(timers, func(a, b Timer) int { return int(a.ID - b.ID) })
 	return timers, err
-}
-
-// nameClock makes a clock that means "the processor time of the calling thread" name
-// that thread. The kernel does not tell who called, so it must be beyond doubt.
-func (t *Timer) nameClock(p *tracee.Process) error {
-	const perThread, kind, schedulerTime = 4, 3, 2
-	if t.Clock == unix.CLOCK_THREAD_CPUTIME_ID {
-		t.Clock = ^0<<3 | perThread | schedulerTime
-	}
-	if t.Clock >= 0 || t.Clock&perThread == 0 || ^(t.Clock>>3) != 0 {
-		return nil
-	}
-	owner := t.Thread
-	if len(p.Threads) == 1 {
-		owner = int32(p.Threads[0].NSTid)
-	}
-	if owner == 0 {
-		return tracee.Unsupported("timer %d of pid %d, which counts the processor time of an unknown thread", t.ID, p.NSPid)
-	}
-	t.Clock = ^owner<<3 | perThread | t.Clock&kind
-	return nil
 }
 
 func (p *Process) queryTimers(s *script.Script) {
@@ -97,7 +80,8 @@ func (p *Process) queryTimers(s *script.Script) {
 
 // createTimers makes the timers, unarmed. Before Linux 6.15 the kernel hands out ids only in
 // order, so it makes and deletes those in between.
-func (p *Process) createTimers(t *tracee.Thread) error {
+// The clock ended is that of a process which is about to end.
+func (p *Process) createTimers(t *tracee.Thread, ended int32) error {
 	if len(p.Timers) == 0 {
 		return nil
 	}
@@ -133,6 +117,9 @@ func (p *Process) createTimers(t *tracee.Thread) error {
 		le.PutUint32(event[8:], uint32(timer.Signal))
 		le.PutUint32(event[12:], uint32(timer.Notify))
 		le.PutUint32(event[16:], uint32(timer.Thread))
+		if timer.Ended {
+			timer.Clock = ended
+		}
 		create(timer.Clock, event)
 	}
 	if refusal == nil {
@@ -200,6 +187,8 @@ func (p *Process) armTimers(s *script.Script, cut, now Clocks) {
 	for _, t := range p.Timers {
 		flags, setting, left := 0, t.Setting, span(t.Setting[16:], 1)
 		switch {
+		case t.Ended:
+			continue
 		case left == 0:
 		case t.Due != 0:
 			flags, setting = unix.TIMER_ABSTIME, withValue(setting, t.Due, 1)
