@@ -13,20 +13,24 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 	if _, err := site.Init.Batch(nil); err != nil { // It maps the scratch memory.
 		return nil, err
 	}
-	steps, err := task.Forks(s.Tasks)
-	if err != nil {
-		return nil, err
-	}
-	forks := make([]memory.Fork, len(steps))
-	for i, f := range steps {
-		forks[i] = memory.Fork(f)
-	}
 	var scratches []page.Range
 	for _, p := range s.Tasks.Processes {
 		scratches = append(scratches, page.Range{Start: p.Scratch, End: p.Scratch + site.Init.Reserved().Len()})
 	}
 	site.Forked, site.Hollow = t.forked(s), t.hollow
-	return t.memory.Rebuild(ctx, s.Memory, site, forks, page.Normalize(scratches))
+	return t.memory.Rebuild(ctx, s.Memory, site, lineage{s.Tasks}, page.Normalize(scratches))
+}
+
+// A lineage is a [memory.Lineage].
+type lineage struct{ *task.State }
+
+func (l lineage) Arrange(order []int) ([]memory.Fork, error) {
+	steps, err := l.State.Arrange(order)
+	forks := make([]memory.Fork, len(steps))
+	for i, f := range steps {
+		forks[i] = memory.Fork(f)
+	}
+	return forks, err
 }
 
 // rebuildRoom returns how far a rebuild may go over the actor's limit: for helpers, scratch memory,

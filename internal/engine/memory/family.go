@@ -63,8 +63,8 @@ type share struct {
 	mappings, pages page.Ranges // at its own addresses
 }
 
-// Rebuild plans a restore whose tree is built by forks from init. The addresses in taken are kept free.
-func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, forks []Fork, taken page.Ranges) (*Rebuild, error) {
+// Rebuild plans a restore whose tree is built from init, and chooses the order of its forks. The addresses in taken are kept free.
+func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, lineage Lineage, taken page.Ranges) (*Rebuild, error) {
 	b := &Rebuild{Site: site, tracker: t, state: state, shares: make([]share, len(state.Spaces))}
 	vmas, err := readMaps(site.Init.Path("maps"))
 	if err != nil {
@@ -76,16 +76,21 @@ func (t *Tracker) Rebuild(ctx context.Context, state *State, site Site, forks []
 	}
 	free := largestGap(page.Normalize(used))
 	free.Start = page.Floor(free.Start + free.Len()/4) // A heap or the scratch memory may begin at its edge.
-	tree := newPedigree(state, forks)
+	var patterns []*pattern
 	b.estate, err = layOut(ctx, state, site, free)
 	if b.estate != nil {
-		err = tree.compare(ctx, b.views)
+		patterns, err = compare(ctx, b.views)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("compare the memory of forks: %w", err)
 	} else if b.estate == nil {
 		return b, nil
 	}
+	tree, err := arrange(state, lineage, patterns)
+	if err != nil {
+		return nil, err
+	}
+	tree.assign(b.views, patterns)
 	b.planBequests(tree)
 	// Huge pages would fill the gaps between shared pages. Each process gets its own setting later.
 	return b, site.Init.Run(tracee.NewCall(unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1))

@@ -24,7 +24,7 @@ type pedigree struct {
 }
 
 type branch struct {
-	pid           int // of the process that forks
+	pid, childPid int // of the process that forks, and of the one that it makes
 	parent, child int
 	// pages are those that the parent loads first, by where they are saved.
 	pages map[*view]page.Ranges
@@ -35,7 +35,7 @@ func newPedigree(state *State, forks []Fork) *pedigree {
 	nodeOf := map[int]int{} // Init has node 0.
 	for _, f := range forks {
 		if nodeOf[f.Child] = nodeOf[f.Parent]; !f.SameSpace {
-			tree.forks = append(tree.forks, branch{f.Parent, nodeOf[f.Parent], tree.nodes, map[*view]page.Ranges{}})
+			tree.forks = append(tree.forks, branch{f.Parent, f.Child, nodeOf[f.Parent], tree.nodes, map[*view]page.Ranges{}})
 			nodeOf[f.Child] = tree.nodes
 			tree.nodes++
 		}
@@ -60,13 +60,11 @@ type load struct{ fork, space int }
 // maxVersions bounds the shared versions at one address, so that a set of them is one word.
 const maxVersions = 64
 
-// route returns the fewest loads that give each holder its version. That is Fitch's rule for
-// the fewest mutations in a tree: a fork takes a version that both of its sides want.
-func (tree *pedigree) route(holdings []holding) (r route) {
-	wants, both := make([]uint64, tree.nodes), make([]uint64, len(tree.forks))
-	var source [maxVersions]int
+// wants returns the versions that each node is best made with, and those that both sides of each fork want.
+func (tree *pedigree) wants(holdings []holding) (wants, both []uint64) {
+	wants, both = make([]uint64, tree.nodes), make([]uint64, len(tree.forks))
 	for _, h := range holdings {
-		wants[tree.leaves[h.space]], source[h.version] = 1<<h.version, h.space
+		wants[tree.leaves[h.space]] = 1 << h.version
 	}
 	for i, f := range slices.Backward(tree.forks) {
 		both[i] = wants[f.parent] & wants[f.child]
@@ -74,6 +72,17 @@ func (tree *pedigree) route(holdings []holding) (r route) {
 			wants[f.parent] = both[i]
 		}
 	}
+	return wants, both
+}
+
+// route returns the fewest loads that give each holder its version. That is Fitch's rule for
+// the fewest mutations in a tree: a fork takes a version that both of its sides want.
+func (tree *pedigree) route(holdings []holding) (r route) {
+	var source [maxVersions]int
+	for _, h := range holdings {
+		source[h.version] = h.space
+	}
+	_, both := tree.wants(holdings)
 	has := make([]uint64, tree.nodes)
 	for i, f := range tree.forks {
 		if both[i] != 0 && has[f.parent]&both[i] == 0 {
@@ -90,15 +99,15 @@ func (tree *pedigree) route(holdings []holding) (r route) {
 	return r
 }
 
-// compare reads the pages of each view, and routes those that are equal. Going by
+// compare reads the pages of each view, and finds those that are equal. Going by
 // content needs nothing of a cut, and also serves generations that earlier releases saved.
-func (tree *pedigree) compare(ctx context.Context, views []*view) error {
+func compare(ctx context.Context, views []*view) (patterns []*pattern, _ error) {
 	const hashesAtOnce = 1 << 20
 	var all []page.Range
 	for _, v := range views {
 		all = append(all, v.pages...)
 	}
-	seed, routes := rand.Uint64(), map[string]route{}
+	seed, known := rand.Uint64(), map[string]*pattern{}
 	for window := range batches(page.Normalize(all), uint64(max(hashesAtOnce/len(views), 1))*page.Size) {
 		// The pages of a window are numbered in order.
 		first := make([]uint64, len(window))
@@ -123,15 +132,30 @@ func (tree *pedigree) compare(ctx context.Context, views []*view) error {
 			})
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for run, r := range window {
 			for addr := r.Start; addr < r.End; addr += page.Size {
-				tree.note(views, addr, versions(hashes, first[run]+(addr-r.Start)/page.Size), routes)
+				holdings := versions(hashes, first[run]+(addr-r.Start)/page.Size)
+				key := keyOf(holdings)
+				p := known[key]
+				if p == nil { // Most pages go as another did.
+					p = &pattern{holdings: holdings}
+					known[key], patterns = p, append(patterns, p)
+				}
+				p.pages, p.size = p.pages.Append(page.Range{Start: addr, End: addr + page.Size}), p.size+page.Size
 			}
 		}
 	}
-	return nil
+	return patterns, nil
+}
+
+func keyOf(holdings []holding) string {
+	var key []byte
+	for _, h := range holdings {
+		key = append(binary.AppendUvarint(key, uint64(h.space)), byte(h.version))
+	}
+	return string(key)
 }
 
 // versions returns who holds the nth page in common with another. The zero hash is no page.
@@ -157,23 +181,24 @@ func versions(hashes [][]xxh3.Uint128, n uint64) (holdings []holding) {
 	return holdings
 }
 
-// note routes the page at addr, which lies above those noted before. Most pages go as another did.
-func (tree *pedigree) note(views []*view, addr uint64, holdings []holding, routes map[string]route) {
-	var key []byte
-	for _, h := range holdings {
-		key = append(binary.AppendUvarint(key, uint64(h.space)), byte(h.version))
+// assign routes the pages of each pattern.
+func (tree *pedigree) assign(views []*view, patterns []*pattern) {
+	for _, p := range patterns {
+		r := tree.route(p.holdings)
+		for _, l := range r.loads {
+			pages, v := tree.forks[l.fork].pages, views[l.space]
+			pages[v] = append(pages[v], p.pages...)
+		}
+		for _, space := range r.heirs {
+			tree.inherits[space] = append(tree.inherits[space], p.pages...)
+		}
 	}
-	r, ok := routes[string(key)]
-	if !ok {
-		r = tree.route(holdings)
-		routes[string(key)] = r
+	for _, f := range tree.forks {
+		for v, pages := range f.pages {
+			f.pages[v] = page.Normalize(pages)
+		}
 	}
-	one := page.Range{Start: addr, End: addr + page.Size}
-	for _, l := range r.loads {
-		pages, v := tree.forks[l.fork].pages, views[l.space]
-		pages[v] = pages[v].Append(one)
-	}
-	for _, space := range r.heirs {
-		tree.inherits[space] = tree.inherits[space].Append(one)
+	for i, pages := range tree.inherits {
+		tree.inherits[i] = page.Normalize(pages)
 	}
 }

@@ -30,9 +30,9 @@ type Tree struct {
 // and groups. They are stopped copies of init, with all its capabilities and descriptors.
 // Of their registers only Rip is set so far.
 // It calls founded for each new session before its leader has any child in it, and
-// copying before each of the [Forks] that copies an address space.
+// copying before each [Fork] that copies an address space.
 func Build(state *State, init *tracee.Process, founded, copying func(*tracee.Process) error) (*Tree, error) {
-	steps, err := plan(state.Processes)
+	steps, err := plan(state.Processes, state.order)
 	if err != nil {
 		return nil, err
 	}

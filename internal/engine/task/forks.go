@@ -1,6 +1,11 @@
 package task
 
-import "golang.org/x/sys/unix"
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 // A Fork is one that Build makes, between processes as the actor numbers them. The number
 // of a helper may be used again once it has ended.
@@ -10,11 +15,13 @@ type Fork struct {
 	SameSpace bool
 }
 
-// Forks returns the forks that Build makes for a state, in their order.
-func Forks(state *State) (forks []Fork, err error) {
-	steps, err := plan(state.Processes)
+// Arrange has Build make siblings in the order of these pids, as far as their sessions allow, and
+// returns the forks that it will then make. With no pids, each thread's children keep their order.
+func (s *State) Arrange(order []int) (forks []Fork, err error) {
+	s.order = order
+	steps, err := plan(s.Processes, order)
 	sameSpace := map[int]bool{}
-	for _, p := range state.Processes {
+	for _, p := range s.Processes {
 		sameSpace[p.Pid] = p.Shares&unix.CLONE_VM != 0
 	}
 	for _, st := range steps {
@@ -23,4 +30,14 @@ func Forks(state *State) (forks []Fork, err error) {
 		}
 	}
 	return forks, err
+}
+
+// Births returns the pids in the order in which their processes began.
+func (s *State) Births() (pids []int) {
+	for _, p := range slices.SortedFunc(slices.Values(s.Processes), func(p, q *Process) int {
+		return cmp.Or(cmp.Compare(p.Start, q.Start), cmp.Compare(p.Pid, q.Pid))
+	}) {
+		pids = append(pids, p.Pid)
+	}
+	return pids
 }

@@ -33,6 +33,7 @@ type planner struct {
 	order    []*Process
 	children map[int][]*Process
 	taken    map[int]bool
+	turns    map[int]int // By which siblings are sorted.
 
 	home    map[int]int  // For a session without its leader, the parent of a stand-in.
 	birth   map[int]int  // The session that a process must be born in, if it matters.
@@ -44,12 +45,15 @@ type planner struct {
 	last    []step
 }
 
-// plan returns the steps that build the processes under init.
-func plan(saved []*Process) ([]step, error) {
+// plan returns the steps that build the processes under init. Where it is free to, it forks them in the order of the pids in turns.
+func plan(saved []*Process, turns []int) ([]step, error) {
 	init := &Process{Pid: initPid, Session: initPid, Group: initPid}
 	l := &planner{
 		procs: map[int]*Process{initPid: init}, order: saved, children: map[int][]*Process{}, taken: map[int]bool{initPid: true},
-		home: map[int]int{}, birth: map[int]int{}, adopted: map[int]bool{}, exists: map[int]bool{},
+		home: map[int]int{}, birth: map[int]int{}, adopted: map[int]bool{}, exists: map[int]bool{}, turns: map[int]int{},
+	}
+	for i, pid := range turns {
+		l.turns[pid] = i
 	}
 	for _, p := range saved {
 		l.procs[p.Pid] = p
@@ -63,6 +67,7 @@ func plan(saved []*Process) ([]step, error) {
 	if err := l.findBirths(); err != nil {
 		return nil, err
 	}
+	l.orphans = l.inTurn(slices.DeleteFunc(slices.Clone(saved), func(p *Process) bool { return !l.adopted[p.Pid] }))
 	l.grow(init)
 	for len(l.orphans) > 0 {
 		i := slices.IndexFunc(l.orphans, func(p *Process) bool { return l.exists[l.birth[p.Pid]] })
@@ -80,6 +85,11 @@ func plan(saved []*Process) ([]step, error) {
 
 func tangled(p *Process) error {
 	return tracee.Unsupported("pid %d, which no order of forks puts both under pid %d and in session %d", p.Pid, p.Parent, p.Session)
+}
+
+func (l *planner) inTurn(procs []*Process) []*Process {
+	slices.SortStableFunc(procs, func(p, q *Process) int { return l.turns[p.Pid] - l.turns[q.Pid] })
+	return procs
 }
 
 func (l *planner) add(op op, pid, arg int) { l.steps = append(l.steps, step{op, pid, arg}) }
@@ -147,10 +157,9 @@ func (l *planner) findBirths() error {
 // grow has p, which exists now, take its session and fork its descendants.
 func (l *planner) grow(p *Process) {
 	var later []*Process
-	for _, child := range l.children[p.Pid] {
+	for _, child := range l.inTurn(l.children[p.Pid]) {
 		switch session := l.birth[child.Pid]; {
 		case l.adopted[child.Pid]:
-			l.orphans = append(l.orphans, child)
 		case session != 0 && session != p.Session:
 			l.add(opFork, p.Pid, child.Pid)
 			l.grow(child)
@@ -168,7 +177,17 @@ func (l *planner) grow(p *Process) {
 			l.add(opSetsid, session, 0)
 		}
 	}
-	for _, child := range later {
+	l.orphans = slices.DeleteFunc(l.orphans, func(orphan *Process) bool {
+		if l.birth[orphan.Pid] == p.Pid {
+			later = append(later, orphan)
+		}
+		return l.birth[orphan.Pid] == p.Pid
+	})
+	for _, child := range l.inTurn(later) {
+		if l.adopted[child.Pid] {
+			l.adopt(child)
+			continue
+		}
 		l.add(opFork, p.Pid, child.Pid)
 		l.grow(child)
 	}

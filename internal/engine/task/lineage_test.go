@@ -117,7 +117,11 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 			}
 		}
 		want := k.saved()
-		steps, err := plan(want)
+		turns := rapid.Permutation(slices.Sorted(maps.Keys(k.procs))).Draw(t, "turns")
+		steps, err := plan(want, turns[:rapid.IntRange(0, len(turns)).Draw(t, "given")])
+		if _, usual := plan(want, nil); (err == nil) != (usual == nil) {
+			t.Fatalf("one order gives %v, and the usual one %v", err, usual)
+		}
 		if err != nil {
 			if !subreapers {
 				t.Fatal(err)

@@ -25,6 +25,8 @@ type State struct {
 	Processes []*Process
 	// LastPid is the last id that the namespace handed out.
 	LastPid int
+
+	order []int // As given to Arrange.
 }
 
 // A Process is a live process, or a zombie if it has no threads.

@@ -16,7 +16,7 @@
 
 enum { PAGE = 4096, MIB = 1 << 20, RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
 
-static struct story { const char *name; void (*play)(void); } stories[48];
+static struct story { const char *name; void (*play)(void); } stories[64];
 static int count_of_stories;
 
 #define STORY(name) \
@@ -513,6 +513,38 @@ static void wipe_later_forks(char *p) {
 	CHECK(madvise(p, HEIRLOOM, MADV_WIPEONFORK) == 0);
 }
 STORY(pages_stay_shared_under_wipe_on_fork) { keep_weight(wipe_later_forks, 0); }
+
+static void rewrite(int c) {
+	for (int i = 0; i < PARTS; i++) memset(heirlooms[0] + i * PART, model[0][i] = c + i, PART);
+}
+
+static pthread_barrier_t forkers;
+
+static void *fork_twice(void *unused) {
+	for (int i = 0; i < 2; i++) pthread_barrier_wait(&forkers), fork_witness(), pthread_barrier_wait(&forkers);
+	for (;;) pause();
+}
+
+static void fork_from_threads(char *p) {
+	pthread_barrier_init(&forkers, NULL, 4);
+	for (int i = 0; i < 3; i++) CHECK(pthread_create(&(pthread_t){0}, NULL, fork_twice, NULL) == 0);
+	for (int i = 0; i < 2; i++) rewrite(40 + 40 * i), pthread_barrier_wait(&forkers), pthread_barrier_wait(&forkers);
+}
+STORY(forks_of_threads_stay_shared) { keep_weight(fork_from_threads, MIB); }
+
+static void leave_orphan(char *unused) { fork_witness(); }
+
+static void fork_children_and_orphans(char *p) {
+	for (int i = 0; i < 3; i++) rewrite(40 + 40 * i), fork_witness(), in_child(leave_orphan, p);
+}
+STORY(orphans_stay_shared) { keep_weight(fork_children_and_orphans, MIB); }
+
+// The process that forks is not its session's leader, so its orphans are rebuilt as its siblings.
+static void fork_orphans(char *p) {
+	for (int i = 0; i < 3; i++) rewrite(40 + 40 * i), in_child(leave_orphan, p), in_child(leave_orphan, p);
+}
+static void keep_weight_with_orphans(char *unused) { keep_weight(fork_orphans, MIB); }
+STORY(orphans_of_a_child_stay_shared) { in_child(keep_weight_with_orphans, NULL); }
 
 // It is joined from mappings that the kernel would not grant as one.
 STORY(larger_than_the_host) {

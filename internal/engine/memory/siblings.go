@@ -1,0 +1,134 @@
+package memory
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/stet-run/stet/internal/base/page"
+)
+
+// A parent passes on one version of a page at a time. So siblings that share a version must be forked one after another, or
+// it is loaded twice. A cut does not show the order of the real forks: any thread may have made them, and an orphan has lost its parent.
+
+// A Lineage says by which forks a tree can be built.
+type Lineage interface {
+	// Arrange chooses and returns the forks that make siblings in the order of these pids, or in the usual order for none.
+	Arrange(order []int) ([]Fork, error)
+	// Births returns all pids, the oldest first.
+	Births() []int
+}
+
+const (
+	// worthArranging is the least waste for which siblings change places, which changes the order in which wait finds them.
+	worthArranging = 256 << 10
+	// The search tries at most mostOrders, and judges them by the mostPatterns with the most pages.
+	mostOrders, mostPatterns = 512, 128
+)
+
+// An arrangement is one way to build the tree.
+type arrangement struct {
+	order []int
+	tree  *pedigree
+	waste uint64 // the bytes that it loads more than once
+}
+
+// An arranger searches for the arrangement that wastes least.
+type arranger struct {
+	state    *State
+	lineage  Lineage
+	patterns []*pattern
+	tries    int
+	best     arrangement
+}
+
+// arrange chooses the order of forks, and returns their pedigree.
+func arrange(state *State, lineage Lineage, patterns []*pattern) (*pedigree, error) {
+	a := &arranger{state: state, lineage: lineage}
+	a.patterns = slices.DeleteFunc(slices.Clone(patterns), func(p *pattern) bool { return p.versions() < 2 })
+	slices.SortStableFunc(a.patterns, func(p, q *pattern) int { return cmp.Compare(q.size, p.size) })
+	a.patterns = a.patterns[:min(len(a.patterns), mostPatterns)]
+	var err error
+	if a.best, err = a.judge(nil); err != nil || a.best.waste < worthArranging {
+		return a.best.tree, err
+	}
+	a.try(lineage.Births())
+	for a.improve() {
+	}
+	_, err = lineage.Arrange(a.best.order)
+	return a.best.tree, err
+}
+
+func (a *arranger) judge(order []int) (arrangement, error) {
+	forks, err := a.lineage.Arrange(order)
+	it := arrangement{order: order, tree: newPedigree(a.state, forks)}
+	for _, p := range a.patterns {
+		it.waste += it.tree.waste(p)
+	}
+	return it, err
+}
+
+// try takes an order if it is better than the best so far.
+func (a *arranger) try(order []int) bool {
+	a.tries++
+	it, err := a.judge(order)
+	if err != nil || it.waste >= a.best.waste {
+		return false
+	}
+	a.best = it
+	return true
+}
+
+// improve looks for a better order, in which those who want one version have been brought together.
+func (a *arranger) improve() bool {
+	tree := a.best.tree
+	for _, p := range a.patterns {
+		if tree.waste(p) == 0 {
+			continue
+		}
+		wants, _ := tree.wants(p.holdings)
+		for version := range p.versions() {
+			var together, others []int
+			var first, last int
+			for _, f := range tree.forks {
+				if wants[f.child] != 1<<version {
+					others = append(others, f.childPid)
+					continue
+				}
+				if last = len(others); len(together) == 0 {
+					first = last
+				}
+				together = append(together, f.childPid)
+			}
+			for _, at := range slices.Compact([]int{0, first, last, len(others)}) {
+				if a.tries >= mostOrders {
+					return false
+				} else if a.try(slices.Concat(others[:at], together, others[at:])) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// A pattern is the pages of which the same address spaces hold the same versions.
+type pattern struct {
+	holdings []holding
+	pages    page.Ranges
+	size     uint64
+}
+
+func (p *pattern) versions() int {
+	var all uint64
+	for _, h := range p.holdings {
+		all |= 1 << h.version
+	}
+	return bits.OnesCount64(all)
+}
+
+// waste returns the bytes that a pattern's pages take beyond one copy of each version.
+func (tree *pedigree) waste(p *pattern) uint64 {
+	r := tree.route(p.holdings)
+	return uint64(len(r.loads)+len(p.holdings)-len(r.heirs)-p.versions()) * p.size
+}
