@@ -101,12 +101,13 @@ type account struct {
 	Member  roster.Member
 	Roster  *roster.Roster
 	Reports []groups.Report // by group
+	Logs    []groups.LogEnd // by group
 }
 
 func (n *node) serveAccount(context.Context, struct{}) (account, error) {
 	a := account{Member: n.member(), Roster: n.roster.Load()}
 	for g := range a.Roster.Placement {
-		a.Reports = append(a.Reports, n.host.Report(g))
+		a.Reports, a.Logs = append(a.Reports, n.host.Report(g)), append(a.Logs, n.host.LogEnd(g))
 	}
 	return a, nil
 }
@@ -130,6 +131,8 @@ func (n *node) takeCensus(ctx context.Context) (census, error) {
 				return fmt.Errorf("%s does not answer at %s: start it there with this version, on an empty directory if its disk is lost: %s", m.Name, m.Addr, err.Error())
 			case c[i].Roster.Store != r.Store || c[i].Member.Name != m.Name:
 				return fmt.Errorf("another node than %s is at %s", m.Name, m.Addr)
+			case len(c[i].Logs) != len(c[i].Reports):
+				return fmt.Errorf("%s runs an earlier release: upgrade it", m.Name)
 			case c[i].Roster.Version > r.Version:
 				return errors.New("the store's members are changing: try again")
 			}
@@ -139,7 +142,22 @@ func (n *node) takeCensus(ctx context.Context) (census, error) {
 	return c, calls.Wait()
 }
 
-// newest returns the account with the most of a group's log.
+// longest returns the account with the most of a group's log.
+func (c census) longest(group int) account {
+	return slices.MaxFunc(c, func(a, b account) int { return a.Logs[group].Compare(b.Logs[group]) })
+}
+
+// survivors returns the replicas of a group that have a state.
+func (c census) survivors(group int) (replicas []uint64) {
+	for _, a := range c {
+		if r := a.Reports[group]; r.Index > 0 {
+			replicas = append(replicas, r.Replica)
+		}
+	}
+	return replicas
+}
+
+// newest returns the account that has applied the most of a group's log.
 func (c census) newest(group int) account {
 	return slices.MaxFunc(c, func(a, b account) int {
 		x, y := a.Reports[group], b.Reports[group]
@@ -162,11 +180,10 @@ func (c census) stuck(group int) bool {
 func (c census) damage() (Damage, error) {
 	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}}
 	for g := range d.Groups {
-		survivor := c.newest(g)
-		if r := survivor.Reports[g]; r.Index == 0 {
+		if r := c.newest(g).Reports[g]; r.Index == 0 {
 			return d, fmt.Errorf("no node has a copy of group %d", g)
 		} else if r.Closed || c.stuck(g) {
-			d.Survivors[g] = survivor.Member.Name
+			d.Survivors[g] = c.longest(g).Member.Name
 		}
 	}
 	return d, nil
@@ -191,7 +208,7 @@ func (n *node) serveRebuild(ctx context.Context, _ struct{}) (Damage, error) {
 	}
 	for g := range d.Survivors {
 		if c.stuck(g) {
-			if err := n.client.Call(ctx, c.newest(g).Member.Addr, forcePath, g, nil); err != nil {
+			if err := n.client.Call(ctx, c.longest(g).Member.Addr, forcePath, forceArgs{g, c.survivors(g)}, nil); err != nil {
 				return d, fmt.Errorf("rebuild group %d: %w", g, err)
 			}
 		}
@@ -231,11 +248,14 @@ func (n *node) dropLost(ctx context.Context, group int, d *Damage) error {
 		return err
 	}
 	holders := c.present(c.newest(group).Reports[group].Seats.All())
-	if len(holders) < roster.Copies {
+	if len(holders) < roster.Copies || slices.ContainsFunc(n.roster.Load().Holders(group), func(node roster.NodeID) bool {
+		return !slices.ContainsFunc(holders, func(a account) bool { return a.Member.ID == node })
+	}) {
 		return errors.New("it has too few replicas")
 	}
 	var lost map[string]string
-	for i, holder := range holders {
+	// A blob may pass from a node that has yet to be asked to one that has been, and the first then give up its seat.
+	for i, holder := range slices.Concat(holders, holders) {
 		var lacking map[string]string
 		if err := n.client.Call(ctx, holder.Member.Addr, lackingPath, group, &lacking); err != nil {
 			return err
@@ -243,7 +263,9 @@ func (n *node) dropLost(ctx context.Context, group int, d *Damage) error {
 		if i == 0 {
 			lost = lacking
 		}
-		maps.DeleteFunc(lost, func(blob, _ string) bool { return lacking[blob] == "" })
+		if maps.DeleteFunc(lost, func(blob, _ string) bool { return lacking[blob] == "" }); len(lost) == 0 {
+			break
+		}
 	}
 	for _, key := range slices.Compact(slices.Sorted(maps.Values(lost))) {
 		n.cfg.Log.Error("deleting an object whose bytes are lost", "key", key[1:])
@@ -255,8 +277,13 @@ func (n *node) dropLost(ctx context.Context, group int, d *Damage) error {
 	return nil
 }
 
-func (n *node) serveForce(ctx context.Context, group int) (struct{}, error) {
-	return struct{}{}, n.host.Force(ctx, group)
+type forceArgs struct {
+	Group     int
+	Survivors []uint64
+}
+
+func (n *node) serveForce(ctx context.Context, args forceArgs) (struct{}, error) {
+	return struct{}{}, n.host.Force(ctx, args.Group, args.Survivors)
 }
 
 // serveLacking maps each blob of a group that this node has no good copy of to its object's key.

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -138,5 +141,66 @@ func TestRebuildLeavesSoundGroupsOpen(t *testing.T) {
 	c.expect(3, sound)
 	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[4].cfg.Listen, d) })
 	c.waitReady()
+	c.expect(0, objects)
+}
+
+// The last of three nodes is being replaced. Its successor has all the metadata and none of the data when the other two lose their disks.
+func TestRebuildKeepsWhatOnlyALeavingNodeHolds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.nodes[2].cfg.Name = "store-9" // It comes after its successor by name.
+	for i := range 3 {
+		c.start(i)
+	}
+	c.waitReady()
+	objects := map[string][]byte{}
+	for i := range 16 {
+		key := fmt.Sprint("pack", i)
+		objects[key] = content(i, blobdir.Small)
+		c.put(0, key, objects[key])
+	}
+	c.waitBlobs(3*len(objects), 0, 1, 2)
+
+	var mayCopy atomic.Bool
+	var refused atomic.Int64
+	successor := c.nodes[c.add()]
+	successor.env.fs = errorfs.Wrap(successor.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if !mayCopy.Load() && op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/node/data/tmp/") {
+			refused.Add(1)
+			return os.ErrDeadlineExceeded
+		}
+		return nil
+	}))
+	c.start(3)
+	c.eventually("join", func() error {
+		if s, err := c.status(0); len(s.Members) < 4 {
+			return fmt.Errorf("not yet: %w", err)
+		}
+		return nil
+	})
+	c.eventually("remove", func() error { return c.admin.Remove(t.Context(), c.nodes[0].cfg.PeerListen, "store-9") })
+	c.eventually("the successor asks for the data", func() error {
+		if n := refused.Load(); n < int64(4*len(objects)) {
+			return fmt.Errorf("%d times so far", n)
+		}
+		return nil
+	})
+
+	for i := range 2 {
+		c.shutDown(i)
+	}
+	for i := range 2 {
+		c.nodes[i].setDisk(vfs.NewCrashableMem())
+		c.start(i)
+	}
+	admin, _ := c.operator(2)
+	d := c.rebuild(admin, 2)
+	if len(d.Dropped) > 0 {
+		t.Fatalf("the rebuild from %v deleted %v", d.Survivors, d.Dropped)
+	}
+	mayCopy.Store(true)
+	c.eventually("reopen", func() error { return admin.Reopen(t.Context(), c.nodes[0].cfg.Listen, d) })
+	c.waitState(Left, 2)
+	c.shutDown(2)
 	c.expect(0, objects)
 }

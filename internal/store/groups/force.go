@@ -1,10 +1,13 @@
 package groups
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -16,20 +19,41 @@ import (
 // serialGap is more replicas than a lost majority can have added behind its survivor's back.
 const serialGap = 1 << 10
 
-// Force makes the local replica its group's only one, commits all of its log, and closes the
-// group to clients until a [catalog.Reopen]. Whatever the others committed without it is lost.
-// The caller must know that they can never again form a quorum.
-func (h *Host) Force(ctx context.Context, group int) error {
+// A LogEnd is the last entry of a replica's log, applied or not.
+type LogEnd struct{ Term, Index uint64 }
+
+// Compare orders logs as an election does: the greater has every entry that the other knows to be committed.
+func (e LogEnd) Compare(o LogEnd) int {
+	return cmp.Or(cmp.Compare(e.Term, o.Term), cmp.Compare(e.Index, o.Index))
+}
+
+// LogEnd returns where the durable log of the local replica ends, or zero if it has no state.
+func (h *Host) LogEnd(group int) (end LogEnd) {
+	r := h.replicas[group].Load()
+	if r == nil || h.Report(group).Index == 0 {
+		return end
+	}
+	for err := error(raft.ErrUnavailable); err != nil; { // The log may be cut between the two calls.
+		end.Index, _ = r.log.LastIndex()
+		end.Term, err = r.log.Term(end.Index)
+	}
+	return end
+}
+
+// Force leaves a group with the local replica and those others that have survived, all as voters. It commits
+// all of the local log, and closes the group to clients until a [catalog.Reopen]. Whatever the rest committed
+// without it is lost. The caller must know that they can never again form a quorum, and that no survivor has a greater log.
+func (h *Host) Force(ctx context.Context, group int, survivors []uint64) error {
 	r := h.replicas[group].Load()
 	if r == nil || h.Report(group).Index == 0 {
 		return fmt.Errorf("this node has no copy of group %d", group)
 	}
-	h.cfg.Log.Warn("rebuilding a group from this replica alone", "group", group)
+	h.cfg.Log.Warn("rebuilding a group from this replica's log", "group", group)
 	r.mu.Lock()
 	r.stop()
 	r.mu.Unlock()
 	done := make(chan struct{})
-	h.writes.push(write{replica: r, forced: done})
+	h.writes.push(write{replica: r, forced: done, survivors: survivors})
 	select {
 	case <-done:
 		return nil
@@ -39,7 +63,7 @@ func (h *Host) Force(ctx context.Context, group int) error {
 }
 
 // force rewrites the log of a stopped replica, and starts it again.
-func (h *Host) force(r *replica) error {
+func (h *Host) force(r *replica, survivors []uint64) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.replicas[r.group].Load() != r {
@@ -51,7 +75,7 @@ func (h *Host) force(r *replica) error {
 	if err != nil {
 		return err
 	}
-	entries, err := saved.coup()
+	entries, err := saved.coup(survivors)
 	if err != nil {
 		return err
 	}
@@ -68,8 +92,9 @@ func (h *Host) force(r *replica) error {
 	return h.load(r.group)
 }
 
-// coup returns the entries, of a new term, that close the group and unseat all other replicas.
-func (s savedReplica) coup() (entries []*raftpb.Entry, err error) {
+// coup returns the entries, of a new term, that close the group and unseat all other replicas but the survivors.
+// Those get a vote, since a group gives up a learner without asking what data it alone has.
+func (s savedReplica) coup(survivors []uint64) (entries []*raftpb.Entry, err error) {
 	seats := s.position.Seats
 	for _, e := range s.entries {
 		if e.GetIndex() > s.position.Index && e.GetType() == raftpb.EntryConfChange {
@@ -92,7 +117,11 @@ func (s savedReplica) coup() (entries []*raftpb.Entry, err error) {
 	change(raftpb.ConfChangeAddNode, me)
 	// Removing a replica that never was only raises the serial.
 	for _, id := range append(seats.All(), roster.ReplicaID(roster.NodeOf(me), seats.Serial+serialGap)) {
-		if id != me {
+		switch {
+		case id == me:
+		case slices.Contains(survivors, id):
+			change(raftpb.ConfChangeAddNode, id)
+		default:
 			change(raftpb.ConfChangeRemoveNode, id)
 		}
 	}

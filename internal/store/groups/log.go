@@ -80,6 +80,8 @@ type write struct {
 	truncate Position
 	destroy  bool
 	forced   chan struct{} // to be closed once the replica is forced
+	// survivors keep their seats when it is.
+	survivors []uint64
 }
 
 func (w write) replacesState() bool {
@@ -108,7 +110,7 @@ func (h *Host) commit(writes []write) error {
 	first := writes[0]
 	if first.forced != nil {
 		defer close(first.forced)
-		return h.force(first.replica)
+		return h.force(first.replica, first.survivors)
 	}
 	batch := h.cfg.DB.NewBatch()
 	defer batch.Close()
