@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -120,11 +121,22 @@ func (s *commitStream) land(in blob.Entry) (etag string, _ error) {
 		defer leave()
 	}
 	c, err := s.command(in)
-	if err == nil {
-		err = s.backend.Land(s.ctx, c, in.Pack)
-	}
-	if err != nil || c.Swap == nil {
+	if err != nil {
 		return "", err
+	}
+	if c.Swap == nil {
+		return "", s.backend.Land(s.ctx, c, in.Pack)
+	}
+	// A group deletes whether or not the swap holds, and one whose swap is refused may know nothing of what the head needs.
+	drop := catalog.Command{Op: catalog.Commit, Drop: c.Drop}
+	c.Drop = nil
+	if err := s.backend.Land(s.ctx, c, in.Pack); err != nil {
+		return "", err
+	}
+	if len(drop.Drop) > 0 {
+		if err := s.backend.Land(s.ctx, drop, nil); err != nil {
+			return "", fmt.Errorf("%w: delete after the swap: %s", catalog.ErrUnavailable, err.Error()) // The swap was sent, so this must not say otherwise.
+		}
 	}
 	return quote(c.Swap.Object.ETag), nil
 }
@@ -161,7 +173,7 @@ func (s *commitStream) answer(id uint32, etag string, err error) (status int) {
 
 func (q *request) command(in blob.Entry) (c catalog.Command, err error) {
 	key := func(name string) string {
-		if err = cmp.Or(err, checkName(name)); name == "" {
+		if err = cmp.Or(err, checkName(name), q.permit(name, false)); name == "" {
 			err = invalid("a key is empty")
 		}
 		return catalog.ObjectKey(q.bucket, name)

@@ -123,6 +123,9 @@ func (q *request) serve() (err error) {
 	if err := checkName(q.name); err != nil {
 		return err
 	}
+	if err := q.permit(q.name, q.r.Method == http.MethodGet || q.r.Method == http.MethodHead); err != nil {
+		return err
+	}
 	op, err := q.route()
 	if err != nil {
 		return err

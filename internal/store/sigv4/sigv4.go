@@ -125,6 +125,9 @@ func (k Key) secret(access string) (secret string, known bool) {
 	return k.Others.Secret(access)
 }
 
+// Limited reports whether a verified request was signed with one of the further keys.
+func (k Key) Limited(s *Signature) bool { return s.access != k.Access }
+
 // Recheck returns [ErrKey] if the key of a verified request has been revoked since.
 func (k Key) Recheck(s *Signature) error {
 	if _, known := k.secret(s.access); !known {

@@ -1,0 +1,108 @@
+package s3
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/sigv4"
+)
+
+// anyWorker takes every access key, with the secret that exchange signs with.
+type anyWorker struct{}
+
+func (anyWorker) Secret(string) (string, bool) { return "s", true }
+
+func newWorkersServer() (*Server, recorder) {
+	s, backend := newServer()
+	s.key = sigv4.Key{Access: "the store's", Secret: "own", Others: anyWorker{}}
+	return s, backend
+}
+
+func TestAWorkersKeyOnlyReadsRevocationsAmongWhatGrantsAccess(t *testing.T) {
+	for line, allowed := range map[string]bool{
+		"GET /stet/access/revoked":                        true,
+		"GET /stet/access/revoked-workers":                true,
+		"PUT /stet/heads/a":                               true,
+		"DELETE /stet/data/a/1":                           true,
+		"GET /stet?list-type=2":                           true,
+		"GET /stet/access/tokens":                         false,
+		"HEAD /stet/access/tokens":                        false,
+		"PUT /stet/access/tokens":                         false,
+		"PUT /stet/access%2Fquotas":                       false,
+		"PUT /stet/access/revoked":                        false,
+		"DELETE /stet/access/revoked-workers":             false,
+		"POST /stet/access/tokens?uploads":                false,
+		"PUT /stet/access/tokens?uploadId=1&partNumber=1": false,
+		"POST /stet/access/revoked-workers?uploadId=1":    false,
+		"PUT /other":                                      false,
+		"GET /other/key":                                  false,
+		"GET /":                                           false,
+	} {
+		s, backend := newWorkersServer()
+		if w := exchange(s, line, "Accept: */*", ""); allowed && w.Code >= 300 || !allowed && (w.Code != http.StatusForbidden || len(backend.done) > 0) {
+			t.Errorf("%s: %d %s", line, w.Code, w.Body)
+		}
+	}
+	s, backend := newWorkersServer()
+	w := exchange(s, "POST /stet?delete", "Accept: */*", "<Delete><Object><Key>access/revoked</Key></Object><Object><Key>data/a/1</Key></Object></Delete>")
+	if !strings.Contains(w.Body.String(), "AccessDenied") || len(backend.done) != 1 {
+		t.Errorf("a batch made %d deletions: %s", len(backend.done), w.Body)
+	}
+}
+
+func TestAWorkersCommitsTouchNothingThatGrantsAccess(t *testing.T) {
+	s, backend := newWorkersServer()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(blob.GroupsHeader, "L")
+		w.Header().Set(blob.StreamsHeader, "1")
+		s.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	store, err := blob.NewS3(blob.Config{Endpoints: []string{server.URL}, Bucket: "stet", AccessKey: "worker", SecretKey: "s"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := store.Get(t.Context(), "head"); err != nil || store.Group("head") == blob.NoGroup {
+		t.Fatalf("it has not heard of streams: %v", err)
+	}
+	for _, c := range []blob.Commit{
+		{Key: "access/tokens", Data: []byte("x")},
+		{Key: "head", Data: []byte("x"), PackKey: "access/tokens", Pack: []byte("x")},
+		{Drop: []string{"access/revoked-workers"}},
+	} {
+		if _, err := store.Commit(t.Context(), c); err == nil || len(backend.done) > 0 {
+			t.Fatalf("%+v: %d commits have landed: %v", c, len(backend.done), err)
+		}
+	}
+}
+
+// A refuser is a backend in which no swap holds.
+type refuser struct{ recorder }
+
+func (r refuser) Land(ctx context.Context, c catalog.Command, pack []byte) error {
+	if c.Swap == nil || len(c.Drop) > 0 {
+		_ = r.recorder.Land(ctx, c, pack)
+	}
+	if c.Swap == nil {
+		return nil
+	}
+	return catalog.ErrPrecondition
+}
+
+func TestACommitDeletesOnlyIfItsSwapHolds(t *testing.T) {
+	frames := framesOf(blob.Entry{Key: "head", Data: []byte("x"), Size: 1, Drop: []string{"old"}})
+	s, backend := newServer()
+	if got, _ := stream(s, frames); got[0].ETag == "" || len(backend.done) != 2 {
+		t.Errorf("%d commands ran, with the outcome %v", len(backend.done), got)
+	}
+	s, backend = newServer()
+	s.backend = refuser{backend}
+	if got, _ := stream(s, frames); got[0].Code != "PreconditionFailed" || len(backend.done) > 0 {
+		t.Errorf("%d deletions ran, with the outcome %v", len(backend.done), got)
+	}
+}

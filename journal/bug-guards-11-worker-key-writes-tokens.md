@@ -1,0 +1,13 @@
+# guards-11: a worker's key could make tokens that outlived it
+
+**Showed:** with a worker's bundle, a hash was added to `access/tokens`. It still worked after `node rm`.
+
+**Cause:** the store authenticated a request and never authorized it.
+
+**Fix:** `s3/permit.go`. A derived key reaches only the cluster's bucket, and under `access/` only reads the two lists of revocations. The check covers single requests, multipart uploads, each key of a batch deletion, and each key of a commit.
+
+**Cost:** none measured. It holds once every store node is upgraded, and not in a cluster whose workers still hold the store's own key.
+
+**Tests:** `TestAWorkersKeyOnlyReadsRevocationsAmongWhatGrantsAccess` and `TestAWorkersCommitsTouchNothingThatGrantsAccess` fail without the fix.
+
+**Left:** a worker's key still writes any head, pack, lease and image entry, since any actor may be placed on it.
