@@ -47,9 +47,9 @@ func (v *Volume) unchanged() bool {
 // Cut is CutContext with no limit on its time.
 func (v *Volume) Cut() (*Cut, error) { return v.CutContext(context.Background()) }
 
-// CutContext flushes the file system and marks the instant. Nothing may change the
-// volume until it returns. The flush may have to wait for the base, so give ctx the
-// pause's deadline: the volume is unharmed when that passes, and the cut can be tried again.
+// CutContext flushes the file system and marks an instant at which the device had all of it. The volume's user must be
+// stopped. The kernel may still be changing it, as when it frees a deleted file, and the flush may have to wait for the base.
+// So give ctx the pause's deadline: the volume is unharmed when that passes, and the cut can be tried again.
 func (v *Volume) CutContext(ctx context.Context) (*Cut, error) {
 	if v.cutOpen.Load() {
 		return nil, errCutOpen
@@ -57,25 +57,62 @@ func (v *Volume) CutContext(ctx context.Context) (*Cut, error) {
 	if stop := v.stopFlushing.Load(); stop != nil {
 		(*stop)()
 	}
-	if err := v.flushStopped(ctx); err != nil {
+	if err := v.takeTurn(ctx, v.holding); err != nil {
 		return nil, err
 	}
-	c := &Cut{volume: v, empty: v.unchanged(), layout: new(layout)}
-	if !c.empty {
-		r := requestMark
-		if v.saved.untold.Swap(false) { // Never twice. If it is lost, this cut holds that one again.
-			r = requestCommitAndMark
-		}
-		c.counted, _ = v.changes.load()
-		answer, err := v.request(ctx, r)
+	defer func() { <-v.holding }()
+	if err := v.awaitReads(ctx); err != nil {
+		return nil, err
+	}
+	if err := v.awaitRedirtying(ctx); err != nil {
+		return nil, err
+	}
+	if err := v.flush(ctx); err != nil {
+		return nil, err
+	}
+	// A flush takes blocks that belong together at different moments. They are of one instant if the next finds nothing.
+	for {
+		c, err := v.mark(ctx)
 		if err != nil {
 			return nil, err // if the mark still lands, the next one takes its place
 		}
-		if c.layout = nil; answer.HasLayout {
-			c.layout = &answer.Layout
+		if !c.empty {
+			if err := v.flush(ctx); err != nil {
+				return nil, err
+			}
+			if written, err := v.written(); err != nil {
+				return nil, err
+			} else if uint64(written) != c.counted {
+				continue
+			}
 		}
+		v.cutOpen.Store(true)
+		return c, nil
 	}
-	v.cutOpen.Store(true)
+}
+
+// mark opens a cut of what the device has, in place of any that is open.
+func (v *Volume) mark(ctx context.Context) (*Cut, error) {
+	c := &Cut{volume: v, empty: v.unchanged(), layout: new(layout)}
+	if c.empty {
+		return c, nil
+	}
+	written, err := v.written()
+	if err != nil {
+		return nil, err
+	}
+	c.counted = uint64(written)
+	r := requestMark
+	if v.saved.untold.Swap(false) { // Never twice. If it is lost, this cut holds that one again.
+		r = requestCommitAndMark
+	}
+	answer, err := v.request(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	if c.layout = nil; answer.HasLayout {
+		c.layout = &answer.Layout
+	}
 	return c, nil
 }
 

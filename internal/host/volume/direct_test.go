@@ -1,13 +1,21 @@
 package volume
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
 )
 
 // Writeback can clean a page while a direct read is on its way into it. The kernel dirties it again after the read has returned.
@@ -51,4 +59,90 @@ func TestADirectReadIntoAMappedFileIsInTheCut(t *testing.T) {
 		}
 	}
 	expectFile(t, openVolume(t, im.config(t)), "mapped", content[(rounds-1)%2*size:][:size])
+}
+
+// A heldImage serves no block while its lock is held.
+type heldImage struct {
+	*image
+	sync.RWMutex
+}
+
+func (h *heldImage) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
+	h.RLock()
+	defer h.RUnlock()
+	return h.image.Load(ctx, want, put)
+}
+
+func TestACutWaitsForPagesThatTheKernelHasYetToDirty(t *testing.T) {
+	t.Parallel()
+	const size = 2 * page.Size
+	v, im := newVolume(t, smallSize)
+	content := writeRandom(t, v, "source", 2<<20)
+	im.commit(t, v)
+	c, base := im.config(t), &heldImage{image: new(*im)}
+	c.LoadAfter, c.Base = time.Hour, func(context.Context) (page.Space, error) { return base, nil }
+	v = openVolume(t, c)
+	source, err := os.OpenFile(filepath.Join(v.Path(), "source"), os.O_RDONLY|unix.O_DIRECT, 0)
+	check(t, err)
+	defer source.Close()
+	mapFile := func(v *Volume) (*os.File, []byte) {
+		writeRandom(t, v, "mapped", size)
+		f, err := os.OpenFile(filepath.Join(v.Path(), "mapped"), os.O_RDWR, 0)
+		check(t, err)
+		m, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		check(t, err, v.flush(t.Context()))
+		t.Cleanup(func() { check(t, unix.Munmap(m), f.Close()) })
+		return f, m
+	}
+	// The pages are written back while the read waits for its blocks.
+	readIntoClean := func(m []byte, from int64, meanwhile func()) {
+		read := make(chan error, 1)
+		func() {
+			base.Lock()
+			defer base.Unlock()
+			go func() { _, err := source.ReadAt(m, from); read <- err }()
+			eventually(t, "the read waits", func() bool { reads, _ := v.inFlight(); return reads > 0 })
+			check(t, unix.Msync(m, unix.MS_SYNC))
+			meanwhile()
+		}()
+		check(t, <-read)
+	}
+	neighbour, _ := newVolume(t, smallSize)
+	theirFile, theirs := mapFile(neighbour)
+	_, ours := mapFile(v)
+	im.commit(t, v)
+
+	// A second writeback of a page holds its lock until the first has ended, and the work item sleeps on that.
+	var syncs sync.WaitGroup
+	resume := sync.OnceFunc(func() { check(t, unix.Kill(neighbour.state.Pid, unix.SIGCONT)); syncs.Wait() })
+	defer resume()
+	readIntoClean(theirs, 0, func() {
+		stopServer(t, neighbour)
+		for range 2 {
+			_, err := theirFile.WriteAt([]byte{1}, 0)
+			check(t, err)
+			thread := make(chan int)
+			syncs.Go(func() {
+				runtime.LockOSThread()
+				defer runtime.UnlockOSThread()
+				thread <- unix.Gettid()
+				_ = unix.Fdatasync(int(theirFile.Fd()))
+			})
+			wchan := fmt.Sprintf("/proc/self/task/%d/wchan", <-thread)
+			eventually(t, "the writeback waits", func() bool { in, _ := os.ReadFile(wchan); return strings.Contains(string(in), "folio_wait") })
+		}
+	})
+	readIntoClean(ours, 1<<20, func() {})
+
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	cut, err := v.CutContext(ctx)
+	if resume(); errors.Is(err, context.DeadlineExceeded) {
+		cut, err = v.Cut()
+	}
+	check(t, err)
+	change, err := cut.Change()
+	check(t, err)
+	im.apply(t, change)
+	expectFile(t, openVolume(t, im.config(t)), "mapped", content[1<<20:][:size])
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/moby/sys/reexec"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 )
@@ -211,4 +212,13 @@ func shell(t testing.TB, dir, script string) string {
 		t.Fatalf("%s: %v\n%s", script, err, out)
 	}
 	return string(out)
+}
+
+// stopServer returns once the volume's block server serves nothing.
+func stopServer(t testing.TB, v *Volume) {
+	t.Helper()
+	check(t, unix.Kill(v.state.Pid, unix.SIGSTOP))
+	eventually(t, "the server stops", func() bool {
+		return shell(t, "/", fmt.Sprintf("cut -d' ' -f3 /proc/%d/task/*/stat | sort -u", v.state.Pid)) == "T\n"
+	})
 }

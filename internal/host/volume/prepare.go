@@ -29,9 +29,9 @@ func (v *Volume) Prepare(ctx context.Context) (release func(), err error) {
 	if err := v.trimIfWorthIt(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := v.awaitRedirtying(ctx); err != nil { // so that the pause seldom has to
-		return nil, err
-	}
+	early, stopWaiting := context.WithTimeout(ctx, time.Second)
+	_ = v.awaitRedirtying(early) // so that the pause seldom has to. That reports any failure.
+	stopWaiting()
 	outrun, dirty, err := v.catchUp(ctx)
 	lift := func() {}
 	if outrun {

@@ -1,10 +1,12 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -20,6 +22,8 @@ const (
 	wholeRead = 128 << 10
 	// adviceStep is no more than the kernel reads for one piece of advice.
 	adviceStep = 128 << 10
+	// heldFor is how much of a file is asked for while it is open, and a cut has to wait.
+	heldFor = 2 << 20
 )
 
 // Rewarm refills the page cache of a restored volume whose user is held up by small reads:
@@ -100,28 +104,37 @@ func handlesIn(events []byte) (handles []unix.FileHandle) {
 
 // fetch starts reading a regular file. One that has gone, or cannot be read, stays cold.
 func (w *rewarmer) fetch(ctx context.Context, handle unix.FileHandle) {
-	_ = withFD(w.volume.root, func(root int) error {
-		path, err := unix.OpenByHandleAt(root, handle, unix.O_PATH|unix.O_CLOEXEC)
-		if err != nil {
-			return err
-		}
-		defer unix.Close(path)
-		var st unix.Stat_t
-		if err := unix.Fstat(path, &st); err != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || st.Size <= wholeRead {
-			return err
-		}
-		fd, err := unix.Open(fmt.Sprintf("/proc/self/fd/%d", path), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		defer unix.Close(fd)
-		for off := int64(0); off < st.Size && w.budget > 0 && err == nil && ctx.Err() == nil; off += adviceStep {
-			var stat unix.Cachestat_t
-			_ = unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(off), Len: adviceStep}, &stat, 0) // Else all counts as missing.
-			if missing := min(adviceStep, st.Size-off) - int64(stat.Cache)*page.Size; missing > 0 {
-				err, w.budget = unix.Fadvise(fd, off, adviceStep, unix.FADV_WILLNEED), w.budget-missing
-			}
-		}
+	for off, more := int64(0), true; more && w.budget > 0 && w.volume.takeTurn(ctx, w.volume.holding) == nil; off += heldFor {
+		more = withFD(w.volume.root, func(root int) error { return w.advise(root, handle, off) }) == nil
+		<-w.volume.holding
+	}
+}
+
+// advise opens a file for one part of it, and returns [io.EOF] at the last.
+func (w *rewarmer) advise(root int, handle unix.FileHandle, from int64) error {
+	path, err := unix.OpenByHandleAt(root, handle, unix.O_PATH|unix.O_CLOEXEC)
+	if err != nil {
 		return err
-	})
+	}
+	defer unix.Close(path)
+	var st unix.Stat_t
+	if err := unix.Fstat(path, &st); err != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || st.Size <= wholeRead {
+		return cmp.Or(err, io.EOF)
+	}
+	fd, err := unix.Open(fmt.Sprintf("/proc/self/fd/%d", path), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	for off := from; off < min(st.Size, from+heldFor) && w.budget > 0 && err == nil; off += adviceStep {
+		var stat unix.Cachestat_t
+		_ = unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(off), Len: adviceStep}, &stat, 0) // Else all counts as missing.
+		if missing := min(adviceStep, st.Size-off) - int64(stat.Cache)*page.Size; missing > 0 {
+			err, w.budget = unix.Fadvise(fd, off, adviceStep, unix.FADV_WILLNEED), w.budget-missing
+		}
+	}
+	if from+heldFor >= st.Size {
+		return io.EOF
+	}
+	return err
 }

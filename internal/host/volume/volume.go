@@ -86,6 +86,8 @@ type Volume struct {
 	trimmed      trimmed
 	// Turns for calls on the file system and on the server, which may have been abandoned.
 	syncing, asking chan struct{}
+	// holding is the turn for having a file of the actor's open, which a cut keeps to itself: a last close frees a deleted file.
+	holding chan struct{}
 
 	failed context.Context
 	cancel context.CancelCauseFunc
@@ -167,7 +169,7 @@ func open(ctx context.Context, c Config) (_ *Volume, err error) {
 
 // newVolumeIn returns a volume that only supplies blocks so far.
 func newVolumeIn(dir string, open Opener, base page.Space) (v *Volume, err error) {
-	v = &Volume{dir: dir, local: make(chan struct{}), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1)}
+	v = &Volume{dir: dir, local: make(chan struct{}), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1), holding: make(chan struct{}, 1)}
 	v.failed, v.cancel = context.WithCancelCause(context.Background())
 	v.trimmed.at = time.Now() // The first trim reads every group's bitmap, which a restore can do without.
 	v.supplier, err = supply(v.failed, dir, open, base)
@@ -417,18 +419,26 @@ func (v *Volume) request(ctx context.Context, r request) (*reply, error) {
 	return reply, err
 }
 
-// await makes a call that cannot be interrupted, after those that have the same turn,
-// and stops waiting for it when ctx ends. If the call fails, so does the volume.
-func (v *Volume) await(ctx context.Context, turn chan struct{}, call func() error) error {
+// takeTurn waits for those that have the same turn. Receiving from it passes it on.
+func (v *Volume) takeTurn(ctx context.Context, turn chan struct{}) error {
 	if err := cmp.Or(v.Err(), ctx.Err()); err != nil {
 		return err
 	}
 	select {
 	case turn <- struct{}{}:
+		return nil
 	case <-v.Failed():
 		return v.Err()
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// await makes a call that cannot be interrupted, after those that have the same turn,
+// and stops waiting for it when ctx ends. If the call fails, so does the volume.
+func (v *Volume) await(ctx context.Context, turn chan struct{}, call func() error) error {
+	if err := v.takeTurn(ctx, turn); err != nil {
+		return err
 	}
 	done := make(chan struct{})
 	go func() {

@@ -257,10 +257,7 @@ func TestCutGivesUpOnAStoppedServer(t *testing.T) {
 		if want = writeRandom(t, v, "a", 1<<20); !dirty {
 			check(t, v.flush(t.Context()))
 		}
-		check(t, unix.Kill(v.state.Pid, unix.SIGSTOP))
-		eventually(t, "the server stops", func() bool {
-			return shell(t, "/", fmt.Sprintf("cut -d' ' -f3 /proc/%d/task/*/stat | sort -u", v.state.Pid)) == "T\n"
-		})
+		stopServer(t, v)
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		_, err := v.CutContext(ctx)
 		cancel()

@@ -10,8 +10,12 @@ func (v *Volume) Waiting() bool {
 	if !v.Fetching() {
 		return false
 	}
-	inflight, _ := os.ReadFile(fmt.Sprintf("/sys/block/loop%d/inflight", v.state.Loop)) // A device that is gone has none.
-	var reads, writes int
-	_, _ = fmt.Sscan(string(inflight), &reads, &writes)
+	reads, writes := v.inFlight()
 	return reads+writes > 0
+}
+
+func (v *Volume) inFlight() (reads, writes int) {
+	inflight, _ := os.ReadFile(fmt.Sprintf("/sys/block/loop%d/inflight", v.state.Loop)) // A device that is gone has none.
+	_, _ = fmt.Sscan(string(inflight), &reads, &writes)
+	return reads, writes
 }
