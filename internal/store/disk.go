@@ -71,8 +71,8 @@ func openDB(cfg Config, disk vfs.FS, fail func(error)) (*pebble.DB, error) {
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(dir, opts)
-	// Pebble does not count it as corruption when its manifest and its files disagree.
-	if err != nil && (errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")) {
+	// Pebble does not count it as corruption when its manifest and its files disagree, or when the marker of its format is gone.
+	if err != nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")) {
 		err = fmt.Errorf("%w: %w", errOutdated, err)
 	}
 	return db, err

@@ -86,3 +86,28 @@ func TestMetadataThatLacksATableIsNotTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestMetadataThatLacksAMarkerIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	cfg := Config{Dir: "/node", Log: slog.New(slog.DiscardHandler)}
+	for _, flushed := range []bool{false, true} {
+		disk := vfs.NewMem()
+		db := must(openDB(cfg, disk, func(error) {}))
+		err := db.Set([]byte("x"), nil, nil)
+		if flushed {
+			err = errors.Join(err, db.Flush())
+		}
+		err = errors.Join(err, db.Close())
+		for _, file := range must(disk.List("/node/meta")) {
+			if strings.HasPrefix(file, "marker.format-version.") {
+				err = errors.Join(err, disk.Remove("/node/meta/"+file))
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := openDB(cfg, disk, func(error) {}); !untrusted(err) {
+			t.Errorf("flushed %v: %v", flushed, err)
+		}
+	}
+}

@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/store/watchfs"
 )
 
 // A privateFS creates files that only their owner can read.
@@ -30,22 +31,29 @@ func (p privateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 // then promises nothing until there is room. A failed sync is never repeated: its data may be gone.
 type patientFS struct {
 	vfs.FS
-	ctx context.Context
-	log *slog.Logger
+	ctx   context.Context
+	watch *watchfs.Watch
+	log   *slog.Logger
 }
 
+// persist never returns if the node is stopped and there is still no room: Pebble can be told neither
+// that a write has failed, nor that it has not. The node then ends as in a crash, which loses no promise.
 func (p patientFS) persist(try func() error) error {
-	if err := try(); !noRoom(err) {
+	err := try()
+	if !noRoom(err) {
 		return err
 	}
 	p.log.Error("the disk is full: waiting for space for metadata")
-	return retry.Do(p.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
-		err := try()
-		if noRoom(err) {
-			return err
+	p.watch.Time(func() {
+		for stopped := false; noRoom(err) && !stopped; err = try() {
+			stopped = timers.Sleep(p.ctx, 100*time.Millisecond) != nil
 		}
-		return retry.Stop(err)
 	})
+	if noRoom(err) {
+		p.watch.Abandon()
+		select {}
+	}
+	return err
 }
 
 func noRoom(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }

@@ -86,7 +86,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	defer n.client.Close()
 	n.ctx, n.fail = context.WithCancelCause(ctx)
 	defer n.fail(nil)
-	if n.db, err = openDB(cfg, patientFS{env.fs, ctx, cfg.Log}, n.fail); err != nil {
+	if n.db, err = openDB(cfg, patientFS{env.fs, ctx, env.watch, cfg.Log}, n.fail); err != nil {
 		return fmt.Errorf("open %s: %w", cfg.Dir, errors.Join(err, context.Cause(n.ctx)))
 	}
 	defer func() { err = errors.Join(err, n.db.Close()) }()
@@ -139,12 +139,12 @@ func (n *node) assemble() error {
 	}
 	n.tickets = newTickets(n.me, n.groups())
 	n.witness, n.ledger = peer.NewWitness(seen), replicator.NewLedger(n.groups())
-	n.mesh = peer.NewMesh(peer.Config{
+	n.mesh = peer.NewMesh(n.ctx, peer.Config{
 		Client: n.client, Store: n.roster.Load().Store, Node: n.me.ID, Run: n.me.Run,
 		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping, Lag: n.Lag, Level: func() int { return n.roster.Load().Level },
 		Outdated: func(witness string) { n.fail(fmt.Errorf("%w: %s has seen it further on", errOutdated, witness)) },
 	})
-	n.host, err = groups.Open(groups.Config{
+	n.host, err = groups.Open(n.ctx, groups.Config{
 		DB: n.db, Node: n.me.ID, Groups: n.groups(), Stamp: stamp,
 		Transport: n.mesh, Observer: n.ledger, Fail: n.fail, Log: n.cfg.Log,
 	})

@@ -20,13 +20,16 @@ import (
 	"github.com/stet-run/stet/internal/store/idle"
 	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/replicator"
+	"github.com/stet-run/stet/internal/store/watchfs"
 )
 
 // An environment is the node's seams to the world.
 type environment struct {
-	fs   vfs.FS
-	dial peer.DialFunc
-	pace replicator.Pace
+	fs vfs.FS
+	// watch times the calls to fs, once the node runs.
+	watch *watchfs.Watch
+	dial  peer.DialFunc
+	pace  replicator.Pace
 	// awayAfter is how long a member may be silent before others take over its replicas.
 	awayAfter time.Duration
 	// maxIdle bounds the idle connections of each server.
@@ -55,8 +58,19 @@ func run(ctx context.Context, cfg Config, env environment) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	env.watch = watchfs.New()
+	env.fs = env.watch.Wrap(env.fs)
+	go env.watch.Run(ctx)
 	for {
-		err := live(ctx, cfg, env)
+		var err error
+		ended := make(chan error, 1)
+		go func() { ended <- live(ctx, cfg, env) }()
+		select {
+		case err = <-ended:
+		case <-env.watch.Abandoned():
+		}
 		if ctx.Err() != nil {
 			return nil
 		}

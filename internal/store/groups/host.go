@@ -79,8 +79,8 @@ type Host struct {
 	floors []uint64   // the least serial that a new replica of each group may have
 }
 
-// Open loads the replicas in the database. They keep still until [Host.Start].
-func Open(cfg Config) (*Host, error) {
+// Open loads the replicas in the database. They keep still until [Host.Start], and stop when ctx ends.
+func Open(ctx context.Context, cfg Config) (*Host, error) {
 	h := &Host{
 		cfg:      cfg,
 		writes:   newQueue[write](),
@@ -88,7 +88,7 @@ func Open(cfg Config) (*Host, error) {
 		replicas: make([]atomic.Pointer[replica], cfg.Groups),
 		floors:   make([]uint64, cfg.Groups),
 	}
-	h.ctx, h.stop = context.WithCancel(context.Background())
+	h.ctx, h.stop = context.WithCancel(ctx)
 	for g := range cfg.Groups {
 		if err := h.load(g); err != nil {
 			h.Close()

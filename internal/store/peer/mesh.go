@@ -68,10 +68,10 @@ type Mesh struct {
 	links map[roster.NodeID]*link
 }
 
-// NewMesh returns a mesh without links. The node must not have advanced its stamp in this run.
-func NewMesh(cfg Config) *Mesh {
+// NewMesh returns a mesh without links, which works until ctx ends. The node must not have advanced its stamp in this run.
+func NewMesh(ctx context.Context, cfg Config) *Mesh {
 	m := &Mesh{cfg: cfg, began: cfg.Stamp(), links: map[roster.NodeID]*link{}}
-	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.ctx, m.stop = context.WithCancel(ctx)
 	return m
 }
 
