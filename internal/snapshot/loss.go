@@ -37,13 +37,16 @@ func (h Head) RanSince(l Loss) time.Duration { return h.Ran - l.Ran }
 
 // lose records that the present epoch ends and the actor goes back to k.
 // An owner that finds the actor abandoned and never commits adds nothing to what was lost,
-// so its record is the first to make room.
+// so its record is the first to make room. The last loss that nobody asked for always stays.
 func (h *Head) lose(k Kept) {
 	losses := append(slices.Clone(h.Losses), h.lossTo(k))
 	if len(losses) > maxLosses {
 		drop := 0
 		if last := len(losses) - 1; losses[last-1].Generation == losses[last-2].Generation {
 			drop = last - 1
+		}
+		if !losses[drop].Requested() && !slices.ContainsFunc(losses[drop+1:], func(l Loss) bool { return !l.Requested() }) {
+			drop = slices.IndexFunc(losses, func(l Loss) bool { return l != losses[drop] })
 		}
 		losses = slices.Delete(losses, drop, drop+1)
 	}
