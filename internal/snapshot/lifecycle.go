@@ -113,7 +113,7 @@ func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head
 			return err
 		}
 		h.lose(target)
-		h.Undo = &Undo{Through: h.Generation, At: time.Now()}
+		h.hold(target.Generation, true, time.Now())
 		h.push(Kept{CutAt: time.Now(), Manifest: target.Manifest})
 		h.State, h.ExitCode, h.Needs, h.RollbackID = Suspended, 0, m.Needs, seen.RollbackID
 		pushed = h.Latest()

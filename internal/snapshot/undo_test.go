@@ -40,6 +40,29 @@ func TestARollbackKeepsItsTargetAndTheHistoryAroundIt(t *testing.T) {
 	}
 }
 
+func TestRepeatedRollbacksKeepBoundedHistory(t *testing.T) {
+	for _, step := range []time.Duration{time.Second, 10 * time.Millisecond} {
+		now, h := time.Now(), Head{}
+		h.push(Kept{CutAt: now, Name: "start"})
+		for range 100 {
+			h.hold(1, false, now)
+			left, at := h.Generation, now
+			h.hold(1, true, now)
+			for range 20 {
+				now = now.Add(step)
+				h.push(Kept{CutAt: now})
+				h.retire(nil)
+			}
+			if !h.Undo.keeps(left, at.Add(KeepFor-time.Second)) {
+				t.Fatalf("generation %d, which a rollback has left, is not kept for its minute", left)
+			}
+			if age := now.Sub(h.Kept[1].CutAt); age > 2*KeepFor+step || len(h.Kept) > maxHeld+MaxRecent || len(h.Undo.Earlier) > maxHeld {
+				t.Fatalf("the head keeps %d generations, back to %v ago", len(h.Kept), age)
+			}
+		}
+	}
+}
+
 func TestFailedRestoresDoNotCrowdOutTheLossBeforeThem(t *testing.T) {
 	h := Head{Owner: Owner{Node: "w"}}
 	for h.Epoch = 1; h.Epoch <= 20; h.Epoch++ {
