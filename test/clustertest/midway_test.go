@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -78,5 +79,16 @@ func TestAnActorThatCannotBeRestoredSaysWhyAndCanBeForked(t *testing.T) {
 	c.nodes["w2"].host.cursed.Store(c.inspect("a").Id, nil)
 	c.kill("w1")
 	c.eventually("it says why", func() bool { return strings.Contains(c.inspect("a").Reason, "on fire") })
-	equal(t, c.get(must(c.Fork(c.ctx, "a", "b", 0))(t).Urls[httpPort]+"/count"), "1")
+	refused(t, errOf(c.Fork(c.ctx, "a", "b", 0)), connect.CodeAborted, "lost its instance on w1 and was rolled back to generation 1")
+	equal(t, c.get(must(c.Fork(c.ctx, "a", "b", 1))(t).Urls[httpPort]+"/count"), "1")
+
+	// One that was saved to its last moment has lost nothing.
+	must(c.Suspend(c.ctx, "b"))(t)
+	c.nodes["w2"].host.cursed.Store(c.inspect("b").Id, nil)
+	ctx, leave := context.WithCancel(c.ctx)
+	resume := background(func() error { return errOf(c.Resume(ctx, "b")) })
+	c.eventually("it says why", func() bool { return strings.Contains(c.inspect("b").Reason, "on fire") })
+	equal(t, c.get(must(c.Fork(c.ctx, "b", "c", 0))(t).Urls[httpPort]+"/count"), "1")
+	leave()
+	_ = resume()
 }

@@ -57,6 +57,13 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 			return err
 		}
 		defer end()
+		if req.Template != "" { // It may be shared no longer.
+			if h, _, err := svc.source(ctx, req); err != nil {
+				return err
+			} else if h.ID != parent.ID {
+				return errRemoved
+			}
+		}
 		_, err = svc.repo.Fork(ctx, parent.ID, generation, id, actor)
 		return err
 	})
@@ -67,6 +74,9 @@ func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h sna
 	name := cmp.Or(req.Template, req.Name)
 	if req.Template != "" && req.Name != "" {
 		return h, 0, rpc.Errorf(connect.CodeInvalidArgument, "both an actor and a template are named: leave one out")
+	}
+	if req.Template != "" && req.Generation != 0 {
+		return h, 0, rpc.Errorf(connect.CodeInvalidArgument, "a copy of a template starts from its newest generation: leave out the generation")
 	}
 	h, err = svc.head(ctx, name)
 	if req.Template != "" && (connect.CodeOf(err) == connect.CodeNotFound || err == nil && !h.Spec.Shared) {
@@ -84,7 +94,8 @@ func (svc createService) source(ctx context.Context, req *v1.ForkRequest) (h sna
 	return h, req.Generation, err
 }
 
-// present returns a generation that holds the present state of an actor. For one whose restores fail, that is its newest.
+// present returns a generation that holds the present state of an actor. For one whose restores fail, that is its newest,
+// unless its last instance was lost with work that came after that.
 func (svc createService) present(ctx context.Context, id string, since baseline) (uint64, error) {
 	var stuck bool
 	svc.look(func(now time.Duration) {
@@ -100,7 +111,10 @@ func (svc createService) present(ctx context.Context, id string, since baseline)
 			return 0, err
 		}
 		if h, err := svc.headOf(ctx, id); err == nil && h.State == snapshot.Active && h.Owner == (snapshot.Owner{}) {
-			return h.Generation, nil
+			if n := len(h.Losses); h.Abandoned && n > 0 {
+				return 0, rpc.Errorf(connect.CodeAborted, "%s: name that generation to fork it all the same", describeLoss(h.Spec.Name, h.Losses[n-1]))
+			}
+			return h.Generation, since.check(ctx, h)
 		}
 	}
 	saved, err := svc.checkpoints.checkpointSince(ctx, id, "", since)

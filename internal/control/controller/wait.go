@@ -87,14 +87,17 @@ const gone placement.State = "gone"
 func settled(v placement.View) (bool, error) {
 	switch v.State {
 	case gone, placement.StateRemoving:
-		return false, rpc.Errorf(connect.CodeNotFound, "the actor has been removed")
+		return false, errRemoved
 	case placement.StateRunning, placement.StateSuspended, placement.StateExited:
 		return true, nil
 	}
 	return false, nil
 }
 
-var errExited = errors.New("has exited")
+var (
+	errExited  = errors.New("has exited")
+	errRemoved = rpc.Errorf(connect.CodeNotFound, "the actor has been removed")
+)
 
 // errAtRest explains that a call needs a running actor.
 func errAtRest(name string, state placement.State) error {
