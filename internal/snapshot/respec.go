@@ -6,13 +6,13 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 )
 
-// Respec replaces an actor's spec with what change makes of it, which may be called several times. Its owner carries on.
-func (r *Repo) Respec(ctx context.Context, id string, change func(spec.Actor) (spec.Actor, error)) (Head, error) {
+// Respec replaces an actor's spec with what change makes of its head, which may be called several times. Its owner carries on.
+func (r *Repo) Respec(ctx context.Context, id string, change func(Head) (spec.Actor, error)) (Head, error) {
 	return r.update(ctx, id, func(h *Head, _ bool) (err error) {
 		if h.State == Removed {
 			return ErrNotFound
 		}
-		h.Spec, err = change(h.Spec)
+		h.Spec, err = change(*h)
 		return err
 	})
 }

@@ -29,7 +29,7 @@ func (t *term) serve() http.Handler {
 	all := services{
 		t, createService{lifecycleService{describe}, checkpointService{t}, imageService{t}, roomKeeper{t}},
 		checkpointService{t}, haltService{t}, imageService{t}, nodeService{t}, drainService{t}, leaseService{t}, tokenService{t, token.NewRing(t.store)},
-		updateService{describe},
+		updateService{describe, checkpointService{t}},
 	}
 	go reaper{t}.run()
 	go all.pollVoters()

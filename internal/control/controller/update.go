@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,8 +17,14 @@ import (
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
+// surelyLeads is for how long after a sync no other controller can have been elected and have stored an update.
+const surelyLeads = 500 * time.Millisecond
+
 // An updateService changes the spec of an actor that exists.
-type updateService struct{ describe describeService }
+type updateService struct {
+	describe    describeService
+	checkpoints checkpointService
+}
 
 // Update implements the API.
 func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.UpdateRequest]) (*connect.Response[v1.UpdateResponse], error) {
@@ -27,11 +34,11 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 	}
 	return once(ctx, t, req.Msg, func(try *attempt) (*v1.UpdateResponse, error) {
 		id, err := try.subject(ctx, req.Msg.Name)
-		if err == nil {
-			err = try.mark(ctx, ledger.Mark{Actor: id})
+		if err == nil && req.Msg.GetShared() && try.earlier == nil {
+			err = svc.saveForSharing(ctx, id)
 		}
 		if err == nil {
-			err = t.respec(ctx, id, func(a spec.Actor) (spec.Actor, error) { return updated(a, req.Msg) })
+			err = (&update{attempt: try, id: id, req: req.Msg}).run(ctx)
 		}
 		if err != nil {
 			return nil, err
@@ -43,11 +50,135 @@ func (svc updateService) Update(ctx context.Context, req *connect.Request[v1.Upd
 	})
 }
 
-func updated(a spec.Actor, m *v1.UpdateRequest) (spec.Actor, error) {
+// saveForSharing brings the newest generation up to date, so that no copy has what was deleted before the actor was shared.
+func (svc updateService) saveForSharing(ctx context.Context, id string) error {
+	h, err := svc.checkpoints.headOf(ctx, id)
+	if err != nil || h.Spec.Shared || h.State == snapshot.Exited || spec.Tenant(h.Spec.Name) != "" {
+		return err
+	}
+	since, err := svc.checkpoints.baselineOf(ctx, id, false)
+	if err == nil {
+		_, err = svc.checkpoints.checkpointSince(ctx, id, "", since)
+	}
+	return err
+}
+
+// checkStays refuses an actor whose removal has been decided, although its head may not say so yet.
+func checkStays(v placement.View) error {
+	if v.Phase == "" || v.Phase == placement.Removing || v.Phase == placement.Removed {
+		return errRemoved
+	}
+	return nil
+}
+
+// An update is one attempt to change a spec.
+type update struct {
+	*attempt
+	id  string
+	req *v1.UpdateRequest
+	// expires is the end of the new lifetime.
+	expires time.Time
+}
+
+// run changes the head and then the index. Changes of one actor, and its expiry, take turns.
+func (u *update) run(ctx context.Context) error {
+	t := u.term
+	end, err := t.headTurns.take(ctx, u.id)
+	if err != nil {
+		return err
+	}
+	defer end()
+	h, err := t.headOf(ctx, u.id)
+	var v placement.View
+	t.look(func(now time.Duration) { v, _ = t.sched.View(now, u.id) })
+	if err = cmp.Or(checkStays(v), err); err != nil {
+		return err
+	}
+	u.expires = expiry(u.req.Lifetime.AsDuration())
+	if m := u.earlier; m != nil {
+		stored := m.Stored || u.heldBy(h.Spec, m.Expires)
+		if stored || m.Update == "" || m.Update != v.Update {
+			t.do(func(time.Duration) { t.sched.Respec(u.id, h.Spec) })
+			if !stored {
+				return rpc.Errorf(connect.CodeAborted, "a later update of %s has overtaken this one: inspect it, and update it anew if need be", v.Spec.Name)
+			}
+			return nil
+		}
+	}
+	return u.store(ctx, h)
+}
+
+// store marks the update as the actor's last, and makes it.
+func (u *update) store(ctx context.Context, seen snapshot.Head) error {
+	t := u.term
+	next, err := u.apply(seen.Spec)
+	if err != nil {
+		return err
+	}
+	mark := ledger.Mark{Actor: u.id, Update: snapshot.NewID(), Expires: u.expires}
+	t.do(func(now time.Duration) {
+		if err = t.sched.BeginUpdate(now, u.id, mark.Update, seen.Spec, next); err != nil {
+			err = connect.NewError(connect.CodeFailedPrecondition, err)
+			return
+		}
+		u.entry.Mark = new(mark)
+		u.saveLocked()
+	})
+	if err != nil {
+		return err
+	}
+	// The swap may land whether or not the caller stays.
+	swap, cancel := context.WithTimeout(t.ctx, storeTimeout)
+	defer cancel()
+	var confirmed time.Time
+	confirm := func() error {
+		if time.Since(confirmed) < surelyLeads {
+			return nil
+		}
+		err := t.sync(swap)
+		confirmed = time.Now()
+		return err
+	}
+	if err := confirm(); err != nil {
+		return err
+	}
+	h, err := t.repo.Respec(swap, u.id, func(h snapshot.Head) (spec.Actor, error) {
+		var err error
+		t.look(func(time.Duration) { err = t.sched.CheckUpdate(h.Owner.Node, h.Spec, next) })
+		if err != nil {
+			return h.Spec, connect.NewError(connect.CodeFailedPrecondition, err)
+		}
+		// A leader that has been replaced must not build on what its successor has stored.
+		if err := confirm(); err != nil {
+			return h.Spec, err
+		}
+		return u.apply(h.Spec)
+	})
+	if errors.Is(err, snapshot.ErrNotFound) {
+		return errRemoved
+	}
+	if err == nil {
+		t.do(func(time.Duration) {
+			mark.Stored, u.entry.Mark = true, &mark
+			u.saveLocked()
+			t.sched.Respec(u.id, h.Spec)
+		})
+	}
+	return err
+}
+
+// heldBy reports whether a has all that the update asks for, with a lifetime that ends no sooner than expires.
+func (u *update) heldBy(a spec.Actor, expires time.Time) bool {
+	m := u.req
+	return slices.Equal(withPorts(a.Ports, m.Publish), withPorts(a.Ports, nil)) && (m.Shared == nil || *m.Shared == a.Shared) &&
+		(m.Lifetime == nil || m.Lifetime.AsDuration() == a.Lifetime && !a.Expires.Before(expires))
+}
+
+func (u *update) apply(a spec.Actor) (spec.Actor, error) {
+	m := u.req
 	a.Ports = withPorts(a.Ports, m.Publish)
 	if m.Lifetime != nil {
-		a.Lifetime = m.Lifetime.AsDuration()
-		a.Expires = expiry(a.Lifetime)
+		a.Lifetime, a.Expires = m.Lifetime.AsDuration(), u.expires
 	}
 	if m.Shared != nil {
 		a.Shared = *m.Shared
@@ -70,24 +201,4 @@ func withPorts(ports []int, more []uint32) []int {
 	}
 	slices.Sort(ports)
 	return slices.Compact(ports)
-}
-
-// respec changes the head and then the index. Changes of one actor take turns, so that the two end up the same.
-func (t *term) respec(ctx context.Context, id string, change func(spec.Actor) (spec.Actor, error)) error {
-	end, err := t.headTurns.take(ctx, id)
-	if err != nil {
-		return err
-	}
-	defer end()
-	// The swap may land whether or not the caller stays.
-	swap, cancel := context.WithTimeout(t.ctx, storeTimeout)
-	defer cancel()
-	h, err := t.repo.Respec(swap, id, change)
-	if errors.Is(err, snapshot.ErrNotFound) {
-		return rpc.Errorf(connect.CodeNotFound, "the actor has been removed")
-	}
-	if err == nil {
-		t.do(func(time.Duration) { t.sched.Respec(id, h.Spec) })
-	}
-	return err
 }

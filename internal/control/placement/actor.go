@@ -46,6 +46,10 @@ type Record struct {
 	Started   bool   `json:"started,omitempty"`
 	// Inherited has the slots of a fork's ancestors, oldest first.
 	Inherited []int `json:"inherited,omitempty"`
+	// Update names the last change of Spec that was begun. No earlier one may be tried again.
+	Update string `json:"update,omitempty"`
+	// Level is what that change needs of a worker, until Spec is known to be the head's.
+	Level int `json:"level,omitempty"`
 }
 
 // A Head is what the scheduler needs of an actor's head.

@@ -65,7 +65,7 @@ type need struct {
 
 func (a *actor) need() need {
 	n := need{memory: max(a.memory, leastMemory), disk: a.disk, hot: a.hot, avoid: a.failedOn, published: len(a.Spec.Ports) > 0}
-	n.level, n.slots = a.Spec.Level(), a.slots()
+	n.level, n.slots = max(a.Spec.Level(), a.Level), a.slots()
 	if a.at != nil {
 		n.features, n.not = a.at.node.features, a.at.node
 	} else if a.head != nil {
