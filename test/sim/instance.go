@@ -80,6 +80,9 @@ func (in *instance) thaw(lease string) {
 	case h.Phase != placement.Removed && h.manifest != in.from:
 		s.violate("%s runs from %q, and its head names %q", in.id, in.from.Key, h.manifest.Key)
 	}
+	if n := s.index.nodes[w.Name]; n.Cordoned && n.Cordon == w.drainedUnder {
+		s.violate("%s starts on %s, which has been drained", in.id, w.Name)
+	}
 	s.ran[epoch], s.LastThaw = true, s.now
 }
 

@@ -124,6 +124,7 @@ func (l *leader) step() {
 		l.check(c, func() {})
 	}
 	l.writes = append(l.writes, ready.Writes...)
+	l.noteDrained()
 	for _, c := range ready.Commands {
 		l.pending = append(l.pending, func() { l.command(c) })
 	}
@@ -131,6 +132,29 @@ func (l *leader) step() {
 		l.commit()
 	}
 	s.wake(&l.process, l.sched.Next()-s.now, l.step)
+}
+
+// noteDrained marks the workers that a drain would now report as empty.
+func (l *leader) noteDrained() {
+	if s := l.sim; s.leader == l && l.sched.Warm() {
+		for _, w := range s.cordoned {
+			if v, _ := l.sched.Node(s.now, w.Name); v.Empty && v.Cordoned && s.index.nodes[w.Name].Cordon == v.Cordon {
+				w.drainedUnder = v.Cordon
+			}
+		}
+	}
+}
+
+// Cordon starts or ends the drain of a worker. From the end of a drain until that of its cordon, no actor may start there.
+func (s *Sim) Cordon(w *Worker, on bool) {
+	if !slices.Contains(s.cordoned, w) {
+		s.cordoned = append(s.cordoned, w)
+	}
+	s.Do(func(sc *placement.Scheduler) {
+		if _, ok := sc.Node(s.now, w.Name); ok {
+			sc.Cordon(w.Name, on)
+		}
+	})
 }
 
 func (l *leader) commit() {
@@ -172,13 +196,15 @@ func (l *leader) check(c lease.Check, then func()) {
 type renewed struct {
 	closed  bool
 	version uint64
+	cordon  uint64
 }
 
 func (l *leader) renew(r placement.Renewal, reply func(renewed)) {
 	if state, version := l.sched.Renew(l.sim.now, r); state == lease.Unlisted {
 		l.check(lease.Check{Owner: r.Owner}, func() { l.renew(r, reply) })
 	} else {
-		l.pending = append(l.pending, func() { reply(renewed{state != lease.Listed, version}) })
+		res := renewed{state != lease.Listed, version, l.sched.CordonOf(r.Owner.Node)}
+		l.pending = append(l.pending, func() { reply(res) })
 	}
 	l.step()
 }

@@ -3,7 +3,7 @@
 //
 // It checks throughout that a head is never taken from an instance that may still run, that no
 // instance runs once its head was taken, and that each runs once, from what its head names. A handover
-// must commit all that its actor has done, and name a worker that has rebuilt just that.
+// must commit all that its actor has done, and name a worker that has rebuilt just that. No actor starts on a drained worker.
 package sim
 
 import (
@@ -60,6 +60,8 @@ type Sim struct {
 
 	Workers []*Worker
 	byName  map[string]*Worker
+	// cordoned holds the workers that have ever been.
+	cordoned []*Worker
 	// leader is the controller that etcd takes for the leader, or nil. Earlier ones may not know yet.
 	leader *leader
 	index  index

@@ -202,7 +202,7 @@ func disturb(s *Sim, r *rand.Rand, actors *int) {
 		func() {
 			s.Do(func(sc *placement.Scheduler) {
 				if _, ok := sc.Node(s.now, w.Name); ok {
-					sc.Cordon(w.Name, r.IntN(3) == 0)
+					s.Cordon(w, r.IntN(3) == 0)
 				}
 			})
 		},
@@ -240,7 +240,7 @@ func chaos(t testing.TB, seed uint64, s *Sim) {
 			sc.Cordon(name, false)
 		}
 	})
-	s.Run(70 * time.Second) // A frozen copy that its leader has lost sight of takes a minute to expire.
+	s.Run(30 * time.Second)
 }
 
 func TestNeverTwoInstancesAndNeverStuck(t *testing.T) {

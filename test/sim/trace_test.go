@@ -78,7 +78,7 @@ func play(t *testing.T, s *Sim, words []string) {
 	case "pause":
 		w.Pause(d)
 	case "drain":
-		s.Do(func(sc *placement.Scheduler) { sc.Cordon(name, true) })
+		s.Cordon(w, true)
 	case "show":
 		if v, ok := s.leader.sched.Node(s.now, name); ok {
 			s.tracef("%s", strings.TrimSpace(fmt.Sprintf("%s is %s with %v %s", name, v.State, w.Actors(), v.Reason)))

@@ -34,6 +34,8 @@ type Worker struct {
 	instances map[string]*instance
 	// storeSeen is when it last reached the store.
 	storeSeen time.Duration
+	// drainedUnder is the last cordon under which a leader has called it empty.
+	drainedUnder uint64
 }
 
 // A run is one process of a worker.
@@ -178,7 +180,10 @@ func (r *run) changed() {
 
 func (r *run) report() *placement.Report {
 	state := r.life.Report()
-	report := &placement.Report{Lease: state.Lease, Version: r.version}
+	report := &placement.Report{Lease: state.Lease, Version: r.version, Cordon: &state.Cordon}
+	for _, e := range state.Arriving {
+		report.Arriving = append(report.Arriving, placement.Instance{ID: e.ID, Epoch: e.Epoch})
+	}
 	for _, e := range state.Running {
 		report.Instances = append(report.Instances, placement.Instance{
 			ID: e.ID, Epoch: e.Epoch, Memory: ActorMemory, Hot: new(r.sim.Hot != nil && r.sim.Hot(e.ID)), Starved: r.instances[e.ID].starved(),
@@ -243,6 +248,7 @@ func (r *run) renew(a lease.Attempt) {
 	if r.known != r.version {
 		req.Report = r.report()
 	}
+	cordon := r.life.Cordon()
 	call(r.sim, &r.process, &l.process, func() time.Duration { return r.ControllersCutUntil }, lease.TTL,
 		func(reply func(renewed)) { l.renew(req, reply) },
 		func(res renewed, ok bool) {
@@ -250,6 +256,8 @@ func (r *run) renew(a lease.Attempt) {
 			case ok && res.closed:
 				r.done(a, lease.Closed)
 			case ok && a.Lease == r.lease:
+				r.life.SetCordon(cordon, res.cordon)
+				r.carryOut()
 				if r.known = res.version; r.known == 0 {
 					r.changed()
 				}

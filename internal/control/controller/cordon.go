@@ -10,7 +10,9 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
 )
 
@@ -53,6 +55,18 @@ func (svc drainService) cordon(ctx context.Context, try *attempt, names, next []
 // Uncordon implements the API.
 func (svc drainService) Uncordon(ctx context.Context, req *connect.Request[v1.UncordonRequest]) (*connect.Response[v1.UncordonResponse], error) {
 	return once(ctx, svc.term, req.Msg, func(try *attempt) (*v1.UncordonResponse, error) {
-		return &v1.UncordonResponse{}, svc.cordon(ctx, try, req.Msg.Nodes, nil, false, nil)
+		err := svc.cordon(ctx, try, req.Msg.Nodes, nil, false, nil)
+		for since := time.Now(); err == nil && svc.telling(req.Msg.Nodes, since); {
+			err = timers.Sleep(ctx, again)
+		}
+		return &v1.UncordonResponse{}, err
 	})
+}
+
+// telling reports whether one of the workers is about to hear of the change to its cordon that was made at since.
+func (t *term) telling(names []string, since time.Time) (telling bool) {
+	t.look(func(now time.Duration) {
+		telling = slices.ContainsFunc(names, func(name string) bool { v, _ := t.sched.Node(now, name); return v.Uninformed })
+	})
+	return telling && time.Since(since) < lease.TTL
 }

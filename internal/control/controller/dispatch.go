@@ -82,7 +82,10 @@ func reportOf(r *v1.Report) *placement.Report {
 	if r == nil {
 		return nil
 	}
-	report := &placement.Report{Lease: r.Lease, Version: r.Version}
+	report := &placement.Report{Lease: r.Lease, Version: r.Version, Cordon: r.Cordon}
+	for _, in := range r.Arriving {
+		report.Arriving = append(report.Arriving, placement.Instance{ID: in.Id, Epoch: in.Epoch})
+	}
 	for _, in := range r.Instances {
 		report.Instances = append(report.Instances, placement.Instance{ID: in.Id, Epoch: in.Epoch, Memory: in.MemoryBytes, Disk: in.DiskBytes, CPU: float64(in.Cpu), Hot: in.Hot, Starved: in.Starved})
 	}

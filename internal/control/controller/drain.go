@@ -116,13 +116,15 @@ func (d *drain) enlistLocked(now time.Duration) (all []placement.View) {
 
 // await reports progress until the workers are empty, or until the deadline.
 func (d *drain) await(ctx context.Context, deadline time.Time) (empty bool, err error) {
-	for {
+	for since := time.Now(); ; {
+		// However short the time, an empty worker gets to say that it knows of its cordon.
+		late := time.Now().After(deadline) && !d.term.telling(d.nodes, since)
 		progress := &v1.DrainResponse{Waiting: map[string]string{}}
 		d.term.do(func(now time.Duration) { empty, err = d.surveyLocked(now, progress) })
 		if err == nil {
 			err = d.send(progress)
 		}
-		if err != nil || empty || time.Now().After(deadline) || d.connections.due && progress.Remaining == 0 && progress.Forwarded > 0 {
+		if err != nil || empty || late || d.connections.due && progress.Remaining == 0 && progress.Forwarded > 0 {
 			return empty, err
 		}
 		// A survey holds the lock for a time in proportion to the actors.

@@ -163,7 +163,7 @@ func (svc leaseService) grant(r placement.Renewal) *v1.RenewResponse {
 	res := &v1.RenewResponse{}
 	svc.do(func(now time.Duration) {
 		state, res.ReportVersion = svc.sched.Renew(now, r)
-		res.Floor = uint32(svc.sched.Floor())
+		res.Floor, res.Cordon = uint32(svc.sched.Floor()), svc.sched.CordonOf(r.Owner.Node)
 	})
 	if state == lease.Unlisted {
 		return nil

@@ -10,7 +10,7 @@ func (s *Scheduler) Residents(now time.Duration, name string) []View {
 	}
 	sets := []actorSet{n.left}
 	for _, t := range n.tenures {
-		sets = append(sets, t.running, t.held, t.involved)
+		sets = append(sets, t.running, t.held, t.involved, s.arriving(t))
 	}
 	all := actorSet{}
 	for _, set := range sets {
@@ -46,3 +46,30 @@ func (s *Scheduler) Evict(name string, how Kind) {
 }
 
 func (n *node) evicting() bool { return n.evict != "" && n.Cordoned }
+
+// CordonOf returns what the named worker is to be told with each grant: not 0 while it is cordoned, and different for each cordon.
+func (s *Scheduler) CordonOf(name string) uint64 {
+	if n := s.nodes[name]; n != nil && n.Cordoned {
+		return max(n.Cordon, 1)
+	}
+	return 0
+}
+
+// closed reports whether the worker refuses further actors.
+func (t *tenure) closed() bool { return t.cordon != nil && *t.cordon != 0 }
+
+// uninformed reports whether the worker has yet to say that it knows of its cordon, or of the end of one.
+func (s *Scheduler) uninformed(t *tenure) bool {
+	return t.cordon != nil && *t.cordon != s.CordonOf(t.node.Name)
+}
+
+// arriving returns the actors that a cordoned worker took on before it knew, and that may still come to run there.
+func (s *Scheduler) arriving(t *tenure) actorSet {
+	set := actorSet{}
+	for _, in := range t.arriving {
+		if a := s.actors[in.ID]; a != nil && (in.Epoch == 0 || a.epoch < in.Epoch || a.epoch == in.Epoch && a.at == nil) {
+			set[a] = struct{}{}
+		}
+	}
+	return set
+}

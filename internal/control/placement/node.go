@@ -19,6 +19,8 @@ type NodeRecord struct {
 	Name     string `json:"name"`
 	Address  string `json:"address"`
 	Cordoned bool   `json:"cordoned,omitempty"`
+	// Cordon tells its last cordon from every other.
+	Cordon uint64 `json:"cordon,omitempty"`
 	// Next says that it is next in line for a drain.
 	Next bool `json:"next,omitempty"`
 }
@@ -76,6 +78,9 @@ type tenure struct {
 	silent, covered bool
 	// involved holds the actors with a command that this lease carries out or receives.
 	involved actorSet
+	// cordon and arriving are from its last report.
+	cordon   *uint64
+	arriving []Instance
 }
 
 // Capacity is what a worker has to offer.
@@ -115,6 +120,10 @@ type Report struct {
 	Spent []Instance
 	// Standbys lists the instances elsewhere for which it keeps a frozen successor.
 	Standbys []Instance
+	// Cordon is the last [Scheduler.CordonOf] that the worker has heard, or nil if its release keeps to none.
+	// Under one, only the actors in Arriving can be added there: each in its Epoch, if that is not 0.
+	Cordon   *uint64
+	Arriving []Instance
 }
 
 // An Instance is an actor that runs.
@@ -187,7 +196,7 @@ func (s *Scheduler) tenure(o lease.Owner) *tenure {
 // drained reports whether a drain has left a lease nothing to run, so that its worker is expected to fall silent.
 func (s *Scheduler) drained(o lease.Owner) bool {
 	t := s.terms[o]
-	return t != nil && t.node.draining() && len(s.unseen)+len(t.running)+len(t.held)+len(t.involved) == 0
+	return t != nil && t.node.draining() && len(s.unseen)+len(t.running)+len(t.held)+len(t.involved)+len(s.arriving(t)) == 0
 }
 
 // answers reports whether the worker behind a lease should take a command.
@@ -250,6 +259,10 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 	t.version, t.node.memory, t.node.cpu, t.node.hot = r.Version, 0, 0, 0
 	if t == t.node.current {
 		t.node.forwarded, t.node.forwardedAt = r.Forwarded, s.now
+	}
+	closed := t.closed()
+	if t.cordon, t.arriving = r.Cordon, r.Arriving; closed && !t.closed() {
+		clear(s.noRoom)
 	}
 	if s.awaited[t.owner] {
 		delete(s.awaited, t.owner)

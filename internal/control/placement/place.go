@@ -92,6 +92,8 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "runs a release that is too old for it"
 	case n.Cordoned && !need.anywhere:
 		return "is cordoned"
+	case n.current.closed() && !need.anywhere: // It has yet to hear of the cordon's end.
+		return unanswering
 	case n.Leaving:
 		return "is shutting down"
 	// An actor that runs has much to lose on a doubtful worker. One that does not may as well try.

@@ -161,6 +161,9 @@ func (s *Scheduler) Cordon(name string, on bool) {
 	if n.Cordoned == on && !n.Next {
 		return
 	}
+	if on && !n.Cordoned {
+		n.Cordon = max(n.Cordon+1, uint64(s.now), 2)
+	}
 	n.Cordoned, n.Next = on, false
 	s.write(Write{Node: new(n.NodeRecord)})
 	clear(s.noRoom)

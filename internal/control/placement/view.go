@@ -173,6 +173,8 @@ type NodeView struct {
 	Reason    string
 	// Empty says that it is drained and may be switched off.
 	Empty bool
+	// Uninformed says that it answers, and has yet to hear that its cordon has begun or ended.
+	Uninformed bool
 	// Forwarded lists the connections that it forwards for actors that have left.
 	Forwarded []Forwarded
 }
@@ -197,11 +199,12 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 	v := NodeView{NodeRecord: n.NodeRecord, Capacity: n.Capacity}
 	sets, open, known := []actorSet{n.left}, false, true
 	for _, t := range n.tenures {
-		sets = append(sets, t.running, t.held, t.involved)
+		sets = append(sets, t.running, t.held, t.involved, s.arriving(t))
 		v.Actors += len(t.running)
 		open = open || t.state < lease.Closing
 		// What a silent or earlier lease runs is not known until it has ended.
 		known = known && s.answers(t)
+		v.Uninformed = v.Uninformed || s.answers(t) && s.uninformed(t)
 	}
 	var forwards bool
 	if v.Forwarded, forwards = s.forwarded(n, open); n.draining() {
@@ -219,7 +222,7 @@ func (s *Scheduler) Node(now time.Duration, name string) (NodeView, bool) {
 		if len(s.unseen) > 0 { // An earlier leader may have sent one of them here.
 			known, v.Reason = false, cmp.Or(v.Reason, "waiting for a new leader to find every actor")
 		}
-		v.Remaining, v.Empty = len(remaining), known && len(remaining) == 0 && !forwards
+		v.Remaining, v.Empty = len(remaining), known && !v.Uninformed && len(remaining) == 0 && !forwards
 	}
 	if n.Next {
 		v.Reason = cmp.Or(v.Reason, "next in line")

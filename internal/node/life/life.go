@@ -83,7 +83,7 @@ type instance struct {
 }
 
 func (l *life) become(s State) {
-	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed() != s.thawed() || l.standsBy()
+	l.node.ready.Changed = l.node.ready.Changed || l.state.thawed() != s.thawed() || l.standsBy() || l.node.cordon != 0
 	l.state = s
 }
 

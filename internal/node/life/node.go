@@ -33,6 +33,10 @@ type Node struct {
 	places  int
 	waiting []*life
 	ready   Ready
+	// cordon is not 0 while no actor may be added. Offers has, by actor, the Prepare of each move that may yet end here.
+	cordon    uint64
+	offers    map[string]*Order
+	offerEnds timers.Queue[string]
 }
 
 // Ready is what the caller must do.
@@ -49,7 +53,7 @@ type Ready struct {
 // New returns a node with no lease and no actors, which restores up to coldStarts from the store at once.
 // A crowd that shares a slow store would all run out of time together.
 func New(name string, coldStarts int) *Node {
-	return &Node{self: snapshot.Owner{Node: name}, places: coldStarts, actors: map[string]*life{}}
+	return &Node{self: snapshot.Owner{Node: name}, places: coldStarts, actors: map[string]*life{}, offers: map[string]*Order{}}
 }
 
 func (n *Node) life(id string) *life {
@@ -128,13 +132,16 @@ func (n *Node) Done(now time.Duration, s *Step, r Result) {
 }
 
 // Next returns when Ready is next due, if no event comes first.
-func (n *Node) Next() time.Duration { return n.timers.Next() }
+func (n *Node) Next() time.Duration { return min(n.timers.Next(), n.offerEnds.Next()) }
 
 // Ready lets time pass and returns what is to be done.
 func (n *Node) Ready(now time.Duration) Ready {
 	n.now = now
 	for l, ok := n.timers.Pop(now); ok; l, ok = n.timers.Pop(now) {
 		l.advance()
+	}
+	for id, ok := n.offerEnds.Pop(now); ok; id, ok = n.offerEnds.Pop(now) {
+		n.setOffer(id, nil)
 	}
 	for n.places > 0 && len(n.waiting) > 0 {
 		l := n.waiting[0]
@@ -168,11 +175,14 @@ type Report struct {
 	Spent []Spent
 	// Standbys has the epochs elsewhere for which a frozen successor waits here.
 	Standbys []Epoch
+	// Cordon is the one that it keeps to, if not 0. Arriving then has the only other actors that may ever run here.
+	Cordon   uint64
+	Arriving []Epoch
 }
 
 // Report describes the node.
 func (n *Node) Report() Report {
-	r := Report{Lease: n.self.Lease}
+	r := Report{Lease: n.self.Lease, Cordon: n.cordon, Arriving: n.arriving()}
 	for _, l := range n.sorted() {
 		switch {
 		case l.state.thawed() && l.owner == n.self:

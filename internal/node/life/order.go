@@ -108,6 +108,7 @@ func (l *life) finish(err error) { l.finishWith(Reply{Err: err}) }
 
 func (l *life) finishWith(r Reply) {
 	r.Order, l.order = l.order, nil
+	l.node.ready.Changed = l.node.ready.Changed || l.node.cordon != 0 && l.state == Frozen
 	l.leavePlace()
 	l.node.reply(r)
 	if l.state == Starting {

@@ -45,7 +45,7 @@ func (l *life) start(o *Order) {
 	case l.state.thawed() && l.plan.Epoch < o.Epoch:
 		l.again(snapshot.ErrFenced) // The head has moved on from it.
 		return
-	case l.state.thawed() || !l.node.grants(o.Lease):
+	case l.state.thawed() || !l.node.grants(o.Lease) || l.node.cordon != 0 && !o.Handed:
 		l.finish(ErrStale)
 		return
 	case l.state == Gone:
@@ -65,6 +65,11 @@ func (l *life) start(o *Order) {
 			l.finish(r.Err)
 		case seen.Token != o.HeadToken:
 			l.finish(ErrStale)
+		case !handed && l.node.cordon != 0:
+			l.finish(ErrStale)
+		case !l.admits(epoch):
+			l.spent, l.node.ready.Changed = epoch, true // It never runs, so nothing is lost.
+			l.fail(ErrStale)
 		case l.state == Frozen && !l.plan.is(epoch, seen.Latest()):
 			l.again(ErrUnused)
 		case handed:
@@ -85,6 +90,7 @@ func (l *life) start(o *Order) {
 // launch runs the instance that head gives to this worker.
 func (l *life) launch(head snapshot.Head, why Occasion) {
 	l.own(head)
+	l.node.setOffer(l.id, nil)
 	thaw := func() { l.thaw(func() { l.finish(nil) }) }
 	if l.state == Frozen {
 		thaw()
@@ -114,6 +120,10 @@ func (l *life) prepare(o *Order) {
 		l.finish(ErrStale)
 		return
 	}
+	if l.node.cordon != 0 {
+		l.finish(errCordoned)
+		return
+	}
 	if l.state == Gone {
 		l.become(Starting)
 	}
@@ -128,6 +138,9 @@ func (l *life) prepare(o *Order) {
 			switch {
 			case l.cause != nil:
 			case l.node.grants(o.Lease):
+				if plan.Why == Move {
+					l.node.setOffer(l.id, o)
+				}
 				l.finish(nil)
 			default:
 				l.fail(ErrStale) // No head will be given to that lease.
@@ -158,6 +171,9 @@ func (l *life) drop(o *Order) {
 	l.node.reply(Reply{Order: o})
 	named := func(p *Order) bool {
 		return p != nil && p.Kind == Prepare && p.Epoch == o.Epoch && p.Cut.Manifest == o.Cut.Manifest
+	}
+	if named(l.node.offers[l.id]) {
+		l.node.setOffer(l.id, nil)
 	}
 	l.queue = slices.DeleteFunc(l.queue, func(p *Order) bool {
 		if named(p) {

@@ -157,6 +157,7 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 	}
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	w.mu.Lock()
+	cordon := w.lives.node.Cordon()
 	if w.known != w.version && w.tenure.lease == a.Lease {
 		req.Report = w.reportLocked()
 	}
@@ -174,6 +175,7 @@ func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
 	case res.Msg.Closed:
 		return lease.Closed, nil
 	}
+	w.lives.tell(func(time.Duration) { w.lives.node.SetCordon(cordon, res.Msg.Cordon) })
 	w.drained.Store(res.Msg.Drained)
 	if res.Msg.Floor > w.floor.Load() {
 		w.floor.Store(res.Msg.Floor)

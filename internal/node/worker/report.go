@@ -52,7 +52,10 @@ func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
 
 func (w *worker) reportLocked() *v1.Report {
 	state := w.lives.node.Report()
-	report := &v1.Report{Lease: state.Lease, Version: w.version, Forwarded: w.reportForwarded()}
+	report := &v1.Report{Lease: state.Lease, Version: w.version, Forwarded: w.reportForwarded(), Cordon: &state.Cordon}
+	for _, e := range state.Arriving {
+		report.Arriving = append(report.Arriving, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch})
+	}
 	for _, e := range state.Running {
 		r := w.lives.built[e.ID]
 		report.Instances = append(report.Instances, &v1.Report_Instance{

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+// The leader loses sight of a move, and its target is drained at any point of it.
+func TestADrainedWorkerGetsNoActor(t *testing.T) {
+	for name, forget := range map[string]func(s *Sim, source *Worker){
+		"a new leader":      func(s *Sim, _ *Worker) { s.KillLeader(); s.Elect(0) },
+		"a silent source":   func(s *Sim, w *Worker) { w.ControllersCutUntil = s.now + 15*time.Second; s.KillLeader(); s.Elect(0) },
+		"an unanswered one": func(s *Sim, w *Worker) { w.DeafUntil = s.now + 15*time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seeds {
+				s := cluster(seed, 3, 0)
+				source, target := s.Workers[0], s.Workers[1]
+				s.Create("a", source.Name)
+				s.Run(time.Second)
+				s.WarmTime, s.OneKernel = 4*time.Second, seed%2 == 0
+				s.Do(func(sc *placement.Scheduler) { sc.Move("a", target.Name) })
+				s.Run(10 * time.Millisecond)
+				forget(s, source)
+				s.Run(time.Duration(s.rand.Int64N(int64(5 * time.Second))))
+				s.Cordon(target, true)
+				if seed%3 == 0 { // The last commit is held up.
+					for range 500 {
+						if s.Run(10 * time.Millisecond); len(target.instances) > 0 {
+							source.StoreCutUntil = s.now + time.Duration(s.rand.Int64N(int64(20*time.Second)))
+							break
+						}
+					}
+				}
+				s.Run(time.Minute + 30*time.Second)
+				checkSettled(t, s, seed)
+				if target.drainedUnder == 0 {
+					t.Fatalf("seed %d: the drain never ends", seed)
+				}
+			}
+		})
+	}
+}
