@@ -9,14 +9,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
-
-	"github.com/stet-run/stet/internal/base/room"
 )
 
 // A HostFile names one build of a file that the actor takes from its host.
@@ -30,16 +27,17 @@ type HostFile struct {
 
 // A Cache knows the content of a node's host files, and keeps the builds that
 // actors use and the host does not have. Goroutines may share it.
-//
-// A kept build is the file HASH/PATH in the cache's directory.
 type Cache struct {
 	dir    string
+	device uint64
 	fetch  func(context.Context, HostFile, io.Writer) error
 	flight singleflight.Group
 
-	mu     sync.Mutex
-	hashes map[version]string
-	kept   map[inode]HostFile
+	mu      sync.Mutex
+	hashes  map[version]string
+	builds  map[string]*build // by hash
+	kept    map[inode]*build
+	sweeper *time.Timer // nil while there are no builds
 }
 
 // A version tells the builds at one path apart without reading them.
@@ -55,26 +53,18 @@ func versionOf(path string, st *unix.Stat_t) version {
 	return version{path, uint32(st.Ino), st.Size, st.Mtim, st.Ctim}
 }
 
-const partPrefix = "part-"
-
 // OpenCache opens the cache in dir, which it creates if need be and which must
 // allow execution. fetch writes the content of a build that the node lacks.
 func OpenCache(dir string, fetch func(context.Context, HostFile, io.Writer) error) (*Cache, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	c := &Cache{dir: dir, fetch: fetch, hashes: map[version]string{}, kept: map[inode]HostFile{}}
-	err := fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
-		if err != nil || d.IsDir() {
-			return err
-		}
-		if strings.HasPrefix(name, partPrefix) {
-			return os.Remove(filepath.Join(dir, name))
-		}
-		hash, path, _ := strings.Cut(name, "/")
-		return c.remember(HostFile{Path: "/" + path, Hash: hash})
-	})
-	if err != nil {
+	var st unix.Stat_t
+	if err := unix.Stat(dir, &st); err != nil {
+		return nil, fmt.Errorf("open host file cache: %w", err)
+	}
+	c := &Cache{dir: dir, device: st.Dev, fetch: fetch, hashes: map[version]string{}, builds: map[string]*build{}, kept: map[inode]*build{}}
+	if err := c.load(); err != nil {
 		return nil, fmt.Errorf("open host file cache: %w", err)
 	}
 	return c, nil
@@ -83,7 +73,7 @@ func OpenCache(dir string, fetch func(context.Context, HostFile, io.Writer) erro
 // Open returns the content of a file that a recent cut listed. If the host has
 // replaced it since, Open or a read fails, and the next cut keeps a copy.
 func (c *Cache) Open(h HostFile) (io.ReadCloser, error) {
-	f, err := os.Open(c.pathOf(h))
+	f, err := os.Open(c.pathOf(h.Hash))
 	if errors.Is(err, fs.ErrNotExist) {
 		f, err = os.OpenFile(h.Path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 	}
@@ -91,29 +81,6 @@ func (c *Cache) Open(h HostFile) (io.ReadCloser, error) {
 		return nil, err
 	}
 	return &verifier{file: f, want: h, sum: sha256.New()}, nil
-}
-
-func (c *Cache) pathOf(h HostFile) string { return filepath.Join(c.dir, h.Hash, h.Path) }
-
-// remember notes the inode of a kept build, by which cuts recognise it.
-func (c *Cache) remember(h HostFile) error {
-	var st unix.Stat_t
-	if err := unix.Stat(c.pathOf(h), &st); err != nil {
-		return err
-	}
-	h.Size = st.Size
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.kept[inodeOf(&st)] = h
-	return nil
-}
-
-// carried reports whether the inode is one of the kept builds.
-func (c *Cache) carried(st *unix.Stat_t) (HostFile, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	h, ok := c.kept[inodeOf(st)]
-	return h, ok
 }
 
 // known is identify for the usual case: a build that has been read before, and that the host still has.
@@ -197,62 +164,6 @@ func (c *Cache) matches(handle int, h HostFile) (bool, error) {
 	}
 	hash, err := c.hash(handle, versionOf(h.Path, &st))
 	return hash == h.Hash, err
-}
-
-// keep stores the build h, which write supplies, unless it is there already.
-func (c *Cache) keep(h HostFile, write func(io.Writer) error) error {
-	path := c.pathOf(h)
-	_, err, _ := c.flight.Do(path, func() (any, error) {
-		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		if err := room.Of(c.dir).Check(h.Size); err != nil {
-			return nil, err
-		}
-		part, err := os.CreateTemp(c.dir, partPrefix)
-		if err != nil {
-			return nil, err
-		}
-		defer os.Remove(part.Name())
-		sum := sha256.New()
-		// Actors reach the file through a mount of its own, never through the private directory.
-		err = errors.Join(write(io.MultiWriter(part, sum)), part.Chmod(0o555), part.Sync(), part.Close())
-		if err != nil {
-			return nil, err
-		}
-		if err := h.check(sum); err != nil {
-			return nil, err
-		}
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-			return nil, err
-		}
-		if err := os.Rename(part.Name(), path); err != nil {
-			return nil, err
-		}
-		return nil, c.remember(h)
-	})
-	return err
-}
-
-// carry returns a handle on the build h, fetching it if need be. The handle is on
-// a read-only mount of its own, so that /proc shows the file under its old path.
-func (c *Cache) carry(ctx context.Context, h HostFile) (int, error) {
-	if _, err := hex.DecodeString(h.Hash); err != nil || h.Hash == "" || !filepath.IsAbs(h.Path) || filepath.Clean(h.Path) != h.Path {
-		return -1, errors.New("malformed name")
-	}
-	if err := c.keep(h, func(w io.Writer) error { return c.fetch(ctx, h, w) }); err != nil {
-		return -1, fmt.Errorf("fetch the saved build: %w", err)
-	}
-	tree, err := unix.OpenTree(unix.AT_FDCWD, filepath.Join(c.dir, h.Hash), unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
-	if err != nil {
-		return -1, fmt.Errorf("mount the saved build: %w", err)
-	}
-	defer unix.Close(tree)
-	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV, Attr_clr: unix.MOUNT_ATTR_NOEXEC}
-	if err := unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &attr); err != nil {
-		return -1, fmt.Errorf("mount the saved build: %w", err)
-	}
-	return unix.Openat(tree, h.Path[1:], unix.O_PATH|unix.O_CLOEXEC, 0)
 }
 
 func copyFrom(w io.Writer, handle int) error {

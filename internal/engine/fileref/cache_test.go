@@ -2,11 +2,14 @@ package fileref
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -59,6 +62,7 @@ func TestUpgradeBetweenCutAndUpload(t *testing.T) {
 func TestCarriedBuild(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "lib.so")
 	h := must(must(OpenCache(t.TempDir(), nil)).identify(install(t, path, "build 1"), path))
+	must(0, os.Remove(path))
 	dir, served := t.TempDir(), "damaged"
 	c := must(OpenCache(dir, func(_ context.Context, _ HostFile, w io.Writer) error {
 		_, err := io.WriteString(w, served)
@@ -81,7 +85,87 @@ func TestCarriedBuild(t *testing.T) {
 	}
 	var st unix.Stat_t
 	must(0, unix.Fstat(handle, &st))
-	if got, _ := must(OpenCache(dir, nil)).carried(&st); got != h {
+	if got, _ := must(OpenCache(dir, nil)).carried(&st, path); got != h {
 		t.Errorf("after a restart it is known as %v", got)
+	}
+}
+
+// elsewhere returns a cache, and a build of which the host has no copy at any name.
+func elsewhere(t *testing.T, dir string) (*Cache, HostFile) {
+	path := filepath.Join(t.TempDir(), "lib.so")
+	h := must(must(OpenCache(t.TempDir(), nil)).identify(install(t, path, "build 1"), path))
+	must(0, os.Remove(path))
+	return must(OpenCache(dir, func(_ context.Context, _ HostFile, w io.Writer) error {
+		_, err := io.WriteString(w, "build 1")
+		return err
+	})), h
+}
+
+func TestAnyNameIsCarriedAndSurvivesARestart(t *testing.T) {
+	dir := t.TempDir()
+	c, h := elsewhere(t, dir)
+	for _, h.Path = range []string{"/usr/caf\xe9/x", "/usr/a", "/usr/a/b", strings.Repeat("/"+strings.Repeat("d", 254), 16)} {
+		handle := must(c.carry(t.Context(), h))
+		var st unix.Stat_t
+		must(0, unix.Fstat(handle, &st))
+		if got, _ := must(OpenCache(dir, nil)).carried(&st, must(Readlink(handle))); got != h {
+			t.Errorf("%.20q is known as %.20q after a restart", h.Path, got.Path)
+		}
+		unix.Close(handle)
+	}
+}
+
+func TestNoEntryKeepsTheCacheFromOpening(t *testing.T) {
+	dir := t.TempDir()
+	_, h := elsewhere(t, dir)
+	h.Path = "/usr/caf\xe9/x"
+	earlier := filepath.Join(dir, h.Hash, h.Path) // as the release before kept it
+	must(0, os.MkdirAll(filepath.Dir(earlier), 0o700))
+	must(0, os.WriteFile(earlier, []byte("build 1"), 0o555))
+	must(0, os.Symlink("nowhere", filepath.Join(dir, h.Hash, "link")))
+	must(0, os.Symlink("nowhere", filepath.Join(dir, "\xff")))
+	c := must(OpenCache(dir, nil))
+	var st unix.Stat_t
+	must(0, unix.Stat(earlier, &st))
+	if got, _ := c.carried(&st, h.Path); got != h {
+		t.Errorf("it is known as %v", got)
+	}
+	if got := must(contentOf(c, h)); got != "build 1" {
+		t.Errorf("read %q", got)
+	}
+}
+
+func TestRenamesLeaveOneCopy(t *testing.T) {
+	dir := t.TempDir()
+	c, handle := must(OpenCache(dir, nil)), install(t, filepath.Join(t.TempDir(), "lib.so"), "build 1")
+	for turn := range 5 {
+		must(c.identify(handle, fmt.Sprint("/usr/turn", turn, "/lib.so")))
+	}
+	entries := 0
+	must(0, filepath.WalkDir(dir, func(string, fs.DirEntry, error) error { entries++; return nil }))
+	if entries != 3 {
+		t.Errorf("the cache has %d entries, want itself, a directory and a file", entries)
+	}
+}
+
+func TestUnusedBuildsAreDropped(t *testing.T) {
+	dir := t.TempDir()
+	c, h := elsewhere(t, dir)
+	handle := must(c.carry(t.Context(), h))
+	defer unix.Close(handle)
+	left := func(now time.Time) int {
+		c.sweep(now)
+		return len(must(os.ReadDir(dir)))
+	}
+	if left(time.Now()) != 1 {
+		t.Fatal("a build was dropped that has just been used")
+	}
+	open := must(reopen(handle, os.O_RDONLY))
+	if left(time.Now().Add(2*keepUnused)) != 1 {
+		t.Fatal("a build was dropped that is open")
+	}
+	open.Close()
+	if left(time.Now().Add(2*keepUnused)) != 0 {
+		t.Fatal("an unused build stays")
 	}
 }

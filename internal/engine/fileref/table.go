@@ -182,7 +182,7 @@ func Readlink(fd int) (string, error) {
 }
 
 func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err error) {
-	if h, ok := t.cache.carried(st); ok {
+	if h, ok := t.cache.carried(st, link); ok {
 		e.file = File{Path: Path(h.Path), Host: &h}
 		return nil
 	}
@@ -218,8 +218,7 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 		if !strings.HasPrefix(path, "/etc/") { // Some there are the sandbox's own, and none is a library.
 			e.file.Inode = uint32(st.Ino)
 		}
-		e.version = versionOf(path, st)
-		e.host, err = unix.Open(SelfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0)
+		err = e.holdHost(fd, st)
 	case place == sandbox.Elsewhere && inProc:
 		e.file.Dead = processEntry.MatchString(path) && (deleted || !t.leadsTo(path, st))
 		if !e.file.Dead && descriptorEntry.MatchString(path) {
@@ -230,9 +229,18 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 		e.file.System = place == sandbox.OnHost || place == sandbox.OnOverlay && !regular
 	case place == sandbox.Elsewhere && strings.HasPrefix(path, runDir):
 		// The worker replaces these files. A restored reader gets the new host's.
+	case place == sandbox.Elsewhere && regular && st.Dev == t.cache.device:
+		err = e.holdHost(fd, st) // a carried build that the cache has dropped, since O_PATH shows no use
 	default:
 		e.file.Ghost, err = t.addGhost(e.id, fd, st, path, place, ino)
 	}
+	return err
+}
+
+// holdHost has Finish identify the content of the file behind fd.
+func (e *entry) holdHost(fd int, st *unix.Stat_t) (err error) {
+	e.version = versionOf(string(e.file.Path), st)
+	e.host, err = unix.Open(SelfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0)
 	return err
 }
 
