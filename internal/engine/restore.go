@@ -105,7 +105,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 	}
 	tree, err := task.Build(s.Tasks, init, func(leader *tracee.Process) error {
 		return descriptors.AdoptTerminal(leader, leader.NSPid)
-	}, func(parent *tracee.Process) error { return spaces.BeforeFork(ctx, parent) })
+	}, func(parent *tracee.Process) error { return spaces.BeforeFork(ctx, parent) }, descriptors.OpenEnding)
 	if err != nil {
 		return err
 	}

@@ -142,57 +142,75 @@ func (l watchLists) parse(text string) ([]shownWatch, error) {
 	return list, nil
 }
 
-// captureWatches saves the watches of d, and notes in shapes those outside the volume.
+// An unnamedWatch is one whose file is yet to be named.
+type unnamedWatch struct {
+	*Watch
+	on       inode
+	onVolume bool
+	shape    fileref.Shape
+	// mayBeGhost is false where a ghost with the same numbers would be another inode.
+	mayBeGhost bool
+}
+
+// captureWatches saves the watches of d but for their files, and notes in shapes those outside the volume.
 func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey]fileref.Shape) error {
-	elsewhere, unknown := map[int]watchKey{}, map[int]bool{} // by index, and by WD
 	shown, err := c.watchLists.parse(d.slot.info.rest)
 	if err != nil {
 		return err
 	}
-	watches, someDeleted := make([]Watch, len(shown)), c.files.HasDeleted()
-	for i, s := range shown {
-		w := s.Watch
-		switch key := (watchKey{d.slot.tid, d.slot.fd, w.WD, s.on}); {
-		case s.on == root:
-			if w.File, err = c.files.Add(c.procs[0].Path("root")); err != nil {
-				return err
-			}
-		case s.on.dev == root.dev:
-			if someDeleted {
-				w.File = c.files.Deleted(s.on.dev, s.on.ino)
-			}
-		default:
-			if elsewhere[i] = key; c.shapes[key] == fileref.AnyShape {
-				unknown[w.WD] = true
-			}
+	keyOf := func(s shownWatch) watchKey { return watchKey{d.slot.tid, d.slot.fd, s.WD, s.on} }
+	unknown := map[int]bool{}
+	for _, s := range shown {
+		if s.on.dev != root.dev && c.shapes[keyOf(s)] == fileref.AnyShape {
+			unknown[s.WD] = true
 		}
-		if w.File != 0 {
-			w.Handle = nil
-		}
-		watches[i] = w
 	}
 	isDir, err := d.watchesDirectories(unknown)
 	if err != nil {
 		return err
 	}
-	for i, key := range elsewhere {
-		shape := c.shapes[key]
-		if dir, ok := isDir[key.wd]; dir {
-			shape = fileref.Directory
-		} else if ok {
-			shape = fileref.NoDirectory
+	d.Inotify.Watches = make([]Watch, len(shown))
+	c.state.table, c.state.unnamed = c.files, slices.Grow(c.state.unnamed, len(shown))
+	for i, s := range shown {
+		d.Inotify.Watches[i] = s.Watch
+		w := unnamedWatch{Watch: &d.Inotify.Watches[i], on: s.on, onVolume: s.on.dev == root.dev, mayBeGhost: true}
+		if s.on == root {
+			if w.File, err = c.files.Add(c.procs[0].Path("root")); err != nil {
+				return err
+			}
+			w.Handle = nil
+			continue
 		}
-		w := &watches[i]
-		if shapes[key] = shape; shape != fileref.NoDirectory || c.sb.Devices().IsOverlay(key.dev) {
-			w.File = c.files.Deleted(key.dev, key.ino) // In a sandbox of the release before, only an overlay's directories have its device.
+		if !w.onVolume {
+			w.shape = c.shapes[keyOf(s)]
+			if dir, ok := isDir[s.WD]; dir {
+				w.shape = fileref.Directory
+			} else if ok {
+				w.shape = fileref.NoDirectory
+			}
+			// In a sandbox of the release before, only an overlay's directories have its device.
+			shapes[keyOf(s)], w.mayBeGhost = w.shape, w.shape != fileref.NoDirectory || c.sb.Devices().IsOverlay(s.on.dev)
 		}
-		if w.File == 0 {
-			w.File = c.files.AddWatched(key.dev, key.ino, *w.Handle, shape)
-		}
-		w.Handle = nil
+		c.state.unnamed = append(c.state.unnamed, w)
 	}
-	d.Inotify.Watches = watches
 	return nil
+}
+
+// nameWatches completes the watches. Anything in the tree may be what holds a watched inode
+// that has been deleted, so every other file must be in the table by now.
+func (s *State) nameWatches() {
+	for _, w := range s.unnamed {
+		if w.mayBeGhost {
+			w.File = s.table.Deleted(w.on.dev, w.on.ino)
+		}
+		if w.File == 0 && !w.onVolume {
+			w.File = s.table.AddWatched(w.on.dev, w.on.ino, *w.Handle, w.shape)
+		}
+		if w.File != 0 {
+			w.Handle = nil
+		}
+	}
+	s.unnamed = nil
 }
 
 // watchesDirectories answers for each of wds, or for none on a host that cannot tell.
@@ -250,7 +268,49 @@ func (r *Restorer) watchHandles(instances []int) error {
 		}
 	}
 	lookUpAhead(mount, handles)
-	return r.watch(instances, true, func(w Watch) (int, error) { return w.Handle.Open(mount) })
+	return r.watch(instances, true, func(w Watch) (int, error) {
+		path, ok := r.rebound[string(w.Handle.Bytes)]
+		if !ok {
+			return w.Handle.Open(mount)
+		}
+		f, err := r.sb.Open(path, unix.O_PATH|unix.O_NOFOLLOW)
+		if err != nil {
+			return -1, err
+		}
+		defer f.Close()
+		return unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	})
+}
+
+// noteSocketFiles fills r.rebound, before the sockets are bound.
+func (r *Restorer) noteSocketFiles() {
+	if r.state.Sockets == nil || len(r.ofKind(KindInotify)) == 0 {
+		return
+	}
+	r.rebound = map[string]string{}
+	for _, u := range r.state.Sockets.Unix {
+		if u.File == nil {
+			continue
+		}
+		if f, err := r.sb.Open(string(u.File.Path), unix.O_PATH|unix.O_NOFOLLOW); err == nil {
+			// Only the volume has handles. Elsewhere a watch has the path.
+			if h, _, err := unix.NameToHandleAt(int(f.Fd()), "", unix.AT_EMPTY_PATH); err == nil {
+				r.rebound[string(h.Bytes())] = string(u.File.Path)
+			}
+			f.Close()
+		}
+	}
+}
+
+// deletedFile returns a handle on a file that has no name. When that is closed, a watch
+// on it ends with the events that the last close of any deleted file gives.
+func deletedFile() (int, error) {
+	fd, err := unix.MemfdCreate("deleted", unix.MFD_CLOEXEC)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(fd)
+	return unix.Open(fileref.SelfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0)
 }
 
 // watch adds the watches that have a handle, or the others, on the files that open gives.
@@ -261,6 +321,9 @@ func (r *Restorer) watch(instances []int, withHandle bool, open func(Watch) (int
 				continue
 			}
 			fd, err := open(w)
+			if errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
+				fd, err = deletedFile() // It had been deleted, and what held it has come back without it.
+			}
 			if err != nil {
 				return fmt.Errorf("find the file of inotify watch %d: %w", w.WD, err)
 			}

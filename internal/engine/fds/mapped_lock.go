@@ -25,6 +25,7 @@ import (
 // TieMappings gives each mapping the description from which it was made, if that has a
 // descriptor or a lock, and adds to s those that have no descriptor. The tree must still be stopped.
 func (s *State) TieMappings(mappings []fileref.Mapped) error {
+	s.nameWatches()
 	at, err := lockOffsets()
 	if err != nil || slices.ContainsFunc(mappings, func(m fileref.Mapped) bool { return m.OpenFile == 0 }) {
 		return s.tieByListing(mappings)
@@ -83,7 +84,7 @@ func (s *State) tie(m fileref.Mapped, number int) error {
 
 // offerMapped makes the descriptions that mappings need, for the opener to hand out.
 func (r *Restorer) offerMapped() error {
-	err := r.createFiles(true)
+	err := r.createFiles(func(d *Desc) bool { return d.Mapped })
 	for i, d := range r.state.Descs {
 		if d.Mapped {
 			r.opener.Offer(i+1, r.copies[i])

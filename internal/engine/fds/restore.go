@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -32,6 +33,8 @@ type Restorer struct {
 	copies []int
 	// masters and slaves hold each terminal open until its descriptions exist.
 	masters, slaves []int
+	// rebound has the path of each socket's file, which is made anew, by the handle that it had.
+	rebound map[string]string
 }
 
 // Prepare makes what must exist before the tree does: terminals, the pidfds of dead
@@ -63,6 +66,7 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 	if err != nil {
 		return err
 	}
+	r.noteSocketFiles()
 	socks, err := sockets.Restore(r.sb, r.state.Sockets, procs, r.Arrive)
 	if err != nil {
 		return err
@@ -79,7 +83,7 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 		}
 	}
 	return script.Steps(
-		func() error { return r.createFiles(false) },
+		func() error { return r.createFiles(func(*Desc) bool { return true }) },
 		r.createPipes, r.openTerminals,
 		func() error { return sysv.WithUnlinked(r.sb, r.init, r.state.Queues, r.createOthers) },
 		func() error { return r.copySockets(socks) },
@@ -142,9 +146,18 @@ func (r *Restorer) create(descs []int, s *script.Script) error {
 	return r.collect(r.init, descs, numbers)
 }
 
-// createFiles works in parts, since the whole tree may hold more than init's limit.
-func (r *Restorer) createFiles(mapped bool) error {
-	descs := slices.DeleteFunc(r.ofKind(KindFile), func(i int) bool { return r.state.Descs[i].Mapped != mapped })
+// OpenEnding opens the entries in /proc of processes that are about to become zombies, whose own many cannot be opened.
+func (r *Restorer) OpenEnding(pids map[int]bool) error {
+	return r.createFiles(func(d *Desc) bool {
+		pid, entry := r.opener.File(d.File).Process()
+		return pids[pid] && entry != "/stat" // That one is yet to be covered.
+	})
+}
+
+// createFiles makes the descriptions of files that are wanted and do not exist yet.
+// It works in parts, since the whole tree may hold more than init's limit.
+func (r *Restorer) createFiles(wanted func(*Desc) bool) error {
+	descs := slices.DeleteFunc(r.ofKind(KindFile), func(i int) bool { return r.copies[i] >= 0 || !wanted(&r.state.Descs[i]) })
 	for part := range slices.Chunk(descs, 500) {
 		if err := r.openFiles(part, 0); err != nil {
 			return err
@@ -257,14 +270,25 @@ func (r *Restorer) configure() error {
 		case d.Cursor != nil:
 			err = d.Cursor.seek(fd)
 		case d.Kind == KindFile && d.Pos != 0:
-			_, err = unix.Seek(fd, d.Pos, unix.SEEK_SET)
-			if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ESPIPE) || r.opener.File(d.File).Dead {
-				err = nil // its process has gone, or its position means nothing
-			}
+			err = seek(fd, d.Pos, r.opener.File(d.File))
 		}
 		if err != nil {
 			return fmt.Errorf("set up a description of kind %d: %w", d.Kind, err)
 		}
 	}
 	return nil
+}
+
+// seek sets the position of a new description of f. Only a file with content must take it. A directory
+// that does not has been removed, and in /proc the text is made anew, or its process has gone.
+func seek(fd int, pos int64, f fileref.File) error {
+	_, err := unix.Seek(fd, pos, unix.SEEK_SET)
+	if err == nil || errors.Is(err, unix.ESPIPE) || strings.HasPrefix(string(f.Path), "/proc/") {
+		return nil
+	}
+	var st unix.Stat_t
+	if unix.Fstat(fd, &st) == nil && st.Mode&unix.S_IFMT != unix.S_IFREG {
+		return nil
+	}
+	return err
 }

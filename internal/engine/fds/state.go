@@ -33,6 +33,9 @@ type State struct {
 	// For TieMappings: the volume's device, and the descriptions of regular files.
 	volume uint64
 	files  []*description
+	// For nameWatches.
+	table   *fileref.Table
+	unnamed []unnamedWatch
 }
 
 // A Table is one descriptor table.

@@ -20,8 +20,15 @@ import (
 func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sandbox.Place, ino uint64) (int, error) {
 	t.ghostMu.Lock()
 	defer t.ghostMu.Unlock()
-	if place == sandbox.OnVolume {
-		t.orphans = append(t.orphans, removedParents(fd)...)
+	if place != sandbox.Elsewhere {
+		dir := name
+		for _, parent := range removedParents(fd) {
+			dir = path.Dir(dir)
+			t.removed[inode{st.Dev, parent}] = dir
+			if place == sandbox.OnVolume {
+				t.orphans = append(t.orphans, parent)
+			}
+		}
 	}
 	if n := t.byInode[inodeOf(st)].n; n != 0 {
 		return n, nil

@@ -25,7 +25,6 @@ type Opener struct {
 	init        *tracee.Process
 	shared      *shmem.Objects
 	memfdsTaken sync.Map
-	written     func() (map[uint64]string, error)
 	revival     volume.Revival
 	// standIn is held while init has a child that stands in for a dead process.
 	standIn sync.Mutex
@@ -49,7 +48,7 @@ type Request struct {
 // /proc for dead processes, and host files of which this host has another build.
 // init must be stopped and have no children yet.
 func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects) (*Opener, error) {
-	o := &Opener{state: s, sb: sb, init: init, written: sync.OnceValues(sb.Written), shared: shared, handles: make([]int, len(s.Files)), descriptions: map[int]int{}}
+	o := &Opener{state: s, sb: sb, init: init, shared: shared, handles: make([]int, len(s.Files)), descriptions: map[int]int{}}
 	for i := range o.handles {
 		o.handles[i] = -1
 	}
@@ -105,7 +104,7 @@ func (o *Opener) replaceVanished() error {
 		}
 		if _, err := lstat(o.sb, string(f.Path)); errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
 			dirs := &scaffold{sb: o.sb, init: o.init}
-			if err := errors.Join(o.raise(Ghost{Mode: unix.S_IFDIR | 0o755}, []int{i}, dirs), dirs.dismantle()); err != nil {
+			if err := errors.Join(o.raise(Ghost{Mode: unix.S_IFDIR | 0o755}, []int{i}, nil, dirs), dirs.dismantle()); err != nil {
 				return fmt.Errorf("this host lacks %q: %w", f.Path, err)
 			}
 		}

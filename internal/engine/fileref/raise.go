@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -31,30 +32,57 @@ func (o *Opener) raiseGhosts() (err error) {
 	file := func(names []int) File { return o.state.Files[names[0]] }
 	ghost := func(names []int) Ghost { return o.state.Ghosts[file(names).Ghost-1] }
 	slices.SortStableFunc(names, func(a, b []int) int { return cmp.Compare(file(a).Path, file(b).Path) })
+	linked, err := o.findLinked()
+	defer func() {
+		for _, f := range linked {
+			f.Close()
+		}
+	}()
+	if err != nil {
+		return err
+	}
 	for _, names := range names {
-		if err := o.raise(ghost(names), names, dirs); err != nil {
+		if err := o.raise(ghost(names), names, linked[ghost(names).Linked], dirs); err != nil {
 			return fmt.Errorf("bring back the deleted file %q: %w", file(names).Path, err)
 		}
 	}
 	return nil
 }
 
-// raise sets the handles of the files that are g's names. It leaves directories in dirs.
-func (o *Opener) raise(g Ghost, names []int, dirs *scaffold) (err error) {
+// findLinked opens, by their numbers, the ghosts that have another name in a system directory, where
+// a file handle does not lead. It comes first, since a scaffold may move that name aside.
+func (o *Opener) findLinked() (map[uint64]*os.File, error) {
+	linked, list := map[uint64]*os.File{}, sync.OnceValues(o.sb.Written)
+	for _, g := range o.state.Ghosts {
+		if g.Linked == 0 || linked[g.Linked] != nil {
+			continue
+		}
+		written, err := list()
+		if err != nil {
+			return linked, err
+		}
+		f, err := o.sb.Open(written[g.Linked], unix.O_PATH|unix.O_NOFOLLOW)
+		if err != nil {
+			return linked, fmt.Errorf("find the other name of a deleted file: %w", err)
+		}
+		linked[g.Linked] = f
+	}
+	return linked, nil
+}
+
+// raise sets the handles of the files that are g's names. other is g under another name, or nil. It leaves directories in dirs.
+func (o *Opener) raise(g Ghost, names []int, other *os.File, dirs *scaffold) (err error) {
 	own := &scaffold{sb: o.sb, init: o.init}
 	defer func() { err = errors.Join(err, own.dismantle()) }()
-	inode := -1 // a handle on it, once it exists
-	other, err := o.otherName(g, string(o.state.Files[names[0]].Path), own)
-	if err != nil {
-		return err
-	}
-	if other != "" {
-		f, err := o.sb.Open(other, unix.O_PATH|unix.O_NOFOLLOW)
-		if err != nil {
-			return fmt.Errorf("find its other name: %w", err)
+	if other == nil {
+		if other, err = o.linkRevived(g, string(o.state.Files[names[0]].Path), own); err != nil {
+			return err
 		}
-		defer f.Close()
-		inode = int(f.Fd())
+		defer other.Close()
+	}
+	inode := -1 // a handle on it, once it exists
+	if other != nil {
+		inode = int(other.Fd())
 	}
 	for _, i := range names {
 		name, brief := string(o.state.Files[i].Path), &scaffold{sb: o.sb, init: o.init}
@@ -78,24 +106,20 @@ func (o *Opener) raise(g Ghost, names []int, dirs *scaffold) (err error) {
 	return nil
 }
 
-// otherName returns a name of g's inode if it is in a system directory, where a file handle does not lead.
-func (o *Opener) otherName(g Ghost, name string, sc *scaffold) (string, error) {
-	switch {
-	case g.Linked != 0:
-		written, err := o.written()
-		if err == nil && written[g.Linked] == "" {
-			err = errors.New("its other name is gone")
-		}
-		return written[g.Linked], err
-	case g.Revive == 0 || g.Handle != nil || g.Linkable || g.Mode&unix.S_IFMT == unix.S_IFDIR:
-		return "", nil
+// linkRevived gives g's inode a name for a moment and opens it, if it was in a system directory. Otherwise it returns nil.
+func (o *Opener) linkRevived(g Ghost, name string, sc *scaffold) (*os.File, error) {
+	if g.Revive == 0 || g.Handle != nil || g.Linkable || g.Mode&unix.S_IFMT == unix.S_IFDIR {
+		return nil, nil
 	}
 	other, err := o.sb.LinkBelow(o.revival.Path(g.Revive), name)
-	if err == nil && other != "" {
-		err = sc.keepTimes(path.Dir(other))
-		sc.undo = append(sc.undo, tracee.NewCall(unix.SYS_UNLINK, other))
+	if err != nil || other == "" {
+		return nil, err
 	}
-	return other, err
+	err = sc.keepTimes(path.Dir(other))
+	if sc.undo = append(sc.undo, tracee.NewCall(unix.SYS_UNLINK, other)); err != nil {
+		return nil, err
+	}
+	return o.sb.Open(other, unix.O_PATH|unix.O_NOFOLLOW)
 }
 
 // furnish gives a new inode g's content and attributes.

@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -56,6 +57,16 @@ type File struct {
 	System bool `cbor:",omitempty"`
 	// Dead marks an entry of /proc whose process or thread has gone.
 	Dead bool `cbor:",omitempty"`
+}
+
+// Process returns the pid and the rest of the path if f is an entry in /proc of a process that had not been reaped.
+func (f File) Process() (pid int, entry string) {
+	m := processEntry.FindStringSubmatch(string(f.Path))
+	if m == nil || f.Dead {
+		return 0, ""
+	}
+	pid, _ = strconv.Atoi(m[1])
+	return pid, strings.TrimPrefix(m[0], "/proc/"+m[1])
 }
 
 // A Mapped is one mapping of a file, during a cut.

@@ -48,6 +48,7 @@ type Table struct {
 	ghosts  []Ghost
 	orphans []uint64
 	byInode map[inode]ghostRef
+	removed map[inode]string // the directories above ghosts, with their last paths
 }
 
 type name struct {
@@ -73,7 +74,7 @@ type ghostRef struct {
 
 // NewTable returns an empty table for a cut of the actor in sb. finder is the actor's own.
 func NewTable(sb *sandbox.Sandbox, cache *Cache, finder *Finder, shared *shmem.Set) *Table {
-	return &Table{sb: sb, cache: cache, finder: finder, shared: shared, byName: map[name]*entry{}, byInode: map[inode]ghostRef{}}
+	return &Table{sb: sb, cache: cache, finder: finder, shared: shared, byName: map[name]*entry{}, byInode: map[inode]ghostRef{}, removed: map[inode]string{}}
 }
 
 // Add names the file behind a magic link of /proc, such as one in fd or map_files,
@@ -133,19 +134,19 @@ func (t *Table) entry(key name) *entry {
 	return e
 }
 
-// HasDeleted reports whether Deleted can find anything so far.
-func (t *Table) HasDeleted() bool {
-	t.ghostMu.Lock()
-	defer t.ghostMu.Unlock()
-	return len(t.ghosts) > 0
-}
-
-// Deleted returns a file whose name is deleted and whose inode has this device
-// and number, or zero if the table has none so far.
+// Deleted returns a file whose name is deleted and whose inode has this device and number, or zero if the
+// table has none. A removed directory above such a file becomes one. Call it after every Add.
 func (t *Table) Deleted(dev, ino uint64) ID {
 	t.ghostMu.Lock()
 	defer t.ghostMu.Unlock()
-	return t.byInode[inode{dev, ino}].file
+	node := inode{dev, ino}
+	if path, ok := t.removed[node]; ok && t.byInode[node].n == 0 {
+		t.ghosts = append(t.ghosts, Ghost{Mode: unix.S_IFDIR | 0o755})
+		e := t.entry(name{inode: node, link: path + deletedSuffix})
+		e.file = File{Path: Path(path), Ghost: len(t.ghosts)}
+		t.byInode[node] = ghostRef{len(t.ghosts), e.id}
+	}
+	return t.byInode[node].file
 }
 
 // AddWatched names an inode that nothing holds open, by its device, number and handle

@@ -32,7 +32,7 @@ func (r *Restored) bindUnix(fd int, name []byte, f *File) (file int, err error) 
 // relative to any directory, and the file may have been renamed or deleted. So
 // init binds it under a root of its own, and then moves the file into place.
 func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
-	dir := "/tmp"
+	dir := "/run" // a mount point, which the actor cannot remove
 	if f != nil {
 		dir = path.Dir(string(f.Path))
 	}

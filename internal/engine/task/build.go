@@ -30,8 +30,8 @@ type Tree struct {
 // and groups. They are stopped copies of init, with all its capabilities and descriptors.
 // Of their registers only Rip is set so far.
 // It calls founded for each new session before its leader has any child in it, and
-// copying before each [Fork] that copies an address space.
-func Build(state *State, init *tracee.Process, founded, copying func(*tracee.Process) error) (*Tree, error) {
+// copying before each [Fork] that copies an address space. It passes ending the pids of the zombies while they still live.
+func Build(state *State, init *tracee.Process, founded, copying func(*tracee.Process) error, ending func(pids map[int]bool) error) (*Tree, error) {
 	steps, err := plan(state.Processes, state.order)
 	if err != nil {
 		return nil, err
@@ -58,8 +58,15 @@ func Build(state *State, init *tracee.Process, founded, copying func(*tracee.Pro
 			return nil, fmt.Errorf("build the process tree: %w", err)
 		}
 	}
+	zombies := map[int]bool{}
 	for _, p := range state.Processes {
-		if len(p.Threads) == 0 {
+		zombies[p.Pid] = len(p.Threads) == 0
+	}
+	if err := ending(zombies); err != nil {
+		return nil, err
+	}
+	for _, p := range state.Processes {
+		if zombies[p.Pid] {
 			if err := tree.bury(p); err != nil {
 				return nil, fmt.Errorf("restore zombie %d: %w", p.Pid, err)
 			}

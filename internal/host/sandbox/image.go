@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -51,11 +52,28 @@ func (a *assembly) furnishImage(root *os.Root) error {
 			continue
 		}
 		// The actor may have filled its volume or removed /etc, and must restore all the same.
-		if root.WriteFile(noted+".new", content, 0o644) == nil && root.Rename(noted+".new", path) == nil {
+		if err == nil {
+			err = overwrite(root, path, content)
+		} else if err = root.WriteFile(noted+".new", content, 0o644); err == nil {
+			err = root.Rename(noted+".new", path)
+		}
+		if err == nil {
 			_ = root.WriteFile(noted, content, 0o600)
 		}
 	}
 	return nil
+}
+
+// overwrite keeps the file's inode, which the actor may be watching, and its block, which a full volume would not give back.
+func overwrite(root *os.Root, path string, content []byte) error {
+	f, err := root.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(content); err == nil {
+		err = f.Truncate(int64(len(content)))
+	}
+	return errors.Join(err, f.Close())
 }
 
 // holds reports whether path is a regular file with that content.

@@ -1,0 +1,144 @@
+// A file is its inode: what is held or watched comes back, whatever has happened to its name.
+#include "kinds.h"
+#include <sys/inotify.h>
+#include <sys/un.h>
+
+static void twice(void) { checkpoint(), checkpoint(); }
+
+// heard reports whether the unread events, which it takes, include one of that kind for wd.
+static int heard(int fd, int wd, uint32_t kind) {
+	char b[4096];
+	int found = 0;
+	for (long n; (n = read(fd, b, sizeof b)) > 0;)
+		for (struct inotify_event *e = (void *)b; (char *)e < b + n; e = (void *)(e->name + e->len)) found |= e->wd == wd && e->mask & kind;
+	return found;
+}
+
+static void await_event(int fd, int wd, uint32_t kind) {
+	while (!heard(fd, wd, kind)) poll(&(struct pollfd){fd, POLLIN}, 1, -1);
+}
+
+static int at(int (*call)(int, const struct sockaddr *, socklen_t), const char *path) {
+	struct sockaddr_un name = {AF_UNIX};
+	int fd = OK(socket(AF_UNIX, SOCK_STREAM, 0));
+	strcpy(name.sun_path, path);
+	OK(call(fd, (void *)&name, sizeof name));
+	return fd;
+}
+
+static int listening(const char *path) {
+	int fd = at((void *)bind, path);
+	OK(listen(fd, 8));
+	return fd;
+}
+
+static int dial(const char *path) { return at((void *)connect, path); }
+
+static void listed_and_removed(void) {
+	char b[32];
+	int dirs[2];
+	for (int i = 0; i < 2; i++) {
+		OK(chdir(i ? "/etc" : "/tmp/t"));
+		OK(mkdir("build", 0755));
+		close(create("build/a", ""));
+		dirs[i] = OK(open("build", O_RDONLY));
+		OK(syscall(SYS_getdents64, dirs[i], b, sizeof b));
+		CHECK(!unlink("build/a") && !rmdir("build"));
+	}
+	twice();
+	for (int i = 0; i < 2; i++) FAILS(syscall(SYS_getdents64, dirs[i], b, sizeof b), ENOENT);
+}
+
+static void connected_without_tmp(void) {
+	int server = listening("/app/s"), client = dial("/app/s"), accepted = OK(accept(server, 0, 0));
+	listening("/app/deleted");
+	CHECK(!unlink("/app/deleted") && !chdir("/") && !rmdir("/tmp/t") && !rmdir("/tmp"));
+	twice();
+	put(client, "x");
+	CHECK(gives(accepted, "x"));
+}
+
+static void entries_of_a_zombie(void) {
+	char path[64], b[256] = {0};
+	const char *names[] = {"maps", "mem", "environ", "pagemap", "smaps", "mounts", "auxv", "status", "stat"};
+	int fds[9];
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	for (int i = 0; i < 9; i++) sprintf(path, "/proc/%d/%s", k.pid, names[i]), fds[i] = OK(open(path, O_RDONLY));
+	OK(lseek(fds[4], 100, SEEK_SET));
+	put(k.link, "x");
+	OK(waitid(P_PID, k.pid, &(siginfo_t){0}, WEXITED | WNOWAIT));
+	long before = read(fds[0], b, 8);
+	twice();
+	CHECK(read(fds[0], b, 8) == before && read(fds[8], b, sizeof b - 1) > 0 && strstr(b, ") Z "));
+	CHECK(read(fds[7], b, sizeof b - 1) > 0 && strstr(b, "zombie") && wait(0) == k.pid);
+}
+
+// The directory has a successor, whose watcher hears nothing of the old one's file.
+static void watched_parent_in(const char *top) {
+	CHECK(!chdir(top) && !mkdir("a", 0755) && !mkdir("a/logs", 0755));
+	int log = create("a/logs/log", ""), fd = OK(inotify_init1(IN_NONBLOCK));
+	int wd = OK(inotify_add_watch(fd, "a/logs", IN_MODIFY | IN_DELETE_SELF)), above = OK(inotify_add_watch(fd, "a", IN_DELETE_SELF));
+	CHECK(!unlink("a/logs/log") && !rmdir("a/logs") && !rmdir("a") && !mkdir("a", 0755) && !mkdir("a/logs", 0755));
+	int other = OK(inotify_init1(IN_NONBLOCK));
+	OK(inotify_add_watch(other, "a/logs", IN_MODIFY | IN_DELETE_SELF));
+	twice();
+	CHECK(!events(fd));
+	put(log, "x");
+	CHECK(heard(fd, wd, IN_MODIFY) && !events(other));
+	close(log);
+	await_event(fd, above, IN_DELETE_SELF);
+}
+
+static void watched_parent(void) { watched_parent_in("/tmp/t"); }
+static void watched_system_parent(void) { watched_parent_in("/etc"); }
+
+static void *rest(void *unused) {
+	for (;;) pause();
+}
+
+// The descriptors are read long before so many threads are.
+static void watched_working_directory(void) {
+	OK(mkdir("dist", 0755));
+	int fd = OK(inotify_init1(IN_NONBLOCK)), wd = OK(inotify_add_watch(fd, "dist", IN_DELETE_SELF));
+	for (int i = 0; i < 200; i++) CHECK(!pthread_create(&(pthread_t){0}, 0, rest, 0));
+	child k = fork_child();
+	if (!k.pid) OK(chdir("dist")), pause_child(k), _exit(0);
+	OK(rmdir("dist"));
+	twice();
+	CHECK(!events(fd));
+	join_child(k);
+	await_event(fd, wd, IN_DELETE_SELF);
+}
+
+static void watched_socket(void) {
+	int fd = OK(inotify_init1(IN_NONBLOCK));
+	listening("s"), listening("/etc/s");
+	int wd = OK(inotify_add_watch(fd, "s", IN_ATTRIB)), system = OK(inotify_add_watch(fd, "/etc/s", IN_ATTRIB));
+	twice();
+	dial("s"), dial("/etc/s");
+	CHECK(!events(fd) && !chmod("s", 0700) && heard(fd, wd, IN_ATTRIB) && !chmod("/etc/s", 0700) && heard(fd, system, IN_ATTRIB));
+}
+
+static void watched_deleted_socket(void) {
+	OK(mkdir("run", 0755));
+	int server = listening("run/s"), fd = OK(inotify_init1(IN_NONBLOCK)), other = OK(inotify_init1(IN_NONBLOCK));
+	int file = OK(inotify_add_watch(fd, "run/s", IN_DELETE_SELF)), dir = OK(inotify_add_watch(other, "run", IN_DELETE_SELF));
+	CHECK(!unlink("run/s") && !rmdir("run"));
+	twice();
+	close(server);
+	await_event(fd, file, IN_DELETE_SELF), await_event(other, dir, IN_DELETE_SELF);
+}
+
+// The successor of its removed directory has the file's other name.
+static void linked_into_a_successor(void) {
+	CHECK(!chdir("/etc") && !mkdir("a", 0755));
+	int dir = OK(open("a", O_RDONLY)), fd = create("a/f", "one");
+	CHECK(!link("a/f", "g") && !unlink("a/f") && !rmdir("a") && !mkdir("a", 0755) && !rename("g", "a/g"));
+	twice();
+	put(fd, "two");
+	CHECK(gives(OK(open("a/g", O_RDONLY)), "two") && !close(dir));
+}
+
+SCENARIOS(S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
+	S(watched_working_directory), S(watched_socket), S(watched_deleted_socket))
