@@ -110,7 +110,7 @@ func NewOnDisk(t testing.TB, size int64) *Actor {
 	if *onDemand > 0 {
 		a.Source = &Slow{Store: a.Store, Delay: *onDemand}
 	}
-	a.boot(engine.Needs{}, nil)
+	a.boot(engine.Needs{}, nil, nil)
 	return a
 }
 
@@ -132,13 +132,13 @@ func (a *Actor) hostPath(name string) string {
 	return filepath.Join(a.dir, fmt.Sprint("host", a.hosts), name)
 }
 
-func (a *Actor) boot(needs engine.Needs, base volume.Opener) {
+func (a *Actor) boot(needs engine.Needs, base volume.Opener, unlinked []byte) {
 	a.t.Helper()
 	ctx, cancel := a.context()
 	defer cancel()
 	a.hosts++
 	var err error
-	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: a.disk, Base: base, Revive: needs.Revive, Device: needs.Devices.Root, Older: volume.Await})
+	a.Volume, err = volume.Open(ctx, volume.Config{ID: a.id, Dir: a.hostPath("volume"), Size: a.disk, Base: base, Unlinked: unlinked, Revive: needs.Revive, Device: needs.Devices.Root, Older: volume.Await})
 	a.must(err)
 	a.must(os.MkdirAll(a.hostPath("run"), 0o755))
 	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{
@@ -230,7 +230,7 @@ func (a *Actor) commit(cut *engine.Cut, files *volume.Cut, outputs map[string][]
 	if err != nil {
 		return err
 	}
-	if a.Written, err = a.Store.Commit(append(a.Stage.Changes(cut.Spaces), blocks)); err != nil {
+	if a.Written, err = a.Store.Commit(append(a.Stage.Changes(cut.Spaces), blocks, files.Unlinked())); err != nil {
 		return err
 	}
 	a.Stage.Committed()
@@ -266,7 +266,9 @@ func (a *Actor) Reboot() {
 		needs = needs.Later()
 	}
 	base := a.Store.Space(volume.Space)
-	a.boot(needs, func(context.Context) (page.Space, error) { return base, nil })
+	unlinked := make([]byte, a.Store.Space(volume.UnlinkedSpace).Present().Len())
+	a.must(a.Store.Space(volume.UnlinkedSpace).Read(context.Background(), unlinked, 0))
+	a.boot(needs, func(context.Context) (page.Space, error) { return base, nil }, unlinked)
 }
 
 // TryRestore reboots the actor and restores its last committed cut, which stays stopped until Tree.Resume.

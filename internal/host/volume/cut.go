@@ -22,6 +22,8 @@ type Cut struct {
 	// counted is the server's counter before the mark, and layout what the mark brought, if anything.
 	counted uint64
 	layout  *layout
+	// count is the content of [UnlinkedSpace], once that has been asked for.
+	count []byte
 
 	mu     sync.RWMutex // held shared while blocks are read
 	closed bool
@@ -134,6 +136,14 @@ func (v *Volume) flush(ctx context.Context) error {
 
 // Change returns everything since the last committed cut. Its Data works until Close.
 func (c *Cut) Change() (page.Change, error) {
+	change, err := c.change()
+	if err == nil {
+		err = c.volume.unlinked.update(change.Written, change.Data)
+	}
+	return change, err
+}
+
+func (c *Cut) change() (page.Change, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if c.closed {
@@ -205,6 +215,7 @@ func (c *Cut) Close(committed bool) error {
 	v, r := c.volume, requestAbandon
 	if committed {
 		v.saved.history.Store(nil)
+		v.unlinked.commit(c.count)
 	}
 	if c.empty {
 		return v.Err()

@@ -67,7 +67,7 @@ func TestVolumeOutlivesItsWorker(t *testing.T) {
 	_ = worker.Process.Kill()
 	_ = worker.Wait()
 	for _, dir := range dirs {
-		v, err := Attach(dir, nil)
+		v, err := Attach(dir, Source{})
 		check(t, err)
 		t.Cleanup(func() { check(t, v.Close()) })
 		if strict, _ := os.ReadFile(fmt.Sprintf("/sys/block/loop%d/bdi/strict_limit", v.state.Loop)); string(strict) != "0\n" {
@@ -112,7 +112,7 @@ func stuckWorker() {
 	im := new(image)
 	must(json.Unmarshal([]byte(os.Args[2]), im))
 	v, err := Open(context.Background(), Config{
-		ID: rand.Text(), Dir: os.Args[1], Size: im.Size, LoadAfter: time.Hour,
+		ID: rand.Text(), Dir: os.Args[1], Size: im.Size, Unlinked: im.Unlinked, LoadAfter: time.Hour,
 		Base: func(context.Context) (page.Space, error) { return im, nil },
 	})
 	must(errors.Join(err, os.WriteFile(im.Path+".down", nil, 0o600)))

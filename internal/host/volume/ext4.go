@@ -43,26 +43,32 @@ func format(ctx context.Context, dev string, size int64) error {
 func mke2fs(ctx context.Context, dev string, group int64, more, extended string, args ...string) error {
 	return e2fsprogs(ctx, "", "mke2fs", append(args, "-q", "-F", "-O", features+more, "-m", fmt.Sprint(100.0/rootShare),
 		"-b", strconv.Itoa(page.Size), "-g", strconv.FormatInt(group/page.Size, 10), "-G", "64",
-		"-I", "256", "-i", strconv.Itoa(bytesPerInode), "-E", "nodiscard,lazy_itable_init=1,num_backup_sb=0,root_owner=0:0"+extended, dev)...)
+		"-I", strconv.Itoa(inodeSize), "-i", strconv.Itoa(bytesPerInode), "-E", "nodiscard,lazy_itable_init=1,num_backup_sb=0,root_owner=0:0"+extended, dev)...)
 }
 
-// e2fsprogs runs one of that package's tools, which are often not on a user's PATH.
 func e2fsprogs(ctx context.Context, input, tool string, args ...string) error {
+	_, err := runTool(ctx, input, tool, args...)
+	return err
+}
+
+// runTool runs one of the tools of e2fsprogs, which are often not on a user's PATH, and returns its output.
+func runTool(ctx context.Context, input, tool string, args ...string) ([]byte, error) {
 	path, err := exec.LookPath(tool)
 	if err != nil {
 		path = "/sbin/" + tool
 	}
 	cmd := exec.CommandContext(ctx, path, args...)
-	cmd.Env = []string{"MKE2FS_CONFIG=/nonexistent"} // built-in defaults only
+	cmd.Env = []string{"MKE2FS_CONFIG=/nonexistent", "E2FSCK_CONFIG=/dev/null"} // built-in defaults only
 	cmd.Stdin = strings.NewReader(input)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
-	if err := cmd.Run(); errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%s is missing: install e2fsprogs", tool)
+	out, err := cmd.Output()
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s is missing: install e2fsprogs", tool)
 	} else if err != nil {
-		return fmt.Errorf("%s: %w: %s", tool, err, bytes.TrimSpace(stderr.Bytes()))
+		return out, fmt.Errorf("%s: %w: %s", tool, err, bytes.TrimSpace(stderr.Bytes()))
 	}
-	return nil
+	return out, nil
 }
 
 func mountExt4(dev, path string) error {

@@ -33,6 +33,8 @@ type image struct {
 	Path   string
 	Size   int64
 	Blocks page.Ranges
+	// Unlinked is the content of that space.
+	Unlinked []byte
 }
 
 func newImage(t testing.TB, size int64) *image {
@@ -106,22 +108,26 @@ func (im *image) commit(t testing.TB, v *Volume) page.Change {
 	t.Helper()
 	cut, change := takeCut(t, v)
 	im.apply(t, change)
+	if count := cut.Unlinked(); count.Reset {
+		im.Unlinked = nil
+	} else if count.Data != nil {
+		im.Unlinked = make([]byte, count.Written.Len())
+		_, err := count.Data.ReadAt(im.Unlinked, 0)
+		check(t, err)
+	}
 	check(t, cut.Close(true))
 	return change
 }
 
 func (im *image) config(t testing.TB) Config {
 	saved := *im
-	return Config{ID: rand.Text(), Dir: t.TempDir(), Size: im.Size, Base: func(context.Context) (page.Space, error) { return &saved, saved.reachable() }}
+	return Config{ID: rand.Text(), Dir: t.TempDir(), Size: im.Size, Unlinked: im.Unlinked, Base: func(context.Context) (page.Space, error) { return &saved, saved.reachable() }}
 }
 
 // fsck fails the test unless the image is a sound file system with nothing leaked.
 func (im *image) fsck(t testing.TB) {
 	t.Helper()
-	out, err := exec.Command("/sbin/e2fsck", "-fn", im.Path).CombinedOutput()
-	if err != nil || strings.Contains(string(out), "differences") {
-		t.Fatalf("e2fsck: %v\n%s", err, out)
-	}
+	check(t, fsck(t.Context(), im.Path))
 }
 
 func takeCut(t testing.TB, v *Volume) (*Cut, page.Change) {

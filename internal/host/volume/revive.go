@@ -2,10 +2,8 @@ package volume
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,16 +33,23 @@ func makeSpares(mount string) (err error) {
 // relink gives each deleted inode a name in lost+found, before the file system on dev
 // is mounted. Without a journal ext4 keeps no list of them, and they would stay
 // allocated for ever. A deleted directory cannot come back, and is freed.
-// It returns the inodes that it linked.
-func relink(ctx context.Context, dev *os.File, inodes []uint64) (linked []uint64, err error) {
+// It returns the inodes that it linked, and how many of all had no link.
+func relink(ctx context.Context, dev *os.File, inodes []uint64) (linked []uint64, unlinked int, err error) {
+	tables, err := readInodeTables(dev)
+	if err != nil {
+		return nil, 0, err
+	}
 	var script strings.Builder
 	for _, ino := range slices.Compact(slices.Sorted(slices.Values(inodes))) {
-		node, err := readInode(dev, ino)
+		node, err := tables.read(dev, ino)
+		if node.unlinked() {
+			unlinked++
+		}
 		switch {
 		case err != nil:
-			return nil, fmt.Errorf("revive inode %d: %w", ino, err)
-		case node.mode == 0 || node.freed:
-			return nil, fmt.Errorf("revive inode %d: it is not in use", ino)
+			return nil, 0, fmt.Errorf("revive inode %d: %w", ino, err)
+		case !node.inUse():
+			return nil, 0, fmt.Errorf("revive inode %d: it is not in use", ino)
 		case node.mode&unix.S_IFMT == unix.S_IFDIR:
 			if node.links == 0 {
 				fmt.Fprintf(&script, "kill_file <%d>\n", ino)
@@ -59,9 +64,9 @@ func relink(ctx context.Context, dev *os.File, inodes []uint64) (linked []uint64
 		}
 	}
 	if script.Len() == 0 {
-		return nil, nil
+		return nil, unlinked, nil
 	}
-	return linked, e2fsprogs(ctx, script.String(), "debugfs", "-w", "-f", "-", dev.Name())
+	return linked, unlinked, e2fsprogs(ctx, script.String(), "debugfs", "-w", "-f", "-", dev.Name())
 }
 
 // checkLinked shows that each inode was linked, which debugfs does not say in its exit code.
@@ -123,34 +128,4 @@ func (r Revival) End() error {
 		_ = makeSpares(r.mount) // as many as there is room for
 	}
 	return os.WriteFile(r.reserve, r.reserved, 0)
-}
-
-type inode struct {
-	mode, links uint16
-	freed       bool
-}
-
-// readInode reads an inode of a file system that format made. The offsets are those
-// of the kernel's Documentation/filesystems/ext4.
-func readInode(dev io.ReaderAt, ino uint64) (inode, error) {
-	const descriptorSize = 32
-	le := binary.LittleEndian
-	var super [1024]byte
-	if _, err := dev.ReadAt(super[:], 1024); err != nil {
-		return inode{}, err
-	}
-	count, perGroup := uint64(le.Uint32(super[0x00:])), uint64(le.Uint32(super[0x28:]))
-	first, size := uint64(le.Uint32(super[0x54:])), uint64(le.Uint16(super[0x58:]))
-	if ino < first || ino > count || perGroup == 0 {
-		return inode{}, errors.New("no such inode")
-	}
-	var b [descriptorSize]byte
-	if _, err := dev.ReadAt(b[:], int64(page.Size+(ino-1)/perGroup*descriptorSize)); err != nil {
-		return inode{}, err
-	}
-	table := uint64(le.Uint32(b[0x08:])) * page.Size
-	if _, err := dev.ReadAt(b[:], int64(table+(ino-1)%perGroup*size)); err != nil {
-		return inode{}, err
-	}
-	return inode{mode: le.Uint16(b[0x00:]), freed: le.Uint32(b[0x14:]) != 0, links: le.Uint16(b[0x1a:])}, nil
 }

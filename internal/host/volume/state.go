@@ -11,6 +11,7 @@ import (
 // What a volume keeps in its directory.
 const (
 	stateFile      = "volume.json"
+	unlinkedFile   = "unlinked.json"
 	blocksFile     = "blocks"
 	socketFile     = "blocks.sock"
 	baseSocketFile = "base.sock"

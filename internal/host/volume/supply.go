@@ -25,6 +25,19 @@ import (
 // An Opener opens the saved blocks of a volume. It is called until it succeeds, and the Space must outlast ctx.
 type Opener = func(ctx context.Context) (page.Space, error)
 
+// A Source is where a volume that is attached to has the blocks from that it still lacks.
+type Source struct {
+	// Base is as in its [Config]. It is not used once [Volume.Fetching] is false.
+	Base Opener
+	// Image opens the blocks of its image, if it has one, which are fetched for as long as the volume lasts.
+	Image Opener
+	// Lost reports whether an error of those means that trying again is of no use. Nil takes none for that.
+	Lost func(error) bool
+}
+
+// lostAfter is how long such errors must go on. A store that is being repaired can give them for a moment.
+const lostAfter = 10 * time.Second
+
 // An order asks for blocks. The answer is pieces, each an offset, a length and the bytes, and then
 // the offset endOfPieces with the length and text of any error.
 type order struct {
@@ -38,19 +51,25 @@ const endOfPieces = ^uint64(0)
 // A supplier is the worker's side.
 type supplier struct {
 	listener *net.UnixListener
-	open     Opener
+	lost     func(error) bool
+	// losses has the errors that have lasted for lostAfter.
+	losses chan error
 
-	mu   sync.Mutex
-	base page.Space
+	mu          sync.Mutex
+	open, image Opener
+	base        page.Space
+	rested      bool
+	// firstLoss and lastLoss span the latest run of lasting errors.
+	firstLoss, lastLoss time.Time
 }
 
 // supply answers the server in dir until ctx ends. base is nil if it has not been opened.
-func supply(ctx context.Context, dir string, open Opener, base page.Space) (*supplier, error) {
+func supply(ctx context.Context, dir string, from Source, base page.Space) (*supplier, error) {
 	l, err := listen(dir, baseSocketFile)
 	if err != nil {
 		return nil, err
 	}
-	s := &supplier{listener: l, open: open, base: base}
+	s := &supplier{listener: l, lost: from.Lost, losses: make(chan error), open: from.Base, image: from.Image, base: base}
 	context.AfterFunc(ctx, func() { l.Close() })
 	go func() {
 		for ctx.Err() == nil {
@@ -64,30 +83,51 @@ func supply(ctx context.Context, dir string, open Opener, base page.Space) (*sup
 	return s, nil
 }
 
-// rest lets go of the base's index. An image's blocks are asked for at any time.
+// rest lets go of the volume's own saved blocks, which may then be collected. An image's are asked for at any time.
 func (s *supplier) rest() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, onImage := s.base.(*OnImage); !onImage {
-		s.base = nil
+	on, onImage := s.base.(*OnImage)
+	if s.rested, s.open, s.base = true, s.image, nil; onImage {
+		s.base = on.image
 	}
 }
 
 func (s *supplier) opened(ctx context.Context) (_ page.Space, err error) {
 	s.mu.Lock()
-	base := s.base
+	base, open, rested := s.base, s.open, s.rested
 	if s.mu.Unlock(); base != nil {
 		return base, nil
 	}
-	if s.open == nil {
+	if open == nil {
 		return nil, errors.New("the volume has no base")
 	}
-	if base, err = s.open(ctx); err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+	base, err = open(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && rested == s.rested {
 		s.base = base
 	}
 	return base, err
+}
+
+// noteFailure reports an order's error to losses if its kind has gone on for lostAfter.
+func (s *supplier) noteFailure(err error) {
+	if s.lost == nil || !s.lost(err) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if now.Sub(s.lastLoss) > fetchTimeout {
+		s.firstLoss = now
+	}
+	if s.lastLoss = now; now.Sub(s.firstLoss) >= lostAfter {
+		select {
+		case s.losses <- err:
+		default: // The server asks again.
+		}
+	}
 }
 
 func (s *supplier) serve(ctx context.Context, w *wire) {
@@ -108,6 +148,7 @@ func (s *supplier) serve(ctx context.Context, w *wire) {
 		}
 		var problem []byte
 		if err := s.load(ctx, o, put); err != nil {
+			s.noteFailure(err)
 			problem = []byte(err.Error())
 		}
 		if put(problem, endOfPieces) != nil {

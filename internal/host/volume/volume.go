@@ -51,8 +51,13 @@ type Config struct {
 	Size int64
 	// Base opens the saved blocks. Nil makes a new file system.
 	Base Opener
+	// Lost is as in a [Source].
+	Lost func(error) bool
 	// History is the content of [HistorySpace] beside them, if any.
 	History []byte
+	// Unlinked is the content of [UnlinkedSpace] beside them, if any.
+	Unlinked []byte
+	Check    Check
 	// Grow says that the base is an [Image] alone, whose file system is to be extended to Size.
 	Grow bool
 	// Revive lists inodes that were deleted but in use at the base's cut. Files
@@ -84,6 +89,7 @@ type Volume struct {
 	stopFlushing atomic.Pointer[context.CancelFunc] // of the latest Prepare
 	saved        saved
 	trimmed      trimmed
+	unlinked     unlinked
 	// Turns for calls on the file system and on the server, which may have been abandoned.
 	syncing, asking chan struct{}
 	// holding is the turn for having a file of the actor's open, which a cut keeps to itself: a last close frees a deleted file.
@@ -137,7 +143,7 @@ func open(ctx context.Context, c Config) (_ *Volume, err error) {
 			return nil, err
 		}
 	}
-	v, err := newVolumeIn(c.Dir, c.Base, base)
+	v, err := newVolumeIn(c.Dir, Source{Base: c.Base, Lost: c.Lost}, base)
 	if err != nil {
 		return nil, err
 	}
@@ -160,6 +166,7 @@ func open(ctx context.Context, c Config) (_ *Volume, err error) {
 	if err != nil {
 		return nil, explain(c.Dir, err)
 	}
+	noteNoUnlinked(c.Dir)
 	st.Mounted = true
 	if err := st.save(c.Dir); err != nil {
 		return nil, err
@@ -168,11 +175,11 @@ func open(ctx context.Context, c Config) (_ *Volume, err error) {
 }
 
 // newVolumeIn returns a volume that only supplies blocks so far.
-func newVolumeIn(dir string, open Opener, base page.Space) (v *Volume, err error) {
+func newVolumeIn(dir string, from Source, base page.Space) (v *Volume, err error) {
 	v = &Volume{dir: dir, local: make(chan struct{}), syncing: make(chan struct{}, 1), asking: make(chan struct{}, 1), holding: make(chan struct{}, 1)}
 	v.failed, v.cancel = context.WithCancelCause(context.Background())
 	v.trimmed.at = time.Now() // The first trim reads every group's bitmap, which a restore can do without.
-	v.supplier, err = supply(v.failed, dir, open, base)
+	v.supplier, err = supply(v.failed, dir, from, base)
 	return v, err
 }
 
@@ -192,12 +199,7 @@ func mountDevice(ctx context.Context, c Config, st *state, mount string) error {
 		root := filepath.Join(mount, rootDir)
 		return errors.Join(makeSpares(mount), os.Mkdir(root, 0o755), os.Chmod(root, 0o755))
 	}
-	if c.Grow {
-		if err := grow(ctx, dev.Name(), c.Size); err != nil {
-			return err
-		}
-	}
-	linked, err := relink(ctx, dev, c.Revive)
+	linked, err := mend(ctx, c, dev)
 	if err != nil {
 		return err
 	}
@@ -208,8 +210,8 @@ func mountDevice(ctx context.Context, c Config, st *state, mount string) error {
 }
 
 // Attach takes over the volume that an earlier process opened in dir. The next cut
-// includes any that was left open. base is as in its [Config]. After [ErrGone], call [Destroy].
-func Attach(dir string, base Opener) (*Volume, error) {
+// includes any that was left open. After [ErrGone], call [Destroy].
+func Attach(dir string, from Source) (*Volume, error) {
 	dir, err := Resolve(dir)
 	if err != nil {
 		return nil, errors.Join(ErrGone, err)
@@ -221,7 +223,7 @@ func Attach(dir string, base Opener) (*Volume, error) {
 	if !st.Mounted {
 		return nil, ErrGone
 	}
-	v, err := newVolumeIn(dir, base, nil)
+	v, err := newVolumeIn(dir, from, nil)
 	if err == nil {
 		err = v.attach(st)
 	}
@@ -249,7 +251,7 @@ func (v *Volume) attach(st state) (err error) {
 		v.errors.Close()
 		process.Close()
 	}
-	if err := errors.Join(rootErr, blocksErr, errorsErr, processErr, v.ext4Errors(), v.limitDirty(0), v.greet()); err != nil {
+	if err := errors.Join(rootErr, blocksErr, errorsErr, processErr, v.ext4Errors(), v.limitDirty(0), v.unlinked.load(v.dir, st.Loop), v.greet()); err != nil {
 		release()
 		return err
 	}
@@ -259,6 +261,7 @@ func (v *Volume) attach(st state) (err error) {
 		return Destroy(v.dir)
 	})
 	go v.watchFetching()
+	go v.watchLosses()
 	return nil
 }
 
@@ -338,7 +341,7 @@ func Destroy(dir string) error {
 	if err != nil {
 		return err
 	}
-	return remove(blocksFile, socketFile, baseSocketFile, logFile, stateFile+statefile.Draft, stateFile)
+	return remove(blocksFile, socketFile, baseSocketFile, logFile, unlinkedFile+statefile.Draft, unlinkedFile, stateFile+statefile.Draft, stateFile)
 }
 
 // Path returns the directory that holds the actor's files.
@@ -403,6 +406,20 @@ func (v *Volume) watchFetching() {
 		time.Sleep(100 * time.Millisecond)
 	}
 	v.supplier.rest()
+}
+
+// watchLosses fails the volume when a read waits for blocks that will never come, so that its actor is restored.
+func (v *Volume) watchLosses() {
+	for {
+		select {
+		case <-v.Failed():
+			return
+		case err := <-v.supplier.losses:
+			if reads, _ := v.inFlight(); reads > 0 {
+				_ = v.fail(fmt.Errorf("fetch blocks: %w", err))
+			}
+		}
+	}
 }
 
 func (v *Volume) request(ctx context.Context, r request) (*reply, error) {

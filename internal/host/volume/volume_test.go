@@ -243,7 +243,7 @@ func TestKilledServerIsFinal(t *testing.T) {
 			t.Error("a cut succeeded")
 		}
 	}
-	if _, err := Attach(v.dir, nil); !errors.Is(err, ErrGone) {
+	if _, err := Attach(v.dir, Source{}); !errors.Is(err, ErrGone) {
 		t.Errorf("attach: %v", err)
 	}
 }
@@ -400,7 +400,7 @@ func TestBadInput(t *testing.T) {
 		}
 	}
 	for _, dir := range []string{t.TempDir(), filepath.Join(t.TempDir(), "missing")} {
-		if _, err := Attach(dir, nil); !errors.Is(err, ErrGone) {
+		if _, err := Attach(dir, Source{}); !errors.Is(err, ErrGone) {
 			t.Errorf("attach: %v", err)
 		}
 		check(t, Destroy(dir))
@@ -490,7 +490,7 @@ func TestAnotherWorkerSuppliesTheBase(t *testing.T) {
 	v, im, want, read := lazyVolume(t)
 	v.cancel(ErrClosed) // as its worker's end does
 	check(t, v.root.Close())
-	next, err := Attach(v.dir, im.config(t).Base)
+	next, err := Attach(v.dir, Source{Base: im.config(t).Base})
 	check(t, err)
 	defer next.Close()
 	if im.setDown(t, false); string(<-read) != string(want) {

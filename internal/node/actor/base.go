@@ -2,12 +2,26 @@ package actor
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
+
+func (in *parts) openImage(ctx context.Context) (page.Space, error) {
+	image, err := in.host.repo.WithCache(in.host.images.cache(in.record.Spec.ImageBuild())).Open(ctx, in.record.ImageManifest)
+	if err != nil {
+		return nil, err
+	}
+	return image.Space(volume.Space), nil
+}
 
 // base returns the opener of the blocks that the instance's volume began with, or nil if there are none.
 // saved is the generation of its record, or nil if that has not been read.
@@ -34,20 +48,49 @@ func (in *parts) base(saved *snapshot.Generation) volume.Opener {
 		if r.ImageManifest == (snapshot.Ref{}) {
 			return own, nil
 		}
-		image, err := repo.WithCache(in.host.images.cache(r.Spec.ImageBuild())).Open(ctx, r.ImageManifest)
+		image, err := in.openImage(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return volume.NewOnImage(own, image.Space(volume.Space)), nil
+		return volume.NewOnImage(own, image), nil
 	}
 }
 
-// historyOf returns the order in which to fetch a generation's blocks, if that can be had.
-func historyOf(ctx context.Context, saved *snapshot.Generation) []byte {
-	space := saved.Space(volume.HistorySpace)
-	history := make([]byte, space.Present().Len())
-	if len(history) == 0 || space.Read(ctx, history, 0) != nil {
-		return nil
+// describeBase tells a volume what a generation knows of its blocks.
+func describeBase(ctx context.Context, disk *volume.Config, plan life.Plan, saved *snapshot.Generation) (err error) {
+	read := func(name string) ([]byte, error) {
+		space := saved.Space(name)
+		content := make([]byte, space.Present().Len())
+		if len(content) == 0 {
+			return nil, nil
+		}
+		if err := space.Read(ctx, content, 0); err != nil {
+			return nil, err
+		}
+		return content, nil
 	}
-	return history
+	var history sync.WaitGroup
+	defer history.Wait()
+	history.Go(func() { disk.History, _ = read(volume.HistorySpace) }) // It is only a hint.
+	switch {
+	case plan.Why == life.Browse:
+		disk.Check = volume.IfUnknown
+	case keepsFailing(plan.Head):
+		disk.Check = volume.Always
+	}
+	if disk.Unlinked, err = read(volume.UnlinkedSpace); err != nil && !lost(err) {
+		return fmt.Errorf("read generation %d: %w", plan.From.Generation, err)
+	}
+	return nil
+}
+
+// keepsFailing reports whether the actor has lost three instances in a minute of running, as it would to a damaged file system.
+func keepsFailing(h snapshot.Head) bool {
+	n := len(h.Losses)
+	return h.Abandoned && n >= 3 && h.RanSince(h.Losses[n-3]) < time.Minute
+}
+
+// lost reports whether trying again cannot mend a failure to read the store.
+func lost(err error) bool {
+	return errors.Is(err, snapshot.ErrCorrupt) || errors.Is(err, blob.ErrNotFound)
 }

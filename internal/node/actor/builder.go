@@ -50,8 +50,8 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 			return err
 		}
 	}
-	disk.Base, disk.History = in.base(saved), historyOf(ctx, saved)
-	if err := in.writeRunDir(); err != nil {
+	disk.Base, disk.Lost = in.base(saved), lost
+	if err := errors.Join(describeBase(ctx, &disk, plan, saved), in.writeRunDir()); err != nil {
 		return err
 	}
 	if in.volume, err = volume.Open(ctx, disk); err != nil {
@@ -166,7 +166,7 @@ func (in builder) attach() error {
 		return err
 	}
 	in.record.Started = cmp.Or(in.record.Started, time.Now()) // An earlier release kept none.
-	if in.volume, err = volume.Attach(in.path(volumeDir), in.base(nil)); err != nil {
+	if in.volume, err = volume.Attach(in.path(volumeDir), volume.Source{Base: in.base(nil), Image: in.openImage, Lost: lost}); err != nil {
 		return err
 	}
 	if in.sandbox, err = sandbox.Attach(in.path(sandboxDir)); err != nil {

@@ -2,7 +2,6 @@ package actor
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"sync"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 const (
@@ -78,7 +76,7 @@ func (in builder) restoreTree(ctx context.Context, saved *snapshot.Generation, s
 		release(err)
 		in.loading.Done()
 	}
-	d.Passing = func(err error) bool { return !errors.Is(err, snapshot.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) }
+	d.Passing = func(err error) bool { return !lost(err) }
 	d.Ended = func(err error) {
 		if err != nil && in.ctx.Err() == nil {
 			loads.failed.Store(in.ID(), nil)

@@ -38,7 +38,7 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 		return fmt.Errorf("cut the files: %w", err)
 	}
 	writer, at := in.writer.Load(), time.Now()
-	changes := []page.Change{files, in.logs.Mark().Change(outlog.LogSpace), in.events.Mark().Change(outlog.EventSpace)}
+	changes := []page.Change{files, cut.Unlinked(), in.logs.Mark().Change(outlog.LogSpace), in.events.Mark().Change(outlog.EventSpace)}
 	upload, err := backoff.Retry(ctx, func() (*snapshot.Upload, error) {
 		return writer.Upload(ctx, snapshot.Cut{At: at, Changes: changes})
 	}, backoff.WithBackOff(backoff.NewConstantBackOff(retryAfter)), backoff.WithMaxElapsedTime(0),

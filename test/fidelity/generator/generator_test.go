@@ -12,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 var (
@@ -22,7 +23,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	fds.CrossCheck, engine.CrossCheck = true, true
+	fds.CrossCheck, engine.CrossCheck, volume.CrossCheck = true, true, true
 	enginetest.Main(m)
 }
 

@@ -1,0 +1,65 @@
+package volume
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+)
+
+// CrossCheck makes Open fail if e2fsck finds fault with a file system that is about to be mounted. It is for tests.
+var CrossCheck bool
+
+// A Check says when the file system of a base is checked in full, and repaired. That reads all its inodes and directories.
+type Check int
+
+// The choices. Each checks one that has no count in [Config.Unlinked], as it may be of two instants.
+const (
+	IfLeaking Check = iota // It has unlinked inodes that are not in [Config.Revive].
+	IfUnknown              // Leaks do no harm, because the volume will not be saved.
+	Always
+)
+
+// mend readies the saved file system on dev for its mount. It returns the inodes that it linked.
+func mend(ctx context.Context, c Config, dev *os.File) (linked []uint64, err error) {
+	if c.Grow {
+		if err := grow(ctx, dev.Name(), c.Size); err != nil {
+			return nil, err
+		}
+	}
+	linked, unlinked, err := relink(ctx, dev, c.Revive)
+	if err != nil {
+		return nil, err
+	}
+	if !c.Grow && (c.Check == Always || len(c.Unlinked) == 0 || c.Check == IfLeaking && !bytes.Equal(c.Unlinked, encodeCount(unlinked))) {
+		if err := repair(ctx, dev.Name()); err != nil {
+			return nil, err
+		}
+	}
+	if CrossCheck {
+		return linked, fsck(ctx, dev.Name())
+	}
+	return linked, nil
+}
+
+// repair frees what no name leads to, and makes the bitmaps and counts anew. It
+// optimizes nothing, for that would move the entries of directories that are being read.
+func repair(ctx context.Context, dev string) error {
+	const corrected = 1
+	_, err := runTool(ctx, "", "e2fsck", "-f", "-y", "-E", "fixes_only", dev)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == corrected {
+		return nil
+	}
+	return err
+}
+
+// fsck fails unless dev has a sound file system with nothing leaked. The kernel keeps no totals in the superblock.
+func fsck(ctx context.Context, dev string) error {
+	out, err := runTool(ctx, "", "e2fsck", "-f", "-n", "-E", "fixes_only", dev)
+	if err != nil || bytes.Contains(out, []byte("differences")) || bytes.Contains(out, []byte("wrong for group")) {
+		return errors.Join(fmt.Errorf("the file system is not sound: %s", out), err)
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/page"
+)
+
+// holdDeleted makes a file of many extents, deletes it, and keeps it open.
+func holdDeleted(t *testing.T, v *Volume, extents int64) (*os.File, uint64) {
+	f, err := os.Create(filepath.Join(v.Path(), "deleted"))
+	check(t, err)
+	t.Cleanup(func() { f.Close() })
+	for i := range extents {
+		check(t, unix.Fallocate(int(f.Fd()), 0, 2*i*page.Size, page.Size))
+	}
+	var st unix.Stat_t
+	check(t, unix.Stat(f.Name(), &st), os.Remove(f.Name()))
+	return f, st.Ino
+}
+
+// restoreSound restores the image, and checks the files and the file system that it gets.
+func restoreSound(t *testing.T, im *image, c Config, want string) {
+	t.Helper()
+	v := openVolume(t, c)
+	if got := shell(t, v.Path(), listing); got != want {
+		t.Fatalf("got\n%s\nwant\n%s", got, want)
+	}
+	check(t, v.Load(t.Context()))
+	im.commit(t, v)
+	im.fsck(t)
+}
+
+func TestACutHasWhatChangesBetweenItsFlushAndItsMark(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	f, _ := holdDeleted(t, v, 100)
+	v.asking <- struct{}{} // holds up the mark
+	before, _ := v.written()
+	var cut *Cut
+	var cutErr error
+	var cutting sync.WaitGroup
+	cutting.Go(func() { cut, cutErr = v.Cut() })
+	eventually(t, "the flush is over", func() bool { now, _ := v.written(); return now > before && len(v.syncing) == 0 })
+
+	// The kernel frees the file, and writeback takes the descriptors without the bitmaps.
+	dev, err := os.Open(loopPath(v.state.Loop))
+	check(t, err, f.Close())
+	const written = unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
+	check(t, unix.SyncFileRange(int(dev.Fd()), page.Size, page.Size, written), dev.Close())
+	<-v.asking
+	cutting.Wait()
+	check(t, cutErr)
+	change, err := cut.Change()
+	check(t, err)
+	im.apply(t, change)
+	im.fsck(t)
+}
+
+func TestInodesThatNobodyRevivesAreFreed(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	writeRandom(t, v, "kept", 1<<20)
+	first, listed := holdDeleted(t, v, 10)
+	im.commit(t, v)
+
+	// A new worker knows of the first, and a cut that is given up hides nothing.
+	v.cancel(ErrClosed)
+	check(t, v.root.Close())
+	v, err := Attach(v.dir, Source{})
+	check(t, err)
+	t.Cleanup(func() { check(t, v.Close()) })
+	holdDeleted(t, v, 100)
+	cut, _ := takeCut(t, v)
+	check(t, cut.Close(false))
+	im.commit(t, v)
+	if !slices.Equal(im.Unlinked, encodeCount(2)) {
+		t.Errorf("the count begins with %v", im.Unlinked[:min(8, len(im.Unlinked))])
+	}
+	c := im.config(t)
+	c.Revive = []uint64{listed}
+	defer first.Close()
+	restoreSound(t, im, c, shell(t, v.Path(), listing))
+}
+
+func TestADamagedBaseIsRepaired(t *testing.T) {
+	t.Parallel()
+	for name, doubt := range map[string]func(*Config){
+		"no count": func(c *Config) { c.Unlinked = nil },
+		"browsed":  func(c *Config) { c.Unlinked, c.Check = nil, IfUnknown },
+		"told to":  func(c *Config) { c.Check = Always },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v, im := newVolume(t, smallSize)
+			shell(t, v.Path(), "mkdir d; seq 500 | (cd d; xargs touch); head -c 3M /dev/urandom >big; ln big link; mkfifo fifo")
+			im.commit(t, v)
+			check(t, e2fsprogs(t.Context(), "set_bg 0 free_blocks_count 7\nset_bg 0 checksum calc\nsetb 30000 50\n", "debugfs", "-w", "-f", "-", im.Path))
+			if im.Blocks = (page.Ranges{{End: smallSize}}); fsck(t.Context(), im.Path) == nil {
+				t.Fatal("it is not damaged")
+			}
+			c := im.config(t)
+			doubt(&c)
+			restoreSound(t, im, c, shell(t, v.Path(), listing))
+		})
+	}
+}
+
+func TestASoundBaseIsNotReadWhole(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	shell(t, v.Path(), "seq 20000 | xargs touch")
+	_, listed := holdDeleted(t, v, 1)
+	im.commit(t, v)
+	c := im.config(t)
+	c.Revive = []uint64{listed}
+	var sectors int64
+	_, err := fmt.Sscan(shell(t, "/", fmt.Sprintf("awk '{print $3}' /sys/block/loop%d/stat", openVolume(t, c).state.Loop)), &sectors)
+	if check(t, err); sectors*512 >= 20000*inodeSize {
+		t.Errorf("its mount read %d KiB", sectors/2)
+	}
+}
+
+var errLost = errors.New("object not found")
+
+func TestAnImageIsServedAfterTheVolumesOwnBlocksAreCollected(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	want := writeRandom(t, v, "a", 8<<20)
+	im.commit(t, v)
+	c := im.config(t)
+	c.Base = func(context.Context) (page.Space, error) { return NewOnImage(newImage(t, smallSize), im), nil }
+	v = openVolume(t, c)
+	check(t, v.Load(t.Context()))
+	v.cancel(ErrClosed) // as its worker's end does
+	check(t, v.root.Close())
+	next, err := Attach(v.dir, Source{
+		Base:  func(context.Context) (page.Space, error) { return nil, errLost },
+		Image: func(context.Context) (page.Space, error) { return im, nil },
+		Lost:  func(err error) bool { return errors.Is(err, errLost) },
+	})
+	check(t, err)
+	defer next.Close()
+	expectFile(t, next, "a", want)
+}
+
+func TestAReadOfBlocksThatAreLostFailsTheVolume(t *testing.T) {
+	t.Parallel()
+	v, _, _, read := lazyVolume(t)
+	v.cancel(ErrClosed)
+	check(t, v.root.Close())
+	next, err := Attach(v.dir, Source{
+		Base: func(context.Context) (page.Space, error) { return nil, errLost },
+		Lost: func(err error) bool { return errors.Is(err, errLost) },
+	})
+	check(t, err)
+	defer next.Close()
+	eventually(t, "the volume fails", func() bool { return errors.Is(next.Err(), errLost) })
+	<-read
+}
