@@ -107,12 +107,16 @@ func beginRun(db *pebble.DB, name string) (self, error) {
 }
 
 // setAside keeps untrusted metadata until the node is ready without it. Blobs stay: each can be verified.
+// The first to be set aside is the last with which the node was ready. It stays, and holds the latest of any others.
 func setAside(disk vfs.FS, dir string) error {
 	aside := path.Join(dir, asideDir)
+	if hasAside(disk, dir) {
+		aside = path.Join(aside, asideDir)
+	}
 	if err := disk.RemoveAll(aside); err != nil {
 		return err
 	}
-	return errors.Join(disk.Rename(path.Join(dir, metaDir), aside), blobdir.SyncDir(disk, dir))
+	return errors.Join(disk.Rename(path.Join(dir, metaDir), aside), blobdir.SyncDir(disk, path.Dir(aside)), blobdir.SyncDir(disk, dir))
 }
 
 func hasAside(disk vfs.FS, dir string) bool {

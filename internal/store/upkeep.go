@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/timers"
@@ -142,7 +143,15 @@ func (n *node) keepMembership() {
 	}
 	next, err := n.nextRoster(n.roster.Load())
 	if next != nil {
-		err = n.amend(n.ctx, n.nextRoster)
+		err = n.amend(n.ctx, func(r *roster.Roster) (*roster.Roster, error) {
+			next, err := n.nextRoster(r)
+			if old, ok := r.ByName(n.cfg.Name); next != nil && ok && next.Former[old.ID] == roster.Replaced {
+				if err := n.checkSpare(old.ID); err != nil {
+					return nil, err
+				}
+			}
+			return next, err
+		})
 	}
 	if _, member := n.roster.Load().ByID(n.me.ID); err != nil && !member {
 		n.await(err)
@@ -170,15 +179,38 @@ func (n *node) nextRoster(r *roster.Roster) (*roster.Roster, error) {
 	return nil, nil
 }
 
+// checkSpare fails unless every group that may count on a silent disk has just committed without it. A disk that is
+// replaced gives up its metadata when it returns, and an empty directory may only mean that its volume was not mounted.
+func (n *node) checkSpare(disk roster.NodeID) error {
+	var checks errgroup.Group
+	for g := range n.groups() {
+		if !n.seatedIn(g, disk) {
+			continue
+		}
+		checks.Go(func() error {
+			if n.Commit(n.ctx, g, catalog.Command{Op: catalog.Fence}) != nil {
+				return errors.New("some groups cannot do without this node's earlier disk: " +
+					"bring back that disk or their other nodes, or else run 'stet node recover'")
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
+}
+
 // seated reports whether any group may still count on a node.
 func (n *node) seated(node roster.NodeID) bool {
 	for g := range n.groups() {
-		replicas := slices.Concat(n.seatsKnownTo(1, g).All(), n.seatsKnownTo(2, g).All())
-		if len(n.holdings(g)) < 2 || slices.ContainsFunc(replicas, func(id uint64) bool { return roster.NodeOf(id) == node }) {
+		if n.seatedIn(g, node) {
 			return true
 		}
 	}
 	return false
+}
+
+func (n *node) seatedIn(group int, node roster.NodeID) bool {
+	replicas := slices.Concat(n.seatsKnownTo(1, group).All(), n.seatsKnownTo(2, group).All())
+	return len(n.holdings(group)) < 2 || slices.ContainsFunc(replicas, func(id uint64) bool { return roster.NodeOf(id) == node })
 }
 
 // markAway has a long silent member's replicas rebuilt elsewhere, if there are nodes to spare.

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// waitReason waits until a node gives a reason with these words for not being ready.
+func (c *cluster) waitReason(i int, words string) {
+	c.t.Helper()
+	c.eventually(fmt.Sprintf("node %d does not say %q", i, words), func() error {
+		s, err := c.status(i)
+		if err == nil && !strings.Contains(s.Reason, words) {
+			err = fmt.Errorf("%s: %s", s.State, s.Reason)
+		}
+		return err
+	})
+}
+
+// apartFromRoster returns so many nodes of one group, without which the roster's group keeps its quorum.
+func (c *cluster) apartFromRoster(count int) (nodes []int) {
+	var members []roster.Member
+	for _, n := range c.nodes {
+		members = append(members, roster.Member{Name: n.cfg.Name})
+	}
+	placement := roster.Found(0, members, c.nodes[0].cfg.Groups).Placement
+	needed := placement[catalog.GroupOf(catalog.RosterKey, len(placement))][1:]
+	for _, holders := range placement {
+		nodes = slices.DeleteFunc(c.all(), func(i int) bool {
+			return !slices.Contains(holders, members[i].Name) || slices.Contains(needed, members[i].Name)
+		})
+		if len(nodes) >= count {
+			return nodes[:count]
+		}
+	}
+	c.t.Fatal("there is no such group")
+	return nil
+}
+
+// Nodes start once on empty directories, as when their volumes are not mounted.
+func TestDisksThatAGroupNeedsKeepTheirPlace(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ down, empty int }{{2, 1}, {2, 2}, {3, 3}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 6)
+			objects := c.fill(0, "key", 24)
+			away, disks := c.apartFromRoster(test.down), map[int]*vfs.MemFS{}
+			for _, i := range away {
+				c.shutDown(i)
+				disks[i] = c.nodes[i].disk
+			}
+			for _, i := range away[:test.empty] {
+				c.wipe(i)
+				c.start(i)
+			}
+			for _, i := range away[:test.empty] {
+				c.waitReason(i, "cannot do without this node's earlier disk")
+			}
+			for _, i := range away {
+				c.shutDown(i)
+			}
+			var log syncBuffer
+			for _, i := range away {
+				c.nodes[i].setDisk(disks[i])
+				c.nodes[i].cfg.Log = log.logger()
+				c.start(i)
+			}
+			c.waitReady()
+			c.expect(away[0], objects)
+			if strings.Contains(log.String(), "aside") {
+				t.Errorf("a disk was not trusted:\n%s", log.String())
+			}
+		})
+	}
+}
+
+func TestMetadataThatWasSetAsideOutlivesLaterOnes(t *testing.T) {
+	t.Parallel()
+	cfg, disk := Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, vfs.Default
+	for life := range 3 {
+		db := must(openDB(cfg, disk, func(error) {}))
+		mark := must(disk.Create(fmt.Sprint(cfg.Dir, "/meta/life", life), ""))
+		if err := errors.Join(mark.Close(), db.Close(), setAside(disk, cfg.Dir)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, name := range []string{"/meta.old/life0", "/meta.old/meta.old/life2"} {
+		if _, err := disk.Stat(cfg.Dir + name); err != nil {
+			t.Error(err)
+		}
+	}
+}
