@@ -188,3 +188,43 @@ func TestFirstPlacementIsThatOfTheFirstRelease(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+// However far a newcomer has got beside a dead node, the two sound nodes are a quorum without it.
+func TestNoFourthVoterBesideADeadOne(t *testing.T) {
+	const dead = 3
+	alive := func(node NodeID) bool { return node != dead }
+	joined, _ := founded(24).With(Member{Name: "n4", ID: 4})
+	left, _ := joined.With(Member{Name: "n3", ID: dead, Leaving: true})
+	for g := range joined.Placement {
+		var seats []Seat
+		for node := NodeID(1); node <= dead; node++ {
+			seats = append(seats, Seat{ReplicaID(node, 0), true, alive(node), alive(node)})
+		}
+		leader := seats[0].Replica
+		for _, r := range []*Roster{joined, left} {
+			for range 10 {
+				step := r.Steer(g, leader, seats, alive)
+				i := slices.IndexFunc(seats, func(s Seat) bool { return s.Replica == step.Replica })
+				switch step.Action {
+				case Rest:
+				case Lead:
+					leader = step.Replica
+				case Add:
+					seats = append(seats, Seat{ReplicaID(step.Node, 1), false, true, true})
+				case Promote:
+					seats[i].Voter = true
+				case Remove:
+					seats = slices.Delete(seats, i, i+1)
+				}
+				voters := slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return !s.Voter })
+				old := slices.DeleteFunc(slices.Clone(voters), func(s Seat) bool { return NodeOf(s.Replica) >= dead })
+				if 2*len(old) <= len(voters) {
+					t.Fatalf("group %d needs the newcomer after %+v: %+v", g, step, seats)
+				}
+			}
+		}
+		if len(seats) != Copies || slices.ContainsFunc(seats, func(s Seat) bool { return !s.Voter || !s.Current }) {
+			t.Errorf("group %d rests on %+v", g, seats)
+		}
+	}
+}

@@ -36,7 +36,8 @@ type Step struct {
 // all that remain are whole.
 //
 // A group of four voters stops for good if two are lost. So a wiped replica goes before its
-// successor comes, and a fourth voter is made only when the one it relieves can go at once.
+// successor comes, a dead one before its successor votes, and a fourth voter is made only when
+// the one it relieves can go at once.
 func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID) bool) Step {
 	voters := slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return !s.Voter })
 	for _, s := range voters {
@@ -56,7 +57,7 @@ func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID
 	for _, s := range seats {
 		switch {
 		case slices.Contains(kept, s):
-			if !s.Voter && s.Current && (s.Whole || len(voters) < Copies) {
+			if !s.Voter && s.Current && len(voters) < Copies {
 				return Step{Action: Promote, Replica: s.Replica}
 			}
 		case !s.Voter:
@@ -65,10 +66,22 @@ func (r *Roster) Steer(group int, leader uint64, seats []Seat, alive func(NodeID
 			surplus = append(surplus, s)
 		}
 	}
+	unfit := func(s Seat) bool { return !s.Whole || !s.Current }
+	whole := len(kept) == Copies && !slices.ContainsFunc(kept, unfit)
+	if i := slices.IndexFunc(kept, func(s Seat) bool { return !s.Voter && !unfit(s) }); i >= 0 {
+		for _, s := range surplus {
+			othersFit := !slices.ContainsFunc(voters, func(v Seat) bool { return v != s && unfit(v) })
+			if !alive(NodeOf(s.Replica)) && s.Replica != leader && othersFit {
+				return Step{Action: Remove, Replica: s.Replica}
+			}
+		}
+		if whole {
+			return Step{Action: Promote, Replica: kept[i].Replica}
+		}
+	}
 	if len(kept) < Copies || slices.ContainsFunc(kept, func(s Seat) bool { return !s.Voter }) {
 		return Step{}
 	}
-	whole := !slices.ContainsFunc(kept, func(s Seat) bool { return !s.Whole || !s.Current })
 	for _, s := range surplus {
 		if s.Replica != leader && whole {
 			return Step{Action: Remove, Replica: s.Replica}
