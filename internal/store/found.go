@@ -18,17 +18,36 @@ import (
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
-const helloPath = "/hello"
+const (
+	helloPath = "/hello"
+	// listenFor is how long all founders must have been empty and uncalled. Members ping an address several times in that.
+	listenFor = time.Second
+)
 
 // A hello is what a node tells another that belongs to no store yet.
 type hello struct {
 	Member roster.Member
 	Roster *roster.Roster // nil if it belongs to none either
 	Used   bool           // it has set aside the metadata of a store
+	Called bool           `cbor:",omitempty"` // a member or client of a store has lately taken it for a node of that store
 }
 
-func (n *node) serveHello(context.Context, struct{}) (hello, error) {
-	return hello{n.member(), n.roster.Load(), hasAside(n.env.fs, n.cfg.Dir)}, nil
+// A greeting asks for a hello. A member sends its roster to the address of another that has refused a ping.
+type greeting struct {
+	Roster *roster.Roster `cbor:",omitempty"`
+}
+
+func (n *node) serveHello(_ context.Context, g greeting) (hello, error) {
+	if g.Roster != nil {
+		n.hearClaim(g.Roster)
+	}
+	h := hello{Member: n.member(), Roster: n.roster.Load()}
+	if h.Roster == nil {
+		h.Roster, h.Used, h.Called = n.claims.invitation.Load(), hasAside(n.env.fs, n.cfg.Dir), n.claims.called.recent()
+	} else if n.claims.elder.recent() {
+		h.Roster = n.claims.invitation.Load()
+	}
+	return h, nil
 }
 
 // choose decides which store an empty node belongs to, given the founders' answers (nil for
@@ -36,7 +55,10 @@ func (n *node) serveHello(context.Context, struct{}) (hello, error) {
 func choose(me roster.NodeID, answers []*hello, groups int) (*roster.Roster, error) {
 	var newest *roster.Roster
 	for _, a := range answers {
-		if a != nil && a.Roster != nil && (newest == nil || a.Roster.Version > newest.Version) {
+		if a == nil || a.Roster == nil {
+			continue
+		}
+		if newest == nil || a.Roster.Precedes(newest) || a.Roster.Store == newest.Store && a.Roster.Version > newest.Version {
 			newest = a.Roster
 		}
 	}
@@ -50,6 +72,9 @@ func choose(me roster.NodeID, answers []*hello, groups int) (*roster.Roster, err
 			return nil, errors.New("not all founding nodes answer")
 		case a.Used:
 			return nil, fmt.Errorf("no node has the store's metadata, and %s has set some aside in %s", a.Member.Name, asideDir)
+		case a.Called:
+			return nil, fmt.Errorf("no founding node has the store's metadata, but other nodes know a store at the address of %s: "+
+				"bring back the disks, or stop all nodes to found a new store", a.Member.Name)
 		case slices.ContainsFunc(founders, func(m roster.Member) bool { return m.Name == a.Member.Name }):
 			return nil, fmt.Errorf("two founding nodes are called %s", a.Member.Name)
 		}
@@ -78,12 +103,24 @@ func (n *node) findStore() error {
 		n.roster.Store(saved)
 		return err
 	}
+	var emptySince time.Time
 	return retry.Do(n.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
+		asked := time.Now()
 		answers, failure := n.greet()
+		if r := n.claims.invitation.Load(); r != nil {
+			answers = append(answers, &hello{Roster: r})
+		}
 		r, err := choose(n.me.ID, answers, n.cfg.Groups)
+		if err == nil && !slices.ContainsFunc(answers, func(a *hello) bool { return a != nil && a.Roster != nil }) {
+			if emptySince = cmp.Or(emptySince, time.Now()); asked.Sub(emptySince) < listenFor {
+				return errors.New("listening for an earlier store")
+			}
+			r.Founded = time.Now().UnixMilli()
+		}
 		if err == nil {
 			return retry.Stop(n.enter(r))
 		}
+		emptySince = time.Time{}
 		if failure != nil {
 			err = fmt.Errorf("%w: %w", err, failure)
 		}
@@ -98,7 +135,7 @@ func (n *node) greet() ([]*hello, error) {
 	answers, errs := make([]*hello, len(n.cfg.Peers)), make([]error, len(n.cfg.Peers))
 	var wg sync.WaitGroup
 	for i, addr := range n.cfg.Peers {
-		wg.Go(func() { errs[i] = n.client.Call(ctx, addr, helloPath, struct{}{}, &answers[i]) })
+		wg.Go(func() { errs[i] = n.client.Call(ctx, addr, helloPath, greeting{}, &answers[i]) })
 	}
 	wg.Wait()
 	return answers, cmp.Or(errs...)

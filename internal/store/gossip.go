@@ -70,6 +70,7 @@ func (n *node) ping(ctx context.Context, to roster.NodeID) {
 	var p exchange
 	r := n.roster.Load()
 	if n.mesh.Call(ctx, to, pingPath, exchange{Version: r.Version}, nil, &p) != nil || len(p.Holdings) != n.groups() {
+		n.claimAddress(ctx, r, to)
 		return // the mesh keeps track of who answers
 	}
 	n.gossip.mu.Lock()

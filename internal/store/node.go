@@ -43,6 +43,7 @@ type node struct {
 	handlers sync.RWMutex
 	servers  sync.WaitGroup
 	waiting  atomic.Pointer[string] // what keeps the node out of the store
+	claims   claims
 
 	rosterMu sync.Mutex // held while a newer roster is adopted
 	roster   atomic.Pointer[roster.Roster]
@@ -102,12 +103,12 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey}
 	key.Others = pki.WorkerKeys{Key: pki.StoreKey{Access: key.Access, Secret: key.Secret}, Identity: cfg.Identity}
 	objects := n.monitored(calls, s3.NewServer(n, key, cfg.Bucket, cfg.Log))
-	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), calls); err != nil {
+	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), n.notingPeers(calls)); err != nil {
 		return err
 	}
 	public := cfg.Identity.PublicTLS()
 	public.VerifyConnection = func(state tls.ConnectionState) error { return cfg.Identity.CheckPeer(&state) }
-	if err := n.listen(cfg.Listen, public, n.withHints(n.withRecovery(objects))); err != nil {
+	if err := n.listen(cfg.Listen, public, n.withIdentity(n.withHints(n.withRecovery(objects)))); err != nil {
 		return err
 	}
 	if err := n.findStore(); err != nil {

@@ -20,9 +20,20 @@ const maxInline, maxSwap = 16 << 10, 1 << 20
 
 var errStarting = fmt.Errorf("%w: this node is starting", catalog.ErrUnavailable)
 
+// checkServing fails unless the node may answer for the store.
+func (n *node) checkServing() error {
+	switch {
+	case !n.serving.Load():
+		return errStarting
+	case n.claims.elder.recent():
+		return errSecondStore
+	}
+	return nil
+}
+
 func (n *node) groupOf(key string) (int, error) {
-	if !n.serving.Load() {
-		return 0, errStarting
+	if err := n.checkServing(); err != nil {
+		return 0, err
 	}
 	return catalog.GroupOf(key, n.groups()), nil
 }
@@ -58,8 +69,8 @@ func (n *node) Do(ctx context.Context, c catalog.Command) error {
 
 // List asks each group for somewhat more than its share, and again if that was too little.
 func (n *node) List(ctx context.Context, q catalog.Query) (all catalog.Page, _ error) {
-	if !n.serving.Load() {
-		return all, errStarting
+	if err := n.checkServing(); err != nil {
+		return all, err
 	}
 	pages := make([]catalog.Page, n.groups())
 	for {

@@ -230,6 +230,7 @@ func TestFounding(t *testing.T) {
 		{1, []*hello{a, b}, "too few"},
 		{1, []*hello{a, b, empty("b", 3)}, "two founding nodes"},
 		{1, []*hello{a, b, {Member: c.Member, Used: true}}, "set some aside"},
+		{1, []*hello{a, b, {Member: c.Member, Called: true}}, "other nodes know a store"},
 		{1, []*hello{a, nil, {Roster: existing}}, "joins"},
 	} {
 		r, err := choose(test.me, test.answers, 4)

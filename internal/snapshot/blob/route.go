@@ -40,7 +40,7 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 	if req.Method == http.MethodGet {
 		do = r.doKeepingConnection
 	}
-	resp, err := do(req)
+	resp, err := r.bucket.identity.exchange(req, do)
 	if err == nil {
 		r.hearSeats(resp.Header.Get(GroupsHeader))
 		if r.seats.Load() != nil && resp.Header.Get(StreamsHeader) != "" {

@@ -39,6 +39,7 @@ type bucket struct {
 	usualWait   atomic.Int64 // for a read's answer to begin, in nanoseconds
 	usualCommit atomic.Int64 // likewise
 	room        roomNews
+	identity    identity
 	streams     atomic.Bool // the store has said that it takes commit streams
 }
 

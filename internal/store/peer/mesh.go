@@ -230,6 +230,12 @@ func callerOf(r *http.Request) (c caller, err error) {
 	return c, err
 }
 
+// FromMember reports whether a call was made by a member of some store.
+func FromMember(r *http.Request) bool {
+	_, err := callerOf(r)
+	return err == nil
+}
+
 // Guard lets through the calls that are meant for this node and come from a sound disk.
 func (m *Mesh) Guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

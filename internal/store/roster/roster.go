@@ -68,6 +68,8 @@ type Roster struct {
 	Placement [][]string
 	// Level is the highest that all members have known at once. Nodes use no more, and shun any that knows less.
 	Level int `cbor:",omitempty"`
+	// Founded is in Unix milliseconds, or zero for a store that is older than this field.
+	Founded int64 `cbor:",omitempty"`
 }
 
 // Found returns the first roster of a store. Equal arguments give equal rosters.
@@ -77,7 +79,16 @@ func Found(store uint64, founders []Member, groups int) *Roster {
 }
 
 // First returns the roster that r's store began with.
-func (r *Roster) First() *Roster { return Found(r.Store, r.Founders, len(r.Placement)) }
+func (r *Roster) First() *Roster {
+	first := Found(r.Store, r.Founders, len(r.Placement))
+	first.Founded = r.Founded
+	return first
+}
+
+// Precedes reports whether r is of another store than other, and of the one that was there first.
+func (r *Roster) Precedes(other *Roster) bool {
+	return r.Store != other.Store && cmp.Or(cmp.Compare(r.Founded, other.Founded), cmp.Compare(other.Version, r.Version)) < 0
+}
 
 // ByName returns the member with that name.
 func (r *Roster) ByName(name string) (Member, bool) {

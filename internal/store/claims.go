@@ -1,0 +1,97 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// This file keeps a cluster to one store. Founders that have all lost their disks look like new ones,
+// and only those who still call at their addresses know better.
+
+// claimLife is how long a call still counts.
+const claimLife = 5 * time.Second
+
+var errSecondStore = fmt.Errorf("%w: this node is of a second store, founded while the first was away: "+
+	"start it on its earlier disk or on an empty directory, or else stop the first store's nodes", catalog.ErrUnavailable)
+
+// claims are the signs that a node's address belongs to a store which the node is not in.
+type claims struct {
+	// invitation is the roster of a store that has a member of this node's name.
+	invitation atomic.Pointer[roster.Roster]
+	// called is when a store's member or client last called, and elder when a store older than the node's own did.
+	called, elder moment
+}
+
+type moment struct{ at atomic.Pointer[time.Time] }
+
+func (m *moment) note() { m.at.Store(new(time.Now())) }
+
+func (m *moment) recent() bool {
+	at := m.at.Load()
+	return at != nil && time.Since(*at) < claimLife
+}
+
+// claimAddress tells whatever node is at a silent member's address that the store exists.
+func (n *node) claimAddress(ctx context.Context, r *roster.Roster, member roster.NodeID) {
+	if m, ok := r.ByID(member); ok && ctx.Err() == nil {
+		_ = n.client.Call(ctx, m.Addr, helloPath, greeting{r}, nil) // or after the next ping
+	}
+}
+
+// hearClaim takes note of another node's roster. A second store is never given up
+// for the first without an operator: it may have been founded on purpose.
+func (n *node) hearClaim(theirs *roster.Roster) {
+	_, listed := theirs.ByName(n.cfg.Name)
+	switch mine := n.roster.Load(); {
+	case !listed:
+	case mine == nil:
+		n.claims.invitation.Store(theirs)
+	case theirs.Precedes(mine):
+		n.claims.invitation.Store(theirs)
+		known := n.claims.elder.recent()
+		if n.claims.elder.note(); !known {
+			n.cfg.Log.Error("refusing all clients", "err", errSecondStore)
+		}
+	}
+}
+
+// notingPeers notes the calls of members, also those of a release that sends no roster.
+func (n *node) notingPeers(calls http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n.roster.Load() == nil {
+			if role, _ := pki.Peer(r.TLS); role == pki.Store && peer.FromMember(r) {
+				n.claims.called.note()
+			}
+		}
+		calls.ServeHTTP(w, r)
+	})
+}
+
+// withIdentity names the store in each answer, and refuses a request that is meant for another.
+func (n *node) withIdentity(s3 http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		mine, meant := "", req.Header.Get(blob.StoreHeader)
+		if r := n.roster.Load(); r != nil {
+			mine = strconv.FormatUint(r.Store, 16)
+			w.Header().Set(blob.StoreHeader, mine)
+		} else if meant != "" {
+			n.claims.called.note()
+		}
+		if meant != "" && meant != mine {
+			peer.Refuse(w, "<Error><Code>ServiceUnavailable</Code><Message>this node is not in the store that was asked for</Message></Error>",
+				http.StatusServiceUnavailable)
+			return
+		}
+		s3.ServeHTTP(w, req)
+	})
+}
