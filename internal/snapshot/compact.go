@@ -35,6 +35,8 @@ var crowds = []struct {
 // A compaction is a second copy of the live pages of some packs. The next generation reads those in their place.
 type compaction struct {
 	victims map[string]bool
+	// from is where the pages were.
+	from index
 	// moved and sizes are nil until the copies are durable.
 	moved index
 	sizes map[string]uint64
@@ -73,8 +75,9 @@ func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 	w.mu.Unlock()
 
 	var moved index
+	from := base.index.in(c.victims)
 	p, err := w.withPacker(blob.Patient(ctx), false, func(p *packer) (err error) {
-		moved, err = p.move(base.index.in(c.victims))
+		moved, err = p.move(from)
 		return err
 	})
 	w.mu.Lock()
@@ -83,16 +86,16 @@ func (w *Writer) Compact(ctx context.Context) (stored uint64, err error) {
 		w.compaction = nil
 		return p.stats.StoredBytes, fmt.Errorf("compact: %w", err)
 	}
-	c.moved, c.sizes = moved, p.sizes
+	c.from, c.moved, c.sizes = from, moved, p.sizes
 	return p.stats.StoredBytes, nil
 }
 
-// layer returns the copies of those pages that x still has in the victims. No generation goes
-// back to a frame, so such a page is as it was when it was copied.
+// layer returns the copies of those pages that x still has where they were copied from.
+// One that has been borrowed since may lie elsewhere in the victims.
 func (c *compaction) layer(x index) index {
 	still := x.in(c.victims)
 	for name, s := range still {
-		still[name] = c.moved[name].within(s.ranges())
+		still[name] = c.moved[name].within(s.ranges().Subtract(s.differences(c.from[name])))
 	}
 	return still
 }
@@ -123,8 +126,9 @@ func (g *Generation) victims(short bool) map[string]bool {
 	reads := g.live()
 	for key, info := range g.manifest.Packs {
 		p := pack{key, reads[key], int64(info.Size), int64(g.manifest.Generation - info.Generation)}
-		if live += p.live; p.live > 0 && info.Generation+settle <= g.manifest.Generation {
-			settled, waste = append(settled, p), waste+p.size-p.live
+		// A borrowed page counts for each space that has it, as it would be copied for each.
+		if live += min(p.live, p.size); p.live > 0 && info.Generation+settle <= g.manifest.Generation {
+			settled, waste = append(settled, p), waste+max(0, p.size-p.live)
 		}
 	}
 	victims, room := map[string]bool{}, int64(maxMove)

@@ -121,7 +121,7 @@ func (w *Writer) addChanges(p *packer, old index, cut Cut) (index, error) {
 	for name, s := range w.prints {
 		s.trim(gone[name])
 	}
-	return gone.under(p.takeIndex(), false), nil
+	return withLoans(old, gone.under(p.takeIndex(), false), cut.Changes), nil
 }
 
 // pack adds the pages, then the records, of the generation that follows base.

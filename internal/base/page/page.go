@@ -32,6 +32,15 @@ type Change struct {
 	Written Ranges
 	// Data reads any part of Written at its offset in the space. Goroutines may share it.
 	Data io.ReaderAt
+	// Borrowed pages, which are also Discarded, then take their content from other spaces.
+	Borrowed []Loan
+}
+
+// A Loan is the pages that a space has at the same offsets as the space From has them, at the same cut.
+// From does not itself borrow those. Later changes to either leave the other as it is.
+type Loan struct {
+	From  string
+	Pages Ranges
 }
 
 // A Space is the saved content of one space. Goroutines may share it.

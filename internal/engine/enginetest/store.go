@@ -39,6 +39,16 @@ func (s *Store) Commit(changes []page.Change) (written uint64, err error) {
 		live[c.Space] = next
 		written += c.Written.Len()
 	}
+	for _, c := range changes {
+		for _, l := range c.Borrowed {
+			from, to := live[l.From], live[c.Space]
+			pages := from.Pages.Intersect(l.Pages)
+			to.Pages = to.Pages.Union(pages)
+			if err := to.write(page.Change{Written: pages, Data: from}); err != nil {
+				return 0, err
+			}
+		}
+	}
 	for name, old := range s.Spaces {
 		if live[name] == nil {
 			err = errors.Join(err, os.RemoveAll(old.Path))
@@ -115,6 +125,10 @@ func (sp *space) Read(_ context.Context, p []byte, off uint64) error {
 		_, err := file.ReadAt(p[r.Start-off:r.End-off], at)
 		return err
 	})
+}
+
+func (sp *space) ReadAt(p []byte, off int64) (int, error) {
+	return len(p), sp.Read(context.Background(), p, uint64(off))
 }
 
 func (sp *space) Load(_ context.Context, want page.Ranges, put func(p []byte, off uint64) error) error {
