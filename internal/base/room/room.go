@@ -1,7 +1,7 @@
 // Package room shares a worker's disk, so that whoever takes most is the first to go without.
 //
 // Volumes are promised more than the disk has. As it fills, first the caches stop growing, then the
-// largest volume, then smaller ones, and last the spill of changed pages. What is left after that is for
+// largest volume, then smaller ones, and last the spill of changed pages, unless that is itself among the largest. What is left after that is for
 // logs, and for blocks that are written again while a cut holds their old content.
 package room
 
@@ -44,15 +44,30 @@ type Volume struct {
 	Held, Owed int64
 }
 
+// weigh returns what the largest volume must leave to the others, and its size.
+func (d Disk) weigh(volumes []Volume) (kept, largest int64) {
+	const mostKept = 16 << 30
+	ours, largest := d.Free, int64(1)
+	for _, v := range volumes {
+		ours, largest = ours+v.Held, max(largest, v.Held+v.Owed)
+	}
+	return min(ours/4, mostKept), largest
+}
+
+// CheckSpill is like Check for an actor's spill that has so many bytes. A small one may
+// take all but the floor, and one that has outgrown the volumes no more than the largest of those.
+func (d Disk) CheckSpill(volumes []Volume, has, n int64) error {
+	kept, largest := d.weigh(append(slices.Clip(volumes), Volume{Held: has, Owed: n}))
+	return d.leave(n, max(d.Floor(), int64(float64(kept)*float64(has+n)/float64(largest))))
+}
+
 // Share returns how many more bytes each volume may be given for now, and how many there are for further volumes.
 func (d Disk) Share(volumes []Volume) (more []int64, spare int64) {
-	const mostKept = 16 << 30
-	free, ours, largest := d.Free, d.Free, int64(1)
+	free := d.Free
 	for _, v := range volumes {
-		free, ours, largest = free-v.Owed, ours+v.Held, max(largest, v.Held+v.Owed)
+		free -= v.Owed
 	}
-	// The largest leaves this much to the others, and the smallest a quarter of it.
-	kept := min(ours/4, mostKept)
+	kept, largest := d.weigh(volumes) // The smallest leaves a quarter of that.
 	more = slices.Grow(more, len(volumes))
 	for _, v := range volumes {
 		part := float64(v.Held+v.Owed) / float64(largest)

@@ -33,3 +33,23 @@ func TestTheLargestGoesWithoutFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeSpillLeavesRoomForASmallOneAndForVolumes(t *testing.T) {
+	const step = 32 << 20
+	d, volumes := Disk{4 << 30, 4 << 30}, []Volume{{Held: 8 << 20}, {Held: 64 << 20}}
+	fill := func(most int64) (has int64) {
+		for ; has < most && d.CheckSpill(volumes, has, step) == nil; d.Free -= step {
+			has += step
+		}
+		return has
+	}
+	if large := fill(d.Size); large < d.Size/2 {
+		t.Errorf("a spill may have only %d MiB of an empty disk", large>>20)
+	}
+	if more, _ := d.Share(volumes); more[0] < step {
+		t.Errorf("the volumes may have %v more", more)
+	}
+	if small := fill(512 << 20); small < 512<<20 {
+		t.Errorf("another spill may have only %d MiB", small>>20)
+	}
+}

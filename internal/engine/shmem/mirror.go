@@ -73,6 +73,11 @@ func (m *mirror) unmap() {
 // update stages the difference between the mirror and the object behind fd.
 // If the object changes meanwhile, the mirror still describes what was staged.
 func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool) error {
+	for _, r := range st.Reclaim(m.space) {
+		for off := r.Start; off < r.End; off += page.Size {
+			m.chunk(off / chunkSize)[off%chunkSize/page.Size] = unknown
+		}
+	}
 	if size = page.Ceil(size); uint64(len(m.view)) != size || !mapped {
 		m.unmap()
 	}

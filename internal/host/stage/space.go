@@ -32,6 +32,8 @@ const tableSpan = 2 << 20
 type space struct {
 	reset     bool
 	discarded []page.Range
+	borrowed  []page.Loan
+	shed      page.Ranges
 	tables    map[uint64]*table // by offset / tableSpan
 }
 
@@ -75,10 +77,11 @@ func (sp *space) remove(r page.Range, free func(slot)) {
 	}
 }
 
-func (sp *space) written() (out page.Ranges) {
+// pages returns the staged pages whose slots pass keep.
+func (sp *space) pages(keep func(slot) bool) (out page.Ranges) {
 	for _, key := range slices.Sorted(maps.Keys(sp.tables)) {
 		for i, at := range sp.tables[key] {
-			if at != noSlot {
+			if at != noSlot && keep(at) {
 				off := key*tableSpan + uint64(i)*page.Size
 				out = out.Append(page.Range{Start: off, End: off + page.Size})
 			}

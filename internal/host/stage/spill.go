@@ -25,6 +25,8 @@ type spill struct {
 	cursor int
 	length int // of the file, in pages
 	cache  cache
+	// volumes tells what else is on the disk.
+	volumes func() []room.Volume
 }
 
 func openSpill(dir string) (*spill, error) {
@@ -32,7 +34,7 @@ func openSpill(dir string) (*spill, error) {
 		return nil, err
 	}
 	file, err := os.OpenFile(dir, os.O_RDWR|unix.O_TMPFILE|unix.O_DIRECT, 0o600)
-	return &spill{file: file}, err
+	return &spill{file: file, volumes: func() []room.Volume { return nil }}, err
 }
 
 func (d *spill) size() int64 { return int64(d.length) * page.Size }
@@ -69,7 +71,7 @@ func (d *spill) extend() error {
 	if len(d.taken) > maxSlots {
 		return errors.New("more than 4 TiB spilled")
 	}
-	if err := room.Of(d.file.Name()).Check(int64(len(d.taken)-d.length) * page.Size); err != nil {
+	if err := room.Of(d.file.Name()).CheckSpill(d.volumes(), d.size(), int64(len(d.taken)-d.length)*page.Size); err != nil {
 		return err
 	}
 	if err := d.file.Truncate(int64(len(d.taken)) * page.Size); err != nil {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/room"
 )
 
 // DefaultAllowance is the most memory that a stage uses, until SetLimits changes it.
@@ -54,6 +55,13 @@ func (s *Stage) SetLimits(usual, most int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.limit, s.most = usual, most
+}
+
+// ShareDisk tells the stage of the volumes beside it. The larger its spill is among them, the more room it leaves.
+func (s *Stage) ShareDisk(volumes func() []room.Volume) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.disk.volumes = volumes
 }
 
 // Hurry raises the stage's limit until done is called, so that a pause seldom waits for the disk.
@@ -233,7 +241,10 @@ func (s *Stage) Discard(name string, pages ...page.Range) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sp := s.space(name)
+	s.discardLocked(s.space(name), pages)
+}
+
+func (s *Stage) discardLocked(sp *space, pages []page.Range) {
 	for _, r := range pages {
 		sp.remove(r, s.free)
 	}
@@ -245,6 +256,43 @@ func (s *Stage) Discard(name string, pages ...page.Range) {
 	if n := len(sp.discarded); bits.Len(uint(n)) > bits.Len(uint(n-len(pages))) {
 		sp.discarded = page.Normalize(sp.discarded)
 	}
+}
+
+// Borrow gives pages of a space the content that another has for them at the next Changes.
+// Unless those are committed, Reclaim must come before the lender is changed again.
+func (s *Stage) Borrow(name string, loan page.Loan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sp := s.space(name)
+	s.discardLocked(sp, loan.Pages)
+	sp.borrowed = append(sp.borrowed, loan)
+}
+
+// Shed gives back the stage's room on disk, and forgets the pages that were there.
+func (s *Stage) Shed() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sp := range s.spaces {
+		spilled := sp.pages(func(at slot) bool { return !at.inMemory() })
+		s.discardLocked(sp, spilled)
+		sp.shed = sp.shed.Union(spilled)
+	}
+	s.disk.empty()
+}
+
+// Reclaim returns the pages of a space that have been borrowed or shed since the last commit. They are
+// absent now. Each cut must call it for each of its spaces first, and stage those pages again.
+func (s *Stage) Reclaim(name string) (lost page.Ranges) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sp := s.spaces[name]; sp != nil {
+		lost = sp.shed
+		for _, l := range sp.borrowed {
+			lost = lost.Union(l.Pages)
+		}
+		sp.borrowed, sp.shed = nil, nil
+	}
+	return lost
 }
 
 // Reset makes every page of a space absent.
@@ -273,10 +321,10 @@ func (s *Stage) Changes(live []string) []page.Change {
 		keep[name] = true
 		changes[i].Space = name
 		if sp := s.spaces[name]; sp != nil {
-			written := sp.written()
+			written := sp.pages(func(slot) bool { return true })
 			sp.discarded = page.Normalize(sp.discarded)
 			changes[i] = page.Change{
-				Space: name, Reset: sp.reset, Written: written, Data: reader{s, sp},
+				Space: name, Reset: sp.reset, Written: written, Data: reader{s, sp}, Borrowed: sp.borrowed,
 				Discarded: page.Ranges(sp.discarded).Subtract(written),
 			}
 		}

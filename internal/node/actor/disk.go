@@ -23,6 +23,7 @@ const fastest, longestLook = 8e9, 2 * time.Second
 type disk struct {
 	joined      chan struct{}
 	size, spare atomic.Int64
+	volumes     atomic.Value // the []room.Volume of the last look
 
 	mu        sync.Mutex
 	instances []*parts
@@ -30,6 +31,10 @@ type disk struct {
 
 // add is for an instance that begins to run. A restore is not limited, for it needs no more than the actor had.
 func (d *disk) add(in *parts) {
+	in.stage.ShareDisk(func() []room.Volume {
+		volumes, _ := d.volumes.Load().([]room.Volume)
+		return volumes
+	})
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.instances = append(d.instances, in)
@@ -77,6 +82,7 @@ func (h *Host) limitVolumes() (spare int64) {
 	}
 	d := room.Of(h.config.Dir)
 	more, spare := d.Share(volumes)
+	h.disk.volumes.Store(volumes)
 	h.disk.size.Store(d.Size)
 	h.disk.spare.Store(spare)
 	for i, in := range instances {
