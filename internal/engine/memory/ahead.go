@@ -29,11 +29,15 @@ const longestLook = 2 * time.Second
 func (t *Tracker) Ahead(ctx context.Context, throttle Throttle, last bool) error {
 	_, _ = hostInspector() // the first call is too slow for a pause
 	t.dropExited()
+	t.reclaim()
 	pace := pacer{last: t.stalledAt}
 	if last && t.Method == Auto {
 		pace.level, pace.highest = t.Level(), Crawling
 	}
 	for t.stalledAt = 0; ; {
+		if now, err := t.cgroup.Resident(); err == nil {
+			t.dropFreedAhead(now)
+		}
 		r := t.beginRound()
 		if t.Method == Twin {
 			r.protectRest()
@@ -75,6 +79,7 @@ type sweep struct {
 	vmas    []vma
 	areas   []area      // not yet protected
 	pending page.Ranges // written when the round began
+	shared  page.Ranges // taken out of those, because the pause is likely to borrow them
 }
 
 // beginRound protects the first slice of each space, and looks at the rest.
@@ -98,7 +103,31 @@ func (t *Tracker) beginRound() *round {
 		w.pending = w.owed.Union(w.unprotected(w.areas))
 		return nil
 	})
+	if time.Since(began) < longestLook {
+		r.leaveShared()
+	}
 	return r
+}
+
+// leaveShared protects the pages that relatives could borrow, and leaves them owed.
+func (r *round) leaveShared() {
+	slices.SortFunc(r.sweeps, func(v, w sweep) int { return cmp.Or(cmp.Compare(v.id, w.id), v.pid-w.pid) }) // The oldest is likeliest to last.
+	claims := make([]claim, len(r.sweeps))
+	for i, w := range r.sweeps {
+		claims[i] = claim{w.pagemap, w.saved.Union(w.pending), w.pending}
+	}
+	found := findLoans(claims)
+	_ = each(len(found), func(i int) error {
+		w := &r.sweeps[i]
+		if w.shared = found[i].pages(); len(w.shared) == 0 {
+			return nil
+		}
+		for len(w.areas) > 0 && w.areas[0].Start < w.shared[len(w.shared)-1].End {
+			w.protectSlice()
+		}
+		w.pending = w.pending.Subtract(w.shared)
+		return nil
+	})
 }
 
 func (r *round) left() (n uint64) {
@@ -137,15 +166,16 @@ func (r *round) run(ctx context.Context, throttle Throttle) error {
 		var more atomic.Bool
 		err := each(len(r.sweeps), func(i int) error {
 			w := &r.sweeps[i]
-			w.saved = w.saved.Union(w.owed)
-			unread, err := copyPages(ctx, r.stage, w.name, w.mem, w.owed, throttle.AwaitTurn)
+			due := less(w.owed, w.shared)
+			w.saved = w.saved.Union(due)
+			unread, err := copyPages(ctx, r.stage, w.name, w.mem, due, throttle.AwaitTurn)
 			if errors.Is(err, errGone) {
 				w.doubted, w.owed, w.areas = w.doubted.Union(w.owed), nil, nil
 				return nil
 			} else if err != nil {
 				return err
 			}
-			if w.doubted, w.owed = w.doubted.Union(unread), nil; w.protectSlice() {
+			if w.doubted, w.owed = w.doubted.Union(unread), w.owed.Intersect(w.shared); w.protectSlice() {
 				more.Store(true)
 			}
 			return nil

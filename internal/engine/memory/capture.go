@@ -29,6 +29,8 @@ type Pending struct {
 	ready   int64         // the stage's memory that needed no page fault when the pause began
 	inTwins atomic.Uint64 // the bytes for which it has wanted twins
 	inPause atomic.Uint64 // the bytes that the pause has set out to copy
+	dropped time.Duration // about what it has taken to drop freed pages
+	long    bool
 }
 
 // A part is the cut of one address space.
@@ -39,9 +41,12 @@ type part struct {
 	vmas  []vma
 
 	data   page.Ranges // the private pages that hold data at the cut
-	dirty  page.Ranges // those of them that must be copied
+	dirty  page.Ranges // those of them that must be saved
 	unsure page.Ranges // those of them that may turn out to have been discarded
-	twin   *twin
+	// Each dirty page is either borrowed, or its own to copy.
+	borrowed []page.Loan
+	own      page.Ranges
+	twin     *twin
 	// unprotectedBytes is how much the next pause will copy too, unless Ahead comes between.
 	unprotectedBytes uint64
 }
@@ -52,6 +57,8 @@ type Stats struct {
 	InPause uint64
 	// FromTwins is the bytes copied from twins afterwards.
 	FromTwins uint64
+	// Long says that the pause would have been given up for its length, had the cut not insisted.
+	Long bool
 }
 
 // Capture takes the cut of the processes, which must all stay stopped until it returns.
@@ -63,19 +70,33 @@ func (t *Tracker) Capture(procs []*tracee.Process, table *fileref.Table, shared 
 	c := &Pending{tracker: t, procs: procs, table: table, shared: shared, parts: make([]*part, len(groups))}
 	_, c.ready = t.stage.Room()
 	c.ready = min(c.ready, t.due) // A host on which it is overdrawn is slower than the estimates.
-	err := each(len(groups), func(i int) error {
-		now := stampOf(groups[i][0])
-		s, err := t.spaceOf(groups[i], now)
-		if err == nil {
+	t.reclaim()
+	eachPart := func(f func(i int) error) func() error {
+		return func() error {
+			return each(len(groups), func(i int) error {
+				if err := f(i); err != nil {
+					return fmt.Errorf("memory of pid %d: %w", groups[i][0].NSPid, err)
+				}
+				return nil
+			})
+		}
+	}
+	err := script.Steps(
+		c.dropFreed,
+		eachPart(func(i int) error {
+			now := stampOf(groups[i][0])
+			s, err := t.spaceOf(groups[i], now)
+			if err != nil {
+				return err
+			}
 			s.id = now.id
 			c.parts[i] = &part{space: s, stamp: now, state: AddressSpace{Space: s.name}}
-			err = c.capture(c.parts[i], groups[i])
-		}
-		if err != nil {
-			return fmt.Errorf("memory of pid %d: %w", groups[i][0].NSPid, err)
-		}
-		return nil
-	})
+			return c.survey(c.parts[i], groups[i])
+		}),
+		c.lend,
+		eachPart(func(i int) error { return c.hold(c.parts[i], groups[i][0]) }),
+	)
+	c.long = t.isLong(c.estimate(c.inPause.Load()))
 	if errors.Is(err, ErrTooMuch) {
 		t.givenUp, t.behind = t.givenUp+1, true
 	}
@@ -107,7 +128,8 @@ func (t *Tracker) spaceOf(group []*tracee.Process, now stamp) (*space, error) {
 	return t.succeed(group[0])
 }
 
-func (c *Pending) capture(pt *part, group []*tracee.Process) error {
+// survey finds a part's mappings and dirty pages.
+func (c *Pending) survey(pt *part, group []*tracee.Process) error {
 	p := group[0]
 	for _, member := range group {
 		pt.state.Pids = append(pt.state.Pids, member.NSPid)
@@ -132,14 +154,39 @@ func (c *Pending) capture(pt *part, group []*tracee.Process) error {
 		return err
 	}
 	pt.findDirty(&all, &inFiles)
-	now := pt.dirty
+	return nil
+}
+
+// lend has the parts borrow the dirty pages that they share.
+func (c *Pending) lend() error {
+	claims := make([]claim, len(c.parts))
+	for i, pt := range c.parts {
+		claims[i] = claim{pt.pagemap, less(pt.data, pt.unsure), less(pt.dirty, pt.unsure)}
+	}
+	for i, found := range findLoans(claims) {
+		pt := c.parts[i]
+		pt.own = less(pt.dirty, found.pages())
+		for from, pages := range found {
+			pt.borrowed = append(pt.borrowed, page.Loan{From: c.parts[from].name, Pages: pages})
+		}
+	}
+	return nil
+}
+
+// estimate returns about how long the pause takes if it copies so many bytes.
+func (c *Pending) estimate(bytes uint64) time.Duration { return c.dropped + copyTime(bytes, c.ready) }
+
+// hold copies a part's own pages, or leaves them to a twin.
+func (c *Pending) hold(pt *part, p *tracee.Process) error {
+	now := pt.own
 	if c.wantsTwin(pt) {
 		if pt.twin = c.fork(pt, p); pt.twin != nil {
 			now = now.Intersect(pt.twin.lacking)
 		}
 	}
-	if err := c.tracker.checkCopy(c.inPause.Add(now.Len()), c.ready); err != nil {
-		return err
+	bytes := c.inPause.Add(now.Len())
+	if err := c.tracker.checkPause(c.estimate(bytes)); err != nil {
+		return fmt.Errorf("%d MiB could not be copied ahead: %w", bytes>>20, err)
 	}
 	if err := c.copy(context.Background(), pt, pt.mem, now); err != nil {
 		return err
@@ -291,12 +338,13 @@ func (c *Pending) MappedFiles() (files []fileref.Mapped) {
 
 // Stats says how the cut is held.
 func (c *Pending) Stats() (s Stats) {
+	s.Long = c.long
 	for _, pt := range c.parts {
 		var later uint64
 		if pt.twin != nil {
-			later = pt.dirty.Subtract(pt.twin.lacking).Len()
+			later = pt.own.Subtract(pt.twin.lacking).Len()
 		}
-		s.InPause, s.FromTwins = s.InPause+pt.dirty.Len()-later, s.FromTwins+later
+		s.InPause, s.FromTwins = s.InPause+pt.own.Len()-later, s.FromTwins+later
 	}
 	return s
 }
@@ -329,6 +377,9 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		held := pt.saved.Union(pt.dirty)
 		gone := held.Subtract(data)
 		t.stage.Discard(pt.name, gone...)
+		for _, loan := range pt.borrowed {
+			t.stage.Borrow(pt.name, loan)
+		}
 		pt.saved, pt.owed, pt.doubted = less(held, gone), nil, nil
 		t.recopied += int64(pt.unprotectedBytes)
 		if pt.uffd < 0 {

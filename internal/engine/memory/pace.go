@@ -100,20 +100,26 @@ func perGiB(cost time.Duration, n int64) time.Duration {
 	return cost * time.Duration(max(n, 0)>>20) >> 10
 }
 
-// checkCopy gives up a pause that would have to copy too much. Ahead then tries harder.
-func (t *Tracker) checkCopy(bytes uint64, ready int64) error {
-	limit, reason := longPause+shortPause*time.Duration(min(t.givenUp, 1)), ErrTooMuch
-	if t.Leaving { // It may copy more only once the strongest throttle has failed twice.
-		limit, reason = max(limit, longPause<<min(max(t.givenUp-int(Crawling)-1, 0), 20)), ErrNotYet
-	}
-	if t.Method != Auto || copyTime(bytes, ready) <= limit {
-		return nil
-	}
-	return fmt.Errorf("%d MiB were written too recently to be copied ahead: %w", bytes>>20, reason)
+// isLong reports whether a pause that works for so long is one to give up.
+func (t *Tracker) isLong(work time.Duration) bool {
+	return t.Method == Auto && work > longPause+shortPause*time.Duration(min(t.givenUp, 1))
 }
 
-// ErrNotYet is ErrTooMuch for an actor that is leaving. In the end each one lets the next pause copy
-// more, so cuts that follow one another end in success.
+// checkPause gives up a pause that would work for too long. Ahead then tries harder.
+func (t *Tracker) checkPause(work time.Duration) error {
+	switch {
+	case !t.isLong(work):
+		return nil
+	case !t.Leaving && !t.Insistent:
+		return ErrTooMuch
+	case work > longPause<<min(max(t.givenUp-int(Crawling)-1, 0), 20): // The strongest throttle must have failed twice.
+		return ErrNotYet
+	}
+	return nil
+}
+
+// ErrNotYet is ErrTooMuch for a cut that insists. In the end each one lets the next pause
+// be longer, so cuts that follow one another end in success.
 var ErrNotYet = fmt.Errorf("%w", ErrTooMuch)
 
 // ErrTooMuch is why a pause was given up. The next cut slows the actor sooner and more.

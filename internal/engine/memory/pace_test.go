@@ -35,12 +35,17 @@ func TestRoundsConverge(t *testing.T) {
 	})
 }
 
-func TestOnlyAnActorThatLeavesIsPausedForLong(t *testing.T) {
-	tracker := &Tracker{attempts: attempts{givenUp: 1000}}
-	if err := tracker.checkCopy(256<<20, 0); !errors.Is(err, ErrTooMuch) {
+func TestOnlyACutThatInsistsPausesForLong(t *testing.T) {
+	work := copyTime(256<<20, 0)
+	if err := (&Tracker{attempts: attempts{givenUp: 1000}}).checkPause(work); !errors.Is(err, ErrTooMuch) || errors.Is(err, ErrNotYet) {
 		t.Errorf("a routine cut gives %v", err)
 	}
-	if tracker.Leaving = true; tracker.checkCopy(256<<20, 0) != nil {
-		t.Error("a move is refused for ever")
+	for _, tracker := range []*Tracker{{Leaving: true}, {Insistent: true}} {
+		if tracker.givenUp = 3; !errors.Is(tracker.checkPause(work), ErrNotYet) {
+			t.Errorf("%+v does not try the throttle first", tracker)
+		}
+		if tracker.givenUp = 1000; tracker.checkPause(work) != nil {
+			t.Errorf("%+v is refused for ever", tracker)
+		}
 	}
 }

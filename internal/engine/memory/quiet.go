@@ -22,7 +22,7 @@ func (t *Tracker) Ready() bool {
 		return true
 	}
 	now, err := t.cgroup.Resident()
-	t.dropFreed(now)
+	t.dropFreedAhead(now)
 	t.allow(now)
 	// The first write to a page is a fault, unless it is part of a new huge one.
 	written := max((now.Faults-t.seen.Faults)*page.Size, now.Private-t.seen.Private)

@@ -22,6 +22,15 @@ const (
 	isZero    category = 1 << 5
 )
 
+// The bits of an entry in the pagemap file.
+const (
+	entrySize      = 8
+	entryFrame     = 1<<55 - 1
+	entryExclusive = 1 << 56
+	entryFile      = 1 << 61
+	entryPresent   = 1 << 63
+)
+
 // isGuard is the category of guard pages, or none before Linux 6.15.
 var isGuard = sync.OnceValue(func() category {
 	const guard = 1 << 8

@@ -17,6 +17,8 @@
 // that, the pause forks a stopped twin instead, which is read afterwards. Where no
 // twin can help, the actor is slowed until copy-ahead has caught up.
 //
+// Pages that relatives share are staged for one of them, and borrowed by the others.
+//
 // Shared mappings are only listed here. Their content is the volume's, or
 // package shmem's.
 package memory
@@ -54,10 +56,14 @@ type Tracker struct {
 	Method Method
 	// Leaving says that the actor stays stopped after the cut, which then matters more than its length.
 	Leaving bool
+	// Insistent says that in the end the cut matters more than the length of its pause, as it does when Leaving.
+	Insistent bool
 
 	stage  *stage.Stage
 	cgroup *cgroup.Group
 	spaces map[int]*space // by the host pid of one of its processes
+	// ended names the spaces whose processes have exited since the last cut.
+	ended []string
 	// allowance is how much extra memory the present cut may take. It is what is due, unless overdrawn.
 	allowance, due int64
 
@@ -77,7 +83,6 @@ type attempts struct {
 	diskBound bool      // The last round was slower than spilling should be.
 	overdrawn bool
 	givenUp   int // pauses
-
 }
 
 // NewTracker returns a tracker that knows no address space yet.
@@ -244,9 +249,23 @@ func (t *Tracker) unarmed(pids []int) []int {
 func (t *Tracker) dropExited() {
 	for pid, s := range t.spaces {
 		if s.ownerExited() {
+			t.ended = append(t.ended, s.name)
 			t.drop(pid)
 		}
 	}
+}
+
+// reclaim has the spaces owe what the stage no longer has for them, and frees what it has for those that have ended.
+func (t *Tracker) reclaim() {
+	for _, s := range t.spaces {
+		if lost := t.stage.Reclaim(s.name); len(lost) > 0 {
+			s.owed = s.owed.Union(lost)
+		}
+	}
+	for _, name := range t.ended {
+		t.stage.Reset(name)
+	}
+	t.ended = nil
 }
 
 // Arm starts tracking the stopped processes. It briefly opens a descriptor in
@@ -297,6 +316,22 @@ func (s *space) arm(p *tracee.Process) error {
 
 func (s *space) takeUserfault(p *tracee.Process) error {
 	p = p.InMemory()
+	err := s.askForUserfault(p)
+	if !errors.Is(err, unix.EMFILE) {
+		return err
+	}
+	// A child that shares the memory has descriptors of its own. It sends no signal, and is reaped at once.
+	child, err := p.Fork(unix.CLONE_VM | unix.CLONE_FILES)
+	if err != nil {
+		return err
+	}
+	if err = child.Run(tracee.NewCall(unix.SYS_CLOSE_RANGE, 0, ^uint32(0), unix.CLOSE_RANGE_UNSHARE)); err == nil {
+		err = s.askForUserfault(child)
+	}
+	return errors.Join(err, child.Kill(), p.Run(tracee.NewCall(unix.SYS_WAIT4, child.NSPid, nil, unix.WALL)))
+}
+
+func (s *space) askForUserfault(p *tracee.Process) error {
 	remote, err := p.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|uffdUserModeOnly)
 	if err != nil {
 		return fmt.Errorf("userfaultfd: %w", err)

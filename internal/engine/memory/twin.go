@@ -37,7 +37,7 @@ func (c *Pending) wantsTwin(pt *part) bool {
 	if m := c.tracker.Method; m != Auto {
 		return m == Twin
 	}
-	gain := pt.dirty.Subtract(beyondTwins(pt.vmas)).Len()
+	gain := pt.own.Subtract(beyondTwins(pt.vmas)).Len()
 	return copyTime(gain, c.ready) > forkTime(pt.data.Len()) && c.tracker.forkable(c.inTwins.Add(gain))
 }
 
@@ -86,7 +86,7 @@ func (c *Pending) makeTwin(tw *twin, pt *part, p *tracee.Process) error {
 	if err := tw.proc.Run(calls...); err != nil {
 		return err
 	}
-	lacking, err := notInherited(tw.proc, pt.vmas, pt.dirty)
+	lacking, err := notInherited(tw.proc, pt.vmas, pt.own)
 	tw.lacking = lacking.Union(beyondTwins(pt.vmas))
 	return err
 }
@@ -183,7 +183,7 @@ func (c *Pending) drain(ctx context.Context, pt *part) error {
 	}
 	defer tw.end()
 	const worthwhile = 1 << 20
-	pages := pt.dirty.Subtract(tw.lacking)
+	pages := pt.own.Subtract(tw.lacking)
 	private := spansOf(pt.vmas, func(v *vma) bool { return v.Kind.private() })
 	tw.forget(slices.DeleteFunc(private.Subtract(pages), func(r page.Range) bool { return r.Len() < worthwhile }))
 	var done uint64

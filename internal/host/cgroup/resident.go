@@ -15,6 +15,8 @@ type Resident struct {
 	Freed int64
 	// Faults counts its page faults.
 	Faults int64
+	// Limit is its limit on memory, or 0.
+	Limit int64
 }
 
 // Resident reads the group's statistics of memory.
@@ -32,5 +34,6 @@ func (g *Group) Resident() (r Resident, err error) {
 		}
 	}
 	r.Freed = max(0, r.Private+r.Shared-active-inactive-locked) // Such pages are on the lists of files.
+	r.Limit = g.limits.Memory
 	return r, err
 }

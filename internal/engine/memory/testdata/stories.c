@@ -568,6 +568,12 @@ STORY(freed_pages_take_no_room) {
 	CHECK(all(p, 8 * MIB, 1) && all(p + 40 * MIB, 4 * MIB, 2) && all(p + 88 * MIB, 8 * MIB, 1));
 }
 
+STORY(spilled) {
+	char *p = filled(64 * MIB, 1), *shared = memset(map(64 * MIB, RW, MAP_SHARED | MAP_ANONYMOUS, -1), 2, 64 * MIB);
+	ask("move");
+	CHECK(all(p, 64 * MIB, 1) && all(shared, 64 * MIB, 2));
+}
+
 // Valgrind does this.
 STORY(without_a_vdso) {
 	char *vdso = (char *)getauxval(AT_SYSINFO_EHDR), *p = filled(MIB, 1), text[1 << 16];
