@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -52,16 +54,60 @@ func (l RevocationList) Merge(other RevocationList) (changed bool) {
 type revocations struct {
 	mu   sync.RWMutex
 	list RevocationList
+	// watches holds the peers that are being served.
+	watches map[*watch]struct{}
+}
+
+type watch struct {
+	state   *tls.ConnectionState
+	revoked func(error)
 }
 
 // Revoke makes the identity refuse the listed credentials from now on.
 func (id *Identity) Revoke(list RevocationList) {
+	for _, w := range id.merge(list) {
+		id.settle(w)
+	}
+}
+
+// merge returns the watches that the list may concern.
+func (id *Identity) merge(list RevocationList) []*watch {
 	id.revoked.mu.Lock()
 	defer id.revoked.mu.Unlock()
 	if id.revoked.list == nil {
 		id.revoked.list = RevocationList{}
 	}
-	id.revoked.list.Merge(list)
+	if !id.revoked.list.Merge(list) {
+		return nil
+	}
+	return slices.Collect(maps.Keys(id.revoked.watches))
+}
+
+// OnRevoked calls revoked once, in a goroutine of its own, when the certificate at the other end of a connection is. Stop ends the watch.
+func (id *Identity) OnRevoked(state *tls.ConnectionState, revoked func(error)) (stop func()) {
+	w := &watch{state, revoked}
+	id.revoked.mu.Lock()
+	if id.revoked.watches == nil {
+		id.revoked.watches = map[*watch]struct{}{}
+	}
+	id.revoked.watches[w] = struct{}{}
+	id.revoked.mu.Unlock()
+	id.settle(w)
+	return func() { id.unwatch(w) }
+}
+
+func (id *Identity) settle(w *watch) {
+	if err := id.CheckPeer(w.state); err != nil && id.unwatch(w) {
+		go w.revoked(err)
+	}
+}
+
+func (id *Identity) unwatch(w *watch) (was bool) {
+	id.revoked.mu.Lock()
+	defer id.revoked.mu.Unlock()
+	_, was = id.revoked.watches[w]
+	delete(id.revoked.watches, w)
+	return was
 }
 
 func (id *Identity) check(role Role, node string, issued time.Time) error {

@@ -112,7 +112,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	defer stop()
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error {
-		api := rpc.NewServer(running, config.Identity.PublicTLS(), s.admitJoiners(s.handler()))
+		api := rpc.NewServer(running, config.Identity.PublicTLS(), rpc.Vet(config.Identity, s.admitJoiners(s.handler())))
 		api.ConnContext = noteConnection
 		defer context.AfterFunc(running, func() { api.Close() })()
 		return rpc.ServeOn(api, l)

@@ -178,7 +178,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		group.Go(w.watchUsage)
 		group.Go(w.watchStore)
 		group.Go(w.watchRevocations)
-		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker, pki.Monitor), w.handler())
+		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker, pki.Monitor), rpc.Vet(config.Identity, w.handler()))
 	})
 	if err := group.Wait(); parent.Err() == nil {
 		return err
