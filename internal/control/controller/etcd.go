@@ -5,28 +5,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"net"
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
-	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 )
 
@@ -47,10 +45,8 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 	if err != nil {
 		return nil, err
 	}
-	if !wal.Exist(datadir.ToWALDir(config.Dir)) {
-		if err := s.askToRejoin(ctx, config); err != nil {
-			return nil, err
-		}
+	if err := s.admit(ctx, config); err != nil {
+		return nil, err
 	}
 	logging := zap.NewProductionConfig()
 	logging.Level, logging.DisableStacktrace = zap.NewAtomicLevelAt(zap.ErrorLevel), true
@@ -59,10 +55,22 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 		return nil, err
 	}
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
-	e, err := embed.StartEtcd(config)
+	l, err := s.listenForPeers(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
+	e, err := embed.StartEtcd(config)
+	if err != nil {
+		l.Close()
+		return nil, fmt.Errorf("start etcd: %w", err)
+	}
+	// Etcd's own server would know nothing of revocations.
+	peers := rpc.NewServer(context.WithoutCancel(ctx), s.Identity.ServerTLS(pki.Controller), rpc.Vet(s.Identity, etcdhttp.NewPeerHandler(logger, e.Server)))
+	group.Go(func() error {
+		defer context.AfterFunc(ctx, func() { peers.Close() })()
+		defer l.Close()
+		return rpc.ServeOn(peers, l)
+	})
 	stop := func() {
 		logging.Level.SetLevel(zap.FatalLevel) // Etcd reports its own closing as an error.
 		e.Server.HardStop()                    // Close alone waits seconds for peers that may be stopping too.
@@ -78,7 +86,7 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 		stop()
 		return nil, ctx.Err()
 	}
-	if err := os.WriteFile(s.joinedPath(), nil, 0o600); err != nil {
+	if err := s.leaveMark(joinedMark); err != nil {
 		stop()
 		return nil, err
 	}
@@ -94,9 +102,6 @@ func (s *server) openEtcd(ctx context.Context, group *errgroup.Group) (func(), e
 	})
 	return func() { s.etcd.Close(); stop() }, nil
 }
-
-// joinedPath names a file that exists once this controller has been part of a quorum.
-func (s *server) joinedPath() string { return filepath.Join(s.Dir, "etcd", "joined") }
 
 func (s *server) errStarting() error {
 	return rpc.Errorf(connect.CodeUnavailable, "%s waits for a quorum: start most of the controllers or, if most have lost their data, empty the directories of all", s.Name)
@@ -121,12 +126,11 @@ func (s *server) etcdConfig() (*embed.Config, error) {
 	c := embed.NewConfig()
 	c.Name, c.Dir = s.Name, filepath.Join(s.Dir, "etcd")
 	c.InitialCluster, c.InitialClusterToken = strings.Join(members, ","), "stet"
-	c.ListenPeerUrls, c.AdvertisePeerUrls = urls(cmp.Or(s.PeerListen, s.Peers[s.Name])), urls(s.Peers[s.Name])
+	c.ListenPeerUrls, c.AdvertisePeerUrls = nil, urls(s.Peers[s.Name])
 	// Its only client is in this process. The advertised URL marks a member that has started.
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, urls(s.Advertise)
 	c.PeerTLSInfo = transport.TLSInfo{
-		CertFile: files.Cert, KeyFile: files.Key, TrustedCAFile: files.Authority, ClientCertAuth: true,
-		ServerName: pki.Controller.ServerName(), AllowedHostnames: []string{pki.Controller.ServerName()}, SkipClientSANVerify: true,
+		CertFile: files.Cert, KeyFile: files.Key, TrustedCAFile: files.Authority, ServerName: pki.Controller.ServerName(),
 	}
 	// Nothing reads old revisions. At a quota etcd would stop elections and failovers, with room left on the disk.
 	c.AutoCompactionMode, c.AutoCompactionRetention, c.QuotaBackendBytes = embed.CompactorModePeriodic, "30s", -1
@@ -134,69 +138,13 @@ func (s *server) etcdConfig() (*embed.Config, error) {
 	return c, nil
 }
 
-// askToRejoin changes the configuration of a controller with an empty disk if
-// the others already know it: Raft allows no member to forget what it has promised.
-func (s *server) askToRejoin(ctx context.Context, config *embed.Config) error {
-	for _, address := range s.Controllers {
-		var res *connect.Response[v1.RejoinResponse]
-		err := retry.Do(ctx, time.Second, time.Second, func() (err error) {
-			call, cancel := context.WithTimeout(ctx, 10*time.Second)
-			defer cancel()
-			res, err = stetv1connect.NewControlServiceClient(s.peers, "https://"+address).Rejoin(call,
-				connect.NewRequest(&v1.RejoinRequest{PeerUrl: config.AdvertisePeerUrls[0].String()}))
-			if !connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeFailedPrecondition {
-				return retry.Stop(err)
-			}
-			slog.Warn("waiting to rejoin the controllers", "error", err)
-			return err
-		})
-		if err != nil {
-			continue
-		}
-		if res.Msg.Members != "" {
-			config.InitialCluster, config.ClusterState = res.Msg.Members, embed.ClusterStateFlagExisting
-		}
-		return nil
+// listenForPeers binds the address on which the embedded etcd meets the others.
+func (s *server) listenForPeers(ctx context.Context) (net.Listener, error) {
+	// A stream to a peer that has died must fail, or the next one of that peer waits behind it.
+	giveUp := func(_, _ string, c syscall.RawConn) (err error) {
+		return cmp.Or(c.Control(func(fd uintptr) {
+			err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(rafthttp.DefaultConnWriteTimeout.Milliseconds()))
+		}), err)
 	}
-	return ctx.Err()
-}
-
-// Rejoin replaces the caller's member of etcd with a new one.
-func (s *server) Rejoin(ctx context.Context, req *connect.Request[v1.RejoinRequest]) (*connect.Response[v1.RejoinResponse], error) {
-	if !s.ready.Load() {
-		if _, err := os.Stat(s.joinedPath()); err != nil {
-			return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s is new itself", s.Name)
-		}
-		return nil, s.errStarting()
-	}
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	list, err := s.etcd.MemberList(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, m := range list.Members {
-		if !slices.Contains(m.PeerURLs, req.Msg.PeerUrl) {
-			continue
-		}
-		if m.Name != "" && len(m.ClientURLs) == 0 {
-			return connect.NewResponse(&v1.RejoinResponse{}), nil
-		}
-		if _, err := s.etcd.MemberRemove(ctx, m.ID); err != nil {
-			return nil, err
-		}
-	}
-	added, err := s.etcd.MemberAdd(ctx, []string{req.Msg.PeerUrl})
-	if err != nil {
-		return nil, err
-	}
-	var members []string
-	for _, m := range added.Members {
-		name := cmp.Or(m.Name, fmt.Sprint(m.ID))
-		if m.ID == added.Member.ID {
-			name = callerOf(ctx).node
-		}
-		members = append(members, name+"="+m.PeerURLs[0])
-	}
-	return connect.NewResponse(&v1.RejoinResponse{Members: strings.Join(members, ",")}), nil
+	return (&net.ListenConfig{Control: giveUp}).Listen(ctx, "tcp", cmp.Or(s.PeerListen, s.Peers[s.Name]))
 }

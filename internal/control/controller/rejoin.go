@@ -1,0 +1,141 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/rpc"
+)
+
+// Empty files beside etcd's data. The first says that the others have agreed to that log's beginning, the second that it has been part of a quorum.
+const admittedMark, joinedMark = "admitted", "joined"
+
+func (s *server) hasMark(name string) bool {
+	_, err := os.Stat(filepath.Join(s.Dir, "etcd", name))
+	return err == nil
+}
+
+func (s *server) leaveMark(name string) error {
+	dir := filepath.Join(s.Dir, "etcd")
+	if err := cmp.Or(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, name), nil, 0o600)); err != nil {
+		return err
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// admit returns once this controller may start etcd. Raft allows no member to forget what it has promised, so one with
+// an empty disk waits until the others have made it a new member, or until most of them say that they are new too.
+func (s *server) admit(ctx context.Context, config *embed.Config) error {
+	if wal.Exist(datadir.ToWALDir(config.Dir)) && (s.hasMark(admittedMark) || s.hasMark(joinedMark)) {
+		return nil
+	}
+	var members string
+	var warned time.Time
+	err := retry.Do(ctx, 20*time.Millisecond, time.Second, func() (err error) {
+		if members, err = s.askToRejoin(ctx, config.AdvertisePeerUrls[0].String()); err != nil && time.Since(warned) > 10*time.Second {
+			slog.Warn("waiting to join the controllers", "error", err)
+			warned = time.Now()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if members != "" {
+		config.InitialCluster, config.ClusterState = members, embed.ClusterStateFlagExisting
+		if err := os.RemoveAll(config.Dir); err != nil { // Any log there is that of the member which has been replaced.
+			return err
+		}
+	}
+	return s.leaveMark(admittedMark)
+}
+
+// askToRejoin asks each controller once. It returns the members if this one has become a new one, and "" if it is a founder.
+func (s *server) askToRejoin(ctx context.Context, peerURL string) (members string, _ error) {
+	founders := map[string]bool{s.Name: true}
+	var unreached, unready error
+	for _, address := range s.Controllers {
+		call, cancel := context.WithTimeout(ctx, 10*time.Second)
+		res, err := stetv1connect.NewControlServiceClient(s.peers, "https://"+address).Rejoin(call, connect.NewRequest(&v1.RejoinRequest{PeerUrl: peerURL}))
+		cancel()
+		switch {
+		case err == nil:
+			return res.Msg.Members, nil
+		case !connect.IsWireError(err):
+			unreached = err
+		case connect.CodeOf(err) != connect.CodeFailedPrecondition:
+			unready = err
+		default:
+			if name := strings.TrimSuffix(rpc.Message(err), isNew); s.Peers[name] != "" {
+				founders[name] = true
+			}
+		}
+	}
+	if unready == nil && len(founders) <= len(s.Peers)/2 {
+		return "", errors.Join(fmt.Errorf("%d of the %d controllers are known to be new, and no other answers", len(founders), len(s.Peers)), unreached)
+	}
+	return "", unready
+}
+
+// isNew follows its name in the answer of a controller that has never been part of a quorum.
+const isNew = " is new itself"
+
+// Rejoin replaces the caller's member of etcd with a new one.
+func (s *server) Rejoin(ctx context.Context, req *connect.Request[v1.RejoinRequest]) (*connect.Response[v1.RejoinResponse], error) {
+	if !s.ready.Load() {
+		if !s.hasMark(joinedMark) {
+			return nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s%s", s.Name, isNew)
+		}
+		return nil, s.errStarting()
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	list, err := s.etcd.MemberList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range list.Members {
+		if !slices.Contains(m.PeerURLs, req.Msg.PeerUrl) {
+			continue
+		}
+		if m.Name != "" && len(m.ClientURLs) == 0 {
+			return connect.NewResponse(&v1.RejoinResponse{}), nil
+		}
+		if _, err := s.etcd.MemberRemove(ctx, m.ID); err != nil {
+			return nil, err
+		}
+	}
+	added, err := s.etcd.MemberAdd(ctx, []string{req.Msg.PeerUrl})
+	if err != nil {
+		return nil, err
+	}
+	var members []string
+	for _, m := range added.Members {
+		name := cmp.Or(m.Name, fmt.Sprint(m.ID))
+		if m.ID == added.Member.ID {
+			name = callerOf(ctx).node
+		}
+		members = append(members, name+"="+m.PeerURLs[0])
+	}
+	return connect.NewResponse(&v1.RejoinResponse{Members: strings.Join(members, ",")}), nil
+}

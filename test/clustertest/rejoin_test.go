@@ -1,0 +1,59 @@
+package clustertest
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/control/controller"
+)
+
+func TestAControllerWithANewDiskFoundsNothingAlone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.run("a", "w1")
+	c.kill("c1", "c2")
+	c.wipe("c3")
+	c.start("c3")
+	for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(c.nodes["c3"].dir, "etcd", "member")); err == nil {
+			t.Fatal("it has begun a log under its old id")
+		}
+	}
+	c.start("c1", "c2")
+	c.awaitReady()
+	c.kill("c1") // The new one is needed for a quorum.
+	equal(t, c.where("a"), "running on w1 in epoch 1")
+}
+
+// An earlier release began such logs.
+func TestALogThatWasBegunOnAGuessIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.run("a", "w1")
+	c.kill("c1", "c2")
+	c.wipe("c3")
+	// A new controller that asks nobody, and so never starts its own etcd, makes it a founder.
+	peers := map[string]string{"c1": c.address(1, 7101), "c2": c.address(2, 7101), "c3": c.address(3, 7101)}
+	ctx, stop := context.WithCancel(c.ctx)
+	witness := background(func() error {
+		return controller.RunOn(ctx, controller.Config{
+			Name: "c2", Dir: t.TempDir(), Listen: c.controllers[1], Advertise: c.controllers[1], Peers: peers, Identity: c.issue(pki.Controller, "c2"),
+		}, c.store)
+	})
+	c.start("c3")
+	dir := filepath.Join(c.nodes["c3"].dir, "etcd")
+	c.eventually("it has a log", func() bool { _, err := os.Stat(filepath.Join(dir, "member", "wal")); return err == nil })
+	stop()
+	check(t, witness())
+	c.kill("c3")
+	check(t, os.Remove(filepath.Join(dir, "admitted")))
+
+	c.start("c1", "c2", "c3")
+	c.awaitReady()
+	c.kill("c1")
+	equal(t, c.where("a"), "running on w1 in epoch 1")
+}

@@ -1,0 +1,60 @@
+package clustertest
+
+import (
+	"io"
+	"net/http"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/pki"
+)
+
+func TestARevokedCertificateLosesItsStreams(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	c.run("a", "")
+	leaver := must(client.New(client.Config{Controllers: c.controllers, Identity: c.issue(pki.Admin, "leaver").PEM()}))(t)
+	defer leaver.Close()
+	var screen buffer
+	keys, typed := io.Pipe()
+	defer typed.Close()
+	shell := background(func() error {
+		return errOf(leaver.Exec(c.ctx, client.Exec{Actor: "a", Args: []string{"cat"}, Stdin: keys, Stdout: &screen}))
+	})
+	must(io.WriteString(typed, "attached"))(t)
+	c.eventually("it is attached", func() bool { return screen.String() == "attached" })
+	control := stetv1connect.NewControlServiceClient(c.as(pki.Gateway, "old", pki.Controller), "https://"+c.controllers[0])
+	routes := must(control.WatchRoutes(c.ctx, connect.NewRequest(&v1.WatchRoutesRequest{})))(t)
+	equal(t, routes.Receive(), true)
+
+	check(t, c.Revoke(c.ctx, "admin", "leaver"))
+	check(t, c.Revoke(c.ctx, "gateway", "old"))
+	refused(t, shell(), connect.CodeUnauthenticated, "revoked")
+	for routes.Receive() {
+	}
+	check(t, c.ctx.Err())
+}
+
+func TestEtcdRefusesARevokedController(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	old := &http.Client{Transport: &http.Transport{TLSClientConfig: c.issue(pki.Controller, "old").ClientTLS(pki.Controller)}}
+	admitted := func() bool {
+		res, err := old.Get("https://" + c.address(1, 7101) + "/members")
+		if err != nil {
+			return false
+		}
+		defer res.Body.Close()
+		_, _ = io.Copy(io.Discard, res.Body)
+		return res.StatusCode == http.StatusOK
+	}
+	equal(t, admitted(), true)
+	check(t, c.Revoke(c.ctx, "controller", "old"))
+	equal(t, admitted(), false)
+	old.CloseIdleConnections()
+	equal(t, admitted(), false)
+}
