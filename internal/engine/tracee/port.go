@@ -258,10 +258,11 @@ func (r *relay) exchange(list []operation) {
 // tracees, but may show in every program that is stopped just then, so this is a last resort.
 var deputyPatience = 3 * time.Second
 
+// A read times out within a few ticks. If it took longer than longestRead, this process stood still, and the deputy may have too.
+const longestRead = 50 * time.Millisecond
+
 // await returns the reply, or nil at the end of the connection. It kills a deputy that takes too long.
 func (r *relay) await() []byte {
-	// A read times out within a few ticks. If it took longer, this process stood still, and the deputy may have too.
-	const longestRead = 50 * time.Millisecond
 	for left := deputyPatience; left > 0; {
 		began := time.Now()
 		if reply, again := tryReceive(r.conn, r.message[:]); !again {
@@ -269,9 +270,13 @@ func (r *relay) await() []byte {
 		}
 		left -= min(time.Since(began), longestRead)
 	}
-	slog.Error("killing the process that traces actors, because it does not answer", "waited", deputyPatience)
-	deputy.Kill(r.deputy)
+	r.killDeputy(deputyPatience)
 	return receive(r.conn, r.message[:])
+}
+
+func (r *relay) killDeputy(waited time.Duration) {
+	slog.Error("killing the process that traces actors, because it does not answer", "waited", waited)
+	deputy.Kill(r.deputy)
 }
 
 // end has the deputy's thread end, and so let go of whatever it still holds.

@@ -172,12 +172,19 @@ func (tr *tracer) start(f func() error, result chan<- error) {
 }
 
 // awaitEnd returns once the kernel has ended the tracer's thread, and so let go of its tracees.
+// It kills a deputy whose thread takes too long.
 func (tr *tracer) awaitEnd() {
 	<-tr.done
-	for b := newBackoff(); ; b.wait() {
+	for b, left := newBackoff(), stragglerLimit; left > 0; {
 		if status, err := ReadStatus(tr.holder); err != nil || status.State == 'Z' || status.State == 'X' {
 			return
 		}
+		began := time.Now()
+		b.wait()
+		left -= min(time.Since(began), longestRead)
+	}
+	if r, ok := tr.port.(*relay); ok {
+		r.killDeputy(stragglerLimit)
 	}
 }
 
