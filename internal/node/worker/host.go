@@ -79,6 +79,27 @@ type realHost struct {
 	lock    *os.File
 }
 
+// lockPatience is how long a worker waits for its directory. A child of the last worker has
+// copies of its lock and its sockets until it has executed its program.
+const lockPatience = 10 * time.Second
+
+// lockDir returns a file that keeps other workers out of dir while it is open.
+func lockDir(dir string, patience time.Duration) (*os.File, error) {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
+		switch err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+		case err == nil:
+			return lock, nil
+		case !errors.Is(err, unix.EWOULDBLOCK) || time.Since(began) > patience:
+			lock.Close()
+			return nil, &os.PathError{Op: "another worker uses the directory: lock", Path: dir, Err: err}
+		}
+	}
+}
+
 func openHost(c Config) (_ *realHost, err error) {
 	h := &realHost{}
 	defer func() {
@@ -89,11 +110,8 @@ func openHost(c Config) (_ *realHost, err error) {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	if h.lock, err = os.Open(c.Dir); err != nil {
+	if h.lock, err = lockDir(c.Dir, lockPatience); err != nil {
 		return nil, err
-	}
-	if err := unix.Flock(int(h.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, &os.PathError{Op: "another worker uses the directory: lock", Path: c.Dir, Err: err}
 	}
 	if h.network, err = network.Open(c.Network); err != nil {
 		return nil, err
