@@ -65,8 +65,9 @@ const (
 	// with each attempt that fails after the first shortAttempts, up to lastLimit.
 	firstLimit, lastLimit = 50 * time.Millisecond, 1600 * time.Millisecond
 	shortAttempts         = 3
-	// vdsoAttempts is how often a tree that is to move gets another chance to stop outside the vDSO.
-	vdsoAttempts = 8
+	// A stop gives threads nudging to leave the vDSO. A cut that someone has asked for then tries again for vdsoPatience,
+	// and one that is to move for heldVDSOPatience. After that, being saved matters more than fitting every kernel.
+	nudging, vdsoPatience, heldVDSOPatience = 10 * time.Millisecond, patience * 3 / 4, 8 * time.Second
 	// longestGrace is how long a server may get to catch up with its stopped clients.
 	longestGrace = 32 * time.Millisecond
 	// patience is how long Cut goes on trying.
@@ -91,6 +92,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	c := &cutter{Tree: t, CutOptions: o}
 	var obstacle error
 	for began := time.Now(); ; {
+		c.insists = !o.Routine && time.Since(began) < vdsoPatience || o.Hold && time.Since(began) < heldVDSOPatience
 		if err := t.waste.await(ctx, o.Routine); err != nil {
 			return nil, err
 		}
@@ -109,7 +111,9 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 		}
 		if c.calledStopped || !errors.Is(err, tracee.ErrBusy) {
 			return cut, err
-		} else if time.Since(began) >= patience {
+		} else if errors.Is(err, errInVDSO) && o.Hold {
+			continue // Its threads have run meanwhile.
+		} else if time.Since(began) >= patience && !errors.Is(err, errInVDSO) {
 			return nil, obstacle
 		}
 		if backlog, ok := errors.AsType[*sockets.BacklogError](err); ok {
@@ -145,7 +149,7 @@ type cutter struct {
 	allowForks    func()
 	stopping      tracee.Options
 	calledStopped bool
-	inVDSO        int           // The stops that were given up for that.
+	insists       bool          // This attempt is given up if a thread stops inside the vDSO.
 	paused        time.Duration // In this attempt.
 	longest       time.Duration
 }
@@ -165,14 +169,24 @@ func (c *cutter) stopAll(ctx context.Context, held bool, wanted func(tid int) bo
 		c.count(c.stopping.Limit)
 		c.slowStops++
 	}
-	// A tree that is about to move should be free to go to any kernel.
-	if err == nil && c.Hold && c.inVDSO < vdsoAttempts && featuresFor(p.Procs).Inside {
-		c.inVDSO++
+	return p, err
+}
+
+// stopToCapture stops the tree, if possible in a state that any kernel can go on from.
+func (c *cutter) stopToCapture(ctx context.Context) (*pause, error) {
+	if c.stopping.Nudging = nudging; c.Hold && c.insists {
+		c.stopping.Nudging = lastLimit / 2
+	}
+	defer func() { c.stopping.Nudging = 0 }()
+	p, err := c.stopAll(ctx, c.Hold, c.unknown)
+	if err == nil && c.insists && featuresFor(p.Procs).Inside {
 		c.count(time.Since(p.Began))
-		return nil, errors.Join(fmt.Errorf("a thread is inside the vDSO: %w", tracee.ErrBusy), p.end(false))
+		return nil, errors.Join(errInVDSO, p.end(false))
 	}
 	return p, err
 }
+
+var errInVDSO = fmt.Errorf("a thread is inside the vDSO: %w", tracee.ErrBusy)
 
 // rush puts the worker and the actor ahead of all other work, until relax.
 func (c *cutter) rush() (relax func()) {
@@ -218,7 +232,7 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 	defer c.allowForks()
 	relax := c.rush()
 	defer relax()
-	p, err := c.stopAll(ctx, c.Hold, c.unknown)
+	p, err := c.stopToCapture(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,6 @@ var deputy *helper.Process
 func init() { deputy = helper.New(deputyName, serveDeputy) }
 
 func serveDeputy(conn *os.File) {
-	runtime.LockOSThread() // The main thread never ends, so it must not become a tracer.
 	muteStops()
 	priority.Preempt() // Every request is part of some actor's pause.
 	// While some are idle, Go leaves a thread its processor through a short wait.
@@ -132,7 +131,7 @@ func (g *guardian) make(r request, buf []byte) (int, error) {
 	switch {
 	case err != nil:
 	case op == unix.PTRACE_SEIZE:
-		g.wards[r.tid] = &ward{Thread: &Thread{Tid: r.tid, tracer: &g.tracer, nudges: maxNudges}}
+		g.wards[r.tid] = &ward{Thread: &Thread{Tid: r.tid, tracer: &g.tracer}}
 	case op == unix.PTRACE_GETEVENTMSG:
 		g.clones[int(le.Uint64(buf))] = true
 	case op == unix.PTRACE_DETACH:

@@ -9,19 +9,42 @@ import (
 	"github.com/stet-run/stet/internal/base/page"
 )
 
-// One stop lets a thread run on, to leave the vDSO, up to maxNudges times and for about nudgeTime each.
-const maxNudges, nudgeTime = 128, 40 * time.Microsecond
+// nudgeTime is how long a thread runs on to leave the vDSO, on a host with a processor to spare.
+const nudgeTime = 40 * time.Microsecond
+
+// A nudge is a thread's latest run to leave the vDSO.
+type nudge struct {
+	began, until time.Time // The second is zero once the thread has been interrupted again.
+	length       time.Duration
+	from         unix.PtraceRegs
+}
 
 // nudge lets a thread that was caught inside the vDSO run on, and reports whether it did.
 // Such a call cannot be finished on another kernel, whose data has another layout.
 func (t *Thread) nudge() bool {
 	t.InVDSO = int64(t.Regs.Orig_rax) < 0 && t.inVDSO()
-	if !t.InVDSO || t.jobStop != 0 || t.nudges >= maxNudges {
+	g, now, length := t.tracer.group, time.Now(), nudgeTime
+	left := g.options.Nudging - now.Sub(g.Began)
+	if !t.InVDSO || t.jobStop != 0 || left <= 0 {
 		return false
 	}
-	t.nudges, t.nudged = t.nudges+1, time.Now()
+	if last := t.nudged; last != nil && last.from == t.Regs {
+		length = 2 * now.Sub(last.began) // It got a processor only after the interrupt, and will wait about as long again.
+	} else if last != nil {
+		length = max(last.length*3/4, nudgeTime)
+	}
+	t.nudged = &nudge{began: now, until: now.Add(min(length, left)), length: length, from: t.Regs}
 	_ = t.ptrace(unix.PTRACE_CONT, 0) // The poll notices one that is gone.
 	return true
+}
+
+// endNudge interrupts a thread whose nudge has lasted long enough.
+func (t *Thread) endNudge() error {
+	if n := t.nudged; n == nil || n.until.IsZero() || time.Now().Before(n.until) {
+		return nil
+	}
+	t.nudged.until = time.Time{}
+	return t.ptrace(unix.PTRACE_INTERRUPT, 0)
 }
 
 // inVDSO compares the code around the thread with the vDSO's, which needs no list of mappings.

@@ -227,7 +227,7 @@ func (tr *tracer) gather() error {
 	var late []*Thread
 	for _, t := range tr.threads {
 		if t.state == running {
-			if t.waited { // An exec or a signal's delivery may have used up the interrupt.
+			if t.waited && (t.nudged == nil || t.nudged.until.IsZero()) { // An exec or a signal's delivery may have used up the interrupt.
 				_ = t.ptrace(unix.PTRACE_INTERRUPT, 0) // The poll notices one that is gone.
 			}
 			t.waited = true
@@ -278,8 +278,8 @@ func (t *Thread) catch() error { return t.tracer.catch([]*Thread{t}) }
 func (t *Thread) sighted(wait, regs operation) (event, error) {
 	e, err := t.polled(wait)
 	if err != nil || !e.isStop() {
-		if err == nil && !t.nudged.IsZero() && time.Since(t.nudged) > nudgeTime {
-			t.nudged, err = time.Time{}, t.ptrace(unix.PTRACE_INTERRUPT, 0)
+		if err == nil {
+			err = t.endNudge()
 		}
 		return event{}, unlessGone(err)
 	}

@@ -18,6 +18,8 @@ import (
 type Options struct {
 	// Limit is how long the threads that have stopped wait for the others.
 	Limit time.Duration
+	// Nudging is for how much of that time threads that are caught inside the vDSO run on to leave it.
+	Nudging time.Duration
 	// ClockOffset is the tree's monotonic clock less the caller's.
 	ClockOffset time.Duration
 	// Filters is the number of seccomp filters that are not the programs' own.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,8 +48,7 @@ type Thread struct {
 	jobStop    unix.Signal // The signal of the job control stop that it last reported.
 	waited     bool        // The stop has waited a round for it.
 	unheld     bool        // It waits in a vfork, and could not be counted as stopped.
-	nudges     int         // How often it was let out of the vDSO.
-	nudged     time.Time   // When that last was, until it is interrupted again.
+	nudged     *nudge      // Nil unless it was caught inside the vDSO.
 	jobMoved   bool        // That has changed since the tree stopped.
 	unseen     bool        // It is in restart_syscall, and was not seen asleep there.
 	cloned     int         // The host's id of its latest clone.
