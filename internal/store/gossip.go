@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,15 +31,19 @@ type holding struct {
 type exchange struct {
 	Version  uint64
 	Roster   *roster.Roster
-	Holdings []holding // by group; only in the answer
-	Fill     fill      `cbor:",omitzero"` // only in the answer
+	Holdings []holding     // by group; only in the answer
+	Fill     fill          `cbor:",omitzero"`  // only in the answer
+	Stall    time.Duration `cbor:",omitempty"` // of the disk; only in the answer
 }
 
 // gossip is the last that each other node has said. It guides, but safety never rests on its being fresh.
 type gossip struct {
-	mu    sync.RWMutex
-	heard map[roster.NodeID][]holding
-	fills map[roster.NodeID]fill
+	mu     sync.RWMutex
+	heard  map[roster.NodeID][]holding
+	fills  map[roster.NodeID]fill
+	stalls map[roster.NodeID]time.Duration
+	// adopting is held while a roster that was heard waits for the disk.
+	adopting sync.Mutex
 }
 
 func (n *node) holding(group int) holding {
@@ -53,10 +58,10 @@ func (n *node) holding(group int) holding {
 
 func (n *node) servePing(_ context.Context, ping exchange) (exchange, error) {
 	if ping.Roster != nil {
-		n.adopt(ping.Roster)
+		n.hear(ping.Roster)
 	}
 	r := n.roster.Load()
-	p := exchange{Version: r.Version, Fill: n.fillOf(n.me.ID)}
+	p := exchange{Version: r.Version, Fill: n.fillOf(n.me.ID), Stall: n.stall(n.me.ID)}
 	if r.Version > ping.Version {
 		p.Roster = r
 	}
@@ -76,13 +81,26 @@ func (n *node) ping(ctx context.Context, to roster.NodeID) {
 	n.gossip.mu.Lock()
 	if n.gossip.heard == nil {
 		n.gossip.heard, n.gossip.fills = map[roster.NodeID][]holding{}, map[roster.NodeID]fill{}
+		n.gossip.stalls = map[roster.NodeID]time.Duration{}
 	}
-	n.gossip.heard[to], n.gossip.fills[to] = p.Holdings, p.Fill
+	n.gossip.heard[to], n.gossip.fills[to], n.gossip.stalls[to] = p.Holdings, p.Fill, p.Stall
 	n.gossip.mu.Unlock()
 	if p.Roster != nil {
-		n.adopt(p.Roster)
+		n.hear(p.Roster)
 	} else if p.Version < r.Version {
 		_ = n.mesh.Call(ctx, to, pingPath, exchange{Version: r.Version, Roster: r}, nil, nil) // or at the next ping
+	}
+}
+
+// hear adopts a roster from the gossip, which will bring it again if need be. Once the node serves, no ping waits for its disk.
+func (n *node) hear(r *roster.Roster) {
+	if !n.serving.Load() {
+		n.adopt(r)
+	} else if n.gossip.adopting.TryLock() {
+		n.servers.Go(func() {
+			defer n.gossip.adopting.Unlock()
+			n.adopt(r)
+		})
 	}
 }
 
@@ -143,7 +161,7 @@ type survey struct {
 	all []holding
 }
 
-func (s survey) Steady(node roster.NodeID) bool { return s.mesh.Steady(node) }
+func (s survey) Steady(node roster.NodeID) bool { return s.mesh.Steady(node) && !s.Stuck(node) }
 
 func (s survey) WholeAt(replica uint64) uint64 {
 	if i := slices.IndexFunc(s.all, func(h holding) bool { return h.Replica == replica }); i >= 0 {

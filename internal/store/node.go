@@ -153,7 +153,8 @@ func (n *node) assemble() error {
 		return err
 	}
 	n.keeper = replicator.New(n.ctx, replicator.Config{
-		Node: n.me.ID, BlobDir: n.blobs, Ledger: n.ledger, Host: n.host, Mesh: n.mesh, Store: n, Pace: n.env.pace, Log: n.cfg.Log,
+		Node: n.me.ID, BlobDir: n.blobs, Ledger: n.ledger, Host: n.host, Mesh: n.mesh, Store: n, Pace: n.env.pace,
+		UploadMemory: n.env.uploadMemory, Log: n.cfg.Log,
 	})
 	return nil
 }

@@ -49,7 +49,7 @@ func (n *node) Get(ctx context.Context, key string) (catalog.Object, error) {
 
 func (n *node) Peek(key string) (o catalog.Object, found bool) {
 	group, err := n.groupOf(key)
-	if err != nil || n.host.Report(group).Closed {
+	if err != nil || n.host.Report(group).Closed || n.host.Benched(group) {
 		return o, false
 	}
 	err = n.host.View(group, func(v catalog.View) (err error) {

@@ -20,7 +20,7 @@ type fill struct {
 	Full bool
 }
 
-// measureRoom notes how full this node is, and the fullest that answers.
+// measureRoom notes how full this node is, and the fullest that answers. One whose disk is stuck counts only if most are.
 func (n *node) measureRoom() {
 	used, free, err := n.blobs.Room()
 	if err != nil {
@@ -30,10 +30,12 @@ func (n *node) measureRoom() {
 	n.fill.Store(&fill{Share: float64(used) / float64(used+max(free, 0)), Full: !n.blobs.Takes(0)})
 
 	worst, room := 0.0, blob.Ample
-	for _, m := range n.roster.Load().Members {
-		if n.mesh.Alive(m.ID) && !m.Leaving {
-			worst = max(worst, n.fillOf(m.ID).Share)
-		}
+	members := slices.DeleteFunc(slices.Clone(n.roster.Load().Members), func(m roster.Member) bool { return !n.mesh.Alive(m.ID) || m.Leaving })
+	if sound := slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return n.Stuck(m.ID) }); 2*len(sound) > len(members) {
+		members = sound
+	}
+	for _, m := range members {
+		worst = max(worst, n.fillOf(m.ID).Share)
 	}
 	if worst >= scarceFrom {
 		room = blob.Scarce

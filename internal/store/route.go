@@ -104,7 +104,7 @@ func (n *node) candidates(group int) ([]roster.NodeID, error) {
 	rank := map[roster.NodeID]int{}
 	for _, h := range all {
 		switch node := roster.NodeOf(h.Replica); {
-		case h.Leader == 0 || !n.mesh.Alive(node):
+		case h.Leader == 0 || !n.mesh.Alive(node) || n.Stuck(node):
 		case node == n.me.ID:
 			rank[node] = 3
 		case h.Leader == h.Replica:
@@ -127,6 +127,9 @@ func (n *node) candidates(group int) ([]roster.NodeID, error) {
 	}
 	if alive := slices.DeleteFunc(slices.Clone(nodes), func(node roster.NodeID) bool { return !n.mesh.Alive(node) }); len(alive) > 0 {
 		nodes = alive
+	}
+	if sound := slices.DeleteFunc(slices.Clone(nodes), n.Stuck); 2*len(sound) > len(voters) {
+		nodes = sound
 	}
 	slices.SortFunc(nodes, func(a, b roster.NodeID) int { return rank[b] - rank[a] })
 	return nodes, nil

@@ -34,12 +34,16 @@ type environment struct {
 	awayAfter time.Duration
 	// maxIdle bounds the idle connections of each server.
 	maxIdle int
+	// uploadMemory bounds the bytes of uploads in progress.
+	uploadMemory int64
 	// opened, if not nil, is shown the node's blobs.
 	opened func(*blobdir.Dir)
 }
 
 func production() environment {
-	return environment{fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit()}
+	return environment{
+		fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit(), uploadMemory: 512 << 20,
+	}
 }
 
 // errOutdated ends a life whose disk no longer holds all that it has promised.

@@ -29,7 +29,12 @@ func (n *node) status(ctx context.Context) Status {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, _, err := n.readRoster(ctx)
+	var err error
+	if stall := n.stall(n.me.ID); stall >= stuckAfter {
+		err = fmt.Errorf("its disk has been full or stuck for %v", stall.Round(time.Second))
+	} else {
+		_, _, err = n.readRoster(ctx)
+	}
 	r := n.roster.Load()
 	s.Members = map[string]string{}
 	for _, m := range r.Members {

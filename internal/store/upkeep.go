@@ -33,6 +33,8 @@ func (n *node) upkeep() {
 			}
 		})
 	}
+	every(100*time.Millisecond, n.bench)
+	every(time.Second, n.stuckReporter())
 	every(250*time.Millisecond, n.steer)
 	every(250*time.Millisecond, n.keepMembership)
 	every(250*time.Millisecond, n.measureRoom)
@@ -138,7 +140,7 @@ func (n *node) yieldIfReplaced() bool {
 }
 
 func (n *node) keepMembership() {
-	if n.yieldIfReplaced() {
+	if n.yieldIfReplaced() || n.Stuck(n.me.ID) {
 		return
 	}
 	next, err := n.nextRoster(n.roster.Load())
@@ -213,22 +215,22 @@ func (n *node) seatedIn(group int, node roster.NodeID) bool {
 	return len(n.holdings(group)) < 2 || slices.ContainsFunc(replicas, func(id uint64) bool { return roster.NodeOf(id) == node })
 }
 
-// markAway has a long silent member's replicas rebuilt elsewhere, if there are nodes to spare.
+// markAway has a long silent or stuck member's replicas rebuilt elsewhere, if there are nodes to spare.
 func (n *node) markAway() {
 	for _, m := range n.roster.Load().Members {
-		if m.Away || n.mesh.Silent(m.ID) < n.env.awayAfter {
+		if m.Away || max(n.mesh.Silent(m.ID), n.stall(m.ID)) < n.env.awayAfter {
 			continue
 		}
 		err := n.amend(n.ctx, func(r *roster.Roster) (*roster.Roster, error) {
 			now, ok := r.ByID(m.ID)
-			if !ok || now.Away || n.mesh.Alive(m.ID) {
+			if !ok || now.Away || n.mesh.Alive(m.ID) && !n.Stuck(m.ID) {
 				return nil, nil
 			}
 			now.Away = true
 			return r.With(now)
 		})
 		if err != nil && n.ctx.Err() == nil {
-			n.cfg.Log.Warn("a member is long silent, and its replicas cannot move", "member", m.Name, "err", err)
+			n.cfg.Log.Warn("a member is long silent or stuck, and its replicas cannot move", "member", m.Name, "err", err)
 		}
 	}
 }

@@ -74,6 +74,7 @@ type Host struct {
 	transfer chan struct{} // limits the snapshots being sent
 
 	replicas []atomic.Pointer[replica]
+	benched  []atomic.Bool
 
 	mu     sync.Mutex // guards floors, and changes of replicas
 	floors []uint64   // the least serial that a new replica of each group may have
@@ -86,6 +87,7 @@ func Open(ctx context.Context, cfg Config) (*Host, error) {
 		writes:   newQueue[write](),
 		transfer: make(chan struct{}, 4),
 		replicas: make([]atomic.Pointer[replica], cfg.Groups),
+		benched:  make([]atomic.Bool, cfg.Groups),
 		floors:   make([]uint64, cfg.Groups),
 	}
 	h.ctx, h.stop = context.WithCancel(ctx)
@@ -124,7 +126,7 @@ func (h *Host) Start() {
 			}
 			runtime.Gosched() // On a node that lags, time passes no faster than heartbeats get through its run queue.
 			for g := range h.replicas {
-				if r := h.replicas[g].Load(); r != nil {
+				if r := h.replicas[g].Load(); r != nil && !h.Benched(g) {
 					r.do(r.tickLocked)
 				}
 			}
@@ -138,10 +140,23 @@ func (h *Host) Close() {
 	h.wg.Wait()
 }
 
+// Bench cuts the local replica of a group off from the others and stops its clock, or undoes that. To them it is dead,
+// so they elect another leader. Raft itself would let one whose disk is stuck lead for ever, and take ever fewer proposals.
+func (h *Host) Bench(group int, out bool) { h.benched[group].Store(out) }
+
+// Benched reports whether the local replica of a group is cut off.
+func (h *Host) Benched(group int) bool { return h.benched[group].Load() }
+
+func (h *Host) send(group int, m *raftpb.Message) {
+	if !h.Benched(group) {
+		h.cfg.Transport.Send(group, m)
+	}
+}
+
 // Step hands over a message from another node. A leader's message to a replica that is
 // new creates it, in place of any older one.
 func (h *Host) Step(group int, m *raftpb.Message) {
-	if group < 0 || group >= len(h.replicas) || roster.NodeOf(m.GetTo()) != h.cfg.Node {
+	if group < 0 || group >= len(h.replicas) || roster.NodeOf(m.GetTo()) != h.cfg.Node || h.Benched(group) {
 		return
 	}
 	r := h.replicas[group].Load()
@@ -211,7 +226,11 @@ func (h *Host) Report(group int) Report {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return Report{Replica: r.id, Position: r.position, Leader: r.leader}
+	report := Report{Replica: r.id, Position: r.position}
+	if !h.Benched(group) {
+		report.Leader = r.leader
+	}
+	return report
 }
 
 // Replica returns the ID of the local replica of a group, or zero.
@@ -238,7 +257,7 @@ func (h *Host) View(group int, read func(catalog.View) error) error {
 // Read calls read with a state that holds every command committed before the call.
 func (h *Host) Read(ctx context.Context, group int, read func(catalog.View) error) error {
 	r := h.replicas[group].Load()
-	if r == nil {
+	if r == nil || h.Benched(group) {
 		return catalog.ErrUnavailable
 	}
 	if err := r.barrier(ctx); err != nil {
@@ -251,7 +270,7 @@ func (h *Host) Read(ctx context.Context, group int, read func(catalog.View) erro
 // take effect, and may be proposed again here or through any other replica.
 func (h *Host) Propose(ctx context.Context, group int, c *catalog.Command) error {
 	r := h.replicas[group].Load()
-	if r == nil {
+	if r == nil || h.Benched(group) {
 		return catalog.ErrUnavailable
 	}
 	return r.propose(ctx, c)

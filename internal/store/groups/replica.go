@@ -118,7 +118,7 @@ func (r *replica) dispatchLocked(rd raft.Ready) {
 		case raftpb.MsgSnap:
 			r.host.wg.Go(func() { r.sendSnapshot(m) })
 		default:
-			r.host.cfg.Transport.Send(r.group, m)
+			r.host.send(r.group, m)
 		}
 	}
 	for _, s := range rd.ReadStates {
@@ -142,7 +142,7 @@ func (r *replica) respondLocked(m *raftpb.Message) {
 		if resp.GetTo() == r.id {
 			_ = r.raft.Step(resp) // fails only if this replica has left the group
 		} else {
-			r.host.cfg.Transport.Send(r.group, resp)
+			r.host.send(r.group, resp)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/stet-run/stet/internal/store/blobdir"
@@ -54,6 +55,21 @@ func (k *Keeper) post(c smallCopy) {
 			}
 		}
 	})
+}
+
+// purge drops the copies that nobody waits for. So no more waits behind a batch that hangs than the uploads in progress.
+func (o *outboxes) purge() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for node, queue := range o.waiting {
+		o.waiting[node] = slices.DeleteFunc(queue, func(c smallCopy) bool {
+			if c.ctx.Err() == nil {
+				return false
+			}
+			c.done(catalog.ErrUnavailable)
+			return true
+		})
+	}
 }
 
 // take returns a node's next batch. After nil, the next copy needs a new goroutine.

@@ -1,6 +1,7 @@
 package replicator
 
 import (
+	"context"
 	"io"
 	"sync"
 
@@ -19,6 +20,9 @@ type inflow struct {
 	news   sync.Cond
 	filled int
 	err    error
+
+	// lent is read-locked while the frames are copied out.
+	lent sync.RWMutex
 }
 
 func newInflow(frames []byte) *inflow {
@@ -45,6 +49,13 @@ func (f *inflow) fill(blob catalog.Ticket, r io.Reader, begin func()) (err error
 	return err
 }
 
+// end fails all further reads. Once it has returned, nothing touches the frames.
+func (f *inflow) end() {
+	f.lent.Lock()
+	defer f.lent.Unlock()
+	f.frames = nil
+}
+
 func (f *inflow) reader() *io.SectionReader { return io.NewSectionReader(f, 0, int64(len(f.frames))) }
 
 // ReadAt must stay within the blob.
@@ -57,6 +68,11 @@ func (f *inflow) ReadAt(p []byte, off int64) (int, error) {
 	f.mu.Unlock()
 	if err != nil {
 		return 0, err
+	}
+	f.lent.RLock()
+	defer f.lent.RUnlock()
+	if f.frames == nil {
+		return 0, context.Canceled
 	}
 	return copy(p, f.frames[off:]), nil
 }

@@ -27,6 +27,8 @@ type Store interface {
 	Commit(ctx context.Context, group int, c catalog.Command) error
 	// Excused reports whether the placement, knowing this node, puts a group elsewhere.
 	Excused(group int) bool
+	// Stuck reports whether a node has said that its disk is full or hangs.
+	Stuck(node roster.NodeID) bool
 	// Upgraded reports whether every node takes batches of blobs.
 	Upgraded() bool
 }
@@ -53,7 +55,9 @@ type Config struct {
 	Mesh    *peer.Mesh
 	Store   Store
 	Pace    Pace
-	Log     *slog.Logger
+	// UploadMemory bounds the bytes of uploads in progress.
+	UploadMemory int64
+	Log          *slog.Logger
 }
 
 // A Keeper is one node's part in holding data. Goroutines may share it.
@@ -73,7 +77,7 @@ func New(ctx context.Context, cfg Config) *Keeper {
 		ctx:      ctx,
 		outboxes: outboxes{waiting: map[roster.NodeID][]smallCopy{}},
 		Config:   cfg,
-		memory:   semaphore.NewWeighted(uploadMemory),
+		memory:   semaphore.NewWeighted(cfg.UploadMemory),
 		receives: semaphore.NewWeighted(maxReceives),
 		repairs:  semaphore.NewWeighted(maxRepairs),
 	}

@@ -10,13 +10,20 @@ import (
 	"net/http"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/stet-run/stet/internal/store/blobdir"
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
 )
 
-const readPath = "/peer/blob/read"
+const (
+	readPath = "/peer/blob/read"
+	// A node that sends nothing for firstPatience is given up for the next. If none had more, they are given lastPatience.
+	firstPatience, lastPatience = 2 * time.Second, 10 * time.Second
+)
+
+var errStalled = fmt.Errorf("%w: a node's read has stalled", catalog.ErrUnavailable)
 
 // Read writes n bytes of a blob, from off on, to w. It never writes a byte that it has not verified.
 func (k *Keeper) Read(ctx context.Context, group int, e catalog.Extent, off, n int64, w io.Writer) error {
@@ -49,38 +56,42 @@ func blameSink(emit func([]byte) error) func([]byte) error {
 // gather emits a span's frames, each from any node that has it undamaged.
 func (k *Keeper) gather(ctx context.Context, group int, span blobdir.Span, emit func([]byte) error) error {
 	emit = blameSink(emit)
-	for {
+	for patience := firstPatience; ; {
 		before := span.First
 		var failures []error
 		for _, node := range k.sources(group) {
-			err := k.readFrom(ctx, node, group, &span, emit)
+			err := k.readFrom(ctx, node, group, &span, patience, emit)
 			if sink, ok := errors.AsType[sinkError](err); ok || err == nil {
 				return sink.error
 			}
 			failures = append(failures, err)
 		}
-		if span.First == before {
+		if patience < lastPatience && errors.Is(errors.Join(failures...), errStalled) && span.First == before {
+			patience = lastPatience
+		} else if span.First == before {
 			return unavailable(fmt.Sprintf("no good copy of block %d of blob %s", before, span.Blob), failures)
 		}
 	}
 }
 
-// sources returns a group's nodes: this one, then those that answer, then the rest.
+// sources returns a group's nodes: this one, then those that answer, then any whose disk is stuck, then the rest.
 func (k *Keeper) sources(group int) []roster.NodeID {
 	replicas := k.Store.Seats(group).All()
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	var local, alive, silent []roster.NodeID
+	var local, alive, stuck, silent []roster.NodeID
 	for _, replica := range replicas {
 		switch node := roster.NodeOf(replica); {
-		case node == k.Node:
-			local = append(local, node)
 		case k.silent(replica):
 			silent = append(silent, node)
+		case k.stuck(replica):
+			stuck = append(stuck, node)
+		case node == k.Node:
+			local = append(local, node)
 		default:
 			alive = append(alive, node)
 		}
 	}
-	return slices.Concat(local, alive, silent)
+	return slices.Concat(local, alive, stuck, silent)
 }
 
 type readArgs struct {
@@ -89,18 +100,32 @@ type readArgs struct {
 	First, End int64
 }
 
-func (k *Keeper) readFrom(ctx context.Context, node roster.NodeID, group int, span *blobdir.Span, emit func([]byte) error) error {
+func (k *Keeper) readFrom(ctx context.Context, node roster.NodeID, group int, span *blobdir.Span, patience time.Duration, emit func([]byte) error) (err error) {
 	if node == k.Node {
 		return k.readBlobDir(group, span, emit)
 	}
-	ctx, cancel := k.Mesh.Watch(ctx, node)
-	defer cancel()
+	ctx, unwatch := k.Mesh.Watch(ctx, node)
+	defer unwatch()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	deadline := time.AfterFunc(patience, func() { cancel(errStalled) })
+	defer deadline.Stop()
+	defer func() {
+		if _, sink := errors.AsType[sinkError](err); err != nil && !sink && errors.Is(context.Cause(ctx), errStalled) {
+			err = errStalled
+		}
+	}()
 	body, err := k.Mesh.Open(ctx, node, readPath, readArgs{group, span.Extent, span.First, span.End}, nil)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	if err = span.Verify(body, emit); err == nil {
+	err = span.Verify(body, func(frames []byte) error {
+		deadline.Stop() // A slow taker is not the node's fault.
+		defer deadline.Reset(patience)
+		return emit(frames)
+	})
+	if err == nil {
 		_, _ = io.Copy(io.Discard, body) // reaching the end keeps the connection
 	}
 	return err

@@ -23,8 +23,7 @@ const (
 	writePath   = "/peer/blob/write"
 	discardPath = "/peer/blob/discard"
 
-	uploadMemory = 512 << 20
-	maxReceives  = 1024
+	maxReceives = 1024
 	// queueTime is how long an upload may wait for memory.
 	queueTime = time.Second
 	// stragglerTime is how long an upload that has enough copies waits for the rest, or a third of that if it is small.
@@ -61,7 +60,7 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 	if err != nil {
 		return nil, err
 	}
-	// A hung local disk cannot be interrupted, so the copies may outlive this call.
+	// A hung disk cannot be interrupted, so a batch that has left may outlive this call. No other copy keeps the memory.
 	var users atomic.Int64
 	users.Store(1)
 	leave := func() {
@@ -77,24 +76,32 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 	start := func(copyTo func(args writeArgs, done func(error))) {
 		targets = k.targets(group)
 		outcomes = make(chan outcome, len(targets))
-		users.Add(int64(len(targets)))
 		for _, replica := range targets {
-			copyTo(writeArgs{group, replica, e}, func(err error) {
-				outcomes <- outcome{replica, err}
-				leave()
-			})
+			copyTo(writeArgs{group, replica, e}, func(err error) { outcomes <- outcome{replica, err} })
 		}
 	}
 	straggler := stragglerTime
 	if frames := record[blobdir.HeaderSize:]; e.Size < blobdir.Small && k.Store.Upgraded() {
 		straggler /= 3
 		if err = blobdir.Fill(frames, e.Blob, 0, body); err == nil {
-			start(func(args writeArgs, done func(error)) { k.post(smallCopy{args, ctx, record, done}) })
+			start(func(args writeArgs, done func(error)) {
+				users.Add(1)
+				k.post(smallCopy{args, ctx, record, func(err error) { leave(); done(err) }})
+			})
 		}
+		defer func() {
+			if cancel(); users.Load() > 1 {
+				k.outboxes.purge()
+			}
+		}()
 	} else {
 		in := newInflow(frames)
+		defer in.end()
 		err = in.fill(e.Blob, body, func() {
-			start(func(args writeArgs, done func(error)) { k.wg.Go(func() { done(k.copyTo(ctx, args, in.reader())) }) })
+			start(func(args writeArgs, done func(error)) {
+				frames := in.reader()
+				k.wg.Go(func() { done(k.copyTo(ctx, args, frames)) })
+			})
 		})
 	}
 	if err != nil {
@@ -128,13 +135,15 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 	return holders, unavailable("too few copies were written", failures)
 }
 
-// targets returns the replicas that answer, unless those are too few.
+// targets returns the replicas that answer and whose disks work, unless those are too few.
 func (k *Keeper) targets(group int) []uint64 {
-	all := k.Store.Seats(group).All()
-	if alive := slices.DeleteFunc(slices.Clone(all), k.silent); len(alive) >= catalog.MinCopies {
-		return alive
+	targets := k.Store.Seats(group).All()
+	for _, unfit := range []func(uint64) bool{k.silent, k.stuck} {
+		if fit := slices.DeleteFunc(slices.Clone(targets), unfit); len(fit) >= catalog.MinCopies {
+			targets = fit
+		}
 	}
-	return all
+	return targets
 }
 
 func unavailable(what string, failures []error) error {
@@ -142,6 +151,8 @@ func unavailable(what string, failures []error) error {
 }
 
 func (k *Keeper) silent(replica uint64) bool { return !k.Mesh.Alive(roster.NodeOf(replica)) }
+
+func (k *Keeper) stuck(replica uint64) bool { return k.Store.Stuck(roster.NodeOf(replica)) }
 
 type writeArgs struct {
 	Group   int
@@ -182,7 +193,7 @@ func (k *Keeper) Discard(ctx context.Context, group int, blob catalog.Ticket, ho
 		if node := roster.NodeOf(replica); node == k.Node {
 			k.remove(group, blob)
 		} else {
-			ctx, cancel := k.Mesh.Watch(ctx, node)
+			ctx, cancel := context.WithTimeout(ctx, stragglerTime)
 			_ = k.Mesh.Call(ctx, node, discardPath, discardArgs{group, blob}, nil, nil)
 			cancel()
 		}
