@@ -168,13 +168,27 @@ func (m *mirror) read(fd int, start, end uint64, buf []byte) ([]byte, error) {
 		n, err := unix.Pread(fd, rest, int64(end)-int64(len(rest)))
 		if n == 0 {
 			clear(rest)
-			break
+			return buf, readTail(fd, end-uint64(len(rest)), rest)
 		} else if err != nil && err != unix.EINTR {
 			return nil, fmt.Errorf("read: %w", err)
 		}
 		rest = rest[max(n, 0):]
 	}
 	return buf, nil
+}
+
+// readTail copies what follows an object's size in its last page. Only a mapping shows that, and the kernel keeps it.
+func readTail(fd int, size uint64, buf []byte) error {
+	if size%page.Size == 0 {
+		return nil
+	}
+	last, err := unix.Mmap(fd, int64(page.Floor(size)), page.Size, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return fmt.Errorf("mmap: %w", err)
+	}
+	defer unix.Munmap(last) //nolint:errcheck // cannot fail for a whole mapping
+	copy(buf, last[size%page.Size:])
+	return nil
 }
 
 // allocated lists the pages that are not holes. Reading a hole through a mapping would fill it.

@@ -30,11 +30,11 @@ func (t *Tracker) Restore(ctx context.Context, state *State, init *tracee.Proces
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range state.Objects {
 		object := &state.Objects[i]
-		addr, m, err := o.create(init, object)
+		fd, m, err := o.create(init, object)
 		g.Go(func() error {
 			err := err
-			if err == nil && object.Size > 0 {
-				err = fill(ctx, init, addr, object, m, src.Space(object.Space))
+			if err == nil {
+				err = fill(ctx, init, fd, object, m, src.Space(object.Space))
 			}
 			if err != nil {
 				return fmt.Errorf("shared memory %s: %w", object.Space, err)
@@ -52,69 +52,101 @@ func (t *Tracker) Restore(ctx context.Context, state *State, init *tracee.Proces
 	return o, nil
 }
 
-// create makes an empty object and, unless it has no size, maps it into init.
-func (o *Objects) create(init *tracee.Process, object *Object) (addr uint64, m *mirror, err error) {
-	const readWrite = unix.PROT_READ | unix.PROT_WRITE
-	var link string
-	switch {
-	case object.Segment != nil:
-		addr, err = o.tracker.createSegment(init, object)
-		link = mapLink(init.Pid, addr, object.Size)
-	case object.Memfd == nil:
-		addr, err = init.Call(unix.SYS_MMAP, 0, object.Size, readWrite, unix.MAP_SHARED|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE, -1, 0)
-		link = mapLink(init.Pid, addr, object.Size)
-	default:
-		var fd uint64
-		if fd, err = init.Call(unix.SYS_MEMFD_CREATE, string(object.Memfd.Name), unix.MFD_ALLOW_SEALING); err != nil {
-			return 0, nil, err
-		}
-		defer func() { err = errors.Join(err, init.Run(tracee.NewCall(unix.SYS_CLOSE, fd))) }()
-		var own int
-		if own, err = init.TakeFD(int(fd)); err != nil {
-			return 0, nil, err
-		}
-		o.created[ID(len(o.handles)+1)] = own
-		if _, err = init.Call(unix.SYS_FTRUNCATE, fd, object.Size); err == nil && object.Size > 0 {
-			addr, err = init.Call(unix.SYS_MMAP, 0, object.Size, readWrite, unix.MAP_SHARED, fd, 0)
-		}
-		link = init.Path(fmt.Sprintf("fd/%d", fd))
+// create makes an empty object, and returns a descriptor in init through which to fill it.
+func (o *Objects) create(init *tracee.Process, object *Object) (fd int, m *mirror, err error) {
+	var own int
+	if object.Memfd != nil {
+		own, err = o.createMemfd(init, object)
+	} else {
+		own, err = o.createMapped(init, object)
+		defer unix.Close(own)
 	}
 	if err != nil {
 		return 0, nil, err
 	}
-	handle, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
+	handle, err := unix.Open(selfLink(own), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0, nil, fmt.Errorf("open %s: %w", link, err)
+		return 0, nil, fmt.Errorf("open a handle: %w", err)
 	}
 	o.handles = append(o.handles, handle)
 	var st unix.Stat_t
-	if err := unix.Fstat(handle, &st); err != nil {
+	if err := errors.Join(unix.Fstat(handle, &st), unix.Ftruncate(own, int64(object.Size))); err != nil {
 		return 0, nil, err
 	}
 	m = newMirror(object.Space)
 	o.tracker.mirrors[key{st.Ino, object.Segment != nil}] = m
-	return addr, m, nil
+	given, err := init.GiveFDs([]int{own})
+	if err != nil {
+		return 0, nil, err
+	}
+	return given[0], m, nil
 }
 
-// fill loads an object through its mapping in init, and removes that mapping.
-func fill(ctx context.Context, init *tracee.Process, addr uint64, object *Object, m *mirror, content page.Space) error {
-	whole := page.Ranges{{End: page.Ceil(object.Size)}}
-	if stray := content.Present().Subtract(whole); len(stray) > 0 {
+// createMemfd returns a descriptor that stays open until Close.
+func (o *Objects) createMemfd(init *tracee.Process, object *Object) (int, error) {
+	fd, err := init.Call(unix.SYS_MEMFD_CREATE, string(object.Memfd.Name), unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return -1, err
+	}
+	own, err := init.TakeFD(int(fd))
+	if err == nil {
+		o.created[ID(len(o.handles)+1)] = own
+	}
+	return own, errors.Join(err, init.Run(tracee.NewCall(unix.SYS_CLOSE, fd)))
+}
+
+// createMapped makes an object that only a mapping leads to, and returns a descriptor that the caller must close, or -1.
+func (o *Objects) createMapped(init *tracee.Process, object *Object) (_ int, err error) {
+	addr, size := uint64(0), object.Size
+	if object.Segment != nil {
+		addr, err = o.tracker.createSegment(init, object)
+	} else {
+		size = page.Size
+		addr, err = init.Call(unix.SYS_MMAP, 0, size, readWrite, unix.MAP_SHARED|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE, -1, 0)
+	}
+	if err != nil {
+		return -1, err
+	}
+	own, err := unix.Open(mapLink(init.Pid, addr, size), unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, fmt.Errorf("open its mapping: %w", err)
+	}
+	return own, init.Run(tracee.NewCall(unix.SYS_MUNMAP, addr, size))
+}
+
+const (
+	readWrite = unix.PROT_READ | unix.PROT_WRITE
+	// fillWindow is the most that is mapped of an object, which may be larger than an address space.
+	fillWindow = 64 << 30
+)
+
+// fill loads an object through a descriptor in init, and closes that.
+func fill(ctx context.Context, init *tracee.Process, fd int, object *Object, m *mirror, content page.Space) error {
+	left := content.Present()
+	if stray := left.Subtract(page.Ranges{{End: page.Ceil(object.Size)}}); len(stray) > 0 {
 		return fmt.Errorf("saved page at %#x lies beyond its end", stray[0].Start)
 	}
-	err := content.Load(ctx, whole, func(p []byte, off uint64) error {
-		m.loaded(p, off)
-		n, err := unix.ProcessVMWritev(init.Pid, []unix.Iovec{{Base: &p[0], Len: uint64(len(p))}},
-			[]unix.RemoteIovec{{Base: uintptr(addr + off), Len: len(p)}}, 0)
-		if err == nil && n < len(p) {
-			err = unix.ENOMEM
+	for len(left) > 0 {
+		window := page.Range{Start: left[0].Start, End: min(left[0].Start+fillWindow, left[len(left)-1].End)}
+		addr, err := init.Call(unix.SYS_MMAP, 0, window.Len(), readWrite, unix.MAP_SHARED, fd, window.Start)
+		if err != nil {
+			return err
 		}
-		return err
-	})
-	if err == nil {
-		_, err = init.Call(unix.SYS_MUNMAP, addr, object.Size)
+		err = content.Load(ctx, page.Ranges{window}, func(p []byte, off uint64) error {
+			m.loaded(p, off)
+			n, err := unix.ProcessVMWritev(init.Pid, []unix.Iovec{{Base: &p[0], Len: uint64(len(p))}},
+				[]unix.RemoteIovec{{Base: uintptr(addr + off - window.Start), Len: len(p)}}, 0)
+			if err == nil && n < len(p) {
+				err = unix.ENOMEM
+			}
+			return err
+		})
+		if err := errors.Join(err, init.Run(tracee.NewCall(unix.SYS_MUNMAP, addr, window.Len()))); err != nil {
+			return err
+		}
+		left = left.Subtract(page.Ranges{window})
 	}
-	return err
+	return init.Run(tracee.NewCall(unix.SYS_CLOSE, fd))
 }
 
 // PathFD returns an O_PATH descriptor for an object. It stays open until Close.

@@ -19,6 +19,8 @@ const (
 	shmStatAny = 15
 	shmRemoved = 0o1000
 	shmLocked  = 0o2000
+	// shmNoReserve lets a segment be larger than this host's memory.
+	shmNoReserve = 0o10000
 )
 
 // addSegments describes every segment of the namespace, attached or not.
@@ -94,7 +96,7 @@ func (t *Tracker) createSegment(init *tracee.Process, o *Object) (addr uint64, e
 	if err := become(seg.CreatorUID, seg.CreatorGID); err != nil {
 		return 0, fmt.Errorf("become its creator: %w", err)
 	}
-	id, err := init.Syscall(unix.SYS_SHMGET, uint64(uint32(seg.Key)), o.Size, unix.IPC_CREAT|unix.IPC_EXCL|0o600)
+	id, err := init.Syscall(unix.SYS_SHMGET, uint64(uint32(seg.Key)), o.Size, unix.IPC_CREAT|unix.IPC_EXCL|shmNoReserve|0o600)
 	if err := errors.Join(err, become(0, 0)); err != nil {
 		return 0, fmt.Errorf("shmget: %w", err)
 	}

@@ -302,6 +302,37 @@ STORY(shared) {
 	CHECK(anon[PAGE] == 'c');
 }
 
+// Together they are larger than an address space, and each is larger than the host's memory.
+STORY(sparse_objects) {
+	size_t vast = (size_t)1 << 45;
+	int fd = memfd_create("arena", 0), segment = shmget(IPC_PRIVATE, vast, 0600 | SHM_NORESERVE);
+	char *attached = shmat(segment, 0, 0), *anon = map(vast, RW, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1), c;
+	CHECK(attached != MAP_FAILED && ftruncate(fd, (off_t)1 << 60) == 0 && pwrite(fd, "a", 1, 5) == 1 && pwrite(fd, "z", 1, ((off_t)1 << 60) - 1) == 1);
+	attached[0] = attached[vast - 1] = anon[0] = anon[vast - 1] = 7;
+	for (int i = 0; i < 2; i++) {
+		ask("move");
+		CHECK(attached[0] == 7 && attached[vast - 1] == 7 && anon[0] == 7 && anon[vast - 1] == 7);
+		CHECK(pread(fd, &c, 1, 5) == 1 && c == 'a' && pread(fd, &c, 1, ((off_t)1 << 60) - 1) == 1 && c == 'z');
+	}
+}
+
+// A mapping can use all of an object's last page.
+STORY(end_of_the_last_page) {
+	size_t sizes[] = {100, MIB + 100, 4 * MIB + 100};
+	char *ends[6];
+	for (int i = 0; i < 3; i++) {
+		int fd = memfd_create("odd", 0);
+		CHECK(ftruncate(fd, sizes[i]) == 0);
+		ends[2 * i] = map(sizes[i], RW, MAP_SHARED, fd) + sizes[i] - 100;
+		ends[2 * i + 1] = (char *)shmat(shmget(IPC_PRIVATE, sizes[i], 0600), 0, 0) + sizes[i] - 100;
+	}
+	for (int round = 1; round <= 2; round++) {
+		for (int i = 0; i < 6; i++) memset(ends[i] + 100, round, PAGE - 100);
+		ask("move");
+		for (int i = 0; i < 6; i++) CHECK(all(ends[i], 100, 0) && all(ends[i] + 100, PAGE - 100, round));
+	}
+}
+
 STORY(many_objects) {
 	char *p[300];
 	for (int i = 0; i < 300; i++) (p[i] = map(i % 5 ? PAGE : 4 * MIB, RW, MAP_SHARED | MAP_ANONYMOUS, -1))[9] = i;
