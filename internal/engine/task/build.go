@@ -174,7 +174,12 @@ func (tree *Tree) fork(from *tracee.Process, saved *Process) error {
 func (tree *Tree) bury(saved *Process) error {
 	p := tree.Procs[saved.Pid]
 	delete(tree.Procs, saved.Pid)
-	if _, err := p.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Exited.Name)); err != nil {
+	var s script.Script
+	s.Add("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Exited.Name))
+	if c := saved.Exited.Credentials; c != nil {
+		c.apply(&s, tree.init.Threads[0].Status.CapPermitted)
+	}
+	if err := run(&s, p.Threads[0]); err != nil {
 		return err
 	}
 	return p.Exit(saved.Exited.Status)

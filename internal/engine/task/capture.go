@@ -178,8 +178,9 @@ func (c *capturer) checkSharing(procs []*tracee.Process) error {
 func (c *capturer) readStat(p *Process, tgid int, exited bool) error {
 	stat, err := tracee.ReadStat(tgid)
 	p.Start = procstat.Start(c.sb, p.Pid, uint64(stat.Start))
-	if p.ExitSignal = stat.ExitSignal; exited {
+	if p.ExitSignal = stat.ExitSignal; exited && err == nil {
 		p.Exited = &Exited{Status: unix.WaitStatus(stat.ExitCode), Name: stat.Name}
+		p.Exited.Credentials, err = readIDs(tgid, uint32(c.sb.HostID()))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package task
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -189,7 +190,7 @@ func (tree *Tree) finishProcess(saved *Process, p *tracee.Process, endingClock i
 	addFilters(&s, saved.Threads[0].Filters[:common], unix.SECCOMP_FILTER_FLAG_TSYNC)
 	if saved.Exited != nil {
 		s.Add("name", unix.SYS_PRCTL, unix.PR_SET_NAME, string(saved.Exited.Name))
-		saved.Threads[0].Credentials.apply(&s, tree.init.Threads[0].Status.CapPermitted)
+		cmp.Or(saved.Exited.Credentials, &saved.Threads[0].Credentials).apply(&s, tree.init.Threads[0].Status.CapPermitted)
 	}
 	if err := run(&s, first); err != nil {
 		return err

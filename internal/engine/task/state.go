@@ -78,6 +78,8 @@ type Process struct {
 type Exited struct {
 	Status unix.WaitStatus
 	Name   []byte
+	// Credentials decide who may signal it. They have only ids.
+	Credentials *Credentials `cbor:",omitempty"`
 }
 
 // A Thread is a live thread.
