@@ -90,6 +90,14 @@ func TestMemoryThatMovesDuringALoadIsSavedWhereItIs(t *testing.T) {
 	finishLazy(out)
 }
 
+func TestAMappingThatGrowsAtTheEndOfALoadStaysWhole(t *testing.T) {
+	a, out := startLazy(t, "grow", func(*enginetest.Slow) {})
+	out.Expect("<<grown>>")
+	must(t, a.Tree.Loaded(t.Context()))
+	out.Send("\n")
+	finishLazy(out)
+}
+
 func TestAProgramReadsItselfThroughProcDuringALoad(t *testing.T) {
 	_, out := startLazy(t, "peek", func(*enginetest.Slow) {})
 	finishLazy(out)

@@ -169,10 +169,8 @@ func (t *Tracker) Adopt(l *Loader) error {
 	}
 	return each(len(l.all), func(i int) error {
 		s := l.all[i]
-		for _, run := range registered[i] {
-			if err := s.space.uffd.register(run); err != nil {
-				return fmt.Errorf("track %#x: %w", run.Start, err)
-			}
+		if err := s.space.registerWhole(registered[i]); err != nil {
+			return err
 		}
 		clean, pieces := clean[i].Subtract(s.moved), s.pieces()
 		return each(len(pieces), func(n int) error {
@@ -184,6 +182,25 @@ func (t *Tracker) Adopt(l *Loader) error {
 			return nil
 		})
 	})
+}
+
+// registerWhole tracks the mappings that hold some addresses. One may have grown, and to register a part would split it.
+func (s *space) registerWhole(known page.Ranges) error {
+	if len(known) == 0 {
+		return nil
+	}
+	vmas, err := listMappings(s.tid, true)
+	if err != nil {
+		return err
+	}
+	whole := spansOf(vmas, func(v *vma) bool { return v.meets(known) })
+	for _, run := range whole {
+		if err := s.uffd.register(run); err != nil {
+			return fmt.Errorf("track %#x: %w", run.Start, err)
+		}
+	}
+	s.doubted = s.doubted.Union(whole.Subtract(known))
+	return nil
 }
 
 // pieces cuts the mappings into ranges that are each worth a goroutine, or less.

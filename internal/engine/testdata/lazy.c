@@ -74,6 +74,17 @@ static void remap(void) {
 	}
 }
 
+// The mapping grows in place once the load is over, and can later be moved as one.
+static void grow(void) {
+	void *spare = mmap(NULL, SIZE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	CHECK(mremap(address(0), SIZE / 2, SIZE / 2 + PAGE, 0) == address(0));
+	at(PAGES / 2)[0] = 1;
+	ask("grown");
+	CHECK(mremap(address(0), SIZE / 2 + PAGE, SIZE, MREMAP_MAYMOVE | MREMAP_FIXED, spare) == spare);
+	memory = spare;
+	expect(0, PAGES / 2);
+}
+
 static void peek(void) {
 	uint64_t word;
 	int mem = open("/proc/self/mem", O_RDONLY);
@@ -90,10 +101,12 @@ int main(int argc, char **argv) {
 	setvbuf(stdout, NULL, _IONBF, 0);
 	memory = mmap(NULL, SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 	for (long i = 0; i < PAGES; i++) at(i)[0] = i + 1, at(i)[WORDS - 1] = ~i;
+	if (!strcmp(argv[1], "grow")) CHECK(munmap(address(PAGES / 2), SIZE / 2) == 0);
 	ask("ready");
 	if (!strcmp(argv[1], "discard")) discard();
 	if (!strcmp(argv[1], "forks")) forks();
 	if (!strcmp(argv[1], "remap")) remap();
+	if (!strcmp(argv[1], "grow")) grow();
 	if (!strcmp(argv[1], "peek")) peek();
 	if (!strcmp(argv[1], "sweep")) sweep();
 	ask("done");
