@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -22,11 +23,9 @@ func (t *Tree) announceFork(s *state) error {
 	return t.config.Sandbox.AnnounceBoot()
 }
 
-// reseedFork has each copy of OpenSSL in a fork take a new seed before it draws again.
-func (t *Tree) reseedFork(s *state, procs map[int]*tracee.Process, opener *fileref.Opener) error {
-	if !t.forked(s) {
-		return nil
-	}
+// reseedAll has each copy of OpenSSL take a new seed before it draws again. Any cut may have
+// run on before: in the actor that it is forked from, or until a failover or a rollback.
+func reseedAll(s *state, procs map[int]*tracee.Process, opener *fileref.Opener) error {
 	hooks := map[fileref.ID]*reseed.Hook{}
 	for _, space := range s.Memory.Spaces {
 		p, hooked := procs[space.Pids[0]], map[fileref.ID][]memory.Mapping{}
@@ -41,7 +40,8 @@ func (t *Tree) reseedFork(s *state, procs map[int]*tracee.Process, opener *filer
 			}
 		}
 		for file, mappings := range hooked {
-			if err := hooks[file].Salt(p, mappings); err != nil {
+			// A file that has been truncated has no such page.
+			if err := hooks[file].Salt(p, mappings); err != nil && !errors.Is(err, unix.EIO) {
 				return fmt.Errorf("pid %d: %w", p.NSPid, err)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
 
-func TestForksDrawTheirOwnNumbersFromOpenSSL(t *testing.T) {
+func TestCopiesOfACutDrawTheirOwnNumbersFromOpenSSL(t *testing.T) {
 	t.Parallel()
 	for name, args := range map[string][]string{
 		"library":  {"python3", "-uc", "import os, ssl, sys\nfor _ in sys.stdin: print(os.getpid(), ssl.RAND_bytes(16).hex())"},
@@ -34,6 +34,12 @@ func TestForksDrawTheirOwnNumbersFromOpenSSL(t *testing.T) {
 				draw()
 				for range 2 {
 					a.Fork()
+					draw()
+				}
+				a.Cut()
+				draw()
+				for range 2 {
+					a.Failover()
 					draw()
 				}
 			}

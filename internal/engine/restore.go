@@ -124,7 +124,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"start times", func() error { return t.lendStarts(init) }},
 		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
 		{"processor time", func() error { return carryUsage(s, tree.Procs, opener) }},
-		{"random numbers", func() error { return t.reseedFork(s, tree.Procs, opener) }},
+		{"random numbers", func() error { return reseedAll(s, tree.Procs, opener) }},
 		{"boot id", func() error { return t.announceFork(s) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},
 	} {

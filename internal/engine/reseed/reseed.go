@@ -1,4 +1,4 @@
-// Package reseed makes OpenSSL's generators in a fork of an actor take new seeds.
+// Package reseed makes OpenSSL's generators in a restored actor take new seeds.
 //
 // OpenSSL asks for its process's id before it draws, and reseeds from the kernel if that has changed. A copy of an
 // actor keeps its ids. So OpenSSL, and nothing else in the process, is pointed at a getpid that adds a random number.
@@ -148,7 +148,7 @@ func (h *Hook) Salt(p *tracee.Process, mappings []memory.Mapping) error {
 		}) {
 			continue
 		}
-		// A thread may be inside the code of an earlier fork, which differs only in the salt.
+		// A thread may be inside the code of an earlier restore, which differs only in the salt.
 		if _, err := p.WriteAt(code(1+rand.Uint32N(1<<30)), int64(at)); err != nil {
 			return err
 		}
