@@ -31,7 +31,7 @@ func reseedAll(s *state, procs map[int]*tracee.Process, opener *fileref.Opener) 
 		p, hooked := procs[space.Pids[0]], map[fileref.ID][]memory.Mapping{}
 		for _, m := range space.Mappings {
 			if _, known := hooks[m.File]; !known && m.Kind == memory.PrivateFile && m.Prot&unix.PROT_EXEC != 0 {
-				hooks[m.File] = reseed.Find(p.Path(fmt.Sprintf("map_files/%x-%x", m.Start, m.End)), string(opener.File(m.File).Path))
+				hooks[m.File] = reseed.Find(mappedFile(p, m), string(opener.File(m.File).Path))
 			}
 		}
 		for _, m := range space.Mappings {

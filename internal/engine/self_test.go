@@ -19,6 +19,23 @@ func TestProcessorTimeNeverGoesBack(t *testing.T) {
 	}
 }
 
+func TestProcessorTimeOfAGoProgramNeverGoesBack(t *testing.T) {
+	t.Parallel()
+	needKernel(t)
+	a := enginetest.New(t)
+	a.Install("/app/usage", enginetest.CompileGo(t, "testdata/runtimes/usage.go"))
+	out := a.Start("/app/usage")
+	for n := range 5 {
+		if n > 0 {
+			a.Move()
+		}
+		for i := range 2 {
+			out.Send("\n")
+			out.ExpectCount("ok\n", 2*n+i+1)
+		}
+	}
+}
+
 func TestStartAndProcessorTimeOutlastARestartOfTheWorker(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)

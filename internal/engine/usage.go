@@ -14,13 +14,13 @@ import (
 )
 
 // carryUsage has the processor-time clocks of the restored processes go on, wherever they have a known C library
-// and other code that could read them through it.
+// and other code that could read them through it, or are written in Go.
 func carryUsage(s *state, procs map[int]*tracee.Process, opener *fileref.Opener) error {
 	saved := map[int]*task.Process{}
 	for _, p := range s.Tasks.Processes {
 		saved[p.Pid] = p
 	}
-	code := codeFiles{opener, map[fileref.ID]cputime.Object{}}
+	code := codeFiles{opener, map[fileref.ID]cputime.Object{}, map[fileref.ID]uint64{}}
 	for _, space := range s.Memory.Spaces {
 		p, past := procs[space.Pids[0]], saved[space.Pids[0]].Past
 		// A debugger may have breakpoints in those functions, and a filter may forbid the calls of their replacements.
@@ -29,6 +29,9 @@ func carryUsage(s *state, procs map[int]*tracee.Process, opener *fileref.Opener)
 		}
 		lib, ok := code.clockReader(p, &space)
 		if !ok {
+			lib = cputime.Library{}
+		}
+		if lib = lib.WithGo(code.goCalls(p, &space)); lib == (cputime.Library{}) {
 			continue
 		}
 		if err := cputime.Carry(p, lib, *past); err != nil {
@@ -42,6 +45,27 @@ func carryUsage(s *state, procs map[int]*tracee.Process, opener *fileref.Opener)
 type codeFiles struct {
 	opener  *fileref.Opener
 	objects map[fileref.ID]cputime.Object
+	goAt    map[fileref.ID]uint64
+}
+
+func mappedFile(p *tracee.Process, m memory.Mapping) string {
+	return p.Path(fmt.Sprintf("map_files/%x-%x", m.Start, m.End))
+}
+
+// goCalls returns the address of the function through which a Go program makes its calls, or 0.
+func (c codeFiles) goCalls(p *tracee.Process, space *memory.AddressSpace) uint64 {
+	for _, m := range space.Mappings {
+		if m.File != space.Exe || m.Kind != memory.PrivateFile || m.Prot&unix.PROT_EXEC == 0 {
+			continue
+		}
+		if _, read := c.goAt[m.File]; !read {
+			c.goAt[m.File] = cputime.FindGo(mappedFile(p, m))
+		}
+		if offset := c.goAt[m.File]; offset != 0 && offset-m.Offset < m.End-m.Start {
+			return m.Start + offset - m.Offset
+		}
+	}
+	return 0
 }
 
 // clockReader returns the C library through which a process may read its clocks.
@@ -60,7 +84,7 @@ func (c codeFiles) clockReader(p *tracee.Process, space *memory.AddressSpace) (l
 			continue
 		}
 		object, read := c.objects[m.File]
-		if path := p.Path(fmt.Sprintf("map_files/%x-%x", m.Start, m.End)); !read && static {
+		if path := mappedFile(p, m); !read && static {
 			object = cputime.ReadStatic(path)
 		} else if !read {
 			object = cputime.ReadObject(path, isLibrary)

@@ -199,7 +199,69 @@ done:
 	RET
 	QUAD $const_endMark
 
-TEXT ·addresses(SB), NOSPLIT, $0-32
+// It stands in for the syscall function where there is no C library, and sets no errno.
+TEXT ·bareCall(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ DI, AX
+	MOVQ SI, DI
+	MOVQ DX, SI
+	SYSCALL
+	TESTQ SP, SP // Never zero.
+	JZ   2(PC)
+	RET
+	QUAD $const_endMark
+
+// It follows Go's convention, which leaves it BX, R12 and R13. A call that reads no processor
+// time is made by Go's own instruction, and so is one whose replacement has failed.
+TEXT ·goCall(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ SI, R10
+	MOVQ DI, DX
+	MOVQ CX, SI
+	MOVQ BX, DI
+	MOVQ $const_goUsageAt, CX
+	CMPQ AX, $SYS_getrusage
+	JEQ  replace
+	MOVQ $const_goTimesAt, CX
+	CMPQ AX, $SYS_times
+	JEQ  replace
+	CMPQ AX, $SYS_clock_gettime
+	JNE  plain
+
+	// The vDSO, which has the other clocks, needs more stack than a goroutine may have.
+	MOVQ $const_goClockAt, CX
+	CMPL DI, $0
+	JLT  replace
+	CMPL DI, $2
+	JEQ  replace
+	CMPL DI, $3
+	JNE  plain
+
+replace:
+	MOVQ AX, R12
+	MOVQ SI, R13
+	MOVQ (CX), CX
+	CALL CX
+	MOVQ $const_goSyscallAt, CX
+	MOVQ (CX), CX
+	ADDQ $2, CX
+	CMPQ R12, $SYS_times
+	JEQ  back
+	TESTQ AX, AX
+	JZ   back
+	MOVQ R12, AX
+	MOVQ BX, DI
+	MOVQ R13, SI
+
+plain:
+	MOVQ $const_goSyscallAt, CX
+	MOVQ (CX), CX
+
+back:
+	TESTQ CX, CX // Never zero.
+	JZ   2(PC)
+	JMP  CX
+	QUAD $const_endMark
+
+TEXT ·addresses(SB), NOSPLIT, $0-48
 	LEAQ ·clockGettime(SB), AX
 	MOVQ AX, clock+0(FP)
 	LEAQ ·getrusage(SB), AX
@@ -208,4 +270,8 @@ TEXT ·addresses(SB), NOSPLIT, $0-32
 	MOVQ AX, ticks+16(FP)
 	LEAQ ·plainCall(SB), AX
 	MOVQ AX, plain+24(FP)
+	LEAQ ·bareCall(SB), AX
+	MOVQ AX, bare+32(FP)
+	LEAQ ·goCall(SB), AX
+	MOVQ AX, golang+40(FP)
 	RET

@@ -1,7 +1,7 @@
 // Package cputime keeps the processor-time clocks of restored processes from going back.
 //
 // The kernel starts them at zero and has no call to set them. So a restore points the three functions
-// by which the C library reads them at replacements, which add the time used on earlier hosts. Those
+// by which the C library reads them, and Go's one, at replacements, which add the time used on earlier hosts. Those
 // and their table lie in the process's memory, and are saved like any other. A new program starts without.
 // See journal/what-programs-read-of-themselves.md.
 package cputime
@@ -56,7 +56,7 @@ type entry struct {
 }
 
 // Carry has the clocks of a restored process go on from past. Its threads must have their saved
-// instruction pointers, which it may move back to the start of a function.
+// registers, which it may move back to the start of a function.
 func Carry(p *tracee.Process, lib Library, past Past) error {
 	vdso, err := vdsoClock(p)
 	if errors.Is(err, tracee.ErrNoVDSO) { // Valgrind, which unmaps it, runs no code that it has not seen mapped.
@@ -82,7 +82,11 @@ func Carry(p *tracee.Process, lib Library, past Past) error {
 	}
 	code, starts := machineCode()
 	replacement := func(i int) uint64 { return codeAt + uint64(len(mark)+starts[i]) }
-	header := tracee.Words(restores+1, vdso, cmp.Or(lib.syscall, replacement(len(lib.functions))), lib.errno)
+	plain := replacement(plainIndex)
+	if lib.errno == 0 {
+		plain = replacement(bareIndex)
+	}
+	header := tracee.Words(restores+1, vdso, cmp.Or(lib.syscall, plain), lib.errno)
 	table, _ := binary.Append(header, binary.LittleEndian, append(entries, entry{})) // Their size is fixed.
 	if _, err := p.WriteAt(append([]byte(mark), code...), codeAt); err != nil {
 		return err
@@ -98,7 +102,10 @@ func Carry(p *tracee.Process, lib Library, past Past) error {
 			return err
 		}
 	}
-	return nil
+	if lib.golang == 0 {
+		return nil
+	}
+	return divertGo(p, lib.golang, replacement(goIndex), [3]uint64{replacement(0), replacement(1), replacement(2)})
 }
 
 var errForeign = errors.New("the program has something of its own there")

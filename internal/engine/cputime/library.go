@@ -21,6 +21,7 @@ type Library struct {
 	functions [3]uint64 // In the order of machineCode's. A static program has only those that it uses.
 	syscall   uint64    // It sets errno, which the replacements cannot.
 	errno     uint64    // Without that function, its offset from the thread pointer.
+	golang    uint64    // Where a Go program makes its own calls.
 }
 
 // An Object is what a file of code has to do with the clocks.
