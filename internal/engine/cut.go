@@ -38,6 +38,9 @@ type CutOptions struct {
 	// Routine says that nobody has asked for the cut. It then waits, or fails at once, while
 	// failed attempts have had their share of the actor's time.
 	Routine bool
+	// MayBeLong says that the pause is long if nothing else helps, as that of a Hold is. It
+	// takes several calls to get there, for as long as [WorthAnotherCut] says.
+	MayBeLong bool
 	// Method says how to capture memory. The default is best.
 	Method memory.Method
 }
@@ -88,12 +91,12 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	ctx, cancel := t.bound(ctx)
 	defer cancel()
 	defer t.shared.Close()
-	t.memory.Method, t.memory.Leaving = o.Method, o.Hold
+	t.memory.Method, t.memory.Leaving, t.memory.Insistent = o.Method, o.Hold, o.MayBeLong
 	c := &cutter{Tree: t, CutOptions: o}
 	var obstacle error
 	for began := time.Now(); ; {
 		c.insists = !o.Routine && time.Since(began) < vdsoPatience || o.Hold && time.Since(began) < heldVDSOPatience
-		if err := t.waste.await(ctx, o.Routine); err != nil {
+		if err := t.waste.await(ctx, o.Routine && !(o.MayBeLong && errors.Is(t.waste.last, memory.ErrTooMuch))); err != nil {
 			return nil, err
 		}
 		c.paused = 0
