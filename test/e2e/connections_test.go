@@ -309,8 +309,14 @@ func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
 			}
 			inbound.end()
 			outbound.end()
-			awaitOutput(c, "outbound ended")
-			if log := c.Run("logs", "a"); strings.Contains(log, "Error") {
+			var log string
+			c.Eventually(func() error {
+				if log = c.Run("logs", "a"); !strings.Contains(log, "Error") && strings.Count(log, "outbound ended") < 5 {
+					return fmt.Errorf("not all five connections have ended in order:\n%s", log)
+				}
+				return nil
+			})
+			if strings.Contains(log, "Error") || strings.Count(log, "outbound ended") != 5 {
 				t.Errorf("the actor has seen a connection fail:\n%s", log)
 			}
 		})
