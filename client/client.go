@@ -65,11 +65,16 @@ type notText interface {
 // retry repeats try while it fails in passing. An attempt that lasted for
 // some time was being served, and renews the patience.
 func (c *Client) retry(ctx context.Context, try func() error) error {
+	return c.retryStream(ctx, func(*bool) error { return try() })
+}
+
+// retryStream is retry for a stream. An attempt that has had a message sets served, however brief it was.
+func (c *Client) retryStream(ctx context.Context, try func(served *bool) error) error {
 	giveUp, attempts := time.Now().Add(patience), 0
 	return retry.Do(ctx, 10*time.Millisecond, 250*time.Millisecond, func() error {
-		began := time.Now()
+		began, served := time.Now(), false
 		attempts++
-		err := try()
+		err := try(&served)
 		if err == nil {
 			return nil
 		}
@@ -82,7 +87,7 @@ func (c *Client) retry(ctx context.Context, try func() error) error {
 		if ctx.Err() != nil {
 			return retry.Stop(context.Cause(ctx))
 		}
-		if time.Since(began) > patience/3 {
+		if served || time.Since(began) > patience/3 {
 			giveUp = time.Now().Add(patience)
 		}
 		// Timeouts may mean a busy machine. Refusals from all at the outset mean no cluster.
@@ -110,8 +115,12 @@ func identified[Req any](req *Req) *Req {
 	return req
 }
 
-func call[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (res *Res, err error) {
-	ctx, req = rpc.WithBegan(ctx), identified(req)
+func call[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (*Res, error) {
+	return callAsItIs(ctx, c, method, identified(req))
+}
+
+func callAsItIs[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), req *Req) (res *Res, err error) {
+	ctx = rpc.WithBegan(ctx)
 	err = c.retry(ctx, func() error {
 		r, err := method(ctx, connect.NewRequest(req))
 		if err == nil {
@@ -197,14 +206,14 @@ func (c *Client) Drain(ctx context.Context, nodes []string, progress func(*v1.Dr
 // DrainWith is [Client.Drain] with all the options. The last message to progress names what was lost.
 func (c *Client) DrainWith(ctx context.Context, req *v1.DrainRequest, progress func(*v1.DrainResponse)) error {
 	ctx, req = rpc.WithBegan(ctx), identified(proto.CloneOf(req))
-	return c.retry(ctx, func() error {
+	return c.retryStream(ctx, func(served *bool) error {
 		stream, err := c.api.Drain(ctx, connect.NewRequest(req))
 		if err != nil {
 			return err
 		}
 		defer stream.Close()
 		for stream.Receive() {
-			if progress != nil {
+			if *served = true; progress != nil {
 				progress(stream.Msg())
 			}
 		}

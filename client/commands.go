@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // StartCommand starts a command in the background.
@@ -38,20 +40,33 @@ func (c *Client) RunCommand(ctx context.Context, req *v1.StartCommandRequest, wa
 		req.Cursor = cursor
 		return c.commands.RunCommand(ctx, connect.NewRequest(req))
 	}
+	stall, release := c.holdWhenStalled(ctx, req.Name, req.Id)
+	defer release()
 	r.ExitCode, err = c.events(ctx, open, "", func(e *v1.CommandEvent) error {
 		if r.Stdout, r.Stderr = append(r.Stdout, e.GetStdout()...), append(r.Stderr, e.GetStderr()...); e.GetGap() != "" {
 			r.Truncated = r.Truncated || e.StdoutOffset > uint64(len(r.Stdout)) || e.StderrOffset > uint64(len(r.Stderr))
 			r.Stdout, r.Stderr = r.Stdout[:min(e.StdoutOffset, uint64(len(r.Stdout)))], r.Stderr[:min(e.StderrOffset, uint64(len(r.Stderr)))]
 		}
-		if watch != nil {
-			watch(e)
+		if watch == nil {
+			return nil
 		}
-		return nil
+		return stall.Do(func() error { watch(e); return nil })
 	})
 	if err == nil {
 		_ = c.RemoveCommand(ctx, req.Name, req.Id) // The actor drops old output by itself.
 	}
 	return r, err
+}
+
+// holdWhenStalled holds a command, until release is called, once its caller has spent some time on the output. Such a
+// caller may be far behind, and so be slow to learn that it has to attach again.
+func (c *Client) holdWhenStalled(ctx context.Context, name, id string) (_ *timers.Stall, release func()) {
+	ctx, release = context.WithCancel(ctx)
+	return timers.NewStall(time.Second, func() {
+		for ; ctx.Err() == nil; _ = timers.Sleep(ctx, time.Second) {
+			_, _ = call(ctx, c, c.commands.HoldCommand, &v1.CommandRequest{Name: name, Id: id}) // The caller learns of a failure by itself.
+		}
+	}), release
 }
 
 // AttachCommand passes a command's events after a cursor to emit, up to its exit code,
@@ -66,7 +81,7 @@ func (c *Client) AttachCommand(ctx context.Context, name, id, cursor string, emi
 func (c *Client) events(ctx context.Context, open func(ctx context.Context, cursor string) (*connect.ServerStreamForClient[v1.CommandEvent], error),
 	cursor string, emit func(*v1.CommandEvent) error,
 ) (exitCode int, err error) {
-	err = c.retry(ctx, func() error {
+	err = c.retryStream(ctx, func(served *bool) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		stream, err := open(ctx, cursor)
@@ -75,7 +90,7 @@ func (c *Client) events(ctx context.Context, open func(ctx context.Context, curs
 		}
 		defer func() { cancel(); stream.Close() }()
 		for stream.Receive() {
-			cursor, exitCode = cmp.Or(stream.Msg().Cursor, cursor), int(stream.Msg().GetExitCode())
+			cursor, exitCode, *served = cmp.Or(stream.Msg().Cursor, cursor), int(stream.Msg().GetExitCode()), true
 			if err := emit(stream.Msg()); err != nil {
 				return localError{err}
 			}
@@ -97,9 +112,12 @@ func (c *Client) Commands(ctx context.Context, name string) ([]*v1.Command, erro
 }
 
 // WriteCommand gives a command input, and returns how much it has taken in all.
-// Without an offset in req, a broken connection may double the input.
+// Without an offset in req the input goes at the end, once, so goroutines may write side by side.
 func (c *Client) WriteCommand(ctx context.Context, req *v1.WriteCommandRequest) (uint64, error) {
-	res, err := call(ctx, c, c.commands.WriteCommand, req)
+	if req.Offset == nil { // An id would change what an offset means.
+		req = identified(proto.CloneOf(req))
+	}
+	res, err := callAsItIs(ctx, c, c.commands.WriteCommand, req)
 	return res.GetStdinOffset(), err
 }
 

@@ -15,6 +15,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // The input that may be unacknowledged is at most maxUnacked chunks, and inputWindow bytes.
@@ -56,6 +57,7 @@ type Exec struct {
 // Exec runs a command to its end, following the actor as it moves, and returns
 // its exit code. If it fails or ctx ends first, a named session goes on and can be attached again.
 // Any other is hung up: at once if its input or output has failed, or else within a minute.
+// If output was no longer kept, and is not a terminal's, the exit code comes with an error.
 func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 	if err := checkText(e.Args, e.Env, []string{e.Actor, e.Session, e.Dir, e.User}); err != nil {
 		return 0, err
@@ -71,9 +73,12 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 		s.input = make(chan inputRead)
 		go readInput(ctx, e.Stdin, s.input)
 	}
+	var release func()
+	s.stall, release = c.holdWhenStalled(ctx, s.Actor, s.Session)
+	defer release()
 	for s.exitCode == nil {
 		var last error
-		err := c.retry(ctx, func() error { last = s.attach(ctx, c); return last })
+		err := c.retryStream(ctx, func(served *bool) error { last = s.attach(ctx, c, served); return last })
 		if _, ours := errors.AsType[localError](last); ours && s.ephemeral {
 			// If this fails too, the worker does it later.
 			_, _ = call(ctx, c, c.commands.RemoveCommand, &v1.CommandRequest{Name: s.Actor, Id: s.Session, HangUp: true})
@@ -81,6 +86,9 @@ func (c *Client) Exec(ctx context.Context, e Exec) (exitCode int, err error) {
 		if err != nil {
 			return 0, err
 		}
+	}
+	if s.skipped > 0 && e.Terminal == nil && (e.Stdout != nil || e.Stderr != nil) {
+		return int(*s.exitCode), fmt.Errorf("the command has ended with code %d, but %d bytes of its output were no longer kept", *s.exitCode, s.skipped)
 	}
 	return int(*s.exitCode), nil
 }
@@ -129,12 +137,14 @@ type session struct {
 	inputEOF        bool
 	broken          bool // The last attachment ended without a last message.
 	exitCode        *int32
+	skipped         uint64 // The bytes of output that were no longer kept.
+	stall           *timers.Stall
 }
 
 type execStream = connect.BidiStreamForClient[v1.ExecRequest, v1.ExecResponse]
 
 // attach serves one stream. It returns nil if the command ended or the actor moved.
-func (s *session) attach(ctx context.Context, c *Client) error {
+func (s *session) attach(ctx context.Context, c *Client, served *bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	stream := c.api.Exec(ctx)
 	defer func() { cancel(); _ = stream.CloseRequest(); _ = stream.CloseResponse() }()
@@ -149,7 +159,7 @@ func (s *session) attach(ctx context.Context, c *Client) error {
 	if err != nil {
 		return err
 	}
-	s.Args = nil // It has started, and must never start again.
+	s.Args, *served = nil, true // It has started, and must never start again.
 	if err := s.resume(first); err != nil {
 		return localError{err}
 	}
@@ -263,6 +273,10 @@ func (s *session) acknowledge(n int) {
 	}
 }
 
+func (s *session) write(w io.Writer, p []byte) error {
+	return s.stall.Do(func() error { _, err := cmp.Or(w, io.Discard).Write(p); return err })
+}
+
 // receive handles the stream's messages up to its last.
 func (s *session) receive(stream *execStream, acks chan<- uint32) error {
 	for {
@@ -273,11 +287,12 @@ func (s *session) receive(stream *execStream, acks chan<- uint32) error {
 		s.Cursor = cmp.Or(msg.Cursor, s.Cursor)
 		switch kind := msg.Kind.(type) {
 		case *v1.ExecResponse_Gap:
+			s.skipped += msg.Skipped
 			s.interrupt(kind.Gap)
 		case *v1.ExecResponse_Stdout:
-			_, err = cmp.Or(s.Stdout, io.Discard).Write(kind.Stdout)
+			err = s.write(s.Stdout, kind.Stdout)
 		case *v1.ExecResponse_Stderr:
-			_, err = cmp.Or(s.Stderr, io.Discard).Write(kind.Stderr)
+			err = s.write(s.Stderr, kind.Stderr)
 		case *v1.ExecResponse_StdinWritten:
 			acks <- kind.StdinWritten
 		case *v1.ExecResponse_ExitCode:

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -44,8 +46,29 @@ func (f Files) Read(ctx context.Context, path string) ([]byte, error) {
 
 // Write replaces a file at once with size bytes of data, and makes the directories above it.
 func (f Files) Write(ctx context.Context, path string, data io.ReaderAt, size int64) error {
-	_, err := f.client.plain(ctx, http.MethodPut, f.content(path), func() io.Reader { return io.NewSectionReader(data, 0, size) })
+	if size < 0 {
+		return fmt.Errorf("invalid size %d: give that of the data", size)
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	_, err := f.client.plain(ctx, http.MethodPut, f.content(path), func() io.Reader { return &exactReader{io.NewSectionReader(data, 0, size), size, fail} })
 	return err
+}
+
+// An exactReader fails its call if it ends with bytes left, so that a part never replaces a file.
+type exactReader struct {
+	from io.Reader
+	left int64
+	fail func(error)
+}
+
+func (r *exactReader) Read(p []byte) (int, error) {
+	n, err := r.from.Read(p)
+	if r.left -= int64(n); errors.Is(err, io.EOF) && r.left > 0 {
+		err = fmt.Errorf("the data ends %d bytes before its size", r.left)
+		r.fail(err)
+	}
+	return n, err
 }
 
 // Stat describes a file, or a link itself.

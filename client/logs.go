@@ -108,7 +108,7 @@ func (c *Client) records(ctx context.Context, method recordsMethod, name string,
 }
 
 func (c *Client) stream(ctx context.Context, method recordsMethod, req *v1.LogsRequest, emit func(*v1.Record) error) error {
-	return c.retry(ctx, func() error {
+	return c.retryStream(ctx, func(served *bool) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		stream, err := method(ctx, connect.NewRequest(req))
@@ -117,7 +117,7 @@ func (c *Client) stream(ctx context.Context, method recordsMethod, req *v1.LogsR
 		}
 		defer func() { cancel(); stream.Close() }()
 		for stream.Receive() {
-			req.After = stream.Msg().Cursor
+			req.After, *served = stream.Msg().Cursor, true
 			if err := emit(stream.Msg()); err != nil {
 				return localError{err}
 			}

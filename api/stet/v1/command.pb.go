@@ -126,8 +126,8 @@ type StartCommandRequest struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Names the command, by the rules for an actor's name; made up if empty. If the actor has
 	// a command with this ID, none is started. Set it, so that the call is safe to repeat.
-	// The call fails with already_exists if that command has other args or, for a new request_id,
-	// is one of StartCommand that has ended.
+	// The call fails with already_exists if that command has other args, env, dir or user or, for a
+	// new request_id, is one of StartCommand that has ended.
 	Id   string   `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Args []string `protobuf:"bytes,3,rep,name=args,proto3" json:"args,omitempty"`
 	// NAME=VALUE entries, added to the actor's environment.
@@ -147,8 +147,8 @@ type StartCommandRequest struct {
 	Cursor string `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The answer, or for RunCommand the exit code, waits for a checkpoint, so that no failover undoes it.
 	Durable bool `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`
-	// For RunCommand: nobody but the caller will come back for it. Once it has had no reader for a minute, or
-	// sooner if its place is needed, it is removed as by hang_up. An id that the server makes up implies it.
+	// Nobody but the caller will come back for it. Once it has had no reader for a minute, or
+	// sooner if its place is needed, it is removed as by hang_up. An id that RunCommand makes up implies it.
 	Ephemeral     bool `protobuf:"varint,12,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -345,7 +345,9 @@ type AttachCommandRequest struct {
 	// The last cursor received. Empty starts at the beginning of the output.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The exit code waits for a checkpoint.
-	Durable       bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
+	Durable bool `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
+	// The caller has started the command, which then waits for this reader whatever others do, as in RunCommand.
+	Owner         bool `protobuf:"varint,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +406,13 @@ func (x *AttachCommandRequest) GetCursor() string {
 func (x *AttachCommandRequest) GetDurable() bool {
 	if x != nil {
 		return x.Durable
+	}
+	return false
+}
+
+func (x *AttachCommandRequest) GetOwner() bool {
+	if x != nil {
+		return x.Owner
 	}
 	return false
 }
@@ -733,16 +742,19 @@ type WriteCommandRequest struct {
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// At most 1 MiB.
 	Stdin []byte `protobuf:"bytes,3,opt,name=stdin,proto3" json:"stdin,omitempty"`
-	// The place of stdin's first byte in the whole input. Set it, so that the call is safe to
-	// repeat: what the command has already is left out. If a failover has undone earlier input,
-	// the call fails with out_of_range. If unset, the data goes at the end.
+	// The input that the command is known to have taken. If a failover has undone some of it, the
+	// call fails with out_of_range. Without a request_id it is also the place of stdin's first byte,
+	// for a command with one writer: what the command has already is left out, and the call
+	// fails with aborted if that is seen to differ. Otherwise the data goes at the end.
 	Offset *uint64 `protobuf:"varint,4,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
 	// Ends the input, after stdin. A terminal's input ends only with its end-of-file character.
 	CloseStdin bool `protobuf:"varint,5,opt,name=close_stdin,json=closeStdin,proto3" json:"close_stdin,omitempty"`
 	// If set, the terminal's new size.
 	Resize *TerminalSize `protobuf:"bytes,6,opt,name=resize,proto3" json:"resize,omitempty"`
 	// The answer waits for a checkpoint.
-	Durable       bool `protobuf:"varint,7,opt,name=durable,proto3" json:"durable,omitempty"`
+	Durable bool `protobuf:"varint,7,opt,name=durable,proto3" json:"durable,omitempty"`
+	// Set it, so that the call is safe to repeat: the calls with one request_id give each byte once.
+	RequestId     string `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,6 +836,13 @@ func (x *WriteCommandRequest) GetDurable() bool {
 		return x.Durable
 	}
 	return false
+}
+
+func (x *WriteCommandRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type WriteCommandResponse struct {
@@ -985,12 +1004,13 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x17\n" +
-	"\ahang_up\x18\x04 \x01(\bR\x06hangUp\"l\n" +
+	"\ahang_up\x18\x04 \x01(\bR\x06hangUp\"\x82\x01\n" +
 	"\x14AttachCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x18\n" +
-	"\adurable\x18\x04 \x01(\bR\adurable\"\x8f\x02\n" +
+	"\adurable\x18\x04 \x01(\bR\adurable\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\bR\x05owner\"\x8f\x02\n" +
 	"\fCommandEvent\x12.\n" +
 	"\battached\x18\x01 \x01(\v2\x10.stet.v1.CommandH\x00R\battached\x12\x18\n" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
@@ -1009,7 +1029,7 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\x13ListCommandsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"D\n" +
 	"\x14ListCommandsResponse\x12,\n" +
-	"\bcommands\x18\x01 \x03(\v2\x10.stet.v1.CommandR\bcommands\"\xe1\x01\n" +
+	"\bcommands\x18\x01 \x03(\v2\x10.stet.v1.CommandR\bcommands\"\x80\x02\n" +
 	"\x13WriteCommandRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -1018,7 +1038,9 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\vclose_stdin\x18\x05 \x01(\bR\n" +
 	"closeStdin\x12-\n" +
 	"\x06resize\x18\x06 \x01(\v2\x15.stet.v1.TerminalSizeR\x06resize\x12\x18\n" +
-	"\adurable\x18\a \x01(\bR\adurableB\t\n" +
+	"\adurable\x18\a \x01(\bR\adurable\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\b \x01(\tR\trequestIdB\t\n" +
 	"\a_offset\"9\n" +
 	"\x14WriteCommandResponse\x12!\n" +
 	"\fstdin_offset\x18\x01 \x01(\x04R\vstdinOffset\"\x8b\x01\n" +
@@ -1028,12 +1050,13 @@ const file_stet_v1_command_proto_rawDesc = "" +
 	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12\x18\n" +
 	"\adurable\x18\x04 \x01(\bR\adurable\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId2\xbc\x04\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId2\xf6\x04\n" +
 	"\x0eCommandService\x12>\n" +
 	"\fStartCommand\x12\x1c.stet.v1.StartCommandRequest\x1a\x10.stet.v1.Command\x12C\n" +
 	"\n" +
 	"RunCommand\x12\x1c.stet.v1.StartCommandRequest\x1a\x15.stet.v1.CommandEvent0\x01\x12G\n" +
-	"\rAttachCommand\x12\x1d.stet.v1.AttachCommandRequest\x1a\x15.stet.v1.CommandEvent0\x01\x12D\n" +
+	"\rAttachCommand\x12\x1d.stet.v1.AttachCommandRequest\x1a\x15.stet.v1.CommandEvent0\x01\x128\n" +
+	"\vHoldCommand\x12\x17.stet.v1.CommandRequest\x1a\x10.stet.v1.Command\x12D\n" +
 	"\vWaitCommand\x12\x17.stet.v1.CommandRequest\x1a\x1c.stet.v1.WaitCommandResponse\x12K\n" +
 	"\fListCommands\x12\x1c.stet.v1.ListCommandsRequest\x1a\x1d.stet.v1.ListCommandsResponse\x12K\n" +
 	"\fWriteCommand\x12\x1c.stet.v1.WriteCommandRequest\x1a\x1d.stet.v1.WriteCommandResponse\x12@\n" +
@@ -1077,21 +1100,23 @@ var file_stet_v1_command_proto_depIdxs = []int32{
 	1,  // 5: stet.v1.CommandService.StartCommand:input_type -> stet.v1.StartCommandRequest
 	1,  // 6: stet.v1.CommandService.RunCommand:input_type -> stet.v1.StartCommandRequest
 	3,  // 7: stet.v1.CommandService.AttachCommand:input_type -> stet.v1.AttachCommandRequest
-	2,  // 8: stet.v1.CommandService.WaitCommand:input_type -> stet.v1.CommandRequest
-	6,  // 9: stet.v1.CommandService.ListCommands:input_type -> stet.v1.ListCommandsRequest
-	8,  // 10: stet.v1.CommandService.WriteCommand:input_type -> stet.v1.WriteCommandRequest
-	10, // 11: stet.v1.CommandService.SignalCommand:input_type -> stet.v1.SignalCommandRequest
-	2,  // 12: stet.v1.CommandService.RemoveCommand:input_type -> stet.v1.CommandRequest
-	0,  // 13: stet.v1.CommandService.StartCommand:output_type -> stet.v1.Command
-	4,  // 14: stet.v1.CommandService.RunCommand:output_type -> stet.v1.CommandEvent
-	4,  // 15: stet.v1.CommandService.AttachCommand:output_type -> stet.v1.CommandEvent
-	5,  // 16: stet.v1.CommandService.WaitCommand:output_type -> stet.v1.WaitCommandResponse
-	7,  // 17: stet.v1.CommandService.ListCommands:output_type -> stet.v1.ListCommandsResponse
-	9,  // 18: stet.v1.CommandService.WriteCommand:output_type -> stet.v1.WriteCommandResponse
-	0,  // 19: stet.v1.CommandService.SignalCommand:output_type -> stet.v1.Command
-	0,  // 20: stet.v1.CommandService.RemoveCommand:output_type -> stet.v1.Command
-	13, // [13:21] is the sub-list for method output_type
-	5,  // [5:13] is the sub-list for method input_type
+	2,  // 8: stet.v1.CommandService.HoldCommand:input_type -> stet.v1.CommandRequest
+	2,  // 9: stet.v1.CommandService.WaitCommand:input_type -> stet.v1.CommandRequest
+	6,  // 10: stet.v1.CommandService.ListCommands:input_type -> stet.v1.ListCommandsRequest
+	8,  // 11: stet.v1.CommandService.WriteCommand:input_type -> stet.v1.WriteCommandRequest
+	10, // 12: stet.v1.CommandService.SignalCommand:input_type -> stet.v1.SignalCommandRequest
+	2,  // 13: stet.v1.CommandService.RemoveCommand:input_type -> stet.v1.CommandRequest
+	0,  // 14: stet.v1.CommandService.StartCommand:output_type -> stet.v1.Command
+	4,  // 15: stet.v1.CommandService.RunCommand:output_type -> stet.v1.CommandEvent
+	4,  // 16: stet.v1.CommandService.AttachCommand:output_type -> stet.v1.CommandEvent
+	0,  // 17: stet.v1.CommandService.HoldCommand:output_type -> stet.v1.Command
+	5,  // 18: stet.v1.CommandService.WaitCommand:output_type -> stet.v1.WaitCommandResponse
+	7,  // 19: stet.v1.CommandService.ListCommands:output_type -> stet.v1.ListCommandsResponse
+	9,  // 20: stet.v1.CommandService.WriteCommand:output_type -> stet.v1.WriteCommandResponse
+	0,  // 21: stet.v1.CommandService.SignalCommand:output_type -> stet.v1.Command
+	0,  // 22: stet.v1.CommandService.RemoveCommand:output_type -> stet.v1.Command
+	14, // [14:23] is the sub-list for method output_type
+	5,  // [5:14] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

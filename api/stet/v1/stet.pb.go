@@ -1459,7 +1459,9 @@ type ExecResponse struct {
 	// The place after this message. Set in the first message, and on output and gaps.
 	Cursor string `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set in the first message: the bytes of input that the command has taken in all.
-	StdinOffset   *uint64 `protobuf:"varint,9,opt,name=stdin_offset,json=stdinOffset,proto3,oneof" json:"stdin_offset,omitempty"`
+	StdinOffset *uint64 `protobuf:"varint,9,opt,name=stdin_offset,json=stdinOffset,proto3,oneof" json:"stdin_offset,omitempty"`
+	// Set on a gap: the bytes of output that are left out, since they are no longer kept.
+	Skipped       uint64 `protobuf:"varint,10,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,6 +1576,13 @@ func (x *ExecResponse) GetCursor() string {
 func (x *ExecResponse) GetStdinOffset() uint64 {
 	if x != nil && x.StdinOffset != nil {
 		return *x.StdinOffset
+	}
+	return 0
+}
+
+func (x *ExecResponse) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
 	}
 	return 0
 }
@@ -4217,7 +4226,7 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x06resize\x18\x04 \x01(\v2\x15.stet.v1.TerminalSizeH\x00R\x06resize\x12\x18\n" +
 	"\x06signal\x18\x05 \x01(\x05H\x00R\x06signal\x12\x14\n" +
 	"\x04done\x18\x06 \x01(\bH\x00R\x04doneB\x06\n" +
-	"\x04kind\"\xab\x02\n" +
+	"\x04kind\"\xc5\x02\n" +
 	"\fExecResponse\x12\x1c\n" +
 	"\battached\x18\x01 \x01(\tH\x00R\battached\x12\x18\n" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
@@ -4227,7 +4236,9 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\x05moved\x18\x06 \x01(\bH\x00R\x05moved\x12\x12\n" +
 	"\x03gap\x18\a \x01(\tH\x00R\x03gap\x12\x16\n" +
 	"\x06cursor\x18\b \x01(\tR\x06cursor\x12&\n" +
-	"\fstdin_offset\x18\t \x01(\x04H\x01R\vstdinOffset\x88\x01\x01B\x06\n" +
+	"\fstdin_offset\x18\t \x01(\x04H\x01R\vstdinOffset\x88\x01\x01\x12\x18\n" +
+	"\askipped\x18\n" +
+	" \x01(\x04R\askippedB\x06\n" +
 	"\x04kindB\x0f\n" +
 	"\r_stdin_offset\"`\n" +
 	"\vLogsRequest\x12\x12\n" +

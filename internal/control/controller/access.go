@@ -31,7 +31,7 @@ var tenantCalls = []string{
 
 	api.CommandServiceStartCommandProcedure, api.CommandServiceRunCommandProcedure, api.CommandServiceAttachCommandProcedure,
 	api.CommandServiceWaitCommandProcedure, api.CommandServiceListCommandsProcedure, api.CommandServiceWriteCommandProcedure,
-	api.CommandServiceSignalCommandProcedure, api.CommandServiceRemoveCommandProcedure,
+	api.CommandServiceSignalCommandProcedure, api.CommandServiceRemoveCommandProcedure, api.CommandServiceHoldCommandProcedure,
 
 	api.FileServiceStatFileProcedure, api.FileServiceListFilesProcedure, api.FileServiceMakeDirectoryProcedure,
 	api.FileServiceRenameFileProcedure, api.FileServiceRemoveFileProcedure, rpc.ContentPath,

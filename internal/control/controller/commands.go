@@ -6,12 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	api "github.com/stet-run/stet/api/stet/v1/stetv1connect"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/control/wire"
 )
@@ -19,27 +21,8 @@ import (
 // commands passes the calls of the CommandService on to the actor's worker.
 type commands struct{ *server }
 
-// atWorker calls try with the address of an actor's worker, again whenever the actor
-// has left it. It replaces the actor's name with its ID.
-func (s *server) atWorker(ctx context.Context, name *string, try func(address string) error) error {
-	var retries retrier
-	for where := (&v1.LocateRequest{Name: *name}); ; {
-		at, err := s.locate(ctx, where)
-		if err != nil {
-			return err
-		}
-		if at.Rest != "" {
-			return errAtRest(where.Name, placement.State(at.Rest))
-		}
-		*name = at.Id
-		if err = try(at.Address); err == nil {
-			return nil
-		}
-		if err := retries.after(ctx, err); err != nil {
-			return err
-		}
-	}
-}
+// holdAfter is how long a reader may hold up a command's output in all, before the controller stands in for it at the actor's next workers.
+const holdAfter = time.Second
 
 func (c commands) client(address string) api.CommandServiceClient {
 	return api.NewCommandServiceClient(c.workers, "https://"+address)
@@ -67,7 +50,52 @@ func (c commands) StartCommand(ctx context.Context, req *connect.Request[v1.Star
 
 // WaitCommand implements the API.
 func (c commands) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
-	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.WaitCommand)
+	var msg *v1.WaitCommandResponse
+	asked := false
+	err := c.throughSuspensions(ctx, &req.Msg.Name, func() bool { return asked }, func(address string) error {
+		asked = true
+		res, err := c.client(address).WaitCommand(ctx, connect.NewRequest(req.Msg))
+		if err == nil {
+			msg = res.Msg
+		}
+		return err
+	})
+	return connect.NewResponse(msg), err
+}
+
+// HoldCommand implements the API.
+func (c commands) HoldCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	return nil, c.hold(ctx, &v1.LocateRequest{Name: req.Msg.Name}, req.Msg.Id)
+}
+
+// hold holds a command wherever its actor runs, until ctx ends or that is of no more use. It wakes no actor.
+func (c commands) hold(ctx context.Context, where *v1.LocateRequest, id string) error {
+	p := pursuit{server: c.server, lasting: true}
+	for where.Pending = true; ; {
+		at, err := c.locate(ctx, where)
+		switch {
+		case err != nil:
+		case at.Rest == string(placement.StateExited):
+			err = errAtRest(where.Name, placement.StateExited)
+		case at.Rest != "":
+			err = timers.Sleep(ctx, restPoll)
+		default:
+			_, err = p.attempt(ctx, func() error {
+				_, err := c.client(at.Address).HoldCommand(ctx, connect.NewRequest(&v1.CommandRequest{Name: at.Id, Id: id}))
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// keepHolding is hold for a caller of this controller. It goes on after any failure, since the command may be started again, or reach a newer worker.
+func (c commands) keepHolding(ctx context.Context, name, id string) {
+	for where := (&v1.LocateRequest{Name: name}); ctx.Err() == nil; _ = timers.Sleep(ctx, time.Second) {
+		_ = c.hold(ctx, where, id) // The caller learns of it by itself.
+	}
 }
 
 // ListCommands implements the API.
@@ -78,6 +106,9 @@ func (c commands) ListCommands(ctx context.Context, req *connect.Request[v1.List
 // WriteCommand implements the API.
 func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
 	m := req.Msg
+	if m.Offset == nil { // The rest of a write that a move has cut short may come after another's.
+		m.RequestId = cmp.Or(m.RequestId, rand.Text())
+	}
 	res := &v1.WriteCommandResponse{}
 	err := c.atWorker(ctx, &m.Name, func(address string) error {
 		reply, err := c.client(address).WriteCommand(ctx, connect.NewRequest(m))
@@ -95,7 +126,7 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 			}
 			return err
 		}
-		return connect.NewWireError(connect.CodeAborted, errors.New("lost the actor's worker, and the input may have arrived: set offset, so that the call can be repeated"))
+		return connect.NewWireError(connect.CodeAborted, errors.New("lost the actor's worker, and the input may have arrived: set request_id and offset, so that the call can be repeated"))
 	})
 	return connect.NewResponse(res), err
 }
@@ -116,18 +147,29 @@ func (c commands) RunCommand(ctx context.Context, req *connect.Request[v1.StartC
 	if req.Msg.Id == "" {
 		req.Msg.Id, req.Msg.Ephemeral = rand.Text()[:12], true
 	}
-	return c.follow(ctx, req.Msg, &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable}, user.Send)
+	return c.follow(ctx, req.Msg, &v1.AttachCommandRequest{Name: req.Msg.Name, Id: req.Msg.Id, Cursor: req.Msg.Cursor, Durable: req.Msg.Durable, Owner: true}, user.Send, always)
 }
 
 // AttachCommand implements the API.
 func (c commands) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest], user *connect.ServerStream[v1.CommandEvent]) error {
-	return c.follow(ctx, nil, req.Msg, user.Send)
+	return c.follow(ctx, nil, req.Msg, user.Send, always)
 }
 
+func always() bool { return true }
+
 // follow streams a command's events wherever the actor goes. If start is not nil it first starts the command.
-func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, send func(*v1.CommandEvent) error) error {
-	attached := false
-	return c.atWorker(ctx, &attach.Name, func(address string) (err error) {
+// A reader that has been attached waits out a suspension, if it is patient.
+func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, attach *v1.AttachCommandRequest, send func(*v1.CommandEvent) error, patient func() bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	name, attached := attach.Name, false
+	stall := timers.NewStall(holdAfter, func() {
+		if attach.Owner {
+			c.keepHolding(ctx, name, attach.Id)
+		}
+	})
+	underWay := func() bool { return (attached || attach.Cursor != "") && patient() }
+	return c.throughSuspensions(ctx, &attach.Name, underWay, func(address string) (err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var events *connect.ServerStreamForClient[v1.CommandEvent]
@@ -147,7 +189,7 @@ func (c commands) follow(ctx context.Context, start *v1.StartCommandRequest, att
 				continue
 			}
 			attached, attach.Cursor = true, cmp.Or(e.Cursor, attach.Cursor)
-			if err := send(e); err != nil {
+			if err := stall.Do(func() error { return send(e) }); err != nil {
 				return err
 			}
 			if _, last := e.Kind.(*v1.CommandEvent_ExitCode); last {

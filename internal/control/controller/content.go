@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"syscall"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	readScript = `[ -e "$1" ] || exit 44; [ -f "$1" ] || { echo "not a regular file" >&2; exit 1; }; exec cat "$1"`
+	readScript = `[ -e "$1" ] || case $(LC_ALL=C stat -L "$1" 2>&1) in *"Permission denied") echo "permission denied" >&2; exit 1;; *) exit 44;; esac
+[ -f "$1" ] || { echo "not a regular file" >&2; exit 1; }; exec cat "$1"`
 	// writeScript fills a file beside the one that $1 leads to, and renames it at the end of its input.
 	// The x keeps the line breaks with which a name may end. Only root can keep another's file theirs.
 	writeScript = fillStep + renameStep
@@ -28,8 +30,10 @@ trap 'rm -f "$t"; exit 143' TERM
 if [ -e "$f" ]; then (umask 077; : >"$t") && { chown "$(stat -c %u:%g "$f")" "$t" 2>/dev/null || :; } && chmod "$(stat -c %a "$f")" "$t"; fi && cat >"$t" && `
 	renameStep = `mv -f "$t" "$f" && exit
 e=$?; rm -f "$t"; exit $e`
-	// exitAbandoned ends a write that was called off, and has changed nothing.
-	exitAbandoned = 128 + int(syscall.SIGTERM)
+	// onHangUp goes before that. The worker hangs up a write whose controller has gone without calling it off, and closes its outputs.
+	onHangUp = `t=; trap 'rm -f "$t"; exit 143' HUP; trap : PIPE; `
+	// exitAbandoned ends a write that was called off, and has changed nothing. One that was hung up is remembered as killed.
+	exitAbandoned, exitHungUp = 128 + int(syscall.SIGTERM), 128 + int(syscall.SIGKILL)
 	// maxWrites bounds the attempts at one request that may be called off.
 	maxWrites  = 32
 	writeChunk = 1 << 20
@@ -119,12 +123,12 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 		return err
 	}
 	id, durable := s.start.Id, s.start.Durable
-	s.start.Stdin, s.start.Durable = true, false
+	s.start.Stdin, s.start.Durable, s.start.Ephemeral, s.start.Args[2] = true, false, true, onHangUp+s.start.Args[2]
 	for n := range maxWrites {
 		s.start.Name, s.start.Id = req.Name, fmt.Sprint(id, "-", n)
 		s.start.RequestId = s.start.Id
 		started, err := s.StartCommand(ctx, connect.NewRequest(s.start))
-		if exit, ok := pastExit(err); ok && exit == exitAbandoned || err == nil && int(started.Msg.GetExitCode()) == exitAbandoned {
+		if exit, ok := pastExit(err); ok && (exit == exitAbandoned || exit == exitHungUp) || err == nil && int(started.Msg.GetExitCode()) == exitAbandoned {
 			continue
 		}
 		if err != nil {
@@ -147,12 +151,16 @@ func (f files) write(ctx context.Context, req *v1.FileRequest, metadata []string
 func (s *script) callOff(name string) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	// If this fails, the script waits on, and the file stays as it is.
+	// If this fails, the worker hangs the script up.
 	_, _ = s.SignalCommand(ctx, connect.NewRequest(&v1.SignalCommandRequest{Name: name, Id: s.start.Id, Signal: int32(syscall.SIGTERM)}))
 }
 
 // feed gives the script its input, which it ends only after all of body, and returns the exit code.
 func (s *script) feed(ctx context.Context, name string, body io.Reader, durable bool) (exit int, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	actor, id := name, s.start.Id
+	defer time.AfterFunc(holdAfter, func() { s.keepHolding(ctx, actor, id) }).Stop()
 	buf := make([]byte, writeChunk)
 	write := &v1.WriteCommandRequest{Id: s.start.Id, Offset: new(uint64)}
 	taken := true // The script has all of write.

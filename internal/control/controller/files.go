@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"path"
 	"strconv"
 	"strings"
@@ -27,6 +28,9 @@ const (
 	mustExist   = `[ -e "$1" ] || [ -L "$1" ] || exit 44; `
 	// expandHome goes before each script, and lets either path start at the user's home.
 	expandHome = `case $1 in "./~"|"./~/"*) set -- "${HOME:?}${1#???}" "$2";; esac; case $2 in "./~"|"./~/"*) set -- "$1" "${HOME:?}${2#???}";; esac; `
+	// mustReach goes after it. What lies behind a directory that the user may not enter is not missing.
+	mustReach = `d=$1; while [ "$d" != "${d%/*}" ] && [ ! -e "$d" ]; do d=${d%/*}; done
+[ "$d" = "$1" ] || [ ! -d "$d/" ] || [ -x "$d/" ] || { echo "permission denied" >&2; exit 1; }; `
 
 	mkdirScript  = `exec mkdir -p "$1"`
 	renameScript = mustExist + `exec mv -fT "$1" "$2"`
@@ -37,7 +41,10 @@ const (
 )
 
 // files serves the FileService with commands.
-type files struct{ commands }
+type files struct {
+	commands
+	listings *listings
+}
 
 // A script is one run of a shell script for a FileRequest.
 type script struct {
@@ -46,6 +53,9 @@ type script struct {
 	changes   bool
 	start     *v1.StartCommandRequest
 	complaint []byte
+	// passed counts the output that has been passed on, and sum is its hash.
+	passed int
+	sum    maphash.Hash
 }
 
 // script prepares text for req. If it changes the actor, equal requests with an id share one run.
@@ -72,7 +82,12 @@ func (f files) script(req *v1.FileRequest, text string, changes bool) (*script, 
 	}
 	start := &v1.StartCommandRequest{
 		Name: req.Name, Id: "file-" + key, RequestId: key, Durable: changes && req.Durable, Ephemeral: !changes,
-		Args: []string{"sh", "-c", expandHome + text, "stet", plain(req.Path), plain(req.To)},
+		Args: []string{"sh", "-c", expandHome + mustReach + text, "stet", plain(req.Path), plain(req.To)},
+	}
+	// The working directory may be gone, so only a call that needs it begins there.
+	rooted := func(p string) bool { return path.IsAbs(p) || p == "~" || strings.HasPrefix(p, "~/") }
+	if rooted(req.Path) && (text != renameScript || rooted(req.To)) {
+		start.Dir = "/"
 	}
 	return &script{commands: f.commands, path: req.Path, changes: changes, start: start}, nil
 }
@@ -80,13 +95,15 @@ func (f files) script(req *v1.FileRequest, text string, changes bool) (*script, 
 // run passes the script's standard output to out, and returns its failure.
 func (s *script) run(ctx context.Context, out func([]byte) error) error {
 	exit, name := 0, s.start.Name
-	err := s.follow(ctx, s.start, &v1.AttachCommandRequest{Name: name, Id: s.start.Id}, func(e *v1.CommandEvent) error {
+	err := s.follow(ctx, s.start, &v1.AttachCommandRequest{Name: name, Id: s.start.Id, Owner: true}, func(e *v1.CommandEvent) error {
 		if exit = int(e.GetExitCode()); e.GetGap() != "" {
 			return connect.NewWireError(connect.CodeAborted, errUndone)
 		}
 		s.note(e)
+		s.passed += len(e.GetStdout())
+		s.sum.Write(e.GetStdout())
 		return out(e.GetStdout())
-	})
+	}, func() bool { return s.passed > 0 })
 	if errors.Is(err, errExited) && !s.changes {
 		return s.outcome(s.runOnSaved(ctx, name, out))
 	}
@@ -99,9 +116,12 @@ func (s *script) run(ctx context.Context, out func([]byte) error) error {
 	return s.outcome(exit, err)
 }
 
-// runOnSaved runs the script on the files that an actor has left at its exit.
+// runOnSaved runs the script on the files that an actor has left at its exit. It leaves out the
+// output that has been passed on, and fails unless this run begins with the same.
 func (s *script) runOnSaved(ctx context.Context, name string, out func([]byte) error) (exit int, _ error) {
-	start := &v1.ExecStart{Name: name, Session: s.start.Id, Args: s.start.Args, Ephemeral: true}
+	start := &v1.ExecStart{Name: name, Session: s.start.Id, Args: s.start.Args, Dir: s.start.Dir, Ephemeral: true}
+	s.complaint = nil
+	rest := s.resume(out)
 	var broken error // After the first output it cannot be repeated.
 	err := s.atFiles(ctx, start, func(address string) error {
 		ctx, cancel := context.WithCancel(ctx)
@@ -119,16 +139,39 @@ func (s *script) runOnSaved(ctx context.Context, name string, out func([]byte) e
 				break
 			}
 			s.note(res)
-			if broken = out(res.GetStdout()); broken == nil {
+			if res.GetGap() != "" {
+				broken = errIncomplete
+			} else if broken = rest(res.GetStdout()); broken == nil {
 				res, broken = stream.Receive()
 			}
 		}
 		return nil
 	})
-	return exit, cmp.Or(err, broken)
+	if err = cmp.Or(err, broken); err == nil && s.passed > 0 {
+		err = errChanged
+	}
+	return exit, err
 }
 
-var errUndone = errors.New("the actor went back to an earlier state during the call: repeat it")
+// resume returns what takes the output of another run in place of out. It counts s.passed down.
+func (s *script) resume(out func([]byte) error) func([]byte) error {
+	var again maphash.Hash
+	again.SetSeed(s.sum.Seed())
+	return func(p []byte) error {
+		n := min(len(p), s.passed)
+		again.Write(p[:n])
+		if s.passed -= n; n > 0 && s.passed == 0 && again.Sum64() != s.sum.Sum64() {
+			return errChanged
+		}
+		return out(p[n:])
+	}
+}
+
+var (
+	errUndone     = errors.New("the actor went back to an earlier state during the call: repeat it")
+	errChanged    = rpc.Errorf(connect.CodeUnavailable, "the actor changed its files and exited during the call: repeat it")
+	errIncomplete = rpc.Errorf(connect.CodeUnavailable, "the rest of the answer is no longer kept: repeat the call")
+)
 
 func (s *script) note(e interface{ GetStderr() []byte }) {
 	s.complaint = append(s.complaint, e.GetStderr()...)
@@ -153,8 +196,10 @@ func pastExit(err error) (int, bool) {
 }
 
 func (s *script) outcome(exit int, err error) error {
-	if past, ok := pastExit(err); ok {
+	if past, ok := pastExit(err); ok && s.changes {
 		exit, err = past, nil
+	} else if ok { // Its output is the answer, and no exit code says that all of that has arrived.
+		return errIncomplete
 	}
 	switch {
 	case err != nil || exit == 0:

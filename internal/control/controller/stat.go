@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -12,10 +11,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
 )
 
 // Each script prints its working directory and $1, the target of a link or nothing, and metadata, each followed by a NUL, and then records.
@@ -34,6 +35,8 @@ EOF`
 
 	// maxListing bounds the bytes of a script's output that are collected.
 	maxListing = 16 << 20
+	// maxRoot bounds the path with which those of a listing begin: a working directory and a path from there.
+	maxRoot = 2 * unix.PathMax
 )
 
 // StatFile implements the API.
@@ -58,17 +61,19 @@ func (f files) describe(ctx context.Context, req *v1.FileRequest, text string) (
 	if err != nil {
 		return nil, err
 	}
-	var listing []byte
+	var listing strings.Builder
+	charge := f.listings.open(ctx, spec.Tenant(req.Name))
 	err = s.run(ctx, func(p []byte) error {
-		if listing = append(listing, p...); len(listing) > maxListing {
-			return connect.NewWireError(connect.CodeResourceExhausted, errors.New("the directory holds too many files: list it with a command"))
+		if listing.Len()+len(p) > maxListing {
+			return errTooMany
 		}
-		return nil
+		listing.Write(p)
+		return charge(len(p))
 	})
 	if err != nil {
 		return nil, err
 	}
-	return parseStats(string(listing))
+	return parseStats(listing.String(), charge)
 }
 
 var (
@@ -76,8 +81,8 @@ var (
 	fileTypes = map[uint32]string{syscall.S_IFREG: "file", syscall.S_IFDIR: "dir", syscall.S_IFLNK: "link"}
 )
 
-// parseStats reads the output of statScript or listScript.
-func parseStats(output string) (found []*v1.File, _ error) {
+// parseStats reads the output of statScript or listScript, which the actor can make what it likes. It charges the memory of the answer.
+func parseStats(output string, charge func(bytes int) error) (found []*v1.File, _ error) {
 	parts := strings.SplitN(strings.ToValidUTF8(output, "\uFFFD"), "\x00", 5)
 	if len(parts) < 5 {
 		return nil, errStat
@@ -86,8 +91,14 @@ func parseStats(output string) (found []*v1.File, _ error) {
 	if !path.IsAbs(root) {
 		root = parts[0] + "/" + root
 	}
+	if len(root) > maxRoot {
+		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "the path is over %d bytes long: use a command", maxRoot)
+	}
 	if !slices.Contains(strings.Split(root, "/"), "..") { // After a link, that leads elsewhere than it seems to.
 		root = path.Clean(root)
+	}
+	if err := charge(entryCost * strings.Count(parts[3], "\n")); err != nil {
+		return nil, err
 	}
 	metadata := parseMetadata(parts[3])
 	for record := range strings.SplitSeq(parts[4], "//\n") {
@@ -104,6 +115,9 @@ func parseStats(output string) (found []*v1.File, _ error) {
 		}
 		file.Path = cmp.Or(strings.TrimSuffix(root, "/")+strings.TrimPrefix(name, "."), "/")
 		file.Name, file.Target, file.Metadata = path.Base(file.Path), target, own
+		if err := charge(costOf(file)); err != nil {
+			return nil, err
+		}
 		found = append(found, file)
 	}
 	return found, nil

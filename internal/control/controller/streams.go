@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -66,7 +65,7 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 		r.Name, after = req.Name, r.Cursor
 		return stream.Send(r)
 	}
-	var retries retrier
+	p := pursuit{server: s, lasting: true}
 	var read *v1.LocateResponse // The rest in which the store was last read.
 	for where := (&v1.LocateRequest{Name: req.Name, Pending: true}); ; {
 		at, err := s.locate(ctx, where)
@@ -76,16 +75,17 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 		case err != nil:
 			return err
 		case at.Rest == "":
-			err = relayLog(ctx, method, s.worker(at.Address), &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
-			if err != nil {
-				err = retries.after(ctx, err)
-			} else if !req.Follow {
-				return nil
-			} else {
+			var over bool
+			over, err = p.attempt(ctx, func() error {
+				return relayLog(ctx, method, s.worker(at.Address), &v1.LogsRequest{Name: at.Id, Follow: req.Follow, After: after}, send)
+			})
+			if over && (err != nil || !req.Follow) {
+				return err
+			} else if over {
 				err = timers.Sleep(ctx, again)
 			}
 		case at.Rest == read.GetRest() && at.Epoch == read.GetEpoch():
-			err = timers.Sleep(ctx, 200*time.Millisecond)
+			err = timers.Sleep(ctx, restPoll)
 		default:
 			read, err = at, s.replay(ctx, at.Id, space, wire.Records(space, after, send))
 			if !req.Follow || at.Rest == string(placement.StateExited) {
@@ -154,17 +154,23 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 		}
 		return nil
 	}
-	if start.SavedFiles {
+	switch {
+	case !start.SavedFiles:
+		err = s.throughSuspensions(ctx, &start.Name, func() bool { return len(start.Args) == 0 && start.Cursor != "" }, try)
+	case len(start.Args) > 0:
 		err = s.atFiles(ctx, start, try)
-	} else {
+	default: // Saved files have no command to go on with.
 		err = s.atWorker(ctx, &start.Name, try)
+		if errors.Is(err, errExited) {
+			err = rpc.Errorf(connect.CodeFailedPrecondition, "%s has exited meanwhile: try again, to read the files that it has left", name)
+		}
 	}
 	return cmp.Or(err, ending)
 }
 
 // atFiles is atWorker for a command that an actor's saved files will do for, if it does not run.
 func (s *server) atFiles(ctx context.Context, start *v1.ExecStart, try func(address string) error) error {
-	var retries retrier
+	p := pursuit{server: s}
 	for where := (&v1.LocateRequest{Name: start.Name, Pending: true, Reader: true}); ; {
 		at, err := s.locate(ctx, where)
 		if err != nil {
@@ -174,10 +180,7 @@ func (s *server) atFiles(ctx context.Context, start *v1.ExecStart, try func(addr
 		if at.Rest != "" && at.Reader == "" { // The leader is of an earlier release.
 			return errAtRest(where.Name, placement.State(at.Rest))
 		}
-		if err = try(cmp.Or(at.Reader, at.Address)); err == nil {
-			return nil
-		}
-		if err := retries.after(ctx, err); err != nil {
+		if over, err := p.attempt(ctx, func() error { return try(cmp.Or(at.Reader, at.Address)) }); over {
 			return err
 		}
 	}

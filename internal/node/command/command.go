@@ -28,18 +28,13 @@ const (
 	journalLimit, maxAhead = 22 << 20, 4 << 20
 	// A full note is written after this many bytes of log.
 	noteEvery = 256 << 10
+	// grace is how long a command waits for an owner who has left before it lets other readers take it
+	// further, and how long a background command waits for another reader who takes nothing.
+	grace = 10 * time.Second
 )
 
-var (
-	// ErrRemoved ends the calls on a command that was removed.
-	ErrRemoved = errors.New("the command has been removed")
-	// ErrInputClosed means that a command takes no more input.
-	ErrInputClosed = errors.New("the command's input is closed")
-	// ErrInputUndone means that a command lacks input which it had taken before a failover or rollback.
-	ErrInputUndone = errors.New("the command lacks earlier input")
-	// ErrInputInDoubt refuses input that might be doubled.
-	ErrInputInDoubt = errors.New("its worker was killed while it gave the command input, and how much arrived is not known: run the command again")
-)
+// ErrRemoved ends the calls on a command that was removed.
+var ErrRemoved = errors.New("the command has been removed")
 
 // A Process is a running command, as the engine has it. The functions that its
 // methods take are called before any cut can fall.
@@ -70,6 +65,8 @@ type Info struct {
 	Request []byte `cbor:",omitempty"`
 	// Ephemeral is as in Spec.
 	Ephemeral bool `cbor:",omitempty"`
+	// Digest is that of its Spec, unless an earlier release has started it.
+	Digest []byte `cbor:",omitempty"`
 }
 
 // A note is a command's state at one place of its log.
@@ -81,10 +78,14 @@ type note struct {
 	Input uint64
 	// InputInDoubt says that the command may have taken more than Input.
 	InputInDoubt bool `cbor:",omitempty"`
-	// Sent is the furthest that any reader has come, and SentTo the log's offset there.
+	// Writes are the newest requests that have given input. Only a note with Info has more than one.
+	Writes []written `cbor:",omitempty"`
+	// Sent is the furthest that a reader who sets the pace has come, and SentTo the log's offset there.
 	Sent   position
 	SentTo int64
 	Exit   *int `cbor:",omitempty"`
+	// Delivered says that such a reader has come to the exit code.
+	Delivered bool `cbor:",omitempty"`
 }
 
 // A Command is one that runs or has ended. Goroutines may share it.
@@ -103,7 +104,12 @@ type Command struct {
 	unnoted  bool  // Sent has moved since the last note
 	held     bool  // the actor's last cut here has been taken
 	readers  int
+	owners   int           // among the readers
 	unread   time.Time     // since when it has had no reader here
+	unowned  time.Time     // and no owner
+	moved    time.Time     // when a reader last came, or took Sent further; zero once it has left them behind
+	writes   []written     // oldest first
+	tail     []byte        // the end of the input that has been given by its place
 	changed  chan struct{} // closed and replaced at each change
 }
 
@@ -139,6 +145,30 @@ func (c *Command) await(ctx context.Context, ready func() bool) error {
 	}
 }
 
+// awaitUntil is await, but looks again at the time that ready gives, if that is yet to come.
+func (c *Command) awaitUntil(ctx context.Context, ready func() (bool, time.Time)) error {
+	var timer *time.Timer
+	stop := func() {
+		if timer != nil {
+			timer.Stop()
+		}
+	}
+	defer stop()
+	return c.await(ctx, func() bool {
+		stop()
+		now := time.Now()
+		ok, again := ready()
+		if !ok && again.After(now) {
+			timer = time.AfterFunc(again.Sub(now), func() {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				c.wakeLocked()
+			})
+		}
+		return ok
+	})
+}
+
 // bound returns a context that also ends with the command's removal or its set.
 func (c *Command) bound(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -150,6 +180,7 @@ func (c *Command) noteLocked() {
 	n := c.now
 	if end := c.journal.End(); end == 0 || end-c.fullNote >= noteEvery {
 		n.Info, c.fullNote = &c.Info, end
+		n.Writes = c.writes[max(0, len(c.writes)-notedWrites):]
 	}
 	data, err := cbor.Marshal(n)
 	if err == nil {
@@ -178,7 +209,11 @@ func (c *Command) recall(ctx context.Context) error {
 		if n.Info != nil {
 			c.Info, c.fullNote, n.Info = *n.Info, r.Offset, nil
 		}
+		for _, w := range n.Writes {
+			c.rememberLocked(w)
+		}
 		c.now = n
+		c.now.Writes = n.Writes[max(0, len(n.Writes)-1):]
 		return err
 	})
 }
@@ -217,9 +252,8 @@ func (c *Command) copyOutput() (exit int, _ error) {
 		c.wakeLocked()
 		return nil
 	}
-	room := func() bool { return c.Background && c.readers == 0 || c.journal.End()-c.now.SentTo < maxAhead }
 	for {
-		if err := c.await(c.ctx, room); err != nil {
+		if err := c.awaitUntil(c.ctx, c.roomLocked); err != nil {
 			return 0, err
 		}
 		c.mu.Unlock()
@@ -231,45 +265,18 @@ func (c *Command) copyOutput() (exit int, _ error) {
 	}
 }
 
-// Write gives p to the command, and returns the part of the whole input that it has added, also
-// after an error. If at is not nil it is the place of p in the whole input, and what the
-// command has already is left out. Writes take turns.
-func (c *Command) Write(ctx context.Context, at *uint64, p []byte) (start, end uint64, err error) {
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	select {
-	case c.writing <- struct{}{}:
-		defer func() { <-c.writing }()
-	case <-ctx.Done():
-	}
-	c.mu.Lock()
-	input, exit, inDoubt := c.now.Input, c.now.Exit, c.now.InputInDoubt
-	c.mu.Unlock()
-	if at != nil && *at <= input {
-		p = p[min(input-*at, uint64(len(p))):]
-	}
+// roomLocked reports whether the command may write more and, if not, when time alone changes that.
+func (c *Command) roomLocked() (bool, time.Time) {
 	switch {
-	case ctx.Err() != nil:
-		return input, input, context.Cause(ctx)
-	case inDoubt && !c.TTY: // Keys are never sent again.
-		return input, input, ErrInputInDoubt
-	case at != nil && *at > input:
-		return input, input, fmt.Errorf("%w: it has taken %d bytes, not %d", ErrInputUndone, input, *at)
-	case len(p) == 0:
-		return input, input, nil
-	case exit != nil:
-		return input, input, ErrInputClosed
+	case c.journal.End()-c.now.SentTo < maxAhead:
+		return true, time.Time{}
+	case !c.Background || c.owners > 0:
+		return false, time.Time{}
+	case c.readers > 0 && time.Since(c.moved) < grace:
+		return false, c.moved.Add(grace)
 	}
-	n, err := c.process.WriteInputNoting(ctx, p, func(n int) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.now.Input, c.now.InputInDoubt = c.now.Input+uint64(n), false
-		c.noteLocked()
-	})
-	if err != nil && ctx.Err() == nil {
-		err = ErrInputClosed
-	}
-	return input, input + uint64(n), err
+	c.moved = time.Time{}
+	return true, time.Time{}
 }
 
 // CloseInput ends the command's input.

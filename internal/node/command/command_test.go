@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -99,7 +98,7 @@ func (h *heard) hear(e Event) (err error) {
 }
 
 func (h *heard) all(t *testing.T, c *Command) {
-	if code, err := c.Read(t.Context(), h.cursor, h.hear); code != 3 || err != nil {
+	if code, err := c.Read(t.Context(), Owner, h.cursor, h.hear); code != 3 || err != nil {
 		t.Fatalf("code %d, %v", code, err)
 	}
 }
@@ -167,7 +166,7 @@ func TestSilenceAfterFailoverEndsInAGap(t *testing.T) {
 	c, s = instance(t, t.TempDir(), 2, false)
 	c.set.patience = time.Millisecond
 	s.say(write{data: "new"})
-	_, err := c.Read(t.Context(), h.cursor, func(e Event) error {
+	_, err := c.Read(t.Context(), Owner, h.cursor, func(e Event) error {
 		if e.Gap == "" {
 			close(s.writes)
 		}
@@ -196,7 +195,7 @@ func TestForegroundWaitsForAReaderThatKeepsBreaking(t *testing.T) {
 	var h heard
 	for broken := errors.New("broken"); ; {
 		events := 0
-		_, err := c.Read(t.Context(), h.cursor, func(e Event) error {
+		_, err := c.Read(t.Context(), Owner, h.cursor, func(e Event) error {
 			if events++; events > 40 {
 				return broken
 			} else if events > 20 {
@@ -230,30 +229,12 @@ func TestWritesAreSafeToRepeat(t *testing.T) {
 	dir := t.TempDir()
 	c, s := instance(t, dir, 1, false)
 	for at, p := range []string{"abc", "bcd", "c"} {
-		if _, _, err := c.Write(t.Context(), new(uint64(at)), []byte(p)); err != nil {
+		if _, _, err := c.Write(t.Context(), Input{Data: []byte(p), At: new(uint64(at))}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c, _ = instance(t, dir, 2, false)
-	if _, end, err := c.Write(t.Context(), new(uint64(5)), []byte("f")); !errors.Is(err, ErrInputUndone) || end != 4 || s.input.String() != "abcd" {
+	if _, end, err := c.Write(t.Context(), Input{Data: []byte("f"), At: new(uint64(5))}); !errors.Is(err, ErrInputUndone) || end != 4 || s.input.String() != "abcd" {
 		t.Fatalf("input %q, up to %d: %v", s.input.String(), end, err)
-	}
-}
-
-func TestInputThatAKilledWorkerWasWritingIsNotSentAgain(t *testing.T) {
-	dir := t.TempDir()
-	c, _ := instance(t, dir, 1, false)
-	r, w, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer r.Close()
-	defer w.Close()
-	if _, err := c.conduit().Write(int(w.Fd()), []byte("ab")); err != nil {
-		t.Fatal(err)
-	}
-	c, s := instance(t, dir, 2, false)
-	if _, _, err := c.Write(t.Context(), new(uint64(0)), []byte("ab")); !errors.Is(err, ErrInputInDoubt) || s.input.Len() > 0 {
-		t.Errorf("the command got %q, and the caller %v", s.input.String(), err)
 	}
 }

@@ -1,6 +1,11 @@
 package command
 
 import (
+	"errors"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -38,17 +43,41 @@ func (c *Command) conduit() conduit {
 	return conduit{spooled{journal: c.journal, terminal: c.TTY}, c}
 }
 
-// Write leaves a note of doubt, which the note of what was written takes back.
+// Write leaves a note of doubt, which the note of what was written takes back. If the
+// worker is killed in between, the next one learns that from the receipt.
 func (d conduit) Write(fd int, p []byte) (int, error) {
 	c := d.command
+	if ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0); ready == 0 {
+		return 0, unix.EAGAIN // The copier would only say the same.
+	}
+	input, _ := c.Status()
+	n, err := copyOnce(c.receiptPath(), input, fd, p, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.now.InputInDoubt = true
+		c.noteLocked()
+	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.now.InputInDoubt = true
-	c.noteLocked()
-	n, err := d.Conduit.Write(fd, p)
-	if n <= 0 {
-		c.now.InputInDoubt = false
-		c.noteLocked()
+	if n == 0 && c.now.InputInDoubt && !errors.Is(err, ErrInputInDoubt) {
+		c.tookLocked(0)
 	}
 	return n, err
+}
+
+// receiptPath names the file in which the copier tells of the last write. It ends as a spool's name does, so that nobody takes it for a log.
+func (c *Command) receiptPath() string {
+	return filepath.Join(c.set.config.Dir, c.name()+".input"+outlog.SpoolSuffix)
+}
+
+// settleInput finds out how the write ended that a killed worker had begun.
+func (c *Command) settleInput() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.now.InputInDoubt {
+		return
+	}
+	if n, ok := lateOutcome(c.receiptPath(), c.now.Input); ok {
+		c.tookLocked(n)
+	}
 }

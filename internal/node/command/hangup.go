@@ -30,6 +30,14 @@ func (s *Set) hangUpLocked(c *Command) error {
 	return s.removeLocked(c, syscall.SIGHUP, syscall.SIGCONT)
 }
 
+// awaitReaders gives a command's readers their full time to come, from now.
+func (c *Command) awaitReaders() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unread = time.Now()
+	c.unowned = c.unread
+}
+
 // unreadFor returns for how long an ephemeral command has run without a reader, or 0.
 func (c *Command) unreadFor() time.Duration {
 	c.mu.Lock()
@@ -56,7 +64,7 @@ func (c *Command) hangUpWhenAbandoned() {
 func (s *Set) makeRoomLocked() error {
 	running := slices.DeleteFunc(s.List(), func(c *Command) bool { _, exit := c.Status(); return exit != nil })
 	if len(running) < maxRunning {
-		return s.checkRoom(len(running))
+		return s.checkRoom(len(running) + len(s.awaited()))
 	}
 	oldest := slices.MaxFunc(running, func(a, b *Command) int { return int(a.unreadFor() - b.unreadFor()) })
 	if oldest.unreadFor() == 0 {

@@ -44,7 +44,7 @@ func start(t *testing.T, set *Set, id string, ephemeral bool) *Command {
 func readFor(t *testing.T, c *Command, d time.Duration) {
 	ctx, cancel := context.WithTimeout(t.Context(), d)
 	defer cancel()
-	if _, err := c.Read(ctx, Cursor{}, func(Event) error { return nil }); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := c.Read(ctx, Owner, Cursor{}, func(Event) error { return nil }); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("read %s: %v", c.ID, err)
 	}
 }

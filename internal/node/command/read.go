@@ -19,11 +19,23 @@ type Event struct {
 	Stderr bool
 	// Gap says why the output does not go on where it stopped.
 	Gap string
+	// Skipped is how many bytes a gap leaves out because they are no longer kept.
+	Skipped uint64
 	// Cursor is the place after the event.
 	Cursor Cursor
 }
 
-// Unsent returns the place up to which any reader has had the output.
+// A Role says what a reader is to a command.
+type Role bool
+
+const (
+	// An Owner has started the command or taken it over. The command never gets further ahead of it than its log reaches.
+	Owner Role = true
+	// An Onlooker sets the pace only of a command that has no owner, and may be left behind.
+	Onlooker Role = false
+)
+
+// Unsent returns the place up to which a reader who set the pace has had the output.
 func (c *Command) Unsent() Cursor {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -35,12 +47,12 @@ func (c *Command) Unsent() Cursor {
 // A failover takes a command back to before output that the reader has had. As long as
 // the command writes the same again, the reader notices nothing. Otherwise it gets
 // a gap, and then all that the command has written since it was restored.
-func (c *Command) Read(ctx context.Context, from Cursor, emit func(Event) error) (exit int, err error) {
+func (c *Command) Read(ctx context.Context, role Role, from Cursor, emit func(Event) error) (exit int, err error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	c.countReader(1)
-	defer c.countReader(-1)
-	r := &reader{cursor: from}
+	c.countReader(role, 1)
+	defer c.countReader(role, -1)
+	r := &reader{role: role, cursor: from}
 	r.emit = func(e Event) error {
 		if err := c.claim(ctx, r); err != nil {
 			return err
@@ -63,6 +75,7 @@ func (c *Command) Read(ctx context.Context, from Cursor, emit func(Event) error)
 		case r.ahead() && (code != nil || c.TTY): // A terminal's output follows input, which is undone too.
 			err = r.rewind()
 		case code != nil:
+			c.deliver(r)
 			return *code, nil
 		default:
 			err = c.awaitOutput(ctx, r, end)
@@ -75,10 +88,40 @@ func (c *Command) Read(ctx context.Context, from Cursor, emit func(Event) error)
 	}
 }
 
-func (c *Command) countReader(change int) {
+// Hold counts as an owner who takes nothing, until ctx ends or the command is gone.
+func (c *Command) Hold(ctx context.Context) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	c.countReader(Owner, 1)
+	defer c.countReader(Owner, -1)
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+// pacesLocked reports whether the command may go on as r reads.
+func (c *Command) pacesLocked(r *reader) bool {
+	return r.role == Owner || c.owners == 0 && (c.Background || time.Since(c.unowned) >= grace)
+}
+
+// deliver records that r has come to the exit code.
+func (c *Command) deliver(r *reader) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.Background && !c.now.Delivered && c.pacesLocked(r) {
+		c.now.Delivered, c.unnoted = true, true
+	}
+}
+
+func (c *Command) countReader(role Role, change int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.readers, c.unread = c.readers+change, time.Now()
+	if role == Owner {
+		c.owners, c.unowned = c.owners+change, c.unread
+	}
+	if change > 0 {
+		c.moved = c.unread
+	}
 	if c.unnoted && !c.held {
 		c.noteLocked()
 	}
@@ -91,7 +134,10 @@ func (c *Command) claim(ctx context.Context, r *reader) error {
 		return err
 	}
 	defer c.mu.Unlock()
-	if r.next > c.now.SentTo && r.placed {
+	if c.advancesLocked(r) {
+		if !c.moved.IsZero() || c.journal.End()-r.next < maxAhead {
+			c.moved = time.Now()
+		}
 		c.unnoted = c.unnoted || c.now.Sent != r.at
 		c.now.Sent, c.now.SentTo = r.at, r.next
 		c.wakeLocked()
@@ -99,14 +145,18 @@ func (c *Command) claim(ctx context.Context, r *reader) error {
 	return nil
 }
 
-// awaitOutput returns once the log has grown past end.
+func (c *Command) advancesLocked(r *reader) bool {
+	return r.next > c.now.SentTo && r.placed && c.pacesLocked(r)
+}
+
+// awaitOutput returns once the log has grown past end, or r may let it grow.
 func (c *Command) awaitOutput(ctx context.Context, r *reader, end int64) error {
 	if r.ahead() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, c.set.patience, errRewound)
 		defer cancel()
 	}
-	err := c.await(ctx, func() bool { return c.journal.End() > end })
+	err := c.awaitUntil(ctx, func() (bool, time.Time) { return c.journal.End() > end || c.advancesLocked(r), c.unowned.Add(grace) })
 	if err == nil {
 		c.mu.Unlock()
 	} else if errors.Is(err, errRewound) {
@@ -120,6 +170,7 @@ var errRewound = errors.New("rewound")
 
 // A reader turns the records of a log into the events after a cursor.
 type reader struct {
+	role   Role
 	cursor Cursor
 	emit   func(Event) error
 
@@ -175,7 +226,7 @@ func (r *reader) takeNote(data []byte) error {
 	if lost == 0 {
 		return nil
 	}
-	return r.emit(Event{Gap: fmt.Sprintf("skipped %d bytes of output that are no longer kept", lost), Cursor: r.cursor})
+	return r.emit(Event{Gap: fmt.Sprintf("skipped %d bytes of output that are no longer kept", lost), Skipped: lost, Cursor: r.cursor})
 }
 
 func (r *reader) takeOutput(s int, data []byte) error {
@@ -227,7 +278,7 @@ func (r *reader) rewind() error {
 			}
 		}
 	}
-	*r = reader{cursor: r.cursor, emit: r.emit}
+	*r = reader{role: r.role, cursor: r.cursor, emit: r.emit}
 	if err := r.emit(Event{Gap: "the actor went back to an earlier state, and the command's output goes on from there", Cursor: r.cursor}); err != nil {
 		return err
 	}

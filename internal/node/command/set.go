@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -127,6 +128,9 @@ func (s *Set) open(ctx context.Context, name string, saved page.Space) error {
 		c.journal.Close()
 		return errors.Join(err, c.journal.Remove())
 	}
+	if saved == nil {
+		c.settleInput()
+	}
 	s.add(c)
 	return nil
 }
@@ -157,6 +161,9 @@ func (s *Set) Adopt(processes []Process) error {
 		}
 	}
 	for _, c := range s.List() {
+		c.awaitReaders()
+	}
+	for _, c := range s.List() {
 		switch {
 		case c.now.Exit == nil && c.process == nil: // It was being removed.
 			s.drop(c)
@@ -172,12 +179,16 @@ func (s *Set) Adopt(processes []Process) error {
 func (s *Set) create(p Process, spec Spec) (*Command, error) {
 	info := Info{ID: spec.ID, Pid: p.Pid(), TTY: p.TTY(), Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
 	info.Args, info.Ephemeral = abridge(spec.Args), spec.Ephemeral
+	if spec.Args != nil {
+		info.Digest = spec.digest()
+	}
 	c, err := s.newCommand(info.name())
 	if err != nil {
 		return nil, err
 	}
 	c.Info, c.process, c.now.Epoch = info, p, s.config.Epoch
 	c.noteLocked()
+	c.awaitReaders()
 	s.add(c)
 	return c, nil
 }
@@ -191,6 +202,18 @@ func abridge(args []string) (kept []string) {
 	return kept
 }
 
+// digest stands for all that decides what a command does. TERM only describes the caller's terminal.
+func (s Spec) digest() []byte {
+	env := map[string]string{}
+	for _, entry := range s.Env {
+		name, value, _ := strings.Cut(entry, "=")
+		env[name] = value
+	}
+	delete(env, "TERM")
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", s.Args, env, s.Dir, s.User)) // A map is printed in order.
+	return sum[:requestSize]
+}
+
 func (c *Command) run() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -199,7 +222,6 @@ func (c *Command) run() {
 		c.noteLocked()
 	}
 	c.process.Through(c.conduit())
-	c.unread = time.Now()
 	go c.keep()
 	if c.Ephemeral {
 		go c.hangUpWhenAbandoned()
@@ -214,7 +236,7 @@ func (c *Command) standsFor(spec Spec) error {
 	request := hashRequest(spec.Request)
 	switch _, exit := c.Status(); {
 	case request != nil && bytes.Equal(request, c.Request):
-	case c.Args != nil && !slices.Equal(c.Args, abridge(spec.Args)):
+	case c.Args != nil && !slices.Equal(c.Args, abridge(spec.Args)), c.Digest != nil && !bytes.Equal(c.Digest, spec.digest()):
 		return fmt.Errorf("%w: %s is another command", ErrTaken, c.ID)
 	case request != nil && c.Background && exit != nil:
 		return fmt.Errorf("%w: %s has ended with code %d", ErrTaken, c.ID, *exit)
@@ -223,7 +245,7 @@ func (c *Command) standsFor(spec Spec) error {
 }
 
 // Start starts a command, unless the set has one with that ID or request. If it had one with that request, it returns a [*RanError].
-// It returns [ErrTaken] if the ID is that of other arguments or, for a new request, of a background command that has ended.
+// It returns [ErrTaken] if the ID is that of another command or, for a new request, of a background command that has ended.
 func (s *Set) Start(spec Spec) (*Command, error) {
 	s.starting.Lock()
 	defer s.starting.Unlock()
@@ -297,10 +319,11 @@ func (s *Set) retire(ended *Command) {
 	_ = ended.process.Forget() // It fails only as the instance ends, and the next one tries again.
 	var read, unread []*Command
 	var size int64
+	spared := s.awaited()
 	for _, c := range s.List() {
 		c.mu.Lock()
 		switch {
-		case c.now.Exit == nil || c.readers > 0 || c == ended:
+		case c.now.Exit == nil || c.readers > 0 || c == ended || slices.Contains(spared, c):
 		case c.now.SentTo > 0 && c.now.Sent == c.now.At:
 			read, size = append(read, c), size+min(c.journal.End(), journalLimit)
 		default:
@@ -314,6 +337,16 @@ func (s *Set) retire(ended *Command) {
 	}
 }
 
+// awaited returns the newest commands that have ended in the foreground, and whose owners may yet come for the rest of their output.
+func (s *Set) awaited() []*Command {
+	found := slices.DeleteFunc(s.List(), func(c *Command) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.now.Exit == nil || c.Background || c.now.Delivered || c.readers == 0 && time.Since(c.unread) >= abandonAfter
+	})
+	return found[max(0, len(found)-maxRunning):]
+}
+
 func (s *Set) drop(c *Command) {
 	c.cancel(ErrRemoved)
 	s.mu.Lock()
@@ -323,7 +356,7 @@ func (s *Set) drop(c *Command) {
 	}
 	delete(s.commands, c.ID)
 	s.dropped = true
-	if err := errors.Join(s.rememberLocked(c), c.journal.Remove()); err != nil && s.ctx.Err() == nil {
+	if err := errors.Join(s.rememberLocked(c), c.journal.Remove(), os.RemoveAll(c.receiptPath())); err != nil && s.ctx.Err() == nil {
 		s.config.Fail(err)
 	}
 	if _, inCut := s.marks[c]; !inCut {

@@ -17,6 +17,9 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/wire"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/node/command"
 )
 
@@ -46,7 +49,7 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool) (*r
 		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	s := command.Spec{ID: req.Id, Args: req.Args, Env: req.Env, Dir: req.Dir, User: req.User, Stdin: req.Stdin, TTY: req.Terminal != nil, Background: background, Request: req.RequestId}
-	s.Ephemeral = req.Ephemeral && !background
+	s.Ephemeral = req.Ephemeral
 	s.Rows, s.Cols = size(req.Terminal)
 	c, err := r.Commands().Start(s)
 	if ran, ok := errors.AsType[*command.RanError](err); ok {
@@ -59,6 +62,9 @@ func (r *running) startCommand(req *v1.StartCommandRequest, background bool) (*r
 	}
 	if errors.Is(err, command.ErrNoRoom) {
 		return nil, nil, rpc.Errorf(connect.CodeResourceExhausted, "%w: end some, remove files, or move the actor", err)
+	}
+	if errors.Is(err, tracee.ErrBusy) || errors.Is(err, engine.ErrClosed) || errors.Is(err, sandbox.ErrGone) { // As when the actor is just exiting.
+		return nil, nil, r.explain(connect.CodeUnavailable, err)
 	}
 	if errors.Is(err, unix.EAGAIN) {
 		err = fmt.Errorf("%w: the actor may have reached its limit of %d processes and threads", err, spec.MaxTasks)
@@ -91,6 +97,8 @@ func (r *running) commandError(err error) error {
 		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, command.ErrInputUndone):
 		return connect.NewError(connect.CodeOutOfRange, err)
+	case errors.Is(err, command.ErrInputDiffers):
+		return connect.NewError(connect.CodeAborted, err)
 	case errors.Is(err, command.ErrInputClosed):
 		return r.explain(connect.CodeFailedPrecondition, err)
 	}
@@ -159,7 +167,7 @@ func (w commandService) RunCommand(ctx context.Context, req *connect.Request[v1.
 		return err
 	}
 	defer r.use()()
-	return r.streamCommand(ctx, c, from, req.Msg.Durable, stream)
+	return r.streamCommand(ctx, c, command.Owner, from, req.Msg.Durable, stream)
 }
 
 // AttachCommand implements the API.
@@ -173,14 +181,27 @@ func (w commandService) AttachCommand(ctx context.Context, req *connect.Request[
 		return err
 	}
 	defer r.use()()
-	return r.streamCommand(ctx, c, from, req.Msg.Durable, stream)
+	return r.streamCommand(ctx, c, command.Role(req.Msg.Owner), from, req.Msg.Durable, stream)
 }
 
-func (r *running) streamCommand(ctx context.Context, c *command.Command, from command.Cursor, durable bool, stream *connect.ServerStream[v1.CommandEvent]) error {
+// HoldCommand implements the API.
+func (w commandService) HoldCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	r, c, err := w.findCommand(req.Msg.Name, req.Msg.Id)
+	if err != nil {
+		return nil, err
+	}
+	defer r.use()()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	return nil, r.commandError(c.Hold(ctx))
+}
+
+func (r *running) streamCommand(ctx context.Context, c *command.Command, role command.Role, from command.Cursor, durable bool, stream *connect.ServerStream[v1.CommandEvent]) error {
 	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c)}}); err != nil {
 		return err
 	}
-	code, err := c.Read(ctx, from, func(e command.Event) error {
+	code, err := c.Read(ctx, role, from, func(e command.Event) error {
 		m := &v1.CommandEvent{Kind: &v1.CommandEvent_Stdout{Stdout: e.Data}, Cursor: e.Cursor.String()}
 		if e.Gap != "" {
 			m.Kind = &v1.CommandEvent_Gap{Gap: e.Gap}
@@ -207,7 +228,7 @@ func (w commandService) WaitCommand(ctx context.Context, req *connect.Request[v1
 	}
 	defer r.use()()
 	res := &v1.WaitCommandResponse{}
-	code, err := c.Read(ctx, command.Cursor{}, func(e command.Event) error {
+	code, err := c.Read(ctx, command.Onlooker, command.Cursor{}, func(e command.Event) error {
 		tail := &res.Stdout
 		if e.Stderr {
 			tail = &res.Stderr
@@ -250,7 +271,7 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	}
 	var start, end uint64
 	if err == nil {
-		start, end, err = c.Write(ctx, m.Offset, m.Stdin)
+		start, end, err = c.Write(ctx, command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset})
 	}
 	if err == nil && m.CloseStdin {
 		err = c.CloseInput()

@@ -63,7 +63,7 @@ func (w commandService) Exec(ctx context.Context, stream *execStream) error {
 	if start.Terminal != nil {
 		_ = a.command.Resize(size(start.Terminal)) // What else fails with it is reported.
 	}
-	_, input, err := a.command.Write(ctx, nil, nil) // It waits for the last write of one who was displaced.
+	_, input, err := a.command.Write(ctx, command.Input{}) // It waits for the last write of one who was displaced.
 	if err != nil {
 		return a.running.commandError(err)
 	}
@@ -105,7 +105,7 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 	go a.receive(input)
 	var wg sync.WaitGroup
 	wg.Go(func() { a.copyInput(copying, input) })
-	code, err := a.command.Read(copying, from, a.sendOutput)
+	code, err := a.command.Read(copying, command.Owner, from, a.sendOutput)
 	stop()
 	wg.Wait() // All input that was written is acknowledged before the last message.
 
@@ -115,7 +115,9 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 		}
 		select {
 		case <-a.done:
-			_ = a.running.Commands().Remove(a.command) // If the actor has just left, the command is retired there.
+			if !a.command.Background {
+				_ = a.running.Commands().Remove(a.command) // If the actor has just left, the command is retired there.
+			}
 		case <-ctx.Done():
 		case <-time.After(time.Minute):
 		}
@@ -140,7 +142,7 @@ func (a *attachment) serve(ctx context.Context, from command.Cursor) error {
 func (a *attachment) sendOutput(e command.Event) error {
 	m := &v1.ExecResponse{Kind: &v1.ExecResponse_Stdout{Stdout: e.Data}, Cursor: e.Cursor.String()}
 	if e.Gap != "" {
-		m.Kind = &v1.ExecResponse_Gap{Gap: e.Gap}
+		m.Kind, m.Skipped = &v1.ExecResponse_Gap{Gap: e.Gap}, e.Skipped
 	} else if e.Stderr {
 		m.Kind = &v1.ExecResponse_Stderr{Stderr: e.Data}
 	}
@@ -190,9 +192,12 @@ func (a *attachment) copyInput(ctx context.Context, input <-chan *v1.ExecRequest
 			_ = a.command.CloseInput() // It may have been closed before a move.
 			continue
 		}
-		start, end, err := a.command.Write(ctx, nil, req.GetStdin())
+		start, end, err := a.command.Write(ctx, command.Input{Data: req.GetStdin()})
 		n := end - start
 		a.queued.Add(-int64(n))
+		if errors.Is(err, command.ErrInputInDoubt) {
+			a.cancel(a.running.commandError(err))
+		}
 		if n > 0 && a.send(&v1.ExecResponse{Kind: &v1.ExecResponse_StdinWritten{StdinWritten: uint32(n)}}) != nil || err != nil {
 			return
 		}

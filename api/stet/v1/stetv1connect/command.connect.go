@@ -44,6 +44,9 @@ const (
 	// CommandServiceAttachCommandProcedure is the fully-qualified name of the CommandService's
 	// AttachCommand RPC.
 	CommandServiceAttachCommandProcedure = "/stet.v1.CommandService/AttachCommand"
+	// CommandServiceHoldCommandProcedure is the fully-qualified name of the CommandService's
+	// HoldCommand RPC.
+	CommandServiceHoldCommandProcedure = "/stet.v1.CommandService/HoldCommand"
 	// CommandServiceWaitCommandProcedure is the fully-qualified name of the CommandService's
 	// WaitCommand RPC.
 	CommandServiceWaitCommandProcedure = "/stet.v1.CommandService/WaitCommand"
@@ -71,6 +74,9 @@ type CommandServiceClient interface {
 	RunCommand(context.Context, *connect.Request[v1.StartCommandRequest]) (*connect.ServerStreamForClient[v1.CommandEvent], error)
 	// AttachCommand streams a command's output, and ends after its exit code. Many may attach at once.
 	AttachCommand(context.Context, *connect.Request[v1.AttachCommandRequest]) (*connect.ServerStreamForClient[v1.CommandEvent], error)
+	// HoldCommand stands in for a command's owner who has no time to read, wherever the actor goes: while
+	// the call lasts, the command is not hung up, and its output is kept. It lasts until it is cancelled or fails.
+	HoldCommand(context.Context, *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error)
 	// WaitCommand returns once a command has ended.
 	WaitCommand(context.Context, *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error)
 	// ListCommands lists the commands that run, and those that have ended and are still kept.
@@ -112,6 +118,12 @@ func NewCommandServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(commandServiceMethods.ByName("AttachCommand")),
 			connect.WithClientOptions(opts...),
 		),
+		holdCommand: connect.NewClient[v1.CommandRequest, v1.Command](
+			httpClient,
+			baseURL+CommandServiceHoldCommandProcedure,
+			connect.WithSchema(commandServiceMethods.ByName("HoldCommand")),
+			connect.WithClientOptions(opts...),
+		),
 		waitCommand: connect.NewClient[v1.CommandRequest, v1.WaitCommandResponse](
 			httpClient,
 			baseURL+CommandServiceWaitCommandProcedure,
@@ -150,6 +162,7 @@ type commandServiceClient struct {
 	startCommand  *connect.Client[v1.StartCommandRequest, v1.Command]
 	runCommand    *connect.Client[v1.StartCommandRequest, v1.CommandEvent]
 	attachCommand *connect.Client[v1.AttachCommandRequest, v1.CommandEvent]
+	holdCommand   *connect.Client[v1.CommandRequest, v1.Command]
 	waitCommand   *connect.Client[v1.CommandRequest, v1.WaitCommandResponse]
 	listCommands  *connect.Client[v1.ListCommandsRequest, v1.ListCommandsResponse]
 	writeCommand  *connect.Client[v1.WriteCommandRequest, v1.WriteCommandResponse]
@@ -170,6 +183,11 @@ func (c *commandServiceClient) RunCommand(ctx context.Context, req *connect.Requ
 // AttachCommand calls stet.v1.CommandService.AttachCommand.
 func (c *commandServiceClient) AttachCommand(ctx context.Context, req *connect.Request[v1.AttachCommandRequest]) (*connect.ServerStreamForClient[v1.CommandEvent], error) {
 	return c.attachCommand.CallServerStream(ctx, req)
+}
+
+// HoldCommand calls stet.v1.CommandService.HoldCommand.
+func (c *commandServiceClient) HoldCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	return c.holdCommand.CallUnary(ctx, req)
 }
 
 // WaitCommand calls stet.v1.CommandService.WaitCommand.
@@ -207,6 +225,9 @@ type CommandServiceHandler interface {
 	RunCommand(context.Context, *connect.Request[v1.StartCommandRequest], *connect.ServerStream[v1.CommandEvent]) error
 	// AttachCommand streams a command's output, and ends after its exit code. Many may attach at once.
 	AttachCommand(context.Context, *connect.Request[v1.AttachCommandRequest], *connect.ServerStream[v1.CommandEvent]) error
+	// HoldCommand stands in for a command's owner who has no time to read, wherever the actor goes: while
+	// the call lasts, the command is not hung up, and its output is kept. It lasts until it is cancelled or fails.
+	HoldCommand(context.Context, *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error)
 	// WaitCommand returns once a command has ended.
 	WaitCommand(context.Context, *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error)
 	// ListCommands lists the commands that run, and those that have ended and are still kept.
@@ -242,6 +263,12 @@ func NewCommandServiceHandler(svc CommandServiceHandler, opts ...connect.Handler
 		CommandServiceAttachCommandProcedure,
 		svc.AttachCommand,
 		connect.WithSchema(commandServiceMethods.ByName("AttachCommand")),
+		connect.WithHandlerOptions(opts...),
+	)
+	commandServiceHoldCommandHandler := connect.NewUnaryHandler(
+		CommandServiceHoldCommandProcedure,
+		svc.HoldCommand,
+		connect.WithSchema(commandServiceMethods.ByName("HoldCommand")),
 		connect.WithHandlerOptions(opts...),
 	)
 	commandServiceWaitCommandHandler := connect.NewUnaryHandler(
@@ -282,6 +309,8 @@ func NewCommandServiceHandler(svc CommandServiceHandler, opts ...connect.Handler
 			commandServiceRunCommandHandler.ServeHTTP(w, r)
 		case CommandServiceAttachCommandProcedure:
 			commandServiceAttachCommandHandler.ServeHTTP(w, r)
+		case CommandServiceHoldCommandProcedure:
+			commandServiceHoldCommandHandler.ServeHTTP(w, r)
 		case CommandServiceWaitCommandProcedure:
 			commandServiceWaitCommandHandler.ServeHTTP(w, r)
 		case CommandServiceListCommandsProcedure:
@@ -311,6 +340,10 @@ func (UnimplementedCommandServiceHandler) RunCommand(context.Context, *connect.R
 
 func (UnimplementedCommandServiceHandler) AttachCommand(context.Context, *connect.Request[v1.AttachCommandRequest], *connect.ServerStream[v1.CommandEvent]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.CommandService.AttachCommand is not implemented"))
+}
+
+func (UnimplementedCommandServiceHandler) HoldCommand(context.Context, *connect.Request[v1.CommandRequest]) (*connect.Response[v1.Command], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.CommandService.HoldCommand is not implemented"))
 }
 
 func (UnimplementedCommandServiceHandler) WaitCommand(context.Context, *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {

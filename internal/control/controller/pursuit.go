@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/control/placement"
+)
+
+const (
+	// An attempt that lasts for servedAfter, other than in connecting, was being served.
+	servedAfter = time.Second
+	// After cutOffAfter without a way to a worker that the leader hears, a controller sends its caller to another.
+	cutOffAfter = 8 * time.Second
+	// restPoll is the pause between two looks at an actor that runs nowhere.
+	restPoll = 200 * time.Millisecond
+)
+
+// A pursuit is the attempts of one call at the workers that an actor has.
+type pursuit struct {
+	server *server
+	// lasting says that the call is one that takes its time when all is well.
+	lasting bool
+	retries retrier
+	// cutOff is since when attempts have got no answer, one straight after the other, and ended when the last did.
+	cutOff, ended time.Time
+}
+
+// attempt calls try. It reports whether the call is over, and how.
+func (p *pursuit) attempt(ctx context.Context, try func() error) (over bool, _ error) {
+	began := time.Now()
+	err := try()
+	if err == nil {
+		return true, nil
+	}
+	timeout, ok := errors.AsType[net.Error](err)
+	served := p.lasting && time.Since(began) > servedAfter && (!ok || !timeout.Timeout())
+	if served {
+		p.retries = retrier{}
+	}
+	// The leader makes calls wait for an actor whose worker it does not hear.
+	if served || connect.IsWireError(err) {
+		p.cutOff = time.Now()
+	} else if began.Sub(p.ended) > servedAfter {
+		p.cutOff = began
+	}
+	if p.ended = time.Now(); p.ended.Sub(p.cutOff) > cutOffAfter && p.server.term.Load() == nil {
+		return true, connect.NewWireError(connect.CodeUnavailable, errors.New("this controller cannot reach the actor's worker: "+rpc.Message(err)))
+	}
+	err = p.retries.after(ctx, err)
+	return err != nil, err
+}
+
+// atWorker calls try with the address of an actor's worker, again whenever the actor
+// has left it. It replaces the actor's name with its ID.
+func (s *server) atWorker(ctx context.Context, name *string, try func(address string) error) error {
+	return s.throughSuspensions(ctx, name, func() bool { return false }, try)
+}
+
+// throughSuspensions is atWorker, but waits for a suspended actor to be resumed if underWay says so.
+func (s *server) throughSuspensions(ctx context.Context, name *string, underWay func() bool, try func(address string) error) error {
+	p := pursuit{server: s, lasting: true}
+	for where := (&v1.LocateRequest{Name: *name}); ; {
+		at, err := s.locate(ctx, where)
+		over := false
+		switch rest := placement.State(at.GetRest()); {
+		case err != nil:
+		case rest == "":
+			*name = at.Id
+			over, err = p.attempt(ctx, func() error { return try(at.Address) })
+		case rest == placement.StateSuspended && underWay():
+			err = timers.Sleep(ctx, restPoll)
+		default:
+			err = errAtRest(where.Name, rest)
+		}
+		if over || err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package command
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	// A command remembers the newest keptWrites requests that gave it input, and each full note repeats notedWrites of them.
+	keptWrites, notedWrites = 1024, 48
+	// keptTail is how much of the input that was given by its place is kept, to tell a repetition from other input.
+	keptTail = 16 << 10
+)
+
+var (
+	// ErrInputClosed means that a command takes no more input.
+	ErrInputClosed = errors.New("the command's input is closed")
+	// ErrInputUndone means that a command lacks input which it had taken before a failover or rollback.
+	ErrInputUndone = errors.New("the command lacks earlier input")
+	// ErrInputDiffers refuses input for a place at which the command has taken other bytes.
+	ErrInputDiffers = errors.New("the command has taken other input at that offset: give each write a request_id")
+	// ErrInputInDoubt refuses input that might be doubled.
+	ErrInputInDoubt = errors.New("the process that gave the command input was killed, and how much arrived is not known: run the command again")
+)
+
+// Input is a piece of a command's input.
+type Input struct {
+	Data []byte
+	// Request, if not empty, is a request id. The writes with the same give each byte of Data once.
+	Request string
+	// At, if not nil, is how much input the command must have taken. Without a
+	// Request it is also the place of Data, and what the command has already is left out.
+	At *uint64
+}
+
+// A written is the part of a request's data that a command has taken.
+type written struct {
+	_       struct{} `cbor:",toarray"`
+	Request []byte
+	Len     int
+}
+
+func (c *Command) findLocked(request []byte) int {
+	return slices.IndexFunc(c.writes, func(w written) bool { return bytes.Equal(w.Request, request) })
+}
+
+// rememberLocked makes w the newest of the writes.
+func (c *Command) rememberLocked(w written) {
+	if i := c.findLocked(w.Request); i >= 0 {
+		c.writes = slices.Delete(c.writes, i, i+1)
+	}
+	c.writes = append(c.writes[max(0, len(c.writes)+1-keptWrites):], w)
+}
+
+// tookLocked records that the command has taken n more bytes, of the request in its note if there is one.
+func (c *Command) tookLocked(n int) {
+	c.now.Input, c.now.InputInDoubt = c.now.Input+uint64(n), false
+	if len(c.now.Writes) > 0 {
+		c.now.Writes[0].Len += n
+		c.rememberLocked(c.now.Writes[0])
+	}
+	c.noteLocked()
+}
+
+// Write gives the command input, and returns the part of the whole input that it has added, also after an error. Writes take turns.
+func (c *Command) Write(ctx context.Context, in Input) (start, end uint64, err error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	select {
+	case c.writing <- struct{}{}:
+		defer func() { <-c.writing }()
+	case <-ctx.Done():
+	}
+	start, _ = c.Status()
+	if ctx.Err() != nil {
+		return start, start, context.Cause(ctx)
+	}
+	p, err := c.begin(in)
+	if err != nil || len(p) == 0 {
+		return start, start, err
+	}
+	n, err := c.process.WriteInputNoting(ctx, p, func(n int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.tookLocked(n)
+	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.now.Writes = nil; in.At != nil {
+		c.tail = slices.Concat(c.tail[max(0, min(len(c.tail), len(c.tail)+n-keptTail)):], p[max(0, n-keptTail):n])
+	} else {
+		c.tail = nil
+	}
+	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrInputInDoubt) {
+		err = ErrInputClosed
+	}
+	return start, start + uint64(n), err
+}
+
+// begin returns the part of in that the command lacks, and has the notes name its request.
+func (c *Command) begin(in Input) (p []byte, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := written{Request: hashRequest(in.Request)}
+	switch taken := c.now.Input; {
+	case c.now.InputInDoubt && !c.TTY: // Keys are never sent again.
+		return nil, ErrInputInDoubt
+	case in.At != nil && *in.At > taken:
+		return nil, fmt.Errorf("%w: it has taken %d bytes, not %d", ErrInputUndone, taken, *in.At)
+	case w.Request != nil:
+		if i := c.findLocked(w.Request); i >= 0 {
+			w.Len = min(c.writes[i].Len, len(in.Data))
+		}
+	case in.At != nil:
+		w.Len = int(min(taken-*in.At, uint64(len(in.Data))))
+		if !overlaps(c.tail, in.Data[:w.Len], taken-*in.At) {
+			return nil, ErrInputDiffers
+		}
+	}
+	if p = in.Data[w.Len:]; len(p) > 0 && c.now.Exit != nil {
+		return nil, ErrInputClosed
+	}
+	if c.now.Writes = nil; w.Request != nil && len(p) > 0 {
+		c.now.Writes = []written{w}
+	}
+	return p, nil
+}
+
+// overlaps reports whether p, which begins so far before the end of tail, equals it where both have bytes.
+func overlaps(tail, p []byte, before uint64) bool {
+	if size := uint64(len(tail)); before > size {
+		p, before = p[min(before-size, uint64(len(p))):], size
+	}
+	return bytes.HasPrefix(tail[len(tail)-int(before):], p)
+}

@@ -1,0 +1,144 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/moby/sys/reexec"
+	"golang.org/x/sys/unix"
+)
+
+func TestMain(m *testing.M) {
+	if !reexec.Init() {
+		m.Run()
+	}
+}
+
+func give(t *testing.T, c *Command, in Input) {
+	t.Helper()
+	if _, _, err := c.Write(t.Context(), in); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// killedInWrite writes p to a pipe as a worker does that is killed before it can note the outcome. It returns the pipe.
+func killedInWrite(t *testing.T, c *Command, in Input) *os.File {
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { r.Close() })
+	defer w.Close()
+	p, err := c.begin(in)
+	for err == nil || errors.Is(err, unix.EAGAIN) {
+		if _, err = c.conduit().Write(int(w.Fd()), p[:2]); err == nil {
+			return r
+		}
+	}
+	t.Fatal(err)
+	return nil
+}
+
+func TestInputGoesOnAfterAWorkerIsKilledInAWrite(t *testing.T) {
+	for name, in := range map[string]Input{"by place": {At: new(uint64(1))}, "by request": {Request: "r"}} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			in.Data = []byte("abcd")
+			c, _ := instance(t, dir, 1, false)
+			give(t, c, Input{Data: []byte("-")})
+			first, _ := io.ReadAll(killedInWrite(t, c, in))
+			c, s := instance(t, dir, 2, false)
+			give(t, c, in)
+			if taken, _ := c.Status(); string(first)+s.input.String() != "abcd" || taken != 5 {
+				t.Errorf("the command got %q and then %q, and counts %d", first, s.input.String(), taken)
+			}
+		})
+	}
+}
+
+func TestInputThatMayHaveArrivedIsNotSentAgain(t *testing.T) {
+	for name, spoil := range map[string]func(*os.File) error{
+		"the copier was killed too": receipt{UnderWay: true}.put,
+		"another write's receipt":   receipt{At: 7}.put,
+		"no receipt":                func(f *os.File) error { return os.Remove(f.Name()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, in := t.TempDir(), Input{Data: []byte("ab"), At: new(uint64(0))}
+			c, _ := instance(t, dir, 1, false)
+			killedInWrite(t, c, in)
+			f, err := os.Create(c.receiptPath())
+			if err = errors.Join(err, spoil(f), f.Close()); err != nil {
+				t.Fatal(err)
+			}
+			c, s := instance(t, dir, 2, false)
+			if _, _, err := c.Write(t.Context(), in); !errors.Is(err, ErrInputInDoubt) || s.input.Len() > 0 {
+				t.Errorf("the command got %q, and the caller %v", s.input.String(), err)
+			}
+		})
+	}
+}
+
+func TestOnlyARequestsRepetitionIsLeftOut(t *testing.T) {
+	dir := t.TempDir()
+	c, s := instance(t, dir, 1, true)
+	all := func(c *Command) {
+		for i := range notedWrites {
+			give(t, c, Input{Data: []byte("same "), Request: fmt.Sprint(i), At: new(uint64(0))})
+		}
+	}
+	all(c)
+	all(c)
+	if s.input.String() != strings.Repeat("same ", notedWrites) {
+		t.Fatalf("the command got %q", s.input.String())
+	}
+	// The next instance knows them too, though the log has dropped their notes.
+	for range 2 * journalLimit >> 16 {
+		s.say(write{data: strings.Repeat("x", 1<<16)})
+	}
+	c, s = instance(t, dir, 2, true)
+	if all(c); s.input.Len() > 0 {
+		t.Errorf("the command got %q again", s.input.String())
+	}
+	if _, _, err := c.Write(t.Context(), Input{Data: []byte("x"), Request: "new", At: new(uint64(1000))}); !errors.Is(err, ErrInputUndone) {
+		t.Errorf("input after some that is missing gave %v", err)
+	}
+}
+
+// A halting process takes two bytes of each write.
+type halting struct{ *script }
+
+func (h halting) WriteInputNoting(ctx context.Context, p []byte, wrote func(int)) (int, error) {
+	n, _ := h.script.WriteInputNoting(ctx, p[:2], wrote)
+	return n, io.ErrShortWrite
+}
+
+func TestTheRestOfARequestFollowsAnother(t *testing.T) {
+	dir, in := t.TempDir(), Input{Data: []byte("abcd"), Request: "first"}
+	c, before := instance(t, dir, 1, false)
+	c.process = halting{before}
+	_, _, _ = c.Write(t.Context(), in)
+	c, after := instance(t, dir, 2, false)
+	give(t, c, Input{Data: []byte("--"), Request: "second"})
+	give(t, c, in)
+	if got := before.input.String() + after.input.String(); got != "ab--cd" {
+		t.Errorf("the command got %q", got)
+	}
+}
+
+func TestOtherInputForAPlaceThatIsTakenIsRefused(t *testing.T) {
+	c, s := instance(t, t.TempDir(), 1, false)
+	long := strings.Repeat("0123456", keptTail)
+	give(t, c, Input{Data: []byte(long), At: new(uint64(0))})
+	give(t, c, Input{Data: []byte("keep "), At: new(uint64(len(long)))})
+	give(t, c, Input{Data: []byte(long[:9]), At: new(uint64(0))})
+	give(t, c, Input{Data: []byte(long + "ke"), At: new(uint64(0))})
+	_, _, err := c.Write(t.Context(), Input{Data: []byte("do not delete"), At: new(uint64(len(long)))})
+	if !errors.Is(err, ErrInputDiffers) || s.input.String() != long+"keep " {
+		t.Errorf("the command got %q, and the caller %v", s.input.String()[len(long):], err)
+	}
+}

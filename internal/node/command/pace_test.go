@@ -1,0 +1,139 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func ignore(Event) error { return nil }
+
+func TestAnOnlookerNeverTakesACommandAwayFromItsOwner(t *testing.T) {
+	for name, rest := range map[string]func(ctx context.Context, c *Command){
+		"stalled": func(ctx context.Context, c *Command) {
+			_, _ = c.Read(ctx, Owner, Cursor{}, func(Event) error { <-ctx.Done(); return ctx.Err() })
+		},
+		"held": func(ctx context.Context, c *Command) { _ = c.Hold(ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, s := instance(t, t.TempDir(), 1, false)
+				all, run := flood(s)
+				go run()
+				go c.Read(t.Context(), Onlooker, Cursor{}, ignore) //nolint:errcheck // It ends with the command.
+				time.Sleep(grace / 2)                              // The owner is on its way.
+				ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+				defer cancel()
+				rest(ctx, c)
+				time.Sleep(grace / 2)
+				var h heard
+				if h.all(t, c); h.out[0].String() != string(all) || len(h.gaps) > 0 {
+					t.Errorf("%d of %d bytes, with gaps %q", h.out[0].Len(), len(all), h.gaps)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOnlookerReadsACommandThatHasLostItsOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, s := instance(t, t.TempDir(), 1, false)
+		all, run := flood(s)
+		go run()
+		var h heard
+		if _, err := c.Read(t.Context(), Onlooker, Cursor{}, h.hear); err != nil || h.out[0].String() != string(all) {
+			t.Errorf("%d of %d bytes, %v", h.out[0].Len(), len(all), err)
+		}
+	})
+}
+
+func TestABackgroundCommandLeavesAStalledOnlookerBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, s := instance(t, t.TempDir(), 1, true)
+		all, run := flood(s)
+		go func() { time.Sleep(time.Second); run() }()
+		var had, skipped uint64
+		_, err := c.Read(t.Context(), Onlooker, Cursor{}, func(e Event) error {
+			if had == 0 {
+				time.Sleep(2 * grace)
+				if _, exit := c.Status(); exit == nil {
+					t.Error("the command has waited")
+				}
+			}
+			had, skipped = had+uint64(len(e.Data)), skipped+e.Skipped
+			return nil
+		})
+		if err != nil || skipped == 0 || had+skipped != uint64(len(all)) {
+			t.Errorf("had %d and skipped %d of %d bytes, %v", had, skipped, len(all), err)
+		}
+	})
+}
+
+func TestAHeldCommandIsNotHungUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := sleepers(t.Context(), t, t.TempDir())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if err := start(t, set, "a", true).Hold(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestOutputThatIsAwaitedIsNotRetired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := sleepers(t.Context(), t, t.TempDir())
+		set.config.Spawn = func(_ context.Context, spec Spec) (Process, error) {
+			s := &sleeper{id: spec.ID, script: script{writes: make(chan write)}}
+			close(s.writes)
+			return s, nil
+		}
+		n := 0
+		others := func() {
+			for range maxEnded + 2 {
+				n++
+				if _, err := set.Start(Spec{ID: fmt.Sprint(n), Args: []string{"x"}, Background: true}); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(time.Millisecond)
+			}
+		}
+		start(t, set, "awaited", true)
+		if _, err := start(t, set, "read", true).Read(t.Context(), Owner, Cursor{}, ignore); err != nil {
+			t.Fatal(err)
+		}
+		if others(); set.Get("awaited") == nil || set.Get("read") != nil {
+			t.Errorf("awaited is kept: %v, and read: %v", set.Get("awaited") != nil, set.Get("read") != nil)
+		}
+		time.Sleep(abandonAfter)
+		if others(); set.Get("awaited") != nil {
+			t.Error("it is kept for good")
+		}
+	})
+}
+
+func TestASessionStandsOnlyForTheSameCommand(t *testing.T) {
+	long := fmt.Sprintf("%2000s", "")
+	first := Spec{ID: "s", Args: []string{long, "a"}, Env: []string{"A=1", "B=2"}}
+	set := sleepers(t.Context(), t, t.TempDir())
+	for i, try := range []struct {
+		change func(*Spec)
+		want   error
+	}{
+		{func(*Spec) {}, nil},
+		{func(s *Spec) { s.Env, s.TTY = []string{"TERM=vt100", "B=2", "A=1"}, true }, nil},
+		{func(s *Spec) { s.Args = []string{long, "b"} }, ErrTaken},
+		{func(s *Spec) { s.Env = []string{"A=1", "B=3"} }, ErrTaken},
+		{func(s *Spec) { s.Dir = "/tmp" }, ErrTaken},
+		{func(s *Spec) { s.User = "nobody" }, ErrTaken},
+	} {
+		spec := first
+		try.change(&spec)
+		if _, err := set.Start(spec); !errors.Is(err, try.want) {
+			t.Errorf("try %d gave %v", i, err)
+		}
+	}
+}
