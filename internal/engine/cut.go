@@ -315,6 +315,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	slots, err := c.readSlots(0, stub.Slots)
 	if err = errors.Join(err, parts.Wait()); err == nil {
 		k.Tasks.LastPid = lastPid
+		k.Descriptors.NameWatches(k.table)
 		err = errors.Join(k.Descriptors.TieMappings(k.pages.MappedFiles()), k.objects.Capture())
 		k.splits.note("shared")
 	}
@@ -342,8 +343,7 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 	if k.Memory, cut.Spaces, err = k.pages.Finish(ctx); err != nil {
 		return nil, err
 	}
-	k.CPU = forMemory(k.CPU, k.Memory)
-	cut.Memory, cut.Needs = k.pages.Stats(), k.CPU
+	cut.Memory = k.pages.Stats()
 	k.placeScratch()
 	if err := k.Tasks.Check(); err != nil {
 		return nil, err
@@ -354,7 +354,8 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 	var shared []string
 	k.Shared, shared = k.objects.Finish()
 	cut.Spaces = slices.Concat(cut.Spaces, shared)
-	cut.HostFiles = k.Files.HostFiles()
+	k.CPU = k.neededFeatures()
+	cut.HostFiles, cut.Needs = k.Files.HostFiles(), k.CPU
 	if cut.State, err = cbor.Marshal(&k.state); err != nil {
 		return nil, fmt.Errorf("encode the state: %w", err)
 	}

@@ -75,18 +75,28 @@ var localFeatures = sync.OnceValue(func() Features {
 	if memory.HasGuards() {
 		f.VDSO = append(f.VDSO, guardRegions)
 	}
+	f.VDSO = append(f.VDSO, format4)
 	return f
 })
 
-// guardRegions is listed with the vDSO's functions, as one more thing that only some kernels have.
-const guardRegions = "MADV_GUARD_INSTALL"
+// These are listed with the vDSO's functions, as more things that only some hosts have.
+const (
+	guardRegions = "MADV_GUARD_INSTALL"
+	// format4 is an engine that knows the fields which those before it would pass over, to the actor's harm.
+	format4 = "a release that reads format 4"
+)
 
-// forMemory returns f less what the saved memory does not need.
-func forMemory(f Features, saved *memory.State) Features {
-	if !saved.NeedsGuards() {
-		f.VDSO = slices.DeleteFunc(slices.Clone(f.VDSO), func(name string) bool { return name == guardRegions })
-	}
+// neededFeatures returns s.CPU less what the rest of s does not need.
+func (s *state) neededFeatures() Features {
+	f := s.CPU
+	f.VDSO = slices.DeleteFunc(slices.Clone(f.VDSO), func(name string) bool {
+		return name == guardRegions && !s.Memory.NeedsGuards() || name == format4 && !s.needsFormat4()
+	})
 	return f
+}
+
+func (s *state) needsFormat4() bool {
+	return len(s.Descriptors.Copies(s.Files)) > 0
 }
 
 // featuresFor returns what a stopped tree needs of another host.
@@ -133,6 +143,7 @@ func Describe(state []byte) (Needs, error) {
 	if s.Wall != 0 {
 		away = max(time.Since(time.Unix(0, int64(s.Wall))), 0)
 	}
+	s.Numbers.Copies = s.Descriptors.Copies(s.Files)
 	return Needs{
 		Monotonic: s.Monotonic, Boottime: s.Boottime + away, Away: away, Revive: s.Files.Revive(), HostFiles: s.Files.HostFiles(), CPU: s.CPU,
 		Devices: s.Numbers, HostInodes: s.Files.HostInodes(), Writable: s.Descriptors.Writable(s.Files),

@@ -1,8 +1,11 @@
 package fds_test
 
 import (
+	"bytes"
 	"os"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
@@ -19,6 +22,39 @@ func runScenarios(t *testing.T, file string) {
 			a := enginetest.New(t)
 			a.Install("/app/program", program)
 			a.Start("/app/program", string(m[1])).Serve()
+		})
+	}
+}
+
+func TestChangedHostFiles(t *testing.T) {
+	program := enginetest.CompileC(t, "testdata/changed.c")
+	for _, name := range []string{"overwritten", "truncated", "moved", "upgraded", "packaged", "deleted", "numbers", "numbers_elsewhere"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := hostDir(t)
+			install := func(name string, content []byte) {
+				check(t, os.WriteFile(dir+"/new", content, 0o755))
+				check(t, os.Rename(dir+"/new", dir+"/"+name))
+			}
+			for _, name := range []string{"a", "b", "c"} {
+				install(name, bytes.Repeat([]byte("o"), 8192))
+			}
+			install("program", program)
+			a := enginetest.New(t)
+			out := a.Start(dir+"/program", strings.TrimSuffix(name, "_elsewhere"), dir)
+			if out.Expect("ready\n"); name == "upgraded" {
+				install("a", []byte("the host's next build"))
+			}
+			out.Send("x")
+			if out.Expect("<<"); name == "numbers_elsewhere" {
+				if needs := a.Hold().Needs; !slices.ContainsFunc(needs.VDSO, func(s string) bool { return strings.Contains(s, "format 4") }) {
+					t.Error("an earlier release may be given this generation, and would lose the number")
+				}
+				install("a", []byte("another host's"))
+				install("program", program)
+				a.Failover()
+			}
+			out.Serve()
 		})
 	}
 }

@@ -170,7 +170,7 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 		return err
 	}
 	d.Inotify.Watches = make([]Watch, len(shown))
-	c.state.table, c.state.unnamed = c.files, slices.Grow(c.state.unnamed, len(shown))
+	c.state.unnamed = slices.Grow(c.state.unnamed, len(shown))
 	for i, s := range shown {
 		d.Inotify.Watches[i] = s.Watch
 		w := unnamedWatch{Watch: &d.Inotify.Watches[i], on: s.on, onVolume: s.on.dev == root.dev, mayBeGhost: true}
@@ -196,15 +196,15 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 	return nil
 }
 
-// nameWatches completes the watches. Anything in the tree may be what holds a watched inode
-// that has been deleted, so every other file must be in the table by now.
-func (s *State) nameWatches() {
+// NameWatches completes the watches. Anything in the tree may be what holds a watched inode
+// that has been deleted, so every other file must be in the table by now. The tree must still be stopped.
+func (s *State) NameWatches(table *fileref.Table) {
 	for _, w := range s.unnamed {
 		if w.mayBeGhost {
-			w.File = s.table.Deleted(w.on.dev, w.on.ino)
+			w.File = table.Deleted(w.on.dev, w.on.ino)
 		}
 		if w.File == 0 && !w.onVolume {
-			w.File = s.table.AddWatched(w.on.dev, w.on.ino, *w.Handle, w.shape)
+			w.File = table.AddWatched(w.on.dev, w.on.ino, *w.Handle, w.shape)
 		}
 		if w.File != 0 {
 			w.Handle = nil

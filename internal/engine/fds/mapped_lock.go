@@ -25,7 +25,6 @@ import (
 // TieMappings gives each mapping the description from which it was made, if that has a
 // descriptor or a lock, and adds to s those that have no descriptor. The tree must still be stopped.
 func (s *State) TieMappings(mappings []fileref.Mapped) error {
-	s.nameWatches()
 	at, err := lockOffsets()
 	if err != nil || slices.ContainsFunc(mappings, func(m fileref.Mapped) bool { return m.OpenFile == 0 }) {
 		return s.tieByListing(mappings)

@@ -31,11 +31,9 @@ type State struct {
 	MappedLocks map[fileref.ID][]int16 `cbor:",omitempty"`
 
 	// For TieMappings: the volume's device, and the descriptions of regular files.
-	volume uint64
-	files  []*description
-	// For nameWatches.
-	table   *fileref.Table
-	unnamed []unnamedWatch
+	volume  uint64
+	files   []*description
+	unnamed []unnamedWatch // for NameWatches
 }
 
 // A Table is one descriptor table.

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
 // A Writable is a named file that is open for reading and writing.
@@ -29,4 +30,16 @@ func (s *State) Writable(files *fileref.State) (list []Writable) {
 		}
 	}
 	return slices.Compact(list)
+}
+
+// Copies lists the changed host files that are open, and have to keep their inode numbers.
+func (s *State) Copies(files *fileref.State) (list []sandbox.Copy) {
+	listed := map[fileref.ID]bool{}
+	for _, d := range s.Descs {
+		if d.Kind == KindFile && !listed[d.File] && files.Files[d.File-1].Number != 0 {
+			f := files.Files[d.File-1]
+			list, listed[d.File] = append(list, sandbox.Copy{Path: []byte(f.Path), Number: f.Number}), true
+		}
+	}
+	return list
 }

@@ -54,7 +54,7 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 	case place == sandbox.OnOverlay && st.Nlink > 0:
 		err = tracee.Unsupported("a deleted name of a changed host file that has one in another directory")
 	case place == sandbox.OnOverlay && kind == unix.S_IFREG && ino == 0:
-		g.Content, err = readContent(fd, st.Size)
+		g.Content, err = t.readContent(fd, st.Size)
 	case place == sandbox.OnOverlay && kind == unix.S_IFREG:
 	case kind == unix.S_IFLNK:
 		var buf [unix.PathMax]byte
@@ -122,11 +122,11 @@ func handleOf(fd int) (*Handle, error) {
 	return &Handle{Type: h.Type(), Bytes: h.Bytes()}, nil
 }
 
-// readContent copies a file that cannot be revived, because its overlay hides its inode number.
-func readContent(handle int, size int64) ([]byte, error) {
+// readContent copies a file that cannot be revived, because the host does not show its number on the volume.
+func (t *Table) readContent(handle int, size int64) ([]byte, error) {
 	const largest = 16 << 20 // which a pause can afford
-	if size > largest {
-		return nil, tracee.Unsupported("a host file of over %d MiB that was changed and then deleted", largest>>20)
+	if t.copied += size; t.copied > largest {
+		return nil, tracee.Unsupported("over %d MiB of host files that were changed and then deleted, on a kernel without BTF", largest>>20)
 	}
 	f, err := reopen(handle, os.O_RDONLY)
 	if err != nil {

@@ -83,7 +83,12 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int) (err error) {
 	h := *o.state.Files[i].Host
 	if f, err := o.sb.Open(h.Path, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
-		same, err := cache.matches(int(f.Fd()), h)
+		// A copy of the actor's is another file, even while it has the same content.
+		place, _, err := o.sb.Locate(int(f.Fd()))
+		same := false
+		if err == nil && place == sandbox.OnHost {
+			same, err = cache.matches(int(f.Fd()), h)
+		}
 		f.Close()
 		if err == nil && same {
 			return nil

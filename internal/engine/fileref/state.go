@@ -49,6 +49,8 @@ type File struct {
 	Host *HostFile `cbor:",omitempty"`
 	// Inode is the number that such a file had on the host, or zero.
 	Inode uint32 `cbor:",omitempty"`
+	// Number is the inode number of a host file that the actor has changed, if it is not yet that of the copy.
+	Number uint64 `cbor:",omitempty"`
 	// Ghost, if not zero, says that the name was deleted. The inode is Ghosts[Ghost-1].
 	Ghost int `cbor:",omitempty"`
 	// Shared names a memfd or other shared memory.

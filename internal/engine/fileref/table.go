@@ -47,6 +47,7 @@ type Table struct {
 	ghostMu sync.Mutex // held while a ghost is saved
 	ghosts  []Ghost
 	orphans []uint64
+	copied  int64 // the bytes of content in ghosts
 	byInode map[inode]ghostRef
 	removed map[inode]string // the directories above ghosts, with their last paths
 }
@@ -54,6 +55,8 @@ type Table struct {
 type name struct {
 	inode
 	link string
+	// original marks the host's file that lies under the one with this name.
+	original bool
 }
 
 type entry struct {
@@ -107,7 +110,7 @@ func (t *Table) AddFD(fd int) (ID, error) {
 
 // AddKnown is like AddFD for a caller that has the results of fstat and [Readlink].
 func (t *Table) AddKnown(fd int, st *unix.Stat_t, link string) (ID, error) {
-	e := t.entry(name{inodeOf(st), link})
+	e := t.entry(name{inode: inodeOf(st), link: link})
 	e.once.Do(func() {
 		if err := t.classify(e, fd, st, link); err != nil {
 			e.err = fmt.Errorf("file %q: %w", link, err)
@@ -118,7 +121,7 @@ func (t *Table) AddKnown(fd int, st *unix.Stat_t, link string) (ID, error) {
 
 // AddPlain names a regular file or directory directly on the volume, which has that path.
 func (t *Table) AddPlain(dev, ino uint64, path string) ID {
-	e := t.entry(name{inode{dev, ino}, path})
+	e := t.entry(name{inode: inode{dev, ino}, link: path})
 	e.once.Do(func() { e.file.Path = Path(path) })
 	return e.id
 }
@@ -203,14 +206,11 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 		}
 		return nil
 	}
-	path, deleted := strings.CutSuffix(link, deletedSuffix)
-	if deleted && t.leadsTo(link, st) {
-		path, deleted = link, false // the suffix is part of its name
-	}
+	path, deleted := t.pathOf(link, st)
 	e.file.Path = Path(path)
 	regular := st.Mode&unix.S_IFMT == unix.S_IFREG
 	inProc := strings.HasPrefix(path, "/proc/")
-	place, ino, err := t.sb.Locate(fd)
+	place, ino, err := t.locate(fd, st, deleted)
 	switch {
 	case err != nil:
 		return err
@@ -228,6 +228,9 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 		}
 	case !deleted:
 		e.file.System = place == sandbox.OnHost || place == sandbox.OnOverlay && !regular
+		if place == sandbox.OnOverlay && regular && st.Ino != ino {
+			e.file.Number = st.Ino
+		}
 	case place == sandbox.Elsewhere && strings.HasPrefix(path, runDir):
 		// The worker replaces these files. A restored reader gets the new host's.
 	case place == sandbox.Elsewhere && regular && st.Dev == t.cache.device:
@@ -243,6 +246,14 @@ func (e *entry) holdHost(fd int, st *unix.Stat_t) (err error) {
 	e.version = versionOf(string(e.file.Path), st)
 	e.host, err = unix.Open(SelfLink(fd), unix.O_PATH|unix.O_CLOEXEC, 0)
 	return err
+}
+
+// pathOf returns the path in what /proc shows for the inode st.
+func (t *Table) pathOf(link string, st *unix.Stat_t) (path string, deleted bool) {
+	if path, deleted = strings.CutSuffix(link, deletedSuffix); deleted && t.leadsTo(link, st) {
+		return link, false // the suffix is part of its name
+	}
+	return path, deleted
 }
 
 // leadsTo reports whether path names the inode st in the sandbox.

@@ -274,7 +274,7 @@ func (c *Pending) nameFile(pt *part, i int) (err error) {
 	if !ok {
 		var f mappedFile
 		var r kernel.Reader
-		if f.id, err = c.table.Add(pt.link(v)); v.openFile != 0 {
+		if f.id, err = c.table.AddMapped(pt.link(v), v.openFile); v.openFile != 0 {
 			f.locks = r.Field("inode", r.Field("file", v.openFile, "f_inode"), "i_flctx")
 		}
 		if err = errors.Join(err, r.Err); err != nil {

@@ -15,6 +15,10 @@ type Devices struct {
 	Overlays map[string]uint64 `json:",omitempty"`
 	// Numbering goes into the high bits of the inode numbers of the host's files.
 	Numbering int `json:",omitempty"`
+	// HostLayers takes its place in each system directory that has had Copies.
+	HostLayers map[string]int `json:",omitempty"`
+	// Copies is only for [Config.Devices].
+	Copies []Copy `json:",omitempty"`
 }
 
 // IsOverlay reports whether dev is that of a system directory.
@@ -54,7 +58,7 @@ func (s *Sandbox) noteDevices() (held []*os.File, err error) {
 		return nil, os.NewSyscallError("stat the root", err)
 	}
 	held = append(held, volume)
-	s.devices = Devices{Root: root.Dev, Overlays: map[string]uint64{}, Numbering: s.state.Numbering}
+	s.devices = Devices{Root: root.Dev, Overlays: map[string]uint64{}, Numbering: s.state.Numbering, HostLayers: s.state.HostLayers}
 	for _, m := range s.state.Mounts {
 		if m.Upper == "" || m.HostDevice != 0 {
 			continue

@@ -104,8 +104,8 @@ func (a *assembly) mountSystemDirs() error {
 	if err := each(func(_ int, dir string) error { return a.makeLowerLayers(dir) }); err != nil {
 		return err
 	}
-	spacers, err := mountSpacers(a.Devices.Numbering)
-	if err != nil {
+	layers := make([][]string, len(dirs))
+	if err := each(func(i int, dir string) (err error) { layers[i], err = a.stackLayers(dir); return err }); err != nil {
 		return err
 	}
 	if err := devnum.Guard(func() error { return each(func(_ int, dir string) error { return mountInner(dir) }) }); err != nil {
@@ -118,7 +118,7 @@ func (a *assembly) mountSystemDirs() error {
 	done, _ := priority.Rush()
 	err = numbers.Use(func() error {
 		return each(func(i int, dir string) error {
-			return numbers.Mount(devices[i], newRoot+dir, func(release func()) error { return a.mountOuter(dir, spacers, release) })
+			return numbers.Mount(devices[i], newRoot+dir, func(release func()) error { return a.mountOuter(dir, layers[i], release) })
 		})
 	})
 	done()
@@ -131,19 +131,6 @@ func (a *assembly) mountSystemDirs() error {
 		a.mounts = append(a.mounts, m)
 		return err
 	})
-}
-
-// mountSpacers returns n empty layers, each with a colon after it. An overlay counts the file systems
-// above a layer into the high bits of that layer's inode numbers.
-func mountSpacers(n int) (layers string, err error) {
-	for i := range n {
-		path := fmt.Sprint(workbench, "/spacer", i)
-		if err := errors.Join(os.Mkdir(path, 0o755), mountTmpfs("spacer", path, unix.MS_RDONLY, "mode=755")); err != nil {
-			return "", err
-		}
-		layers += path + ":"
-	}
-	return layers, nil
 }
 
 func benchPath(role, dir string) string { return workbench + "/" + role + "-" + layerName(dir) }
@@ -178,13 +165,16 @@ func touchWork(upper string) {
 }
 
 // mountOuter calls release right before the overlay takes its device number.
-func (a *assembly) mountOuter(dir, spacers string, release func()) error {
-	// Without CAP_DAC_READ_SEARCH the overlay stores no handle of a host's file in the volume.
+func (a *assembly) mountOuter(dir string, layers []string, release func()) error {
 	// With xino every file has the overlay's device, and the inode number of the layer that it began in.
-	upper := mappedDir + "/" + layerName(dir)
-	options := fmt.Sprintf("xino=on,index=off,metacopy=off,uuid=off,redirect_dir=on,lowerdir=%s:%s,upperdir=%s,workdir=%[3]s.work",
-		benchPath("mask", dir), spacers+benchPath("public", dir), upper)
-	return withFileCreds(a.HostID, a.HostID, ^uint64(1<<unix.CAP_DAC_READ_SEARCH|1<<unix.CAP_SYS_RESOURCE), func() error {
+	options := fmt.Sprintf("xino=on,index=off,metacopy=off,uuid=null,redirect_dir=on,lowerdir=%s,upperdir=%s,workdir=%[2]s.work",
+		strings.Join(layers, ":"), mappedDir+"/"+layerName(dir))
+	caps := ^uint64(1 << unix.CAP_SYS_RESOURCE)
+	// CAP_DAC_READ_SEARCH lets the overlay follow file handles. The inner one has none to give, so they never lead to the host.
+	if len(a.Origins[dir]) == 0 {
+		caps &^= 1 << unix.CAP_DAC_READ_SEARCH
+	}
+	return withFileCreds(a.HostID, a.HostID, caps, func() error {
 		release()
 		return mountAt("overlay", newRoot+dir, "overlay", unix.MS_NODEV|unix.MS_NOATIME, options)
 	})

@@ -66,6 +66,7 @@ type plan struct {
 	HostID  int
 	Offsets clocks
 	Paths   cgroup.Paths
+	Origins map[string]origins // by system directory
 }
 
 // built is the builder's answer.
@@ -130,8 +131,16 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 			return nil, err
 		}
 	}
-	c.Devices.Numbering = renumber(c.Devices.Numbering, c.HostInodes)
-	st := state{Root: c.Root, Numbering: c.Devices.Numbering, Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
+	p := plan{Config: c}
+	p.Devices.Numbering = renumber(c.Devices.Numbering, c.HostInodes)
+	devices, err := p.numberCopies(ctx, p.Devices.Numbering != c.Devices.Numbering)
+	for _, dev := range devices {
+		defer dev.Close()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("keep the numbers of changed host files: %w", err)
+	}
+	st := state{Root: c.Root, Numbering: p.Devices.Numbering, HostLayers: p.Devices.HostLayers, Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
 	st.BootID, st.RunDir = bootID(c.ID), c.RunDir
 	if err := st.writeBootID(); err != nil {
 		return nil, err
@@ -161,7 +170,8 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 	ahead.Boottime = (ahead.Boottime + Tick/2).Round(Tick) // Up, since it must not go back.
 	st.Offsets = ahead.add(st.OwnOffsets)
 
-	b, err := runBuilder(ctx, plan{Config: c, HostID: st.HostID, Offsets: st.Offsets, Paths: st.Cgroup})
+	p.HostID, p.Offsets, p.Paths = st.HostID, st.Offsets, st.Cgroup
+	b, err := runBuilder(ctx, p)
 	if err != nil {
 		return nil, err
 	}

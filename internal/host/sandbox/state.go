@@ -20,8 +20,9 @@ type state struct {
 	// Offsets and OwnOffsets are those of the actor's and the starter's time namespaces.
 	Offsets, OwnOffsets clocks
 	Mounts              []mount
-	BootID, RunDir      string `json:",omitempty"`
-	Numbering           int    `json:",omitempty"`
+	BootID, RunDir      string         `json:",omitempty"`
+	Numbering           int            `json:",omitempty"`
+	HostLayers          map[string]int `json:",omitempty"`
 }
 
 func (st state) save(dir string) error { return statefile.Save(filepath.Join(dir, stateFile), st) }

@@ -1,0 +1,93 @@
+// The actor changes host files that it holds. They are in the directory that is the second argument.
+#include "kinds.h"
+
+static const char *dir;
+
+static char *map(const char *name, int flags) {
+	int fd = OK(open(name, O_RDONLY));
+	char *at = mmap(0, 8192, flags == MAP_PRIVATE ? PROT_READ | PROT_WRITE : PROT_READ, flags, fd, 0);
+	CHECK(at != MAP_FAILED && !close(fd));
+	return at;
+}
+
+static void write_to(const char *name, int flags, const char *s) {
+	int fd = OK(open(name, O_WRONLY | flags));
+	put(fd, s), close(fd);
+}
+
+// Mappings from before a change keep the host's bytes, and later ones follow the copy.
+static void change(int flags, const char *to) {
+	char *private = map("a", MAP_PRIVATE), *shared = map("a", MAP_SHARED), *same = map("b", MAP_SHARED);
+	private[4096] = 'p';
+	await_cuts();
+	write_to("a", flags, "new");
+	OK(chmod("b", 0700));
+	CHECK(!to || (!rename("a", to) && !rename(dir, "/usr/elsewhere")));
+	char *later = map(to ?: "a", MAP_SHARED);
+	checkpoint(), checkpoint();
+	write_to(to ?: "a", 0, "N"), write_to("b", 0, "N");
+	CHECK(private[0] == 'o' && private[4096] == 'p' && shared[1] == 'o' && shared[8191] == 'o' && same[0] == 'o' && !memcmp(later, "New", 3));
+}
+
+static void overwritten(void) { change(0, 0); }
+static void truncated(void) { change(O_TRUNC, 0); }
+static void moved(void) { change(0, "z"); }
+static void upgraded(void) { change(0, 0); }
+
+// As dpkg does to a program that runs. A file over 16 MiB was once too large.
+static void packaged(void) {
+	await_cuts();
+	int reader = OK(open("a", O_RDONLY));
+	CHECK(!truncate("a", 20 << 20) && !link("program", "backup") && !close(create("new", "next")) && !rename("new", "program"));
+	CHECK(!unlink("a"));
+	checkpoint();
+	CHECK(!unlink("backup"));
+	checkpoint();
+	CHECK(status(reader).st_size == 20 << 20 && gives(OK(open("program", O_RDONLY)), "next"));
+}
+
+// A name in another directory is all that is left of it.
+static void deleted(void) {
+	await_cuts();
+	int fd = OK(open("a", O_RDWR | O_TRUNC));
+	CHECK(!link("a", "/usr/other") && !unlink("a"));
+	checkpoint(), checkpoint();
+	put(fd, "one file");
+	CHECK(gives(OK(open("/usr/other", O_RDONLY)), "one file"));
+}
+
+static void keeps(int fd, const char *name, struct stat was) {
+	struct stat named, held = status(fd);
+	OK(stat(name, &named));
+	CHECK(held.st_ino == was.st_ino && held.st_dev == was.st_dev && named.st_ino == was.st_ino && named.st_nlink == held.st_nlink);
+}
+
+// Each restore finds one more changed file, whose number comes from another layer.
+static void numbers(void) {
+	int a = OK(open("a", O_RDWR | O_TRUNC));
+	struct stat first = status(a);
+	await_cuts();
+	checkpoint();
+	keeps(a, "a", first);
+	int b = OK(open("b", O_RDONLY));
+	struct stat second = status(b), own = status(create("own", ""));
+	CHECK(!rename("b", "renamed") && !link("renamed", "link") && second.st_ino != first.st_ino);
+	checkpoint();
+	struct stat unchanged;
+	OK(stat("c", &unchanged));
+	checkpoint();
+	keeps(a, "a", first), keeps(b, "renamed", second), keeps(b, "link", second);
+	keeps(OK(open("own", O_RDONLY)), "own", own), keeps(OK(open("c", O_RDONLY)), "c", unchanged);
+	put(a, "written");
+	CHECK(gives(OK(open("a", O_RDONLY)), "written") && !close(a) && !close(b));
+	checkpoint();
+	CHECK(gives(OK(open("a", O_RDONLY)), "written") && !unlink("a") && access("a", F_OK));
+}
+
+int main(int argc, char **argv) {
+	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers)};
+	OK(chdir(dir = argv[2]));
+	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
+		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;
+	CHECK(!"a known scenario");
+}

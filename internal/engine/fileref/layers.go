@@ -1,0 +1,140 @@
+package fileref
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/engine/kernel"
+	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/sandbox"
+)
+
+// When the actor changes a host file, its overlay copies it to the volume. Descriptors follow to
+// the copy, but mappings stay on the host's file, and /proc shows the copy for both.
+
+// locate is [sandbox.Sandbox.Locate], and also finds the copy of a deleted host file, if the host shows it.
+func (t *Table) locate(fd int, st *unix.Stat_t, deleted bool) (sandbox.Place, uint64, error) {
+	if deleted && st.Mode&unix.S_IFMT != unix.S_IFDIR && t.sb.Devices().IsOverlay(st.Dev) {
+		var r kernel.Reader
+		node := r.Container("ovl_inode", "vfs_inode", r.Field("file", r.File(fd), "f_inode"))
+		upper := r.Field("ovl_inode", node, "__upperdentry")
+		if r.Err == nil && upper == 0 {
+			return sandbox.OnHost, 0, nil
+		}
+		if ino := r.Field("inode", r.Field("dentry", upper, "d_inode"), "i_ino"); r.Err == nil {
+			return sandbox.OnOverlay, ino, nil
+		}
+	}
+	return t.sb.Locate(fd)
+}
+
+// AddMapped is like Add for a link in map_files. openFile is as in [Mapped].
+func (t *Table) AddMapped(magicLink string, openFile uint64) (ID, error) {
+	handle, err := unix.Open(magicLink, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", magicLink, err)
+	}
+	defer unix.Close(handle)
+	var st unix.Stat_t
+	if unix.Fstat(handle, &st) != nil || openFile == 0 || !t.sb.Devices().IsOverlay(st.Dev) {
+		return t.AddFD(handle)
+	}
+	var r kernel.Reader
+	mapped := r.Field("file", openFile, "f_inode")
+	dev := r.Field("super_block", r.Field("inode", mapped, "i_sb"), "s_dev")
+	if r.Err != nil {
+		return 0, fmt.Errorf("find the mapped file: %w", r.Err)
+	}
+	const minorBits = 20
+	if unix.Mkdev(uint32(dev>>minorBits), uint32(dev&(1<<minorBits-1))) == t.sb.Devices().Root {
+		return t.AddFD(handle)
+	}
+	link, err := Readlink(handle)
+	if err != nil {
+		return 0, err
+	}
+	path, deleted := t.pathOf(link, &st)
+	if place, _, err := t.locate(handle, &st, deleted); err != nil {
+		return 0, err
+	} else if place == sandbox.OnHost {
+		return t.AddKnown(handle, &st, link)
+	}
+	e := t.entry(name{inodeOf(&st), link, true})
+	e.once.Do(func() {
+		e.file.Path = Path(path)
+		if err := t.holdOriginal(e, st.Dev, openFile); err != nil {
+			e.err = fmt.Errorf("file %q: %w", link, err)
+		}
+	})
+	return e.id, e.err
+}
+
+// holdOriginal makes e the host's file that a mapping in the overlay dev has open.
+func (t *Table) holdOriginal(e *entry, dev, openFile uint64) error {
+	var top string
+	for dir, overlay := range t.sb.Devices().Overlays {
+		if overlay == dev {
+			top = dir
+		}
+	}
+	fd, ok := openOriginal(top, openFile)
+	if !ok {
+		return tracee.Unsupported("a mapping of a file that the actor has since changed, and that the host does not have")
+	}
+	defer unix.Close(fd)
+	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		return err
+	}
+	return e.holdHost(fd, &st)
+}
+
+// openOriginal returns a handle on the inode of an open file that lies below the host's directory top.
+func openOriginal(top string, openFile uint64) (handle int, ok bool) {
+	var r kernel.Reader
+	want := r.Field("file", openFile, "f_inode")
+	isIt := func(fd int, err error) bool {
+		if err != nil {
+			return false
+		}
+		if r.Field("file", r.File(fd), "f_inode") == want && r.Err == nil {
+			handle = fd
+			return true
+		}
+		unix.Close(fd)
+		return false
+	}
+	root := r.Field("vfsmount", r.Field("file", openFile, "f_path.mnt"), "mnt_root")
+	if isIt(unix.Open(top+pathBelow(&r, root, r.Field("file", openFile, "f_path.dentry")), unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)) {
+		return handle, true
+	}
+	// The host has replaced it too. These are the forms of ext4's handles and of XFS's.
+	mount, err := os.Open(top)
+	if err != nil {
+		return -1, false
+	}
+	defer mount.Close()
+	ino, generation, order := r.Field("inode", want, "i_ino"), uint32(r.Field("inode", want, "i_generation")), binary.NativeEndian
+	for _, h := range []Handle{
+		{Type: 0x01, Bytes: order.AppendUint32(order.AppendUint32(nil, uint32(ino)), generation)},
+		{Type: 0x81, Bytes: order.AppendUint32(order.AppendUint64(nil, ino), generation)},
+	} {
+		if isIt(h.Open(int(mount.Fd()))) {
+			return handle, true
+		}
+	}
+	return -1, false
+}
+
+// pathBelow returns the path from one of the kernel's directory entries to another.
+func pathBelow(r *kernel.Reader, root, dentry uint64) (path string) {
+	for dentry != root && r.Err == nil && len(path) < unix.PathMax {
+		length := min(r.Field("dentry", dentry, "d_name.len"), unix.NAME_MAX)
+		path = "/" + string(r.Bytes(r.Field("dentry", dentry, "d_name.name"), int(length))) + path
+		dentry = r.Field("dentry", dentry, "d_parent")
+	}
+	return path
+}
