@@ -88,7 +88,7 @@ func (u *update) run(ctx context.Context) error {
 		return err
 	}
 	defer end()
-	h, err := t.headOf(ctx, u.id)
+	h, err := t.headOf(t.ctx, u.id) // From here on it does not matter whether the caller stays.
 	var v placement.View
 	t.look(func(now time.Duration) { v, _ = t.sched.View(now, u.id) })
 	if err = cmp.Or(checkStays(v), err); err != nil {
@@ -105,11 +105,11 @@ func (u *update) run(ctx context.Context) error {
 			return nil
 		}
 	}
-	return u.store(ctx, h)
+	return u.store(h)
 }
 
 // store marks the update as the actor's last, and makes it.
-func (u *update) store(ctx context.Context, seen snapshot.Head) error {
+func (u *update) store(seen snapshot.Head) error {
 	t := u.term
 	next, err := u.apply(seen.Spec)
 	if err != nil {
@@ -127,7 +127,6 @@ func (u *update) store(ctx context.Context, seen snapshot.Head) error {
 	if err != nil {
 		return err
 	}
-	// The swap may land whether or not the caller stays.
 	swap, cancel := context.WithTimeout(t.ctx, storeTimeout)
 	defer cancel()
 	var confirmed time.Time
