@@ -15,14 +15,15 @@ import (
 
 // An actorView is the JSON form of an actor. Outside scripts rely on it.
 type actorView struct {
-	Name         string `json:"name"`
-	State        string `json:"state"`
-	Node         string `json:"node"`
-	Epoch        uint64 `json:"epoch"`
-	Generation   uint64 `json:"generation"`
-	RestoredFrom uint64 `json:"restored_from"`
+	Name  string `json:"name"`
+	State string `json:"state"`
+	Node  string `json:"node"`
+	Epoch uint64 `json:"epoch"`
+	// The next three are nil if they are not known.
+	Generation   *uint64 `json:"generation"`
+	RestoredFrom *uint64 `json:"restored_from"`
 	// CheckpointAge counts from the start of a running actor that has no generation.
-	CheckpointAge int64             `json:"checkpoint_age_ms"`
+	CheckpointAge *int64            `json:"checkpoint_age_ms"`
 	LastError     string            `json:"last_error"`
 	URLs          map[uint32]string `json:"urls"`
 	Origins       map[uint32]string `json:"origins"`
@@ -78,13 +79,18 @@ type usage struct {
 func newActor(m *v1.Actor) actorView {
 	spec := m.GetSpec()
 	a := actorView{
-		Name: m.GetName(), State: m.GetState(), Node: m.GetNode(), Epoch: m.GetEpoch(), Generation: m.GetGeneration(),
-		RestoredFrom: m.GetRestoredFrom(), CheckpointAge: m.GetCheckpointAge().AsDuration().Milliseconds(),
+		Name: m.GetName(), State: m.GetState(), Node: m.GetNode(), Epoch: m.GetEpoch(),
 		LastError: m.GetLastError(), URLs: map[uint32]string{}, Origins: map[uint32]string{},
 		ID: m.GetId(), Reason: m.GetReason(), Created: m.GetCreated().AsTime(), Command: append([]string{}, spec.GetArgs()...),
 		Interval: max(0, spec.GetInterval().AsDuration().Milliseconds()), Memory: spec.GetMemoryBytes(), Disk: spec.GetDiskBytes(),
 		Image: spec.GetImage(), IdleAfter: spec.GetIdleAfter().AsDuration().Milliseconds(), DurableReplies: spec.GetDurableReplies(),
 		CPUs: spec.GetCpus(), Labels: map[string]string{}, Shared: m.GetShared(),
+	}
+	if !m.GetGenerationUnknown() {
+		a.Generation, a.CheckpointAge = new(m.GetGeneration()), new(m.GetCheckpointAge().AsDuration().Milliseconds())
+		if m.GetState() != "unreachable" { // Only its worker knows.
+			a.RestoredFrom = new(m.GetRestoredFrom())
+		}
 	}
 	maps.Copy(a.Labels, spec.GetLabels())
 	if m.GetExpires() != nil {
@@ -118,11 +124,21 @@ func (a actorView) state() string {
 	return a.State
 }
 
+func (a actorView) generation() string {
+	if a.Generation == nil {
+		return "unknown"
+	}
+	return fmt.Sprint(*a.Generation)
+}
+
 func (a actorView) saved() string {
-	if a.Generation == 0 {
+	switch {
+	case a.Generation == nil:
+		return "unknown"
+	case *a.Generation == 0:
 		return "never"
 	}
-	return (time.Duration(a.CheckpointAge) * time.Millisecond).Round(100*time.Millisecond).String() + " ago"
+	return (time.Duration(*a.CheckpointAge) * time.Millisecond).Round(100*time.Millisecond).String() + " ago"
 }
 
 func (a actorView) problem() string { return cmp.Or(a.LastError, a.Reason) }
@@ -147,8 +163,8 @@ func (a *app) outcome(m *v1.Actor, err error) error {
 		if v.Node != "" {
 			fmt.Fprintf(w, " on %s", v.Node)
 		}
-		if v.Generation != 0 {
-			fmt.Fprintf(w, " at generation %d", v.Generation)
+		if m.GetGeneration() != 0 {
+			fmt.Fprintf(w, " at generation %d", m.Generation)
 		}
 		fmt.Fprintln(w)
 		v.writeURLs(w)

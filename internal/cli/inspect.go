@@ -46,12 +46,14 @@ func (a actorView) writeDetails(w io.Writer) {
 	row(w, "Limits:", fmt.Sprintf("%s of memory, %s of disk", config.Size(a.Memory), config.Size(a.Disk)))
 	a.writeControls(w)
 	row(w, "Epoch:", a.Epoch)
-	row(w, "Generation:", a.Generation)
-	if a.RestoredFrom != 0 {
-		row(w, "Restored from:", a.RestoredFrom)
+	row(w, "Generation:", a.generation())
+	if a.RestoredFrom != nil && *a.RestoredFrom != 0 {
+		row(w, "Restored from:", *a.RestoredFrom)
 	}
 	if a.LastLoss != nil {
 		row(w, "Last loss:", a.LastLoss)
+	} else if a.Generation == nil {
+		row(w, "Last loss:", "unknown")
 	}
 	if a.Interval == 0 {
 		row(w, "Saved:", a.saved()+"; only on request")

@@ -35,7 +35,7 @@ func (a *app) ls() *cobra.Command {
 					if quiet {
 						row(w, v.Name)
 					} else {
-						row(w, v.Name, v.state(), cmp.Or(v.Node, "-"), v.Epoch, v.Generation, v.saved(), cmp.Or(v.problem(), "-"))
+						row(w, v.Name, v.state(), cmp.Or(v.Node, "-"), v.Epoch, v.generation(), v.saved(), cmp.Or(v.problem(), "-"))
 					}
 				}
 			})

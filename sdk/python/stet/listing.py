@@ -25,7 +25,8 @@ class SandboxInfo:
     sandbox_id: str
     state: str
     epoch: int
-    generation: int
+    # None if neither its worker nor the store has answered.
+    generation: int | None
     urls: Mapping[int, str]
     origins: Mapping[int, str]
     metadata: Mapping[str, str]
@@ -42,7 +43,8 @@ class SandboxInfo:
 def info(actor: Message) -> SandboxInfo:
     """Reads the API's description of an actor."""
     urls, origins = ({int(port): url for port, url in actor.get(kind, {}).items()} for kind in ("urls", "origins"))
-    epoch, generation, labels = int(actor.get("epoch", 0)), int(actor.get("generation", 0)), actor.get("spec", {}).get("labels", {})
+    generation = None if actor.get("generationUnknown") else int(actor.get("generation", 0))
+    epoch, labels = int(actor.get("epoch", 0)), actor.get("spec", {}).get("labels", {})
     return SandboxInfo(actor["name"], actor["state"], epoch, generation, urls, origins, labels, moment(actor.get("created")), moment(actor.get("expires")))
 
 

@@ -9,7 +9,8 @@ export interface SandboxInfo {
   sandboxId: string;
   state: string;
   epoch: number;
-  generation: number;
+  /** Undefined if neither its worker nor the store has answered. */
+  generation: number | undefined;
   urls: Record<number, string>;
   origins: Record<number, string>;
   metadata: Record<string, string>;
@@ -68,15 +69,17 @@ interface Actor {
   state: string;
   epoch?: string;
   generation?: string;
+  generationUnknown?: boolean;
   urls?: Record<number, string>;
   origins?: Record<number, string>;
   spec?: { labels?: Record<string, string> };
   expires?: string;
 }
 
-function info({ name, state, epoch, generation, urls = {}, origins = {}, spec, expires }: Actor): SandboxInfo {
+function info({ name, state, epoch, generation, generationUnknown, urls = {}, origins = {}, spec, expires }: Actor): SandboxInfo {
   const [metadata, endAt] = [spec?.labels ?? {}, expires ? new Date(expires) : undefined];
-  return { sandboxId: name, state, epoch: Number(epoch ?? 0), generation: Number(generation ?? 0), urls, origins, metadata, endAt };
+  const known = generationUnknown ? undefined : Number(generation ?? 0);
+  return { sandboxId: name, state, epoch: Number(epoch ?? 0), generation: known, urls, origins, metadata, endAt };
 }
 
 function duration(ms = 0): string {
