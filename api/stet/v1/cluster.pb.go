@@ -441,6 +441,7 @@ type Report struct {
 	Cordon *uint64 `protobuf:"varint,60,opt,name=cordon,proto3,oneof" json:"cordon,omitempty"`
 	// Under a cordon: the actors that it took on before, and that may yet run here, each with the epoch that it would have.
 	Arriving      []*Report_Instance `protobuf:"bytes,61,rep,name=arriving,proto3" json:"arriving,omitempty"`
+	Stuck         []*Report_Stuck    `protobuf:"bytes,62,rep,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +528,13 @@ func (x *Report) GetCordon() uint64 {
 func (x *Report) GetArriving() []*Report_Instance {
 	if x != nil {
 		return x.Arriving
+	}
+	return nil
+}
+
+func (x *Report) GetStuck() []*Report_Stuck {
+	if x != nil {
+		return x.Stuck
 	}
 	return nil
 }
@@ -2080,6 +2088,76 @@ func (x *Report_Forwarded) GetSerial() uint64 {
 	return 0
 }
 
+// An instance that will not run again, and has long been waiting for its last commit.
+type Report_Stuck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Of a handover: the uploaded generation as JSON, which anyone may commit for that owner.
+	Cut           []byte `protobuf:"bytes,3,opt,name=cut,proto3" json:"cut,omitempty"`
+	To            *Owner `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report_Stuck) Reset() {
+	*x = Report_Stuck{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report_Stuck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report_Stuck) ProtoMessage() {}
+
+func (x *Report_Stuck) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report_Stuck.ProtoReflect.Descriptor instead.
+func (*Report_Stuck) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{3, 2}
+}
+
+func (x *Report_Stuck) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Report_Stuck) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Report_Stuck) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
+func (x *Report_Stuck) GetTo() *Owner {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 var File_stet_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_stet_v1_cluster_proto_rawDesc = "" +
@@ -2111,7 +2189,7 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x0ereport_version\x18\x02 \x01(\x04R\rreportVersion\x12\x18\n" +
 	"\adrained\x18\x03 \x01(\bR\adrained\x12\x14\n" +
 	"\x05floor\x18\x1e \x01(\rR\x05floor\x12\x16\n" +
-	"\x06cordon\x18< \x01(\x04R\x06cordon\"\xa4\x05\n" +
+	"\x06cordon\x18< \x01(\x04R\x06cordon\"\xb2\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x126\n" +
@@ -2120,7 +2198,8 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\bstandbys\x18\x05 \x03(\v2\x18.stet.v1.Report.InstanceR\bstandbys\x127\n" +
 	"\tforwarded\x18\x14 \x03(\v2\x19.stet.v1.Report.ForwardedR\tforwarded\x12\x1b\n" +
 	"\x06cordon\x18< \x01(\x04H\x00R\x06cordon\x88\x01\x01\x124\n" +
-	"\barriving\x18= \x03(\v2\x18.stet.v1.Report.InstanceR\barriving\x1a\xd3\x01\n" +
+	"\barriving\x18= \x03(\v2\x18.stet.v1.Report.InstanceR\barriving\x12+\n" +
+	"\x05stuck\x18> \x03(\v2\x15.stet.v1.Report.StuckR\x05stuck\x1a\xd3\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -2136,7 +2215,12 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06remote\x18\x02 \x01(\tR\x06remote\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\tR\x04lost\x12\x16\n" +
-	"\x06serial\x18\x04 \x01(\x04R\x06serialB\t\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\x1a_\n" +
+	"\x05Stuck\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
+	"\x03cut\x18\x03 \x01(\fR\x03cut\x12\x1e\n" +
+	"\x02to\x18\x04 \x01(\v2\x0e.stet.v1.OwnerR\x02toB\t\n" +
 	"\a_cordon\"\x17\n" +
 	"\x15ResetForwardedRequest\"\x18\n" +
 	"\x16ResetForwardedResponse\"\x97\x01\n" +
@@ -2271,7 +2355,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
@@ -2306,14 +2390,15 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*LocateResponse)(nil),         // 30: stet.v1.LocateResponse
 	(*Report_Instance)(nil),        // 31: stet.v1.Report.Instance
 	(*Report_Forwarded)(nil),       // 32: stet.v1.Report.Forwarded
-	nil,                            // 33: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 34: stet.v1.Actor
-	(*CheckpointRequest)(nil),      // 35: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 36: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 37: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 38: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 39: stet.v1.ExecResponse
-	(*Record)(nil),                 // 40: stet.v1.Record
+	(*Report_Stuck)(nil),           // 33: stet.v1.Report.Stuck
+	nil,                            // 34: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 35: stet.v1.Actor
+	(*CheckpointRequest)(nil),      // 36: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 37: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 38: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 39: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 40: stet.v1.ExecResponse
+	(*Record)(nil),                 // 41: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
@@ -2323,55 +2408,57 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	31, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
 	32, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
 	31, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
-	2,  // 7: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
-	0,  // 8: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
-	1,  // 9: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
-	5,  // 10: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	34, // 11: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	33, // 12: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
-	25, // 13: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
-	25, // 14: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
-	3,  // 15: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
-	24, // 16: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
-	27, // 17: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
-	28, // 18: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	18, // 19: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	20, // 20: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	22, // 21: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	8,  // 22: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	9,  // 23: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	10, // 24: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	11, // 25: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	13, // 26: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	16, // 27: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	6,  // 28: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	35, // 29: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	36, // 30: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	37, // 31: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	37, // 32: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 33: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	26, // 34: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	30, // 35: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	29, // 36: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	19, // 37: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	21, // 38: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	23, // 39: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	15, // 40: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	15, // 41: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	15, // 42: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	12, // 43: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	14, // 44: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	17, // 45: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	7,  // 46: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	38, // 47: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	39, // 48: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	40, // 49: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	40, // 50: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	33, // [33:51] is the sub-list for method output_type
-	15, // [15:33] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	33, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
+	2,  // 8: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
+	0,  // 9: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
+	1,  // 10: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
+	5,  // 11: stet.v1.Outcome.report:type_name -> stet.v1.Report
+	35, // 12: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	34, // 13: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	25, // 14: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
+	25, // 15: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
+	2,  // 16: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
+	3,  // 17: stet.v1.ControlService.Renew:input_type -> stet.v1.RenewRequest
+	24, // 18: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
+	27, // 19: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
+	28, // 20: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
+	18, // 21: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	20, // 22: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	22, // 23: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	8,  // 24: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	9,  // 25: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	10, // 26: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	11, // 27: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	13, // 28: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	16, // 29: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	6,  // 30: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	36, // 31: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	37, // 32: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	38, // 33: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	38, // 34: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 35: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	26, // 36: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	30, // 37: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	29, // 38: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	19, // 39: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	21, // 40: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	23, // 41: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	15, // 42: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	15, // 43: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	15, // 44: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	12, // 45: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	14, // 46: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	17, // 47: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	7,  // 48: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	39, // 49: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	40, // 50: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	41, // 51: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	41, // 52: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	35, // [35:53] is the sub-list for method output_type
+	17, // [17:35] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_stet_v1_cluster_proto_init() }
@@ -2388,7 +2475,7 @@ func file_stet_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
