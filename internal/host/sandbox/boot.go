@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // An actor has a boot id of its own, which stays the same on every host. A fork has another.
@@ -23,13 +24,18 @@ func bootID(actor string) string {
 func (s *Sandbox) BootID() string { return s.state.BootID }
 
 // AnnounceBoot writes the boot id again, which those who watch its file hear of.
-func (s *Sandbox) AnnounceBoot() error { return s.state.writeBootID() }
+func (s *Sandbox) AnnounceBoot() error {
+	if err := s.state.writeBootID(); !errors.Is(err, syscall.EWOULDBLOCK) { // The holder of a lease hears of it by a signal.
+		return err
+	}
+	return nil
+}
 
 func (st state) writeBootID() error {
 	if st.RunDir == "" {
 		return nil
 	}
-	f, err := os.OpenFile(filepath.Join(st.RunDir, bootFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(filepath.Join(st.RunDir, bootFile), os.O_WRONLY|os.O_CREATE|syscall.O_NONBLOCK, 0o600)
 	if err != nil {
 		return err
 	}

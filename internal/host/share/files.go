@@ -10,6 +10,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 )
 
 // Limits are an actor's. Zero is no limit, and leaves what the host shows.
@@ -77,12 +79,20 @@ func meminfo(limit int64, u usage) (text []byte) {
 	return text
 }
 
-// overwrite leaves the file in place, for it is mounted, and never short.
-func overwrite(path string, content []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
+// A liveFile is one that the actor has mounted, and that is written over while it runs.
+type liveFile struct {
+	path string
+	file *os.File
+}
+
+// overwrite leaves the file in place, and never short. It fails while the actor has a lease on it,
+// and keeps it open for writing, so that the actor can take no other.
+func (f *liveFile) overwrite(content []byte) (err error) {
+	if f.file == nil {
+		if f.file, err = os.OpenFile(f.path, os.O_WRONLY|unix.O_NONBLOCK, 0); err != nil {
+			return err
+		}
 	}
-	_, err = f.Write(content)
-	return errors.Join(err, f.Close())
+	_, err = f.file.WriteAt(content, 0)
+	return err
 }

@@ -1,9 +1,13 @@
 package share
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 )
 
@@ -50,4 +54,31 @@ func TestMeminfoKeepsItsLengthAndItsLimit(t *testing.T) {
 			t.Fatalf("%s", text)
 		}
 	})
+}
+
+func TestALeaseOnMeminfoHoldsNothingUp(t *testing.T) {
+	live := liveFile{path: filepath.Join(t.TempDir(), "meminfo")}
+	writeErr := os.WriteFile(live.path, []byte("old"), 0o600)
+	theirs, err := os.Open(live.path)
+	if err := errors.Join(writeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer theirs.Close()
+	lease := func(kind int) error {
+		_, err := unix.FcntlInt(theirs.Fd(), unix.F_SETLEASE, kind)
+		return err
+	}
+	if err := lease(unix.F_RDLCK); err != nil {
+		t.Fatal(err)
+	}
+	if err := live.overwrite([]byte("new")); !errors.Is(err, unix.EWOULDBLOCK) {
+		t.Fatalf("under a lease: %v", err)
+	}
+	if err := errors.Join(lease(unix.F_UNLCK), live.overwrite([]byte("new"))); err != nil {
+		t.Fatal(err)
+	}
+	defer live.file.Close()
+	if lease(unix.F_RDLCK) == nil {
+		t.Error("it can be leased again")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,7 @@ type Table struct {
 	cpus    []int
 	cpuinfo func() ([]byte, error)
 
+	// mu guards members and their claims. It is never held over a system call, which an actor might hold up.
 	mu      sync.Mutex
 	members map[*member]bool
 }
@@ -40,6 +42,10 @@ type Actor struct {
 type member struct {
 	Actor
 	claim // Its count is 0 if it runs on all processors.
+
+	mu      sync.Mutex // guards what follows; taken before the table's
+	gone    bool
+	meminfo liveFile
 	// mask is that of its threads, unless they have chosen their own.
 	mask unix.CPUSet
 	// used is its processor time at the last look.
@@ -65,37 +71,49 @@ func NewTable(ctx context.Context) (*Table, error) {
 
 // Add gives an actor its processors, and keeps its share current until ctx ends.
 func (t *Table) Add(ctx context.Context, a Actor) error {
-	m := &member{Actor: a}
+	m := &member{Actor: a, meminfo: liveFile{path: filepath.Join(a.Dir, "meminfo")}}
 	if err := unix.SchedGetaffinity(a.Init, &m.mask); err != nil {
 		return fmt.Errorf("read the actor's processors: %w", err)
 	}
 	if n := a.processors(len(t.cpus)); n < len(t.cpus) {
 		m.count = n
 	}
-	m.look()
+	m.use = m.look()
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.members[m] = true
-	context.AfterFunc(ctx, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		delete(t.members, m)
-	})
-	if m.count > 0 {
+	if t.members[m] = true; m.count > 0 {
 		t.balanceLocked()
 	}
-	return m.pin()
+	t.mu.Unlock()
+	context.AfterFunc(ctx, func() { t.remove(m) })
+	return t.pin(m)
+}
+
+func (t *Table) remove(m *member) {
+	t.mu.Lock()
+	delete(t.members, m)
+	t.mu.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.gone = true
+	m.meminfo.file.Close()
 }
 
 func (t *Table) update() {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	for m := range t.members {
-		m.look()
+	members := slices.Collect(maps.Keys(t.members))
+	t.mu.Unlock()
+	uses := make([]float64, len(members))
+	for i, m := range members {
+		uses[i] = m.look()
+	}
+	t.mu.Lock()
+	for i, m := range members {
+		m.use = uses[i]
 	}
 	t.balanceLocked()
-	for m := range t.members {
-		_ = m.pin() // It has worked before, so the actor is gone.
+	t.mu.Unlock()
+	for _, m := range members {
+		_ = t.pin(m) // It has worked before, so the actor is gone.
 	}
 }
 
@@ -109,31 +127,39 @@ func (t *Table) balanceLocked() {
 	balance(t.cpus, claims)
 }
 
-// look notes how busy the actor is, and rewrites its meminfo if it has run. An actor that is gone keeps the last figures.
-func (m *member) look() {
+// look returns how many processors the actor has kept busy, and rewrites its meminfo if it has run.
+func (m *member) look() (use float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	used, err := m.Group.CPUTime()
-	if err != nil {
-		return
+	if err != nil || m.gone {
+		return 0
 	}
 	ran := used - m.used
-	m.use, m.used, m.looked = ran.Seconds()/time.Since(m.looked).Seconds(), used, time.Now()
+	use, m.used, m.looked = ran.Seconds()/time.Since(m.looked).Seconds(), used, time.Now()
 	if ran == 0 || m.Memory == 0 {
-		return
+		return use
 	}
 	all, allErr := m.Group.MemoryUsage()
 	if r, err := m.Group.Resident(); errors.Join(allErr, err) == nil {
 		// An actor that the release before started has no such file.
-		_ = overwrite(filepath.Join(m.Dir, "meminfo"), meminfo(m.Memory, usage{all, r.Private, r.Shared}))
+		_ = m.meminfo.overwrite(meminfo(m.Memory, usage{all, r.Private, r.Shared}))
 	}
+	return use
 }
 
 // pin moves the threads to the claimed processors. It looks again for those that were being made meanwhile.
-func (m *member) pin() error {
-	if m.count == 0 || slices.Equal(m.cpus, list(m.mask)) {
+func (t *Table) pin(m *member) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t.mu.Lock()
+	cpus := m.cpus
+	t.mu.Unlock()
+	if m.count == 0 || slices.Equal(cpus, list(m.mask)) {
 		return nil
 	}
 	var next, mask unix.CPUSet
-	for _, cpu := range m.cpus {
+	for _, cpu := range cpus {
 		next.Set(cpu)
 	}
 	const looks = 4 // A program can choose its old processors again without end.
