@@ -16,7 +16,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/retry"
@@ -35,7 +34,7 @@ type Limits struct {
 type Group struct {
 	paths  Paths
 	limits Limits
-	cpus   atomic.Pointer[float64] // nil without a limit
+	quota  quota
 
 	mu       sync.Mutex
 	headroom int64 // guarded by mu
@@ -75,7 +74,7 @@ func Create(p Paths, l Limits) (*Group, error) {
 func Open(p Paths, l Limits) (*Group, error) {
 	g := &Group{paths: p, limits: l}
 	p.weigh(ordinaryWeight)
-	p.ration("")
+	_ = p.setQuota(0) // It only changes who waits.
 	if err := g.adjust(0); err != nil {
 		return nil, fmt.Errorf("limit memory: %w", err)
 	}

@@ -146,3 +146,35 @@ func TestABoostEndsAtItsReleaseOrWithItsProcess(t *testing.T) {
 		t.Errorf("the weights are %q, %q, %q and %q", ordinary, boosted, released, weight())
 	}
 }
+
+func TestALimitOnProcessorsOutlastsBoostsAndThrottles(t *testing.T) {
+	g, _ := populate(t, Limits{})
+	if err := g.LimitCPUs(0.2); err != nil {
+		t.Skip("no processor controller:", err)
+	}
+	quota := func() (text string) {
+		for _, file := range []string{"cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"} {
+			b, _ := os.ReadFile(filepath.Join(g.paths.CPU, file))
+			text += string(b)
+		}
+		return strings.Join(strings.Fields(text), " ")
+	}
+	expect := func(want string) {
+		t.Helper()
+		if got := quota(); got != want {
+			t.Errorf("the quota is %q, want %q", got, want)
+		}
+	}
+	limited := quota()
+	release := g.Throttle()
+	expect("1000 100000")
+	release()
+	expect(limited)
+
+	unboost := g.Boost()
+	boosted := quota()
+	g.Throttle()()
+	expect(boosted)
+	unboost()
+	expect(limited)
+}

@@ -1,7 +1,6 @@
 package cgroup
 
 import (
-	"cmp"
 	"path/filepath"
 	"strconv"
 )
@@ -15,9 +14,9 @@ const ordinaryWeight, leafWeight, boostedWeight = 100, 2800, 10000
 // It does nothing to a group that has no processor controller.
 func (g *Group) Boost() (release func()) {
 	g.paths.weigh(boostedWeight)
-	g.lift(true)
+	g.shift(&g.quota.boosted, true)
 	return func() {
-		g.lift(false)
+		g.shift(&g.quota.boosted, false)
 		g.paths.weigh(ordinaryWeight)
 	}
 }
@@ -26,20 +25,8 @@ func (g *Group) Boost() (release func()) {
 // that leaves alone the switch that fences it. Calls must not overlap.
 // It does nothing to a group that has no processor controller.
 func (g *Group) Throttle() (release func()) {
-	g.paths.ration("1000")
-	return func() { g.paths.ration("") }
-}
-
-// ration sets the microseconds that the group may run in each tenth of a second, or no limit for "".
-// It only changes who waits, so a refusal is no error.
-func (p Paths) ration(quota string) {
-	switch p.CPU {
-	case "":
-	case p.Unified:
-		_ = write(p.CPU, "cpu.max", cmp.Or(quota, "max"))
-	default:
-		_ = write(p.CPU, "cpu.cfs_quota_us", cmp.Or(quota, "-1"))
-	}
+	g.shift(&g.quota.throttled, true)
+	return func() { g.shift(&g.quota.throttled, false) }
 }
 
 // weigh only changes who waits, so a refusal is no error.
