@@ -29,7 +29,11 @@ type inputs struct {
 }
 
 func (t *Tree) inputs() inputs {
-	packets, _ := os.ReadFile(t.config.Sandbox.ProcPath() + "/net/dev") // A sandbox that is gone has no cut.
+	var packets []byte
+	_ = t.config.Sandbox.InProc(func(dir string) (err error) { // A sandbox that is gone has no cut.
+		packets, err = os.ReadFile(dir + "/net/dev")
+		return err
+	})
 	return inputs{t.moved.Load(), string(packets)}
 }
 

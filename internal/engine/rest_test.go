@@ -121,9 +121,9 @@ func TestARestoredTreeRunsOnlyOnceItIsResumed(t *testing.T) {
 	if now, _ := a.Sandbox.Cgroup().CPUTime(); now != cpu {
 		t.Errorf("the stopped copy has run for %v", now-cpu)
 	}
-	must(t, unix.Unlink(a.Sandbox.ProcPath()+"/root/app/ran"))
+	must(t, unix.Unlink("/proc/"+strconv.Itoa(a.Sandbox.Pid())+"/root/app/ran"))
 	a.Detach()
-	if time.Sleep(50 * time.Millisecond); unix.Access(a.Sandbox.ProcPath()+"/root/app/ran", unix.F_OK) == nil {
+	if time.Sleep(50 * time.Millisecond); unix.Access("/proc/"+strconv.Itoa(a.Sandbox.Pid())+"/root/app/ran", unix.F_OK) == nil {
 		t.Error("the copy ran when it was discarded")
 	}
 }
@@ -131,5 +131,5 @@ func TestARestoredTreeRunsOnlyOnceItIsResumed(t *testing.T) {
 // procOf returns the directory under the host's /proc of a command's process.
 func procOf(t *testing.T, a *enginetest.Actor, out *enginetest.Output) string {
 	t.Helper()
-	return a.Sandbox.ProcPath() + "/root/proc/" + strconv.Itoa(out.Session().Pid())
+	return "/proc/" + strconv.Itoa(a.Sandbox.Pid()) + "/root/proc/" + strconv.Itoa(out.Session().Pid())
 }

@@ -33,10 +33,14 @@ func (n node) start() uint64 { return uint64(n >> pidBits) }
 
 // Start returns the start time that the actor sees for its process pid, in ticks. own is the one that the caller sees.
 func Start(sb *sandbox.Sandbox, pid int, own uint64) uint64 {
-	if h, ok := historyAt(fmt.Sprintf("%s/root/proc/%d/stat", sb.ProcPath(), pid)); ok {
-		return h.Start
-	}
-	return own + uint64(sb.BootOffset()/sandbox.Tick)
+	start := own + uint64(sb.BootOffset()/sandbox.Tick)
+	_ = sb.InProc(func(dir string) error { // A sandbox that is gone has no history.
+		if h, ok := historyAt(fmt.Sprintf("%s/root/proc/%d/stat", dir, pid)); ok {
+			start = h.Start
+		}
+		return nil
+	})
+	return start
 }
 
 // Abandoned returns the path that an open file had, if it is one of those that Cover mounts and

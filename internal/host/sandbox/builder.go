@@ -64,7 +64,7 @@ func build(p plan, secrets []string) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make the mounts private: %w", err)
 	}
-	p.Hide = append(p.Hide, secrets...)
+	p.Hide = withTargets(append(p.Hide, secrets...))
 	child, err := startChild(p)
 	if err != nil {
 		return fmt.Errorf("create namespaces: %w", err)

@@ -1,12 +1,14 @@
 package sandbox
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // furnished exists once a root has its first directories. They are the actor's from
@@ -26,6 +28,7 @@ func (a *assembly) furnish(path string) error {
 			return err
 		}
 	}
+	a.names = noteName(root, a.Hostname)
 	if a.Image {
 		return a.furnishImage(root)
 	}
@@ -67,6 +70,28 @@ func (a *assembly) furnish(path string) error {
 		return err
 	}
 	return root.WriteFile("."+furnished, nil, 0o600)
+}
+
+// namesFile lists the host names under which a root has run, newest first.
+const namesFile = privateDir + "/names"
+
+// noteName returns name and the earlier ones, which the programs of a fork may still hold.
+func noteName(root *os.Root, name string) []string {
+	const most = 32 // Some resolvers take 35 names on a line.
+	noted, err := root.ReadFile("." + namesFile)
+	if err != nil {
+		noted, _ = root.ReadFile("." + privateDir + "/hostname") // An image's root may have only that.
+	}
+	names := append([]string{name}, slices.DeleteFunc(strings.Fields(string(noted)), func(n string) bool { return n == name })...)
+	if len(names) > most {
+		names = slices.Delete(names, most-1, len(names)-1) // The programs have most likely started under the oldest.
+	}
+	if text := []byte(strings.Join(names, "\n")); err != nil {
+		_ = root.WriteFile("."+namesFile, text, 0o600) // The volume may be full, and must restore all the same.
+	} else if !bytes.Equal(text, noted) {
+		_ = overwrite(root, "."+namesFile, text)
+	}
+	return names
 }
 
 var errNotDir = errors.New("not a directory")

@@ -77,6 +77,41 @@ func survey() (paths []string) {
 	return paths
 }
 
+// withTargets adds to paths where each of them leads through links, or would once it exists.
+func withTargets(paths []string) []string {
+	for _, path := range paths {
+		const mostLinks = 40
+		for range mostLinks {
+			path = filepath.Join(realDir(filepath.Dir(path)), filepath.Base(path))
+			paths = append(paths, path)
+			target, err := os.Readlink(path)
+			if err != nil {
+				break
+			}
+			if !filepath.IsAbs(target) {
+				target = filepath.Join(filepath.Dir(path), target)
+			}
+			path = target
+		}
+	}
+	return paths
+}
+
+// realDir resolves as much of an absolute path as exists.
+func realDir(dir string) string {
+	if resolved, err := filepath.EvalSymlinks(dir); err == nil {
+		return resolved
+	} else if dir == filepath.Dir(dir) {
+		return dir
+	}
+	return filepath.Join(realDir(filepath.Dir(dir)), filepath.Base(dir))
+}
+
+// hidesAll reports whether one of the paths is dir, or lies above it.
+func hidesAll(dir string, paths []string) bool {
+	return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(dir+"/", strings.TrimSuffix(path, "/")+"/") })
+}
+
 // below returns those of the paths that are below dir.
 func below(dir string, paths []string) []string {
 	paths = slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !strings.HasPrefix(path, dir+"/") })
@@ -96,7 +131,7 @@ func holdsCredential(path string) bool {
 func (a *assembly) ownFiles() map[string][]byte {
 	return map[string][]byte{
 		"/etc/hostname":    []byte(a.Hostname + "\n"),
-		"/etc/hosts":       fmt.Appendf(nil, "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n127.0.1.1\t%s\n", a.Hostname),
+		"/etc/hosts":       fmt.Appendf(nil, "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n127.0.1.1\t%s\n", strings.Join(a.names, " ")),
 		"/etc/resolv.conf": a.ResolvConf,
 	}
 }
@@ -120,7 +155,15 @@ func (a *assembly) writeMask(dir, layer string) error {
 			return err
 		}
 	}
-	for _, path := range below(dir, a.Hide) {
+	secrets := below(dir, a.Hide)
+	if hidesAll(dir, a.Hide) { // An overlay has no whiteout for its root, so an empty directory covers the host's.
+		secrets = nil
+		nothing := benchPath("nothing", dir)
+		if err := errors.Join(os.Mkdir(nothing, 0o755), bind(nothing, benchPath("host", dir), a.idmap(unix.MOUNT_ATTR_RDONLY))); err != nil {
+			return fmt.Errorf("hide %s: %w", dir, err)
+		}
+	}
+	for _, path := range secrets {
 		if err := a.whiteout(dir, layer, strings.TrimPrefix(path, dir)); err != nil {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
@@ -138,14 +181,16 @@ func (a *assembly) whiteout(dir, layer, rel string) error {
 	var err error
 	for i := 1; i < len(rel) && err == nil; i++ {
 		if rel[i] == '/' {
-			err = a.mirrorDir(dir+rel[:i], layer+rel[:i])
+			if err = a.mirrorDir(dir+rel[:i], layer+rel[:i]); errors.Is(err, fs.ErrNotExist) {
+				rel, err = rel[:i], nil // The host may make it later.
+			}
 		}
 	}
 	if err == nil {
 		err = unix.Mknod(layer+rel, unix.S_IFCHR, 0)
 	}
-	// There is nothing to do if a parent is missing or hidden, or the actor has its own.
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, fs.ErrExist) {
+	// There is nothing to do if a parent is hidden or no directory, or the actor has its own.
+	if errors.Is(err, unix.ENOTDIR) || errors.Is(err, fs.ErrExist) {
 		return nil
 	}
 	return err

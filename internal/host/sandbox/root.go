@@ -52,6 +52,8 @@ type assembly struct {
 	plan
 	userns *os.File
 	mounts []mount
+	// names are the actor's host name, and those that it has had.
+	names []string
 }
 
 func (a *assembly) mountVolume() error {

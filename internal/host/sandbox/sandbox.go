@@ -165,11 +165,27 @@ func (s *Sandbox) Namespace(name string) (*os.File, error) {
 	return s.openInProc("ns/"+name, unix.O_RDONLY)
 }
 
-// ProcPath returns a path to init's directory in /proc, which no later process with its pid has.
-func (s *Sandbox) ProcPath() string { return fmt.Sprintf("/proc/self/fd/%d", s.proc.Fd()) }
+// InProc calls f with a path to init's directory in /proc, which no later process with its pid has.
+// The path is good until f returns. It fails once the sandbox is closed.
+func (s *Sandbox) InProc(f func(dir string) error) error {
+	return s.withProc(func(fd int) error { return f(fmt.Sprint("/proc/self/fd/", fd)) })
+}
+
+// withProc keeps the descriptor's number from being reused while f runs.
+func (s *Sandbox) withProc(f func(fd int) error) (err error) {
+	conn, connErr := s.proc.SyscallConn()
+	if connErr != nil || conn.Control(func(fd uintptr) { err = f(int(fd)) }) != nil {
+		return ErrGone
+	}
+	return err
+}
 
 func (s *Sandbox) openInProc(name string, flags int) (*os.File, error) {
-	fd, err := unix.Openat(int(s.proc.Fd()), name, flags|unix.O_CLOEXEC, 0)
+	var fd int
+	err := s.withProc(func(dir int) (err error) {
+		fd, err = unix.Openat(dir, name, flags|unix.O_CLOEXEC, 0)
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s of init: %w", name, err)
 	}

@@ -160,6 +160,56 @@ func TestHostSecretsCannotBeRead(t *testing.T) {
 	}
 }
 
+func TestWhatIsHiddenStaysSo(t *testing.T) {
+	t.Parallel()
+	opt, etc := t.TempDir(), t.TempDir()
+	check(t, os.Chmod(opt, 0o755), os.Chmod(etc, 0o755))
+	put(t, opt+"/licence", "SECRET\n", 0o644)
+	put(t, etc+"/managed/pip.conf", "index-url = https://me:SECRET@example.test/\n", 0o644)
+	put(t, etc+"/vault/site.key", "SECRET\n", 0o644)
+	put(t, etc+"/deep/er/npmrc", "_authToken=SECRET\n", 0o644)
+	put(t, etc+"/open", "PUBLIC\n", 0o644)
+	check(t, os.Symlink("managed/pip.conf", etc+"/pip.conf"), os.Symlink("/etc/deep/er", etc+"/linked"),
+		os.Symlink("linked/npmrc", etc+"/step"), os.Symlink("step", etc+"/npmrc"))
+	c := newConfig(t)
+	c.Hide = []string{"/opt", "/etc/linked/late", "/etc/missing/late"}
+
+	runtime.LockOSThread()
+	check(t, unix.Unshare(unix.CLONE_NEWNS), unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
+	check(t, unix.Mount(opt, "/opt", "", unix.MS_BIND, ""), unix.Mount(etc, "/etc", "", unix.MS_BIND, ""))
+	s := run(t, c, `grep -rh SECRET /opt /etc; ls /opt; cat /etc/open; echo mine >/opt/licence; cat /opt/licence`, "PUBLIC mine")
+	for _, path := range []string{"/opt/late", "/etc/deep/er/late", "/etc/missing/late"} {
+		put(t, path, "SECRET\n", 0o644)
+		if _, err := s.Open(path, unix.O_RDONLY); !errors.Is(err, os.ErrNotExist) {
+			t.Errorf("open %s: %v", path, err)
+		}
+	}
+}
+
+func TestEarlierHostNamesLeadToTheActor(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t)
+	for _, step := range [][2]string{{"a", "a"}, {"b", "b a"}, {"b", "b a"}, {"c", "c b a"}, {"a", "a c b"}} {
+		c.Hostname = step[0]
+		check(t, run(t, c, "grep 127.0.1.1 /etc/hosts", "127.0.1.1 "+step[1]).Close())
+	}
+}
+
+func TestProcIsNotUsedAfterClose(t *testing.T) {
+	t.Parallel()
+	s := run(t, newConfig(t), "", "")
+	closed := make(chan error, 1)
+	check(t, s.InProc(func(dir string) error {
+		want, err := os.Readlink(dir)
+		go func() { closed <- s.Close() }()
+		eventually(t, "the directory is given to nobody else", func() bool { return s.InProc(func(string) error { return nil }) != nil })
+		if got, _ := os.Readlink(dir); !strings.HasPrefix(got, want) {
+			t.Errorf("%s was %s, and is %q", dir, want, got)
+		}
+		return err
+	}), <-closed)
+}
+
 func TestLocate(t *testing.T) {
 	t.Parallel()
 	c := newConfig(t)

@@ -26,9 +26,15 @@ func (in *parts) Activity() (a Activity, err error) {
 	if a.CPUTime, err = in.sandbox.Cgroup().CPUTime(); err != nil {
 		return a, err
 	}
-	proc, err := procfs.NewFS(in.sandbox.ProcPath())
+	err = in.sandbox.InProc(a.readNetwork)
+	return a, err
+}
+
+// readNetwork fills in what a process's directory in /proc says of its network.
+func (a *Activity) readNetwork(dir string) error {
+	proc, err := procfs.NewFS(dir)
 	if err != nil {
-		return a, err
+		return err
 	}
 	devices, devErr := proc.NetDev()
 	v4, v4Err := proc.NetTCP()
@@ -39,5 +45,5 @@ func (in *parts) Activity() (a Activity, err error) {
 		awaits := s.St == unix.BPF_TCP_ESTABLISHED || s.St == unix.BPF_TCP_SYN_SENT
 		a.Connected = a.Connected || awaits && !inside
 	}
-	return a, errors.Join(devErr, v4Err, v6Err)
+	return errors.Join(devErr, v4Err, v6Err)
 }
