@@ -8,18 +8,23 @@ import (
 	"pgregory.net/rapid"
 )
 
-// However fast a program writes , the rounds end with a short
-// pause, and few of them spill. A program that copying outruns is never slowed.
+// However fast a program writes, and however slow the disk, the rounds end with a short pause, and few of them spill.
+// A program that copying outruns is never slowed. The rounds are those of [Tracker.Ahead], on a node that has memory for an overdraft.
 func TestRoundsConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const mib, intoMemory = 1 << 20, 1000 << 20
 		size := float64(rapid.IntRange(1, 16<<10).Draw(t, "MiB")) * mib
 		writing := float64(rapid.IntRange(0, 4000).Draw(t, "MiB written a second")) * mib
-		disk := float64(rapid.IntRange(150, 1000).Draw(t, "MiB spilled a second")) * mib
+		disk := float64(rapid.IntRange(10, 1000).Draw(t, "MiB spilled a second")) * mib
 		share := [...]float64{Free: 1, Slowed: 0.25, Crawling: 0.02}
 		pace, left, spilled := pacer{highest: Crawling}, size, 0.0
+		inMemory, diskBound := size/allowanceShare/3, false
+		weigh := func() backlog { return backlog{uint64(left), left < 8*mib, left > 16*mib, left <= inMemory} }
 		for {
-			b := backlog{uint64(left), left < 8*mib, left > 16*mib, left < size/15}
+			if pace.stalled(weigh()) && pace.level >= Slowed && diskBound && inMemory < size {
+				pace.last, inMemory = 0, size
+			}
+			b := weigh()
 			if !pace.next(b) {
 				break
 			}
@@ -27,6 +32,7 @@ func TestRoundsConverge(t *testing.T) {
 			if !b.cheap {
 				seconds, spilled = left/disk, spilled+left
 			}
+			diskBound = !b.cheap && seconds > coldPerGiB.Seconds()*left/(1<<30)
 			left = size * (1 - math.Exp(-writing*share[pace.level]*seconds/size))
 		}
 		if left > 16*mib || spilled > 6*size || writing < disk/2 && pace.level != Free {
