@@ -66,10 +66,17 @@ func (e *endpoint) call(ctx context.Context, verb, key string, request func(*s3.
 // Once a node has failed or is slow, one that has never answered is only probed. A whole zone may be down,
 // and a call that tried its nodes one after another would run out of attempts.
 func (b *bucket) pick(key string, except *endpoint) *endpoint {
+	return b.choose(key, except, except != nil)
+}
+
+// pickProven is pick for a call that something waits for, and that must not be the first to try an endpoint.
+func (b *bucket) pickProven(key string) *endpoint { return b.choose(key, nil, true) }
+
+func (b *bucket) choose(key string, except *endpoint, wary bool) *endpoint {
 	name := *b.name + "/" + key
 	var best *endpoint
 	var bestLoad int64
-	wary := b.groups() > 0 && (except != nil || slices.ContainsFunc(b.endpoints, func(e *endpoint) bool { return e.suspect.Load() }))
+	wary = b.groups() > 0 && (wary || slices.ContainsFunc(b.endpoints, func(e *endpoint) bool { return e.suspect.Load() }))
 	first := rand.IntN(len(b.endpoints))
 	for i := range b.endpoints {
 		e := b.endpoints[(first+i)%len(b.endpoints)]

@@ -130,7 +130,7 @@ func race(put func() (etag string, err error)) (string, error) {
 
 // probeVersions refuses a bucket that keeps old versions for ever.
 func (b *bucket) probeVersions(ctx context.Context, key string) error {
-	out, err := b.put(ctx, key, nil, Condition{})
+	out, err := b.put(ctx, b.pick(key, nil), key, nil, Condition{})
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,7 @@ type bucket struct {
 	hedges      *rate.Limiter
 	usualWait   atomic.Int64 // for a read's answer to begin, in nanoseconds
 	usualCommit atomic.Int64 // likewise
+	usualSwap   atomic.Int64 // likewise
 	room        roomNews
 	identity    identity
 	streams     atomic.Bool // the store has said that it takes commit streams
@@ -112,14 +113,20 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 }
 
 func (b *bucket) Put(ctx context.Context, key string, data []byte, cond Condition) (etag string, err error) {
-	out, err := b.put(ctx, key, data, cond)
+	if cond.ETag != "" && len(data) < MaxCarried && len(b.endpoints) > 1 {
+		return b.swapHedged(ctx, key, data, cond)
+	}
+	return tagOf(b.put(ctx, b.pick(key, nil), key, data, cond))
+}
+
+func tagOf(out *s3.PutObjectOutput, err error) (string, error) {
 	if err != nil {
 		return "", err
 	}
 	return aws.ToString(out.ETag), nil
 }
 
-func (b *bucket) put(ctx context.Context, key string, data []byte, cond Condition) (out *s3.PutObjectOutput, err error) {
+func (b *bucket) put(ctx context.Context, e *endpoint, key string, data []byte, cond Condition) (out *s3.PutObjectOutput, err error) {
 	body := &revocable{r: bytes.NewReader(data)}
 	defer body.revoke()
 	in := &s3.PutObjectInput{Bucket: b.name, Key: &key, Body: body, ContentLength: aws.Int64(int64(len(data)))}
@@ -137,7 +144,7 @@ func (b *bucket) put(ctx context.Context, key string, data []byte, cond Conditio
 	if cond.ETag != "" {
 		in.IfMatch = new(strings.Trim(cond.ETag, `"`)) // Ceph's gateway takes the quotes for part of the tag.
 	}
-	err = b.call(ctx, "put", key, func(c *s3.Client) error {
+	err = e.call(ctx, "put", key, func(c *s3.Client) error {
 		out, err = c.PutObject(ctx, in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 		return err
 	})
