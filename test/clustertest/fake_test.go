@@ -53,6 +53,8 @@ type fakeHost struct {
 	// slow, while it is locked, holds up all that reads a generation, and reading counts those.
 	slow    sync.RWMutex
 	reading atomic.Int32
+	// While they are locked, a worker that stops waits for its actors' memory, and to let go of them.
+	loading, detaching sync.Mutex
 
 	mu        sync.Mutex
 	instances map[string]*fakeInstance
@@ -62,6 +64,17 @@ func (h *fakeHost) Disk() (size, spare int64)          { return 0, 0 }
 func (h *fakeHost) SetFloor(int)                       {}
 func (h *fakeHost) CPU() (f engine.Features)           { return f }
 func (h *fakeHost) Extend(string, time.Duration) error { return nil }
+
+func (h *fakeHost) Detach() error {
+	h.detaching.Lock()
+	defer h.detaching.Unlock()
+	return nil
+}
+
+func (in *fakeInstance) Settle(context.Context) {
+	in.host.loading.Lock()
+	defer in.host.loading.Unlock()
+}
 
 func (h *fakeHost) Recover(context.Context) (found []worker.Instance, _ error) {
 	h.mu.Lock()

@@ -121,6 +121,7 @@ func (hollowHost) Follow([]string)                                    {}
 func (hollowHost) AddPack(string, string, []byte) error               { return nil }
 func (hollowHost) Warm(context.Context, string) error                 { return nil }
 func (hollowHost) Disk() (size, spare int64)                          { return 0, 0 }
+func (hollowHost) Detach() error                                      { return nil }
 func (hollowHost) SetFloor(int)                                       {}
 func (hollowHost) CPU() engine.Features                               { return localCPU() }
 

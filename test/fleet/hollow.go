@@ -72,6 +72,7 @@ func (in *hollow) Events() *outlog.Log                             { return in.h
 func (in *hollow) Dial(context.Context, int) (net.Conn, error)     { return nil, errHollow }
 func (in *hollow) Now() actor.Moment                               { return 0 }
 func (in *hollow) Save(context.Context, actor.Moment) error        { return errHollow }
+func (in *hollow) Settle(context.Context)                          {}
 func (in *hollow) Activity() (actor.Activity, error)               { return actor.Activity{}, nil }
 func (in *hollow) Carry(*sockets.Carry)                            {}
 func (in *hollow) Arrived() []sockets.End                          { return nil }

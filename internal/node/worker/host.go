@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +34,8 @@ type Host interface {
 	CPU() engine.Features
 	SetFloor(level int)
 	Disk() (size, spare int64)
+	// Detach lets go of every instance, for the next worker to recover. It may take many seconds.
+	Detach() error
 }
 
 // An Instance is what a worker needs of [actor.Instance].
@@ -43,6 +46,7 @@ type Instance interface {
 	Checkpoint(ctx context.Context, name string) (uint64, error)
 	Now() actor.Moment
 	Save(ctx context.Context, m actor.Moment) error
+	Settle(ctx context.Context)
 	Activity() (actor.Activity, error)
 	Commands() *command.Set
 	Dial(ctx context.Context, port int) (net.Conn, error)
@@ -74,9 +78,10 @@ type Steps interface {
 // A realHost is this machine.
 type realHost struct {
 	*fence.Fence
-	actors  *actor.Host
-	network *network.Node
-	lock    *os.File
+	actors   *actor.Host
+	network  *network.Node
+	lock     *os.File
+	detached sync.Once
 }
 
 // lockPatience is how long a worker waits for its directory. A child of the last worker has
@@ -127,9 +132,7 @@ func openHost(c Config) (_ *realHost, err error) {
 }
 
 func (h *realHost) close() (err error) {
-	if h.actors != nil {
-		err = h.actors.Close()
-	}
+	err = h.Detach()
 	if h.Fence != nil {
 		err = errors.Join(err, h.Close())
 	}
@@ -139,6 +142,15 @@ func (h *realHost) close() (err error) {
 	if h.lock != nil {
 		h.lock.Close()
 	}
+	return err
+}
+
+func (h *realHost) Detach() (err error) {
+	h.detached.Do(func() {
+		if h.actors != nil {
+			err = h.actors.Close()
+		}
+	})
 	return err
 }
 

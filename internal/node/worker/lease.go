@@ -50,19 +50,19 @@ type verdict struct {
 	err     error
 }
 
-// holdLease drives the node's side of the lease. It waits for nothing but time.
-func (w *worker) holdLease() error {
+// holdLease drives the node's side of the lease. It waits for nothing but time, until ctx ends.
+func (w *worker) holdLease(ctx context.Context) error {
 	holder, verdicts := lease.NewHolder(rand.Text()[:12]), make(chan verdict)
 	holder.Shorten(cmp.Or(w.Lease, lease.DefaultTerm), len(w.Controllers))
-	heart := newHeart(w.ctx, w.Config)
+	heart := newHeart(ctx, w.Config)
 	var failing [3]bool
 	for {
 		for _, a := range holder.Tick(fence.Now()) {
 			go func() {
-				v, err := w.attempt(a)
+				v, err := w.attempt(ctx, a)
 				select {
 				case verdicts <- verdict{a, v, err}:
-				case <-w.ctx.Done():
+				case <-ctx.Done():
 				}
 			}()
 		}
@@ -87,7 +87,7 @@ func (w *worker) holdLease() error {
 		case <-w.news:
 			holder.Hurry()
 		case <-time.After(holder.Next() - fence.Now()):
-		case <-w.ctx.Done():
+		case <-ctx.Done():
 			return nil
 		}
 		if err := w.applyLease(holder.Lease()); err != nil {
@@ -97,8 +97,8 @@ func (w *worker) holdLease() error {
 }
 
 // linger gets a long grant, under which the actors run on until the next worker has a lease. It gives up after a while.
-func (w *worker) linger() {
-	ctx, cancel := context.WithTimeout(w.ctx, lease.DefaultTerm)
+func (w *worker) linger(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lease.DefaultTerm)
 	defer cancel()
 	enough := fence.Now() + lease.TTL
 	select {
@@ -135,8 +135,8 @@ func (w *worker) applyLease(id string, deadline time.Duration) error {
 	return nil
 }
 
-func (w *worker) attempt(a lease.Attempt) (lease.Verdict, error) {
-	ctx, cancel := context.WithTimeout(w.ctx, lease.TTL)
+func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, error) {
+	ctx, cancel := context.WithTimeout(ctx, lease.TTL)
 	defer cancel()
 	if a.Way != lease.Controller {
 		record, wrote, err := lease.Update(ctx, w.store, w.Name, func(r lease.Record) (lease.Record, bool) {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"os/exec"
@@ -18,7 +19,13 @@ const (
 	leavePatience = 10 * time.Second
 	// forwardPatience is how long it then forwards their connections. Its unit gives it 15 minutes in all.
 	forwardPatience = 10 * time.Minute
-	leaveStep       = 50 * time.Millisecond
+	// stopPatience is how long a worker that is told to stop goes on for the sake of its actors.
+	stopPatience = 14 * time.Minute
+	// detachPatience is how long it then keeps its lease without serving. One that hangs must not hold its actors for ever.
+	detachPatience = time.Minute
+	// saveAgain spaces the attempts to save an actor at a shutdown.
+	saveAgain = time.Second
+	leaveStep = 50 * time.Millisecond
 )
 
 // SystemStopping reports whether systemd is shutting this host down.
@@ -27,6 +34,33 @@ func SystemStopping() bool {
 	defer cancel()
 	state, _ := exec.CommandContext(ctx, "systemctl", "is-system-running").Output() // It fails in every state but one.
 	return strings.TrimSpace(string(state)) == "stopping"
+}
+
+// settle readies the actors for a restart, while the worker still serves them. One whose memory is not all loaded would be lost.
+func (w *worker) settle() {
+	ctx, cancel := context.WithTimeout(w.ctx, stopPatience)
+	defer cancel()
+	w.forAll(func(r *running) { r.Settle(ctx) })
+}
+
+// putAway saves an instance and gives it to nobody. It tries until the instance has ended, or ctx has.
+func (w *worker) putAway(ctx context.Context, r *running) {
+	var failure error
+	for r.ctx.Err() == nil {
+		if ctx.Err() != nil {
+			slog.Error("an actor could not be saved, and will go back to its last generation", "actor", r.ID(), "error", cmp.Or(failure, ctx.Err()))
+			return
+		}
+		reply, err := w.lives.submit(ctx, &life.Order{Kind: life.Stop, ID: r.ID(), Epoch: r.epoch})
+		if err != nil || r.ctx.Err() != nil {
+			continue
+		}
+		if failure == nil {
+			slog.Warn("the shutdown waits for an actor that cannot be saved yet", "actor", r.ID(), "error", reply.Err)
+		}
+		failure = reply.Err
+		_ = timers.Sleep(ctx, saveAgain)
+	}
 }
 
 // leave has the leader drain this worker. The actors that do not get moved, for want of
@@ -46,12 +80,12 @@ func (w *worker) leave() {
 		}
 		w.mu.Unlock()
 	}
-	w.forAll(func(r *running) {
-		reply, err := w.lives.submit(w.ctx, &life.Order{Kind: life.Stop, ID: r.ID(), Epoch: r.epoch})
-		if err == nil && r.ctx.Err() == nil {
-			slog.Error("an actor could not be saved, and will go back to its last generation", "actor", r.ID(), "error", reply.Err)
-		}
-	})
+	ctx, cancel := context.WithDeadline(w.ctx, began.Add(stopPatience))
+	defer cancel()
+	for len(w.all()) > 0 && ctx.Err() == nil {
+		w.forAll(func(r *running) { w.putAway(ctx, r) })
+		_ = timers.Sleep(ctx, leaveStep)
+	}
 	forwarding := func(f relay.Forwarded) bool { return f.Lost == "" }
 	for time.Since(began) < forwardPatience && slices.ContainsFunc(w.relay.Forwarded(), forwarding) && timers.Sleep(w.ctx, leaveStep) == nil {
 	}

@@ -5,6 +5,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,7 @@ type Config struct {
 
 type worker struct {
 	Config
+	// ctx ends when the worker stops serving. Its lease is held for longer.
 	ctx         context.Context
 	host        Host
 	store       blob.Store
@@ -153,24 +155,32 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	if err := w.openRelay(); err != nil {
 		return err
 	}
-	defer w.relay.Close()
 	w.lives = newLives(w)
-	defer w.lives.wait()
+	if err := w.sampleMemory(); err != nil {
+		w.relay.Close()
+		return err
+	}
+	// After a crash, a new lease tells the leader to wait for the actors. It must not wait for them itself.
+	leased, endLease := context.WithCancel(context.WithoutCancel(parent))
+	defer endLease()
+	leaseOver := make(chan error, 1)
+	go func() {
+		err := w.holdLease(leased)
+		endLease()
+		stop()
+		leaseOver <- err
+	}()
 	// Gateways hold new requests for the next worker, which carries on with those under way.
 	defer context.AfterFunc(parent, func() {
 		if w.ShuttingDown != nil && w.ShuttingDown() {
 			w.leave()
+		} else {
+			w.settle()
 		}
 		w.forAll(func(r *running) { r.quiet(true) })
-		w.linger()
 		stop()
 	})()
 	group.Go(func() error {
-		if err := w.sampleMemory(); err != nil {
-			return err
-		}
-		// After a crash, a new lease tells the leader to wait for the actors. It must not wait for them itself.
-		group.Go(w.holdLease)
 		if err := w.prepare(); err != nil {
 			return err
 		}
@@ -180,10 +190,20 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		group.Go(w.watchRevocations)
 		return rpc.Serve(ctx, l, config.Identity.ServerTLS(pki.Controller, pki.Gateway, pki.Worker, pki.Monitor), rpc.Vet(config.Identity, w.handler()))
 	})
-	if err := group.Wait(); parent.Err() == nil {
-		return err
+	failure := group.Wait()
+	// All that can take long comes before the last grant, so that the next worker has the whole of that.
+	defer time.AfterFunc(detachPatience, endLease).Stop()
+	w.lives.wait()
+	w.relay.Close()
+	err = host.Detach()
+	if parent.Err() != nil {
+		w.linger(leased)
 	}
-	return nil
+	endLease()
+	if failure = cmp.Or(<-leaseOver, failure); parent.Err() == nil {
+		return errors.Join(failure, err)
+	}
+	return err
 }
 
 // prepare finds the actors of the last worker, and checks the store.

@@ -1,0 +1,13 @@
+# known-4: a program that reads the clock goes unsaved
+
+**Showed** on two busy processors: in 45 s such an actor was saved 5 times against 71, with pauses of up to 402 ms.
+
+**Cause.** A thread inside the vDSO was let go up to 128 times for 40 µs. On a busy host it had not run by the next interrupt, each nudge cost a wait for a processor, and the stop ran out of time with ever longer limits.
+
+**Fix.** Nudges are bounded by time (`Options.Nudging`), and only the stop for a capture makes any. A nudge that left the registers unchanged is followed by a longer one. A routine cut nudges for 10 ms and is then taken inside the vDSO. A requested one repeats such short stops for 1.5 s, and a move nudges for up to 8 s. The case then gave 65 cuts against 79, and 60 ms.
+
+**Cost.** On a busy host more routine generations of such a program need the same vDSO at their restore.
+
+**Test.** `TestSlowNudgesDoNotUseUpTheLimitOfAStop` fails if the bound is taken out. `TestACutLetsThreadsLeaveTheVDSO` is unchanged, and passed twice beside 8 busy loops on two cores of a machine at a load of about 70.
+
+**Tried.** With 1.5 s for moves too, and nudges that fell back to 40 µs after each success, that test failed beside 16 loops: 10 of 40 held cuts were inside. The final code was not run beside 16. Single steps and breakpoints were not tried: either kills the program if its tracer dies.

@@ -1,0 +1,38 @@
+package clustertest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+func TestAWorkerHoldsItsLeaseForAsLongAsItsStopTakes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w1 := c.counting("w1", 3), c.nodes["w1"]
+	w1.host.loading.Lock()
+	w1.host.detaching.Lock()
+	stopped := background(func() error { w1.stop(); return nil })
+	time.Sleep(time.Second)
+	_, err := c.Checkpoint(c.ctx, "w1-0", "") // It serves on while memory is loaded.
+	w1.host.loading.Unlock()
+	time.Sleep(2 * lease.TTL)
+	w1.host.detaching.Unlock()
+	check(t, stopped())
+	check(t, err)
+	c.start("w1")
+	c.expect(urls, "w1")
+	equal(t, c.where("w1-0"), "running on w1 in epoch 1")
+}
+
+func TestAShutdownWaitsForAnActorThatCannotBeSavedYet(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w1 := c.counting("w1", 1), c.nodes["w1"]
+	w1.host.unsavable.Store(true)
+	w1.shuttingDown.Store(true)
+	defer time.AfterFunc(14*time.Second, func() { w1.host.unsavable.Store(false) }).Stop() // It waits 10 s for the leader first.
+	c.kill("w1")
+	c.expect(urls, "w2")
+}
