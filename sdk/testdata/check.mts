@@ -39,6 +39,20 @@ await withSandbox("commands", async ({ commands, sandboxId }) => {
   await assert.rejects(sleeper.wait(), { exitCode: 137, stdout: "up\n" });
 });
 
+await withSandbox("all input arrives", async ({ commands }) => {
+  const cat = await commands.run("cat", { background: true, stdin: true });
+  await commands.sendStdin(cat.pid, "keep ");
+  await cat.sendStdin("do not delete\n");
+  await Promise.all(Array.from({ length: 20 }, (_, n) => (n % 2 ? cat.sendStdin("same\n") : commands.sendStdin(cat.pid, "same\n"))));
+  await cat.closeStdin();
+  assert.equal((await cat.wait()).stdout, `keep do not delete\n${"same\n".repeat(20)}`);
+});
+
+await withSandbox("a listed path leads to its entry", async ({ commands, files }) => {
+  await commands.run("mkdir ./~");
+  assert.deepEqual([(await files.list()).map((e) => e.path), (await files.getInfo("./~")).path], [["/app/~"], "/app/~"]);
+});
+
 await withSandbox("files", async ({ files }) => {
   const [odd, data] = ["-a 'b' $(c)&%20\n", randomBytes(2500000)];
   await files.write(`d/${odd}`, data);

@@ -6,6 +6,8 @@ import os
 import time
 import unittest
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 from stet import (
     AsyncSandbox,
@@ -21,6 +23,8 @@ from stet import (
     SandboxQuery,
     TimeoutException,
 )
+from stet.commands import start_request
+from stet.connection import Cancellation
 
 
 class Package(unittest.TestCase):
@@ -50,6 +54,60 @@ class Package(unittest.TestCase):
         sleeper = commands.run("sleep 1000", background=True)
         self.assertTrue(commands.kill(sleeper.pid))
         self.assertRaisesRegex(CommandExitException, "137", sleeper.wait)
+
+    def test_all_input_arrives(self) -> None:
+        commands = self.sandbox.commands
+        cat = commands.run("cat", background=True, stdin=True)
+        commands.send_stdin(cat.pid, "keep ")
+        cat.send_stdin("do not delete\n")
+        with ThreadPoolExecutor(10) as pool:
+            list(pool.map(lambda n: cat.send_stdin("same\n") if n % 2 else commands.send_stdin(cat.pid, "same\n"), range(20)))
+        cat.close_stdin()
+        self.assertEqual(cat.wait().stdout, "keep do not delete\n" + "same\n" * 20)
+
+    def test_what_a_rollback_has_undone_is_named(self) -> None:
+        sandbox = self.sandbox
+        cat = sandbox.commands.run("cat", background=True, stdin=True)
+        sandbox.checkpoint("before")
+        later = sandbox.commands.run("sleep 1000", background=True)
+        cat.send_stdin("undone")
+        sandbox.rollback("before")
+        with self.assertRaises(NotFoundException) as failed:
+            later.wait()
+        self.assertNotIsInstance(failed.exception, TimeoutException)
+        self.assertRaisesRegex(SandboxException, "lacks earlier input", cat.send_stdin, "more")
+        self.assertRaisesRegex(SandboxException, "lacks earlier input", cat.close_stdin)
+
+    def test_files_need_no_working_directory(self) -> None:
+        files = self.sandbox.files
+        self.sandbox.commands.run("rm -r /app")
+        files.write("/tmp/a", "kept")
+        files.rename("/tmp/a", "~/b")
+        self.assertEqual((files.read("~/b"), [e.name for e in files.list("~") if e.name == "b"]), ("kept", ["b"]))
+
+    def test_a_cancelled_command_never_starts(self) -> None:
+        commands, start, cancellation = self.sandbox.commands, start_request("touch ran", None, "", ""), Cancellation()
+        cancellation.cancel()
+        self.assertRaisesRegex(SandboxException, "cancelled", cancellation.run, lambda: commands.run("touch ran"))
+        commands.call_off(start)
+        with suppress(CommandExitException):  # Its request arrives late.
+            commands.start(start, False, None, None, None, False)
+        self.assertFalse(self.sandbox.files.exists("ran"))
+
+    def test_a_watch_outlives_a_pause(self) -> None:
+        async def use() -> None:
+            sandbox, events = await AsyncSandbox.connect(self.sandbox.sandbox_id), list[FilesystemEvent]()
+            watch = await sandbox.files.watch_dir(".", events.append)
+            with self.assertLogs("stet") as logs:
+                await sandbox.pause()
+                while not logs.records:
+                    await asyncio.sleep(0.05)
+            await sandbox.resume()
+            await sandbox.files.write("after", "")
+            await watch.stop()
+            self.assertIn("after", [e.name for e in events])
+
+        asyncio.run(use())
 
     def test_files(self) -> None:
         files, odd, data = self.sandbox.files, "-a 'b' $(c)&%20\n", os.urandom(2500000)
@@ -108,6 +166,8 @@ class Package(unittest.TestCase):
         run("echo 2 >d/new; mv d/b d/c")
         self.assertEqual([(e.name, e.type.value) for e in watch.get_new_events()], [("b", "rename"), ("c", "create"), ("c", "write"), ("new", "write")])
         self.assertEqual(watch.get_new_events(), [])
+        run("mv d/new d/other; echo another file >d/other")  # As if it had got the inode of one that was removed.
+        self.assertEqual([e.type.value for e in watch.get_new_events() if e.name == "new"], ["remove"])
 
     def test_terminals(self) -> None:
         pty, seen = self.sandbox.pty, list[bytes]()

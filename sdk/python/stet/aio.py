@@ -1,6 +1,6 @@
 """The same calls for asyncio. Each runs in a thread of its own, so a slow one holds up no other.
 
-Cancelling `commands.run` kills the command. Any other call that is cancelled may still take effect.
+Cancelling `commands.run` kills the command, or keeps it from starting. Any other call that is cancelled may still take effect.
 """
 
 from __future__ import annotations
@@ -9,12 +9,14 @@ import asyncio
 import builtins
 import functools
 import inspect
+import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Generic, Literal, ParamSpec, TypeVar, overload
 
 from .commands import Commands, start_request
-from .connection import Connection
+from .connection import Cancellation, Connection
+from .errors import FileNotFoundException, SandboxException
 from .files import FileStream, Filesystem
 from .handle import CommandHandle, CommandResult
 from .listing import SandboxInfo, SandboxQuery
@@ -30,6 +32,9 @@ Handler = Callable[[_T], object]
 
 _threads = ThreadPoolExecutor(max_workers=10_000, thread_name_prefix="stet")
 _WATCH_EVERY = 0.25
+# After these codes a sandbox is out of reach for good.
+_FINAL = ("not_found", "unauthenticated")
+_log = logging.getLogger("stet")
 
 
 def _wrapping(call: Callable[_P, _T], wrap: Callable[[_T], _U]) -> Callable[_P, Coroutine[Any, Any, _U]]:
@@ -105,11 +110,13 @@ class AsyncCommands:
         timeout: float | None = None,
         stdin: bool = False,
     ) -> CommandResult | AsyncCommandHandle:
-        start = start_request(cmd, envs, cwd, user)
+        start, cancellation = start_request(cmd, envs, cwd, user), Cancellation()
+        run = functools.partial(self._commands.start, start, background, _in_loop(on_stdout), _in_loop(on_stderr), timeout, stdin)
         try:
-            result = await _threaded(self._commands.start)(start, background, _in_loop(on_stdout), _in_loop(on_stderr), timeout, stdin)
+            result = await _threaded(lambda: cancellation.run(run))()
         except asyncio.CancelledError:
-            await _threaded(CommandHandle(self._commands.calls, start).kill)()
+            cancellation.cancel()
+            await asyncio.shield(asyncio.wrap_future(_threads.submit(self._commands.call_off, start)))
             raise
         return AsyncCommandHandle(result) if isinstance(result, CommandHandle) else result
 
@@ -123,18 +130,26 @@ class AsyncPty:
 
 
 class AsyncWatchHandle:
-    """A watch that passes each change to a handler."""
+    """A watch that passes each change to a handler. If it cannot look, as during a pause, it logs a warning and keeps trying."""
 
     def __init__(self, watch: WatchHandle, on_event: Handler[FilesystemEvent]) -> None:
         self._stopping = asyncio.Event()
         self._task = asyncio.create_task(self._run(watch, on_event))
 
     async def _run(self, watch: WatchHandle, on_event: Handler[FilesystemEvent]) -> None:
-        last = False
+        last = blind = False
         while not last:
             await asyncio.sleep(_WATCH_EVERY)
             last = self._stopping.is_set()
-            for event in await _threaded(watch.get_new_events)():
+            try:
+                events, blind = await _threaded(watch.get_new_events)(), False
+            except SandboxException as error:
+                if not blind:
+                    _log.warning("cannot look at a watched directory: %s", error)
+                if last or error.code in _FINAL and not isinstance(error, FileNotFoundException):
+                    raise
+                events, blind = [], True
+            for event in events:
                 await _handle(on_event, event)
 
     async def stop(self) -> None:

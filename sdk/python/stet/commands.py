@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal, overload
 
@@ -83,13 +84,21 @@ class Commands:
         if stdin and not background:
             raise failure("invalid_argument", "only a background command can be given input: set background with stdin")
         if background:
-            return CommandHandle(self.calls, self.calls.call("StartCommand", {**start, "stdin": stdin}), on_stdout, on_stderr, timeout)
+            return CommandHandle(self.calls, self.calls.call("StartCommand", {**start, "stdin": stdin}), on_stdout, on_stderr, timeout, owner=True)
         result = CommandHandle(self.calls, start, on_stdout, on_stderr, timeout).follow("RunCommand", {**start, "ephemeral": True})
         try:
             self.calls.call("RemoveCommand", {"id": start["id"]})
         except SandboxException:
             pass  # The sandbox drops old output by itself.
         return result.checked()
+
+    def call_off(self, start: Message) -> None:
+        """Kills the command of a request, or keeps it from starting if the request is still on its way. It is for this package."""
+        # Of the calls with one request id only the first starts a command, and this one does nothing.
+        with suppress(SandboxException):
+            self.calls.call("StartCommand", {**start, "args": ["sh", "-c", ""], "env": [], "dir": "/", "user": "", "durable": False})
+        with suppress(SandboxException):  # One in the foreground is hung up in any case.
+            CommandHandle(self.calls, start).kill()
 
     def _all(self) -> Sequence[Message]:
         commands: Sequence[Message] = self.calls.call("ListCommands", {}).get("commands", [])

@@ -7,10 +7,12 @@ import secrets
 import socket
 import ssl
 import struct
+import threading
 import time
 import weakref
 from collections.abc import Callable, Generator, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from datetime import datetime, timezone
 from typing import IO, Any, TypeVar, cast
 from urllib.parse import urlsplit
@@ -73,6 +75,10 @@ class Retries:
         self._failures = 0
         self._since = self._last = float("-inf")
 
+    def renew(self) -> None:
+        """Says that the present attempt is being served."""
+        self._last = float("-inf")
+
     def after(self, error: SandboxException) -> None:
         """Returns when the call should be repeated, or else raises the error."""
         now = time.monotonic()
@@ -82,6 +88,45 @@ class Retries:
             raise error
         time.sleep(min(self._failures, 5) * 0.05)
         self._last, self._failures = time.monotonic(), self._failures + 1
+
+
+class Cancellation:
+    """Lets one thread end the calls that another makes in `run`."""
+
+    def __init__(self) -> None:
+        self._lock, self._cancelled = threading.Lock(), False
+        self._socket: socket.socket | None = None
+
+    def run(self, calls: Callable[[], _T]) -> _T:
+        """Returns what `calls` does."""
+        token = _cancellation.set(self)
+        try:
+            return calls()
+        finally:
+            _cancellation.reset(token)
+
+    def cancel(self) -> None:
+        """Breaks the attempt that is under way, and refuses all later ones."""
+        with self._lock, suppress(OSError):
+            self._cancelled = True
+            if self._socket is not None:
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)  # Below TLS, whose state is the other thread's.
+
+    @contextmanager
+    def attempt(self, sock: socket.socket) -> Iterator[None]:
+        """Surrounds the use of a socket."""
+        with self._lock:
+            if self._cancelled:
+                raise failure("canceled", "the call was cancelled")
+            self._socket = sock
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._socket = None
+
+
+_cancellation: ContextVar[Cancellation | None] = ContextVar("cancellation", default=None)
 
 
 class Connection:
@@ -151,15 +196,16 @@ class Connection:
             headers = {"Authorization": f"Bearer {self._key}", "Content-Type": kind}
             if began is not None:  # The server counts back from when the connection was made.
                 headers["Stet-Waited"] = str(int((time.monotonic() - began) * 1000))
-            try:
-                link.request(method, path, body, headers)
-            except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
-                pass  # A refusal may have come before the body was sent.
-            with link.getresponse() as reply:
-                if reply.status != 200:
-                    raise _refusal(reply.status, reply.read())
-                yield reply
-                reply.read()
+            with (_cancellation.get() or Cancellation()).attempt(sock):
+                try:
+                    link.request(method, path, body, headers)
+                except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                    pass  # A refusal may have come before the body was sent.
+                with link.getresponse() as reply:
+                    if reply.status != 200:
+                        raise _refusal(reply.status, reply.read())
+                    yield reply
+                    reply.read()
         except BaseException as cause:
             link.close()
             broken = isinstance(cause, (OSError, EOFError, http.client.HTTPException))
@@ -205,8 +251,8 @@ class Connection:
                     break
                 yield answer
                 _time_left(deadline)
-        if "error" in answer:
-            raise failure(answer["error"]["code"], answer["error"].get("message", ""))
+            if "error" in answer:  # In here, so that "unavailable" leads to another controller.
+                raise failure(answer["error"]["code"], answer["error"].get("message", ""))
 
 
 def _close_all(idle: list[tuple[int, http.client.HTTPConnection]]) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import codecs
+import threading
 import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import closing
@@ -75,16 +76,26 @@ class _Output:
 
 
 class CommandHandle:
-    """A command that has been started. Iterating gives its output as (stdout, stderr, terminal), of which one is set."""
+    """A command that has been started. Iterating gives its output as (stdout, stderr, terminal), of which one is set.
+
+    Threads may share it to give input.
+    """
 
     def __init__(
-        self, calls: Calls, command: Message, on_stdout: OutputHandler | None = None, on_stderr: OutputHandler | None = None, timeout: float | None = None
+        self,
+        calls: Calls,
+        command: Message,
+        on_stdout: OutputHandler | None = None,
+        on_stderr: OutputHandler | None = None,
+        timeout: float | None = None,
+        owner: bool = False,
     ) -> None:
-        self._calls, self._on_stdout, self._on_stderr = calls, on_stdout, on_stderr
+        self._calls, self._on_stdout, self._on_stderr, self._owner = calls, on_stdout, on_stderr, owner
         self.id: str = command["id"]
         self.pid: int = command.get("pid", 0)
         self._terminal = command.get("terminal") is True
         self._input = int(command.get("stdinOffset", 0))
+        self._writing = threading.Lock()
         self._deadline = time.monotonic() + timeout if timeout else None
         self._cursor, self._exit_code, self._readers = "", -1, 0
         self._stdout, self._stderr = _Output(), _Output()
@@ -97,10 +108,10 @@ class CommandHandle:
         on_pty: Callable[[bytes], object] | None = None,
     ) -> CommandResult:
         """Returns once the command has ended, or raises CommandExitException. After this call's timeout it runs on."""
-        return self.follow("AttachCommand", {}, on_stdout, on_stderr, timeout, on_pty).checked()
+        return self.follow("AttachCommand", {"owner": self._owner}, on_stdout, on_stderr, timeout, on_pty).checked()
 
     def __iter__(self) -> Iterator[Piece]:
-        return self._pieces("AttachCommand", {}, None)
+        return self._pieces("AttachCommand", {"owner": self._owner}, None)
 
     def disconnect(self) -> None:
         """Ends a `wait` or an iteration in another thread, at the next output. The command runs on."""
@@ -116,17 +127,26 @@ class CommandHandle:
     def send_stdin(self, data: str | bytes) -> None:
         """Gives input to a command that was started with `stdin=True`."""
         raw = data.encode() if isinstance(data, str) else data
-        for at in range(0, len(raw), _INPUT_CHUNK):
-            piece = raw[at : at + _INPUT_CHUNK]
-            self._call("WriteCommand", {"stdin": base64.b64encode(piece).decode(), "offset": self._input})
-            self._input += len(piece)
+        with self._writing:
+            for at in range(0, len(raw), _INPUT_CHUNK):
+                piece = base64.b64encode(raw[at : at + _INPUT_CHUNK]).decode()
+                # The piece goes at the end. The offset makes it fail if a failover has undone what came before.
+                self._input = int(self._call("WriteCommand", {"stdin": piece, "requestId": new_id(), "offset": self._input})["stdinOffset"])
 
     def close_stdin(self) -> None:
         """Ends the command's input."""
-        self._call("WriteCommand", {"closeStdin": True})
+        with self._writing:
+            self._call("WriteCommand", {"closeStdin": True, "requestId": new_id(), "offset": self._input})
 
     def _call(self, method: str, fields: Message) -> Message:
         return self._calls.call(method, {"id": self.id, **fields})
+
+    def _sandbox_is_gone(self) -> bool:
+        try:
+            self._calls.call("ListCommands", {})
+        except SandboxException as error:
+            return isinstance(error, NotFoundException)
+        return False
 
     def _events(self, method: str, fields: Message, timeout: float | None) -> Generator[Message, None, None]:
         c, retries = self._calls, Retries()
@@ -134,14 +154,17 @@ class CommandHandle:
         while True:
             request = {"name": c.name, "id": self.id, "cursor": self._cursor, "durable": c.durable, **fields}
             try:
-                yield from c.connection.stream(f"CommandService/{method}", request, deadline)
+                with closing(c.connection.stream(f"CommandService/{method}", request, deadline)) as events:
+                    for event in events:
+                        retries.renew()
+                        yield event
                 return
             except TimeoutException:
                 if self._deadline and time.monotonic() >= self._deadline:
                     self.kill()
                 raise
             except NotFoundException as error:
-                if self.pid and "actor" in str(error):
+                if self.pid and self._sandbox_is_gone():
                     raise KilledException(error.code, f"the sandbox was killed or reached its end of life: {error}") from None
                 raise
             except SandboxException as error:

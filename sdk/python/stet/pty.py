@@ -30,7 +30,7 @@ class Pty:
         """Starts a shell on a new terminal. Read its output with `wait(on_pty=...)`."""
         start = start_request(_SHELL, {"TERM": "xterm-256color", **(envs or {})}, cwd, user)
         calls = self._commands.calls
-        return CommandHandle(calls, calls.call("StartCommand", {**start, "terminal": vars(size)}))
+        return CommandHandle(calls, calls.call("StartCommand", {**start, "terminal": vars(size)}), owner=True)
 
     def resize(self, pid: int | str, size: PtySize) -> None:
         """Changes a terminal's size."""

@@ -45,9 +45,10 @@ class WatchHandle:
         if self._stopped:
             raise failure("failed_precondition", "the watch has been stopped: call watch_dir again")
         before, self._last = self._last, self._files()
-        kept = {file.inode for file in self._last.values()}
+        # An inode's number alone proves nothing: a new file may get that of a removed one.
+        arrived = {_identity(file) for name, file in self._last.items() if name not in before or before[name].inode != file.inode}
         events = [
-            FilesystemEvent(name, FilesystemEventType.RENAME if file.inode in kept else FilesystemEventType.REMOVE)
+            FilesystemEvent(name, FilesystemEventType.RENAME if _identity(file) in arrived else FilesystemEventType.REMOVE)
             for name, file in before.items()
             if name not in self._last
         ]
@@ -58,6 +59,10 @@ class WatchHandle:
     def stop(self) -> None:
         """Ends the watch."""
         self._stopped = True
+
+
+def _identity(file: EntryInfo) -> object:
+    return file.inode, file.type, file.size, file.modified_time
 
 
 def _changes(old: EntryInfo | None, new: EntryInfo) -> Iterator[FilesystemEventType]:

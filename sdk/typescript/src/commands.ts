@@ -113,6 +113,7 @@ export class CommandHandle {
   constructor(
     private readonly target: Target,
     command: Command,
+    private readonly owner = false,
   ) {
     [this.id, this.pid, this.input] = [command.id, command.pid, Number(command.stdinOffset ?? 0)];
   }
@@ -120,7 +121,7 @@ export class CommandHandle {
   /** Resolves once the command has ended, or throws a CommandExitError. After a timeout it runs on. A second call joins the first, with its own options. */
   async wait(options: WaitOptions = {}): Promise<CommandResult> {
     checkOptions(options, waitKinds);
-    return checked(await this.join("AttachCommand", {}, options));
+    return checked(await this.join("AttachCommand", { owner: this.owner }, options));
   }
 
   /** Stops following the command, which runs on. A `wait` under way throws. */
@@ -139,9 +140,8 @@ export class CommandHandle {
     checkOptions(options, {});
     const raw = Buffer.from(data);
     for (let at = 0; at < raw.length; at += inputChunk) {
-      void this.write({ stdin: raw.toString("base64", at, at + inputChunk), offset: this.input + at }).catch(() => undefined);
+      void this.write({ stdin: raw.toString("base64", at, at + inputChunk) }).catch(() => undefined);
     }
-    this.input += raw.length;
     await this.writing;
   }
 
@@ -151,9 +151,12 @@ export class CommandHandle {
     await this.write({ closeStdin: true });
   }
 
-  /** Writes take turns, and all fail after one has. */
+  /** Writes take turns, and all fail after one has. Each goes at the end, unless a failover has undone what came before. */
   private write(fields: object): Promise<unknown> {
-    return (this.writing = this.writing.then(() => call(this.target, "WriteCommand", { id: this.id, ...fields })));
+    return (this.writing = this.writing.then(async () => {
+      const request = { id: this.id, requestId: newId(), offset: this.input, ...fields };
+      this.input = Number((await call<Pick<Command, "stdinOffset">>(this.target, "WriteCommand", request)).stdinOffset ?? 0);
+    }));
   }
 
   /**
@@ -185,10 +188,11 @@ export class CommandHandle {
     const { connection, name, durable } = this.target;
     const { signal } = (this.stop = new AbortController());
     let exitCode = -1;
-    await retry(async () => {
+    await retry(async (served) => {
       const request = { name, durable, id: this.id, cursor: this.cursor, ...fields };
       for await (const event of connection.stream<Event>(`CommandService/${method}`, request, signal)) {
         signal.throwIfAborted(); // A later stream may have taken over.
+        served();
         [this.cursor, exitCode] = [event.cursor ?? this.cursor, event.exitCode ?? exitCode];
         if (event.stdout) await this.tell("onStdout", this.stdout.add(event.stdout));
         if (event.stderr) await this.tell("onStderr", this.stderr.add(event.stderr));
@@ -233,7 +237,7 @@ export class Commands {
     const id = newId();
     const start = { id, requestId: id, args: commandArguments(cmd), env: environment(options.envs), dir: options.cwd, user: options.user };
     if (options.background) {
-      const started = new CommandHandle(this.target, await call<Command>(this.target, "StartCommand", { ...start, stdin: options.stdin }));
+      const started = new CommandHandle(this.target, await call<Command>(this.target, "StartCommand", { ...start, stdin: options.stdin }), true);
       const { onStdout, onStderr } = options;
       if (onStdout ?? onStderr) void started.wait({ onStdout, onStderr }).catch(() => undefined); // The caller's own wait reports it.
       return started;
@@ -270,7 +274,7 @@ export class Commands {
     return this.connect(pid, options).then((handle) => handle.kill(), falseIfMissing);
   }
 
-  /** Gives input to a command that was started with `stdin`. Await each call before the next. */
+  /** Gives input to a command that was started with `stdin`. Calls that are under way together arrive in any order. */
   async sendStdin(pid: number | string, data: string | Uint8Array, options?: NoOptions): Promise<void> {
     await (await this.connect(pid, options)).sendStdin(data);
   }

@@ -44,12 +44,12 @@ export function newId(): string {
   return randomBytes(12).toString("hex");
 }
 
-/** Repeats an attempt while it fails in passing. */
-export async function retry<T>(attempt: () => Promise<T>): Promise<T> {
+/** Repeats an attempt while it fails in passing. One that has had a message calls `served`, which renews the patience. */
+export async function retry<T>(attempt: (served: () => void) => Promise<T>): Promise<T> {
   for (let failures = 0, since = performance.now(); ; failures++) {
-    const began = performance.now();
+    let began = performance.now();
     try {
-      return await attempt();
+      return await attempt(() => (began = -Infinity));
     } catch (error) {
       const now = performance.now();
       if (now - began > patience / 3) [since, failures] = [now, 0]; // An attempt that lasted was being served.
@@ -149,6 +149,7 @@ export class Connection {
     let end: { error?: Refusal } = { error: { code: "unavailable", message: "the stream broke off" } };
     let pieces: Buffer[] = [];
     let [have, need] = [0, 5];
+    const index = this.first;
     for await (const piece of this.request("POST", `/stet.v1.${procedure}`, "application/connect+json", body, signal)) {
       pieces.push(piece);
       if ((have += piece.length) < need) continue;
@@ -161,6 +162,7 @@ export class Connection {
       }
       [pieces, have] = [[rest], rest.length];
     }
+    if (end.error?.code === "unavailable") this.first = (index + 1) % this.addresses.length;
     if (end.error) throw failure(end.error.code, end.error.message);
   }
 }

@@ -1,4 +1,3 @@
-import { posix } from "node:path";
 import { types } from "node:util";
 
 import type { Target } from "./commands.js";
@@ -8,6 +7,7 @@ import { checkOptions, type NoOptions, refuse } from "./options.js";
 
 export interface EntryInfo {
   name: string;
+  /** Absolute. */
   path: string;
   type: "file" | "dir" | "link" | "other";
   size: number;
@@ -25,9 +25,9 @@ async function bytesOf(data: unknown): Promise<Uint8Array> {
   return refuse("a file's contents must be a string, bytes or a Blob");
 }
 
-type File = Pick<EntryInfo, "name" | "type"> & { size?: string; mode?: number };
+type File = Pick<EntryInfo, "name" | "path" | "type"> & { size?: string; mode?: number };
 
-function entry({ name, type, size, mode = 0 }: File, path: string): EntryInfo {
+function entry({ name, path, type, size, mode = 0 }: File): EntryInfo {
   return { name, path, type, size: Number(size ?? 0), mode };
 }
 
@@ -74,13 +74,13 @@ export class Filesystem {
   async list(path = ".", options?: NoOptions): Promise<EntryInfo[]> {
     checkOptions(options, {});
     const { files = [] } = await this.call<{ files?: File[] }>("ListFiles", path);
-    return files.map((file) => entry(file, posix.join(path, file.name)));
+    return files.map(entry);
   }
 
   /** Describes a file, or a link itself. */
   async getInfo(path: string, options?: NoOptions): Promise<EntryInfo> {
     checkOptions(options, {});
-    return entry(await this.call<File>("StatFile", path), path);
+    return entry(await this.call<File>("StatFile", path));
   }
 
   /** Tells whether there is a file or directory. A missing sandbox is an error. */
