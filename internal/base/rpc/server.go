@@ -22,10 +22,26 @@ import (
 // MaxMessage bounds the bytes of one request message.
 const MaxMessage = 4 << 20
 
+const (
+	maxStreams = 1000
+	// streamWindow is how much one stream holds for a reader that has stalled.
+	streamWindow = 1 << 20
+)
+
+// windows gives a connection room for the windows of all its streams, so that none that has stalled holds up another.
+// Net/http takes any size that HTTP/2 allows, although it documents only those below 4 MiB.
+func windows() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerStream: streamWindow, MaxReceiveBufferPerConnection: (maxStreams + 1) * streamWindow,
+	}
+}
+
 // pings finds a dead peer on a connection that carries only quiet streams. Its large
 // frames spare a server most of its work for a bulky reply.
 func pings() *http.HTTP2Config {
-	return &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second, MaxReadFrameSize: 256 << 10, MaxConcurrentStreams: 1000}
+	config := windows()
+	config.SendPingTimeout, config.PingTimeout, config.MaxReadFrameSize = 2*time.Second, 4*time.Second, 256<<10
+	return config
 }
 
 // Serve answers on l, with TLS unless config is nil, until ctx ends. It then
@@ -37,12 +53,13 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, h http.Handl
 }
 
 // NewServer returns the server that [Serve] would run, for a caller that stops it in its own way.
+// Once ctx has ended it gives no answer, so that each caller tries again as after a crash.
 func NewServer(ctx context.Context, config *tls.Config, h http.Handler) *http.Server {
 	// Without pings: a client that the user has stopped keeps its streams.
 	return &http.Server{
-		Handler:           h,
+		Handler:           silentAfter(ctx, h),
 		TLSConfig:         config,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: pings().MaxConcurrentStreams},
+		HTTP2:             windows(),
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       10 * time.Minute,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
