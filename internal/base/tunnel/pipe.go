@@ -131,15 +131,23 @@ func (p *Pipe) Write(b []byte) (n int, err error) {
 	return n, err
 }
 
+// Flush returns once the peer has all that was written, or the pipe is reset.
+func (p *Pipe) Flush() {
+	_ = p.when(p.ctx, func() bool { return p.out.Len() == 0 }) // Its user learns of a reset at its next call.
+}
+
 // CloseWrite implements Conn.
 func (p *Pipe) CloseWrite() error {
-	p.change(func() { p.outEnded = true })
+	p.change(p.endLocked)
 	return nil
 }
 
+// endLocked never gives an orderly end to a pipe that has been reset.
+func (p *Pipe) endLocked() { p.outEnded = p.outEnded || p.ctx.Err() == nil }
+
 // Close is like that of TCP: what was written is still sent, and bytes that arrive cause a reset.
 func (p *Pipe) Close() error {
-	p.change(func() { p.outEnded, p.closed = true, true })
+	p.change(func() { p.closed = true; p.endLocked() })
 	return nil
 }
 

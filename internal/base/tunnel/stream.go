@@ -97,7 +97,7 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 	case errors.Is(err, ErrPaused):
 		_ = s.write(kindPause, 0, nil) // A peer that misses it waits less long.
 	}
-	innermost(conn).Close()
+	Innermost(conn).Close()
 	s.parts.Wait()
 	s.ackTimer.Stop()
 	s.mu.Lock()
@@ -112,7 +112,7 @@ func Run(ctx context.Context, end End, conn net.Conn, silence time.Duration) err
 func Refuse(conn net.Conn) {
 	_ = conn.SetWriteDeadline(time.Now().Add(lastWords))                        // A conn that is closed fails the write too.
 	_, _ = conn.Write(append([]byte{kindReset}, make([]byte, headerSize-1)...)) // A peer that misses it waits in vain.
-	innermost(conn).Close()
+	Innermost(conn).Close()
 }
 
 // A session is one Run.

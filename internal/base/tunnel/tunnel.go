@@ -19,7 +19,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -198,7 +197,7 @@ func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, 
 	case res.StatusCode != http.StatusSwitchingProtocols:
 		return nil, nil, fmt.Errorf("the worker answers %s", res.Status)
 	}
-	return withBuffered(conn, r), res.Header, nil
+	return WithBuffered(conn, r), res.Header, nil
 }
 
 // Accept takes over the connection of a request, and sends reply on it.
@@ -211,7 +210,7 @@ func Accept(w http.ResponseWriter, reply string) (Conn, error) {
 		Abort(conn)
 		return nil, err
 	}
-	return withBuffered(conn, rw.Reader), nil
+	return WithBuffered(conn, rw.Reader), nil
 }
 
 // An Accepter agrees to a peer's request, and returns its connection.
@@ -241,7 +240,8 @@ type bufferedConn struct {
 	ahead []byte
 }
 
-func withBuffered(conn net.Conn, r *bufio.Reader) Conn {
+// WithBuffered returns conn, which must be a Conn, with the bytes that r has read ahead from it put back.
+func WithBuffered(conn net.Conn, r *bufio.Reader) Conn {
 	ahead, _ := r.Peek(r.Buffered())
 	return &bufferedConn{conn.(Conn), ahead}
 }
@@ -259,7 +259,7 @@ func (c *bufferedConn) NetConn() net.Conn { return c.Conn }
 
 // Abort closes a connection with a reset, so that its peer cannot take a stream that was cut off for a whole one.
 func Abort(conn net.Conn) {
-	conn = innermost(conn)
+	conn = Innermost(conn)
 	switch conn := conn.(type) {
 	case *net.TCPConn:
 		_ = conn.SetLinger(0) // It fails only if already closed.
@@ -269,8 +269,8 @@ func Abort(conn net.Conn) {
 	conn.Close()
 }
 
-// innermost returns the connection beneath all wrappers.
-func innermost(conn net.Conn) net.Conn {
+// Innermost returns the connection beneath all wrappers.
+func Innermost(conn net.Conn) net.Conn {
 	for {
 		outer, ok := conn.(interface{ NetConn() net.Conn })
 		if !ok {
@@ -280,35 +280,3 @@ func innermost(conn net.Conn) net.Conn {
 	}
 }
 
-// Buffers is a pool of buffers for copying. It implements httputil.BufferPool.
-var Buffers buffers
-
-type buffers struct{}
-
-const bufferSize = 32 << 10
-
-var pool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
-
-func (buffers) Get() []byte  { return pool.Get().(*[bufferSize]byte)[:] }
-func (buffers) Put(b []byte) { pool.Put((*[bufferSize]byte)(b)) }
-
-// Join copies both ways between a client and an actor until both have ended, one
-// fails or ctx ends, and closes them.
-func Join(ctx context.Context, client, actor Conn) {
-	abort := func() { Abort(client); Abort(actor) }
-	defer context.AfterFunc(ctx, abort)()
-	pump := func(to, from Conn) {
-		buf := Buffers.Get()
-		defer Buffers.Put(buf)
-		// Without their other methods, so that buf is used.
-		if _, err := io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, buf); err != nil || to.CloseWrite() != nil {
-			abort()
-		}
-	}
-	var wg sync.WaitGroup
-	wg.Go(func() { pump(actor, client) })
-	pump(client, actor)
-	wg.Wait()
-	client.Close()
-	actor.Close()
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/priority"
+	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/node/network"
 )
@@ -155,50 +155,17 @@ func forward(l net.Listener, ns *os.File, addr netip.AddrPort) {
 			defer cancel()
 			server, err := network.DialFrom(ctx, ns, "tcp", addr)
 			if err != nil {
-				kernelStream(client).abort()
+				tunnel.Abort(client)
 				return
 			}
-			join(kernelStream(client), kernelStream(server))
+			tunnel.Join(context.Background(), kernelStream(client), kernelStream(server))
 		}()
 	}
 }
 
-// A stream is one end of a TCP connection.
-type stream struct {
-	conn interface {
-		net.Conn
-		CloseWrite() error
-	}
-	// abort closes it with a reset.
-	abort func()
-}
-
-func kernelStream(conn net.Conn) stream {
+func kernelStream(conn net.Conn) tunnel.Conn {
 	tcp := conn.(*net.TCPConn)
 	// Left to grow, the buffers of a stalled stream would take tens of megabytes.
 	_ = errors.Join(tcp.SetReadBuffer(streamBuffer), tcp.SetWriteBuffer(streamBuffer)) // It is open.
-	return stream{tcp, func() { _ = errors.Join(tcp.SetLinger(0), tcp.Close()) }}
-}
-
-// join copies both ways until both have ended. It passes on a half close as
-// such, and a failure as a reset, so that a cut-off stream never looks whole.
-func join(a, b stream) {
-	results := make(chan error)
-	pump := func(to, from stream) {
-		_, err := io.Copy(to.conn, from.conn)
-		if err == nil {
-			_ = to.conn.CloseWrite() // if that end is gone, the other pump finds out
-		}
-		results <- err
-	}
-	go pump(a, b)
-	go pump(b, a)
-	for range 2 {
-		if <-results != nil {
-			a.abort()
-			b.abort()
-		}
-	}
-	a.conn.Close()
-	b.conn.Close()
+	return tunnel.NewSocket(tcp)
 }

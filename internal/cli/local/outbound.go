@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -22,6 +23,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
+	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/node/network"
 )
 
@@ -119,14 +121,32 @@ func (o *outbound) carryTCP(r *tcp.ForwarderRequest) {
 	near, failed := r.CreateEndpoint(&queue)
 	r.Complete(failed != nil)
 	if failed != nil {
-		kernelStream(far).abort()
+		tunnel.Abort(far)
 		return
 	}
 	idle := tcpip.KeepaliveIdleOption(idleTimeout)
 	_ = near.SetSockOpt(&idle) // cannot fail
 	near.SocketOptions().SetKeepAlive(true)
-	join(stream{gonet.NewTCPConn(&queue, near), near.Abort}, kernelStream(far))
+	tunnel.Join(context.Background(), stackStream{gonet.NewTCPConn(&queue, near), near}, kernelStream(far))
 }
+
+// A stackStream is a TCP connection of the hub's own stack.
+type stackStream struct {
+	*gonet.TCPConn
+	endpoint tcpip.Endpoint
+}
+
+// Read does not report an orderly end if a write has taken the connection's error.
+func (s stackStream) Read(p []byte) (int, error) {
+	n, err := s.TCPConn.Read(p)
+	if errors.Is(err, io.EOF) && tcp.EndpointState(s.endpoint.State()) == tcp.StateError {
+		err = tunnel.ErrReset
+	}
+	return n, err
+}
+
+// Reset is for tunnel.Abort.
+func (s stackStream) Reset() { s.endpoint.Abort() }
 
 // carryUDP runs on the stack's own goroutine, and must not block.
 func (o *outbound) carryUDP(r *udp.ForwarderRequest) {

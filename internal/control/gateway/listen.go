@@ -19,8 +19,7 @@ func boundUnsent(_, _ string, raw syscall.RawConn) (err error) {
 	return errors.Join(closed, err)
 }
 
-// A clientListener gives connections that are reset if the gateway dies. The kernel
-// would close them in good order, and a stream that was cut off would look whole.
+// A clientListener gives connections that never end in good order after a failure.
 type clientListener struct{ net.Listener }
 
 func (l clientListener) Accept() (net.Conn, error) {
@@ -28,17 +27,5 @@ func (l clientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	tcp := conn.(*net.TCPConn)
-	_ = tcp.SetLinger(0) // It is open.
-	return clientConn{tcp}, nil
+	return tunnel.NewSocket(conn.(*net.TCPConn)), nil
 }
-
-type clientConn struct{ *net.TCPConn }
-
-func (c clientConn) Close() error {
-	_ = c.SetLinger(-1) // It fails only if Close does.
-	return c.TCPConn.Close()
-}
-
-// NetConn is for tunnel.Abort.
-func (c clientConn) NetConn() net.Conn { return c.TCPConn }

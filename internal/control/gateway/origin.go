@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -104,16 +103,4 @@ func confineToSandbox(h http.Header) {
 		h.Del(name)
 	}
 	h.Add("Content-Security-Policy", "sandbox allow-scripts allow-forms allow-popups allow-modals allow-downloads")
-}
-
-// A cookielessTrailer is a reply's body. It drops cookies from the trailer, where they are not allowed and would escape the rules above.
-type cookielessTrailer struct {
-	io.ReadCloser
-	reply *http.Response
-}
-
-func (b cookielessTrailer) Close() error {
-	err := b.ReadCloser.Close()
-	b.reply.Trailer.Del("Set-Cookie")
-	return err
 }

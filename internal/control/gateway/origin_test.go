@@ -1,18 +1,15 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httptrace"
 	"net/textproto"
 	"net/url"
 	"strings"
 	"testing"
-	"time"
 )
 
 func TestADomainMustKeepCookiesApart(t *testing.T) {
@@ -37,23 +34,6 @@ func TestADomainMustKeepCookiesApart(t *testing.T) {
 			t.Errorf("%+v: %q, %v", c, o.pattern(), err)
 		}
 	}
-}
-
-// serve returns the URL of a gateway whose one published port is app.
-func serve(t *testing.T, app http.HandlerFunc) string {
-	actor := httptest.NewServer(app)
-	t.Cleanup(actor.Close)
-	transport := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", actor.Listener.Addr().String())
-	}}
-	p := &place{transport: func() *http.Transport { return transport }}
-	p.confirmed.Store(new(time.Now().Add(time.Hour)))
-	front := httptest.NewServer(&gateway{
-		origins: origins{scheme: "http", domain: "localhost"}, failures: newFailures(),
-		routes: map[string]*route{published.Actor: {tokens: tokens, place: p}},
-	})
-	t.Cleanup(front.Close)
-	return front.URL
 }
 
 func TestWhatPassesAtEachKindOfAddress(t *testing.T) {
@@ -129,6 +109,28 @@ func TestOnlyAProgramIsAskedForAPasswordAtAURL(t *testing.T) {
 		res.Body.Close()
 		if res.StatusCode != http.StatusUnauthorized || (res.Header.Get("WWW-Authenticate") != "") != c.asked {
 			t.Errorf("%+v: %s with %v", c, res.Status, res.Header)
+		}
+	}
+}
+
+func TestAnActorCannotRemoveOrForgeTheGatewaysHeaders(t *testing.T) {
+	for _, trick := range []string{"Connection", "Trailer"} {
+		gateway := serveRaw(t, func(conn net.Conn, _ *http.Request) {
+			fmt.Fprintf(conn, "HTTP/1.1 503 No\r\n%s: Content-Security-Policy, Referrer-Policy, Stet-Delivered\r\n", trick)
+			fmt.Fprint(conn, "Stet-Delivered: no\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\nStet-Delivered: no\r\n\r\n")
+		}).URL
+		for host, header := range map[string]string{"": "Content-Security-Policy", published.Origin("*.localhost"): "Referrer-Policy"} {
+			req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, published.URL(gateway), nil)
+			req.Host = host
+			res, err := http.DefaultClient.Do(req)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, _ = io.Copy(io.Discard, res.Body)
+			res.Body.Close()
+			if res.Header.Get(header) == "" || res.Header.Get("Stet-Delivered")+res.Trailer.Get("Stet-Delivered") != "" {
+				t.Errorf("by %s at %q: %v, then %v", trick, host, res.Header, res.Trailer)
+			}
 		}
 	}
 }

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptrace"
-	"net/url"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,20 +15,16 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
-const (
-	workerTimeout = 5 * time.Second
-	// idleTimeout is below that of common servers, so that none closes a tunnel just as a request enters it.
-	idleTimeout = 1500 * time.Millisecond
-)
+const workerTimeout = 5 * time.Second
 
 // A place is one instance of an actor, with the tunnels that are kept alive to it.
 type place struct {
 	tunnel.Instance
 	gateway *gateway
 	// ctx ends, and with it every tunnel to it, when the instance is known to be gone.
-	ctx       context.Context
-	end       context.CancelFunc
-	transport func() *http.Transport
+	ctx  context.Context
+	end  context.CancelFunc
+	idle idleLines
 
 	probing   singleflight.Group
 	searching atomic.Bool
@@ -41,22 +34,6 @@ type place struct {
 func (g *gateway) newPlace(ctx context.Context, at tunnel.Instance) *place {
 	p := &place{Instance: at, gateway: g}
 	p.ctx, p.end = context.WithCancel(ctx)
-	p.transport = sync.OnceValue(func() *http.Transport {
-		return &http.Transport{
-			Proxy: refuseReplay,
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				_, port, _ := net.SplitHostPort(address)
-				conn, err := p.open(ctx, port)
-				// The transport would keep it for later, while a server that takes one client at a time waits for its request.
-				if gone := ctx.Value(requestKey{}).(context.Context).Err(); err == nil && gone != nil {
-					return nil, errors.Join(gone, conn.Close())
-				}
-				return conn, err
-			},
-			DisableCompression: true, MaxIdleConnsPerHost: 1024, IdleConnTimeout: idleTimeout,
-			MaxResponseHeaderBytes: http.DefaultMaxHeaderBytes,
-		}
-	})
 	return p
 }
 
@@ -128,26 +105,4 @@ func (c *placeConn) Close() error {
 func (c *placeConn) NetConn() net.Conn {
 	c.forget()
 	return c.Conn
-}
-
-type sentKey struct{}
-
-// A requestKey leads from a dial, which outlasts its request, to that request's context.
-type requestKey struct{}
-
-// trackSending returns a context for a request that sets sent before any of it leaves.
-func trackSending(ctx context.Context, sent *atomic.Bool) context.Context {
-	ctx = context.WithValue(ctx, requestKey{}, ctx)
-	return httptrace.WithClientTrace(context.WithValue(ctx, sentKey{}, sent), &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { sent.Store(true) },
-	})
-}
-
-// refuseReplay is a transport's Proxy function, which it calls before each try.
-// Left alone, it would repeat a GET whose kept-alive connection broke.
-func refuseReplay(r *http.Request) (*url.URL, error) {
-	if r.Context().Value(sentKey{}).(*atomic.Bool).Load() {
-		return nil, errors.New("the connection broke")
-	}
-	return nil, nil
 }

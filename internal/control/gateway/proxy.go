@@ -1,20 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/http"
-	"net/http/httptrace"
-	"net/http/httputil"
-	"net/textproto"
-	"net/url"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -31,6 +25,9 @@ const (
 	// Unless the leader then denies that the actor runs, it waits up to lateNewsHold.
 	newsHold, lateNewsHold = 250 * time.Millisecond, 10 * time.Second
 )
+
+// deliveredHeader marks the gateway's own replies, and tells whether the actor may have seen the request.
+const deliveredHeader = "Stet-Delivered"
 
 // A refusal is a reply of the gateway's own. The actor has not seen the request.
 type refusal struct {
@@ -56,10 +53,14 @@ func parse(r *http.Request) (t wire.Port, path string, ok bool) {
 		t, ok = wire.ParsePort(id, r.URL.Port(), secret)
 		return t, "", ok
 	}
-	parts := append(strings.SplitN(r.URL.EscapedPath(), "/", 5), "", "", "", "")
+	parts := append(strings.SplitN(rawPath(r), "/", 5), "", "", "", "")
 	t, ok = wire.ParsePort(parts[1], parts[2], parts[3])
 	return t, "/" + parts[4], ok
 }
+
+// rawPath returns a request's path as the client wrote it. EscapedPath would
+// decode and encode it anew if it has a character such as "|", and lose a "%2F".
+func rawPath(r *http.Request) string { return cmp.Or(r.URL.RawPath, r.URL.EscapedPath()) }
 
 func (r *route) admits(t wire.Port) bool {
 	return r != nil && subtle.ConstantTimeCompare([]byte(r.tokens[t.Number]), []byte(t.Secret)) == 1
@@ -69,7 +70,7 @@ func (r *route) admits(t wire.Port) bool {
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.requests.Add(1)
 	t, ownOrigin := g.origins.port(r.Host)
-	path, ok := r.URL.EscapedPath(), ownOrigin
+	path, ok := rawPath(r), ownOrigin
 	if !ownOrigin {
 		t, path, ok = parse(r)
 	}
@@ -85,50 +86,6 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, path string, ownOrigin bool) {
-	confine := confineToSandbox
-	if ownOrigin {
-		confine = confineToHost
-	}
-	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 is so already.
-	proxy := httputil.ReverseProxy{
-		Transport: sender{g, t, confine}, BufferPool: tunnel.Buffers, FlushInterval: 5 * time.Millisecond,
-		ErrorHandler: g.fail, ErrorLog: g.log,
-		Rewrite: func(p *httputil.ProxyRequest) {
-			plain, _ := url.PathUnescape(path) // EscapedPath made it.
-			p.Out.URL = &url.URL{Scheme: "http", Host: "actor:" + portOf(t), Path: plain, RawPath: path, RawQuery: r.URL.RawQuery, ForceQuery: r.URL.ForceQuery}
-			if len(r.Trailer) > 0 { // Their values arrive in r's own map, and can only follow chunks.
-				p.Out.Trailer, p.Out.ContentLength = r.Trailer, -1
-			}
-			p.SetXForwarded()
-			p.Out.Header.Set("X-Forwarded-Proto", g.origins.schemeOf(r))
-			p.Out.Header.Del("X-Forwarded-Prefix")
-			if !ownOrigin {
-				p.Out.Header.Set("X-Forwarded-Prefix", t.URL(""))
-				p.Out.Header.Del("Cookie")
-			}
-		},
-		ModifyResponse: func(res *http.Response) error {
-			// A browser would remember the password, and send it to any other actor that names the same realm.
-			if !ownOrigin && strings.HasPrefix(r.UserAgent(), "Mozilla/") {
-				res.Header.Del("WWW-Authenticate")
-			}
-			if res.Header["Content-Type"] == nil {
-				w.Header()["Content-Type"] = nil // The server would guess one.
-			}
-			return nil
-		},
-	}
-	whole := false
-	defer func() {
-		if !whole && !r.ProtoAtLeast(1, 1) { // The proxy has panicked, and only the connection's end ends such a reply.
-			tunnel.Abort(clientOf(r))
-		}
-	}()
-	proxy.ServeHTTP(w, r)
-	whole = true
-}
-
 func portOf(t wire.Port) string { return strconv.Itoa(int(t.Number)) }
 
 func (g *gateway) fail(w http.ResponseWriter, _ *http.Request, err error) {
@@ -137,7 +94,7 @@ func (g *gateway) fail(w http.ResponseWriter, _ *http.Request, err error) {
 		r = refusal{http.StatusBadGateway, "the actor gave no reply, and may have received the request: send it again only if that is safe"}
 	}
 	g.failures.WithLabelValues(strconv.Itoa(r.status)).Inc()
-	w.Header().Set("Stet-Delivered", map[bool]string{true: "no", false: "maybe"}[refused])
+	w.Header().Set(deliveredHeader, map[bool]string{true: "no", false: "maybe"}[refused])
 	http.Error(w, "stet: "+r.text, r.status)
 }
 
@@ -162,45 +119,15 @@ func (g *gateway) serveTCP(w http.ResponseWriter, r *http.Request, t wire.Port, 
 		tunnel.Abort(actor)
 		return
 	}
+	g.join(client, actor)
+}
+
+// join carries a connection that has left HTTP.
+func (g *gateway) join(client, actor tunnel.Conn) {
 	tunnel.Join(g.ctx, client, actor)
-	if pipe, ok := actor.(*tunnel.Pipe); ok {
+	if pipe, ok := tunnel.Innermost(actor).(*tunnel.Pipe); ok {
 		<-pipe.Context().Done() // A gateway that is stopping waits for its last bytes to arrive.
 	}
-}
-
-// A sender is the transport of one request.
-type sender struct {
-	gateway *gateway
-	target  wire.Port
-	// confine edits the header of each reply, also of interim ones.
-	confine func(http.Header)
-}
-
-func (s sender) RoundTrip(r *http.Request) (res *http.Response, err error) {
-	var sent atomic.Bool
-	var actor net.Conn
-	r = r.WithContext(httptrace.WithClientTrace(trackSending(r.Context(), &sent), &httptrace.ClientTrace{
-		GotConn: func(got httptrace.GotConnInfo) { actor = got.Conn },
-		// It runs before the proxy's own hook, which passes the reply on.
-		Got1xxResponse: func(_ int, h textproto.MIMEHeader) error { s.confine(http.Header(h)); return nil },
-	}))
-	if r.Body != nil {
-		r.Body = io.NopCloser(r.Body) // A try that sends nothing leaves it for the next.
-	}
-	err = s.gateway.hold(r.Context(), s.target, func(p *place) (bool, error) {
-		res, err = p.transport().RoundTrip(r) //nolint:bodyclose // The caller's to close.
-		return sent.Load(), err
-	})
-	if err == nil {
-		s.confine(res.Header)
-		res.Trailer.Del("Set-Cookie")
-		if res.StatusCode != http.StatusSwitchingProtocols {
-			res.Body = cookielessTrailer{res.Body, res}
-		} else if body, ok := res.Body.(io.ReadWriteCloser); ok {
-			res.Body = &upgraded{ReadWriteCloser: body, client: clientOf(r), actor: actor}
-		}
-	}
-	return res, err
 }
 
 // hold calls try with a place that takes requests, as often as it takes for try's result to be final.

@@ -1,0 +1,76 @@
+package tunnel
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// A Socket is a TCP connection that never ends in good order after a failure: its peer
+// is reset if this process dies, and its Read reports a reset also if a Write has met that first.
+// The kernel gives a socket's error once, and after that an end of file.
+type Socket struct {
+	Conn
+	tcp *net.TCPConn
+
+	mu sync.Mutex // Held during each write to the kernel, which never waits.
+	// failure is the first error that a write has taken.
+	failure error
+}
+
+// NewSocket takes over conn.
+func NewSocket(conn *net.TCPConn) *Socket {
+	_ = conn.SetLinger(0) // It fails only if every other call does.
+	return &Socket{Conn: conn, tcp: conn}
+}
+
+// Read implements net.Conn.
+func (s *Socket) Read(p []byte) (int, error) {
+	n, err := s.tcp.Read(p)
+	if errors.Is(err, io.EOF) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.failure != nil && !errors.Is(s.failure, syscall.EPIPE) { // EPIPE is for a reset that has followed the peer's end.
+			err = &net.OpError{Op: "read", Net: "tcp", Err: s.failure}
+		}
+	}
+	return n, err
+}
+
+// Write implements net.Conn.
+func (s *Socket) Write(p []byte) (written int, err error) {
+	raw, err := s.tcp.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	interrupted := raw.Write(func(fd uintptr) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for written < len(p) && err == nil {
+			switch n, failure := syscall.Write(int(fd), p[written:]); {
+			case failure == nil:
+				written += n
+			case errors.Is(failure, syscall.EAGAIN):
+				return false
+			case !errors.Is(failure, syscall.EINTR):
+				s.failure = cmp.Or(s.failure, failure)
+				err = &net.OpError{Op: "write", Net: "tcp", Err: os.NewSyscallError("write", failure)}
+			}
+		}
+		return true
+	})
+	return written, cmp.Or(interrupted, err)
+}
+
+// Close closes the connection in good order.
+func (s *Socket) Close() error {
+	_ = s.tcp.SetLinger(-1) // It fails only if Close does.
+	return s.tcp.Close()
+}
+
+// NetConn is for [Abort].
+func (s *Socket) NetConn() net.Conn { return s.tcp }

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+)
+
+const (
+	// idleTimeout is below that of common servers, so that none closes a tunnel just as a request enters it.
+	idleTimeout = 1500 * time.Millisecond
+	maxIdle     = 1024
+)
+
+// A line is a tunnel that carries HTTP/1.1 requests to a port, one at a time.
+// An [http.Transport] would drop the rest of a request once it has the reply, and repeat some requests.
+type line struct {
+	tunnel.Conn
+	port string
+	// limit bounds a reply's header.
+	limit io.LimitedReader
+	in    *bufio.Reader
+	// spoke is closed once the actor has sent more than its last reply, or has ended. Until then in is in use.
+	spoke chan struct{}
+}
+
+// line returns one that is ready for a request.
+func (p *place) line(ctx context.Context, port string) (*line, error) {
+	if l := p.idle.take(port); l != nil {
+		return l, nil
+	}
+	conn, err := p.open(ctx, port)
+	if err != nil {
+		return nil, err
+	}
+	l := &line{Conn: conn, port: port, limit: io.LimitedReader{R: conn}}
+	l.in = bufio.NewReader(&l.limit)
+	l.listen()
+	return l, nil
+}
+
+func (l *line) listen() {
+	spoke := make(chan struct{})
+	l.spoke, l.limit.N = spoke, http.DefaultMaxHeaderBytes
+	go func() {
+		defer close(spoke)
+		_, _ = l.in.Peek(1) // The next read fails too.
+	}()
+}
+
+func (l *line) hasSpoken() bool {
+	select {
+	case <-l.spoke:
+		return true
+	default:
+		return false
+	}
+}
+
+// receive returns the reply to r, after it has given each interim one to interim.
+func (l *line) receive(r *http.Request, interim func(*http.Response)) (*http.Response, error) {
+	<-l.spoke
+	for {
+		res, err := http.ReadResponse(l.in, r)
+		if err != nil || res.StatusCode >= http.StatusOK || res.StatusCode == http.StatusSwitchingProtocols {
+			l.limit.N = math.MaxInt64
+			return res, err
+		}
+		l.limit.N = http.DefaultMaxHeaderBytes
+		interim(res)
+	}
+}
+
+// send returns once all of r has been written.
+func (l *line) send(r *http.Request) error { return r.Write(unbuffered{l.Conn}) }
+
+// An unbuffered writer gets each piece of a request's body as it comes, where a plain one would get whole buffers.
+type unbuffered struct{ io.Writer }
+
+func (u unbuffered) ReadFrom(r io.Reader) (int64, error) {
+	buf := tunnel.Buffers.Get()
+	defer tunnel.Buffers.Put(buf)
+	return io.CopyBuffer(u.Writer, r, buf)
+}
+
+// idleLines are those that wait for a further request. Goroutines may share them.
+type idleLines struct {
+	mu    sync.Mutex
+	lines []*idleLine
+}
+
+type idleLine struct {
+	*line
+	taken chan struct{}
+}
+
+// keep closes a line that listens, unless it is taken before it has spoken or idleTimeout has passed.
+func (s *idleLines) keep(l *line) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.lines) >= maxIdle {
+		l.Close()
+		return
+	}
+	idle, spoke := &idleLine{l, make(chan struct{})}, l.spoke
+	s.lines = append(s.lines, idle)
+	go func() {
+		select {
+		case <-idle.taken:
+		case <-spoke:
+		case <-time.After(idleTimeout):
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if i := slices.Index(s.lines, idle); i >= 0 {
+			s.lines = slices.Delete(s.lines, i, i+1)
+			l.Close()
+		}
+	}()
+}
+
+// take returns the line to a port that was used last, or nil.
+func (s *idleLines) take(port string) *line {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, l := range slices.Backward(s.lines) {
+		if l.port == port && !l.hasSpoken() {
+			s.lines = slices.Delete(s.lines, i, i+1)
+			close(l.taken)
+			return l.line
+		}
+	}
+	return nil
+}

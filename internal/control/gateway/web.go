@@ -1,0 +1,217 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/http/httputil"
+	"net/textproto"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/control/wire"
+)
+
+type clientKey struct{}
+
+// clientOf returns the connection on which a request came.
+func clientOf(r *http.Request) net.Conn { return r.Context().Value(clientKey{}).(net.Conn) }
+
+// An exchange is one HTTP request to an actor, and its reply.
+type exchange struct {
+	gateway   *gateway
+	w         http.ResponseWriter
+	r         *http.Request
+	target    wire.Port
+	path      string
+	ownOrigin bool
+
+	// These are set once the request has begun to leave.
+	place  *place
+	line   *line
+	upload *upload
+	// heed stops the client's leaving from ending the line, and reports whether it has not done so.
+	heed func() bool
+
+	// reply is nil unless the actor has given one.
+	reply *http.Response
+}
+
+// errSwitched keeps the proxy from a connection that has left HTTP.
+var errSwitched = errors.New("the protocol was switched")
+
+func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, path string, ownOrigin bool) {
+	_ = http.NewResponseController(w).EnableFullDuplex() // HTTP/2 is so already.
+	x := &exchange{gateway: g, w: w, r: r, target: t, path: path, ownOrigin: ownOrigin}
+	proxy := httputil.ReverseProxy{
+		Rewrite: x.rewrite, Transport: x, ModifyResponse: x.editReply,
+		BufferPool: tunnel.Buffers, FlushInterval: 5 * time.Millisecond, ErrorLog: g.log,
+		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
+			if !errors.Is(err, errSwitched) {
+				x.reply = nil
+				g.fail(w, r, err)
+			}
+		},
+	}
+	whole := false
+	defer func() {
+		if whole {
+			return
+		}
+		x.drop() // The proxy has panicked.
+		// Only the connection's end ends a reply of HTTP/1.0, and the server would first wait for the rest of an upload.
+		if !r.ProtoAtLeast(1, 1) || r.ProtoMajor == 1 && x.upload != nil && !x.upload.read.Load() {
+			tunnel.Abort(clientOf(r))
+		}
+	}()
+	proxy.ServeHTTP(w, r)
+	whole = true
+	if x.reply != nil && x.reply.StatusCode == http.StatusSwitchingProtocols {
+		x.switchProtocols()
+	} else {
+		x.finish()
+	}
+}
+
+func (x *exchange) rewrite(p *httputil.ProxyRequest) {
+	r := x.r
+	p.Out.URL = &url.URL{Scheme: "http", Host: "actor:" + portOf(x.target), Opaque: x.path, RawQuery: r.URL.RawQuery, ForceQuery: r.URL.ForceQuery}
+	if strings.HasPrefix(x.path, "//") || strings.Contains(x.path, " ") { // As Opaque it would be taken for a host, or end early.
+		p.Out.URL.Opaque, p.Out.URL.RawPath = "", escapeRest(x.path)
+		p.Out.URL.Path, _ = url.PathUnescape(x.path) // The server has parsed it.
+	}
+	if len(r.Trailer) > 0 { // Their values arrive in r's own map, and can only follow chunks.
+		p.Out.Trailer, p.Out.ContentLength = r.Trailer, -1
+	}
+	p.SetXForwarded()
+	p.Out.Header.Set("X-Forwarded-Proto", x.gateway.origins.schemeOf(r))
+	p.Out.Header.Del("X-Forwarded-Prefix")
+	if !x.ownOrigin {
+		p.Out.Header.Set("X-Forwarded-Prefix", x.target.URL(""))
+		p.Out.Header.Del("Cookie")
+	}
+}
+
+// escapeRest escapes the characters that a path may not have, and leaves its escapes as they are.
+func escapeRest(path string) string {
+	pieces := strings.Split(path, "%")
+	for i, piece := range pieces {
+		pieces[i] = (&url.URL{Path: piece}).EscapedPath()
+	}
+	return strings.Join(pieces, "%")
+}
+
+// RoundTrip sends the request once.
+func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
+	ctx := r.Context()
+	err := x.gateway.hold(ctx, x.target, func(p *place) (final bool, err error) {
+		x.place = p
+		x.line, err = p.line(ctx, portOf(x.target))
+		return err == nil, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	x.upload = startUpload(x.line, r, x.r.Body)
+	x.heed = context.AfterFunc(ctx, x.hangUp)
+	x.reply, err = x.line.receive(r, func(interim *http.Response) {
+		x.confine(interim.Header)
+		_ = httptrace.ContextClientTrace(ctx).Got1xxResponse(interim.StatusCode, textproto.MIMEHeader(interim.Header)) // The proxy's never fails.
+	})
+	if err != nil {
+		return nil, err
+	}
+	x.reply.Body = replyBody{x.reply.Body, x.reply}
+	return x.reply, nil
+}
+
+// hangUp closes the line: in good order only if the actor has all of the request.
+func (x *exchange) hangUp() {
+	if !x.upload.delivered() {
+		tunnel.Abort(x.line.Conn)
+	}
+	x.line.Close()
+}
+
+// drop gives up the line, if there is one.
+func (x *exchange) drop() {
+	if x.line != nil && x.heed() {
+		x.hangUp()
+	}
+}
+
+// editReply runs after the proxy has removed the headers that the reply's Connection names, so an actor cannot name ours.
+func (x *exchange) editReply(res *http.Response) error {
+	x.confine(res.Header)
+	confineTrailer(res.Trailer)
+	// A browser would remember the password, and send it to any other actor that names the same realm.
+	if !x.ownOrigin && strings.HasPrefix(x.r.UserAgent(), "Mozilla/") {
+		res.Header.Del("WWW-Authenticate")
+	}
+	if res.StatusCode == http.StatusSwitchingProtocols {
+		asked := res.Request.Header.Get("Upgrade")
+		if asked == "" || !strings.EqualFold(asked, res.Header.Get("Upgrade")) || !httpguts.HeaderValuesContainsToken(res.Header["Connection"], "Upgrade") {
+			return errors.New("the actor has switched to a protocol that was not asked for")
+		}
+		return errSwitched
+	}
+	if res.Header["Content-Type"] == nil {
+		x.w.Header()["Content-Type"] = nil // The server would guess one.
+	}
+	return nil
+}
+
+// confine edits the header of each reply, also of interim ones.
+func (x *exchange) confine(h http.Header) {
+	h.Del(deliveredHeader)
+	if x.ownOrigin {
+		confineToHost(h)
+	} else {
+		confineToSandbox(h)
+	}
+}
+
+// confineTrailer drops the fields that would escape the rules for headers.
+func confineTrailer(h http.Header) {
+	h.Del("Set-Cookie")
+	h.Del(deliveredHeader)
+}
+
+// A replyBody confines the trailer that follows it.
+type replyBody struct {
+	io.Reader
+	reply *http.Response
+}
+
+// Close leaves the line to its exchange. That of the body itself would read to the end.
+func (b replyBody) Close() error {
+	confineTrailer(b.reply.Trailer)
+	return nil
+}
+
+// switchProtocols passes on a reply of 101, and then carries the connection.
+func (x *exchange) switchProtocols() {
+	<-x.upload.done
+	if !x.upload.delivered() || !x.heed() {
+		x.drop()
+		panic(http.ErrAbortHandler)
+	}
+	var head strings.Builder
+	fmt.Fprintf(&head, "HTTP/1.1 %s\r\n", x.reply.Status)
+	_ = x.reply.Header.Write(&head) // A builder takes all.
+	actor := tunnel.WithBuffered(x.line.Conn, x.line.in)
+	client, err := tunnel.Accept(x.w, head.String()+"\r\n")
+	if err != nil {
+		tunnel.Abort(actor)
+		panic(http.ErrAbortHandler)
+	}
+	x.gateway.join(client, actor)
+}
