@@ -45,6 +45,7 @@ require (
 )
 
 require (
+	al.essio.dev/pkg/shellescape v1.6.1
 	github.com/aws/aws-sdk-go-v2/config v1.34.3
 	github.com/google/go-containerregistry v0.22.1
 	github.com/moby/go-archive v0.3.3

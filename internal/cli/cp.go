@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -27,7 +26,8 @@ func (a *app) cp() *cobra.Command {
 
 As with cp -r, the copy goes inside a destination that is a directory, and a
 source that ends in /. stands for its contents. Paths in the actor start at its working directory.
-Write a local path that holds a colon as ./a:b. The actor needs tar.
+Write a local path that holds a colon as ./a:b. The actor needs tar,
+and sh, mv and rm to copy in. A copy that breaks off leaves the destination as it was.
 From an actor that does not run, files are copied as they were at its exit or its last checkpoint.`,
 		Args: arguments(2, 2),
 		PreRunE: func(_ *cobra.Command, args []string) error {
@@ -81,36 +81,12 @@ func (l location) wantsDirectory() error {
 	return nil
 }
 
-func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) error {
-	if _, err := os.Lstat(from.path); err != nil {
-		return err
-	}
-	code, err := c.Exec(ctx, client.Exec{Actor: to.actor, User: "0:0", Args: []string{"test", "-d", to.path}})
-	if err != nil {
-		return err
-	}
-	_, name := from.split()
-	dir := to.path
-	if code != 0 {
-		if info, err := os.Stat(from.path); err == nil && !info.IsDir() && to.wantsDirectory() != nil {
-			return to.wantsDirectory()
-		}
-		dir, name = to.split()
-	}
-	r, w := io.Pipe()
-	defer r.Close()
-	go func() {
-		// Each write would be a message, and each small file several.
-		batched := bufio.NewWriterSize(io.MultiWriter(w, a.meter()), 256<<10)
-		w.CloseWithError(cmp.Or(archive.Pack(batched, from.path, name, a.skipped), batched.Flush()))
-	}()
-	return runTar(ctx, c, client.Exec{Actor: to.actor, Stdin: r}, dir, "-xpf", "-", "--no-same-owner")
-}
-
 func (a *app) copyOut(ctx context.Context, c *client.Client, from, to location) error {
 	dir, name := from.split()
 	dest := to.path
-	if info, err := os.Stat(dest); err == nil && info.IsDir() {
+	info, err := os.Stat(dest)
+	inside := err == nil && info.IsDir()
+	if inside {
 		if dest, err = filepath.EvalSymlinks(dest); err != nil {
 			return err
 		}
@@ -123,26 +99,23 @@ func (a *app) copyOut(ctx context.Context, c *client.Client, from, to location) 
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() {
-		w.CloseWithError(runTar(ctx, c, client.Exec{Actor: from.actor, SavedFiles: true, Stdout: io.MultiWriter(w, a.meter())}, dir, "-cf", "-", "./"+name))
+		out := io.MultiWriter(w, a.meter())
+		w.CloseWithError(runCopy(ctx, c, client.Exec{Actor: from.actor, Dir: dir, Args: []string{"tar", "-cf", "-", "./" + name}, SavedFiles: true, Stdout: out}))
 	}()
-	if err := archive.Unpack(r, name, dest, a.skipped); err != nil {
-		return err
-	}
-	_, err := io.Copy(io.Discard, r) // up to tar's verdict
-	return err
+	return archive.Unpack(r, name, dest, inside, a.skipped)
 }
 
-// runTar runs tar in a directory of an actor. Any break in its streams is an error.
-func runTar(ctx context.Context, c *client.Client, e client.Exec, dir string, args ...string) error {
+// runCopy runs a step of a copy in an actor, as root. Any break in its streams is an error.
+func runCopy(ctx context.Context, c *client.Client, e client.Exec) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var complaint head
-	e.Args, e.Dir, e.Stderr = append([]string{"tar"}, args...), dir, &complaint
-	e.User, e.Env = "0:0", []string{"TAR_OPTIONS=--no-unquote"} // Only GNU's tar unquotes names, and only it reads this.
+	e.User, e.Stderr = "0:0", &complaint
+	e.Env = []string{"TAR_OPTIONS=--no-unquote"} // Only GNU's tar unquotes names, and only it reads this.
 	e.Interrupted = func(why string) { cancel(fmt.Errorf("%s: copy again", why)) }
 	code, err := c.Exec(ctx, e)
 	if err = cmp.Or(err, context.Cause(ctx)); err == nil && code != 0 {
-		return fmt.Errorf("copy failed in %s: %s", e.Actor, cmp.Or(strings.TrimSpace(string(complaint)), fmt.Sprint("tar ended with code ", code)))
+		return fmt.Errorf("copy failed in %s: %s", e.Actor, cmp.Or(strings.TrimSpace(string(complaint)), fmt.Sprint(e.Args[0], " ended with code ", code)))
 	}
 	return err
 }

@@ -182,3 +182,36 @@ func TestCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyingInHarmsNothing(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name=a", "--interval=0", "--disk=64MiB", "sleep", "infinity")
+	c.Run("exec", "a", "--", "sh", "-c", "mkdir -m 751 to to/sub; echo old >to/sub/data; echo old >to/file; ln -s sub to/link")
+	describe := func() string {
+		return c.Run("exec", "a", "--", "sh", "-c", "cd to; find . -printf '%p %y %m\\n' | sort; cat file sub/data")
+	}
+	tree := func(files map[string]int) string {
+		dir := t.TempDir()
+		for name, size := range files {
+			must(t, errors.Join(os.MkdirAll(filepath.Dir(dir+"/"+name), 0o700), os.WriteFile(dir+"/"+name, bytes.Repeat([]byte("n"), size), 0o600)))
+		}
+		return dir + "/."
+	}
+	before := describe()
+	for why, files := range map[string]map[string]int{
+		"in the way: a directory does not replace a file": {"file/a": 1},
+		"in the way: a directory does not replace a link": {"link/a": 1},
+		"in the way: a file does not replace a directory": {"sub": 1},
+		"copy failed": {"file": 1, "new/a": 1, "sub/data": 80 << 20},
+	} {
+		if _, err := c.Try("cp", tree(files), "a:to"); err == nil || !strings.Contains(err.Error(), why) || describe() != before {
+			t.Fatalf("want %q, got %v and:\n%s", why, err, describe())
+		}
+	}
+	c.Run("cp", tree(map[string]int{"file": 1, "it's/new": 1, "sub/data": 2}), "a:to")
+	const want = ". d 751\n./file f 600\n./it's d 700\n./it's/new f 600\n./link l 777\n./sub d 751\n./sub/data f 600\nnnn"
+	if got := describe(); got != want {
+		t.Errorf("got:\n%s", got)
+	}
+}

@@ -29,7 +29,7 @@ import (
 )
 
 func testImage(t *testing.T, config oci.Config, layers ...[]imagetest.Entry) oci.Image {
-	base := append(imagetest.Programs(t, "sh", "cat", "id", "sleep", "tar", "test", "rm", "df"),
+	base := append(imagetest.Programs(t, "sh", "cat", "id", "sleep", "tar", "test", "rm", "mv", "df"),
 		imagetest.File("etc/passwd", "root:x:0:0::/root:/bin/sh\nann:x:1000:1000::/home/ann:/bin/sh\n"), imagetest.File("etc/group", "ann:x:1000:\nstaff:x:50:ann\n"))
 	return imagetest.New(t, config, append([][]imagetest.Entry{base}, layers...)...)
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/iotest"
 
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
@@ -49,7 +51,7 @@ func TestRoundTrip(t *testing.T) {
 	var stream bytes.Buffer
 	var skipped []string
 	skip := func(path string) { skipped = append(skipped, filepath.Base(path)) }
-	if err := errors.Join(Pack(&stream, src, "top", skip), Unpack(&stream, "top", dest, skip)); err != nil {
+	if err := errors.Join(Pack(&stream, src, "top", skip), Unpack(&stream, "top", dest, true, skip)); err != nil {
 		t.Fatal(err)
 	}
 	want := describe(src)
@@ -81,7 +83,7 @@ func TestNoStreamChangesAnythingOutsideItsDestination(t *testing.T) {
 			kind := rapid.SampledFrom([]byte{tar.TypeDir, tar.TypeReg, tar.TypeSymlink, tar.TypeLink, tar.TypeChar}).Draw(t, "kind")
 			_ = w.WriteHeader(&tar.Header{Name: path.Draw(t, "name"), Linkname: path.Draw(t, "link"), Typeflag: kind, Mode: 0o6777})
 		}
-		_ = Unpack(&stream, "top", dest, func(string) {})
+		_ = Unpack(&stream, "top", dest, true, func(string) {})
 
 		if after := describe(victim); !maps.Equal(before, after) {
 			t.Fatalf("was %q, is %q", before, after)
@@ -97,4 +99,48 @@ func TestNoStreamChangesAnythingOutsideItsDestination(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+// streamOf returns a stream of files that have their names as their content, of directories with a last slash, and of links.
+func streamOf(names ...string) io.Reader {
+	var stream bytes.Buffer
+	w := tar.NewWriter(&stream)
+	for _, name := range names {
+		if name, target, isLink := strings.Cut(name, " -> "); isLink {
+			_ = w.WriteHeader(&tar.Header{Name: name, Linkname: target, Typeflag: tar.TypeSymlink})
+		} else if strings.HasSuffix(name, "/") {
+			_ = w.WriteHeader(&tar.Header{Name: name, Typeflag: tar.TypeDir, Mode: 0o755})
+		} else {
+			_ = w.WriteHeader(&tar.Header{Name: name, Size: int64(len(name)), Mode: 0o644})
+			_, _ = io.WriteString(w, name)
+		}
+	}
+	w.Close()
+	return &stream
+}
+
+func TestACopyThatFailsOrIsRefusedChangesNothing(t *testing.T) {
+	dir := t.TempDir()
+	if err := errors.Join(os.WriteFile(dir+"/file", []byte("old"), 0o600), os.Symlink("file", dir+"/link"), unix.Mkfifo(dir+"/fifo", 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	before := describe(dir)
+	for name, c := range map[string]struct {
+		top, dest string
+		stream    io.Reader
+	}{
+		"it breaks off in a file":     {".", "", io.LimitReader(streamOf("./", "file"), 2*512+1)},
+		"tar fails at its end":        {".", "", io.MultiReader(streamOf("./", "file", "new/", "new/a"), iotest.ErrReader(io.ErrClosedPipe))},
+		"a file for a pipe":           {"a", "/fifo", streamOf("a")},
+		"a file for a link":           {"a", "/link", streamOf("a")},
+		"a link for a file":           {".", "", streamOf("./", "file -> /")},
+		"contents that are a link":    {".", "/new", streamOf(". -> /")},
+		"contents that are a file":    {".", "/new", streamOf(".")},
+		"a destination that's a link": {"a", "/new", streamOf("a -> /")},
+	} {
+		err := Unpack(c.stream, c.top, dir+c.dest, false, func(string) {})
+		if after := describe(dir); err == nil || !maps.Equal(before, after) {
+			t.Fatalf("%s: %v\nwas %q\nis %q", name, err, before, after)
+		}
+	}
 }

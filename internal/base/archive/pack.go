@@ -15,17 +15,24 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
-// Pack writes the file or tree at src to w under the name top, which is "." for
+// An Entry is a file, a directory or a link of a tree.
+type Entry struct {
+	// Name is the one that it has in the stream.
+	Name string
+	Info fs.FileInfo
+	path string
+}
+
+// Walk visits the file or tree at src, parents first, under the name top, which is "." for
 // the contents of a directory. If src itself is a link that leads somewhere, it is followed.
-func Pack(w io.Writer, src, top string, skip func(path string)) error {
+func Walk(src, top string, skip func(path string), visit func(Entry) error) error {
 	if target, err := filepath.EvalSymlinks(src); err == nil {
 		src = target
 	}
-	buffered := bufio.NewWriterSize(w, bufferSize)
-	p := &packer{out: tar.NewWriter(buffered), buf: make([]byte, bufferSize), names: map[[2]uint64]string{}}
-	err := filepath.Walk(src, func(path string, info fs.FileInfo, err error) error {
+	return filepath.Walk(src, func(path string, info fs.FileInfo, err error) error {
 		if err != nil {
 			return err
 		}
@@ -37,21 +44,46 @@ func Pack(w io.Writer, src, top string, skip func(path string)) error {
 		if err != nil {
 			return err
 		}
-		return p.add(path, filepath.Join(top, rel), info)
+		return visit(Entry{filepath.Join(top, rel), info, path})
 	})
-	if err != nil {
+}
+
+// Pack writes to w what [Walk] visits.
+func Pack(w io.Writer, src, top string, skip func(path string)) error {
+	p := NewPacker(w)
+	if err := Walk(src, top, skip, p.Add); err != nil {
 		return err
 	}
-	return errors.Join(p.out.Close(), buffered.Flush())
+	return p.Close()
 }
 
 const bufferSize = 256 << 10
 
-type packer struct {
-	out *tar.Writer
-	buf []byte
+// A Packer writes a tar stream.
+type Packer struct {
+	buffered *bufio.Writer
+	out      *tar.Writer
+	buf      []byte
 	// names has the first name of each file that has several, by device and inode.
 	names map[[2]uint64]string
+}
+
+// NewPacker returns one that writes to w in large pieces.
+func NewPacker(w io.Writer) *Packer {
+	buffered := bufio.NewWriterSize(w, bufferSize)
+	return &Packer{buffered, tar.NewWriter(buffered), make([]byte, bufferSize), map[[2]uint64]string{}}
+}
+
+// Close ends the stream.
+func (p *Packer) Close() error { return errors.Join(p.out.Close(), p.buffered.Flush()) }
+
+// AddText adds a private file.
+func (p *Packer) AddText(name, text string) error {
+	err := p.out.WriteHeader(&tar.Header{Name: name, Size: int64(len(text)), Mode: 0o600, ModTime: time.Unix(1, 0), Format: tar.FormatGNU})
+	if err == nil {
+		_, err = io.WriteString(p.out, text)
+	}
+	return err
 }
 
 // anonymous keeps package tar from looking up owners.
@@ -59,7 +91,15 @@ type anonymous struct{ fs.FileInfo }
 
 func (anonymous) Sys() any { return nil }
 
-func (p *packer) add(path, name string, info fs.FileInfo) (err error) {
+// Add adds an entry as it is now.
+func (p *Packer) Add(e Entry) error {
+	path, name := e.path, e.Name
+	info, err := os.Lstat(path)
+	if err != nil {
+		return err
+	} else if info.Mode().Type() != e.Info.Mode().Type() {
+		return fmt.Errorf("%s was replaced while it was read: try again", path)
+	}
 	var target string
 	if info.Mode()&fs.ModeSymlink != 0 {
 		if target, err = os.Readlink(path); err != nil {

@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/archive"
+)
+
+func (a *app) copyIn(ctx context.Context, c *client.Client, from, to location) error {
+	if _, err := os.Lstat(from.path); err != nil {
+		return err
+	}
+	code, err := c.Exec(ctx, client.Exec{Actor: to.actor, User: "0:0", Args: []string{"test", "-d", to.path}})
+	if err != nil {
+		return err
+	}
+	_, name := from.split()
+	dir := to.path
+	if code != 0 {
+		if info, err := os.Stat(from.path); err == nil && !info.IsDir() && to.wantsDirectory() != nil {
+			return to.wantsDirectory()
+		}
+		dir, name = to.split()
+	}
+	var entries []archive.Entry
+	if err := archive.Walk(from.path, name, a.skipped, func(e archive.Entry) error { entries = append(entries, e); return nil }); err != nil {
+		return err
+	}
+	var kinds bytes.Buffer
+	if err := runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: []string{"sh"}, Stdin: surveyScript(entries), Stdout: &kinds}); err != nil {
+		return err
+	}
+	plan, err := planDelivery(entries, kinds.Bytes())
+	if err != nil || len(plan.entries) == 0 {
+		return err
+	}
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(plan.write(io.MultiWriter(w, a.meter()))) }()
+	return runCopy(ctx, c, client.Exec{Actor: to.actor, Dir: dir, Args: []string{"sh", "-c", deliveryScript, "sh", "./" + plan.scripts()}, Stdin: r})
+}
+
+// surveyScript prints a letter for what is in the place of each entry.
+func surveyScript(entries []archive.Entry) io.Reader {
+	script := bytes.NewBufferString(`k() {
+	if [ -L "$1" ]; then printf l; elif [ ! -e "$1" ]; then printf n; elif [ -d "$1" ]; then printf d; elif [ -f "$1" ]; then printf f; else printf o; fi
+}
+`)
+	for _, e := range entries {
+		fmt.Fprintln(script, "k", operand(e.Name))
+	}
+	return script
+}
+
+var kindOfLetter = map[byte]fs.FileMode{'l': fs.ModeSymlink, 'd': fs.ModeDir, 'f': 0, 'o': fs.ModeIrregular}
+
+func operand(name string) string { return shellescape.Quote("./" + name) }
+
+// A delivery brings a tree into an actor. What goes into a directory that exists is unpacked into a stage inside
+// that, and renamed once all has arrived. So a copy that breaks off changes nothing, nor does any change a directory's mode.
+type delivery struct {
+	stage string
+	// entries have their staged names.
+	entries []archive.Entry
+	// moves has, for each directory that exists, the staged names of what goes into it.
+	moves map[string][]string
+}
+
+// deliveryScript runs the stream's last entry, which only a whole stream has. Its first entry removes the stages.
+const deliveryScript = `trap '[ ! -e "$1/undo" ] || sh "$1/undo"; rm -rf "$1"' EXIT
+trap 'exit 1' HUP INT TERM PIPE
+tar -xpf - --no-same-owner && sh "$1/commit"`
+
+// planDelivery takes the letters of surveyScript.
+func planDelivery(entries []archive.Entry, letters []byte) (*delivery, error) {
+	if len(letters) != len(entries) {
+		return nil, fmt.Errorf("the actor's sh has told of %d files, not %d", len(letters), len(entries))
+	}
+	d := &delivery{stage: archive.TemporaryName(), moves: map[string][]string{}}
+	staged := map[string]string{} // The new directories.
+	for i, e := range entries {
+		dir, base := path.Dir(e.Name), path.Base(e.Name)
+		name := path.Join(staged[dir], base)
+		if staged[dir] == "" {
+			if old, exists := kindOfLetter[letters[i]]; exists {
+				if err := archive.CheckKinds(e.Name, old, e.Info.Mode().Type()); err != nil {
+					return nil, err
+				} else if old.IsDir() {
+					continue
+				}
+			}
+			name = path.Join(dir, d.stage, base)
+			d.moves[dir] = append(d.moves[dir], name)
+		}
+		if e.Info.IsDir() {
+			staged[e.Name] = name
+		}
+		e.Name = name
+		d.entries = append(d.entries, e)
+	}
+	return d, nil
+}
+
+// scripts returns the directory for the two scripts. It lies beside a stage, as other places may be read-only.
+func (d *delivery) scripts() string { return path.Dir(d.entries[0].Name) + "-scripts" }
+
+func (d *delivery) write(w io.Writer) error {
+	const namesInACall = 100
+	undo, commit := new(strings.Builder), new(strings.Builder)
+	for _, dir := range slices.Sorted(maps.Keys(d.moves)) {
+		fmt.Fprintln(undo, "rm -rf", operand(path.Join(dir, d.stage)))
+		for names := range slices.Chunk(d.moves[dir], namesInACall) {
+			commit.WriteString("mv -f")
+			for _, name := range names {
+				commit.WriteString(" " + operand(name))
+			}
+			fmt.Fprintln(commit, "", operand(dir+"/"), "|| exit")
+		}
+	}
+	p := archive.NewPacker(w)
+	// In braces, no line runs unless the script is whole.
+	addScript := func(name string, lines fmt.Stringer) error {
+		return p.AddText(d.scripts()+name, fmt.Sprint("{\n", lines, "}\n"))
+	}
+	if err := addScript("/undo", undo); err != nil {
+		return err
+	}
+	for _, e := range d.entries {
+		if err := p.Add(e); err != nil {
+			return err
+		}
+	}
+	if err := addScript("/commit", commit); err != nil {
+		return err
+	}
+	return p.Close()
+}
