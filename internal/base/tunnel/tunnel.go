@@ -279,4 +279,3 @@ func Innermost(conn net.Conn) net.Conn {
 		conn = outer.NetConn()
 	}
 }
-
