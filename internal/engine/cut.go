@@ -16,7 +16,6 @@ import (
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/priority"
-	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/shmem"
@@ -231,14 +230,14 @@ func (c *cutter) try(ctx context.Context) (_ *Cut, err error) {
 
 	c.rest.Store(nil)
 	k.rest.inputs = c.inputs()
-	c.allowForks = fds.HoldForks()
-	defer c.allowForks()
 	relax := c.rush()
 	defer relax()
-	p, err := c.stopToCapture(ctx)
+	p, allowForks, err := stopHoldingForks(&c.stopping, func() (*pause, error) { return c.stopToCapture(ctx) })
 	if err != nil {
 		return nil, err
 	}
+	c.allowForks = allowForks
+	defer allowForks()
 	at := time.Now()
 	k.splits.note("stopped")
 	err = c.capture(p, k)

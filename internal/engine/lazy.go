@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/timers"
-	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
@@ -142,13 +141,14 @@ func (t *Tree) adopt(l *load) error {
 	// No cut uses the tracker before the load is over. After any failure here the next one
 	// copies all of that memory, which only costs time.
 	for range tries {
-		allowForks := fds.HoldForks()
-		p, err := t.stop(t.ctx, 0, tracee.Options{Limit: firstLimit})
+		options := tracee.Options{Limit: firstLimit}
+		p, allowForks, err := stopHoldingForks(&options, func() (*pause, error) { return t.stop(t.ctx, 0, options) })
 		if err == nil {
 			_ = t.memory.Adopt(l.Loader)
 			_ = p.end(false)
+			allowForks()
 		}
-		if allowForks(); !errors.Is(err, tracee.ErrBusy) || timers.Sleep(t.ctx, rest) != nil {
+		if !errors.Is(err, tracee.ErrBusy) || timers.Sleep(t.ctx, rest) != nil {
 			break
 		}
 	}

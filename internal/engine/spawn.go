@@ -173,6 +173,9 @@ func openTerminal(init *tracee.Process, record *slot, near []int32, c Command) e
 	return err
 }
 
+// longestPath is how many directories are searched for a program. The actor cannot be saved meanwhile.
+const longestPath = 2048
+
 // execute searches for the program as a shell does.
 func execute(child *tracee.Process, c Command) error {
 	name := c.Args[0]
@@ -186,7 +189,13 @@ func execute(child *tracee.Process, c Command) error {
 		}
 	}
 	var failure error = unix.ENOENT
+	tried := map[string]bool{}
 	for dir := range strings.SplitSeq(dirs, ":") {
+		if tried[dir] {
+			continue
+		} else if tried[dir] = true; len(tried) > longestPath {
+			return fmt.Errorf("%w: its PATH names over %d directories", blame("run", name, unix.E2BIG), longestPath)
+		}
 		switch err := child.Exec(path.Join(dir, name), c.Args, c.Env); {
 		case errors.Is(err, unix.EACCES):
 			failure = err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,7 +14,7 @@ import (
 // can hold, so only the output of processes that were left behind is cut short.
 const lateLimit = 2 << 20
 
-// A Conduit makes the single calls that move a session's bytes. None may block.
+// A Conduit makes the single calls that move a session's bytes. None may wait for the stream to be ready.
 type Conduit interface {
 	Read(fd int, stderr bool, p []byte) (int, error)
 	Write(fd int, p []byte) (int, error)
@@ -90,6 +91,9 @@ func (s *Session) read(ctx context.Context, until <-chan struct{}, p []byte, del
 			var n int
 			var delivery error
 			err := s.outsidePause(ctx, f, func(fd int) (err error) {
+				if !readable(fd) { // Unlike a read, that takes no lock of the actor's.
+					return unix.EAGAIN
+				}
 				if n, err = s.conduit.Read(fd, f == s.stderr, p); n > 0 {
 					delivery = deliver(n, f == s.stderr)
 				}
@@ -166,7 +170,9 @@ func (s *Session) outsidePause(ctx context.Context, f *os.File, op func(fd int) 
 	if err := context.Cause(s.ctx); err != nil {
 		return err
 	}
+	stuck := time.AfterFunc(stuckAfter, s.tree.dislodge)
 	err := control(f, op)
+	stuck.Stop()
 	if err == nil {
 		s.tree.moved.Add(1)
 	}
@@ -213,8 +219,11 @@ func awaitReadable(f *os.File) {
 	if err != nil {
 		return
 	}
-	_ = conn.Read(func(fd uintptr) bool {
-		n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-		return n != 0
-	})
+	_ = conn.Read(func(fd uintptr) bool { return readable(int(fd)) })
+}
+
+// readable reports false only if a read would have to wait.
+func readable(fd int) bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return n != 0
 }

@@ -110,7 +110,7 @@ func Attach(c Config) (*Tree, error) {
 		return nil, fmt.Errorf("attach to init: %w", err)
 	}
 	t := &Tree{
-		config: c, initMem: mem, filters: init.SeccompFilters, tracing: make(chan struct{}, 1), streams: newGate(),
+		config: c, initMem: mem, filters: init.SeccompFilters, tracing: make(chan struct{}, 1),
 		memory: memory.NewTracker(c.Stage, c.Sandbox.Cgroup()), shared: shmem.NewTracker(c.Stage, c.Sandbox), files: fds.NewTracker(c.Sandbox),
 		sessions: map[string]*Session{}, alarms: map[int]*time.Timer{},
 	}
@@ -139,6 +139,9 @@ func (t *Tree) Close() error {
 	}
 	t.tracing <- struct{}{}
 	defer func() { <-t.tracing }()
+	if t.shutStreams(context.Background()) == nil { // A stream cannot be closed while it is in use.
+		t.streams.open()
+	}
 	t.cancelAlarms()
 	for _, s := range t.Sessions() {
 		s.closeFiles()
@@ -217,18 +220,17 @@ func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pa
 		return nil, context.Cause(ctx)
 	}
 	p := &pause{tree: t, whole: tid == 0}
-	monotonic, _ := t.config.Sandbox.Clocks()
-	options.ClockOffset, options.Filters = monotonic-tracee.Monotonic(), t.filters
 	switch err = t.checkRunnable(); {
+	case t.ctx.Err() != nil:
+		err = ErrClosed
 	case err != nil:
 	case p.whole:
-		if err = t.checkCensus(); err == nil {
-			options.Census, options.Slow = t.config.Sandbox.Cgroup().Procs, t.config.Sandbox.Cgroup().Throttle
-			options.Roster, options.Beginning = &t.roster, func() { p.shutOut(options.Daring) }
-			p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
+		if err = t.shutStreams(ctx); err == nil {
+			p.over = make(chan struct{})
+			err = p.stopWhole(ctx, t.describe(options))
 		}
 	default:
-		p.Group, err = tracee.StopThread(ctx, tid, options)
+		p.Group, err = tracee.StopThread(ctx, tid, t.describe(options))
 	}
 	if err != nil {
 		p.unlock()
@@ -240,11 +242,35 @@ func (t *Tree) stop(ctx context.Context, tid int, options tracee.Options) (_ *pa
 	return p, nil
 }
 
+// describe adds what every stop of this tree must know.
+func (t *Tree) describe(options tracee.Options) tracee.Options {
+	monotonic, _ := t.config.Sandbox.Clocks()
+	options.ClockOffset, options.Filters = monotonic-tracee.Monotonic(), t.filters
+	return options
+}
+
+// stopWhole fills in the group. Precondition: the caller has the token.
+func (p *pause) stopWhole(ctx context.Context, options tracee.Options) (err error) {
+	t, beginning := p.tree, options.Beginning
+	if err := t.checkCensus(); err != nil {
+		return err
+	}
+	options.Census, options.Slow, options.Roster = t.config.Sandbox.Cgroup().Procs, t.config.Sandbox.Cgroup().Throttle, &t.roster
+	options.Beginning = func() {
+		if beginning != nil {
+			beginning()
+		}
+		if options.Daring == tracee.LeaveAll { // The worker must not wake the sleepers that the stop leaves alone.
+			t.delicate.Store(p)
+		}
+	}
+	p.Group, err = tracee.Stop(ctx, t.config.Sandbox.Pid(), options)
+	return err
+}
+
 // checkRunnable returns an error if the actor's threads could not run injected calls.
 func (t *Tree) checkRunnable() error {
 	select {
-	case <-t.ctx.Done():
-		return ErrClosed
 	case <-t.config.Sandbox.Done():
 		return sandbox.ErrGone
 	default:
@@ -259,6 +285,11 @@ func (t *Tree) checkRunnable() error {
 // end lets the threads go. With discard, the processes made in the pause die instead.
 func (p *pause) end(discard bool) error {
 	defer p.unlock()
+	return p.release(discard)
+}
+
+// release is end for a caller that keeps the token.
+func (p *pause) release(discard bool) error {
 	release := p.Release
 	if discard {
 		release = p.Discard
@@ -269,14 +300,6 @@ func (p *pause) end(discard bool) error {
 	}
 	p.tree.setAlarms(alarms)
 	return err
-}
-
-// shutOut keeps the worker from the tree's streams, and from waking the sleepers that a stop leaves alone.
-func (p *pause) shutOut(daring tracee.Daring) {
-	p.tree.streams.shut()
-	if p.over = make(chan struct{}); daring == tracee.LeaveAll {
-		p.tree.delicate.Store(p)
-	}
 }
 
 // AwaitPause returns once a pause that input from the network could spoil is over, or ctx has ended.

@@ -1,0 +1,18 @@
+# guards-1: one actor stops every checkpoint and start on its worker
+
+**Showed** as a new actor that did not start, and a neighbour with 50 s unsaved, beside a program that waited in `splice` to its output or a command with a `PATH` of 100,000 entries.
+
+**Cause.** A waiting `splice` holds its pipe's mutex, so the worker's read slept inside the stream gate. The cut waited for the gate, or for the tracing token, while it held the worker's lock on forks. The next fork queued for that lock, and all cuts behind it.
+
+**Fix.**
+- The lock on forks is taken after the token and the gate, just before the first thread is interrupted. A stop of over 50 ms gives it back, and takes it again when the tree has stopped.
+- The wait for the gate ends with its context or after 10 s. After 100 ms it stops the tree for a moment, which interrupts the `splice` and lets the read or write finish. Any use of a stream that lasts 100 ms does the same, and so does `Close`. So such a program is saved, and its output flows.
+- An output is read only after `poll`, which takes no lock, has found something in it.
+- Each directory of a `PATH` is tried once, and at most 2,048 of them.
+- A cut that has been under way for 15 s shows in `last_error`.
+
+**Cost.** One `poll` for each read. A read that a slow disk holds up for 200 ms stops its actor for up to 10 ms.
+
+**Left.** A worker that gets SIGKILL in the 200 ms for which such a read sleeps cannot end until the fence freezes the actor. That is from reading, and was not tried. A restore still holds the lock on forks while it looks up watched files, which may wait for the store.
+
+**Tests.** `internal/engine/stuck_test.go`. Without the interruption, the read past a `splice` hangs. With the lock taken before the stop, the fork waits.
