@@ -85,6 +85,7 @@ func (n *node) ping(ctx context.Context, to roster.NodeID) {
 	}
 	n.gossip.heard[to], n.gossip.fills[to], n.gossip.stalls[to] = p.Holdings, p.Fill, p.Stall
 	n.gossip.mu.Unlock()
+	n.company.alert()
 	if p.Roster != nil {
 		n.hear(p.Roster)
 	} else if p.Version < r.Version {

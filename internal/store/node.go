@@ -57,6 +57,7 @@ type node struct {
 	keeper  *replicator.Keeper
 	blobs   *blobdir.Dir
 	gossip  gossip
+	company *companyBook
 	tickets *tickets
 	serving atomic.Bool
 	lag     lag.Meter
@@ -131,6 +132,9 @@ func (n *node) assemble() error {
 	if err != nil {
 		return err
 	}
+	if n.company, err = loadCompany(n.db, stamp); err != nil {
+		return err
+	}
 	n.blobs, err = blobdir.Open(n.env.fs, path.Join(n.cfg.Dir, dataDir), n.groups())
 	if err != nil {
 		return err
@@ -159,7 +163,7 @@ func (n *node) assemble() error {
 	return nil
 }
 
-// start takes part in Raft only after each peer that answers has vouched for the disk.
+// start takes part in Raft only after each peer that answers has vouched for the disk, and one that would know.
 func (n *node) start(calls *http.ServeMux) {
 	peers := newMux()
 	peers.Handle(pingPath, peer.Handle(n.servePing))
@@ -168,13 +172,21 @@ func (n *node) start(calls *http.ServeMux) {
 	n.mesh.Connect(n.roster.Load().Members)
 	n.rosterMu.Unlock()
 	n.mesh.Settle()
+	if !n.yieldIfReplaced() {
+		n.awaitWitness()
+	}
 	if n.ctx.Err() != nil || n.yieldIfReplaced() {
+		return
+	}
+	if err := n.noteCompany(0); err != nil {
+		n.fail(err)
 		return
 	}
 	n.host.Start()
 	n.keeper.Start()
 	n.keeper.Register(peers)
 	peers.Handle(peer.RaftPath, n.mesh.Receive(n.host.Step))
+	peers.Handle(farewellPath, peer.Handle(n.serveFarewell))
 	peers.Handle(askPath, peer.Handle(n.serveAsk))
 	calls.Handle(removePath, operators(peer.Handle(n.serveRemove)))
 	calls.Handle(scrubPath, operators(peer.Handle(n.serveScrub)))
@@ -197,6 +209,9 @@ func (n *node) shutDown() {
 	}
 	if n.mesh != nil {
 		n.mesh.Close()
+		if n.serving.Load() {
+			n.takeLeave()
+		}
 		n.saveWitness()
 	}
 	n.servers.Wait()

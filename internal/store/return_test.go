@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -99,4 +102,105 @@ func TestMetadataThatWasSetAsideOutlivesLaterOnes(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+// startWithPoliteThird starts three nodes, of which the last does not stop before the others have taken note.
+func startWithPoliteThird(t *testing.T, options ...func(*cluster)) *cluster {
+	c := newCluster(t, 3, options...)
+	c.nodes[2].env.farewellTime = patience
+	for i := range c.nodes {
+		c.start(i)
+	}
+	c.waitReady()
+	return c
+}
+
+func (c *cluster) copyDisk(i int) *vfs.MemFS {
+	return c.nodes[i].disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+}
+
+// Nodes 0 and 1 commit without node 2. Node 0 then comes back from a copy, and only node 2 is there to ask.
+func TestAnOldDiskWaitsForAWitness(t *testing.T) {
+	t.Parallel()
+	c := startWithPoliteThird(t)
+	c.shutDown(2)
+	objects := c.fill(0, "before", 6)
+	backup := c.copyDisk(0)
+	maps.Copy(objects, c.fill(0, "after", 24))
+	c.shutDown(0)
+	c.shutDown(1)
+	c.nodes[0].setDisk(backup)
+	c.start(2)
+	for range 2 { // A stop in good order does not make it any newer.
+		c.shutDown(0)
+		c.start(0)
+		c.waitReason(0, "only store-1 can tell")
+	}
+	c.start(1)
+	c.waitReady()
+	for i := range c.nodes {
+		c.expect(i, objects)
+	}
+}
+
+// Nothing is written between the copy and node 2's stop.
+func TestANodeThatStopsIsAWitnessOfEarlierCopies(t *testing.T) {
+	t.Parallel()
+	c := startWithPoliteThird(t)
+	backup := c.copyDisk(0)
+	c.shutDown(2)
+	objects := c.fill(0, "after", 24)
+	c.shutDown(0)
+	c.shutDown(1)
+	c.nodes[0].setDisk(backup)
+	c.start(2)
+	c.waitState(CatchingUp, 2)
+	c.start(0)
+	c.eventually("set the copy aside", func() error {
+		if s, _ := c.status(0); !hasAside(backup, "/node") && !strings.Contains(s.Reason, "can tell") {
+			return errors.New("it is in use")
+		}
+		return nil
+	})
+	c.start(1)
+	c.waitReady()
+	c.expect(0, objects)
+}
+
+func TestFilesThatWereCopiedBackWaitForAWitness(t *testing.T) {
+	t.Parallel()
+	c := startWithPoliteThird(t, onDisk)
+	c.shutDown(2)
+	c.shutDown(0)
+	backup := t.TempDir()
+	if err := os.CopyFS(backup, os.DirFS(c.nodes[0].cfg.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	c.start(0)
+	objects := c.fill(0, "after", 6)
+	c.shutDown(0)
+	c.shutDown(1)
+	c.nodes[0].cfg.Dir = backup
+	defer c.shutDown(0)
+	c.start(2)
+	c.start(0)
+	c.waitReason(0, "can tell whether this disk is an old copy")
+	c.start(1)
+	c.waitReady()
+	c.expect(0, objects)
+}
+
+func TestAWitnessThatIsLostIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	c := startWithPoliteThird(t)
+	c.shutDown(2)
+	objects := c.fill(0, "key", 12)
+	c.powerOff(rand.New(rand.NewPCG(1, 1)), 0, 1)
+	c.start(0)
+	c.start(2)
+	c.waitReason(0, "can tell")
+	c.wipe(1)
+	c.start(1)
+	c.waitReady()
+	c.expect(2, objects)
 }

@@ -32,6 +32,8 @@ type environment struct {
 	pace  replicator.Pace
 	// awayAfter is how long a member may be silent before others take over its replicas.
 	awayAfter time.Duration
+	// farewellTime is how long a node that stops waits for its peers to take note.
+	farewellTime time.Duration
 	// maxIdle bounds the idle connections of each server.
 	maxIdle int
 	// uploadMemory bounds the bytes of uploads in progress.
@@ -43,6 +45,7 @@ type environment struct {
 func production() environment {
 	return environment{
 		fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit(), uploadMemory: 512 << 20,
+		farewellTime: 500 * time.Millisecond,
 	}
 }
 

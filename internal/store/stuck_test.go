@@ -207,7 +207,7 @@ func TestCopiesForAHungDiskKeepNoUploadMemory(t *testing.T) {
 			c := newCluster(t, 3)
 			var hang sync.RWMutex
 			c.nodes[0].env.fs = hungFS(c.nodes[0].disk, &hang, func(op errorfs.Op) bool {
-				return op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, dataDir)
+				return (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && strings.Contains(op.Path, dataDir)
 			})
 			for i, n := range c.nodes {
 				n.env.uploadMemory = 8 << 20

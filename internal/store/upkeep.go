@@ -33,6 +33,7 @@ func (n *node) upkeep() {
 			}
 		})
 	}
+	wg.Go(n.keepCompany)
 	every(100*time.Millisecond, n.bench)
 	every(time.Second, n.stuckReporter())
 	every(250*time.Millisecond, n.steer)

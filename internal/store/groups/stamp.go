@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,7 +21,10 @@ var ErrHole = errors.New("the metadata has a hole")
 //
 // It is stored as a key that each sync replaces with the next, beside key 0, which the
 // first sync writes. A hole thus leaves a third key behind, or takes key 0 with it.
-type Stamp struct{ atomic.Uint64 }
+type Stamp struct {
+	atomic.Uint64
+	mu sync.Mutex // held by Commit
+}
 
 const stampPrefix = "t"
 
@@ -47,8 +51,10 @@ func LoadStamp(db *pebble.DB) (*Stamp, error) {
 	return s, nil
 }
 
-// Commit syncs a batch under the next stamp. Calls must not overlap.
+// Commit syncs a batch under the next stamp.
 func (s *Stamp) Commit(batch *pebble.Batch) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	last := s.Load()
 	if last == 0 {
 		err = batch.Set(stampKey(0), nil, nil)

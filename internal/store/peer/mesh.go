@@ -133,6 +133,14 @@ func (m *Mesh) Silent(node roster.NodeID) time.Duration {
 	return m.silent(l.state())
 }
 
+// Heard returns when a node last answered, or else became known.
+func (m *Mesh) Heard(node roster.NodeID) time.Time {
+	if l := m.link(node); l != nil {
+		return l.state().heard
+	}
+	return time.Time{}
+}
+
 func (m *Mesh) excused() time.Duration { return min(lagsPerCall*m.cfg.Lag(), mostExcused) }
 
 func (m *Mesh) silent(s liveness) time.Duration { return max(time.Since(s.heard)-m.excused(), 0) }

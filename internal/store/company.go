@@ -1,0 +1,180 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/store/groups"
+	"github.com/stet-run/stet/internal/store/peer"
+	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
+)
+
+// This file keeps a disk that may be an old copy from voting until a peer that would know has vouched for it.
+// A peer that was away when the copy was made may never have seen the disk further on, so its word is not enough.
+
+const (
+	farewellPath = "/peer/farewell"
+	// lastAnswer is how long after a farewell an answer may still be of the run that has ended.
+	lastAnswer = 500 * time.Millisecond
+	// absentAfter is how long a peer may be silent and still count as company.
+	absentAfter = 2 * time.Second
+	// stopMark is a file that a node makes as it stops. No copy of it has the same inode and time of change.
+	stopMark = "stopped"
+)
+
+var companyKey = []byte("n/company")
+
+// A company is the peers that were last in touch with a disk.
+type company struct {
+	Nodes []roster.NodeID
+	// Mark describes the stopMark, if the node has stopped in good order. Only a copy can then be old.
+	Mark string `cbor:",omitempty"`
+}
+
+// companyBook keeps a node's company up to date.
+type companyBook struct {
+	stamp *groups.Stamp
+	news  chan struct{}
+
+	mu    sync.Mutex // held while the company is saved
+	saved company
+	// farewells has when each peer last said that it stops.
+	farewells map[roster.NodeID]time.Time
+}
+
+func loadCompany(db *pebble.DB, stamp *groups.Stamp) (*companyBook, error) {
+	b := &companyBook{stamp: stamp, news: make(chan struct{}, 1), farewells: map[roster.NodeID]time.Time{}}
+	_, err := record.Load(db, companyKey, &b.saved)
+	return b, err
+}
+
+// alert has the company looked at again.
+func (b *companyBook) alert() {
+	select {
+	case b.news <- struct{}{}:
+	default:
+	}
+}
+
+func (n *node) describeStopMark() string {
+	info, err := n.env.fs.Stat(path.Join(n.cfg.Dir, stopMark))
+	if err != nil {
+		return ""
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return fmt.Sprint(stat.Ino, stat.Ctim)
+	}
+	return fmt.Sprint(info.ModTime().UnixNano())
+}
+
+// awaitWitness returns once the disk may be trusted, or the node stops. The node must not advance its stamp before.
+func (n *node) awaitWitness() {
+	if last := n.company.saved; last.Mark != "" && last.Mark == n.describeStopMark() {
+		return
+	}
+	_ = retry.Do(n.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error { // It fails only if the node stops.
+		var absent []string
+		for _, id := range n.company.saved.Nodes {
+			if n.mesh.Alive(id) {
+				return nil
+			}
+			if m, ok := n.roster.Load().ByID(id); ok && !n.succeeded(m) {
+				absent = append(absent, m.Name)
+			}
+		}
+		if len(absent) == 0 {
+			return nil
+		}
+		err := fmt.Errorf("only %s can tell whether this disk is an old copy: start one of them, or all on empty directories if their disks are lost",
+			strings.Join(absent, " or "))
+		n.await(err)
+		return err
+	})
+}
+
+// succeeded reports whether another disk answers in a member's place.
+func (n *node) succeeded(m roster.Member) bool {
+	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+	defer cancel()
+	var h hello
+	return n.client.Call(ctx, m.Addr, helloPath, greeting{}, &h) == nil && h.Member.Name == m.Name && h.Member.ID != m.ID
+}
+
+// keepCompany notes who comes and goes, until the node stops.
+func (n *node) keepCompany() {
+	for n.ctx.Err() == nil {
+		if err := n.noteCompany(0); err != nil {
+			n.fail(err)
+		}
+		select {
+		case <-n.ctx.Done():
+		case <-n.company.news:
+		case <-time.After(absentAfter / 8):
+		}
+	}
+}
+
+// noteCompany saves the company if it has changed or a peer is leaving. A node that is left alone keeps its last.
+func (n *node) noteCompany(leaving roster.NodeID) error {
+	b := n.company
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if leaving != 0 {
+		b.farewells[leaving] = time.Now()
+	}
+	var now []roster.NodeID
+	for _, m := range n.roster.Load().Members {
+		near := n.mesh.Alive(m.ID) || slices.Contains(b.saved.Nodes, m.ID) && n.mesh.Silent(m.ID) < absentAfter
+		if m.ID != n.me.ID && near && !b.farewells[m.ID].Add(lastAnswer).After(n.mesh.Heard(m.ID)) {
+			now = append(now, m.ID)
+		}
+	}
+	if len(now) == 0 {
+		now = b.saved.Nodes
+	}
+	if leaving == 0 && b.saved.Mark == "" && slices.Equal(now, b.saved.Nodes) {
+		return nil
+	}
+	b.saved = company{Nodes: now}
+	batch := n.db.NewBatch()
+	defer batch.Close()
+	return errors.Join(batch.Set(companyKey, record.Encode(b.saved), nil), b.stamp.Commit(batch))
+}
+
+// serveFarewell shows a peer that stops a stamp which no copy from the time of its company has.
+func (n *node) serveFarewell(_ context.Context, leaving roster.NodeID) (peer.Sighting, error) {
+	err := n.noteCompany(leaving)
+	return peer.Sighting{Run: n.me.Run, Stamp: n.company.stamp.Load()}, err
+}
+
+// takeLeave tells the peers that this node stops, and marks its disk as stopped in good order.
+// Whatever fails here leaves things as after a crash.
+func (n *node) takeLeave() {
+	ctx, cancel := context.WithTimeout(context.Background(), n.env.farewellTime)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, id := range n.company.saved.Nodes {
+		wg.Go(func() {
+			var s peer.Sighting
+			if n.mesh.Call(ctx, id, farewellPath, n.me.ID, nil, &s) == nil {
+				n.witness.Vouch(id, s.Stamp, s)
+			}
+		})
+	}
+	wg.Wait()
+	if f, err := n.env.fs.Create(path.Join(n.cfg.Dir, stopMark), vfs.WriteCategoryUnspecified); err == nil && f.Close() == nil {
+		_ = n.db.Set(companyKey, record.Encode(company{n.company.saved.Nodes, n.describeStopMark()}), pebble.Sync)
+	}
+}
