@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// maxJSON bounds an index, a manifest or a configuration.
-	maxJSON   = 4 << 20
-	maxLayers = 1024
+	// maxJSON bounds the bytes of an index, a manifest or a configuration, and maxValues what it decodes into.
+	maxJSON, maxValues = 4 << 20, 1 << 15
+	maxLayers          = 1024
+	// maxNesting bounds the indexes within each other.
+	maxNesting = 4
 )
 
 var platform = oci.Platform{OS: "linux", Architecture: "amd64"}
@@ -52,11 +54,36 @@ func (b blob) readJSON(v any) ([]byte, error) {
 		return nil, err
 	}
 	defer r.Close()
-	raw, err := io.ReadAll(io.LimitReader(r, maxJSON))
+	raw, err := readDescription(r)
 	if err == nil {
 		err = json.Unmarshal(raw, v)
 	}
 	return raw, err
+}
+
+// readDescription reads JSON that is safe to decode: each value of a few bytes may become a large structure.
+func readDescription(r io.Reader) ([]byte, error) {
+	raw, err := io.ReadAll(io.LimitReader(r, maxJSON+1))
+	if err != nil {
+		return nil, err
+	} else if len(raw) > maxJSON {
+		return nil, fmt.Errorf("a description is over the limit of %d bytes", maxJSON)
+	}
+	values, quoted := 0, false
+	for i := 0; i < len(raw); i++ {
+		switch c := raw[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case !quoted && (c == ',' || c == '{' || c == '['):
+			values++
+		}
+	}
+	if values > maxValues {
+		return nil, fmt.Errorf("a description has %d values, over the limit of %d", values, maxValues)
+	}
+	return raw, nil
 }
 
 func newImage(config blob, layers []blob) (*Image, error) {

@@ -60,7 +60,7 @@ func TestEveryFormGivesTheSameImage(t *testing.T) {
 		m, err := open(again.Bytes())
 		must(t, err)
 		root := t.TempDir()
-		must(t, m.Unpack(t.Context(), root))
+		must(t, m.Unpack(t.Context(), root, anyRoom))
 		if content, _ := os.ReadFile(filepath.Join(root, "a")); m.ID != id.String() || string(content) != "two" || m.Config.Cmd[0] != "x" {
 			t.Errorf("%s: %+v with %q", form, m, content)
 		}
@@ -73,7 +73,7 @@ func TestALayerMustBeTheOneThatTheIDCovers(t *testing.T) {
 	other, err := open(saved(t, imagetest.New(t, oci.Config{}, []imagetest.Entry{imagetest.File("a", "two")})))
 	must(t, err)
 	m.layers = other.layers
-	if err := m.Unpack(t.Context(), t.TempDir()); err == nil || !strings.Contains(err.Error(), "does not match") {
+	if err := m.Unpack(t.Context(), t.TempDir(), anyRoom); err == nil || !strings.Contains(err.Error(), "does not match") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -112,7 +112,7 @@ func TestNoLayerChangesAnythingOutsideItsRoot(t *testing.T) {
 		must(t, err)
 		must(t, os.RemoveAll(root))
 		must(t, os.Mkdir(root, 0o755))
-		_ = m.Unpack(t.Context(), root) // Either outcome is right.
+		_ = m.Unpack(t.Context(), root, anyRoom) // Either outcome is right.
 		if after := state(); after != before {
 			rt.Fatalf("before:\n%safter:\n%s", before, after)
 		}

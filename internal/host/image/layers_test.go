@@ -40,7 +40,7 @@ func unpacked(t *testing.T, layers ...[]imagetest.Entry) (root string, err error
 	m, err := open(saved(t, imagetest.New(t, oci.Config{}, layers...)))
 	must(t, err)
 	root = t.TempDir()
-	return root, m.Unpack(t.Context(), root)
+	return root, m.Unpack(t.Context(), root, anyRoom)
 }
 
 func TestWhiteoutsHideOnlyLowerLayers(t *testing.T) {

@@ -90,7 +90,7 @@ func (f files) image() (*Image, error) {
 		if _, err := f(layoutIndex); err != nil {
 			return nil, fmt.Errorf("there is no %s or %s: give an OCI layout or archive, or one from docker save", layoutIndex, savedManifest)
 		}
-		err = f.search(layoutIndex, map[oci.Hash]bool{}, &found)
+		err = f.search(layoutIndex, 1, map[oci.Hash]bool{}, &found)
 	}
 	if err != nil {
 		return nil, err
@@ -115,8 +115,13 @@ func (f files) image() (*Image, error) {
 
 func blobName(d oci.Descriptor) string { return path.Join("blobs", d.Digest.Algorithm, d.Digest.Hex) }
 
+var errTooDeep = fmt.Errorf("it has over %d indexes within each other", maxNesting)
+
 // search adds the images for this platform that an index leads to.
-func (f files) search(name string, seen map[oci.Hash]bool, found *[]savedImage) error {
+func (f files) search(name string, depth int, seen map[oci.Hash]bool, found *[]savedImage) error {
+	if depth > maxNesting {
+		return errTooDeep
+	}
 	var index oci.IndexManifest
 	if err := f.readJSON(name, &index); err != nil {
 		return fmt.Errorf("read an index: %w", err)
@@ -133,7 +138,7 @@ func (f files) search(name string, seen map[oci.Hash]bool, found *[]savedImage) 
 		}
 		var m oci.Manifest
 		if d.MediaType.IsIndex() {
-			if err := f.search(blobName(d), seen, found); err != nil {
+			if err := f.search(blobName(d), depth+1, seen, found); err != nil {
 				return err
 			}
 		} else if err := f.readJSON(blobName(d), &m); err != nil {

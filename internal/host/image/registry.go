@@ -1,11 +1,14 @@
 package image
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"strings"
+	"sync/atomic"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
@@ -25,7 +28,34 @@ func Pull(ctx context.Context, reference, username, password string, transport h
 	if username != "" || password != "" {
 		auth = &authn.Basic{Username: username, Password: password}
 	}
-	return pull(ctx, reference, remote.WithAuth(auth), remote.WithTransport(transport))
+	return pull(ctx, reference, remote.WithAuth(auth), remote.WithTransport(&boundedRegistry{next: transport}))
+}
+
+// A boundedRegistry holds the manifests of one pull to the limits of an archive's, before the library decodes them.
+type boundedRegistry struct {
+	next      http.RoundTripper
+	manifests atomic.Int32
+}
+
+func (b *boundedRegistry) RoundTrip(req *http.Request) (*http.Response, error) {
+	first := req
+	for first.Response != nil { // It has been redirected.
+		first = first.Response.Request
+	}
+	resp, err := b.next.RoundTrip(req)
+	if err != nil || resp.StatusCode != http.StatusOK || path.Base(path.Dir(first.URL.Path)) != "manifests" {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	raw, err := readDescription(resp.Body)
+	if err != nil {
+		return nil, err
+	} else if b.manifests.Add(1) > maxNesting+1 {
+		return nil, errTooDeep
+	}
+	whole := *resp
+	whole.Body = io.NopCloser(bytes.NewReader(raw))
+	return &whole, nil
 }
 
 func parseReference(reference string) (name.Reference, error) {

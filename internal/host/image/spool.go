@@ -3,6 +3,7 @@ package image
 import (
 	"archive/tar"
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -33,8 +34,8 @@ func (s *spool) finish() error { return errors.Join(s.Close(), s.buffer.Flush())
 
 func (s *spool) content() io.Reader { return io.NewSectionReader(s.file, 0, math.MaxInt64) }
 
-func (s *spool) each(visit func(*tar.Header) error) error {
-	for r := tar.NewReader(s.content()); ; {
+func (s *spool) each(ctx context.Context, visit func(*tar.Header) error) error {
+	for r := tar.NewReader(cancelable{ctx, s.content()}); ; {
 		h, err := r.Next()
 		if errors.Is(err, io.EOF) {
 			return nil

@@ -26,8 +26,10 @@ import (
 const (
 	// MaxBytes bounds the content of all layers of an image, and maxEntries their files.
 	MaxBytes, maxEntries = 64 << 30, 2 << 20
-	// keepFree is what an image must leave of the disk on which it is unpacked.
-	keepFree = 1 << 30
+	// maxName bounds a name, as Linux does. maxHeaders bounds the names and attributes of all entries, which are kept in memory.
+	maxName, maxHeaders = unix.PathMax, 256 << 20
+	// roomStep is how much is written between two looks at the disk, unless one file is larger.
+	roomStep = 16 << 20
 	// An id that an actor does not have becomes nobody.
 	maxID, nobody = 65535, 65534
 	xattrRecord   = "SCHILY.xattr."
@@ -49,23 +51,11 @@ func Decompress(r io.Reader) (io.ReadCloser, error) {
 	return io.NopCloser(buffered), nil
 }
 
-// CheckRoom returns an error unless the disk that holds dir can spare so many bytes.
-func CheckRoom(dir string, bytes int64) error {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(dir, &disk); err != nil {
-		return err
-	}
-	if int64(disk.Bavail)*disk.Bsize-bytes < keepFree {
-		return errors.New("the worker's disk has no room for the image")
-	}
-	return nil
-}
-
 // Unpack applies the layers to the empty directory root, and verifies them. Only root may
 // call it, and no other user may be able to reach the directory, which gets set-id files.
-// Device nodes are left out.
-func (m *Image) Unpack(ctx context.Context, root string) error {
-	u := &unpacker{ctx: ctx, root: root, devices: names{}}
+// Device nodes are left out. It calls room with the bytes that it is about to write.
+func (m *Image) Unpack(ctx context.Context, root string, room func(bytes int64) error) error {
+	u := &unpacker{ctx: ctx, root: root, room: room, devices: names{}}
 	for i, layer := range m.layers {
 		if err := u.apply(layer, m.diffIDs[i].Hex); err != nil {
 			return fmt.Errorf("layer %d: %w", i+1, err)
@@ -75,9 +65,11 @@ func (m *Image) Unpack(ctx context.Context, root string) error {
 }
 
 type unpacker struct {
-	ctx            context.Context
-	root           string
-	bytes, entries int64
+	ctx  context.Context
+	root string
+	room func(bytes int64) error
+	// granted is what is left of the room that was last asked for.
+	bytes, entries, headers, granted int64
 	// devices are those that were left out.
 	devices names
 	// xattrs says that some entry has had one.
@@ -92,11 +84,12 @@ func keyOf(name string) [sha256.Size]byte { return sha256.Sum256([]byte(path.Joi
 // A changeset is a layer that has been read and verified. Its whiteouts apply only to lower layers, wherever they stood in it.
 type changeset struct {
 	whiteouts, additions *spool
-	added                names
+	// parents are the directories above its entries.
+	added, parents names
 }
 
 func (u *unpacker) apply(layer blob, digest string) (err error) {
-	c := changeset{added: names{}}
+	c := changeset{added: names{}, parents: names{}}
 	for _, s := range []**spool{&c.whiteouts, &c.additions} {
 		if *s, err = newSpool(u.root); err != nil {
 			return err
@@ -106,20 +99,21 @@ func (u *unpacker) apply(layer blob, digest string) (err error) {
 	if err := u.read(layer, digest, c); err != nil {
 		return err
 	}
-	if err := c.whiteouts.each(func(h *tar.Header) error { return u.whiteOut(h.Name, c.added) }); err != nil {
+	if err := c.whiteouts.each(u.ctx, func(h *tar.Header) error { return u.whiteOut(h.Name, c.added) }); err != nil {
 		return err
 	}
 	// Each file may take a block more than it does in the spool.
 	size, err := c.additions.file.Seek(0, io.SeekCurrent)
-	if err = errors.Join(err, u.ctx.Err(), CheckRoom(u.root, size+int64(len(c.added))*page.Size)); err != nil {
+	u.granted = 0
+	if err = errors.Join(err, u.room(size+int64(len(c.added)+len(c.parents))*page.Size)); err != nil {
 		return err
 	}
 	// The library works in a thread whose root is the image's, so no name or link leads outside.
-	content := bufio.NewReaderSize(c.additions.content(), 1<<20)
+	content := cancelable{u.ctx, bufio.NewReaderSize(c.additions.content(), 1<<20)}
 	if _, err := chrootarchive.ApplyUncompressedLayer(u.root, content, &archive.TarOptions{}); err != nil {
 		return err
 	}
-	return c.additions.each(u.correct)
+	return c.additions.each(u.ctx, u.correct)
 }
 
 func (u *unpacker) read(layer blob, digest string, c changeset) error {
@@ -134,7 +128,7 @@ func (u *unpacker) read(layer blob, digest string, c changeset) error {
 	}
 	defer plain.Close()
 	sum := sha256.New()
-	in := io.TeeReader(plain, sum)
+	in := io.TeeReader(cancelable{u.ctx, plain}, sum)
 	if err := u.filter(tar.NewReader(in), c); err != nil {
 		return err
 	}
@@ -155,7 +149,7 @@ func (u *unpacker) filter(in *tar.Reader, c changeset) error {
 			return nil
 		}
 		if err == nil {
-			err = u.admit(h)
+			err = u.admit(h, c)
 		}
 		if err != nil {
 			return err
@@ -205,13 +199,48 @@ func isKept(xattr string) bool {
 	return strings.HasPrefix(xattr, "user.") || strings.HasPrefix(xattr, "system.posix_acl_") || xattr == "security.capability"
 }
 
-func (u *unpacker) admit(h *tar.Header) error {
-	u.bytes, u.entries = u.bytes+min(max(h.Size, 0), MaxBytes+1), u.entries+1
-	switch {
-	case u.bytes > MaxBytes || u.entries > maxEntries:
-		return fmt.Errorf("the image is over the limit of %d GiB or %d files", MaxBytes>>30, maxEntries)
-	case h.Size > 1<<20 || u.entries%64 == 0:
-		return errors.Join(u.ctx.Err(), CheckRoom(u.root, h.Size))
+// admit holds an entry to the limits, and finds room for it in the spool.
+func (u *unpacker) admit(h *tar.Header, c changeset) error {
+	if len(h.Name) >= maxName || len(h.Linkname) >= maxName {
+		return fmt.Errorf("entry %.200q has a name of over %d bytes", h.Name, maxName-1)
 	}
-	return nil
+	header := int64(len(h.Name) + len(h.Linkname) + len(h.Uname) + len(h.Gname))
+	for key, value := range h.PAXRecords {
+		if strings.HasPrefix(key, xattrRecord) {
+			header += int64(len(key) + len(value))
+		}
+	}
+	// A directory that has no entry is made too.
+	for dir := path.Dir(path.Join("/", h.Name)); dir != "/" && !c.parents[keyOf(dir)]; dir = path.Dir(dir) {
+		if c.parents[keyOf(dir)] = true; !c.added[keyOf(dir)] {
+			u.entries++
+		}
+	}
+	size := min(max(h.Size, 0), MaxBytes+1)
+	u.bytes, u.entries, u.headers = u.bytes+size, u.entries+1, u.headers+header
+	if u.bytes > MaxBytes || u.entries > maxEntries || u.headers > maxHeaders {
+		return fmt.Errorf("the image is over the limit of %d GiB, %d files, or %d MiB of names and attributes", MaxBytes>>30, maxEntries, maxHeaders>>20)
+	}
+	need := size + header + page.Size
+	if need > u.granted {
+		u.granted = max(need, roomStep)
+		if err := u.room(u.granted); err != nil {
+			return err
+		}
+	}
+	u.granted -= need
+	return u.ctx.Err()
+}
+
+// A cancelable is a reader that fails once ctx has ended.
+type cancelable struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (c cancelable) Read(p []byte) (int, error) {
+	if err := c.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return c.Reader.Read(p)
 }

@@ -27,9 +27,8 @@ import (
 )
 
 const (
-	// A worker unpacks at most parallelImports images at once, each within importTimeout.
-	parallelImports, importTimeout = 2, time.Hour
-	maxSource                      = 512
+	importTimeout = time.Hour
+	maxSource     = 512
 )
 
 // An importer turns images into file systems in the store, for the controllers.
@@ -38,14 +37,14 @@ type importer struct {
 	dir       string
 	repo      *snapshot.Repo
 	transport http.RoundTripper
-	slots     chan struct{}
+	shares    *importShares
 	// building has a channel for each tenant and ID under way, which is closed at the end.
 	building sync.Map
 }
 
-func newImporter(dir string, repo *snapshot.Repo, node *network.Node) (*importer, error) {
+func newImporter(dir string, repo *snapshot.Repo, node *network.Node, spare func() int64) (*importer, error) {
 	m := &importer{
-		dir: filepath.Join(dir, "import"), repo: repo, slots: make(chan struct{}, parallelImports),
+		dir: filepath.Join(dir, "import"), repo: repo, shares: newImportShares(spare),
 		transport: &http.Transport{DialContext: node.DialOut, TLSHandshakeTimeout: 10 * time.Second, ResponseHeaderTimeout: time.Minute, IdleConnTimeout: time.Minute},
 	}
 	return m, errors.Join(os.RemoveAll(m.dir), os.Mkdir(m.dir, 0o700))
@@ -55,17 +54,39 @@ func newImporter(dir string, repo *snapshot.Repo, node *network.Node) (*importer
 func (m *importer) PullImage(ctx context.Context, req *connect.Request[v1.PullImageRequest]) (*connect.Response[v1.Image], error) {
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
+	tenant := req.Header().Get(wire.Tenant)
+	leave, err := m.shares.enter(tenant)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	read, err := m.shares.read(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
 	found, err := image.Pull(ctx, req.Msg.Reference, req.Msg.Username, req.Msg.Password, m.transport)
+	read()
 	if err != nil {
 		return nil, rpc.Errorf(connect.CodeFailedPrecondition, "pull the image: %.1000s", text(err.Error()))
 	}
-	return m.keep(ctx, req.Header().Get(wire.Tenant), req.Msg.Reference, found)
+	return m.keep(ctx, tenant, req.Msg.Reference, found)
 }
 
 // ImportImage implements the API.
 func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream[v1.ImportImageRequest]) (*connect.Response[v1.Image], error) {
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
+	tenant := stream.RequestHeader().Get(wire.Tenant)
+	leave, err := m.shares.enter(tenant)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	done, err := m.shares.read(ctx, tenant) // It keeps its archive to the end.
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	file, err := os.CreateTemp(m.dir, "")
 	if err != nil {
 		return nil, err
@@ -75,7 +96,7 @@ func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream
 		return nil, err
 	}
 	upload := &upload{stream: stream}
-	size, err := m.spool(file, upload)
+	size, err := m.spool(ctx, file, upload)
 	if err != nil {
 		return nil, badImage(err)
 	}
@@ -83,10 +104,13 @@ func (m *importer) ImportImage(ctx context.Context, stream *connect.ClientStream
 	if err != nil {
 		return nil, badImage(err)
 	}
-	return m.keep(ctx, stream.RequestHeader().Get(wire.Tenant), upload.source, found)
+	return m.keep(ctx, tenant, upload.source, found)
 }
 
 func badImage(err error) error {
+	if errors.Is(err, errNoRoomForImage) {
+		return rpc.Errorf(connect.CodeResourceExhausted, "%v", errNoRoomForImage)
+	}
 	return rpc.Errorf(connect.CodeInvalidArgument, "read the image: %.1000s", text(err.Error()))
 }
 
@@ -110,15 +134,17 @@ func (u *upload) Read(p []byte) (int, error) {
 }
 
 // spool writes an archive to file, decompressed.
-func (m *importer) spool(file *os.File, archive io.Reader) (size int64, _ error) {
+func (m *importer) spool(ctx context.Context, file *os.File, archive io.Reader) (size int64, _ error) {
 	plain, err := image.Decompress(archive)
 	if err != nil {
 		return 0, err
 	}
 	defer plain.Close()
-	const step = 64 << 20
+	const step = 16 << 20
+	room, written := m.shares.claim()
+	defer written()
 	for size <= image.MaxBytes {
-		if err := image.CheckRoom(m.dir, step); err != nil {
+		if err := cmp.Or(ctx.Err(), room(step)); err != nil {
 			return 0, err
 		}
 		n, err := io.CopyN(file, plain, step)
@@ -152,22 +178,22 @@ func (m *importer) keep(ctx context.Context, tenant, source string, found *image
 }
 
 func (m *importer) build(ctx context.Context, tenant, source string, found *image.Image) (entry snapshot.ImageEntry, _ error) {
-	select {
-	case m.slots <- struct{}{}:
-	case <-ctx.Done():
-		return entry, ctx.Err()
+	done, err := m.shares.build(ctx, tenant)
+	if err != nil {
+		return entry, err
 	}
 	dir := filepath.Join(m.dir, snapshot.NewID())
 	defer func() {
-		go func() { _ = os.RemoveAll(dir); <-m.slots }() // The next worker clears what is left.
+		go func() { _ = os.RemoveAll(dir); done() }() // The next worker clears what is left.
 	}()
+	room, written := m.shares.claim()
 	disk, err := volume.MakeImage(ctx, dir, func(root string) error {
-		if err := found.Unpack(ctx, root); err != nil {
+		if err := found.Unpack(ctx, root, room); err != nil {
 			return err
 		}
 		return sandbox.PrepareImage(root, found.Config.Dir)
-	}, func(bytes int64) error { return image.CheckRoom(dir, bytes) })
-	if err != nil {
+	}, room)
+	if written(); err != nil {
 		return entry, badImage(err)
 	}
 	defer disk.Close()

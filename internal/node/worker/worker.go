@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.relay = relay.Config{Dir: config.Dir, Egress: config.Egress, Network: host.network, Fence: host.Fence}
-	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(store), host.network); err == nil {
+	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(store), host.network, func() int64 { _, spare := host.Disk(); return spare }); err == nil {
 		err = RunOn(ctx, config, host, store)
 	}
 	return errors.Join(err, host.close())
