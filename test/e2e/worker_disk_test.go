@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -11,13 +12,42 @@ import (
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 )
 
-func TestOnlyTheLargestActorFeelsAFullWorkerDisk(t *testing.T) {
-	t.Parallel()
-	c := localtest.New(t)
+// smallDisk gives a cluster's first worker a disk of 256 MiB.
+func smallDisk(t *testing.T, c *localtest.Cluster) {
 	disk := filepath.Join(c.Dir, "nodes", "worker-1")
 	must(t, os.MkdirAll(disk, 0o700))
 	must(t, unix.Mount("small", disk, "tmpfs", 0, "size=256m"))
 	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+}
+
+func TestReadingSavedFilesLeavesTheWorkersDiskToActors(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	smallDisk(t, c)
+	c.Up("--workers", "1")
+	// Copying runs the actor's own tar. This one writes, and then says how much of the worker's disk is left.
+	c.Run("run", "--name", "a", "--disk", "1GiB", "--", "sh", "-c", `cat >/usr/local/bin/tar <<"END"; chmod +x /usr/local/bin/tar; touch /done; sleep 600
+#!/bin/sh
+sleep 1
+for i in $(seq 230); do head -c 1M /dev/urandom >>/big && sync /big || break; done 2>/dev/null
+left=$(df -m --output=avail /run/stet | tail -1); rm /big; echo $left >/app/left
+exec /usr/bin/tar "$@"
+END`)
+	c.Run("exec", "a", "--", "sh", "-c", "until [ -e /done ]; do sleep 0.1; done")
+	c.Run("suspend", "a")
+	out := filepath.Join(t.TempDir(), "left")
+	c.Run("cp", "a:/app", out)
+	left, err := os.ReadFile(filepath.Join(out, "left"))
+	must(t, err)
+	if n, _ := strconv.Atoi(strings.TrimSpace(string(left))); n < 50 {
+		t.Errorf("it left %q MiB", left)
+	}
+}
+
+func TestOnlyTheLargestActorFeelsAFullWorkerDisk(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	smallDisk(t, c)
 	c.Up("--workers", "2")
 	for _, name := range []string{"small", "large"} {
 		c.Run("run", "--name", name, "--node", "worker-1", "--disk", "1GiB", "--", "sleep", "600")

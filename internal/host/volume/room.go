@@ -33,14 +33,18 @@ func (v *Volume) Usage() (Usage, error) {
 // Withhold has the file system keep n bytes of its free space from the actor, whose writes then fail with ENOSPC as
 // on any full disk. Nothing of that is saved. A later call takes the place of this one.
 func (v *Volume) Withhold(n int64) error {
-	// These are what ext4 keeps of its own accord.
-	usual := min(v.state.Size/page.Size/50, 4096)
-	blocks := min(max(usual, (n-v.state.Size/rootShare)/page.Size), v.state.Size/page.Size-1)
+	blocks := min(max(v.usualReserve(), (n-v.state.Size/rootShare)/page.Size), v.state.Size/page.Size-1)
 	if v.withheld.Swap(blocks) == blocks {
 		return nil
 	}
 	return os.WriteFile(reservePath(v.state.Loop), strconv.AppendInt(nil, blocks, 10), 0)
 }
+
+// usualReserve returns the blocks that ext4 keeps of its own accord.
+func (v *Volume) usualReserve() int64 { return min(v.state.Size/page.Size/50, 4096) }
+
+// Withholds reports whether the last Withhold has made the volume smaller.
+func (v *Volume) Withholds() bool { return v.withheld.Load() > v.usualReserve() }
 
 func reservePath(loop int) string { return fmt.Sprintf("/sys/fs/ext4/loop%d/reserved_clusters", loop) }
 

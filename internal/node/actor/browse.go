@@ -19,5 +19,14 @@ func (in builder) browse(ctx context.Context, plan life.Plan, saved *snapshot.Ge
 		}
 		return &StartError{errors.New("it has never been saved")}
 	}
-	return in.build(ctx, plan, saved, with)
+	if err := in.build(ctx, plan, saved, with); err != nil {
+		return err
+	}
+	usage, err := in.volume.Usage()
+	if err != nil {
+		return err
+	}
+	in.throwaway, in.firstUsed = true, usage.Used
+	in.host.disk.add(in.parts)
+	return in.confined()
 }

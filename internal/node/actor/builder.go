@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -105,6 +106,7 @@ func (in builder) seed(ctx context.Context) (engine.Command, error) {
 		return cmd, in.blame(ctx, err)
 	}
 	if in.record.Spec.Seeded {
+		in.host.disk.add(in.parts)
 		archive, w := io.Pipe()
 		fetched := make(chan error, 1)
 		go func() {
@@ -117,7 +119,9 @@ func (in builder) seed(ctx context.Context) (engine.Command, error) {
 		if err := <-fetched; err != nil && !errors.Is(err, io.ErrClosedPipe) {
 			return cmd, fmt.Errorf("fetch the copied files: %w", err)
 		}
-		if err != nil {
+		if errors.Is(err, syscall.ENOSPC) && in.volume.Withholds() {
+			return cmd, fmt.Errorf("copy files to %s: the worker's disk is nearly full", workDir)
+		} else if err != nil {
 			return cmd, in.blame(ctx, fmt.Errorf("copy files to %s: %w", workDir, err))
 		}
 	}

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -14,6 +15,9 @@ import (
 )
 
 const shortOfDisk = "its worker's disk is nearly full, so its writes fail with ENOSPC before it has used its --disk: remove files, or move it"
+
+// leastThrowaway is what a volume that is only read from may hold, however full the disk is.
+const leastThrowaway = 32 << 20
 
 // Together the actors may write fastest bytes a second into their caches. They are looked at before
 // they could have filled the disk, and at least after longestLook.
@@ -29,8 +33,12 @@ type disk struct {
 	instances []*parts
 }
 
-// add is for an instance that begins to run. A restore is not limited, for it needs no more than the actor had.
+// add is for an instance whose volume may grow from now on. A restore is not limited, for it needs no more
+// than the actor had. Later calls for the same instance do nothing.
 func (d *disk) add(in *parts) {
+	if in.sharesDisk.Swap(true) {
+		return
+	}
 	in.stage.ShareDisk(func() []room.Volume {
 		volumes, _ := d.volumes.Load().([]room.Volume)
 		return volumes
@@ -71,11 +79,16 @@ func (h *Host) shareDisk() {
 func (h *Host) limitVolumes() (spare int64) {
 	instances := h.disk.running()
 	usages, volumes := make([]volume.Usage, len(instances)), make([]room.Volume, len(instances))
+	throwaways := int64(0)
 	for i, in := range instances {
 		usages[i], _ = in.volume.Usage() // It fails only as the instance ends.
 		volumes[i] = room.Volume{Held: usages[i].Held, Owed: max(0, usages[i].Used-in.record.ImageSize-usages[i].Held)}
 		if !in.volume.Fetching() { // No more can be dirty. The rest was only asked for, with fallocate.
 			volumes[i].Owed = min(volumes[i].Owed, in.record.Spec.Memory)
+		}
+		if in.throwaway { // It reads few of its blocks.
+			volumes[i].Owed = min(volumes[i].Owed, in.record.Spec.Memory, max(0, usages[i].Used-in.firstUsed))
+			throwaways++
 		}
 		held, owed := in.commands.Disk()
 		volumes[i].Held, volumes[i].Owed = volumes[i].Held+held, volumes[i].Owed+owed
@@ -86,6 +99,12 @@ func (h *Host) limitVolumes() (spare int64) {
 	h.disk.size.Store(d.Size)
 	h.disk.spare.Store(spare)
 	for i, in := range instances {
+		if in.throwaway { // It gets only what no actor needs, and that also holds for the blocks that it fetches.
+			if more[i] = max(0, spare-d.Floor()) / throwaways; spare == 0 && usages[i].Held > leastThrowaway {
+				in.cancel(errors.New("the worker's disk has no room for the actor's saved files"))
+			}
+			more[i] = max(more[i], min(d.Floor()/8, leastThrowaway/2)-volumes[i].Held-volumes[i].Owed)
+		}
 		in.updateStatus(func(s *Status) { s.Disk = volumes[i].Held + volumes[i].Owed })
 		in.diskLeft.Store(&more[i])
 		in.limitVolume(usages[i], more[i])

@@ -63,6 +63,11 @@ type parts struct {
 
 	// loading counts the load of memory on demand, while there is one.
 	loading sync.WaitGroup
+	// throwaway says that it only serves the reading of saved files, and firstUsed is then how much those took.
+	throwaway bool
+	firstUsed int64
+	// sharesDisk says that its volume is held to a share of the worker's disk.
+	sharesDisk atomic.Bool
 	// short says that it has run out of room because the worker has.
 	short atomic.Bool
 	// diskLeft is how much more it may take of the worker's disk, or nil before the first look.
