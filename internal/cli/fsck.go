@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"strings"
 
+	rpc "connectrpc.com/connect"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
@@ -22,7 +24,8 @@ func (a *app) fsck() *cobra.Command {
 	return &cobra.Command{
 		Use: "fsck [NAME...]", Short: "Read every kept generation, and report damage", ValidArgsFunction: completeActor,
 		RunE: calling(func(ctx context.Context, c *client.Client, names []string) error {
-			if len(names) == 0 {
+			all := len(names) == 0
+			if all {
 				for m, err := range c.List(ctx) {
 					if err != nil {
 						return err
@@ -32,11 +35,20 @@ func (a *app) fsck() *cobra.Command {
 			}
 			results := []result{}
 			var damaged []string
+			var unchecked error
 			for i, name := range names {
 				a.Step("checking %s (%d of %d)", name, i+1, len(names))
 				m, err := c.Check(ctx, name)
-				if err != nil {
+				switch {
+				case err == nil:
+				case ctx.Err() != nil || !all && len(names) == 1:
 					return err
+				case all && rpc.CodeOf(err) == rpc.CodeNotFound: // It has been removed meanwhile.
+					continue
+				default:
+					unchecked = cmp.Or(unchecked, fmt.Errorf("check %s: %w", name, err))
+					results = append(results, result{Name: name, Problems: []string{"not checked: " + err.Error()}})
+					continue
 				}
 				if results = append(results, result{name, m.Generations, m.Bytes, append([]string{}, m.Problems...)}); len(m.Problems) > 0 {
 					damaged = append(damaged, name)
@@ -55,7 +67,7 @@ func (a *app) fsck() *cobra.Command {
 			if len(damaged) > 0 {
 				return fmt.Errorf("damage in %s: check the stores with 'stet node ls', or roll back to a whole generation", strings.Join(damaged, ", "))
 			}
-			return err
+			return cmp.Or(unchecked, err)
 		}),
 	}
 }

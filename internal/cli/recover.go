@@ -23,13 +23,14 @@ import (
 const mayBeLost = `Every write that only the lost disks had is gone. There is none if the survivor
 was 'ready' until the end. Otherwise, for what happened while it was away:
 
-  - Checkpoints are lost, though they were acknowledged, and later ones that
-    build on them are damaged. 'stet fsck' finds those.
+  - Checkpoints are lost, though they were acknowledged, and those that build on
+    them are damaged. Each actor that has such a one is named.
   - A run, fork, rollback, suspend or rm is undone, and so is a change to images
     or a new API token. A revoked token stays so. If the controllers cannot say
     which those are, all tokens are revoked.
 
-A running actor whose head agrees with it carries on. Any other whose head is in
+A running actor carries on if its head agrees with it, or has nothing whole to go
+back to, and saves again what the store has lost of it. Any other whose head is in
 doubt is fenced, and goes on from its newest surviving generation, with its epoch
 and generation a million higher.`
 
@@ -56,7 +57,7 @@ It needs STET_DIR, and is safe to repeat.
 			if len(damage.Survivors) == 0 {
 				return a.say(recovery{Actors: []rescue.Outcome{}, Dropped: []string{}, Revoked: []string{}}, "every group of the store has a quorum: there is nothing to recover")
 			}
-			running, err := runningActors(ctx)
+			known, err := knownActors(ctx)
 			if err != nil {
 				a.Warn("the controllers do not say which actors run, so all that are in doubt will be fenced: %v", err)
 			}
@@ -73,7 +74,7 @@ It needs STET_DIR, and is safe to repeat.
 					len(damage.Survivors), damage.Groups, printable(strings.Join(survivors, ", ")), mayBeLost)
 				return errors.New("nothing was changed: if the lost disks cannot come back, run it again with --accept-loss")
 			}
-			return a.rebuildStore(ctx, admin, addr, s3, running, tokens)
+			return a.rebuildStore(ctx, admin, addr, s3, known, tokens)
 		},
 	}
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "do it; without this, only say what is at stake")
@@ -89,7 +90,7 @@ type recovery struct {
 	Revoked []string `json:"revoked_tokens"`
 }
 
-func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string, s3 blob.Config, running map[string]rescue.Instance, tokens []string) error {
+func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string, s3 blob.Config, known map[string]rescue.Instance, tokens []string) error {
 	bucket, err := blob.NewS3(s3)
 	if err != nil {
 		return err
@@ -101,8 +102,8 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 		a.Warn("deleted %s, whose bytes are lost", key)
 	}
 	if err == nil {
-		a.Step("sealing leases and fencing heads")
-		r.Actors, err = rescue.Fence(ctx, bucket, func(key string) bool { return damage.Covers(s3.Bucket, key) }, running)
+		a.Step("sealing leases, and checking every actor")
+		r.Actors, err = rescue.Fence(ctx, bucket, func(key string) bool { return damage.Covers(s3.Bucket, key) }, known)
 	}
 	if err == nil && damage.Covers(s3.Bucket, token.Key) {
 		var ended []token.Token
@@ -121,9 +122,13 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 	return a.report(r, func(w io.Writer) {
 		row(w, "NAME", "SURVIVING GENERATION", "RESULT")
 		for _, o := range r.Actors {
-			row(w, o.Name, o.Generation, map[bool]string{true: "fenced", false: "carries on"}[o.Fenced])
+			result := map[bool]string{true: "fenced", false: "carries on"}[o.Fenced]
+			if o.Lost != "" {
+				result += "; lost " + o.Lost
+			}
+			row(w, o.Name, o.Generation, result)
 		}
-		fmt.Fprintf(w, "\nRebuilt %d groups. Now run 'stet fsck', and roll back any actor that it finds damaged.\n", r.Groups)
+		fmt.Fprintf(w, "\nRebuilt %d groups. Now run 'stet fsck', and roll back any actor whose newest generation stays damaged.\n", r.Groups)
 	})
 }
 
@@ -165,22 +170,25 @@ func assess(ctx context.Context, admin *store.Admin, endpoints []string) (addr s
 	return "", d, errors.Join(failures...)
 }
 
-func runningActors(ctx context.Context) (map[string]rescue.Instance, error) {
+// knownActors returns the actors that the controllers list, by their IDs.
+func knownActors(ctx context.Context) (map[string]rescue.Instance, error) {
 	c, err := connect()
 	if err != nil {
 		return nil, err
 	}
 	defer c.Close()
-	running := map[string]rescue.Instance{}
+	known := map[string]rescue.Instance{}
 	for m, err := range c.List(ctx) {
 		if err != nil {
-			return running, err
+			return known, err
 		}
+		in := rescue.Instance{Name: m.Name}
 		if (m.State == "running" || m.State == "moving") && m.Usage != nil { // Usage comes from the instance itself.
-			running[m.Id] = rescue.Instance{Node: m.Node, Epoch: m.Epoch, Generation: m.Generation}
+			in.Node, in.Epoch, in.Generation = m.Node, m.Epoch, m.Generation
 		}
+		known[m.Id] = in
 	}
-	return running, nil
+	return known, nil
 }
 
 // validTokens returns the IDs of the tokens that the leader takes.

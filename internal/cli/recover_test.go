@@ -5,8 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // The survivor missed a revocation and a move, so the head of that actor names an instance that was replaced.
@@ -34,6 +37,7 @@ func TestRecoverFromTheLastStoreDisk(t *testing.T) {
 	c.Run("fault", "kill", "store-1")
 	c.Run("token", "revoke", tokens[0].ID)
 	c.Run("move", "moved", "--to", "worker-2")
+	c.Run("run", "--name", "newer", "--interval=0", "--", "sleep", "infinity")
 	calm, moved := c.Inspect("calm"), c.Inspect("moved")
 	c.Run("fault", "wipe", "store-2")
 	c.Run("fault", "wipe", "store-3")
@@ -48,7 +52,7 @@ func TestRecoverFromTheLastStoreDisk(t *testing.T) {
 		return nil
 	})
 	out := strings.Join(strings.Fields(c.Run("node", "recover", "--accept-loss")), " ")
-	if !strings.Contains(out, "carries on moved") || !strings.Contains(out, "fenced Rebuilt 24") {
+	if !strings.Contains(out, "carries on moved") || !strings.Contains(out, "fenced newer 0 fenced; lost all of it") || !strings.Contains(out, "Rebuilt 24") {
 		t.Fatalf("it said: %s", out)
 	}
 
@@ -62,10 +66,74 @@ func TestRecoverFromTheLastStoreDisk(t *testing.T) {
 	if now, note := c.Inspect("calm"), c.Run("exec", "calm", "--", "cat", "note"); now.Epoch != calm.Epoch || note != "unsaved\n" {
 		t.Errorf("the actor whose head was right is now %+v, with %q", now, note)
 	}
-	_, _ = c.Try("checkpoint", "moved") // Its instance learns here that it is fenced.
 	now := c.Await("moved", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > snapshot.Skipped })
 	if note := c.Run("exec", "moved", "--", "cat", "note"); now.RestoredFrom <= moved.Generation || note != "saved\n" {
 		t.Errorf("the actor whose move was lost was %+v and is %+v, with %q", moved, now, note)
 	}
+	if out, err := c.Try("fsck"); strings.Count(out, "whole") != 2 || !strings.Contains(out, "its head is missing") || err == nil {
+		t.Errorf("fsck says %s%v", out, err)
+	}
+	c.Run("rm", "newer")
 	c.Run("fsck")
+}
+
+// Nothing is left of what the actors had saved but their heads. One is saved again unasked, and one as it exits.
+func TestActorsThatOutliveARecoverySaveAgainWhatItHasLost(t *testing.T) {
+	t.Parallel()
+	c, ctx := localtest.Start(t, "--workers=2"), t.Context()
+	const program = `secret=$(head -c 300000 /dev/urandom | base64); echo "$secret" >file; echo started
+		while [ ! -e stop ]; do if [ -e ask ]; then rm ask; echo "$secret" >new; mv new told; fi; sleep 0.1; done`
+	for _, name := range []string{"idle", "exiting"} {
+		c.Run("run", "--name", name, "--node=worker-1", "--interval=0", "--", "sh", "-c", program)
+		c.Run("exec", name, "--", "sh", "-c", "touch ask; while [ ! -e told ]; do sleep 0.1; done; rm told")
+		c.Checkpoint(name)
+	}
+	cluster, err := config.OpenCluster(c.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s3 := cluster.Shared.S3()
+	endpoints, _ := local.Find(c.Dir)
+	s3.Endpoints = endpoints.S3
+	store, err := blob.NewS3(s3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	repo := snapshot.NewRepo(store)
+	for _, prefix := range []string{"data/", "hostfiles/"} {
+		for o, err := range store.List(ctx, prefix) {
+			if err = errors.Join(err, store.Delete(ctx, o.Key)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for id, err := range repo.IDs(ctx) {
+		if _, failed := repo.Mark(ctx, id, "recovery"); errors.Join(err, failed) != nil {
+			t.Fatal(err, failed)
+		}
+	}
+	awaitWhole := func(name string) {
+		c.Eventually(func() error {
+			out, _ := c.Try("fsck", name, "--output=json")
+			if !strings.Contains(out, `"generations": 1`) {
+				return errors.New(out)
+			}
+			return nil
+		})
+	}
+	_, _ = c.Try("exec", "exiting", "--", "touch", "stop") // The exit may cut it short.
+	c.Await("exiting", func(a localtest.Actor) bool { return a.State == "exited" })
+	awaitWhole("exiting")
+
+	if err := repo.Announce(ctx, "recovery"); err != nil {
+		t.Fatal(err)
+	}
+	awaitWhole("idle")
+	before := c.Inspect("idle")
+	c.Run("fault", "wipe", "worker-1")
+	c.Await("idle", func(a localtest.Actor) bool { return a.State == "running" && a.Epoch > before.Epoch })
+	c.Run("exec", "idle", "--", "sh", "-c", "touch ask; while [ ! -e told ]; do sleep 0.1; done; cmp told file")
+	if out := c.Run("logs", "idle"); !strings.Contains(out, "started") {
+		t.Errorf("its output is %q", out)
+	}
 }

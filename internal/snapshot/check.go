@@ -2,8 +2,13 @@ package snapshot
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/stet-run/stet/internal/snapshot/blob"
@@ -17,56 +22,222 @@ type Report struct {
 	LiveBytes uint64 `json:"live_bytes"`
 	// StoredBytes is the size of all the actor's objects.
 	StoredBytes uint64 `json:"stored_bytes"`
-	// Problems has one line for each generation or image that is damaged or missing.
+	// Problems has one line for each generation, seed or image that would not restore.
 	Problems []string `json:"problems"`
+	// Stuck says that one of them concerns what the actor would start from.
+	Stuck bool `json:"-"`
 }
 
-// Check reads and verifies every page of every kept generation of an actor, and of its image.
+// HostFiles returns the paths, by their hashes, of the host files that a generation's state needs.
+type HostFiles func(state []byte) (map[string]string, error)
+
+// WithHostFiles returns a repo whose checks also cover host files.
+func (r *Repo) WithHostFiles(list HostFiles) *Repo {
+	informed := *r
+	informed.hostFiles = list
+	return &informed
+}
+
+// Check reads and verifies all that a restore of any kept generation needs: its pages and host files, the pins on what it
+// shares with ancestors, and the actor's image or seed. It goes on past whatever it cannot read, as long as it can read the head.
 func (r *Repo) Check(ctx context.Context, id string) (Report, error) {
+	report, err := r.newChecker(true).actor(ctx, id)
+	if err == nil {
+		var stored int64
+		stored, err = r.Stored(ctx, id)
+		report.StoredBytes = uint64(stored)
+	}
+	return report, err
+}
+
+// Survey is a [Repo.Check] that only looks whether the objects exist, and gives no sizes. It fails if the store does not say.
+func (r *Repo) Survey(ctx context.Context, id string) (Report, error) {
+	return r.newChecker(false).actor(ctx, id)
+}
+
+// A checker remembers what it has found of one actor, whose generations share most of it.
+type checker struct {
+	*Repo
+	// deep has it read all bytes.
+	deep bool
+
+	verified map[Ref]bool
+	files    map[string]error
+	present  map[string]bool
+	// pinned has keys that their owners are known to keep for the actor.
+	pinned map[string]bool
+}
+
+func (r *Repo) newChecker(deep bool) *checker {
+	return &checker{Repo: r, deep: deep, verified: map[Ref]bool{}, files: map[string]error{}, present: map[string]bool{}, pinned: map[string]bool{}}
+}
+
+func (c *checker) actor(ctx context.Context, id string) (Report, error) {
 	report := Report{Problems: []string{}}
-	h, err := r.Head(ctx, id)
+	h, err := c.Head(ctx, id)
 	if err != nil {
 		return report, err
 	}
-	verified := map[Ref]bool{}
-	for _, k := range h.Kept {
-		size, problem := r.checkGeneration(ctx, k.Manifest, verified)
+	// note reports a problem, unless the head shows that the thing was given up and collected meanwhile.
+	note := func(what string, problem error, first bool, needed func(now Head) bool) error {
 		if problem == nil {
+			return nil
+		}
+		now, err := c.Head(ctx, id)
+		switch {
+		case err != nil || !needed(now):
+			return err
+		case !isDamage(problem) && !c.deep:
+			return fmt.Errorf("read %s: %w", what, problem)
+		case !isDamage(problem): // The store answers alike for a block that every copy has lost, and for one whose nodes are away.
+			problem = fmt.Errorf("cannot be read: %w", problem)
+		}
+		report.Problems, report.Stuck = append(report.Problems, fmt.Sprintf("%s: %v", what, problem)), report.Stuck || first
+		return nil
+	}
+	if err := note("image "+h.Spec.ImageID(), c.image(ctx, h), true, func(now Head) bool { return now.State != Removed }); err != nil {
+		return report, err
+	}
+	usable := len(report.Problems) == 0
+	for _, k := range h.Kept {
+		size, problem := c.generation(ctx, h, k)
+		if problem == nil && usable {
 			report.Generations++
 			report.LiveBytes = size
-			continue
 		}
-		now, err := r.Head(ctx, id)
-		if err != nil {
+		if err := note(fmt.Sprint("generation ", k.Generation), problem, k == h.Latest(), func(now Head) bool { return now.has(k) }); err != nil {
 			return report, err
 		}
-		if !now.has(k) { // It was retired and collected meanwhile.
+	}
+	if h.Generation == 0 && h.Spec.Seeded {
+		err = note("the copied files", c.GetSeed(ctx, id, io.Discard), true, func(now Head) bool { return now.Generation == 0 && now.State != Removed })
+	}
+	return report, err
+}
+
+func (c *checker) image(ctx context.Context, h Head) error {
+	if h.Spec.Image == "" {
+		return nil
+	}
+	build, err := c.Build(ctx, h.Spec.ImageBuild())
+	if err == nil {
+		_, _, err = c.content(ctx, build.Manifest)
+	}
+	return err
+}
+
+func (c *checker) generation(ctx context.Context, h Head, k Kept) (size uint64, _ error) {
+	g, size, err := c.content(ctx, k.Manifest)
+	if err != nil {
+		return 0, err
+	}
+	loose, err := c.unpinned(ctx, h, g.manifest.reads(k.Manifest))
+	if err != nil {
+		return 0, err
+	}
+	if len(loose) > 0 {
+		return 0, fmt.Errorf("%w: no pin keeps %s from being collected", ErrCorrupt, slices.Min(loose))
+	}
+	if c.hostFiles == nil || len(g.State) == 0 {
+		return size, nil
+	}
+	files, err := c.hostFiles(g.State)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	for _, hash := range slices.Sorted(maps.Keys(files)) {
+		if _, seen := c.files[hash]; !seen {
+			c.files[hash] = c.hostFile(ctx, hash)
+		}
+		if err := c.files[hash]; err != nil {
+			return 0, fmt.Errorf("host file %s: %w", files[hash], err)
+		}
+	}
+	return size, nil
+}
+
+func (c *checker) hostFile(ctx context.Context, hash string) error {
+	if !c.deep {
+		_, err := c.partCount(ctx, hostFilePrefix(hash))
+		return err
+	}
+	sum := sha256.New()
+	err := c.GetHostFile(ctx, hash, sum)
+	if err == nil && hex.EncodeToString(sum.Sum(nil)) != hash {
+		err = fmt.Errorf("%w: its content has another hash", ErrCorrupt)
+	}
+	return err
+}
+
+// unpinned returns those of the keys that are an ancestor's, and that its collection may delete.
+func (c *checker) unpinned(ctx context.Context, h Head, keys []string) ([]string, error) {
+	keys = slices.DeleteFunc(keys, func(key string) bool { return ownerOf(key) == h.ID })
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	// A pin holds while its fork needs it: the actor itself, or an ancestor whose own pins have the key.
+	holders := map[string]func(key string) bool{h.ID: func(string) bool { return true }}
+	owners := []string{h.Parent}
+	for _, key := range keys {
+		if !c.pinned[key] && !slices.Contains(owners, ownerOf(key)) {
+			owners = append(owners, ownerOf(key))
+		}
+	}
+	for len(owners) > 0 && slices.ContainsFunc(keys, func(key string) bool { return !c.pinned[key] }) {
+		id := owners[0]
+		if owners = owners[1:]; id == "" || holders[id] != nil {
 			continue
 		}
-		if !isDamage(problem) {
-			return report, fmt.Errorf("read generation %d: %w", k.Generation, problem)
+		ancestor, err := c.read(ctx, id)
+		if err != nil && !isDamage(err) {
+			return nil, err
 		}
-		report.Problems = append(report.Problems, fmt.Sprintf("generation %d: %v", k.Generation, problem))
+		kept := map[string]bool{}
+		for _, pin := range ancestor.Pins {
+			needs := holders[pin.Child]
+			if needs == nil {
+				continue
+			}
+			m, err := c.manifest(ctx, pin.Manifest)
+			if err != nil && !isDamage(err) {
+				return nil, err
+			}
+			for _, key := range m.reads(pin.Manifest) {
+				if needs(key) {
+					kept[key], c.pinned[key] = true, c.pinned[key] || ownerOf(key) == id
+				}
+			}
+		}
+		holders[id] = func(key string) bool { return kept[key] }
+		owners = slices.Insert(owners, 0, ancestor.Parent)
 	}
-	if h.Spec.Image != "" {
-		m, problem := r.Build(ctx, h.Spec.ImageBuild())
-		if problem == nil {
-			_, problem = r.checkGeneration(ctx, m.Manifest, verified)
+	return slices.DeleteFunc(keys, func(key string) bool { return c.pinned[key] }), nil
+}
+
+// content checks the packs of a generation. Unless the check is deep, what it returns has no index and no size.
+func (c *checker) content(ctx context.Context, ref Ref) (g *Generation, size uint64, err error) {
+	if c.deep {
+		if g, err = c.Open(ctx, ref); err == nil {
+			size, err = c.readPages(ctx, g)
 		}
-		if problem != nil && !isDamage(problem) {
-			return report, fmt.Errorf("read image %s: %w", h.Spec.ImageID(), problem)
-		}
-		if problem != nil {
-			report.Problems = append(report.Problems, fmt.Sprintf("image %s: %v", h.Spec.ImageID(), problem))
-		}
+		return g, size, err
 	}
-	for o, err := range r.store.List(ctx, dataPrefix(id)) {
-		if err != nil {
-			return report, err
-		}
-		report.StoredBytes += uint64(o.Size)
+	g = &Generation{}
+	if g.manifest, err = c.manifest(ctx, ref); err != nil {
+		return nil, 0, err
 	}
-	return report, nil
+	keys := slices.DeleteFunc(g.manifest.reads(ref), func(key string) bool { return c.present[key] })
+	missing, err := c.missing(ctx, keys)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, key := range keys {
+		c.present[key] = !missing[key]
+	}
+	if len(missing) > 0 {
+		return nil, 0, fmt.Errorf("%s: %w", slices.Min(slices.Collect(maps.Keys(missing))), blob.ErrNotFound)
+	}
+	return g, 0, c.record(ctx, g.manifest.State, &g.State)
 }
 
 // isDamage tells what is wrong with stored data from a store that cannot be asked.
@@ -74,12 +245,8 @@ func isDamage(err error) bool {
 	return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrNotFound) || errors.Is(err, blob.ErrNotFound)
 }
 
-// checkGeneration reads the frames of a generation that are not yet verified, and returns its size.
-func (r *Repo) checkGeneration(ctx context.Context, ref Ref, verified map[Ref]bool) (size uint64, err error) {
-	g, err := r.Open(ctx, ref)
-	if err != nil {
-		return 0, err
-	}
+// readPages reads the frames of a generation that are not yet verified, and returns its size.
+func (c *checker) readPages(ctx context.Context, g *Generation) (size uint64, _ error) {
 	for name, s := range g.index {
 		var unseen extents
 		for _, e := range s {
@@ -92,11 +259,11 @@ func (r *Repo) checkGeneration(ctx context.Context, ref Ref, verified map[Ref]bo
 			if !isPatches(name) {
 				size += e.Len()
 			}
-			if !verified[e.frame.Ref] {
+			if !c.verified[e.frame.Ref] {
 				unseen = append(unseen, e)
 			}
 		}
-		load := space{r, unseen}.Load
+		load := space{c.Repo, unseen}.Load
 		if patched, ok := strings.CutPrefix(name, patchPrefix); ok {
 			load = g.Space(patched).Load // Each patch must also fit its page.
 		}
@@ -104,7 +271,7 @@ func (r *Repo) checkGeneration(ctx context.Context, ref Ref, verified map[Ref]bo
 			return 0, err
 		}
 		for _, e := range unseen {
-			verified[e.frame.Ref] = true
+			c.verified[e.frame.Ref] = true
 		}
 	}
 	return size, nil

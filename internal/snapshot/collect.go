@@ -128,6 +128,9 @@ func (w *Writer) findGarbage(ctx context.Context) (err error) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if !w.owns(h) || h.Recovery != w.head.Recovery { // Another epoch may keep an old manifest under a new number.
+		return nil
+	}
 	w.ledger.superseded = slices.DeleteFunc(w.ledger.superseded, func(l lifetime) bool {
 		switch {
 		case l.last >= h.Generation || needed[l.key] || h.keepsAny(l.first, l.last):
@@ -149,17 +152,17 @@ func (h Head) keepsAny(first, last uint64) bool {
 // deleteGarbage deletes what findGarbage has found.
 func (w *Writer) deleteGarbage(ctx context.Context) error {
 	w.mu.Lock()
-	keys := w.ledger.garbage
+	keys, warrant := w.ledger.garbage, w.warrantLocked()
 	w.ledger.garbage = nil
 	w.mu.Unlock()
-	err := w.repo.delete(ctx, keys)
+	err := w.repo.delete(ctx, warrant, keys)
 	if err != nil {
 		w.markUntidy()
 	}
-	return err
+	return unlessUnwarranted(err)
 }
 
-// takeGarbageBesideLocked returns the garbage that a commit can delete in the call that it makes anyway.
+// takeGarbageBesideLocked returns the garbage that a commit can delete in the call that it makes anyway. Its swap is the warrant.
 func (w *Writer) takeGarbageBesideLocked() (keys []string) {
 	group := w.repo.store.Group(headPrefix + w.id)
 	w.ledger.garbage = slices.DeleteFunc(w.ledger.garbage, func(key string) bool {

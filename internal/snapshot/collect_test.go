@@ -36,7 +36,7 @@ func holdsJustWhatIsReached(t failer, repo *Repo, id string) {
 	}
 }
 
-func TestRoutineCollectionIsExactAndReadsNothing(t *testing.T) {
+func TestRoutineCollectionIsExactAndReadsOnlyTheHead(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		store, repo, a := newActor(t)
 		c := a.collector()
@@ -58,7 +58,7 @@ func TestRoutineCollectionIsExactAndReadsNothing(t *testing.T) {
 			h, err := a.commit(bg, CommitOptions{Name: name})
 			must(t, err)
 			store.SetFault(func(op blobtest.Op, apply func() error) error {
-				if op.Verb != "delete" && (op.Verb != "read" || len(h.Pins) == 0) {
+				if op.Verb != "delete" && (op.Verb != "get" || op.Key != headPrefix+"a") && (op.Verb != "read" || len(h.Pins) == 0) {
 					t.Errorf("collection made the call %v", op)
 				}
 				return apply()

@@ -11,7 +11,9 @@
 //   - An object that a head has stopped reaching is never reached again. A new
 //     generation refers only to its own uploads and to the generation that the head
 //     names when it commits; forks and rollbacks take only what the head still keeps.
-//     So even a fenced host may finish a sweep.
+//
+// Only a recovery of the store breaks them. It therefore marks every head. A deletion needs a head
+// that was just read and has no new mark, and a commit that meets one first looks for all that it builds on.
 package snapshot
 
 import "errors"

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,15 +16,20 @@ import (
 
 // A file is stored as numbered, compressed parts, and then an object with their count.
 // Each object ends in a checksum that also covers its key.
-const partBytes = 4 << 20
+const (
+	partBytes = 4 << 20
+	countName = "count"
+)
+
+const hostFilesPrefix = "hostfiles/"
 
 func seedPrefix(id string) string { return dataPrefix(id) + "seed/" }
 
-func hostFilePrefix(hash string) string { return "hostfiles/" + hash + "/" }
+func hostFilePrefix(hash string) string { return hostFilesPrefix + hash + "/" }
 
 // PutSeed stores the archive that fills an actor's /app at its first start.
 func (r *Repo) PutSeed(ctx context.Context, id string, archive io.Reader) error {
-	return r.putFile(ctx, seedPrefix(id), archive)
+	return r.putFile(ctx, seedPrefix(id), archive, func([]byte) error { return nil })
 }
 
 // GetSeed writes an actor's archive to w. It is collected after the first commit.
@@ -32,17 +38,41 @@ func (r *Repo) GetSeed(ctx context.Context, id string, w io.Writer) error {
 }
 
 // PutHostFile stores a host's file under the hash of its content, unless it is there.
-// All actors share these files, and nothing collects them.
+// All actors share these files, and nothing collects them. A reader must fail, at its end at the latest, unless its content has that hash.
 func (r *Repo) PutHostFile(ctx context.Context, hash string, open func() (io.ReadCloser, error)) error {
 	if _, err := r.partCount(ctx, hostFilePrefix(hash)); !errors.Is(err, blob.ErrNotFound) {
 		return err
 	}
+	// Only the reader's end shows that it had the right content, and another worker may have stored these parts by then.
+	// So they are read twice, and each is stored only if it is as it was in a reading that ended well.
+	var sums []xxh3.Uint128
+	err := withContent(open, func(content io.Reader) error {
+		return eachPart(ctx, content, func(part []byte) error {
+			sums = append(sums, xxh3.Hash128(part))
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return withContent(open, func(content io.Reader) error {
+		return r.putFile(ctx, hostFilePrefix(hash), content, func(part []byte) error {
+			if len(sums) == 0 || sums[0] != xxh3.Hash128(part) {
+				return errors.New("the file changed while it was being saved")
+			}
+			sums = sums[1:]
+			return nil
+		})
+	})
+}
+
+func withContent(open func() (io.ReadCloser, error), use func(io.Reader) error) error {
 	content, err := open()
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	return r.putFile(ctx, hostFilePrefix(hash), content)
+	return use(content)
 }
 
 // GetHostFile writes the host file with that hash to w.
@@ -50,23 +80,38 @@ func (r *Repo) GetHostFile(ctx context.Context, hash string, w io.Writer) error 
 	return r.getFile(ctx, hostFilePrefix(hash), w)
 }
 
-func (r *Repo) putFile(ctx context.Context, prefix string, content io.Reader) error {
+// eachPart passes on the parts of a file, of which only the last is short.
+func eachPart(ctx context.Context, content io.Reader, use func(part []byte) error) error {
+	for ctx.Err() == nil {
+		part, err := io.ReadAll(io.LimitReader(content, partBytes))
+		if err == nil {
+			err = use(part)
+		}
+		if err != nil || len(part) < partBytes {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// putFile stores a file, unless check refuses one of its parts.
+func (r *Repo) putFile(ctx context.Context, prefix string, content io.Reader, check func(part []byte) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFrames)
 	var count uint64
-	var readErr error
-	for more := true; more && readErr == nil && groupCtx.Err() == nil; count++ {
-		var part []byte
-		part, readErr = io.ReadAll(io.LimitReader(content, partBytes))
-		more = len(part) == partBytes
-		if key := fmt.Sprint(prefix, count); readErr == nil {
-			group.Go(func() error { return r.putSealed(groupCtx, key, part) })
+	readErr := eachPart(groupCtx, content, func(part []byte) error {
+		if err := check(part); err != nil {
+			return err
 		}
-	}
-	if err := errors.Join(readErr, group.Wait(), ctx.Err()); err != nil {
+		key := fmt.Sprint(prefix, count)
+		count++
+		group.Go(func() error { return r.putSealed(groupCtx, key, part) })
+		return nil
+	})
+	if err := cmp.Or(group.Wait(), readErr); err != nil {
 		return err
 	}
-	return r.putSealed(ctx, prefix+"count", count)
+	return r.putSealed(ctx, prefix+countName, count)
 }
 
 func (r *Repo) getFile(ctx context.Context, prefix string, w io.Writer) error {
@@ -86,7 +131,7 @@ func (r *Repo) getFile(ctx context.Context, prefix string, w io.Writer) error {
 }
 
 func (r *Repo) partCount(ctx context.Context, prefix string) (count uint64, err error) {
-	err = r.getSealed(ctx, prefix+"count", &count)
+	err = r.getSealed(ctx, prefix+countName, &count)
 	return count, err
 }
 

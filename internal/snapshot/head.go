@@ -59,6 +59,10 @@ type Head struct {
 	Ran time.Duration `json:"ran,omitempty"`
 	// Undo is set during a rollback, and for a while after it.
 	Undo *Undo `json:"undo,omitempty"`
+	// Recovery names the last recovery of the store, after which nothing that anyone remembers of its content holds.
+	Recovery string `json:"recovery,omitempty"`
+	// Used, if set, is a number beyond Generation that a lost commit may have had.
+	Used uint64 `json:"used,omitempty"`
 	// Needs is what the newest generation needs of a host's processor.
 	Needs json.RawMessage `json:"needs,omitempty"`
 	// Kept lists the generations that can be restored, oldest first. The last is Generation.
@@ -115,9 +119,12 @@ func (h *Head) hand(to Owner) {
 
 func (h Head) owned() bool { return h.Owner != Owner{} }
 
+// next returns the number of the next generation.
+func (h Head) next() uint64 { return max(h.Generation, h.Used) + 1 }
+
 // push adds k as the next generation. A name moves to it from an older one.
 func (h *Head) push(k Kept) {
-	h.Generation++
+	h.Generation, h.Used = h.next(), 0
 	h.Abandoned, h.RollbackID = false, 0
 	k.Generation = h.Generation
 	for i := range h.Kept {

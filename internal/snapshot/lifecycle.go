@@ -129,7 +129,7 @@ func (h Head) has(k Kept) bool {
 // its newest) and shares that one's objects. It is safe to repeat.
 func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID string, actor spec.Actor) (Head, error) {
 	var source Kept
-	_, err := r.update(ctx, id, func(h *Head, _ bool) (err error) {
+	parent, err := r.update(ctx, id, func(h *Head, _ bool) (err error) {
 		if i := slices.IndexFunc(h.Pins, func(p Pin) bool { return p.Child == newID }); i >= 0 {
 			source.Manifest = h.Pins[i].Manifest
 			return errDone
@@ -147,7 +147,7 @@ func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID str
 	if err != nil {
 		return Head{}, err
 	}
-	child := Head{ID: newID, Spec: actor, State: Suspended, Parent: id, Needs: m.Needs, Generation: max(source.Generation, m.Generation) - 1}
+	child := Head{ID: newID, Spec: actor, State: Suspended, Parent: id, Recovery: parent.Recovery, Needs: m.Needs, Generation: max(source.Generation, m.Generation) - 1}
 	child.push(Kept{CutAt: m.CutAt, Manifest: source.Manifest})
 	h, err := r.create(ctx, child)
 	if errors.Is(err, ErrExists) && h.Parent == id && h.State != Removed {

@@ -30,6 +30,7 @@ type Repo struct {
 	// Heads and leases use neither link, so that they never wait behind data.
 	uploads, downloads blob.Link
 	cache              string // a directory, or empty
+	hostFiles          HostFiles
 }
 
 // NewRepo returns the snapshots in s.

@@ -22,12 +22,26 @@ func (r *Repo) Skip(ctx context.Context, id string) (Head, error) {
 		loss := &h.Losses[len(h.Losses)-1]
 		loss.Node = cmp.Or(loss.Node, "an unknown worker")
 		h.Epoch++
+		h.Used = max(h.Generation, h.Used) + Skipped - 1
 		if latest := h.Latest(); h.Generation > 0 {
-			h.Generation += Skipped - 1
 			latest.Name = ""
 			h.push(latest)
+		} else {
+			h.Used++
 		}
 		h.Abandoned = h.owned()
+		return nil
+	})
+}
+
+// CatchUp is for a head that has lost commits of the instance that still runs in its epoch, up to generation.
+// That instance may then commit its next one.
+func (r *Repo) CatchUp(ctx context.Context, id string, epoch, generation uint64) (Head, error) {
+	return r.update(ctx, id, func(h *Head, _ bool) error {
+		if !h.owned() || h.Epoch != epoch {
+			return ErrFenced
+		}
+		h.Used = max(h.Used, generation)
 		return nil
 	})
 }

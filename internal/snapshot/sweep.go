@@ -8,10 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // abandonedFork is how long a pin waits for its fork's head before the fork is called off.
@@ -28,14 +24,14 @@ func (r *Repo) Sweep(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	return r.sweep(ctx, keys, h, h.manifests(), nil, h.running)
+	return r.sweep(ctx, r.warrant(h, func(Head) bool { return true }), keys, h, h.manifests(), nil, h.running)
 }
 
 // Sweep is [Repo.Sweep], and also collects what this epoch has finished with.
-// [Writer.Collect] calls it when there is cause.
+// [Writer.Collect] calls it when there is cause. It does nothing once the writer is fenced.
 func (w *Writer) Sweep(ctx context.Context) (err error) {
 	w.mu.Lock()
-	committed := w.wrote(w.head.Latest().Manifest.Key)
+	committed, warrant := w.wrote(w.head.Latest().Manifest.Key), w.warrantLocked()
 	w.ledger.untidy = w.ledger.untidy && !committed
 	w.mu.Unlock()
 	defer func() {
@@ -55,11 +51,16 @@ func (w *Writer) Sweep(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(h.manifests(), func(ref Ref) bool { return w.wrote(ref.Key) })
-	return w.repo.sweep(ctx, keys, h, others, followed, func(key string) bool {
+	if !warrant.holds(h) {
+		w.markUntidy()
+		return nil
+	}
+	// After a recovery the head may keep generations that the ledger has finished with.
+	unknown := slices.DeleteFunc(h.manifests(), func(ref Ref) bool { return h.Recovery == "" && w.wrote(ref.Key) })
+	return unlessUnwarranted(w.repo.sweep(ctx, warrant, keys, h, unknown, followed, func(key string) bool {
 		// A commit of this writer has fenced any other writer of its epoch.
-		return h.running(key) && (h.Epoch != w.epoch || !committed && !w.wrote(key))
-	})
+		return h.running(key) && !committed && !w.wrote(key)
+	}))
 }
 
 // running reports whether a key is of the epoch that may still commit.
@@ -67,8 +68,12 @@ func (h Head) running(key string) bool {
 	return h.owned() && strings.HasPrefix(key, fmt.Sprint(dataPrefix(h.ID), h.Epoch, "-"))
 }
 
-func (r *Repo) keys(ctx context.Context, id string) (keys []string, _ error) {
-	for o, err := range r.store.List(ctx, dataPrefix(id)) {
+func (r *Repo) keys(ctx context.Context, id string) ([]string, error) {
+	return r.keysUnder(ctx, dataPrefix(id))
+}
+
+func (r *Repo) keysUnder(ctx context.Context, prefix string) (keys []string, _ error) {
+	for o, err := range r.store.List(ctx, prefix) {
 		if err != nil {
 			return nil, err
 		}
@@ -79,7 +84,7 @@ func (r *Repo) keys(ctx context.Context, id string) (keys []string, _ error) {
 
 // sweep deletes those keys that are not reached from manifests, spared or in flight.
 // The keys must have been listed before h was read, so that h is at least as new as any of them.
-func (r *Repo) sweep(ctx context.Context, keys []string, h Head, manifests []Ref, spared []string, inFlight func(key string) bool) error {
+func (r *Repo) sweep(ctx context.Context, warrant *warrant, keys []string, h Head, manifests []Ref, spared []string, inFlight func(key string) bool) error {
 	reached, err := r.reached(ctx, manifests, nil)
 	if err != nil {
 		return err
@@ -92,39 +97,16 @@ func (r *Repo) sweep(ctx context.Context, keys []string, h Head, manifests []Ref
 		}
 	}
 	unborn := h.Generation == 0 && h.State != Removed
-	err = r.delete(ctx, slices.DeleteFunc(keys, func(key string) bool {
+	err = r.delete(ctx, warrant, slices.DeleteFunc(keys, func(key string) bool {
 		return needed[key] || inFlight(key) || unborn && strings.HasPrefix(key, seedPrefix(h.ID))
 	}))
+	if errors.Is(err, errUnwarranted) {
+		return err
+	}
 	if h.Parent != "" && !shares {
 		err = errors.Join(err, r.leaveParent(ctx, h))
 	}
 	return errors.Join(err, r.dropAbandonedPins(ctx, h))
-}
-
-// delete deletes objects, those of one group with one call.
-func (r *Repo) delete(ctx context.Context, keys []string) error {
-	byGroup := map[int][]string{}
-	for _, key := range keys {
-		group := r.store.Group(key)
-		byGroup[group] = append(byGroup[group], key)
-	}
-	deletes, ctx := errgroup.WithContext(ctx)
-	deletes.SetLimit(8)
-	for group, keys := range byGroup {
-		together := blob.MaxDrop
-		if group == blob.NoGroup {
-			together = 1
-		}
-		for some := range slices.Chunk(keys, together) {
-			deletes.Go(func() error {
-				return blob.Retry(ctx, 0, func(ctx context.Context) error {
-					_, err := r.store.Commit(ctx, blob.Commit{Drop: some})
-					return err
-				})
-			})
-		}
-	}
-	return deletes.Wait()
 }
 
 // reached returns the keys that each manifest reaches, reading those that known lacks.

@@ -54,22 +54,28 @@ type Upload struct {
 }
 
 // Upload stores cut as the successor of the last committed generation.
-// After an error nothing has changed, and the next cut must include this one's changes.
+// After an error nothing has changed, and the next cut must include this one's changes,
+// and after a [*LostError] also the pages that it names.
 func (w *Writer) Upload(ctx context.Context, cut Cut) (u *Upload, err error) {
 	w.mu.Lock()
-	base, head := w.base, w.head.Head
+	base, number, lost := w.base, w.head.next(), w.lost
 	cut.Defer = cut.Defer && !w.troubled && w.repo.store.Group(headPrefix+w.id) != blob.NoGroup
 	w.mu.Unlock()
+	if len(lost) > 0 {
+		if base, err = base.without(lost, cut.Changes); err != nil {
+			return nil, fmt.Errorf("upload generation %d: %w", number, err)
+		}
+	}
 	_, err = w.withPacker(ctx, true, func(p *packer) (err error) {
 		p.beside = cut.Beside
-		u, err = w.pack(p, base, head.Generation+1, cut)
+		u, err = w.pack(p, base, number, cut)
 		if err == nil && cut.Defer {
 			u.deferred.PackKey, u.deferred.Pack = p.takeOnly(blob.MaxCarried)
 		}
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("upload generation %d: %w", head.Generation+1, err)
+		return nil, fmt.Errorf("upload generation %d: %w", number, err)
 	}
 	return u, nil
 }

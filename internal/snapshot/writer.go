@@ -12,7 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-// A Writer commits the generations of one instance of an actor. Upload and Commit
+// A Writer commits the generations of one instance of an actor. Upload, Commit and Audit
 // take turns on one goroutine; its other methods may run beside them.
 type Writer struct {
 	// Stalled, if set before the first call, hears why a swap has not resolved yet.
@@ -40,6 +40,9 @@ type Writer struct {
 	ledger packLedger
 	// troubled says that the last commit failed. The next upload is then not deferred, so that it fails rather than waits.
 	troubled bool
+	// audited is the last recovery after which the base was looked for, and lost the packs of it that were gone.
+	audited string
+	lost    map[string]bool
 	// compaction is nil unless one is under way or waits for a generation.
 	compaction *compaction
 
@@ -116,6 +119,8 @@ type CommitOptions struct {
 	Handover *Owner
 	// ExitCode, if not nil, ends the actor.
 	ExitCode *int
+	// Again, if not nil, is called before the swap if the store has been recovered. It stores anew what else the generation needs.
+	Again func(context.Context) error
 }
 
 // Commit makes u the actor's newest generation, and returns once that is durable.
@@ -126,17 +131,19 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 	m := u.next.manifest
 	mine := Kept{Generation: m.Generation, Name: opts.Name, CutAt: m.CutAt, Manifest: u.ref, Final: opts.ExitCode != nil}
 	w.mu.Lock()
-	cur, with := w.head, u.deferred
+	cur, with, audited := w.head, u.deferred, w.audited
 	with.Drop = w.takeGarbageBesideLocked()
 	w.mu.Unlock()
 	short := w.short.Load()
-	cur, err := w.repo.swapWith(ctx, cur, with, w.Stalled, func(h *Head, _ bool) error {
-		if h.has(mine) {
-			return errDone
-		}
+	change := func(h *Head, _ bool) error {
+		switch landed := h.has(mine); {
 		// Only this node can change the lease without raising the epoch, so the epoch decides.
-		if !h.owned() || h.Epoch != w.epoch || h.Generation+1 != mine.Generation {
+		case !landed && (!w.owns(*h) || h.next() != mine.Generation):
 			return ErrFenced
+		case h.Recovery != audited:
+			return errRecovered
+		case landed:
+			return errDone
 		}
 		h.push(mine)
 		h.retire(opts.Hold)
@@ -153,17 +160,47 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 			}
 		}
 		return nil
-	})
+	}
+	cur, err := w.repo.swapWith(ctx, cur, with, w.Stalled, change)
+	var lost map[string]bool
+	for errors.Is(err, errRecovered) {
+		with.Drop = nil
+		w.markUntidy()
+		if lost, err = w.auditUpload(ctx, cur.Head, u, cur.has(mine), opts.Again); err == nil {
+			audited = cur.Recovery
+			cur, err = w.repo.swapWith(ctx, cur, with, w.Stalled, change)
+		}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.troubled = errors.Is(err, ErrNotCommitted); w.troubled {
-		w.ledger.garbage = append(w.ledger.garbage, with.Drop...)
-		w.ledger.abandon(with.PackKey)
+	w.troubled = errors.Is(err, ErrNotCommitted)
+	switch {
+	case err == nil || w.troubled && cur.has(mine): // One that has landed is the base, even if it cannot be acknowledged.
+		w.supersedeLocked(u)
+		w.adoptLocked(cur)
+		w.base, w.lost = u.next, lost
+		if err == nil {
+			w.audited = audited
+		}
+	case w.troubled:
+		if w.ledger.garbage = append(w.ledger.garbage, with.Drop...); with.PackKey != "" {
+			w.ledger.abandon(with.PackKey)
+		}
+		w.noteLostLocked(lost)
 	}
 	if err != nil {
 		return cur.Head, fmt.Errorf("commit generation %d: %w", mine.Generation, err)
 	}
-	w.supersedeLocked(u)
-	w.head, w.base = cur, u.next
 	return cur.Head, nil
+}
+
+// owns reports whether the writer's instance is the one that may commit to h.
+func (w *Writer) owns(h Head) bool { return h.owned() && h.Epoch == w.epoch }
+
+// adoptLocked makes h the writer's head. What was garbage before a recovery may be needed after it, and a compaction's packs may be gone.
+func (w *Writer) adoptLocked(h tagged) {
+	if h.Recovery != w.head.Recovery {
+		w.ledger.garbage, w.ledger.untidy, w.compaction = nil, true, nil
+	}
+	w.head = h
 }

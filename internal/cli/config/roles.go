@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
 	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/node/worker"
@@ -40,7 +41,8 @@ func (f File) Controller() (controller.Config, error) {
 		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.S3(), Controllers: f.Controllers, StorePeers: f.StorePeers,
 		Listen: cmp.Or(f.Listen, hostPort("", ControllerPort)), Advertise: f.Advertise,
 		Peers: f.ControllerPeers, PeerListen: cmp.Or(f.PeerListen, hostPort("0.0.0.0", ControllerPeerPort)),
-		Etcd: controller.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
+		Etcd:      controller.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
+		HostFiles: engine.HostFilesOf,
 	}
 	if len(f.EtcdEndpoints) == 0 {
 		err = addresses("controller-peers", slices.Collect(maps.Values(c.Peers))...)

@@ -48,6 +48,8 @@ type Config struct {
 	// StorePeers gives, by name, the peer address of each node of Stet's own store, for listing nodes.
 	StorePeers map[string]string
 	Identity   *pki.Identity
+	// HostFiles, if set, lets a check cover the host files that generations need.
+	HostFiles snapshot.HostFiles
 }
 
 // Etcd says how to reach the user's own etcd.

@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -214,9 +215,13 @@ func (svc describeService) History(ctx context.Context, req *connect.Request[v1.
 // Check implements the API.
 func (svc describeService) Check(ctx context.Context, req *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error) {
 	h, err := svc.head(ctx, req.Msg.Name)
-	if err != nil {
+	if errors.Is(err, snapshot.ErrNotFound) {
+		return connect.NewResponse(&v1.CheckResponse{Problems: []string{"its head is missing from the store"}}), nil
+	} else if errors.Is(err, snapshot.ErrCorrupt) {
+		return connect.NewResponse(&v1.CheckResponse{Problems: []string{err.Error()}}), nil
+	} else if err != nil {
 		return nil, err
 	}
-	r, err := svc.repo.Check(ctx, h.ID)
+	r, err := svc.repo.WithHostFiles(svc.HostFiles).Check(ctx, h.ID)
 	return connect.NewResponse(&v1.CheckResponse{Generations: uint64(r.Generations), Bytes: int64(r.StoredBytes), Problems: r.Problems}), err
 }

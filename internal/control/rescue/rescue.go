@@ -1,8 +1,11 @@
-// Package rescue makes fencing safe again after a store has lost writes.
+// Package rescue brings the snapshots in a store that has lost writes back to a state that is true.
 //
 // A lost write can be a takeover or a seal. The head then names an instance that was replaced,
 // and the record a lease that was closed. So before any node may read them again, every
 // lease is sealed and waited out, and each doubtful head fences whatever instances exist.
+//
+// It can also be a pack, a host file or a pin, which any actor may need, wherever its head lies.
+// So every head is marked, which makes its writer and its collectors forget what they knew of the store.
 package rescue
 
 import (
@@ -19,36 +22,74 @@ import (
 
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-const parallel = 32
+const (
+	parallel   = 32
+	headPrefix = "heads/"
+)
 
-// An Instance is an actor that the controllers saw running under a live lease after the store had stopped.
-// No takeover can have passed it, so a head that agrees with it has lost nothing.
+// An Instance is what the controllers knew of an actor after the store had stopped. If it has a node, they saw it running there
+// under a live lease. No takeover can have passed it then, so a head that agrees with it has lost nothing.
 type Instance struct {
-	Node              string
+	Name, Node        string
 	Epoch, Generation uint64
 }
 
-func (in Instance) matches(h snapshot.Head) bool {
-	return in.Node != "" && h.Owner.Node == in.Node && h.Epoch == in.Epoch && h.Generation >= in.Generation
+func (in Instance) owns(h snapshot.Head) bool {
+	return in.Node != "" && h.Owner.Node == in.Node && h.Epoch == in.Epoch
 }
 
-// An Outcome is what became of an actor whose head was in doubt.
+// An Outcome is what became of an actor whose head was in doubt, or that has lost something.
 type Outcome struct {
 	Name string `json:"name"`
-	// Fenced is false if its running instance carries on.
+	// Fenced is false if its running instance, if it has one, carries on.
 	Fenced bool `json:"fenced"`
 	// Generation is the newest that survived, under its old number.
 	Generation uint64 `json:"generation"`
+	// Lost says what of it can no longer be restored.
+	Lost string `json:"lost,omitempty"`
 }
 
 // Fence does the work on a store that serves nobody else the keys that are in doubt.
-// Running holds instances by their actor's ID. It is safe to repeat.
-func Fence(ctx context.Context, store blob.Store, inDoubt func(key string) bool, running map[string]Instance) ([]Outcome, error) {
-	err := each(ctx, store, "leases/", func(node string) error {
+// Known holds actors by their IDs. It is safe to repeat.
+func Fence(ctx context.Context, store blob.Store, inDoubt func(key string) bool, known map[string]Instance) ([]Outcome, error) {
+	r := &recovery{
+		repo: snapshot.NewRepo(store).WithHostFiles(engine.HostFilesOf), name: snapshot.NewID(),
+		inDoubt: inDoubt, known: known, outcomes: map[string]Outcome{},
+	}
+	for id, in := range known {
+		if inDoubt(headPrefix + id) {
+			r.outcomes[id] = Outcome{Name: in.Name, Fenced: true, Lost: "all of it: the store has no record of it"}
+		}
+	}
+	if err := sealLeases(ctx, store); err != nil {
+		return nil, fmt.Errorf("seal leases: %w", err)
+	}
+	if err := r.repo.DropBrokenHostFiles(ctx); err != nil {
+		return nil, fmt.Errorf("check host files: %w", err)
+	}
+	if err := each(ctx, store, headPrefix, func(id string) error { return r.mark(ctx, id) }); err != nil {
+		return nil, fmt.Errorf("mark heads: %w", err)
+	}
+	// From then on an instance runs only by a controller's grant, which it gets by reporting itself, and no earlier deletion is under way.
+	if err := timers.Sleep(ctx, max(lease.TTL, snapshot.DeletionTime)*11/10); err != nil {
+		return nil, err
+	}
+	if err := each(ctx, store, headPrefix, func(id string) error { return r.settle(ctx, id) }); err != nil {
+		return nil, fmt.Errorf("fence heads: %w", err)
+	}
+	if err := r.repo.Announce(ctx, r.name); err != nil {
+		return nil, fmt.Errorf("tell the workers: %w", err)
+	}
+	return slices.SortedFunc(maps.Values(r.outcomes), func(a, b Outcome) int { return strings.Compare(a.Name, b.Name) }), nil
+}
+
+func sealLeases(ctx context.Context, store blob.Store) error {
+	return each(ctx, store, "leases/", func(node string) error {
 		return blob.Retry(ctx, 0, func(ctx context.Context) error {
 			_, _, err := lease.Update(ctx, store, node, func(r lease.Record) (lease.Record, bool) {
 				return lease.Check{Owner: lease.Owner{Node: node, Lease: r.Lease}, Seal: true, Seq: math.MaxUint64}.Apply(r)
@@ -56,39 +97,66 @@ func Fence(ctx context.Context, store blob.Store, inDoubt func(key string) bool,
 			return err
 		})
 	})
-	if err != nil {
-		return nil, fmt.Errorf("seal leases: %w", err)
+}
+
+// A recovery is one run of [Fence].
+type recovery struct {
+	repo    *snapshot.Repo
+	name    string
+	inDoubt func(key string) bool
+	known   map[string]Instance
+
+	mu sync.Mutex
+	// outcomes are by ID. A known actor counts as lost until its head is found.
+	outcomes map[string]Outcome
+}
+
+func (r *recovery) mark(ctx context.Context, id string) error {
+	_, err := r.repo.Mark(ctx, id, r.name)
+	if errors.Is(err, snapshot.ErrCorrupt) {
+		return nil // Nobody can commit to it or start from it.
 	}
-	// From then on an instance runs only by a controller's grant, which it gets by reporting itself.
-	if err := timers.Sleep(ctx, lease.TTL+lease.TTL/10); err != nil {
-		return nil, err
-	}
-	repo := snapshot.NewRepo(store)
-	var mu sync.Mutex
-	outcomes := map[string]Outcome{}
-	err = each(ctx, store, "heads/", func(id string) error {
-		if !inDoubt("heads/" + id) {
-			return nil
-		}
-		h, err := repo.Head(ctx, id)
-		if errors.Is(err, snapshot.ErrCorrupt) || err == nil && h.State == snapshot.Removed {
-			return nil // Nobody can commit to it or start from it.
-		} else if err != nil {
-			return err
-		}
-		o := Outcome{Name: h.Spec.Name, Generation: h.Generation, Fenced: !running[id].matches(h)}
-		if o.Fenced {
-			_, err = repo.Skip(ctx, id)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		outcomes[id] = o
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.outcomes, id)
+	return err
+}
+
+// settle puts back an actor's pins, finds what it has lost, and decides whether its instance carries on.
+func (r *recovery) settle(ctx context.Context, id string) error {
+	h, err := r.repo.Mark(ctx, id, r.name) // It may be a fork that was made meanwhile.
+	if errors.Is(err, snapshot.ErrCorrupt) || err == nil && h.State == snapshot.Removed {
+		return nil
+	} else if err != nil {
 		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("fence heads: %w", err)
 	}
-	return slices.SortedFunc(maps.Values(outcomes), func(a, b Outcome) int { return strings.Compare(a.Name, b.Name) }), nil
+	if err := r.repo.Repin(ctx, id, r.name); err != nil {
+		return fmt.Errorf("%s: %w", h.Spec.Name, err)
+	}
+	report, err := r.repo.Survey(ctx, id)
+	if err != nil {
+		return fmt.Errorf("%s: %w", h.Spec.Name, err)
+	}
+	o, in, inDoubt := Outcome{Name: h.Spec.Name, Generation: h.Generation}, r.known[id], r.inDoubt(headPrefix+id)
+	if n := len(report.Problems); n == 1 {
+		o.Lost = report.Problems[0]
+	} else if n > 1 {
+		o.Lost = fmt.Sprintf("%s, and %d more", report.Problems[n-1], n-1)
+	}
+	switch {
+	case !inDoubt && o.Lost == "":
+		return nil
+	case !inDoubt, in.owns(h) && h.Generation >= in.Generation:
+	case in.owns(h) && report.Stuck: // The instance is the only whole copy.
+		_, err = r.repo.CatchUp(ctx, id, in.Epoch, in.Generation)
+	default:
+		o.Fenced = true
+		_, err = r.repo.Skip(ctx, id)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.outcomes[id] = o
+	return err
 }
 
 // each visits the names under a prefix, several at once.

@@ -23,6 +23,8 @@ const (
 	requestCommitAndMark
 	// requestHurry is only for a server that this worker has started.
 	requestHurry
+	// requestResave is only for a server whose replies offer it.
+	requestResave
 )
 
 // A reply is the block server's answer to a request.
@@ -33,6 +35,8 @@ type reply struct {
 	HasLayout bool
 	// Counter is the server's descriptor for its [counter], or zero in the release before.
 	Counter int
+	// Resaves says that it knows requestResave.
+	Resaves bool
 }
 
 // A header goes before each request and reply. It is that of package net/rpc, which the release before

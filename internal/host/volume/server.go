@@ -174,7 +174,7 @@ func (c *control) do(w *wire, r request) (answer reply, err error) {
 	if c.current != w {
 		return answer, errors.New("another worker has attached")
 	}
-	answer.Fetching, answer.Counter = !c.fetcher.done.Load(), c.counterFD
+	answer.Fetching, answer.Counter, answer.Resaves = !c.fetcher.done.Load(), c.counterFD, true
 	if r == requestCommit || r == requestCommitAndMark {
 		must(c.disk.release(true))
 		c.marked = c.last
@@ -198,6 +198,8 @@ func (c *control) do(w *wire, r request) (answer reply, err error) {
 		if answer.Layout, err = c.layout(); c.history.seal() {
 			answer.Layout.History = c.history.save()
 		}
+	case requestResave:
+		c.disk.resave()
 	case requestAbandon:
 		must(c.disk.release(false))
 	default:

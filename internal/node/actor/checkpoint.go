@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -36,6 +37,9 @@ type saved struct {
 func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	defer func() { in.report(result) }()
 	result = in.cutAndCommit(ctx, in.writer.Load(), req)
+	for cuts := 1; cuts < resaveCuts && isLost(result.err) && req.handover == nil; cuts++ {
+		result = in.cutAndCommit(ctx, in.writer.Load(), req)
+	}
 	if in.ctx.Err() != nil && result.err != nil {
 		return saved{err: context.Cause(in.ctx)}
 	}
@@ -74,8 +78,19 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 		}
 	}()
 
-	upload, err := in.upload(ctx, writer, c, req)
-	opts := snapshot.CommitOptions{Name: req.name}
+	changes, err := in.changes(c)
+	if err != nil {
+		return saved{err: err}
+	}
+	defer func() { in.resave(result.err, changes, c.Spaces) }()
+	upload, err := in.upload(ctx, writer, c, changes, req)
+	opts := snapshot.CommitOptions{Name: req.name, Again: func(ctx context.Context) error {
+		in.savedFiles.Clear()
+		return in.saveHostFiles(ctx, c.HostFiles)
+	}}
+	if err == nil && hold { // Once its commit has begun, the instance never runs again.
+		err = writer.Vet(ctx, upload, opts.Again)
+	}
 	if err == nil && hold {
 		opts.Handover, err = req.handover.await(upload)
 	}
@@ -93,6 +108,7 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 		return saved{err: err}
 	}
 	in.stage.Committed()
+	in.historyLost = false
 	if hold {
 		c.moment = last
 	}
@@ -112,11 +128,7 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 }
 
 // upload makes everything durable that the cut refers to, except a pack that its commit can carry.
-func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, req request) (upload *snapshot.Upload, err error) {
-	changes, err := in.changes(c)
-	if err != nil {
-		return nil, err
-	}
+func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, changes []page.Change, req request) (upload *snapshot.Upload, err error) {
 	needs := in.host.needs
 	if c.Needs.Inside {
 		if needs, err = json.Marshal(c.Needs); err != nil {
@@ -124,7 +136,7 @@ func (in *saver) upload(ctx context.Context, writer *snapshot.Writer, c *cut, re
 		}
 	}
 	group, ctx := errgroup.WithContext(in.client().Captured(ctx, sizeOf(changes)))
-	group.Go(func() error { return in.host.saveHostFiles(ctx, c.HostFiles) })
+	group.Go(func() error { return in.saveHostFiles(ctx, c.HostFiles) })
 	group.Go(func() (err error) {
 		upload, err = writer.Upload(ctx, snapshot.Cut{State: c.State, Needs: needs, At: c.At, Changes: changes, Patchable: in.host.patchable, Defer: req.handover == nil && req.beside == nil, Beside: req.beside})
 		return err

@@ -98,7 +98,9 @@ func (in *saver) cutVolume(ctx context.Context) (*volume.Cut, error) {
 // changes lists every space of the cut.
 func (in *saver) changes(c *cut) ([]page.Change, error) {
 	files, err := c.files.Change()
-	return append(append(in.stage.Changes(c.Spaces), c.commands.Changes()...), files, c.files.History(), c.files.Unlinked(), c.logs.Change(outlog.LogSpace), c.events.Change(outlog.EventSpace)), err
+	history := c.files.History()
+	history.Reset = history.Reset || in.historyLost
+	return append(append(in.stage.Changes(c.Spaces), c.commands.Changes()...), files, history, c.files.Unlinked(), c.logs.Change(outlog.LogSpace), c.events.Change(outlog.EventSpace)), err
 }
 
 // close ends the cut. What it did not commit stays dirty for the next one.

@@ -27,6 +27,17 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 	if err := in.awaitFrozen(ctx); err != nil {
 		return err
 	}
+	err := in.commitExit(ctx, code)
+	for cuts := 1; cuts < resaveCuts && isLost(err); cuts++ {
+		err = in.commitExit(ctx, code)
+	}
+	if err == nil {
+		in.watermark.commit(last)
+	}
+	return err
+}
+
+func (in *Instance) commitExit(ctx context.Context, code int) (err error) {
 	// If the volume has failed, the exit may be the node's doing.
 	cut, err := in.volume.CutContext(ctx)
 	if err != nil {
@@ -39,18 +50,20 @@ func (in *Instance) Exit(ctx context.Context, code int) error {
 	}
 	writer, at := in.writer.Load(), time.Now()
 	changes := []page.Change{files, cut.Unlinked(), in.logs.Mark().Change(outlog.LogSpace), in.events.Mark().Change(outlog.EventSpace)}
+	defer func() { in.resave(err, changes, nil) }()
 	upload, err := backoff.Retry(ctx, func() (*snapshot.Upload, error) {
-		return writer.Upload(ctx, snapshot.Cut{At: at, Changes: changes})
+		upload, err := writer.Upload(ctx, snapshot.Cut{At: at, Changes: changes})
+		if isLost(err) {
+			err = backoff.Permanent(err)
+		}
+		return upload, err
 	}, backoff.WithBackOff(backoff.NewConstantBackOff(retryAfter)), backoff.WithMaxElapsedTime(0),
 		backoff.WithNotify(func(err error, _ time.Duration) { writer.Stalled(err) }))
 	if err = errors.Join(err, in.volume.Err()); err != nil {
 		return err
 	}
-	if _, err := writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code}); err != nil {
-		return err
-	}
-	in.watermark.commit(last)
-	return nil
+	_, err = writer.Commit(ctx, upload, snapshot.CommitOptions{ExitCode: &code})
+	return err
 }
 
 // awaitFrozen returns once nothing can change the volume. A process that waits in the kernel

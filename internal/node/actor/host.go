@@ -73,16 +73,17 @@ type Host struct {
 	repo      *snapshot.Repo
 	hostFiles *fileref.Cache
 	// usedPaths has the host files that other workers have yet to be told of.
-	usedPaths chan string
-	images    *imageCache
-	budget    *stage.Budget
-	scheduler *sched.Scheduler
-	patching  atomic.Bool
-	disk      disk
-	wave      *wave
-	loads     *loads
-	following following
-	shares    *share.Table
+	usedPaths  chan string
+	images     *imageCache
+	budget     *stage.Budget
+	scheduler  *sched.Scheduler
+	patching   atomic.Bool
+	disk       disk
+	wave       *wave
+	loads      *loads
+	following  following
+	shares     *share.Table
+	recoveries recoveries
 	// keeping is held while a suspended actor's warm copy is fetched.
 	keeping *semaphore.Weighted
 	// needs is what every generation cut here needs of a processor.
@@ -92,7 +93,7 @@ type Host struct {
 	mu        sync.Mutex // guards the fields below
 	instances map[string]*Instance
 	warm      map[string]*warmCopy
-	// savedFiles has, for the hash of a host file, a lock around whether the store is known to hold it.
+	// savedFiles has, for the hash of a host file, the turn to store it.
 	savedFiles map[string]*savedFile
 }
 
@@ -147,6 +148,7 @@ func OpenHost(config Config) (*Host, error) {
 	}
 	h.usedPaths = make(chan string, 64)
 	go h.learnHostFiles()
+	go h.watchRecoveries()
 	return h, nil
 }
 

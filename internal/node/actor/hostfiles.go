@@ -13,14 +13,19 @@ import (
 // A savedFile lets one actor at a time find out whether the store holds a host file.
 type savedFile struct {
 	turn  chan struct{}
-	saved bool // guarded by turn
+	noted bool // guarded by turn
 }
 
-// saveHostFiles returns once the store holds the content of each file.
-func (h *Host) saveHostFiles(ctx context.Context, files []fileref.HostFile) error {
+// saveHostFiles returns once the store holds the content of each file. Each instance asks the store for itself:
+// only its own head tells it of a recovery, which may have lost what the worker had stored.
+func (in *saver) saveHostFiles(ctx context.Context, files []fileref.HostFile) error {
+	h := in.host
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
 	for _, f := range files {
+		if _, saved := in.savedFiles.Load(f.Hash); saved {
+			continue
+		}
 		h.mu.Lock()
 		entry := h.savedFiles[f.Hash]
 		if entry == nil {
@@ -35,14 +40,13 @@ func (h *Host) saveHostFiles(ctx context.Context, files []fileref.HostFile) erro
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}
-			if entry.saved {
-				return nil
-			}
 			if err := h.repo.PutHostFile(ctx, f.Hash, func() (io.ReadCloser, error) { return h.hostFiles.Open(f) }); err != nil {
 				return fmt.Errorf("save host file %s: %w", f.Path, err)
 			}
-			entry.saved = true
-			h.noteHostFile(f)
+			if in.savedFiles.Store(f.Hash, true); !entry.noted {
+				entry.noted = true
+				h.noteHostFile(f)
+			}
 			return nil
 		})
 	}

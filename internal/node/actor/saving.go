@@ -36,6 +36,10 @@ type saver struct {
 	committedCut atomic.Uint64
 	// flushLimit bounds the flush in a pause. Only the instance's goroutine uses it.
 	flushLimit time.Duration
+	// historyLost says that the volume's saved history is to be dropped. Only the instance's goroutine uses it.
+	historyLost bool
+	// savedFiles has the hashes of the host files that the store was found to hold since its last recovery.
+	savedFiles sync.Map
 }
 
 // initSaving prepares a new instance. Precondition: its host and ctx are set.
@@ -59,6 +63,7 @@ func (in *saver) beginSaving() {
 	}()
 	go in.loadFiles()
 	go in.collect()
+	go in.outliveRecoveries()
 	if s := in.record.Spec; s.Interval > time.Second && !s.Sooner {
 		go in.watchQuiet(min(s.Interval/8, time.Second))
 	}

@@ -36,7 +36,7 @@ type Commit struct {
 	Key  string
 	Data []byte
 	Condition
-	// Drop is deleted if the commit succeeds, and may be if it does not.
+	// Drop is deleted after the swap, and only if that has been made.
 	Drop []string
 }
 
@@ -45,21 +45,23 @@ func (c Commit) keys() []string {
 }
 
 // CommitInTurn is [Store.Commit] with one call for each write.
-func CommitInTurn(ctx context.Context, s Store, c Commit) (etag string, _ error) {
-	for _, key := range c.Drop {
-		if err := s.Delete(ctx, key); err != nil {
-			return "", Unsent(err)
-		}
-	}
+func CommitInTurn(ctx context.Context, s Store, c Commit) (etag string, err error) {
 	if len(c.Pack) > 0 {
 		if _, err := s.Put(ctx, c.PackKey, c.Pack, Condition{}); err != nil {
 			return "", Unsent(err)
 		}
 	}
-	if c.Key == "" {
-		return "", nil
+	if c.Key != "" {
+		if etag, err = s.Put(ctx, c.Key, c.Data, c.Condition); err != nil {
+			return "", err
+		}
 	}
-	return s.Put(ctx, c.Key, c.Data, c.Condition)
+	for _, key := range c.Drop {
+		if err := s.Delete(ctx, key); err != nil {
+			return "", err
+		}
+	}
+	return etag, nil
 }
 
 func (b *bucket) Group(key string) int {

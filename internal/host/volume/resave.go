@@ -1,0 +1,34 @@
+package volume
+
+import (
+	"context"
+	"errors"
+)
+
+// Resave has the next cut hold every block that the host has, changed or not. A cut that is open must not be committed.
+func (v *Volume) Resave(ctx context.Context) error {
+	answer, err := v.request(ctx, requestStatus)
+	if err != nil {
+		return err
+	}
+	if !answer.Resaves {
+		return errors.New("its volume was started by an earlier release, and cannot be saved again in full")
+	}
+	v.saved.counted.Store(nil)
+	_, err = v.request(ctx, requestResave)
+	return err
+}
+
+// ResaveUnlinked has the next cut hold [UnlinkedSpace], changed or not.
+func (v *Volume) ResaveUnlinked() { v.unlinked.commit(nil) }
+
+// resave counts all local blocks as written.
+func (d *disk) resave() {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, r := range d.local.ranges() {
+		d.since.written.add(r)
+	}
+}

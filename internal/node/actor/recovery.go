@@ -1,0 +1,137 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/host/volume"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// This file deals with a recovery of the store, which may have fenced an instance or lost what it had saved.
+// Every commit finds that out by itself. The watch is for instances that would not commit soon.
+
+const (
+	recoveryPoll = 3 * time.Second
+	// resaveCuts is how many cuts a checkpoint may take: one finds the loss, and the next may find more of it.
+	resaveCuts = 3
+)
+
+// recoveries is what a host has heard of them. The zero value has heard of none.
+type recoveries struct {
+	mu   sync.Mutex
+	last string
+	news chan struct{}
+}
+
+// latest returns the last one's name, and a channel that the next closes.
+func (r *recoveries) latest() (string, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.news == nil {
+		r.news = make(chan struct{})
+	}
+	return r.last, r.news
+}
+
+func (r *recoveries) note(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if name != r.last && r.news != nil {
+		close(r.news)
+		r.news = nil
+	}
+	r.last = name
+}
+
+// watchRecoveries returns when the host is closed.
+func (h *Host) watchRecoveries() {
+	for timers.Sleep(h.ctx, recoveryPoll) == nil {
+		ctx, cancel := context.WithTimeout(h.ctx, 2*recoveryPoll)
+		if name, err := h.repo.LastRecovery(ctx); err == nil {
+			h.recoveries.note(name)
+		}
+		cancel()
+	}
+}
+
+// outliveRecoveries ends the instance if one has fenced it, and has it saved if one has damaged its last generation.
+func (in *saver) outliveRecoveries() {
+	for in.ctx.Err() == nil {
+		name, news := in.host.recoveries.latest()
+		if name != "" {
+			_ = retry.Do(in.ctx, time.Second, time.Minute, in.outliveRecovery) // It fails only as the instance ends.
+		}
+		select {
+		case <-news:
+		case <-in.ctx.Done():
+		}
+	}
+}
+
+func (in *saver) outliveRecovery() (err error) {
+	writer, whole, audited := in.writer.Load(), false, make(chan struct{})
+	select {
+	case in.tasks <- func() { whole, err = writer.Audit(in.ctx); close(audited) }:
+		<-audited
+	case <-in.ctx.Done():
+		return nil
+	}
+	if errors.Is(err, snapshot.ErrFenced) {
+		in.cancel(err)
+	}
+	if err == nil && whole && writer.Head().Recovery != "" {
+		var report snapshot.Report
+		report, err = in.host.repo.WithHostFiles(engine.HostFilesOf).Survey(in.ctx, in.ID())
+		whole = !report.Stuck
+	}
+	if err != nil || whole {
+		return err
+	}
+	in.committedCut.Store(0)
+	_, err = in.Checkpoint(in.ctx, "")
+	return err
+}
+
+func isLost(err error) bool {
+	_, lost := errors.AsType[*snapshot.LostError](err)
+	return lost
+}
+
+// resave has the next cut hold in full those spaces of a failed one that err says the store has lost pages of.
+// Memory names the engine's. Precondition: it runs on the instance's goroutine, or in a departure.
+func (in *saver) resave(err error, changes []page.Change, memory []string) {
+	lost, ok := errors.AsType[*snapshot.LostError](err)
+	if !ok {
+		return
+	}
+	in.event("refusal", "%v: saving that again", lost)
+	if slices.ContainsFunc(lost.Spaces, func(name string) bool { return slices.Contains(memory, name) }) {
+		in.tree.Forget()
+	}
+	for _, c := range changes {
+		mark, isLog := c.Data.(outlog.Mark)
+		switch {
+		case !slices.Contains(lost.Spaces, c.Space):
+		case isLog:
+			mark.Resave()
+		case c.Space == volume.HistorySpace:
+			in.historyLost = true
+		case c.Space == volume.UnlinkedSpace:
+			in.volume.ResaveUnlinked()
+		case c.Space == volume.Space:
+			if err := in.volume.Resave(in.ctx); err != nil {
+				slog.Warn("an actor's files stay unsaved", "actor", in.record.Spec.Name, "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// This file keeps a writer from building on what a recovery of the store has lost.
+
+// vetTime bounds what [Writer.Vet] adds to a pause if the store does not answer.
+const vetTime = time.Second
+
+// errRecovered is how a commit's edit says that the head has a mark which the writer has not dealt with.
+var errRecovered = errors.New("the store has been recovered")
+
+// A LostError says that a generation would need pages which the store has lost. It is an [ErrNotCommitted].
+type LostError struct {
+	// Spaces must be written again in full. It is empty if only the generation's own upload was lost.
+	Spaces []string
+}
+
+func (e *LostError) Error() string {
+	if len(e.Spaces) == 0 {
+		return "a recovery of the store has lost part of this upload"
+	}
+	return "a recovery of the store has lost saved pages of " + strings.Join(e.Spaces[:min(len(e.Spaces), 3)], ", ")
+}
+
+func (e *LostError) Unwrap() error { return ErrNotCommitted }
+
+// Audit deals with a recovery of the store before a commit would. It returns [ErrFenced] if the instance must end,
+// and otherwise whether the store still has the last generation that was committed.
+func (w *Writer) Audit(ctx context.Context) (whole bool, _ error) {
+	cur, err := w.repo.read(ctx, w.id)
+	if err != nil {
+		return false, err
+	}
+	w.mu.Lock()
+	known, base := w.head.Head, w.base
+	w.mu.Unlock()
+	if !w.owns(cur.Head) || cur.next() != known.next() {
+		return false, ErrFenced
+	}
+	if cur.Recovery == "" {
+		return true, nil
+	}
+	lost, err := w.repo.missing(ctx, base.manifest.reads(known.Latest().Manifest))
+	if err != nil {
+		return false, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	current := cur.Latest().Manifest == known.Latest().Manifest
+	if current {
+		w.adoptLocked(cur)
+	}
+	w.noteLostLocked(lost)
+	return current && len(lost) == 0, nil
+}
+
+// Vet is for a caller who could not go on after a refused commit. If the store has been recovered, it does now what
+// [Writer.Commit] would, with again as in [CommitOptions]. It leaves an outage to the commit.
+func (w *Writer) Vet(ctx context.Context, u *Upload, again func(context.Context) error) error {
+	brief, cancel := context.WithTimeout(ctx, vetTime)
+	defer cancel()
+	cur, _ := w.repo.read(brief, w.id)
+	w.mu.Lock()
+	audited := w.audited
+	w.mu.Unlock()
+	if !w.owns(cur.Head) || cur.Recovery == audited {
+		return nil
+	}
+	lost, err := w.auditUpload(ctx, cur.Head, u, false, again)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.noteLostLocked(lost)
+	return err
+}
+
+// noteLostLocked has the next upload do without some packs.
+func (w *Writer) noteLostLocked(lost map[string]bool) {
+	if len(lost) > 0 {
+		w.lost, w.compaction = lost, nil
+	}
+}
+
+// auditUpload returns an [ErrNotCommitted] unless the store has all that u needs, and the packs that it lacks of u and of its base.
+// Like a commit, it waits out an outage.
+func (w *Writer) auditUpload(ctx context.Context, h Head, u *Upload, landed bool, again func(context.Context) error) (lost map[string]bool, _ error) {
+	keys := u.next.manifest.reads(u.ref)
+	if !landed {
+		keys = slices.DeleteFunc(keys, func(key string) bool { return key == u.deferred.PackKey })
+	}
+	w.mu.Lock()
+	inherited := slices.Collect(maps.Keys(w.base.manifest.Packs))
+	w.mu.Unlock()
+	var image error
+	err := insist(ctx, w.Stalled, func() (err error) {
+		if lost, err = w.repo.missing(ctx, slices.Concat(keys, inherited)); err != nil {
+			return err
+		}
+		if image = w.repo.newChecker(false).image(ctx, h); !isDamage(image) {
+			return image
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case slices.ContainsFunc(keys, func(key string) bool { return lost[key] }):
+		return lost, &LostError{Spaces: slices.Sorted(maps.Keys(u.next.lacking(lost)))}
+	case image != nil:
+		return nil, fmt.Errorf("%w: a recovery of the store has lost the actor's image: %w", ErrNotCommitted, image)
+	case again != nil:
+		if err := again(ctx); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotCommitted, err)
+		}
+	}
+	return nil, nil
+}
+
+// reads returns the keys that the generation with this manifest, stored at ref, cannot do without.
+func (m *manifest) reads(ref Ref) []string {
+	keys := slices.Collect(maps.Keys(m.Packs))
+	if ref != (Ref{}) {
+		keys = append(keys, ref.Key)
+	}
+	return keys
+}
+
+// missing returns those of the keys that the store lacks.
+func (r *Repo) missing(ctx context.Context, keys []string) (map[string]bool, error) {
+	missing, folders := map[string]bool{}, map[string]bool{}
+	for _, key := range keys {
+		missing[key], folders[path.Dir(key)+"/"] = true, true
+	}
+	for folder := range folders {
+		var present []string
+		err := blob.Retry(ctx, partBytes, func(ctx context.Context) (err error) {
+			present, err = r.keysUnder(ctx, folder)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range present {
+			delete(missing, key)
+		}
+	}
+	return missing, nil
+}
+
+// lacking returns the pages of each space that cannot be read without some packs.
+func (g *Generation) lacking(packs map[string]bool) map[string]page.Ranges {
+	lacking := map[string]page.Ranges{}
+	for name, s := range g.index.in(packs) {
+		name = strings.TrimPrefix(name, patchPrefix)
+		lacking[name] = lacking[name].Union(s.ranges())
+	}
+	return lacking
+}
+
+// without returns a base that reads nothing of the lost packs, or a [*LostError] unless changes replace all that those held.
+func (g *Generation) without(lost map[string]bool, changes []page.Change) (*Generation, error) {
+	lacking := g.lacking(lost)
+	var short []string
+	for _, c := range changes {
+		if !c.Reset && len(lacking[c.Space].Subtract(c.Written).Subtract(c.Discarded)) > 0 {
+			short = append(short, c.Space)
+		}
+	}
+	if len(short) > 0 {
+		return nil, &LostError{Spaces: short}
+	}
+	gone := index{}
+	for name, ranges := range lacking {
+		for _, r := range ranges {
+			gone[name] = append(gone[name], extent{Range: r, frame: absent})
+		}
+		gone[patchPrefix+name] = gone[name]
+	}
+	rest := g.index.under(gone, true)
+	return &Generation{repo: g.repo, manifest: g.manifest, index: rest, layers: []layer{{index: rest}}, largest: g.largest}, nil
+}

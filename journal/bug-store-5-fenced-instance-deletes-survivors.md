@@ -1,0 +1,18 @@
+# store-5: after `node recover`, the fenced instance deleted the generations that had survived
+
+**Showed:** `fsck` said "whole" after the recovery, and within a minute the actor had no bytes left.
+
+**Cause:** collection rested on "what a head has stopped reaching is never reached again". A recovery breaks that. The writer's ledger was from the lost future, and nothing asked the head before a deletion. A refused commit still made its deletions.
+
+**Fix:** a deletion needs a warrant (`snapshot/delete.go`): a head that was read at most 5 s before the call ends, and that has the same recovery mark as the head from which the garbage was worked out. A writer's also needs its own epoch.
+A recovery marks every head, and waits that time out. Deletions that travel with a commit follow its swap, in the store's S3 layer and in `CommitInTurn`.
+A writer that carries on drops its garbage when it sees the mark, and its sweeps then read every kept manifest.
+
+The catalog's `Commit` still deletes first. Changing that would let replicas of two releases apply one entry differently, so the node that takes the call sends two commands instead.
+
+**Cost:** one read of the head in each round of collection that deletes something apart from a commit, and a second Raft entry for a commit with deletions. Not measured.
+
+**Limit:** the last step rests on a clock, since no swap can guard a key of another group. A deletion that the network holds back for the whole of a recovery still lands.
+
+**Tests:** `TestAWriterThatARecoveryHasFencedDeletesNothing`, `TestASweepStopsAtARecovery` and `TestACommitDeletesOnlyIfItsSwapHolds`.
+`TestRoutineCollectionIsExactAndReadsNothing` forbade the read of the head. It now allows that one call, and is named for it.

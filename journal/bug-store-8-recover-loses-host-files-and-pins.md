@@ -1,0 +1,13 @@
+# store-8: a recovery lost host files and pins, and `fsck` said "whole"
+
+**Showed:** an actor started after a recovery was stuck once the hosts had another build of a file. A fork lost its pages when its parent was removed.
+
+**Cause:** a worker remembered for ever which host files it had stored. Nothing put a lost pin back. `fsck` read neither.
+
+**Fix:** each instance asks the store for its own host files, and again when its head gets a recovery's mark. A recovery deletes the `count` of a file that lacks a part, so that it is stored anew.
+For each fork it follows the chain of pins, and pins what is loose directly in the head of the actor that owns it. That pin names a small manifest that only lists the packs, since the forked one may be gone. An owner whose head is lost gets a tombstone to hold it.
+`fsck` checks host files against their hashes, seeds and pins.
+
+**Cost:** one small read for each host file at an instance's first checkpoint. `fsck` reads an actor's host files. A pin that a recovery puts on a remoter ancestor lasts until the fork is removed.
+
+**Tests:** `TestARecoveryPutsLostPinsBack`, `TestAHostFileThatHasLostAPartIsReportedAndStoredAgain`, `TestACommitAfterARecoveryStoresItsOtherNeedsAgain` and `TestACheckCoversTheSeed`.
