@@ -233,3 +233,6 @@ func (p *Pipe) Finish(context.Context) error {
 	p.change(func() { p.inEnded = true })
 	return nil
 }
+
+// Flushed implements End.
+func (*Pipe) Flushed() {}

@@ -30,6 +30,8 @@ type End interface {
 	Deliver(ctx context.Context, p []byte) error
 	// Finish ends what is delivered, and returns once none of that can be lost. It may be repeated.
 	Finish(ctx context.Context) error
+	// Flushed says that the peer has delivered all that was sent, and its end. It may be repeated.
+	Flushed()
 }
 
 var (
@@ -288,9 +290,13 @@ func (s *session) heed(header, data []byte) error {
 	if err := s.end.Discard(acked); err != nil {
 		return fmt.Errorf("%w: %w", ErrReset, err)
 	}
+	finished := header[1]&flagFinished != 0
+	if finished {
+		s.end.Flushed()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if finished := header[1]&flagFinished != 0; acked > s.acked || finished {
+	if acked > s.acked || finished {
 		s.acked, s.peerFinished = max(s.acked, acked), s.peerFinished || finished
 		signal(s.acks)
 	}

@@ -27,7 +27,7 @@ import (
 const (
 	// ProbePattern is answered with 204 if the instance takes requests.
 	ProbePattern = "GET /actors/{id}/{epoch}"
-	// OpenPattern is answered with 101, or with 502 if nothing listens on the port.
+	// OpenPattern is answered with 101, with 502 if nothing listens on the port, or with 429 if the actor has too many connections.
 	OpenPattern = "GET /actors/{id}/{epoch}/{port}"
 	// ResumePattern is answered with 101, with 410 if the instance lacks the stream, or with 503 for now.
 	ResumePattern = "GET /streams/{id}/{epoch}/{stream}"
@@ -68,6 +68,9 @@ const LastReplies = time.Second
 
 // ErrRefused means that the node is well, and that nothing answers at the port.
 var ErrRefused = errors.New("nothing listens on the port")
+
+// ErrCrowded means that the actor has as many connections as its worker allows it.
+var ErrCrowded = errors.New("the actor has too many connections")
 
 // ErrNoHost means that not even a node's kernel has answered.
 var ErrNoHost = errors.New("its host does not answer")
@@ -192,6 +195,8 @@ func (in Instance) upgrade(ctx context.Context, config *tls.Config, kind, name, 
 		return nil, nil, err
 	case res.StatusCode == http.StatusBadGateway:
 		return nil, nil, ErrRefused
+	case res.StatusCode == http.StatusTooManyRequests:
+		return nil, nil, ErrCrowded
 	case res.StatusCode == http.StatusGone || res.StatusCode == http.StatusNotFound:
 		return nil, nil, ErrReset
 	case res.StatusCode != http.StatusSwitchingProtocols:
@@ -227,6 +232,8 @@ func Serve(w http.ResponseWriter, reply string, join func(Accepter) error) {
 	case taken:
 	case errors.Is(err, ErrRefused) || errors.Is(err, syscall.ECONNREFUSED):
 		w.WriteHeader(http.StatusBadGateway)
+	case errors.Is(err, ErrCrowded):
+		w.WriteHeader(http.StatusTooManyRequests)
 	case errors.Is(err, ErrReset):
 		w.WriteHeader(http.StatusGone)
 	default:

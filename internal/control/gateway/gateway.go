@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
@@ -64,8 +65,9 @@ type gateway struct {
 	// loaded says that every route has been received once.
 	loaded atomic.Bool
 	// watching says that a controller is telling of changes.
-	watching       atomic.Bool
-	held, requests atomic.Int64
+	watching atomic.Bool
+	requests atomic.Int64
+	held     fair.Places
 	// busy counts the requests and connections that are being served.
 	busy atomic.Int64
 	// asking counts the calls of askLeader under way.
@@ -107,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(tunnel.ErrReset)
 	g := &gateway{
-		ctx: lasting, reset: stop,
+		ctx: lasting, reset: stop, held: fair.Places{Total: maxHeld},
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		probes: rpc.NewTransport(config.Identity, pki.Worker), tunnelTLS: config.Identity.ClientTLS(pki.Worker),
 		routes: map[string]*route{}, workers: map[string]bool{}, log: rpc.DebugLog(), failures: newFailures(), origins: origins,

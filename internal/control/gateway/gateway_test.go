@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/tunnel"
 )
 
@@ -33,7 +34,7 @@ func front(t *testing.T, address string) *httptest.Server {
 	}))
 	t.Cleanup(worker.Close)
 	g := &gateway{
-		ctx: ctx, origins: origins{scheme: "http", domain: "localhost"}, failures: newFailures(),
+		ctx: ctx, held: fair.Places{Total: maxHeld}, origins: origins{scheme: "http", domain: "localhost"}, failures: newFailures(),
 		tunnelTLS: worker.Client().Transport.(*http.Transport).TLSClientConfig,
 	}
 	g.tunnelTLS.ServerName = "example.com"

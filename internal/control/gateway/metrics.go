@@ -30,7 +30,7 @@ func (g *gateway) monitoring() http.Handler {
 		g.mu.RUnlock()
 		report(routesMetric, float64(routes))
 		report(requestsMetric, float64(g.requests.Load()))
-		report(heldMetric, float64(g.held.Load()))
+		report(heldMetric, float64(g.held.Used()))
 	}))
 	monitor.RegisterHealth(mux, func() error {
 		if !g.loaded.Load() {

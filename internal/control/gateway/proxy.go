@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// maxHold is how long a request waits for its actor, and maxHeld how many may wait.
+	// maxHold is how long a request waits for its actor, and maxHeld how many may wait. One actor can have half.
 	maxHold = 2 * time.Minute
-	maxHeld = 20000
+	maxHeld = 40000
 	// listenHold is how long it waits for a running actor to listen.
 	listenHold = 5 * time.Second
 	// newsHold is how long it waits for the route of an actor that may be new, or newly resumed.
@@ -168,7 +168,9 @@ func (g *gateway) hold(ctx context.Context, t wire.Port, try func(*place) (final
 			if final {
 				return err
 			}
-			if !errors.Is(err, tunnel.ErrRefused) {
+			if errors.Is(err, tunnel.ErrCrowded) {
+				return refusal{http.StatusServiceUnavailable, err.Error() + ": try again later"}
+			} else if !errors.Is(err, tunnel.ErrRefused) {
 				refusedAt = time.Time{}
 			} else if refusedAt.IsZero() {
 				refusedAt = time.Now()
@@ -177,10 +179,11 @@ func (g *gateway) hold(ctx context.Context, t wire.Port, try func(*place) (final
 			}
 		}
 		if tries == 0 {
-			defer g.held.Add(-1)
-			if g.held.Add(1) > maxHeld {
+			free := g.held.Try(t.Actor)
+			if free == nil {
 				return refusal{http.StatusServiceUnavailable, "too many requests are waiting: try again later"}
 			}
+			defer free()
 		}
 		select {
 		case <-replaced:

@@ -11,6 +11,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/control/wire"
 )
@@ -60,7 +61,7 @@ func TestOnlyTheLeaderDeniesAURL(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			g := &gateway{control: leader{heardFrom: began.Add(c.silence)}, controllers: &rpc.Controllers{}, routes: map[string]*route{published.Actor: c.before}}
+			g := &gateway{held: fair.Places{Total: maxHeld}, control: leader{heardFrom: began.Add(c.silence)}, controllers: &rpc.Controllers{}, routes: map[string]*route{published.Actor: c.before}}
 			g.loaded.Store(true)
 			defer time.AfterFunc(c.routeDue, func() {
 				p := &place{}

@@ -42,7 +42,7 @@ func (a *Activity) readNetwork(dir string) error {
 	a.Packets = devices.Total().TxPackets - devices["lo"].TxPackets
 	for _, s := range slices.Concat(v4, v6) {
 		inside := s.RemAddr.IsLoopback() || s.RemAddr.Equal(net.IP(network.Address.AsSlice()))
-		awaits := s.St == unix.BPF_TCP_ESTABLISHED || s.St == unix.BPF_TCP_SYN_SENT
+		awaits := s.St != unix.BPF_TCP_LISTEN && (s.Inode != 0 || s.TxQueue > 0) // It is open, or closed with bytes to send.
 		a.Connected = a.Connected || awaits && !inside
 	}
 	return errors.Join(devErr, v4Err, v6Err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/node/life"
+	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -80,9 +81,24 @@ const cutPatience = 2 * time.Second
 func (in *Instance) kill() error {
 	err := os.RemoveAll(in.path(recordFile))
 	if in.sandbox != nil {
-		err = errors.Join(err, in.sandbox.Kill())
+		err = errors.Join(err, in.cutOff(), in.sandbox.Kill())
 	}
 	return err
+}
+
+// cutOff keeps a kill from ending the actor's streams in good order. It resets them where the kernel can, and closes the link.
+func (in *Instance) cutOff() error {
+	config := in.host.config
+	if config.Network.Links(in.ID())[in.ID()] == nil { // It has none, or its connections have outlived it.
+		return nil
+	}
+	if netns, err := in.sandbox.NetNS(); err == nil { // Otherwise its processes are gone.
+		defer netns.Close()
+		if err := network.ResetOutward(netns); err != nil {
+			slog.Warn("the far ends of an actor's connections are not told of its end", "id", in.ID(), "error", err)
+		}
+	}
+	return config.Fence.Release(in.ID())
 }
 
 func (in *Instance) end(cause error) {

@@ -61,6 +61,8 @@ type Step struct {
 	Plan  Plan
 	// IfIdle makes a Cut fail if the actor is busy.
 	Slowed, IfIdle bool
+	// Flush makes a Fence first wait until the connections that the program has closed are sent to their ends.
+	Flush bool
 	// Unrun says that the owner from which a Claim takes the head never ran its epoch.
 	Unrun   bool
 	Code    int

@@ -10,15 +10,16 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/base/fair"
 )
 
 const (
 	hostResolvConf = "/etc/resolv.conf"
 	queryTimeout   = 2 * time.Second
-	// maxQueries bounds both queries in flight and open TCP connections.
-	maxQueries = 512
+	// maxQueries bounds both queries in flight and open TCP connections. One actor can have half.
+	maxQueries = 1024
 )
 
 // A Resolver relays DNS queries. Since it asks from the host's side, it also
@@ -30,14 +31,14 @@ type Resolver struct {
 
 	from     *os.File
 	upstream []netip.AddrPort
-	busy     chan struct{}
+	busy     fair.Places
 }
 
 // ServeDNS answers at addr in the namespace ns by asking the upstream servers,
 // in order, from the namespace from. With none given it asks those that
 // /etc/resolv.conf names at the time. Addr need not exist yet.
 func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.AddrPort) (*Resolver, error) {
-	r := &Resolver{from: from, upstream: upstream, busy: make(chan struct{}, maxQueries)}
+	r := &Resolver{from: from, upstream: upstream, busy: fair.Places{Total: maxQueries}}
 	listen := net.ListenConfig{Control: setOption(unix.SOL_IP, unix.IP_FREEBIND, 1)}
 	err := Enter(ns, func() (err error) {
 		if r.udp, err = listen.ListenPacket(context.Background(), "udp4", addr.String()); err != nil {
@@ -53,7 +54,7 @@ func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.
 	}
 	r.udpPort = r.udp.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 	r.tcpPort = r.tcp.Addr().(*net.TCPAddr).AddrPort().Port()
-	for _, s := range []*dns.Server{{PacketConn: r.udp}, {Listener: netutil.LimitListener(r.tcp, maxQueries)}} {
+	for _, s := range []*dns.Server{{PacketConn: r.udp}, {Listener: fair.Listener(r.tcp, maxQueries)}} {
 		s.Handler, s.UDPSize = dns.HandlerFunc(r.answer), dns.DefaultMsgSize
 		go s.ActivateAndServe() //nolint:errcheck // it returns when Close closes its socket
 	}
@@ -65,8 +66,7 @@ func (r *Resolver) Close() error { return errors.Join(r.udp.Close(), r.tcp.Close
 
 func (r *Resolver) answer(w dns.ResponseWriter, query *dns.Msg) {
 	reply := new(dns.Msg).SetRcode(query, dns.RcodeServerFailure)
-	select {
-	case r.busy <- struct{}{}:
+	if free := r.busy.Try(fair.Host(w.RemoteAddr())); free != nil {
 		for _, server := range r.servers() {
 			if got, err := r.ask(w.LocalAddr().Network(), server, query); err == nil {
 				reply = got
@@ -75,8 +75,7 @@ func (r *Resolver) answer(w dns.ResponseWriter, query *dns.Msg) {
 				}
 			}
 		}
-		<-r.busy
-	default:
+		free()
 	}
 	reply.Compress = true
 	_ = w.WriteMsg(reply) // the client asks again

@@ -3,12 +3,9 @@ package network
 import (
 	"errors"
 	"fmt"
-	"net/netip"
-	"os"
 	"strings"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 )
 
 // Rename puts an actor's link under another name, so that it can outlive the actor.
@@ -50,26 +47,4 @@ func (n *Node) Links(prefix string) map[string]*Link {
 		}
 	}
 	return found
-}
-
-// Unsent returns the far ends of the TCP sockets in an actor's namespace that have been closed, and
-// whose last bytes or whose end the outside has yet to acknowledge.
-func Unsent(netns *os.File) (remotes []netip.AddrPort, err error) {
-	err = Enter(netns, func() error {
-		for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-			all, err := netlink.SocketDiagTCP(family)
-			if err != nil {
-				return err
-			}
-			for _, s := range all {
-				remote, _ := netip.AddrFromSlice(s.ID.Destination)
-				local, _ := netip.AddrFromSlice(s.ID.Source)
-				if remote = remote.Unmap(); s.INode == 0 && s.WQueue > 0 && local.Unmap() == Address && remote != Address {
-					remotes = append(remotes, netip.AddrPortFrom(remote, s.ID.DestinationPort))
-				}
-			}
-		}
-		return nil
-	})
-	return remotes, err
 }

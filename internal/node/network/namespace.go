@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"github.com/vishvananda/netlink"
@@ -24,16 +25,21 @@ func Enter(ns *os.File, f func() error) error {
 	if ns == nil {
 		return f()
 	}
-	return away(func() error {
+	return visit(ns, func(func()) error { return f() })
+}
+
+// visit is Enter for an f that may leave early, and so give up its thread.
+func visit(ns *os.File, f func(leave func()) error) error {
+	return away(func(leave func()) error {
 		if err := setns(ns); err != nil {
 			return fmt.Errorf("enter network namespace: %w", err)
 		}
-		return f()
+		return f(leave)
 	})
 }
 
-// away runs f on a thread whose network namespace it may change.
-func away(f func() error) error {
+// away runs f on a thread whose network namespace it may change, until it calls leave.
+func away(f func(leave func()) error) error {
 	done := make(chan error, 1)
 	go func() {
 		runtime.LockOSThread()
@@ -43,12 +49,15 @@ func away(f func() error) error {
 			done <- err
 			return
 		}
-		defer home.Close()
-		err = f()
-		// A thread that cannot go home stays locked, and so ends with this goroutine.
-		if setns(home) == nil {
-			runtime.UnlockOSThread()
-		}
+		leave := sync.OnceFunc(func() {
+			defer home.Close()
+			// A thread that cannot go home stays locked, and so ends with this goroutine.
+			if setns(home) == nil {
+				runtime.UnlockOSThread()
+			}
+		})
+		err = f(leave)
+		leave()
 		done <- err
 	}()
 	return <-done
@@ -66,7 +75,7 @@ func setns(ns *os.File) error {
 // NewNamespace creates a network namespace with its loopback up. It lasts
 // while a descriptor, a socket or a process holds it.
 func NewNamespace() (ns *os.File, err error) {
-	err = away(func() error {
+	err = away(func(func()) error {
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 			return err
 		}
@@ -128,13 +137,25 @@ func IPNet(p netip.Prefix) *net.IPNet {
 
 // DialFrom connects to addr from the namespace ns. Proto is "tcp" or "udp".
 func DialFrom(ctx context.Context, ns *os.File, proto string, addr netip.AddrPort) (net.Conn, error) {
-	return dial(ctx, new(net.Dialer), ns, proto, addr)
+	return dial(ctx, ns, proto, addr, func(string, string, syscall.RawConn) error { return nil })
 }
 
-func dial(ctx context.Context, d *net.Dialer, ns *os.File, proto string, addr netip.AddrPort) (conn net.Conn, err error) {
-	// With a literal address the dialer opens its socket on the calling thread.
-	err = Enter(ns, func() error {
-		conn, err = d.DialContext(ctx, proto, addr.String())
+// dial needs a thread only to make the socket, and none while it waits.
+func dial(ctx context.Context, ns *os.File, proto string, addr netip.AddrPort, prepare func(_, _ string, _ syscall.RawConn) error) (conn net.Conn, err error) {
+	if ns == nil {
+		return (&net.Dialer{Control: prepare}).DialContext(ctx, proto, addr.String())
+	}
+	err = visit(ns, func(leave func()) error {
+		// With a literal address the dialer opens its socket on the calling thread.
+		left := false
+		conn, err = (&net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
+			if left { // The dialer tries again if it has connected to itself, and this socket is in another namespace.
+				return unix.ECONNREFUSED
+			}
+			left = true
+			leave()
+			return prepare(network, address, raw)
+		}}).DialContext(ctx, proto, addr.String())
 		return err
 	})
 	return conn, err
@@ -144,10 +165,10 @@ func dial(ctx context.Context, d *net.Dialer, ns *os.File, proto string, addr ne
 // listeners on 127.0.0.1, on ::1 and on the actor's own address.
 func Dial(ctx context.Context, netns *os.File, port int) (net.Conn, error) {
 	// The mark tells a cut that this end is not the actor's own.
-	d := &net.Dialer{Control: setOption(unix.SOL_SOCKET, unix.SO_MARK, sockets.OutsideMark)}
+	mark := setOption(unix.SOL_SOCKET, unix.SO_MARK, sockets.OutsideMark)
 	var first error
 	for _, addr := range []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback(), Address} {
-		conn, err := dial(ctx, d, netns, "tcp", netip.AddrPortFrom(addr, uint16(port)))
+		conn, err := dial(ctx, netns, "tcp", netip.AddrPortFrom(addr, uint16(port)), mark)
 		if err == nil {
 			return conn, nil
 		}

@@ -69,6 +69,8 @@ type conn struct {
 	calls chan net.Conn
 	// first, if not nil, is the connection for its first session.
 	first net.Conn
+	// free, if not nil, gives back its place on the worker.
+	free func()
 
 	// waiting says that it has no session.
 	waiting atomic.Bool
@@ -127,6 +129,9 @@ func (c *conn) close(orderly bool) {
 	}
 	c.holder.drop(c.key)
 	c.socket.file.Close()
+	if c.free != nil {
+		c.free()
+	}
 }
 
 // errHalted ends a session whose worker may not be heard for now.

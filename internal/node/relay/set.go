@@ -92,7 +92,7 @@ func (n *Node) NewSet(id string, epoch uint64, actor Actor, durable bool, arrive
 }
 
 func (s *Set) addLocked(c *conn) {
-	s.conns[c.Stream] = c
+	s.conns[c.Stream], c.free = c, s.node.places.Take(s.id)
 	s.gate(c)
 }
 
@@ -172,6 +172,10 @@ func (s *Set) remove(c *conn, orderly bool) {
 	s.mu.Unlock()
 	c.close(orderly)
 }
+
+// Reserve holds a place for a connection that is being made, until free is called.
+// That is nil if the instance has its share of the worker's descriptors.
+func (s *Set) Reserve() (free func()) { return s.node.places.Try(s.id) }
 
 // Open takes over a new connection to the actor, and joins it to the gateway that has asked for it.
 // For a gateway that names no stream, it returns only once the connection has ended.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,7 @@ type socket struct {
 	file      *os.File
 	raw       syscall.RawConn
 	delivered atomic.Uint64
+	flushed   atomic.Bool
 
 	mu   sync.Mutex // Held during calls that use or change the two fields below.
 	kept uint64
@@ -230,6 +232,29 @@ func (s *socket) Finish(ctx context.Context) (err error) {
 		return err != nil || unacked == 0 || info.State == unix.BPF_TCP_CLOSE
 	})
 	return cmp.Or(failure, err)
+}
+
+// local returns its address, or the zero value once it is closed.
+func (s *socket) local() (at netip.AddrPort) {
+	_ = s.control(func(fd int) error {
+		switch addr, _ := unix.Getsockname(fd); addr := addr.(type) {
+		case *unix.SockaddrInet4:
+			at = netip.AddrPortFrom(netip.AddrFrom4(addr.Addr), uint16(addr.Port))
+		case *unix.SockaddrInet6:
+			at = netip.AddrPortFrom(netip.AddrFrom16(addr.Addr).Unmap(), uint16(addr.Port))
+		}
+		return nil
+	})
+	return at
+}
+
+func (s *socket) Flushed() { s.flushed.Store(true) }
+
+// owes reports whether its peer has ended in good order, and that end has yet to be passed on.
+func (s *socket) owes() bool {
+	var events int16
+	err := s.control(func(fd int) (err error) { events, err = pending(fd); return err })
+	return err == nil && events&unix.POLLRDHUP != 0 && !s.flushed.Load()
 }
 
 func (s *socket) isBroken() bool {

@@ -68,6 +68,18 @@ func (r *running) leaving() (left func(committed, moved bool)) {
 	}
 }
 
+// flush sends what a program that has exited had sent last. A far end that does not take it is reset with the instance.
+func (r *running) flush(ctx context.Context) {
+	netns, err := r.NetNS()
+	if err == nil {
+		defer netns.Close()
+		err = r.connections.Flush(ctx, netns)
+	}
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		slog.Warn("send the last bytes of an exited actor's connections", "actor", r.ID(), "error", err)
+	}
+}
+
 func (w *worker) reportForwarded() (all []*v1.Report_Forwarded) {
 	for _, f := range w.relay.Forwarded() {
 		all = append(all, &v1.Report_Forwarded{Id: f.Actor, Remote: f.Remote.String(), Lost: f.Lost, Serial: f.Serial})

@@ -82,6 +82,9 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 		r.successor = s.Address
 		res.Cut, res.Err = r.lastCut(ctx, s.IfIdle, s.Address != "", l.peers.beside(s.Address, s.ID))
 	case life.Fence:
+		if s.Flush {
+			r.flush(ctx)
+		}
 		res.Err = r.Fence(ctx)
 	case life.Commit:
 		if res.Head, res.Err = r.handOver(ctx, s.Owner); res.Err == nil && r.successor != "" {

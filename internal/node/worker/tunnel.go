@@ -46,10 +46,10 @@ func (t *traffic) use() (done func()) {
 	}
 }
 
-// inUse reports whether a call or a gateway's connection is open.
+// inUse reports whether a call or a gateway's connection is open, or the actor's last bytes on another are on their way.
 func (t *traffic) inUse() bool {
 	inbound, _ := t.connections.Inbound()
-	return t.users.Load() > 0 || inbound > 0
+	return t.users.Load() > 0 || inbound > 0 || t.connections.Owes()
 }
 
 // quiet makes gateways hold new requests. Unless the actor's connections go with it, they get a moment to finish.
@@ -159,6 +159,11 @@ func (w tunnels) serveTunnel(rw http.ResponseWriter, req *http.Request) {
 		stream, reply = "", tunnel.Switching
 	}
 	tunnel.Serve(rw, reply, func(accept tunnel.Accepter) error {
+		free := r.connections.Reserve()
+		if free == nil {
+			return tunnel.ErrCrowded
+		}
+		defer free()
 		toActor, err := r.Dial(req.Context(), int(port))
 		if err != nil {
 			return err

@@ -1,0 +1,71 @@
+package network
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// visitTCP calls visit, in an actor's namespace, for each TCP socket there.
+func visitTCP(netns *os.File, visit func(s *netlink.Socket, local, remote netip.AddrPort)) error {
+	end := func(ip net.IP, port uint16) netip.AddrPort {
+		addr, _ := netip.AddrFromSlice(ip)
+		return netip.AddrPortFrom(addr.Unmap(), port)
+	}
+	return Enter(netns, func() error {
+		for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+			all, err := netlink.SocketDiagTCP(family)
+			if err != nil {
+				return err
+			}
+			for _, s := range all {
+				visit(s, end(s.ID.Source, s.ID.SourcePort), end(s.ID.Destination, s.ID.DestinationPort))
+			}
+		}
+		return nil
+	})
+}
+
+func leadsOut(local, remote netip.AddrPort) bool {
+	return local.Addr() == Address && remote.Addr() != Address && remote.Port() != 0
+}
+
+// Closing returns, by their local and far ends, the TCP sockets in an actor's namespace that have been closed, and how much
+// of each a peer outside the actor has yet to acknowledge. The end of the stream counts as one byte.
+// Relayed are the addresses of the worker's own sockets in that namespace, which count as outside.
+func Closing(netns *os.File, relayed ...netip.AddrPort) (map[[2]netip.AddrPort]uint32, error) {
+	found := map[[2]netip.AddrPort]uint32{}
+	return found, visitTCP(netns, func(s *netlink.Socket, local, remote netip.AddrPort) {
+		if s.INode == 0 && s.WQueue > 0 && (leadsOut(local, remote) || slices.Contains(relayed, remote)) {
+			found[[2]netip.AddrPort{local, remote}] = s.WQueue
+		}
+	})
+}
+
+// Unsent returns the far ends of the sockets that are [Closing].
+func Unsent(netns *os.File) (remotes []netip.AddrPort, err error) {
+	closing, err := Closing(netns)
+	for ends := range closing {
+		remotes = append(remotes, ends[1])
+	}
+	return remotes, err
+}
+
+// ResetOutward resets the connections that an actor has open to the outside. It needs CONFIG_INET_DIAG_DESTROY.
+func ResetOutward(netns *os.File) error {
+	var failure error
+	err := visitTCP(netns, func(s *netlink.Socket, local, remote netip.AddrPort) {
+		if leadsOut(local, remote) && (s.INode != 0 || s.WQueue > 0) {
+			if err := netlink.SocketDestroy(net.TCPAddrFromAddrPort(local), net.TCPAddrFromAddrPort(remote)); !errors.Is(err, unix.ENOENT) {
+				failure = cmp.Or(failure, err)
+			}
+		}
+	})
+	return errors.Join(err, failure)
+}
