@@ -58,22 +58,11 @@ func (s *subject) lossesShow() {
 		between := history.Span{Start: old.last.Start, End: next.first.End}
 		asked := slices.ContainsFunc(s.handovers(old.Node, between), func(h history.Handover) bool { return h.Verb == rollback })
 		v, ok := firstAfter(s.Views, next.first.End)
-		for ok && s.blind(v) {
-			v, ok = firstAfter(s.Views, v.End)
-		}
 		if ok && v.Epoch == next.Epoch && !asked && s.forgets(next, old) {
 			s.require(v.Loss != nil && v.Loss.Generation >= old.Generation && v.Loss.Generation <= next.Generation, Shown, v.End,
 				"epoch %d lost work on %s and went back to generation %d, and the last loss in inspect is %v", old.Epoch, old.Node, next.Generation, v.Loss)
 		}
 	}
-}
-
-// blind reports whether an inspect had neither the worker nor the store to ask, and so gave no generation and no loss.
-func (t *trial) blind(v history.View) bool {
-	return !v.Live && v.Generation == 0 && slices.ContainsFunc(t.h.Faults, func(f history.Fault) bool {
-		role := t.h.Roles[f.Node]
-		return f.Overlaps(history.Span{Start: v.Start - lease, End: v.End}) && (role == store || role == controller && f.Kind == history.Isolate && t.cuts(f, store))
-	})
 }
 
 // refusedByTarget reports whether a move failed before its handover. The actor must then run on where it was.

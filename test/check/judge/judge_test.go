@@ -386,7 +386,7 @@ func TestVerdicts(t *testing.T) {
 		{"it hides one", Lossless, func(s *script) { s.work(ms); s.hand("drain"); last(s.Handovers).Force = true; s.restore("w2") }},
 		{"inspect shows a loss", kept, func(s *script) { s.showLoss(&history.Loss{Node: "w1", Generation: 1}) }},
 		{"it does not", Shown, func(s *script) { s.showLoss(nil) }},
-		{"it can ask nobody", kept, func(s *script) {
+		{"it can ask nobody, and says that nothing was lost", Shown, func(s *script) {
 			s.during(history.Fault{Kind: history.Isolate, Node: "c"}, func() { s.showLoss(nil); last(s.a.Views).Live = false })
 		}},
 		{"it says nothing although the store is there", Shown, func(s *script) { s.showLoss(nil); last(s.a.Views).Live = false }},

@@ -283,6 +283,9 @@ func (r *Recorder) inspect(ctx context.Context) {
 		for _, a := range r.actors {
 			if v := seen[a.name]; v != nil {
 				a.said = strings.TrimSpace(fmt.Sprintf("%s on %q in epoch %d %s %s", v.State, v.Node, v.Epoch, v.Reason, v.LastError))
+				if v.GenerationUnknown { // It has given no figures to judge.
+					continue
+				}
 				var age *time.Duration
 				if v.CheckpointAge != nil && v.Generation != 0 {
 					age = new(v.CheckpointAge.AsDuration())
