@@ -76,10 +76,6 @@ func (s *server) identify(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancelCause(r.Context())
 		defer cancel(nil)
-		if err := s.Identity.CheckPeer(r.TLS); err != nil {
-			rpc.Refuse(w, r, connect.NewError(connect.CodeUnauthenticated, err))
-			return
-		}
 		var c caller
 		c.role, c.node = pki.Peer(r.TLS)
 		passed, authorization := r.Header.Get(callerHeader), r.Header.Get("Authorization")
@@ -142,7 +138,7 @@ func (s *server) awaitRevocation(ctx context.Context, secret string, end context
 	}
 }
 
-// orRevoked replaces the failure of a call that has outlasted its token with that cause.
+// orRevoked replaces the failure of a call that has outlasted its credentials with that cause.
 func orRevoked(ctx context.Context, err error) error {
 	if cause := context.Cause(ctx); err != nil && connect.CodeOf(cause) == connect.CodeUnauthenticated {
 		return cause
