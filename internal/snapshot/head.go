@@ -49,6 +49,12 @@ type Head struct {
 	State      State      `json:"state"`
 	ExitCode   int        `json:"exit_code,omitempty"`
 	Spec       spec.Actor `json:"spec"`
+	// Due says that a Suspended head only waits for a worker: nobody has asked for it to rest.
+	Due bool `json:"due,omitempty"`
+	// LastOwner is whom a tombstone has taken the head from. It may not have heard yet.
+	LastOwner Owner `json:"last_owner,omitzero"`
+	// Recall is set while a leader that cannot reach the owner wants it to stop.
+	Recall *Recall `json:"recall,omitempty"`
 	// Abandoned says that an owner has left it since the newest generation, and may have done more than that holds.
 	Abandoned bool `json:"abandoned,omitempty"`
 	// RollbackID is that of the rollback which made the newest generation, if one did.
@@ -71,6 +77,9 @@ type Head struct {
 	Parent string `json:"parent,omitempty"`
 	// Pins are the generations that forks of this actor still share.
 	Pins []Pin `json:"pins,omitempty"`
+
+	// aside is set by an edit after which the head stands as it did.
+	aside bool
 }
 
 // A Kept is one generation in a head.
@@ -112,6 +121,7 @@ func (h Head) restorable(generation uint64) (Kept, error) {
 
 // hand gives the actor to another owner under a new epoch, or leaves it waiting for one.
 func (h *Head) hand(to Owner) {
+	h.Due, h.Recall = false, nil
 	if h.Owner, h.State = to, Active; h.owned() {
 		h.Epoch++
 	}

@@ -35,10 +35,10 @@ func (r *Repo) Takeover(ctx context.Context, id string, from, to Owner) (Head, e
 	return r.takeover(ctx, id, to, false, func(h *Head) bool { return h.Owner == from })
 }
 
-// Claim is like [Repo.Takeover], but only from exactly the head that the caller has seen.
+// Claim is like [Repo.Takeover], but only from a head that stands as the caller has seen it.
 // With unrun, its owner is known never to have run the actor in that epoch, and no loss is recorded.
 func (r *Repo) Claim(ctx context.Context, seen Head, to Owner, unrun bool) (Head, error) {
-	return r.takeover(ctx, seen.ID, to, unrun, func(h *Head) bool { return h.Token == seen.Token })
+	return r.takeover(ctx, seen.ID, to, unrun, func(h *Head) bool { return h.StandsAs(seen.Token) })
 }
 
 func (r *Repo) takeover(ctx context.Context, id string, to Owner, unrun bool, expected func(*Head) bool) (Head, error) {
@@ -69,7 +69,7 @@ func (r *Repo) Suspend(ctx context.Context, id string) (Head, error) {
 		if h.owned() || h.State == Exited || h.State == Removed {
 			return ErrFenced
 		}
-		h.State = Suspended
+		h.State, h.Due = Suspended, false
 		return nil
 	})
 }
@@ -86,7 +86,7 @@ func (r *Repo) Remove(ctx context.Context, id string) error {
 			return errDone
 		}
 		// The spec goes too: its environment may hold secrets.
-		*h = Head{ID: id, State: Removed, Epoch: h.Epoch, Generation: h.Generation, Parent: h.Parent, Pins: h.Pins}
+		*h = Head{ID: id, State: Removed, LastOwner: h.Owner, Epoch: h.Epoch, Generation: h.Generation, Parent: h.Parent, Pins: h.Pins}
 		return nil
 	})
 	return err
@@ -101,7 +101,7 @@ func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head
 		if again && h.has(pushed) || seen.RollbackID != 0 && h.RollbackID == seen.RollbackID {
 			return errDone
 		}
-		if h.owned() || h.Token != seen.Token {
+		if h.owned() || !h.StandsAs(seen.Token) {
 			return ErrFenced
 		}
 		target, err := h.restorable(generation)
@@ -115,7 +115,7 @@ func (r *Repo) Rollback(ctx context.Context, seen Head, generation uint64) (Head
 		h.lose(target)
 		h.hold(target.Generation, true, time.Now())
 		h.push(Kept{CutAt: time.Now(), Manifest: target.Manifest})
-		h.State, h.ExitCode, h.Needs, h.RollbackID = Suspended, 0, m.Needs, seen.RollbackID
+		h.State, h.Due, h.ExitCode, h.Needs, h.RollbackID = Suspended, true, 0, m.Needs, seen.RollbackID
 		pushed = h.Latest()
 		return nil
 	})
@@ -138,6 +138,7 @@ func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID str
 			return err
 		}
 		h.Pins = append(h.Pins, Pin{Child: newID, Manifest: source.Manifest, At: time.Now()})
+		h.aside = true
 		return nil
 	})
 	if err != nil {
@@ -147,7 +148,7 @@ func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID str
 	if err != nil {
 		return Head{}, err
 	}
-	child := Head{ID: newID, Spec: actor, State: Suspended, Parent: id, Recovery: parent.Recovery, Needs: m.Needs, Generation: max(source.Generation, m.Generation) - 1}
+	child := Head{ID: newID, Spec: actor, State: Suspended, Due: true, Parent: id, Recovery: parent.Recovery, Needs: m.Needs, Generation: max(source.Generation, m.Generation) - 1}
 	child.push(Kept{CutAt: m.CutAt, Manifest: source.Manifest})
 	h, err := r.create(ctx, child)
 	if errors.Is(err, ErrExists) && h.Parent == id && h.State != Removed {

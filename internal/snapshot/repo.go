@@ -126,7 +126,8 @@ func (r *Repo) swapWith(ctx context.Context, cur tagged, c blob.Commit, stalled 
 		} else if err != nil {
 			return cur, err
 		}
-		next.Version, next.Token = next.Spec.Level(), NewID()
+		next.Version = next.Spec.Level()
+		next.stamp()
 		var err error
 		if c.Data, err = next.encode(); err != nil {
 			return cur, err

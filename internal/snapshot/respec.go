@@ -13,6 +13,7 @@ func (r *Repo) Respec(ctx context.Context, id string, change func(Head) (spec.Ac
 			return ErrNotFound
 		}
 		h.Spec, err = change(*h)
+		h.aside = true
 		return err
 	})
 }

@@ -81,6 +81,7 @@ func (r *Repo) PrepareRollback(ctx context.Context, id string, generation uint64
 			return err
 		}
 		h.hold(target.Generation, false, time.Now())
+		h.aside = true
 		return nil
 	})
 	return h, target, err

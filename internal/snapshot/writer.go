@@ -80,7 +80,9 @@ func (r *Repo) Reclaim(ctx context.Context, id string, epoch uint64, to Owner) (
 		if !h.heldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch) {
 			return ErrFenced
 		}
-		h.Owner = to
+		if h.Owner = to; h.Recall != nil && time.Now().After(h.Recall.Until) {
+			h.Recall = nil
+		}
 		return nil
 	})
 }
@@ -155,9 +157,7 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 		case opts.ExitCode != nil:
 			h.Owner, h.State, h.ExitCode = Owner{}, Exited, *opts.ExitCode
 		case opts.Handover != nil:
-			if h.hand(*opts.Handover); !h.owned() {
-				h.State = Suspended
-			}
+			h.handOver(*opts.Handover)
 		}
 		return nil
 	}

@@ -1,0 +1,58 @@
+package snapshot
+
+import (
+	"context"
+	"time"
+)
+
+// recallLife is how long a [Recall] stands. A leader repeats one that is still wanted.
+const recallLife = time.Minute
+
+// A Recall asks the owner to stop its instance of Epoch and leave the head to nobody: with Force, even if it cannot be saved.
+// The owner reads it at its next [Repo.Reclaim]. Nothing's safety rests on it, and an older release ignores it.
+type Recall struct {
+	Epoch uint64    `json:"epoch"`
+	Force bool      `json:"force,omitempty"`
+	Until time.Time `json:"until"`
+}
+
+// Recall leaves a [Recall] in the head. It returns [ErrFenced] if that epoch is over.
+func (r *Repo) Recall(ctx context.Context, id string, epoch uint64, force bool) error {
+	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
+		if !h.owned() || h.Epoch != epoch {
+			return ErrFenced
+		}
+		h.Recall = &Recall{Epoch: epoch, Force: force, Until: time.Now().Add(recallLife)}
+		return nil
+	})
+	return err
+}
+
+// Finish makes the last commit of a handover for an instance that has sent it, and so will never run again.
+// Whichever of the two swaps lands, the other finds it done. It returns [ErrFenced] if neither can land any more.
+func (r *Repo) Finish(ctx context.Context, id string, epoch uint64, from Owner, cut Kept, to Owner) error {
+	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
+		if h.has(cut) {
+			return errDone
+		}
+		if !h.heldBy(from, epoch) || h.Generation+1 != cut.Generation {
+			return ErrFenced
+		}
+		m, err := r.manifest(ctx, cut.Manifest)
+		if err != nil {
+			return err
+		}
+		h.push(cut)
+		h.Needs = m.Needs
+		h.handOver(to)
+		return nil
+	})
+	return err
+}
+
+// handOver is what the last commit of an instance does to the head's owner.
+func (h *Head) handOver(to Owner) {
+	if h.hand(to); !h.owned() {
+		h.State, h.Due = Suspended, true
+	}
+}

@@ -1,0 +1,85 @@
+package snapshot
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+var source, target = Owner{Node: "source", Lease: "1"}, Owner{Node: "target", Lease: "1"}
+
+// lastCut returns an actor's repo, its writer, and a generation that is uploaded and not committed.
+func lastCut(t *testing.T) (*Repo, *Writer, *Upload) {
+	repo := NewRepo(blobtest.NewMemory())
+	h, err := repo.Create(bg, "a", spec.Actor{}, source)
+	must(t, err)
+	w, _, err := repo.NewWriter(bg, h)
+	must(t, err)
+	u, err := w.Upload(bg, Cut{State: []byte("last"), At: time.Now()})
+	must(t, err)
+	return repo, w, u
+}
+
+func TestAnotherCanFinishAHandover(t *testing.T) {
+	repo, w, u := lastCut(t)
+	for range 2 {
+		must(t, repo.Finish(bg, "a", 1, source, u.Kept(), target))
+	}
+	h, err := w.Commit(bg, u, CommitOptions{Handover: &target})
+	if err != nil || h.Generation != 1 || h.Epoch != 2 || h.Owner != target || len(h.Losses) > 0 {
+		t.Errorf("got %+v, %v", h, err)
+	}
+
+	// The next process of the source's worker lets the instance run on.
+	repo, _, u = lastCut(t)
+	_, err = repo.Reclaim(bg, "a", 1, Owner{Node: source.Node, Lease: "2"})
+	must(t, err)
+	if err := repo.Finish(bg, "a", 1, source, u.Kept(), target); !errors.Is(err, ErrFenced) {
+		t.Errorf("after a reclaim: %v", err)
+	}
+}
+
+func TestOnlyASuspensionSaysThatAnActorShouldRest(t *testing.T) {
+	repo, w, u := lastCut(t)
+	expect := func(due bool) func(Head, error) Head {
+		return func(h Head, err error) Head {
+			t.Helper()
+			if err != nil || h.State != Suspended || h.Due != due {
+				t.Fatalf("got %+v, %v", h, err)
+			}
+			return h
+		}
+	}
+	expect(true)(w.Commit(bg, u, CommitOptions{Handover: &Owner{}}))
+	h := expect(false)(repo.Suspend(bg, "a"))
+	expect(true)(repo.Rollback(bg, h, 1))
+	expect(true)(repo.Fork(bg, "a", 0, "b", spec.Actor{}))
+}
+
+func TestChangesAsideMakeNoTakeoverStale(t *testing.T) {
+	repo, w, u := lastCut(t)
+	seen, err := w.Commit(bg, u, CommitOptions{Handover: &Owner{}})
+	must(t, err)
+	aside := func() {
+		_, err := repo.Respec(bg, "a", func(h Head) (spec.Actor, error) { return h.Spec, nil })
+		must(t, err)
+		_, err = repo.Fork(bg, "a", 0, NewID(), spec.Actor{})
+		must(t, err)
+		_, _, err = repo.PrepareRollback(bg, "a", 1)
+		must(t, err)
+	}
+	aside()
+	seen, err = repo.Rollback(bg, seen, 1)
+	must(t, err)
+	suspended, err := repo.Suspend(bg, "a")
+	must(t, err)
+	aside()
+	if _, err := repo.Claim(bg, seen, target, false); !errors.Is(err, ErrFenced) {
+		t.Errorf("a claim from before a suspension: %v", err)
+	}
+	_, err = repo.Claim(bg, suspended, target, false)
+	must(t, err)
+}
