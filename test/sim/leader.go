@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/stet-run/stet/internal/base/spec"
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // An index is the model of etcd's content.
@@ -170,7 +172,7 @@ func (l *leader) commit() {
 			s.Writes++
 		}
 		if !s.index.complete && len(l.writes) == 0 {
-			unknown, _ := l.sched.Unindexed()
+			unknown, _, _ := l.sched.Unindexed()
 			s.index.complete = unknown == 0
 		}
 		s.after(&l.process, time.Millisecond, func() {
@@ -244,14 +246,43 @@ func (l *leader) command(c placement.Command) {
 	case placement.Suspend, placement.Rollback:
 		swap(func(h *head) bool {
 			ok := unowned(h) && (c.Kind == placement.Rollback && h.Token == c.HeadToken || c.Kind == placement.Suspend && h.Phase != placement.Exited)
-			if h.Phase = placement.Suspended; c.Kind == placement.Rollback {
+			if h.Phase, h.Due = placement.Suspended, c.Kind == placement.Rollback; c.Kind == placement.Rollback {
 				h.generation, h.manifest = h.generation+1, s.newManifest()
 			}
 			return ok
 		})
 	case placement.Bury:
-		swap(func(h *head) bool { h.Phase, h.Owner = placement.Removed, lease.Owner{}; return true })
+		s.removed[c.ID] = l
+		l.store.swap(c.ID, func(h *head) bool {
+			h.Phase, h.Owner, h.LastOwner = placement.Removed, lease.Owner{}, cmp.Or(h.Owner, h.LastOwner)
+			return true
+		}, func(h head, o placement.Outcome) {
+			if o == placement.Failed {
+				o = placement.Unanswered
+			}
+			done(placement.Result{Outcome: o, Head: &h.Head})
+		})
+	case placement.Finish:
+		cut := snapshot.Ref{Key: c.Cut}
+		if h := s.heads[c.ID]; h.manifest == cut {
+			s.after(&l.process, time.Millisecond, func() { done(placement.Result{}) })
+			return
+		}
+		swap(func(h *head) bool {
+			ok := h.Owner == c.From && h.Epoch == c.Epoch
+			h.generation, h.manifest = h.generation+1, cut
+			handOver(h, c.To)
+			return ok
+		})
+	case placement.Recall:
+		swap(func(h *head) bool {
+			h.recall, h.recallEnds = &snapshot.Recall{Epoch: c.Epoch, Force: c.Force}, s.now+time.Minute
+			return h.Epoch == c.Epoch && h.Owner != lease.Owner{}
+		})
 	case placement.Sweep:
+		if s.leader == l && s.removed[c.ID] == l && len(s.Running(c.ID)) > 0 {
+			s.violate("%s is removed, and runs on %v", c.ID, s.Running(c.ID))
+		}
 		done(placement.Result{})
 	default:
 		w := s.byName[c.Address]

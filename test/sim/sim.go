@@ -3,7 +3,8 @@
 //
 // It checks throughout that a head is never taken from an instance that may still run, that no
 // instance runs once its head was taken, and that each runs once, from what its head names. A handover
-// must commit all that its actor has done, and name a worker that has rebuilt just that. No actor starts on a drained worker.
+// must commit all that its actor has done, and name a worker that has rebuilt just that. No actor starts on a drained worker,
+// and none runs once its removal is over.
 package sim
 
 import (
@@ -72,6 +73,8 @@ type Sim struct {
 	manifests int
 	lastCuts  map[snapshot.Ref]*lastCut
 	ran       map[life.Epoch]bool
+	// removed has the leader that last buried each actor.
+	removed map[string]*leader
 }
 
 // A head is the model of an actor's head. Version stands for its tag.
@@ -80,6 +83,8 @@ type head struct {
 	version    int
 	generation uint64
 	manifest   snapshot.Ref
+	recall     *snapshot.Recall
+	recallEnds time.Duration
 }
 
 // New returns a cluster with a leader and no workers.
@@ -87,7 +92,7 @@ func New(seed uint64) *Sim {
 	s := &Sim{
 		rand: rand.New(rand.NewPCG(seed, 1)), byName: map[string]*Worker{},
 		heads: map[string]*head{}, records: map[string]lease.Record{}, instances: map[string][]*instance{},
-		lastCuts: map[snapshot.Ref]*lastCut{}, ran: map[life.Epoch]bool{},
+		lastCuts: map[snapshot.Ref]*lastCut{}, ran: map[life.Epoch]bool{}, removed: map[string]*leader{},
 	}
 	s.LoseIndex()
 	s.Elect(0)

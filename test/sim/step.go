@@ -74,7 +74,9 @@ func (t *task) begin() {
 	case life.Reclaim:
 		t.store.swap(t.ID, func(h *head) bool {
 			ours := h.Epoch == t.Epoch && h.Owner.Node == t.Name
-			h.Owner = lease.Owner(t.Owner)
+			if h.Owner = lease.Owner(t.Owner); t.sim.now > h.recallEnds {
+				h.recall = nil
+			}
 			return ours
 		}, t.swapped)
 	case life.Rebuild:
@@ -210,9 +212,7 @@ func (t *task) handOver(in *instance) {
 	}
 	t.insist(func(h *head) bool {
 		ours := in.commit(c.manifest)(h)
-		if hand(h, lease.Owner(t.Owner)); t.Owner.Node == "" {
-			h.Phase = placement.Suspended
-		}
+		handOver(h, lease.Owner(t.Owner))
 		return ours
 	})
 }

@@ -130,7 +130,7 @@ var states = map[placement.Phase]snapshot.State{
 
 // stored returns the head as a worker reads it.
 func (h head) stored(id string) snapshot.Head {
-	stored := snapshot.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: snapshot.Owner(h.Owner), State: states[h.Phase]}
+	stored := snapshot.Head{ID: id, Token: h.Token, Epoch: h.Epoch, Generation: h.generation, Owner: snapshot.Owner(h.Owner), State: states[h.Phase], Recall: h.recall}
 	if h.generation > 0 {
 		stored.Kept = []snapshot.Kept{{Generation: h.generation, Manifest: h.manifest}}
 	}
@@ -151,5 +151,12 @@ func takeover(from, to lease.Owner) func(*head) bool {
 func hand(h *head, to lease.Owner) {
 	if h.Owner, h.Phase = to, placement.Running; to != (lease.Owner{}) {
 		h.Epoch++
+	}
+}
+
+// handOver is the change that an instance's last commit makes.
+func handOver(h *head, to lease.Owner) {
+	if hand(h, to); to == (lease.Owner{}) {
+		h.Phase, h.Due = placement.Suspended, true
 	}
 }

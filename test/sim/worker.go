@@ -181,6 +181,9 @@ func (r *run) changed() {
 func (r *run) report() *placement.Report {
 	state := r.life.Report()
 	report := &placement.Report{Lease: state.Lease, Version: r.version, Cordon: &state.Cordon}
+	for _, e := range state.Stuck {
+		report.Stuck = append(report.Stuck, placement.Stuck{ID: e.ID, Epoch: e.Epoch, Cut: e.Cut.Manifest.Key, To: lease.Owner(e.To)})
+	}
 	for _, e := range state.Arriving {
 		report.Arriving = append(report.Arriving, placement.Instance{ID: e.ID, Epoch: e.Epoch})
 	}

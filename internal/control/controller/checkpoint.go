@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,8 +12,10 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/controller/ledger"
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/snapshot"
 )
 
 // again is the pause before asking once more after a worker said that an actor has left.
@@ -41,17 +44,33 @@ func (svc checkpointService) Checkpoint(ctx context.Context, req *connect.Reques
 		if err != nil {
 			return nil, err
 		}
-		if req.Msg.RequestId != "" {
-			if res, err := svc.labelled(ctx, try, id, req.Msg.Label, since); res != nil || err != nil {
-				return res, err
-			}
+		if req.Msg.RequestId == "" {
+			return svc.checkpointSince(ctx, id, req.Msg.Label, since)
 		}
-		return svc.checkpointSince(ctx, id, req.Msg.Label, since)
+		if res, err := svc.labelled(ctx, try, id, req.Msg.Label, since); res != nil || err != nil {
+			return res, err
+		}
+		// The cut may be committed whether or not the caller stays, and only its worker's answer tells that it is this call's.
+		lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(svc.ctx, cancel)()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(patience, cancel) })()
+		res, err := svc.checkpointSince(lasting, id, req.Msg.Label, since)
+		if err == nil {
+			svc.do(func(time.Duration) {
+				try.entry.Mark = &ledger.Mark{Actor: id, Generation: res.Generation, Epoch: res.Epoch, Since: since.epoch, Stored: true}
+				try.saveLocked()
+			})
+		}
+		return res, err
 	})
 }
 
-// labelled returns the generation that has taken a label since a call's first attempt, or nil.
+// labelled returns a generation that has the label and whose cut began after a call's first attempt, or nil.
 func (svc checkpointService) labelled(ctx context.Context, try *attempt, id, label string, since baseline) (*v1.CheckpointResponse, error) {
+	if m := try.earlier; m != nil && m.Stored {
+		return &v1.CheckpointResponse{Generation: m.Generation, Epoch: m.Epoch}, nil
+	}
 	h, err := svc.headOf(ctx, id)
 	if err != nil {
 		return nil, err
@@ -60,8 +79,10 @@ func (svc checkpointService) labelled(ctx context.Context, try *attempt, id, lab
 		return nil, try.mark(ctx, ledger.Mark{Actor: id, Generation: h.Generation, Since: since.epoch})
 	}
 	for _, k := range h.Kept {
-		if k.Name == label && k.Generation > try.earlier.Generation && k.CutAt.After(try.entry.At) {
-			return &v1.CheckpointResponse{Generation: k.Generation, Epoch: since.epoch}, nil
+		// An actor's cuts take turns, so only the very next generation can have been under way already, for another caller.
+		if k.Name == label && k.Generation > try.earlier.Generation+1 {
+			h.Losses = slices.DeleteFunc(h.Losses, func(l snapshot.Loss) bool { return !l.Requested() && l.Generation >= k.Generation })
+			return &v1.CheckpointResponse{Generation: k.Generation, Epoch: since.epoch}, since.check(ctx, h)
 		}
 	}
 	return nil, nil
@@ -96,7 +117,11 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 				return nil, err
 			}
 		}
-		res, err := svc.worker(v.Address).Checkpoint(ctx, connect.NewRequest(&v1.CheckpointRequest{Name: id, Label: label}))
+		call, end := svc.whileStoreReached(ctx, v)
+		res, err := svc.worker(v.Address).Checkpoint(call, connect.NewRequest(&v1.CheckpointRequest{Name: id, Label: label}))
+		if cause := end(); err != nil && cause != nil {
+			return nil, cause
+		}
 		if err == nil {
 			if res.Msg.Epoch != v.Epoch {
 				err = svc.intact(ctx, id, since)
@@ -106,6 +131,28 @@ func (svc checkpointService) checkpointSince(ctx context.Context, id, label stri
 		if err := retries.after(ctx, err); err != nil {
 			return nil, err
 		}
+	}
+}
+
+// whileStoreReached returns a context that ends once an actor's worker has lacked the store for all of our patience. End then says so.
+func (t *term) whileStoreReached(ctx context.Context, v placement.View) (_ context.Context, end func() error) {
+	call, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for reached := time.Now(); time.Since(reached) < patience && timers.Sleep(call, time.Second) == nil; {
+			t.look(func(now time.Duration) {
+				if v, _ := t.sched.View(now, v.ID); !v.StoreAway {
+					reached = time.Now()
+				}
+			})
+		}
+	}()
+	return call, func() error {
+		defer cancel()
+		if call.Err() == nil || ctx.Err() != nil {
+			return nil
+		}
+		return rpc.Errorf(connect.CodeDeadlineExceeded, "%s is not saved yet, and Stet keeps trying: %s cannot reach the store", v.Spec.Name, v.Node)
 	}
 }
 

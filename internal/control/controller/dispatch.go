@@ -83,6 +83,9 @@ func reportOf(r *v1.Report) *placement.Report {
 		return nil
 	}
 	report := &placement.Report{Lease: r.Lease, Version: r.Version, Cordon: r.Cordon}
+	for _, in := range r.Stuck {
+		report.Stuck = append(report.Stuck, placement.Stuck{ID: in.Id, Epoch: in.Epoch, Cut: string(in.Cut), To: lease.Owner{Node: in.To.GetNode(), Lease: in.To.GetLease()}})
+	}
 	for _, in := range r.Arriving {
 		report.Arriving = append(report.Arriving, placement.Instance{ID: in.Id, Epoch: in.Epoch})
 	}
@@ -107,11 +110,14 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 	var err error
 	switch c.Kind {
 	case placement.Read:
-		var h snapshot.Head
-		if h, err = t.repo.Head(brief, c.ID); errors.Is(err, snapshot.ErrNotFound) {
-			err = nil
+		r.Head, err = t.readHead(brief, c.ID)
+	case placement.Finish:
+		var cut snapshot.Kept
+		if err = json.Unmarshal([]byte(c.Cut), &cut); err == nil {
+			err = t.repo.Finish(brief, c.ID, c.Epoch, snapshot.Owner(c.From), cut, snapshot.Owner(c.To))
 		}
-		r.Head = &placement.Head{Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), Needs: string(h.Needs), Spec: h.Spec}
+	case placement.Recall:
+		err = t.repo.Recall(brief, c.ID, c.Epoch, c.Force)
 	case placement.Release:
 		_, err = t.repo.Claim(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, snapshot.Owner{}, c.Unrun)
 	case placement.Suspend:
@@ -119,7 +125,9 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 	case placement.Rollback:
 		_, err = t.repo.Rollback(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken, RollbackID: c.RollbackID}, c.Generation)
 	case placement.Bury:
-		err = t.repo.Remove(brief, c.ID)
+		if err = t.repo.Remove(brief, c.ID); err == nil {
+			r.Head, err = t.readHead(brief, c.ID)
+		}
 	case placement.Sweep:
 		err = t.repo.Sweep(ctx, c.ID)
 	}
@@ -132,6 +140,17 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 		r.Outcome, r.Error = placement.Unanswered, err.Error()
 	}
 	return r
+}
+
+func (t *term) readHead(ctx context.Context, id string) (*placement.Head, error) {
+	h, err := t.repo.Head(ctx, id)
+	if errors.Is(err, snapshot.ErrNotFound) {
+		err = nil
+	}
+	return &placement.Head{
+		Token: h.Token, Phase: phases[h.State], Epoch: h.Epoch, Owner: lease.Owner(h.Owner), LastOwner: lease.Owner(h.LastOwner),
+		Due: h.Due, Needs: string(h.Needs), Spec: h.Spec,
+	}, err
 }
 
 // missingFeatures returns a function that compares two CPUs' features, and remembers: a fleet has few kinds.

@@ -52,7 +52,7 @@ func (svc createService) forkOnce(ctx context.Context, try *attempt, req *v1.For
 			}
 		}
 		// Forks that raced for their parent's head would each swap it many times.
-		end, err := svc.headTurns.take(ctx, parent.ID)
+		end, err := svc.takeHead(ctx, parent.ID)
 		if err != nil {
 			return err
 		}

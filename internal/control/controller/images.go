@@ -165,7 +165,7 @@ func (svc imageService) imageUsers(ctx context.Context) (users map[string]string
 		return nil, err
 	}
 	svc.look(func(time.Duration) {
-		if unread, _ := svc.sched.Unindexed(); unread > 0 {
+		if unread, _, _ := svc.sched.Unindexed(); unread > 0 {
 			err = rpc.Errorf(connect.CodeFailedPrecondition, "%d actors cannot be read from the store, and may have the image", unread)
 		}
 		users = svc.sched.ImageUsers()

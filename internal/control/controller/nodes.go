@@ -61,9 +61,9 @@ func (svc nodeService) compareGatewaysLocked() (suspects []string) {
 			}
 		}
 	}
-	suspects = svc.sched.Answering(slices.Sorted(maps.Keys(votes)))
+	suspects = slices.Sorted(maps.Keys(votes))
 	svc.sched.Hide(slices.DeleteFunc(slices.Clone(suspects), func(address string) bool { return votes[address] < gateways }))
-	return suspects
+	return svc.sched.Answering(suspects)
 }
 
 // gateway returns the one whose addresses users are given: that whose name comes first, if there is any.

@@ -42,16 +42,18 @@ func (t *term) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoute
 			}
 		}
 	}
-	if err := cmp.Or(wait(t.warm), wait(t.indexed)); err != nil {
+	if err := cmp.Or(wait(t.warm), wait(t.usable)); err != nil {
 		return err
 	}
 	w := &routeWatcher{changed: map[string]bool{}, wake: make(chan struct{}, 1)}
 	var queue []string
-	t.look(func(time.Duration) { t.watchers[w], queue = true, t.sched.Page("", math.MaxInt32) })
+	var whole bool // The queue has held every actor.
+	list := func(time.Duration) { whole, queue = isClosed(t.indexed), t.sched.Page("", math.MaxInt32) }
+	t.look(func(now time.Duration) { t.watchers[w] = true; list(now) })
 	defer t.look(func(time.Duration) { delete(t.watchers, w) })
 	for complete := false; ; {
 		n := min(len(queue), routesPerMessage)
-		res := &v1.WatchRoutesResponse{Steady: true, Complete: !complete && n == len(queue)}
+		res := &v1.WatchRoutesResponse{Steady: true, Complete: !complete && whole && n == len(queue)}
 		var views []placement.View
 		t.look(func(now time.Duration) {
 			for _, id := range queue[:n] {
@@ -66,11 +68,14 @@ func (t *term) WatchRoutes(ctx context.Context, _ *connect.Request[v1.WatchRoute
 		if err := stream.Send(res); err != nil {
 			return err
 		}
-		for queue, complete = queue[n:], complete || res.Complete; len(queue) == 0; {
+		for queue, complete = queue[n:], complete || res.Complete; len(queue) == 0 && complete == whole; {
 			if err := wait(w.wake); err != nil {
 				return err
 			}
-			t.look(func(time.Duration) {
+			t.look(func(now time.Duration) {
+				if !whole && isClosed(t.indexed) {
+					list(now)
+				}
 				for id := range w.changed {
 					queue = append(queue, id)
 				}
@@ -96,9 +101,11 @@ func routeOf(v placement.View) *v1.Route {
 // Locate implements the API.
 func (t *term) Locate(ctx context.Context, req *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error) {
 	var v placement.View
-	err := t.informed(ctx)
-	if v.ID = req.Msg.Id; v.ID == "" && err == nil {
+	var err error
+	if v.ID = req.Msg.Id; v.ID == "" {
 		v, err = t.lookup(ctx, req.Msg.Name)
+	} else {
+		err = t.informedOf(ctx, func() string { return v.ID })
 	}
 	if err != nil {
 		return nil, err

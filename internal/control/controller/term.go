@@ -20,8 +20,9 @@ type term struct {
 	// id is no other term's, even after etcd has been emptied.
 	id    uint64
 	start time.Time
-	// warm is closed once workers have reported, and indexed once every actor has its record.
-	warm, indexed chan struct{}
+	// warm is closed once workers have reported, and indexed once every actor has its record, unless its head is damaged.
+	// Usable is closed before that if the store keeps failing for some heads: the other actors can then be served.
+	warm, usable, indexed chan struct{}
 	// queued tells the writer that next is not empty.
 	queued   chan struct{}
 	timer    *time.Timer
@@ -63,7 +64,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 	}
 	t := &term{
 		server: s, ctx: ctx, revision: revision, id: rand.Uint64(), start: time.Now(),
-		warm: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
+		warm: make(chan struct{}), usable: make(chan struct{}), indexed: make(chan struct{}), queued: make(chan struct{}, 1), timer: time.NewTimer(0),
 		sched:    placement.New(0, placement.Config{Index: x.Index, Missing: missingFeatures(), Seed: rand.Uint64()}),
 		inFlight: map[uint64]context.CancelFunc{}, changes: map[string]chan struct{}{},
 		watchers: map[*routeWatcher]bool{}, members: map[string]*presence{}, epochs: epochLog{}, serial: newIndexSerial(x),
@@ -88,6 +89,7 @@ func (s *server) lead(ctx context.Context, revision int64) error {
 		switch {
 		case await(ctx, t.serial.trusted) != nil:
 		case x.complete:
+			close(t.usable)
 			close(t.indexed)
 		default:
 			t.rebuild()
@@ -268,10 +270,15 @@ func (t *term) rebuild() {
 	}
 	for done := false; !done && timers.Sleep(t.ctx, 20*time.Millisecond) == nil; {
 		t.do(func(time.Duration) {
-			all, hopeful := t.sched.Unindexed()
-			// One head that cannot be read does not hold up all other actors.
-			if hopeful == 0 && !isClosed(t.indexed) {
+			all, undamaged, hopeful := t.sched.Unindexed()
+			if hopeful == 0 && !isClosed(t.usable) {
+				close(t.usable)
+			}
+			if undamaged == 0 && !isClosed(t.indexed) {
 				close(t.indexed)
+				for w := range t.watchers {
+					signal(w.wake)
+				}
 			}
 			if done = all == 0; done {
 				t.next.entries = append(t.next.entries, entry{key: completeKey, value: true})

@@ -83,7 +83,7 @@ type update struct {
 // run changes the head and then the index. Changes of one actor, and its expiry, take turns.
 func (u *update) run(ctx context.Context) error {
 	t := u.term
-	end, err := t.headTurns.take(ctx, u.id)
+	end, err := t.takeHead(ctx, u.id)
 	if err != nil {
 		return err
 	}

@@ -19,13 +19,27 @@ import (
 const patience = 75 * time.Second
 
 // informed returns once the leader knows the actors and where they run.
-func (t *term) informed(ctx context.Context) error {
-	if err := await(ctx, t.warm); err != nil || isClosed(t.indexed) {
+func (t *term) informed(ctx context.Context) error { return t.awaitIndex(ctx, t.indexed) }
+
+// informedOf returns once the leader knows the actor whose ID find gives, or knows that there is none. It calls find with the lock held.
+func (t *term) informedOf(ctx context.Context, find func() string) error {
+	if err := t.awaitIndex(ctx, t.usable); err != nil || isClosed(t.indexed) {
+		return err
+	}
+	var known bool
+	if t.look(func(now time.Duration) { _, known = t.sched.View(now, find()) }); known {
+		return nil
+	}
+	return t.informed(ctx)
+}
+
+func (t *term) awaitIndex(ctx context.Context, stage chan struct{}) error {
+	if err := await(ctx, t.warm); err != nil || isClosed(stage) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	if await(ctx, t.indexed) != nil {
+	if await(ctx, stage) != nil {
 		return rpc.Errorf(connect.CodeUnavailable, "the controllers are still comparing their index with the store: check that it is up")
 	}
 	return nil
@@ -36,7 +50,7 @@ func (t *term) lookup(ctx context.Context, name string) (v placement.View, err e
 	if err := spec.ValidateQualified(name); err != nil {
 		return v, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	if err := t.informed(ctx); err != nil {
+	if err := t.informedOf(ctx, func() string { return t.sched.Lookup(name) }); err != nil {
 		return v, err
 	}
 	found := false

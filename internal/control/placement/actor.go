@@ -60,6 +60,10 @@ type Head struct {
 	Phase Phase
 	Epoch uint64
 	Owner lease.Owner
+	// LastOwner is whom a tombstone has taken it from.
+	LastOwner lease.Owner
+	// Due says that a suspended head only waits for a worker.
+	Due   bool
 	Needs string
 	// Spec makes a lost record again.
 	Spec spec.Actor
@@ -79,7 +83,10 @@ type actor struct {
 	hot          bool
 	// starved says that its instance waits for pages which its worker cannot fetch.
 	starved bool
-	standby *standby
+	// stuck is set while its worker says so, and finished once that commit has been made for it.
+	stuck    *Stuck
+	finished bool
+	standby  *standby
 	// head is set if it was read since the actor last ran or was sent a command.
 	head *Head
 	// holder is the live lease that the head has named since heldAt, with no instance to show for it.
@@ -88,6 +95,12 @@ type actor struct {
 	// leaving is the draining node that it has left, until it runs again.
 	leaving *node
 	buried  bool // Its head is a tombstone.
+	// lastOwner is the lease that the tombstone names, until it is known not to run the actor.
+	lastOwner lease.Owner
+	// recalledFrom is the lease that must end for its last Recall to be read, and recallAt when another may be sent.
+	recalledFrom *tenure
+	recallAt     time.Duration
+	damaged      bool // The last read of its head has found damage.
 
 	counted tally
 
@@ -134,9 +147,12 @@ func (s *Scheduler) adopt(a *actor, h *Head) {
 		a.Spec.Name = a.Spec.Name[:min(len(a.Spec.Name), 62-len(a.ID))] + "-" + a.ID
 	}
 	s.name(a)
-	if h.Phase == Suspended {
+	switch {
+	case h.Phase == Suspended && h.Due:
+		s.setPhase(a, Running)
+	case h.Phase == Suspended:
 		s.setPhase(a, Suspending) // A Start from before the index was lost may still be on its way.
-	} else {
+	default:
 		s.setPhase(a, h.Phase)
 	}
 }
@@ -188,6 +204,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		a.lastOn = a.at.node
 	}
 	a.at, a.head, a.reason, a.retryAt, a.starved = t, nil, "", 0, false
+	a.stuck, a.finished = nil, false
 	if c := a.command; c != nil && c.Kind == Read && a.Phase != "" {
 		s.abandon(a) // It may be from before this news.
 	}

@@ -43,6 +43,10 @@ const (
 	Suspend Kind = "suspend"
 	// Rollback commits Generation again, to a head that still has HeadToken.
 	Rollback Kind = "rollback"
+	// Finish commits Cut for the instance of Epoch and gives the head to To, if From still has it. It is done too if that has happened.
+	Finish Kind = "finish"
+	// Recall notes in the head that the instance of Epoch is to stop, which its worker reads when it next changes its lease.
+	Recall Kind = "recall"
 	// Bury makes the head a tombstone.
 	Bury Kind = "bury"
 	// Sweep frees the storage of a buried actor.
@@ -62,6 +66,9 @@ type Command struct {
 	IfIdle bool
 	// Unrun tells a Start or a Release that From never ran the head's epoch, so that nothing is lost.
 	Unrun bool
+	// Cut is that of a Finish. Saved says of an Evict that it loses nothing, and Force of a Recall that it is for a ForceStop.
+	Cut          string
+	Saved, Force bool
 
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure
@@ -94,7 +101,7 @@ type Result struct {
 	Error string
 	// TargetFailed says that a Stop has failed at To.
 	TargetFailed bool
-	// Head answers a Read, and Report any command for a worker.
+	// Head answers a Read or a Bury, and Report any command for a worker.
 	Head   *Head
 	Report *Report
 }
@@ -183,7 +190,7 @@ func (s *Scheduler) startReads() {
 	for len(s.toRead) > 0 && s.reading < max(maxReads, len(s.nodeList)) {
 		a := s.toRead[0]
 		s.toRead, a.queued = s.toRead[1:], false
-		if s.actors[a.ID] == a && a.command == nil && a.head == nil && (a.at == nil || a.Phase == "" || a.starved) {
+		if s.actors[a.ID] == a && a.command == nil && a.head == nil && (a.at == nil || a.Phase == "" || a.starved || a.stuck != nil) {
 			s.send(a, Command{Kind: Read})
 		}
 	}
@@ -240,11 +247,20 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 	case Stop, ForceStop, Kill:
 		a.lastError = r.Error
 		s.hold(a, nil)
+		if c.Kind == Kill && c.worker.owner == a.lastOwner {
+			a.lastOwner = lease.Owner{}
+		}
 		if a.at == c.worker && a.epoch == c.Epoch {
 			s.locate(a, nil)
 		}
+	case Finish:
+		a.finished = a.stuck != nil && a.stuck.Cut == c.Cut
+	case Recall:
+		s.recalled(a, c)
 	case Evict:
-		a.lastError = "it was rolled back: " + c.worker.node.Name + " could not reach the store"
+		if !c.Saved {
+			a.lastError = "it was rolled back: " + c.worker.node.Name + " could not reach the store"
+		}
 		a.avoid(c.worker.node)
 	case Suspend:
 		if a.Phase == Suspending && a.at == nil {
@@ -254,7 +270,7 @@ func (s *Scheduler) succeed(a *actor, c *Command, r Result) {
 	case Rollback:
 		s.endRollback(a, "")
 	case Bury:
-		a.buried, a.failures = true, 0
+		a.buried, a.lastOwner, a.failures = true, r.Head.LastOwner, 0
 	case Sweep:
 		s.forget(a)
 	}
@@ -286,6 +302,8 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 		} else {
 			n.doubtUntil = s.now + doubt
 		}
+	case c.Kind == Read:
+		a.damaged = r.Outcome == Failed
 	case c.Kind == Sweep:
 		limit = time.Minute
 	case r.Outcome == Unanswered:

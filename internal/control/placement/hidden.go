@@ -15,6 +15,9 @@ func (s *Scheduler) Answering(addresses []string) (answering []string) {
 // Hide takes the addresses of the workers that no gateway reaches. Their actors with a published port move away,
 // unless that concerns over a twentieth of the fleet: the fault is then likely the gateways' own.
 func (s *Scheduler) Hide(addresses []string) {
+	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { // Gateways go on trying the dead.
+		return !slices.ContainsFunc(s.nodeList, func(n *node) bool { return n.Address == address && len(n.tenures) > 0 })
+	})
 	if slices.Equal(addresses, s.hidden) {
 		return
 	}

@@ -55,9 +55,9 @@ type node struct {
 	// restUntil is when its drain may look for a target again.
 	restUntil time.Duration
 	// evict is how a forced drain ends its instances.
-	evict    Kind
-	revokeAt time.Duration
-	revokes  int
+	evict               Kind
+	revokeAt, revokedAt time.Duration
+	revokes             int
 }
 
 // A tenure is one lease of a node, with the actors that depend on it.
@@ -120,6 +120,8 @@ type Report struct {
 	Spent []Instance
 	// Standbys lists the instances elsewhere for which it keeps a frozen successor.
 	Standbys []Instance
+	// Stuck lists those of Instances that will not run again, and have long been waiting for their last commits.
+	Stuck []Stuck
 	// Cordon is the last [Scheduler.CordonOf] that the worker has heard, or nil if its release keeps to none.
 	// Under one, only the actors in Arriving can be added there: each in its Epoch, if that is not 0.
 	Cordon   *uint64
@@ -238,6 +240,11 @@ func (s *Scheduler) Renew(now time.Duration, r Renewal) (state lease.State, vers
 	}
 	if n.StoreAway {
 		s.touchAll(t.involved)
+		for _, a := range t.running.sorted() {
+			if a.stuck != nil {
+				s.touch(a)
+			}
+		}
 	}
 	return state, t.version
 }
@@ -293,6 +300,7 @@ func (s *Scheduler) report(t *tenure, r *Report) {
 		a.epoch, a.memory, a.disk = in.Epoch, in.Memory, in.Disk
 		s.locate(a, t)
 		a.starved = in.Starved
+		s.noteStuck(a, r.Stuck)
 	}
 	for _, in := range r.Standbys {
 		s.inherit(t, in)
@@ -362,7 +370,7 @@ func (s *Scheduler) revoke(t *tenure) {
 		return // It could open no other lease, and would lose all its actors.
 	}
 	if n := t.node; t.state < lease.Closing && s.now >= n.revokeAt {
-		n.revokeAt = s.now + patience<<min(n.revokes, 5)
+		n.revokedAt, n.revokeAt = s.now, s.now+patience<<min(n.revokes, 5)
 		n.revokes++
 		s.grantor.Revoke(t.owner)
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/stet-run/stet/internal/control/lease"
@@ -29,6 +30,9 @@ func (s *Scheduler) reconcile(a *actor) {
 		a.avoid(c.worker.node)
 		s.abandon(a) // Its head then shows whether the store works for others.
 	}
+	if c := a.command; c != nil && (c.Kind == Stop || c.Kind == ForceStop) && s.wedged(a) {
+		s.abandon(a)
+	}
 	if s.tend(a); a.command != nil {
 		return
 	}
@@ -42,7 +46,7 @@ func (s *Scheduler) reconcile(a *actor) {
 	if h := a.head; h != nil && h.Phase != "" && a.Phase == "" {
 		s.adopt(a, h)
 	} else if h != nil && h.Phase == Removed && a.Phase != Removed {
-		a.buried = true
+		a.buried, a.lastOwner = true, h.LastOwner
 		s.setPhase(a, Removing)
 	}
 	switch {
@@ -86,12 +90,15 @@ func (s *Scheduler) steer(a *actor) {
 	}
 	moving := a.request.is(move)
 	switch {
+	case s.wedged(a):
+		s.unwedge(a)
 	case a.starved && s.answers(t) && !n.evicting() && !s.halted && a.Rollback == 0:
 		s.rescue(a)
 	case !s.wantsRest(a) && !moving && !n.draining() && (!n.shunned || !a.hiddenOn(n)):
 		a.reason, a.failures = "", 0
 	case !s.answers(t):
 		a.reason = n.Name + " does not answer" // A renewal or the lease's end brings the next step.
+		s.recall(a, t, a.epoch)
 	case n.evicting():
 		s.send(a, Command{Kind: n.evict, Epoch: a.epoch, worker: t})
 	case s.halted || a.Rollback != 0:
@@ -224,6 +231,7 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 	switch {
 	case !s.answers(t):
 		s.stall(a, t.node.Name+" has it and does not answer")
+		s.recall(a, t, h.Epoch)
 	case t.node.StoreAway:
 		s.send(a, Command{Kind: Evict, Epoch: h.Epoch, worker: t})
 	case s.wantsRest(a) || t.node.evicting():
@@ -237,10 +245,13 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 
 // remove buries the head, ends the instance, frees the name, and last frees the storage.
 func (s *Scheduler) remove(a *actor) {
-	t := a.at
-	if t == nil {
-		t = a.holder
+	if a.at == nil && a.holder == nil && a.lastOwner != (lease.Owner{}) { // It may run there unreported.
+		if last := s.tenure(a.lastOwner); last.state != lease.Ended {
+			s.hold(a, last)
+		}
+		a.lastOwner = lease.Owner{}
 	}
+	t := cmp.Or(a.at, a.holder)
 	switch {
 	case !a.buried:
 		s.send(a, Command{Kind: Bury})
@@ -248,6 +259,7 @@ func (s *Scheduler) remove(a *actor) {
 		s.send(a, Command{Kind: Kill, Epoch: a.epoch, worker: t})
 	case t != nil:
 		// Under a new lease the worker finds the tombstone by itself.
+		t.node.revokeAt = min(t.node.revokeAt, t.node.revokedAt+patience)
 		s.revoke(t)
 		s.stall(a, t.node.Name+" has it and does not answer")
 	case a.Phase == Removing:

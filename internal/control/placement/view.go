@@ -34,6 +34,8 @@ type View struct {
 	Holder            string
 	Epoch             uint64
 	Reason, LastError string
+	// StoreAway says that the worker which runs it cannot reach the store.
+	StoreAway bool
 	// Busy says that an earlier request is not over.
 	Busy bool
 	// Failures counts the steps that have failed in a row.
@@ -83,9 +85,11 @@ func (s *Scheduler) View(now time.Duration, id string) (View, bool) {
 		v.Reason = strings.TrimSuffix("no gateway reaches "+a.at.node.Name+"; "+a.reason, "; ")
 	case v.State == StateSuspended && a.Phase != Suspended:
 		v.Reason = "the cluster is halted"
+	case a.at != nil && a.at.node.StoreAway && a.command != nil:
+		v.Reason = cmp.Or(v.Reason, a.at.node.Name+" cannot reach the store")
 	}
 	if a.at != nil {
-		v.Node, v.Address = a.at.node.Name, a.at.node.Address
+		v.Node, v.Address, v.StoreAway = a.at.node.Name, a.at.node.Address, a.at.node.StoreAway
 	} else if a.holder != nil {
 		v.Holder = a.holder.node.Address
 	}
@@ -150,15 +154,18 @@ func (s *Scheduler) Census(now time.Duration) map[State]int {
 	return counts
 }
 
-// Unindexed counts the actors that were found and not yet adopted, and those
-// among them whose head has not proved unreadable.
-func (s *Scheduler) Unindexed() (all, hopeful int) {
+// Unindexed counts the actors that were found and not yet adopted, those among them whose head has not
+// proved damaged, and those whose head has not even failed to come.
+func (s *Scheduler) Unindexed() (all, undamaged, hopeful int) {
 	for a := range s.unknown {
 		if a.failures < 5 {
 			hopeful++
 		}
+		if a.failures < 5 || !a.damaged {
+			undamaged++
+		}
 	}
-	return len(s.unknown), hopeful
+	return len(s.unknown), undamaged, hopeful
 }
 
 // A NodeView describes a worker at one moment.

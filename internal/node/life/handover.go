@@ -128,6 +128,7 @@ func (h *handover) round() {
 func (h *handover) cut() {
 	began := h.node.now
 	h.try(Step{Kind: Cut, IfIdle: h.order.IfIdle, Limit: h.blackout}, func(r Result) {
+		h.lastCut = r.Cut
 		if !h.moves {
 			h.commit()
 			return
@@ -140,7 +141,7 @@ func (h *handover) cut() {
 
 func (h *handover) commit() {
 	h.try(Step{Kind: Fence}, func(Result) {
-		h.do(Step{Kind: Commit, Owner: h.order.To}, func(r Result) {
+		h.commitLast(Step{Kind: Commit, Owner: h.order.To}, func(r Result) {
 			switch {
 			case r.Err != nil:
 				h.interrupt(r.Err) // The swap may still land, so the instance must not run on.

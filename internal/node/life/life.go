@@ -75,6 +75,10 @@ type instance struct {
 	// preparedBy is the order that has made a frozen copy, which is kept until expiry.
 	preparedBy *Order
 	expiry     time.Duration
+	// lastCut is what a handover commits, and stuckAt when its last commit is overdue. Forced says that a ForceStop has come.
+	lastCut snapshot.Kept
+	stuckAt time.Duration
+	forced  bool
 	// exit is set once its program has ended.
 	exit *int
 	// cause is set once it must end. Ended, if not nil, then finishes the order under way.
@@ -176,9 +180,20 @@ func (l *life) rebind() {
 	l.do(Step{Kind: Reclaim, Epoch: l.plan.Epoch, Owner: to, optional: true}, func(r Result) {
 		if !l.failed(r.Err) {
 			l.own(r.Head)
-			l.thaw(func() {})
+			l.thaw(func() { l.heed(r.Head.Recall) })
 		}
 	})
+}
+
+// heed takes the order that a leader which cannot reach this worker has left in the head, if there is one.
+func (l *life) heed(recall *snapshot.Recall) {
+	if recall != nil && recall.Epoch == l.plan.Epoch {
+		o := &Order{Kind: Stop, ID: l.id, Epoch: recall.Epoch}
+		if recall.Force {
+			o.Kind = ForceStop
+		}
+		l.queue = append(l.queue, o)
+	}
 }
 
 // own notes that head names the instance.
@@ -215,7 +230,7 @@ func (l *life) recordExit() {
 			l.interrupt(r.Err)
 			return
 		}
-		l.do(Step{Kind: Exit, Code: code}, func(r Result) {
+		l.commitLast(Step{Kind: Exit, Code: code}, func(r Result) {
 			if r.Err == nil {
 				l.cause = &ExitError{code}
 			}

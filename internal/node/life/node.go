@@ -138,6 +138,7 @@ func (n *Node) Next() time.Duration { return min(n.timers.Next(), n.offerEnds.Ne
 func (n *Node) Ready(now time.Duration) Ready {
 	n.now = now
 	for l, ok := n.timers.Pop(now); ok; l, ok = n.timers.Pop(now) {
+		n.ready.Changed = n.ready.Changed || l.stuck()
 		l.advance()
 	}
 	for id, ok := n.offerEnds.Pop(now); ok; id, ok = n.offerEnds.Pop(now) {
@@ -175,6 +176,8 @@ type Report struct {
 	Spent []Spent
 	// Standbys has the epochs elsewhere for which a frozen successor waits here.
 	Standbys []Epoch
+	// Stuck has those of Running that are.
+	Stuck []Stuck
 	// Cordon is the one that it keeps to, if not 0. Arriving then has the only other actors that may ever run here.
 	Cordon   uint64
 	Arriving []Epoch
@@ -187,6 +190,13 @@ func (n *Node) Report() Report {
 		switch {
 		case l.state.thawed() && l.owner == n.self:
 			r.Running = append(r.Running, Epoch{l.id, l.plan.Epoch})
+			if l.stuck() {
+				s := Stuck{ID: l.id, Epoch: l.plan.Epoch}
+				if l.step.Kind == Commit {
+					s.Cut, s.To = l.lastCut, l.step.Owner
+				}
+				r.Stuck = append(r.Stuck, s)
+			}
 		case l.spent != 0:
 			r.Spent = append(r.Spent, Spent{l.id, l.spent, l.spent > l.ran})
 		case l.standsBy():

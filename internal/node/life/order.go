@@ -84,6 +84,10 @@ func (n *Node) Submit(now time.Duration, o *Order) {
 		}
 	default:
 		l.queue = append(l.queue, o)
+		if o.Kind == ForceStop && l.state.thawed() && l.plan.Epoch == o.Epoch {
+			l.forced = true
+			n.ready.Changed = n.ready.Changed || l.stuck()
+		}
 	}
 	l.advance()
 }

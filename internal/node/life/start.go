@@ -63,7 +63,7 @@ func (l *life) start(o *Order) {
 		switch {
 		case r.Err != nil:
 			l.finish(r.Err)
-		case seen.Token != o.HeadToken:
+		case !seen.StandsAs(o.HeadToken):
 			l.finish(ErrStale)
 		case !handed && l.node.cordon != 0:
 			l.finish(ErrStale)

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -53,6 +54,13 @@ func (u *usage) heat(s actor.Status, interval time.Duration) (hot, known bool) {
 func (w *worker) reportLocked() *v1.Report {
 	state := w.lives.node.Report()
 	report := &v1.Report{Lease: state.Lease, Version: w.version, Forwarded: w.reportForwarded(), Cordon: &state.Cordon}
+	for _, s := range state.Stuck {
+		stuck := &v1.Report_Stuck{Id: s.ID, Epoch: s.Epoch, To: &v1.Owner{Node: s.To.Node, Lease: s.To.Lease}}
+		if s.Cut.Generation != 0 {
+			stuck.Cut, _ = json.Marshal(s.Cut) // It is of plain fields.
+		}
+		report.Stuck = append(report.Stuck, stuck)
+	}
 	for _, e := range state.Arriving {
 		report.Arriving = append(report.Arriving, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch})
 	}
@@ -71,13 +79,14 @@ func (w *worker) reportLocked() *v1.Report {
 	return report
 }
 
-// starved reports whether an actor has yet to run, or has long been waiting for pages, and the store does not answer even now.
+// starved reports whether an actor has yet to run, or has long been waiting for pages or its last commit, and the store does not answer even now.
 func (w *worker) starved(ctx context.Context, id string) bool {
 	w.mu.Lock()
 	r := w.running[id]
-	starved := r == nil || r.usage.starved
+	stuck := w.lives.node.IsStuck(id)
+	starved := r == nil || r.usage.starved || stuck
 	w.mu.Unlock()
-	return starved && w.checkStore(ctx) != nil && ctx.Err() == nil && w.find(id) == r && (r == nil || r.Status().Waiting)
+	return starved && w.checkStore(ctx) != nil && ctx.Err() == nil && w.find(id) == r && (r == nil || stuck || r.Status().Waiting)
 }
 
 func (w *worker) checkStore(ctx context.Context) error {

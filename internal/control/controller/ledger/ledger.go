@@ -32,10 +32,11 @@ type Mark struct {
 	Residents map[string]uint64 `json:"residents,omitempty"`
 	// Manifest names the state that a rollback commits again.
 	Manifest string `json:"manifest,omitempty"`
-	// Update names an update, Expires is the end of the lifetime that it gives, and Stored says that the head has taken it.
+	// Update names an update, and Expires is the end of the lifetime that it gives.
 	Update  string    `json:"update,omitempty"`
 	Expires time.Time `json:"expires,omitzero"`
-	Stored  bool      `json:"stored,omitempty"`
+	// Stored says that the head has taken an update, or a label. For that, Generation and Epoch are then the result.
+	Stored bool `json:"stored,omitempty"`
 	// Role is that of a node that is being removed.
 	Role string `json:"role,omitempty"`
 	// Build names the stored copy of an image that is being removed.

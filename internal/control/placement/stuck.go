@@ -1,0 +1,44 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/stet-run/stet/internal/control/lease"
+)
+
+// Stuck is an instance that waits for its last commit.
+type Stuck struct {
+	ID    string
+	Epoch uint64
+	// Cut, unless it is empty, is the uploaded generation with which the head is to go to To.
+	Cut string
+	To  lease.Owner
+}
+
+func (s *Scheduler) noteStuck(a *actor, all []Stuck) {
+	i := slices.IndexFunc(all, func(in Stuck) bool { return in.ID == a.ID && in.Epoch == a.epoch })
+	if i < 0 {
+		a.stuck, a.finished = nil, false
+	} else if a.stuck == nil || *a.stuck != all[i] {
+		a.stuck, a.finished = &all[i], false
+		s.touch(a)
+	}
+}
+
+// wedged reports whether an actor's worker alone cannot end its last commit.
+func (s *Scheduler) wedged(a *actor) bool {
+	return a.stuck != nil && a.at.node.StoreAway && s.answers(a.at)
+}
+
+// unwedge makes the swap that ends a handover in the worker's place, which loses nothing, and then has the instance ended.
+func (s *Scheduler) unwedge(a *actor) {
+	a.reason = a.at.node.Name + " cannot reach the store"
+	switch {
+	case a.stuck.Cut != "" && !a.finished:
+		s.send(a, Command{Kind: Finish, Epoch: a.epoch, From: a.at.owner, To: a.stuck.To, Cut: a.stuck.Cut})
+	case !a.finished && a.head == nil:
+		s.read(a) // That shows that the store works.
+	default:
+		s.send(a, Command{Kind: Evict, Epoch: a.epoch, Saved: a.finished, worker: a.at})
+	}
+}

@@ -1,0 +1,34 @@
+package life
+
+import (
+	"time"
+
+	"github.com/stet-run/stet/internal/snapshot"
+)
+
+// stuckAfter is how long an instance's last commit may take before the leader hears of it.
+const stuckAfter = 5 * time.Second
+
+// Stuck is an instance that will not run again, and has long been waiting for its last commit.
+type Stuck struct {
+	ID    string
+	Epoch uint64
+	// Cut, unless it is zero, is uploaded whole. Anyone may commit it, and give the head to To.
+	Cut snapshot.Kept
+	To  snapshot.Owner
+}
+
+// commitLast is do for the step that an instance ends with.
+func (l *life) commitLast(s Step, then func(Result)) {
+	l.stuckAt = l.node.now + stuckAfter
+	l.node.timers.Set(l, l.stuckAt)
+	l.do(s, then)
+}
+
+// stuck leaves out an exit that no ForceStop waits for: to end it would lose work, and it keeps nothing from running.
+func (l *life) stuck() bool {
+	return l.step != nil && l.cause == nil && l.node.now >= l.stuckAt && (l.step.Kind == Commit || l.step.Kind == Exit && l.forced)
+}
+
+// IsStuck reports whether an actor's instance is [Stuck].
+func (n *Node) IsStuck(id string) bool { return n.actors[id] != nil && n.actors[id].stuck() }

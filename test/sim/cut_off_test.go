@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
+)
+
+const forGood = 24 * time.Hour
+
+// pair returns a cluster whose first worker runs a and b.
+func pair(seed uint64) (*Sim, *Worker) {
+	s := cluster(seed, 3, 0)
+	s.Create("a", "w1")
+	s.Create("b", "w1")
+	s.Run(2 * time.Second)
+	return s, s.Workers[0]
+}
+
+// expect fails unless a is in a state and, if it runs, has left the first worker.
+func expect(t *testing.T, s *Sim, seed uint64, state placement.State) {
+	t.Helper()
+	v, _ := s.leader.sched.View(s.now, "a")
+	if len(s.Violations) > 0 || v.State != state || v.Busy || slices.Contains(s.Running("a"), "w1") {
+		t.Fatalf("seed %d: a runs on %v and is seen as %+v; %v", seed, s.Running("a"), v, s.Violations)
+	}
+}
+
+func TestAnActorLeavesAWorkerThatReachesOnlyTheStore(t *testing.T) {
+	for name, c := range map[string]struct {
+		wish func(*placement.Scheduler)
+		want placement.State
+	}{
+		"forced drain": {func(sc *placement.Scheduler) { sc.Cordon("w1", true); sc.Evict("w1", placement.ForceStop) }, placement.StateRunning},
+		"suspension":   {func(sc *placement.Scheduler) { sc.Suspend("a") }, placement.StateSuspended},
+		"rollback":     {func(sc *placement.Scheduler) { sc.Rollback("a", 1) }, placement.StateRunning},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seeds / 5 {
+				s, w := pair(seed)
+				w.ControllersCutUntil = s.now + forGood
+				if s.Run(time.Duration(seed) * 7 * time.Second); seed%3 == 1 {
+					s.Elect(0)
+					s.Run(5 * time.Second)
+				}
+				s.Do(c.wish)
+				s.Run(30 * time.Second)
+				expect(t, s, seed, c.want)
+				if s.Failovers > 0 {
+					t.Fatalf("seed %d: work was lost", seed)
+				}
+			}
+		})
+	}
+}
+
+func TestNoActorOutlastsItsRemoval(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, w := pair(seed)
+		w.ControllersCutUntil = s.now + forGood
+		for _, id := range []string{"b", "a"} {
+			s.Do(func(sc *placement.Scheduler) { sc.Remove(id) })
+			s.Run(time.Duration(seed) * 300 * time.Millisecond)
+		}
+		s.Run(30 * time.Second)
+		expect(t, s, seed, "")
+	}
+}
+
+func TestAWorkerLosesTheStoreInALastCommit(t *testing.T) {
+	for name, c := range map[string]struct {
+		wish func(*placement.Scheduler)
+		want placement.State
+	}{
+		"move":       {func(sc *placement.Scheduler) { sc.Move("a", "w2") }, placement.StateRunning},
+		"suspension": {func(sc *placement.Scheduler) { sc.Suspend("a") }, placement.StateSuspended},
+		"exit":       {nil, placement.StateRunning},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seeds / 5 {
+				s, w := pair(seed)
+				s.Fails = func(_ *Worker, step *life.Step) bool {
+					if step.Kind == life.Fence {
+						w.StoreCutUntil = s.now + forGood
+					}
+					return false
+				}
+				if c.wish == nil {
+					w.Exit("a")
+					s.Run(time.Duration(seed+1) * time.Second)
+					s.Do(func(sc *placement.Scheduler) { sc.Rollback("a", 1) })
+				} else {
+					s.Do(c.wish)
+				}
+				if s.Run(time.Second); seed%3 == 1 {
+					s.Elect(0)
+				}
+				s.Run(30 * time.Second)
+				expect(t, s, seed, c.want)
+				if c.wish != nil && len(s.lastCuts) > 0 {
+					t.Fatalf("seed %d: the last cut was not committed", seed)
+				}
+			}
+		})
+	}
+}
+
+func TestOnlyASuspensionOutlastsTheIndex(t *testing.T) {
+	s, _ := pair(1)
+	s.Do(func(sc *placement.Scheduler) { sc.Suspend("b") })
+	s.Run(time.Second)
+	s.Do(func(sc *placement.Scheduler) { sc.Halt(true) })
+	s.Run(time.Second)
+	s.LoseIndex()
+	s.Elect(0)
+	s.Run(10 * time.Second)
+	checkSettled(t, s, 1)
+	if len(s.Running("a")) != 1 || len(s.Running("b")) != 0 {
+		t.Fatalf("a runs on %v, and b on %v", s.Running("a"), s.Running("b"))
+	}
+}
