@@ -35,7 +35,7 @@ func (r *Repo) Finish(ctx context.Context, id string, epoch uint64, from Owner, 
 		if h.has(cut) {
 			return errDone
 		}
-		if !h.heldBy(from, epoch) || h.Generation+1 != cut.Generation {
+		if !h.heldBy(from, epoch) || h.next() != cut.Generation {
 			return ErrFenced
 		}
 		m, err := r.manifest(ctx, cut.Manifest)

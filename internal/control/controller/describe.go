@@ -186,7 +186,7 @@ func (svc describeService) addStatus(ctx context.Context, address string, actors
 func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 	h, err := svc.repo.Head(ctx, a.Id)
 	if err != nil {
-		a.GenerationUnknown, a.LastError = true, "its generation is not known: " + err.Error()
+		a.GenerationUnknown, a.LastError = true, "its generation is not known: "+err.Error()
 		return
 	}
 	a.Epoch, a.Generation, a.LastLoss = h.Epoch, h.Generation, wire.LastLoss(h)
