@@ -24,8 +24,8 @@ func (t *Tree) planMemory(ctx context.Context, s *state, site memory.Site) (*mem
 // A lineage is a [memory.Lineage].
 type lineage struct{ *task.State }
 
-func (l lineage) Arrange(order []int) ([]memory.Fork, error) {
-	steps, err := l.State.Arrange(order)
+func (l lineage) Arrange(order memory.Order) ([]memory.Fork, error) {
+	steps, err := l.State.Arrange(task.Order(order))
 	forks := make([]memory.Fork, len(steps))
 	for i, f := range steps {
 		forks[i] = memory.Fork(f)

@@ -11,10 +11,18 @@ import (
 // A parent passes on one version of a page at a time. So siblings that share a version must be forked one after another, or
 // it is loaded twice. A cut does not show the order of the real forks: any thread may have made them, and an orphan has lost its parent.
 
+// An Order settles what a saved tree leaves open about its forks. The zero value is the usual one.
+type Order struct {
+	// Turns lists pids in the order in which siblings are made.
+	Turns []int
+	// Foster, unless it is 0, is the process from which orphans are forked.
+	Foster int
+}
+
 // A Lineage says by which forks a tree can be built.
 type Lineage interface {
-	// Arrange chooses and returns the forks that make siblings in the order of these pids, or in the usual order for none.
-	Arrange(order []int) ([]Fork, error)
+	// Arrange chooses and returns the forks for an order. Only the usual one is sure to have any.
+	Arrange(Order) ([]Fork, error)
 	// Births returns all pids, the oldest first.
 	Births() []int
 }
@@ -22,13 +30,13 @@ type Lineage interface {
 const (
 	// worthArranging is the least waste for which siblings change places, which changes the order in which wait finds them.
 	worthArranging = 256 << 10
-	// The search tries at most mostOrders, and judges them by the mostPatterns with the most pages.
-	mostOrders, mostPatterns = 512, 128
+	// The search tries at most mostOrders for each of mostFosters, and judges them by the mostPatterns with the most pages.
+	mostOrders, mostFosters, mostPatterns = 256, 4, 128
 )
 
 // An arrangement is one way to build the tree.
 type arrangement struct {
-	order []int
+	order Order
 	tree  *pedigree
 	waste uint64 // the bytes that it loads more than once
 }
@@ -49,29 +57,59 @@ func arrange(state *State, lineage Lineage, patterns []*pattern) (*pedigree, err
 	slices.SortStableFunc(a.patterns, func(p, q *pattern) int { return cmp.Compare(q.size, p.size) })
 	a.patterns = a.patterns[:min(len(a.patterns), mostPatterns)]
 	var err error
-	if a.best, err = a.judge(nil); err != nil || a.best.waste < worthArranging {
+	if a.best, err = a.judge(Order{}); err != nil || a.best.waste < worthArranging {
 		return a.best.tree, err
 	}
-	a.try(lineage.Births())
-	for a.improve() {
+	best := a.best
+	for _, foster := range a.fosters() {
+		if a.best, err = a.judge(Order{Foster: foster}); err != nil {
+			continue
+		}
+		a.tries = 0
+		for a.try(lineage.Births()); a.improve(); {
+		}
+		if a.best.waste < best.waste {
+			best = a.best
+		}
+		if best.waste < worthArranging {
+			break
+		}
 	}
-	_, err = lineage.Arrange(a.best.order)
-	return a.best.tree, err
+	_, err = lineage.Arrange(best.order)
+	return best.tree, err
 }
 
-func (a *arranger) judge(order []int) (arrangement, error) {
+// fosters returns 0, and then the processes that are likeliest to have forked orphans: the oldest that share any of the pages.
+func (a *arranger) fosters() []int {
+	shares := map[int]bool{}
+	for _, p := range a.patterns {
+		for _, h := range p.holdings {
+			shares[a.state.Spaces[h.space].Pids[0]] = true
+		}
+	}
+	for _, f := range a.best.tree.forks { // A parent may have rewritten all that it passed on.
+		shares[f.pid] = shares[f.pid] || shares[f.childPid] && f.parent != 0
+	}
+	pids := append([]int{0}, slices.DeleteFunc(a.lineage.Births(), func(pid int) bool { return !shares[pid] })...)
+	return pids[:min(len(pids), mostFosters)]
+}
+
+func (a *arranger) judge(order Order) (arrangement, error) {
 	forks, err := a.lineage.Arrange(order)
+	if err != nil {
+		return arrangement{}, err
+	}
 	it := arrangement{order: order, tree: newPedigree(a.state, forks)}
 	for _, p := range a.patterns {
 		it.waste += it.tree.waste(p)
 	}
-	return it, err
+	return it, nil
 }
 
-// try takes an order if it is better than the best so far.
-func (a *arranger) try(order []int) bool {
+// try takes other turns if they are better than the best so far.
+func (a *arranger) try(turns []int) bool {
 	a.tries++
-	it, err := a.judge(order)
+	it, err := a.judge(Order{turns, a.best.order.Foster})
 	if err != nil || it.waste >= a.best.waste {
 		return false
 	}

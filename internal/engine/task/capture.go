@@ -110,7 +110,7 @@ func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *M
 
 // Check returns an error if no restore could rebuild the tree. Call it after the pause.
 func (s *State) Check() error {
-	_, err := plan(s.Processes, nil)
+	_, err := plan(s.Processes, Order{})
 	return err
 }
 

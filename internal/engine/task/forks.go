@@ -15,9 +15,16 @@ type Fork struct {
 	SameSpace bool
 }
 
-// Arrange has Build make siblings in the order of these pids, as far as their sessions allow, and
-// returns the forks that it will then make. With no pids, each thread's children keep their order.
-func (s *State) Arrange(order []int) (forks []Fork, err error) {
+// An Order settles what a saved tree leaves open about its forks. With the zero value each thread's children keep their order.
+type Order struct {
+	// Turns lists pids in the order in which siblings are made, as far as their sessions allow.
+	Turns []int
+	// Foster, unless it is 0, forks the orphans that it can, and the sessions that have lost their leaders.
+	Foster int
+}
+
+// Arrange has Build keep to an order, and returns the forks that it will then make.
+func (s *State) Arrange(order Order) (forks []Fork, err error) {
 	s.order = order
 	steps, err := plan(s.Processes, order)
 	sameSpace := map[int]bool{}

@@ -34,6 +34,7 @@ type planner struct {
 	children map[int][]*Process
 	taken    map[int]bool
 	turns    map[int]int // By which siblings are sorted.
+	foster   *Process    // Or nil.
 
 	home    map[int]int  // For a session without its leader, the parent of a stand-in.
 	birth   map[int]int  // The session that a process must be born in, if it matters.
@@ -45,14 +46,14 @@ type planner struct {
 	last    []step
 }
 
-// plan returns the steps that build the processes under init. Where it is free to, it forks them in the order of the pids in turns.
-func plan(saved []*Process, turns []int) ([]step, error) {
+// plan returns the steps that build the processes under init.
+func plan(saved []*Process, order Order) ([]step, error) {
 	init := &Process{Pid: initPid, Session: initPid, Group: initPid}
 	l := &planner{
 		procs: map[int]*Process{initPid: init}, order: saved, children: map[int][]*Process{}, taken: map[int]bool{initPid: true},
 		home: map[int]int{}, birth: map[int]int{}, adopted: map[int]bool{}, exists: map[int]bool{}, turns: map[int]int{},
 	}
-	for i, pid := range turns {
+	for i, pid := range order.Turns {
 		l.turns[pid] = i
 	}
 	for _, p := range saved {
@@ -64,6 +65,13 @@ func plan(saved []*Process, turns []int) ([]step, error) {
 		}
 	}
 	l.findHomes()
+	if l.foster = l.procs[order.Foster]; l.foster != nil {
+		for session, home := range l.home {
+			if l.covers(home, l.foster.Pid) && l.foster.Session != session {
+				l.home[session] = l.foster.Pid
+			}
+		}
+	}
 	if err := l.findBirths(); err != nil {
 		return nil, err
 	}
@@ -76,7 +84,7 @@ func plan(saved []*Process, turns []int) ([]step, error) {
 		}
 		p := l.orphans[i]
 		l.orphans = slices.Delete(l.orphans, i, i+1)
-		l.adopt(p)
+		l.adopt(p, l.birth[p.Pid])
 	}
 	l.joinGroups()
 	slices.Reverse(l.last)
@@ -171,26 +179,39 @@ func (l *planner) grow(p *Process) {
 		l.add(opSetsid, p.Pid, 0)
 	}
 	l.exists[p.Pid] = true
+	var founded []*Process
 	for _, session := range slices.Sorted(maps.Keys(l.home)) {
 		if l.home[session] == p.Pid {
-			l.standIn(p.Pid, session)
-			l.add(opSetsid, session, 0)
+			founded = append(founded, &Process{Pid: session})
 		}
 	}
 	l.orphans = slices.DeleteFunc(l.orphans, func(orphan *Process) bool {
-		if l.birth[orphan.Pid] == p.Pid {
+		mine := l.forkerOf(orphan) == p.Pid
+		if mine {
 			later = append(later, orphan)
 		}
-		return l.birth[orphan.Pid] == p.Pid
+		return mine
 	})
-	for _, child := range l.inTurn(later) {
-		if l.adopted[child.Pid] {
-			l.adopt(child)
-			continue
+	for _, child := range l.inTurn(append(founded, later...)) {
+		switch {
+		case l.procs[child.Pid] == nil:
+			l.standIn(p.Pid, child.Pid)
+			l.add(opSetsid, child.Pid, 0)
+		case l.adopted[child.Pid]:
+			l.adopt(child, p.Pid)
+		default:
+			l.add(opFork, p.Pid, child.Pid)
+			l.grow(child)
 		}
-		l.add(opFork, p.Pid, child.Pid)
-		l.grow(child)
 	}
+}
+
+// forkerOf returns the member of its session from which an orphan is best forked.
+func (l *planner) forkerOf(orphan *Process) int {
+	if f := l.foster; f != nil && f.Session == l.birth[orphan.Pid] && l.covers(orphan.Parent, f.Pid) && !l.covers(orphan.Pid, f.Pid) {
+		return f.Pid
+	}
+	return l.birth[orphan.Pid]
 }
 
 // standIn has parent fork a helper that stays until the end.
@@ -208,13 +229,13 @@ func (l *planner) freePid() int {
 	return pid
 }
 
-// adopt forks p in its session and orphans it, so that it falls to its parent.
-func (l *planner) adopt(p *Process) {
-	leader, helper := l.birth[p.Pid], l.freePid()
-	l.add(opForkHelper, leader, helper)
+// adopt forks p from a member of its session and orphans it, so that it falls to its parent.
+func (l *planner) adopt(p *Process, member int) {
+	helper := l.freePid()
+	l.add(opForkHelper, member, helper)
 	l.add(opFork, helper, p.Pid)
 	l.add(opSubreaper, p.Parent, 1)
-	l.add(opRetire, leader, helper)
+	l.add(opRetire, member, helper)
 	l.add(opSubreaper, p.Parent, 0)
 	l.grow(p)
 }

@@ -117,10 +117,16 @@ func TestPlanRebuildsAnyFamily(t *testing.T) {
 			}
 		}
 		want := k.saved()
-		turns := rapid.Permutation(slices.Sorted(maps.Keys(k.procs))).Draw(t, "turns")
-		steps, err := plan(want, turns[:rapid.IntRange(0, len(turns)).Draw(t, "given")])
-		if _, usual := plan(want, nil); (err == nil) != (usual == nil) {
+		pids := slices.Sorted(maps.Keys(k.procs))
+		order := Order{Turns: rapid.Permutation(pids).Draw(t, "turns")[:rapid.IntRange(0, len(pids)).Draw(t, "given")]}
+		steps, err := plan(want, order)
+		if _, usual := plan(want, Order{}); (err == nil) != (usual == nil) {
 			t.Fatalf("one order gives %v, and the usual one %v", err, usual)
+		}
+		// A foster may be of no use, but must never build another family.
+		order.Foster = rapid.SampledFrom(pids).Draw(t, "foster")
+		if fostered, failure := plan(want, order); failure == nil && rapid.Bool().Draw(t, "fostered") {
+			steps, err = fostered, nil
 		}
 		if err != nil {
 			if !subreapers {

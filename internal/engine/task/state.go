@@ -26,7 +26,7 @@ type State struct {
 	// LastPid is the last id that the namespace handed out.
 	LastPid int
 
-	order []int // As given to Arrange.
+	order Order // As given to Arrange.
 }
 
 // A Process is a live process, or a zombie if it has no threads.

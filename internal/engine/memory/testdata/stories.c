@@ -577,6 +577,17 @@ static void fork_orphans(char *p) {
 static void keep_weight_with_orphans(char *unused) { keep_weight(fork_orphans, MIB); }
 STORY(orphans_of_a_child_stay_shared) { in_child(keep_weight_with_orphans, NULL); }
 
+static void leave_daemon(char *unused) {
+	CHECK(setsid() > 0);
+	fork_witness();
+}
+
+static void fork_all_kinds(char *p) {
+	for (int i = 0; i < 3; i++) rewrite(40 + 40 * i), fork_witness(), in_child(leave_orphan, p), in_child(leave_daemon, p);
+}
+static void keep_weight_with_all_kinds(char *unused) { keep_weight(fork_all_kinds, MIB); }
+STORY(orphans_and_daemons_stay_shared) { in_child(keep_weight_with_all_kinds, NULL); }
+
 // It is joined from mappings that the kernel would not grant as one.
 STORY(larger_than_the_host) {
 	size_t piece = 1 << 30, size = ((size_t)sysconf(_SC_PHYS_PAGES) * PAGE / piece * 4 + 4) * piece;
