@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // prepare does all that can be done while the actor runs.
@@ -35,6 +37,7 @@ func (c *cutter) copyAhead(ctx context.Context, b *throttle, last bool) error {
 	if c.memory.Ready() {
 		return nil
 	}
+	c.memory.Unwatch()
 	pids, _ := c.config.Sandbox.Cgroup().Procs() // A group that cannot be read is ending, which the stop reports.
 	if err := checkCrowd(len(pids)); err != nil {
 		return err
@@ -45,10 +48,36 @@ func (c *cutter) copyAhead(ctx context.Context, b *throttle, last bool) error {
 			return err
 		}
 	}
+	if last && len(pids) <= mostWatched && c.memory.WorthWatching() {
+		if err := c.watchShared(ctx, b, pids); err != nil {
+			return err
+		}
+	}
 	if err := c.shared.Ahead(ctx, pids); err != nil {
 		return err
 	}
 	return c.memory.Ahead(ctx, b, last)
+}
+
+// mostWatched is how many processes a watch on shared memory may have to stop for.
+const mostWatched = 2 * processBatch
+
+// watchShared spares the pause from hashing large shared memory. If it cannot, that only costs time.
+func (c *cutter) watchShared(ctx context.Context, b *throttle, pids []int) error {
+	var unwatched error
+	err := c.briefStop(ctx, pids, func(p *pause) { unwatched = errors.Join(c.memory.Watch(p.Procs[1:]), p.Check()) })
+	if err == nil && unwatched == nil {
+		if unwatched = c.memory.Protect(); unwatched == nil {
+			err = b.Settle()
+		}
+	}
+	if err != nil || unwatched != nil {
+		c.memory.Unwatch()
+	}
+	if errors.Is(err, tracee.ErrBusy) {
+		return nil
+	}
+	return err
 }
 
 // briefStop stops the tree, and of its sleeping threads the wanted ones, while during runs.

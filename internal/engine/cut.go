@@ -59,6 +59,8 @@ type Cut struct {
 	Pause time.Duration
 	// Memory tells how the memory was captured.
 	Memory memory.Stats
+	// Hashed is the bytes of shared memory that the pause had to look through.
+	Hashed uint64
 }
 
 const (
@@ -90,6 +92,7 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	ctx, cancel := t.bound(ctx)
 	defer cancel()
 	defer t.shared.Close()
+	defer t.memory.Unwatch()
 	t.memory.Method, t.memory.Leaving, t.memory.Insistent = o.Method, o.Hold, o.MayBeLong
 	c := &cutter{Tree: t, CutOptions: o}
 	var obstacle error
@@ -284,6 +287,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 		return err
 	})
 	var lastPid int
+	var writes *shmem.Writes
 	parts.Go(func() (err error) {
 		defer k.splits.note("threads")
 		k.Tasks, err = task.Capture(p.Group, k.table, c.config.Sandbox, &c.tasks)
@@ -291,6 +295,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	})
 	parts.Go(func() (err error) {
 		defer k.splits.note("memory")
+		writes = c.memory.SharedWrites() // A twin would spoil it.
 		k.pages, err = c.memory.Capture(p.Procs[1:], k.table, k.objects)
 		return err
 	})
@@ -315,7 +320,7 @@ func (c *cutter) capture(p *pause, k *capture) error {
 	if err = errors.Join(err, parts.Wait()); err == nil {
 		k.Tasks.LastPid = lastPid
 		k.Descriptors.NameWatches(k.table)
-		err = errors.Join(k.Descriptors.TieMappings(k.pages.MappedFiles()), k.objects.Capture())
+		err = errors.Join(k.Descriptors.TieMappings(k.pages.MappedFiles()), k.objects.Capture(writes))
 		k.splits.note("shared")
 	}
 	err = errors.Join(err, beside.Wait())
@@ -343,6 +348,7 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 		return nil, err
 	}
 	cut.Memory = k.pages.Stats()
+	cut.Hashed = k.objects.Hashed()
 	k.placeScratch()
 	if err := k.Tasks.Check(); err != nil {
 		return nil, err

@@ -34,6 +34,7 @@ const (
 	uffdZeroPage = 0xC020AA04
 
 	uffdFeatureEvents       = 1<<1 | 1<<2 | 1<<3 // of fork, mremap and madvise
+	uffdFeatureUnmap        = 1 << 6
 	uffdRegisterModeMissing = 1
 	uffdProtectModeWP       = 1
 
@@ -64,7 +65,7 @@ func ownUserfault() (userfault, error) {
 	if errno != 0 {
 		return -1, fmt.Errorf("userfaultfd: %w", errno)
 	}
-	if err := userfault(fd).handshake(); err != nil {
+	if err := userfault(fd).handshake(0); err != nil {
 		unix.Close(int(fd))
 		return -1, fmt.Errorf("userfaultfd has no asynchronous write protection: %w", err)
 	}
@@ -77,20 +78,15 @@ func rangeOf(p []byte) page.Range {
 	return page.Range{Start: start, End: start + uint64(len(p))}
 }
 
-func (u userfault) handshake() error {
-	_, err := ioctl(int(u), uffdAPI, &[3]uint64{uffdVersion, uffdFeatureAsync | uffdFeatureHoles})
+// handshake readies a userfaultfd. One that is to raise events must be read.
+func (u userfault) handshake(events uint64) error {
+	_, err := ioctl(int(u), uffdAPI, &[3]uint64{uffdVersion, uffdFeatureAsync | uffdFeatureHoles | events})
 	return err
 }
 
 // register lets the mappings in r be write-protected.
 func (u userfault) register(r page.Range) error {
 	_, err := ioctl(int(u), uffdRegister, &[4]uint64{r.Start, r.Len(), uffdRegisterModeWP})
-	return err
-}
-
-// handshakeForEvents is handshake for a userfaultfd that is read.
-func (u userfault) handshakeForEvents() error {
-	_, err := ioctl(int(u), uffdAPI, &[3]uint64{uffdVersion, uffdFeatureAsync | uffdFeatureHoles | uffdFeatureEvents})
 	return err
 }
 

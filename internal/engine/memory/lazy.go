@@ -106,7 +106,7 @@ func waitingUserfault(p *tracee.Process) (userfault, error) {
 	if err != nil {
 		return -1, err
 	}
-	if err := errors.Join(p.Run(tracee.NewCall(unix.SYS_CLOSE, remote), tracee.NewCall(unix.SYS_CLOSE, given[0])), userfault(fd).handshakeForEvents()); err != nil {
+	if err := errors.Join(p.Run(tracee.NewCall(unix.SYS_CLOSE, remote), tracee.NewCall(unix.SYS_CLOSE, given[0])), userfault(fd).handshake(uffdFeatureEvents)); err != nil {
 		unix.Close(fd)
 		return -1, err
 	}

@@ -71,6 +71,7 @@ type Tracker struct {
 	seen     cgroup.Resident
 	recopied int64
 	freed    dropper
+	watch    *watch
 
 	attempts
 }
@@ -92,6 +93,7 @@ func NewTracker(st *stage.Stage, group *cgroup.Group) *Tracker {
 
 // Close ends the tracking. The actor runs on without it.
 func (t *Tracker) Close() {
+	t.Unwatch()
 	for pid := range t.spaces {
 		t.drop(pid)
 	}
@@ -314,39 +316,9 @@ func (s *space) arm(p *tracee.Process) error {
 	return errors.New("no mapping can be tracked")
 }
 
-func (s *space) takeUserfault(p *tracee.Process) error {
-	p = p.InMemory()
-	err := s.askForUserfault(p)
-	if !errors.Is(err, unix.EMFILE) {
-		return err
-	}
-	// A child that shares the memory has descriptors of its own. It sends no signal, and is reaped at once.
-	child, err := p.Fork(unix.CLONE_VM | unix.CLONE_FILES)
-	if err != nil {
-		return err
-	}
-	if err = child.Run(tracee.NewCall(unix.SYS_CLOSE_RANGE, 0, ^uint32(0), unix.CLOSE_RANGE_UNSHARE)); err == nil {
-		err = s.askForUserfault(child)
-	}
-	return errors.Join(err, child.Kill(), p.Run(tracee.NewCall(unix.SYS_WAIT4, child.NSPid, nil, unix.WALL)))
-}
-
-func (s *space) askForUserfault(p *tracee.Process) error {
-	remote, err := p.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|uffdUserModeOnly)
-	if err != nil {
-		return fmt.Errorf("userfaultfd: %w", err)
-	}
-	fd, err := p.TakeFD(int(remote))
-	if err == nil {
-		s.uffd = userfault(fd)
-	}
-	if _, closeErr := p.Syscall(unix.SYS_CLOSE, remote); err != nil || closeErr != nil {
-		return errors.Join(err, closeErr)
-	}
-	if err := s.uffd.handshake(); err != nil {
-		return fmt.Errorf("asynchronous write protection: %w", err)
-	}
-	return nil
+func (s *space) takeUserfault(p *tracee.Process) (err error) {
+	s.uffd, err = takeUserfault(p, 0)
+	return err
 }
 
 // register starts tracking r with every page counted as written. A mapping that

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -30,12 +31,15 @@ type Set struct {
 	mu      sync.Mutex
 	members []*member
 	byKey   map[key]ID
+	hashed  uint64
 }
 
 type member struct {
 	Object
 	key key
 	fd  int // the worker's own, for reading
+	// attached is when a segment was last attached, in Unix seconds.
+	attached int64
 }
 
 // Begin starts a cut. The caller must close the set.
@@ -45,6 +49,9 @@ func (t *Tracker) Begin() *Set { return &Set{tracker: t, byKey: map[key]ID{}} }
 // so that the pause has little to copy. It is only a head start: what it misses,
 // Capture finds. A cut or Close must follow.
 func (t *Tracker) Ahead(ctx context.Context, pids []int) error {
+	for _, m := range t.mirrors {
+		m.recent = false
+	}
 	if has, err := t.sandbox.Cgroup().Resident(); err == nil && has.Shared < minView {
 		return nil // Looking for so little would take longer than the pause needs to copy it.
 	}
@@ -57,7 +64,7 @@ func (t *Tracker) Ahead(ctx context.Context, pids []int) error {
 		s.addAllIn(fmt.Sprintf("/proc/%d/map_files/", pid))
 		s.addAllIn(fmt.Sprintf("/proc/%d/fd/", pid))
 	}
-	_ = s.update() // an object may shrink under it; Capture repeats any lasting error
+	_ = s.update(nil) // an object may shrink under it; Capture repeats any lasting error
 	return ctx.Err()
 }
 
@@ -127,18 +134,18 @@ func (t *Tracker) inside(hostID uint32) uint32 { return hostID - uint32(t.sandbo
 
 // Capture stages the content of every object that was added, and of every
 // System V segment. The actor must be stopped.
-func (s *Set) Capture() error {
+func (s *Set) Capture(writes *Writes) error {
 	defer s.tracker.stage.Hurry()()
 	if err := s.addSegments(); err != nil {
 		return fmt.Errorf("System V shared memory: %w", err) //nolint:staticcheck // a proper name
 	}
-	if err := s.update(); err != nil {
+	if err := s.update(writes); err != nil {
 		return fmt.Errorf("shared memory: %w", err)
 	}
 	return nil
 }
 
-func (s *Set) update() error {
+func (s *Set) update(writes *Writes) error {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	views := 0
@@ -149,10 +156,22 @@ func (s *Set) update() error {
 		if mapped {
 			views++
 		}
-		g.Go(func() error { return mirror.update(s.tracker.stage, m.fd, m.Size, mapped) })
+		suspects := page.All()
+		if mirror.recent {
+			suspects = writes.suspects(m)
+		}
+		s.hashed += suspects.Intersect(page.Ranges{{End: m.Size}}).Len()
+		g.Go(func() error {
+			err := mirror.update(s.tracker.stage, m.fd, m.Size, mapped, suspects)
+			mirror.recent = err == nil
+			return err
+		})
 	}
 	return g.Wait()
 }
+
+// Hashed returns at most how many bytes Capture has had to look at.
+func (s *Set) Hashed() uint64 { return s.hashed }
 
 // Finish returns the saved form of a captured set, and the spaces that it needs.
 func (s *Set) Finish() (state *State, spaces []string) {

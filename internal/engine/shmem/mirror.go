@@ -42,6 +42,8 @@ type mirror struct {
 	// view maps a large object from Ahead to the end of the cut, so that the pause
 	// neither copies it nor takes page faults.
 	view []byte
+	// recent says that it has been updated since the last Ahead began.
+	recent bool
 }
 
 func newMirror(space string) *mirror { return &mirror{space: space, chunks: map[uint64]*hashes{}} }
@@ -72,7 +74,8 @@ func (m *mirror) unmap() {
 
 // update stages the difference between the mirror and the object behind fd.
 // If the object changes meanwhile, the mirror still describes what was staged.
-func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool) error {
+// Of the pages that it knows, it looks only at the suspects.
+func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool, suspects page.Ranges) error {
 	for _, r := range st.Reclaim(m.space) {
 		for off := r.Start; off < r.End; off += page.Size {
 			m.chunk(off / chunkSize)[off%chunkSize/page.Size] = unknown
@@ -106,14 +109,14 @@ func (m *mirror) update(st *stage.Stage, fd int, size uint64, mapped bool) error
 			delete(m.chunks, n)
 			continue
 		}
-		g.Go(func() error { return m.updateChunk(st, fd, n*chunkSize, known, here) })
+		g.Go(func() error { return m.updateChunk(st, fd, n*chunkSize, known, here, suspects) })
 	}
 	return g.Wait()
 }
 
 var errShrunk = errors.New("object shrank while it was read")
 
-func (m *mirror) updateChunk(st *stage.Stage, fd int, base uint64, known *hashes, data page.Ranges) (err error) {
+func (m *mirror) updateChunk(st *stage.Stage, fd int, base uint64, known *hashes, data, suspects page.Ranges) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if r := recover(); r != nil {
@@ -139,6 +142,7 @@ func (m *mirror) updateChunk(st *stage.Stage, fd int, base uint64, known *hashes
 			if next[i] = (xxh3.Uint128{}); next[i] != known[i] {
 				gone = gone.Append(r)
 			}
+		case known[i] != (xxh3.Uint128{}) && known[i] != unknown && !suspects.Contains(r.Start):
 		case known[i] != hash(source[r.Start-base:r.End-base]):
 			content = append(content, source[r.Start-base:r.End-base]...)
 			next[i], known[i] = hash(content[len(content)-page.Size:]), unknown

@@ -60,7 +60,7 @@ func TestMirrorFollowsAnObject(t *testing.T) {
 				remove(object, page.All().Subtract(page.Ranges{{End: size}}))
 			},
 			"cut": func(t *rapid.T) {
-				check(m.update(st, fd, size, size > 0 && rapid.Bool().Draw(t, "mapped")))
+				check(m.update(st, fd, size, size > 0 && rapid.Bool().Draw(t, "mapped"), page.All()))
 				change, p := st.Changes([]string{m.space})[0], make([]byte, page.Size)
 				remove(saved, change.Discarded)
 				for _, r := range change.Written {

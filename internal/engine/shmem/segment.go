@@ -67,6 +67,7 @@ func (s *Set) addSegment(id int, desc *unix.SysvShmDesc) error {
 	}
 	m, perm, inside := s.members[s.byKey[k]-1], desc.Perm, s.tracker.inside
 	m.Size, m.Mode, m.UID, m.GID = desc.Segsz, perm.Mode&0o777, inside(perm.Uid), inside(perm.Gid)
+	m.attached = desc.Atime
 	m.Segment = &Segment{
 		ID: int32(id), Key: perm.Key, CreatorUID: inside(perm.Cuid), CreatorGID: inside(perm.Cgid),
 		Removed: perm.Mode&shmRemoved != 0, Locked: perm.Mode&shmLocked != 0,

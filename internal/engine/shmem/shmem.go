@@ -4,7 +4,8 @@
 // Write protection belongs to one page table, so it misses write(2), hole
 // punching, and a child that writes and exits. This package follows each object
 // instead: it keeps a hash of every saved page, and finds changes by hashing
-// the object again. That is right whoever wrote, and however.
+// the object again. That is right whoever wrote, and however. Only for the
+// moments between Ahead and the pause can it be told where to look: see [Writes].
 package shmem
 
 import (
