@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/engine"
@@ -19,6 +21,8 @@ const (
 	// A pause is given up when its flush takes longer than usualFlush. On a node where
 	// that keeps happening the limit grows towards longestFlush, so that actors are still saved.
 	usualFlush, longestFlush = 80 * time.Millisecond, 2 * time.Second
+	// A cut that may be long lets it grow to lastFlush. A routine one may once cuts have failed for longUnsaved.
+	lastFlush, longUnsaved = 10 * time.Second, 20 * time.Second
 )
 
 // A cut is the processes, files and logs of an actor at one instant.
@@ -28,13 +32,15 @@ type cut struct {
 	logs, events outlog.Mark
 	commands     *command.Set
 	moment       Moment
+	// longFlush says that its flush took over longestFlush.
+	longFlush bool
 }
 
 // takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
 func (in *saver) takeCut(ctx context.Context, req request) (c *cut, _ error) {
 	began, cuts := time.Now(), 0
 	if req.handover != nil {
-		in.flushLimit = longestFlush // The actor has to stop anyway.
+		in.flushLimit = max(in.flushLimit, longestFlush) // The actor has to stop anyway.
 	}
 	err := retry.Do(ctx, 20*time.Millisecond, time.Second, func() (err error) {
 		limit := in.flushLimit
@@ -46,14 +52,31 @@ func (in *saver) takeCut(ctx context.Context, req request) (c *cut, _ error) {
 		}
 		return err
 	})
+	switch {
+	case err == nil:
+		in.failingSince = time.Time{}
+	case in.failingSince.IsZero() && ctx.Err() == nil:
+		in.failingSince = began
+	}
+	if errors.Is(err, unix.ENOSPC) {
+		in.stage.Shed() // Its neighbours may have use for the room.
+	}
+	if err == nil && (c.Memory.Long || c.longFlush) {
+		in.event("pause", "paused for %v, because no shorter pause could save it", round(c.Pause))
+	}
 	return c, err
+}
+
+// mayBeLong reports whether being saved matters more to the actor than the length of a pause.
+func (in *saver) mayBeLong(req request) bool {
+	return !req.routine || !in.failingSince.IsZero() && time.Since(in.failingSince) >= longUnsaved
 }
 
 func (in *saver) tryCut(ctx context.Context, req request) (_ *cut, err error) {
 	c, handover := &cut{commands: in.commands}, req.handover
-	release := func() {}
+	release, mayBeLong := func() {}, in.mayBeLong(req)
 	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
-		Hold: handover != nil, Routine: req.routine,
+		Hold: handover != nil, Routine: req.routine, MayBeLong: mayBeLong,
 		Before: func(ctx context.Context) error {
 			release()
 			lift, err := in.volume.Prepare(ctx)
@@ -68,7 +91,9 @@ func (in *saver) tryCut(ctx context.Context, req request) (_ *cut, err error) {
 		Stopped: func() (err error) {
 			c.logs, c.events, c.moment = in.logs.Mark(), in.events.Mark(), in.watermark.stop()
 			c.commands.Mark(handover != nil)
-			c.files, err = in.cutVolume(ctx)
+			began := time.Now()
+			c.files, err = in.cutVolume(ctx, mayBeLong)
+			c.longFlush = time.Since(began) > longestFlush
 			return err
 		},
 	})
@@ -79,14 +104,18 @@ func (in *saver) tryCut(ctx context.Context, req request) (_ *cut, err error) {
 	return c, nil
 }
 
-func (in *saver) cutVolume(ctx context.Context) (*volume.Cut, error) {
+func (in *saver) cutVolume(ctx context.Context, mayBeLong bool) (*volume.Cut, error) {
+	most := longestFlush
+	if mayBeLong {
+		most = lastFlush
+	}
 	began := time.Now()
 	limited, cancel := context.WithTimeout(ctx, in.flushLimit)
 	defer cancel()
 	files, err := in.volume.CutContext(limited)
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
 		cause := tracee.ErrBusy
-		if in.flushLimit = min(in.flushLimit*3/2, longestFlush); in.flushLimit < longestFlush/2 {
+		if in.flushLimit = min(in.flushLimit*3/2, most); in.flushLimit < longestFlush/2 {
 			cause = engine.ErrAdapting
 		}
 		return nil, fmt.Errorf("%w: files did not reach the disk in %v", cause, round(time.Since(began)))

@@ -36,6 +36,8 @@ type saver struct {
 	committedCut atomic.Uint64
 	// flushLimit bounds the flush in a pause. Only the instance's goroutine uses it.
 	flushLimit time.Duration
+	// failingSince is when the first began of the cuts that have failed since the last that was taken, or zero.
+	failingSince time.Time
 	// historyLost says that the volume's saved history is to be dropped. Only the instance's goroutine uses it.
 	historyLost bool
 	// savedFiles has the hashes of the host files that the store was found to hold since its last recovery.
