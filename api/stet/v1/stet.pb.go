@@ -1703,9 +1703,11 @@ func (x *LogsRequest) GetAfter() *Cursor {
 
 // A Cursor is a place in an actor's logs or events.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Offset    int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	UnixNanos int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	// That of the last start or restore which the log names before this place, or 0.
+	Epoch         *uint64 `protobuf:"varint,3,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1750,6 +1752,13 @@ func (x *Cursor) GetOffset() int64 {
 func (x *Cursor) GetUnixNanos() int64 {
 	if x != nil {
 		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *Cursor) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
 	}
 	return 0
 }
@@ -4244,11 +4253,13 @@ const file_stet_v1_stet_proto_rawDesc = "" +
 	"\vLogsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12%\n" +
-	"\x05after\x18\x03 \x01(\v2\x0f.stet.v1.CursorR\x05after\"?\n" +
+	"\x05after\x18\x03 \x01(\v2\x0f.stet.v1.CursorR\x05after\"d\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
-	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\"\xa1\x01\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x19\n" +
+	"\x05epoch\x18\x03 \x01(\x04H\x00R\x05epoch\x88\x01\x01B\b\n" +
+	"\x06_epoch\"\xa1\x01\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
@@ -4681,6 +4692,7 @@ func file_stet_v1_stet_proto_init() {
 		(*ExecResponse_Moved)(nil),
 		(*ExecResponse_Gap)(nil),
 	}
+	file_stet_v1_stet_proto_msgTypes[19].OneofWrappers = []any{}
 	file_stet_v1_stet_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -87,7 +87,7 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 		case at.Rest == read.GetRest() && at.Epoch == read.GetEpoch():
 			err = timers.Sleep(ctx, restPoll)
 		default:
-			read, err = at, s.replay(ctx, at.Id, space, wire.Records(space, after, send))
+			read, err = at, s.replay(ctx, at.Id, space, after, send)
 			if !req.Follow || at.Rest == string(placement.StateExited) {
 				return err
 			}
@@ -99,7 +99,7 @@ func (s *server) records(ctx context.Context, req *v1.LogsRequest, stream *conne
 }
 
 // replay passes on the records of a log in an actor's newest generation.
-func (s *server) replay(ctx context.Context, id, space string, each func(outlog.Record) error) error {
+func (s *server) replay(ctx context.Context, id, space string, after *v1.Cursor, send func(*v1.Record) error) error {
 	brief, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	head, err := s.repo.Head(brief, id)
@@ -110,7 +110,10 @@ func (s *server) replay(ctx context.Context, id, space string, each func(outlog.
 	if err != nil {
 		return err
 	}
-	return outlog.Replay(ctx, generation.Space(space), 0, each)
+	log := wire.Log(func(_ bool, each func(outlog.Record) error) error {
+		return outlog.Replay(ctx, generation.Space(space), 0, each)
+	})
+	return log.Send(space, after, false, send)
 }
 
 func relayLog(ctx context.Context, method recordsMethod, worker stetv1connect.WorkerServiceClient, req *v1.LogsRequest, send func(*v1.Record) error) error {

@@ -41,7 +41,10 @@ func (w actorService) follow(ctx context.Context, req *v1.LogsRequest, stream *c
 	if !r.live() {
 		return errGone
 	}
-	if err := of(r.Instance).Follow(ctx, 0, req.Follow, wire.Records(space, req.After, stream.Send)); err != nil {
+	log := wire.Log(func(follow bool, each func(outlog.Record) error) error {
+		return of(r.Instance).Follow(ctx, 0, follow, each)
+	})
+	if err := log.Send(space, req.After, req.Follow, stream.Send); err != nil {
 		return r.explain(connect.CodeInternal, err)
 	}
 	return nil

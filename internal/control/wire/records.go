@@ -1,0 +1,118 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+var (
+	streamNames = map[outlog.Stream]string{outlog.Stdout: "stdout", outlog.Stderr: "stderr", outlog.System: "stet"}
+	// epochMark matches the record with which an instance begins, in either log.
+	epochMark = regexp.MustCompile(`^(?:\{"kind":"(?:start|restore)"|restored generation|its last instance).*?, epoch (\d+)`)
+)
+
+// epochOf returns the epoch that begins with r, if one does.
+func epochOf(r outlog.Record) (uint64, bool) {
+	if r.Stream != outlog.System {
+		return 0, false
+	}
+	match := epochMark.FindSubmatch(r.Data)
+	if match == nil {
+		return 0, false
+	}
+	epoch, err := strconv.ParseUint(string(match[1]), 10, 64)
+	return epoch, err == nil
+}
+
+// A Log passes a log's records to each, from its start. With follow it then waits for more, if it can.
+type Log func(follow bool, each func(outlog.Record) error) error
+
+var errEnough = errors.New("enough")
+
+// unseen returns the offset at which the records begin that a reader at the cursor has not had.
+//
+// A failover takes a log back to its last cut, and new records then reuse offsets that the reader
+// has passed. They begin with the mark of a later epoch. The clocks of two workers need not agree,
+// so times decide only if there is nothing else: the marks are no longer kept, or the cursor names no epoch.
+func (log Log) unseen(after *v1.Cursor) (int64, error) {
+	byEpoch, byTime, marked, found := after.Offset, after.Offset, false, false
+	err := log(false, func(r outlog.Record) error {
+		nanos := r.Time.UnixNano()
+		if found = nanos == after.UnixNanos && (r.Next == after.Offset || r.Offset == after.Offset); found || r.Offset >= after.Offset {
+			return errEnough
+		}
+		if nanos > after.UnixNanos {
+			byTime = min(byTime, r.Offset)
+		}
+		if epoch, ok := epochOf(r); ok && epoch > after.GetEpoch() {
+			byEpoch, marked = min(byEpoch, r.Offset), true
+		} else if ok { // Any higher epoch before this one was that of a fork's parent.
+			byEpoch, marked = after.Offset, true
+		}
+		return nil
+	})
+	switch {
+	case err != nil && !errors.Is(err, errEnough):
+		return 0, err
+	case found:
+		return after.Offset, nil
+	case marked && after.Epoch != nil:
+		return byEpoch, nil
+	}
+	return byTime, nil
+}
+
+// Send sends the records of the log in space that a reader at the cursor, which may be nil, has not had.
+func (log Log) Send(space string, after *v1.Cursor, follow bool, send func(*v1.Record) error) (err error) {
+	var from int64
+	if after != nil {
+		if from, err = log.unseen(after); err != nil {
+			return err
+		}
+	}
+	next, epoch := after.GetOffset(), after.GetEpoch()
+	var passed int64 // the end of the last record that the reader has seen
+	return log(follow, func(r outlog.Record) error {
+		if begun, ok := epochOf(r); ok {
+			epoch = begun
+		}
+		if r.Offset < from {
+			passed = r.Next
+			return nil
+		}
+		cursor := func(offset int64) *v1.Cursor {
+			return &v1.Cursor{Offset: offset, UnixNanos: r.Time.UnixNano(), Epoch: new(epoch)}
+		}
+		var notice []byte
+		// Records follow one another, apart from the unused end of a page.
+		switch skipped := int64(page.Floor(uint64(r.Offset))) - int64(page.Ceil(uint64(next))); {
+		case skipped > 0:
+			notice = fmt.Appendf(nil, "skipped about %d bytes of output that are no longer kept\n", skipped)
+		case after != nil && passed != after.Offset && (passed > 0 || r.Offset < after.Offset) && r.Time.UnixNano() != after.UnixNanos:
+			notice = []byte("rolled back: the last of the output above was undone, and may come again\n")
+		}
+		if after, next = nil, r.Next; notice != nil && space == outlog.LogSpace {
+			mark := &v1.Record{Time: timestamppb.New(r.Time), Stream: streamNames[outlog.System], Cursor: cursor(r.Offset), Data: notice}
+			if err := send(mark); err != nil {
+				return err
+			}
+		}
+		record := &v1.Record{Time: timestamppb.New(r.Time), Stream: streamNames[r.Stream], Data: r.Data, Cursor: cursor(r.Next)}
+		if space == outlog.EventSpace {
+			event, err := r.Event()
+			if err != nil {
+				return fmt.Errorf("event at %d: %w", r.Offset, err)
+			}
+			record.Stream, record.Data = event.Kind, []byte(event.Message)
+		}
+		return send(record)
+	})
+}

@@ -1,0 +1,69 @@
+package wire
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/snapshot/outlog"
+)
+
+// then returns records followed by those of a worker whose clock shows second. A digit is the mark of that epoch.
+func then(records []outlog.Record, second int64, letters string) []outlog.Record {
+	records = records[:len(records):len(records)]
+	for _, letter := range letters {
+		at := int64(len(records)) * 100
+		r := outlog.Record{Offset: at, Next: at + 100, Time: time.Unix(second, at), Stream: outlog.Stdout, Data: []byte{byte(letter)}}
+		if letter <= '9' {
+			r.Stream, r.Data = outlog.System, []byte("restored generation 7 on w, epoch "+string(letter)+"\n")
+		}
+		records = append(records, r)
+	}
+	return records
+}
+
+// hear returns a letter for each record that is sent, and ! for a notice.
+func hear(t *testing.T, records []outlog.Record, after *v1.Cursor) (heard string, _ *v1.Cursor) {
+	log := Log(func(_ bool, each func(outlog.Record) error) (err error) {
+		for i := 0; i < len(records) && err == nil; i++ {
+			err = each(records[i])
+		}
+		return err
+	})
+	err := log.Send(outlog.LogSpace, after, false, func(r *v1.Record) error {
+		text := strings.TrimSpace(string(r.Data))
+		if after = r.Cursor; strings.HasPrefix(text, "rolled back") {
+			text = "!"
+		}
+		heard += text[len(text)-1:]
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return heard, after
+}
+
+func TestAReaderGoesOnWhateverTheWorkersClocksShow(t *testing.T) {
+	for _, skew := range []int64{100, -100} {
+		saved := then(then(nil, 1000, "ab"), 1000+skew, "2c")
+		fork := then(then(nil, 1000, "a5b"), 1000+skew, "1c")
+		for name, try := range map[string]struct {
+			had, now []outlog.Record
+			want     string
+		}{
+			"a move":                {saved, then(saved, 1000+2*skew, "3d"), "3d"},
+			"a failover":            {then(saved, 1000+skew, "defgh"), then(saved, 1000+2*skew, "3x"), "!3x"},
+			"a failover and a move": {then(saved, 1000+skew, "defgh"), then(then(saved, 1000+2*skew, "3x"), 1000+3*skew, "4yzzz"), "!3x4yzzz"},
+			"a rollback":            {saved, then(saved[:1], 1000+2*skew, "3x"), "!3x"},
+			"the store is behind":   {then(saved, 1000+skew, "de"), saved, ""},
+			"a fork's failover":     {then(fork, 1000+skew, "defg"), then(fork, 1000+2*skew, "2x"), "!2x"},
+		} {
+			_, cursor := hear(t, try.had, nil)
+			if got, _ := hear(t, try.now, cursor); got != try.want {
+				t.Errorf("%s, with each clock %d s ahead: heard %q, not %q", name, skew, got, try.want)
+			}
+		}
+	}
+}
