@@ -5,12 +5,9 @@ package outlog
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/base/pool"
@@ -23,10 +20,11 @@ var buffers = pool.Pool[[readSize]byte]{}
 
 // A Log is a stream in a local file that keeps its newest bytes. Goroutines may share it.
 type Log struct {
-	file  *os.File
+	path  string
 	limit int64
 
 	mu         sync.Mutex // guards the fields below
+	window     window
 	start, end int64
 	saved      int64 // where the last committed cut ended
 	marked     Mark  // the newest, until it is committed
@@ -37,19 +35,14 @@ type Log struct {
 
 // Open opens or creates the log at path, which keeps about limit bytes.
 func Open(path string, limit int64) (*Log, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, end, err := openWindow(path)
 	if err != nil {
 		return nil, err
 	}
-	end, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		file.Close()
-		return nil, err
-	}
-	t := &Log{file: file, limit: limit, end: end, grown: make(chan struct{})}
+	t := &Log{path: path, window: file, limit: limit, end: end, grown: make(chan struct{})}
 	t.start = t.oldestKept()
 	if err := t.unspool(); err != nil {
-		file.Close()
+		t.window.file.Close()
 		return nil, err
 	}
 	return t, nil
@@ -67,8 +60,15 @@ func (t *Log) Load(ctx context.Context, saved page.Space) error {
 	if len(present) == 0 {
 		return nil
 	}
-	err := saved.Load(ctx, present, func(p []byte, off uint64) error {
-		_, err := t.file.WriteAt(p, int64(off))
+	t.mu.Lock()
+	err := t.window.slide(t.path, int64(present[0].Start), nil)
+	file := t.window
+	t.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	err = saved.Load(ctx, present, func(p []byte, off uint64) error {
+		_, err := file.WriteAt(p, int64(off))
 		return err
 	})
 	t.mu.Lock()
@@ -98,8 +98,8 @@ func (t *Log) Append(stream Stream, data []byte) error {
 		}
 		p, data = appendRecord(p, now, stream, data[:n]), data[n:]
 	}
-	if _, err := t.file.WriteAt(p, t.end); err != nil {
-		return errors.Join(err, t.file.Truncate(t.end))
+	if _, err := t.window.WriteAt(p, t.end); err != nil {
+		return errors.Join(err, t.window.truncate(t.end))
 	}
 	t.end += int64(len(p))
 	close(t.grown)
@@ -114,10 +114,12 @@ func (t *Log) Append(stream Stream, data []byte) error {
 // trimLocked frees what is no longer kept, except what the newest mark has yet to save.
 func (t *Log) trimLocked() error {
 	for _, r := range (page.Ranges{{End: uint64(t.start)}}).Subtract(t.marked.unsaved()) {
-		if err := unix.Fallocate(int(t.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(r.Start), int64(r.Len())); err != nil {
+		if err := t.window.free(r); err != nil {
 			return err
 		}
 	}
+	keep := t.marked.unsaved().Union(page.Ranges{{Start: uint64(t.start), End: uint64(t.end)}})
+	_ = t.window.slide(t.path, int64(keep[0].Start), keep) // There is room to spare, and the next trim tries again.
 	return nil
 }
 
@@ -148,7 +150,7 @@ func (t *Log) Follow(ctx context.Context, from int64, follow bool, each func(Rec
 		off := int64(page.Floor(uint64(from)))
 		buffer := buffers.Get()
 		pages := buffer[:min(t.end-off, readSize)]
-		_, err := t.file.ReadAt(pages, off)
+		_, err := t.window.ReadAt(pages, off)
 		atEnd, closed, grown := off+int64(len(pages)) == t.end, t.closed, t.grown
 		t.mu.Unlock()
 		if err == nil {
@@ -173,7 +175,7 @@ func (t *Log) leave() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.readers--; t.closed && t.readers == 0 {
-		t.file.Close()
+		t.window.file.Close()
 	}
 }
 
@@ -187,7 +189,7 @@ func (t *Log) Close() {
 	t.closed = true
 	close(t.grown)
 	if t.readers == 0 {
-		t.file.Close()
+		t.window.file.Close()
 	}
 }
 
@@ -222,7 +224,7 @@ func (m Mark) ReadAt(p []byte, off int64) (int, error) {
 	clear(p[n:])
 	m.tape.mu.Lock()
 	defer m.tape.mu.Unlock()
-	if _, err := m.tape.file.ReadAt(p[:n], off); err != nil {
+	if _, err := m.tape.window.ReadAt(p[:n], off); err != nil {
 		return 0, err
 	}
 	return len(p), nil

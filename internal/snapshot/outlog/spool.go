@@ -27,7 +27,7 @@ const padded, unread = 0x80, "\xff"
 // openSpool outwaits a lack of descriptors, as during the restore of an actor that has very many: a failure would end this one.
 func (t *Log) openSpool() (spool *os.File, err error) {
 	open := func() error {
-		if spool, err = os.OpenFile(t.file.Name()+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600); errors.Is(err, unix.EMFILE) {
+		if spool, err = os.OpenFile(t.path+SpoolSuffix, os.O_RDWR|os.O_CREATE, 0o600); errors.Is(err, unix.EMFILE) {
 			return err
 		}
 		return nil
@@ -87,7 +87,7 @@ func (t *Log) TakeUnspliced(fd int, stream Stream, p []byte) (int, error) {
 
 // unspool appends what an earlier process had taken and not appended.
 func (t *Log) unspool() error {
-	data, err := os.ReadFile(t.file.Name() + SpoolSuffix)
+	data, err := os.ReadFile(t.path + SpoolSuffix)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) <= spoolHeader {
 		return nil
 	} else if err != nil {
@@ -119,5 +119,5 @@ func lastRead(data []byte) int {
 
 // Remove deletes the log's files. It can be read until it is closed.
 func (t *Log) Remove() error {
-	return errors.Join(os.Remove(t.file.Name()), os.RemoveAll(t.file.Name()+SpoolSuffix))
+	return errors.Join(os.Remove(t.path), os.RemoveAll(t.path+SpoolSuffix), os.RemoveAll(t.path+slidingSuffix))
 }
