@@ -20,9 +20,10 @@ import (
 
 // The directories in a node's own.
 const (
-	metaDir  = "meta"
-	asideDir = "meta.old"
-	dataDir  = "data"
+	metaDir     = "meta"
+	asideDir    = "meta.old"
+	dataDir     = "data"
+	incomingDir = "incoming"
 )
 
 // diskFormat is the version of everything that a node keeps. 2 added segments, which an older node would overlook.

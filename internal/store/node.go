@@ -88,7 +88,8 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	defer n.client.Close()
 	n.ctx, n.fail = context.WithCancelCause(ctx)
 	defer n.fail(nil)
-	if n.db, err = openDB(cfg, patientFS{env.fs, ctx, env.watch, cfg.Log}, n.fail); err != nil {
+	metaFS := patientFS{env.fs, ctx, env.watch, cfg.Log}
+	if n.db, err = openDB(cfg, metaFS, n.fail); err != nil {
 		return fmt.Errorf("open %s: %w", cfg.Dir, errors.Join(err, context.Cause(n.ctx)))
 	}
 	defer func() { err = errors.Join(err, n.db.Close()) }()
@@ -115,7 +116,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	if err := n.findStore(); err != nil {
 		return err
 	}
-	if err := n.assemble(); err != nil {
+	if err := n.assemble(metaFS); err != nil {
 		return err
 	}
 	n.start(calls)
@@ -123,7 +124,7 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	return context.Cause(n.ctx)
 }
 
-func (n *node) assemble() error {
+func (n *node) assemble(metaFS patientFS) error {
 	var seen map[roster.NodeID]peer.Sighting
 	if _, err := record.Load(n.db, witnessKey, &seen); err != nil {
 		return err
@@ -150,7 +151,7 @@ func (n *node) assemble() error {
 		Outdated: func(witness string) { n.fail(fmt.Errorf("%w: %s has seen it further on", errOutdated, witness)) },
 	})
 	n.host, err = groups.Open(n.ctx, groups.Config{
-		DB: n.db, Node: n.me.ID, Groups: n.groups(), Stamp: stamp,
+		DB: n.db, FS: metaFS, Incoming: path.Join(n.cfg.Dir, incomingDir), Node: n.me.ID, Groups: n.groups(), Stamp: stamp,
 		Transport: n.mesh, Observer: n.ledger, Fail: n.fail, Log: n.cfg.Log,
 	})
 	if err != nil {
@@ -186,6 +187,7 @@ func (n *node) start(calls *http.ServeMux) {
 	n.keeper.Start()
 	n.keeper.Register(peers)
 	peers.Handle(peer.RaftPath, n.mesh.Receive(n.host.Step))
+	peers.Handle(peer.SnapshotPath, n.mesh.ReceiveSnapshot(n.host.Install))
 	peers.Handle(farewellPath, peer.Handle(n.serveFarewell))
 	peers.Handle(askPath, peer.Handle(n.serveAsk))
 	calls.Handle(removePath, operators(peer.Handle(n.serveRemove)))

@@ -3,35 +3,14 @@ package groups
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
 )
-
-// A log keeps keepEntries applied entries at least, and in memory also those of the last keepFor or two, so that
-// a busy group's follower needs no snapshot after a hiccup or an election. A leader keeps up to holdEntries
-// for a follower that answers; one that is further behind gets a snapshot.
-const (
-	keepEntries = 128
-	keepFor     = 5 * time.Second
-	holdEntries = 8192
-)
-
-// A retention says which entries a replica may forget.
-type retention struct {
-	// recent was its applied index at since, and old that of keepFor earlier, or more.
-	since       time.Time
-	recent, old uint64
-	// erased is up to where the disk has been told to forget.
-	erased uint64
-}
 
 func (r *replica) applyEntries() {
 	for {
@@ -64,12 +43,14 @@ func (r *replica) apply(messages []*raftpb.Message) error {
 		change *raftpb.ConfChange
 	}
 	var changes []seatChange
+	var size int64
 	for _, m := range messages {
 		for _, e := range m.GetEntries() {
 			if e.GetIndex() <= at.Index {
 				continue // a snapshot has overtaken it
 			}
 			at.Index, at.Term = e.GetIndex(), e.GetTerm()
+			size += entryOverhead + int64(len(e.GetData()))
 			if e.GetType() == raftpb.EntryConfChange {
 				change := &raftpb.ConfChange{}
 				if err := proto.Unmarshal(e.GetData(), change); err != nil {
@@ -106,6 +87,7 @@ func (r *replica) apply(messages []*raftpb.Message) error {
 		}
 		r.answerLocked(results)
 		r.releaseLocked()
+		r.retention.bytes += size
 		r.truncateLocked()
 	})
 	return nil
@@ -123,34 +105,4 @@ func (p *Position) run(txn *catalog.Txn, c *catalog.Command) catalog.Code {
 	code := txn.Apply(c, p.Seats.All())
 	p.Closed = p.Closed && (c.Op != catalog.Reopen || code != 0)
 	return code
-}
-
-func (r *replica) truncateLocked() {
-	applied, k := r.position.Index, &r.retention
-	first, _ := r.log.FirstIndex()
-	if applied < max(first, k.erased)+2*keepEntries {
-		return
-	}
-	if time.Since(k.since) >= keepFor {
-		k.since, k.recent, k.old = time.Now(), applied, k.recent
-	}
-	upTo := applied - keepEntries
-	term, err := r.log.Term(upTo)
-	if err != nil {
-		return // A snapshot has just replaced the log.
-	}
-	k.erased = upTo
-	r.host.writes.push(write{replica: r, truncate: Position{Index: upTo, Term: term}})
-
-	upTo = min(upTo, k.old)
-	if r.leader == r.id {
-		r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
-			if has := max(p.Match, p.PendingSnapshot, p.Next-1); p.RecentActive && has+holdEntries > applied {
-				upTo = min(upTo, has)
-			}
-		})
-	}
-	if upTo >= first+keepEntries {
-		_ = r.log.Compact(upTo) // It fails only if a snapshot has just replaced the log.
-	}
 }

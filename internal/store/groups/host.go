@@ -12,6 +12,7 @@ package groups
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -21,6 +22,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -39,8 +41,10 @@ const (
 type Transport interface {
 	// Send queues a message, or drops it. It never blocks.
 	Send(group int, m *raftpb.Message)
-	// Deliver sends a message of any size and waits until it has arrived.
-	Deliver(ctx context.Context, group int, m *raftpb.Message) error
+	// Deliver sends a snapshot to [Host.Install] and waits for that. Its data is in the pieces, or if those are nil, in m.
+	Deliver(ctx context.Context, group int, m *raftpb.Message, pieces Pieces) error
+	// TakesPieces reports whether a node's release knows snapshots in pieces.
+	TakesPieces(node roster.NodeID) bool
 }
 
 // An Observer hears how a replica's need for blobs changes, before any reader can tell.
@@ -53,7 +57,10 @@ type Observer interface {
 
 // Config is what a [Host] needs.
 type Config struct {
-	DB        *pebble.DB
+	DB *pebble.DB
+	// FS is the database's. Incoming is a directory on it for snapshots that are arriving.
+	FS        vfs.FS
+	Incoming  string
 	Node      roster.NodeID
 	Groups    int
 	Stamp     *Stamp
@@ -72,6 +79,7 @@ type Host struct {
 	wg       sync.WaitGroup
 	writes   queue[write]
 	transfer chan struct{} // limits the snapshots being sent
+	tables   atomic.Uint64 // numbers the files in Config.Incoming
 
 	replicas []atomic.Pointer[replica]
 	benched  []atomic.Bool
@@ -90,6 +98,9 @@ func Open(ctx context.Context, cfg Config) (*Host, error) {
 		benched:  make([]atomic.Bool, cfg.Groups),
 		floors:   make([]uint64, cfg.Groups),
 	}
+	if err := errors.Join(checkIngested(cfg.DB), cfg.FS.RemoveAll(cfg.Incoming), cfg.FS.MkdirAll(cfg.Incoming, 0o700)); err != nil {
+		return nil, err
+	}
 	h.ctx, h.stop = context.WithCancel(ctx)
 	for g := range cfg.Groups {
 		if err := h.load(g); err != nil {
@@ -106,6 +117,9 @@ func (h *Host) load(group int) error {
 	}
 	saved, found, err := loadReplica(h.cfg.DB, group)
 	if !found || err != nil {
+		return err
+	}
+	if err := h.finishInstall(group, &saved); err != nil {
 		return err
 	}
 	_, err = h.add(group, saved)
@@ -153,22 +167,28 @@ func (h *Host) send(group int, m *raftpb.Message) {
 	}
 }
 
-// Step hands over a message from another node. A leader's message to a replica that is
-// new creates it, in place of any older one.
+// Step hands over a message from another node.
 func (h *Host) Step(group int, m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgSnap { // An earlier release sends it in one piece, and finds out by itself if that was in vain.
+		_ = h.Install(group, m, func(emit func([]byte) error) error { return emit(m.GetSnapshot().GetData()) })
+	} else if r := h.addressee(group, m); r != nil {
+		r.do(func() { _ = r.raft.Step(m) }) // Raft refuses messages from replicas that have left
+	}
+}
+
+// addressee returns the replica that should get a message, or nil. A leader's message to a replica that is
+// new creates it, in place of any older one.
+func (h *Host) addressee(group int, m *raftpb.Message) *replica {
 	if group < 0 || group >= len(h.replicas) || roster.NodeOf(m.GetTo()) != h.cfg.Node || h.Benched(group) {
-		return
+		return nil
 	}
-	r := h.replicas[group].Load()
-	if r == nil || r.id != m.GetTo() {
-		if t := m.GetType(); t != raftpb.MsgApp && t != raftpb.MsgHeartbeat && t != raftpb.MsgSnap {
-			return
-		}
-		if r = h.create(group, m.GetTo()); r == nil {
-			return
-		}
+	if r := h.replicas[group].Load(); r != nil && r.id == m.GetTo() {
+		return r
 	}
-	r.do(func() { _ = r.raft.Step(m) }) // Raft refuses messages from replicas that have left
+	if t := m.GetType(); t != raftpb.MsgApp && t != raftpb.MsgHeartbeat && t != raftpb.MsgSnap {
+		return nil
+	}
+	return h.create(group, m.GetTo())
 }
 
 func (h *Host) create(group int, id uint64) *replica {

@@ -73,12 +73,13 @@ func Found(batch *pebble.Batch, first *roster.Roster, node roster.NodeID) (err e
 	return err
 }
 
-// A write is work for the log of one replica. It is one of four kinds.
+// A write is work for the log of one replica. It is one of five kinds.
 type write struct {
 	replica  *replica
 	message  *raftpb.Message // a MsgStorageAppend
 	truncate Position
 	destroy  bool
+	done     chan struct{} // to be closed once all earlier writes are made
 	forced   chan struct{} // to be closed once the replica is forced
 	// survivors keep their seats when it is.
 	survivors []uint64
@@ -134,6 +135,9 @@ func (h *Host) commit(writes []write) error {
 		}
 	}
 	for _, w := range writes {
+		if w.done != nil {
+			close(w.done)
+		}
 		if r := w.replica; w.message != nil {
 			if err := r.log.Append(w.message.GetEntries()); err != nil {
 				return err
@@ -152,15 +156,15 @@ func (w write) stage(batch *pebble.Batch) error {
 	note := func(e error) { err = errors.Join(err, e) }
 	if w.replacesState() {
 		note(batch.DeleteRange(logPrefix(g), logPrefix(g+1), nil))
-		note(batch.DeleteRange([]byte(catalog.SpaceOf(g)), []byte(catalog.SpaceOf(g+1)), nil))
 	}
 	if w.destroy {
+		note(batch.DeleteRange([]byte(catalog.SpaceOf(g)), []byte(catalog.SpaceOf(g+1)), nil))
 		note(batch.Delete(headerKey(g), nil))
 		note(batch.Set(floorKey(g), record.Encode(roster.SerialOf(r.id)+1), nil))
 		return err
 	}
 	if snap := m.GetSnapshot(); !raft.IsEmptySnap(snap) {
-		note(stageSnapshot(batch, snap))
+		note(r.host.ingest(batch, snap))
 		h.StartIndex, h.StartTerm = snap.GetMetadata().GetIndex(), snap.GetMetadata().GetTerm()
 		h.LastIndex = h.StartIndex
 	}

@@ -29,6 +29,7 @@ type replica struct {
 	raft      *raft.RawNode
 	position  Position // as Raft and readers know it
 	restored  uint64   // index of the last snapshot that Raft accepted
+	steered   uint64   // its index at the last call of Host.Steer
 	leader    uint64
 	term      uint64
 	news      chan struct{} // closed when the leader or the term changes
@@ -116,7 +117,7 @@ func (r *replica) dispatchLocked(rd raft.Ready) {
 		case raftpb.MsgStorageApply:
 			r.applies.push(m)
 		case raftpb.MsgSnap:
-			r.host.wg.Go(func() { r.sendSnapshot(m) })
+			r.startSnapshotLocked(m)
 		default:
 			r.host.send(r.group, m)
 		}

@@ -67,6 +67,9 @@ func (h *Host) Steer(group int, to *roster.Roster, peers Peers) {
 		return
 	}
 	r.do(func() {
+		// A busy group's followers are always many entries behind, but not for long.
+		steered := r.steered
+		r.steered = r.position.Index
 		// Until a leader has applied an entry of its own term, its seats may be out of date.
 		if r.leader != r.id || r.position.Term != r.term {
 			return
@@ -77,7 +80,7 @@ func (h *Host) Steer(group int, to *roster.Roster, peers Peers) {
 				Replica: id,
 				Voter:   !p.IsLearner,
 				Current: peers.Steady(roster.NodeOf(id)) && p.State == tracker.StateReplicate &&
-					p.Match >= r.position.Seats.Since && p.Match+keepEntries >= r.position.Index,
+					p.Match >= r.position.Seats.Since && p.Match+keepEntries >= steered,
 				Whole: peers.WholeAt(id) >= r.position.Seats.Since,
 			})
 		})

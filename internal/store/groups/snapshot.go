@@ -2,6 +2,8 @@ package groups
 
 import (
 	"errors"
+	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -9,64 +11,89 @@ import (
 
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/record"
+	"github.com/stet-run/stet/internal/store/roster"
 )
 
-// sendSnapshot sends the state as it is now, which is at least as new as m asks for.
-// The data of a snapshot is a Pebble batch that sets every record of the group's space.
-func (r *replica) sendSnapshot(m *raftpb.Message) {
+// Pieces passes the data of a snapshot to emit. Each piece is a Pebble batch that sets the next records of the group's
+// space, and is valid only during the call.
+type Pieces = func(emit func(piece []byte) error) error
+
+const (
+	pieceBytes = 1 << 20
+	// maxWhole is the most that a node of an earlier release takes, in one piece.
+	maxWhole = math.MaxUint32 - 64<<20
+)
+
+// startSnapshotLocked has the snapshot sent that m asks for. If too many are under way, Raft will ask again.
+func (r *replica) startSnapshotLocked(m *raftpb.Message) {
 	select {
 	case r.host.transfer <- struct{}{}:
-		defer func() { <-r.host.transfer }()
-	case <-r.ctx.Done():
+	default:
+		r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 		return
 	}
-	var at Position
-	var batch pebble.Batch
-	err := r.view(func(v catalog.View) error {
-		_, err := record.Load(v.Reader, v.Space.Position(), &at)
-		return errors.Join(err, record.Scan(v.Reader, []byte(v.Space), func(key, value []byte) error {
-			return batch.Set(append([]byte(v.Space), key...), value, nil)
-		}))
+	hold := r.retention.hold(m.GetTo(), m.GetSnapshot().GetMetadata().GetIndex())
+	r.host.wg.Go(func() {
+		defer func() { <-r.host.transfer }()
+		err := r.view(func(v catalog.View) error { return r.sendSnapshot(m, v, hold) })
+		if err != nil {
+			r.host.cfg.Log.Debug("snapshot not sent", "group", r.group, "err", err)
+		}
+		r.do(func() {
+			status := raft.SnapshotFinish
+			if hold.moved = time.Now(); err != nil {
+				status, hold.failed = raft.SnapshotFailure, true
+			}
+			r.raft.ReportSnapshot(m.GetTo(), status)
+		})
 	})
-	if err == nil && at.Term > m.GetTerm() {
-		err = errors.New("no longer the leader")
+}
+
+// sendSnapshot sends the state as it is now, which is at least as new as m asks for.
+func (r *replica) sendSnapshot(m *raftpb.Message, v catalog.View, hold *hold) error {
+	var at Position
+	if _, err := record.Load(v.Reader, v.Space.Position(), &at); err != nil {
+		return err
+	} else if at.Term > m.GetTerm() {
+		return errors.New("no longer the leader")
 	}
-	if err == nil {
-		snap := at.snapshot()
-		snap.Data = batch.Repr()
-		err = r.host.cfg.Transport.Deliver(r.ctx, r.group,
-			&raftpb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, Snapshot: snap})
+	m = &raftpb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, Snapshot: at.snapshot()}
+	transport := r.host.cfg.Transport
+	if transport.TakesPieces(roster.NodeOf(m.GetTo())) {
+		return transport.Deliver(r.ctx, r.group, m, cut(v, pieceBytes, hold))
 	}
-	status := raft.SnapshotFinish
+	err := cut(v, maxWhole, hold)(func(piece []byte) error {
+		if m.Snapshot.Data = piece; len(piece) >= maxWhole {
+			return errors.New("the group is too large for the release that the node runs")
+		}
+		return nil
+	})
 	if err != nil {
-		status = raft.SnapshotFailure
-		r.host.cfg.Log.Debug("snapshot not sent", "group", r.group, "err", err)
-	}
-	r.do(func() { r.raft.ReportSnapshot(m.GetTo(), status) })
-}
-
-func stageSnapshot(batch *pebble.Batch, snap *raftpb.Snapshot) error {
-	var records pebble.Batch
-	if err := records.SetRepr(snap.GetData()); err != nil {
 		return err
 	}
-	return batch.Apply(&records, nil)
+	return transport.Deliver(r.ctx, r.group, m, nil)
 }
 
-// reload takes up the state that a snapshot has put in the space. The caller holds r.applyMu.
-func (r *replica) reload() error {
-	r.host.cfg.Observer.Reset(r.group)
-	var at Position
-	if found, err := record.Load(r.host.cfg.DB, catalog.SpaceOf(r.group).Position(), &at); !found || err != nil {
-		return err // not found: it was destroyed
+// cut returns a state in pieces that end once they have reached a size.
+func cut(v catalog.View, size int, hold *hold) Pieces {
+	return func(emit func([]byte) error) error {
+		var batch pebble.Batch
+		flush := func() error {
+			hold.sent.Add(int64(batch.Len()))
+			return emit(batch.Repr())
+		}
+		err := record.Scan(v.Reader, []byte(v.Space), func(key, value []byte) error {
+			if batch.Len() >= size {
+				if err := flush(); err != nil {
+					return err
+				}
+				batch.Reset()
+			}
+			return batch.Set(append([]byte(v.Space), key...), value, nil)
+		})
+		if err != nil {
+			return err
+		}
+		return flush()
 	}
-	if err := r.log.ApplySnapshot(at.snapshot()); err != nil {
-		return err
-	}
-	r.stored = at
-	r.do(func() {
-		r.position = at
-		r.releaseLocked()
-	})
-	return nil
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -15,6 +16,8 @@ type link struct {
 	stop   context.CancelFunc
 	tried  chan struct{} // closed after the first ping
 	outbox chan outgoing
+	// takesPieces is what the node's last answer said.
+	takesPieces atomic.Bool
 
 	mu   sync.Mutex
 	seen liveness

@@ -204,6 +204,7 @@ func (m *Mesh) send(l *link, req *http.Request) (io.ReadCloser, error) {
 	}
 	switch resp.StatusCode {
 	case http.StatusOK, http.StatusInternalServerError:
+		l.takesPieces.Store(resp.Header.Get(piecesHeader) != "")
 		m.answered(l)
 	case http.StatusGone:
 		m.cfg.Outdated(l.to.Name)
@@ -257,6 +258,7 @@ func (m *Mesh) Guard(next http.Handler) http.Handler {
 		case !m.cfg.Witness.Vouch(from.node, from.began, from.Sighting):
 			Refuse(w, "the caller's disk has gone back in time", http.StatusGone)
 		default:
+			w.Header().Set(piecesHeader, "1")
 			next.ServeHTTP(w, r)
 		}
 	})

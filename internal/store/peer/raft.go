@@ -142,32 +142,13 @@ func (f *feed) fill(next outgoing) {
 	f.rest.Reset(frame(b))
 }
 
-// Deliver sends a Raft message of any size in a call of its own.
-func (m *Mesh) Deliver(ctx context.Context, group int, message *raftpb.Message) error {
-	node := roster.NodeOf(message.GetTo())
-	ctx, cancel := m.Watch(ctx, node)
-	defer cancel()
-	return m.Call(ctx, node, RaftPath, batch{Stamp: m.cfg.Stamp(), Envelopes: []envelope{outgoing{group, message}.seal()}}, nil, nil)
-}
-
 // Receive returns the handler, for use behind [Mesh.Guard], that passes Raft messages to step.
-// It drops those of a node that has not accepted a call of this run, since that node may
-// know the disk to be old.
 func (m *Mesh) Receive(step func(group int, message *raftpb.Message)) http.Handler {
 	return Stream(func(r *http.Request, b batch, _ io.Writer) error {
 		from, err := callerOf(r)
 		for err == nil {
-			if from.Stamp = b.Stamp; !m.cfg.Witness.Vouch(from.node, from.began, from.Sighting) {
-				return errors.New("a later run of the caller has been seen")
-			}
-			if l := m.link(from.node); l != nil && l.state().vouched() {
-				for _, e := range b.Envelopes {
-					message := &raftpb.Message{}
-					if err := proto.Unmarshal(e.Message, message); err != nil {
-						return err
-					}
-					step(e.Group, message)
-				}
+			if err := m.unpack(from, b, step); err != nil {
+				return err
 			}
 			b = batch{}
 			err = readFrame(r.Body, &b)
@@ -177,4 +158,22 @@ func (m *Mesh) Receive(step func(group int, message *raftpb.Message)) http.Handl
 		}
 		return err
 	})
+}
+
+// unpack drops the messages of a node that has not accepted a call of this run, since that node may know the disk to be old.
+func (m *Mesh) unpack(from caller, b batch, step func(group int, message *raftpb.Message)) error {
+	if from.Stamp = b.Stamp; !m.cfg.Witness.Vouch(from.node, from.began, from.Sighting) {
+		return errors.New("a later run of the caller has been seen")
+	}
+	if l := m.link(from.node); l == nil || !l.state().vouched() {
+		return nil
+	}
+	for _, e := range b.Envelopes {
+		message := &raftpb.Message{}
+		if err := proto.Unmarshal(e.Message, message); err != nil {
+			return err
+		}
+		step(e.Group, message)
+	}
+	return nil
 }
