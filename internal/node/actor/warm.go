@@ -71,7 +71,7 @@ func (h *Host) Warm(ctx context.Context, id string) error {
 	head, saved, err := w.cache.StockAll(ctx)
 	if w.stocked = err == nil; w.stocked {
 		// Actors that are being rebuilt stand still, and this one does not.
-		w.memory.update(ctx, saved, head.Spec.Memory, func() { h.wave.yield(ctx) })
+		w.memory.update(ctx, saved, head.Spec.Memory, h.wave.yielder(ctx))
 	}
 	return err
 }

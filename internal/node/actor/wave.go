@@ -48,10 +48,24 @@ func (w *wave) calm() bool { return w.urgent.Load() == 0 }
 
 // yield returns once no load is urgent, or it has waited long enough, and reports whether it waited at all.
 func (w *wave) yield(ctx context.Context) (waited bool) {
-	for began := time.Now(); !w.calm() && time.Since(began) < longestYield && ctx.Err() == nil; waited = true {
+	return w.yieldUntil(ctx, time.Now().Add(longestYield))
+}
+
+func (w *wave) yieldUntil(ctx context.Context, end time.Time) (waited bool) {
+	for ; !w.calm() && time.Now().Before(end) && ctx.Err() == nil; waited = true {
 		_ = timers.Sleep(ctx, 10*time.Millisecond)
 	}
 	return waited
+}
+
+// yielder is yield for the pieces of one load, which share one allowance from their first wait. Goroutines may share it.
+func (w *wave) yielder(ctx context.Context) func() {
+	end := sync.OnceValue(func() time.Time { return time.Now().Add(longestYield) })
+	return func() {
+		if !w.calm() {
+			w.yieldUntil(ctx, end())
+		}
+	}
 }
 
 // backfillTurn is the [engine.Demand.Turn] of an idle actor.
