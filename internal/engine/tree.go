@@ -34,6 +34,9 @@ import (
 // ErrClosed is returned by a tree, and by its sessions, after Close.
 var ErrClosed = errors.New("the engine has let go of the actor")
 
+// ErrFrozen says that the actor's cgroup is frozen. It wraps [tracee.ErrBusy].
+var ErrFrozen = fmt.Errorf("the actor is frozen: %w", tracee.ErrBusy)
+
 // Config names the parts of an actor that the engine works on.
 type Config struct {
 	// Sandbox must have been started with the program from package stub as its init.
@@ -277,7 +280,7 @@ func (t *Tree) checkRunnable() error {
 	}
 	freeze, err := os.ReadFile(filepath.Join(t.config.Sandbox.Cgroup().UnifiedPath(), "cgroup.freeze"))
 	if bytes.HasPrefix(freeze, []byte("1")) {
-		return fmt.Errorf("the actor is frozen: %w", tracee.ErrBusy)
+		return ErrFrozen
 	}
 	return err
 }

@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
-// heldUpload bounds how long an actor stays stopped for a last cut that the store does not take.
+// heldUpload bounds how long an actor stays stopped for a last cut of which the store takes nothing.
 const heldUpload = time.Minute
 
 var errCalledOff = errors.New("the handover was called off")
@@ -115,7 +116,7 @@ func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (snaps
 	if err := in.depart(ctx); err != nil {
 		return snapshot.Kept{}, err
 	}
-	ctx, cancel = context.WithTimeout(ctx, heldUpload)
+	ctx, cancel = blob.WhileAdvancing(ctx, heldUpload)
 	defer cancel()
 	c := &lastCut{quiet: quiet, uploaded: make(chan snapshot.Kept), next: make(chan snapshot.Owner), done: make(chan struct{})}
 	in.departure.last = c

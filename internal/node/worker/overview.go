@@ -19,7 +19,7 @@ type statusService struct{ *worker }
 func (w statusService) Status(_ context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
 	res := &v1.StatusResponse{}
 	for _, id := range req.Msg.Ids {
-		if r := w.find(id); r != nil && r.ctx.Err() == nil {
+		if r := w.find(id); r != nil && r.ctx.Err() == nil && r.described.Load() {
 			res.Actors = append(res.Actors, w.describe(r))
 		}
 	}
@@ -30,7 +30,7 @@ func (w statusService) Status(_ context.Context, req *connect.Request[v1.StatusR
 func (w statusService) Overview(context.Context, *connect.Request[v1.OverviewRequest]) (*connect.Response[v1.OverviewResponse], error) {
 	res := &v1.OverviewResponse{Risk: &v1.Risk{}}
 	for _, r := range w.all() {
-		if r.ctx.Err() != nil {
+		if r.ctx.Err() != nil || !r.described.Load() {
 			continue
 		}
 		a := w.describe(r)

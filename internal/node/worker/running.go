@@ -12,6 +12,7 @@ import (
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
@@ -30,7 +31,9 @@ type running struct {
 	// tenure is the lease that its head names, or nil until that is one of this process.
 	tenure   atomic.Pointer[tenure]
 	lastLoss atomic.Pointer[v1.Loss]
-	usage    usage // Guarded by worker.mu.
+	// described is set once its status and lastLoss are its head's. Those of a recovered instance are not known until then.
+	described atomic.Bool
+	usage     usage // Guarded by worker.mu.
 	traffic
 	idleness idleness
 
@@ -77,9 +80,9 @@ func (w *worker) find(id string) *running {
 func (r *running) live() bool { return r != nil && r.ctx.Err() == nil && r.tenure.Load().live() }
 
 // explain turns the failure of a call on an instance into errGone if the
-// instance is ending or frozen, and otherwise gives it code.
+// instance is ending or frozen, and otherwise gives it code. A lease is live a moment before its actors thaw.
 func (r *running) explain(code connect.Code, err error) error {
-	if !r.live() || r.Err() != nil || r.phase.Load() == cutting || errors.Is(err, snapshot.ErrFenced) {
+	if !r.live() || r.Err() != nil || r.phase.Load() == cutting || errors.Is(err, snapshot.ErrFenced) || errors.Is(err, engine.ErrFrozen) {
 		return errGone
 	}
 	if err == context.DeadlineExceeded || err == context.Canceled { //nolint:errorlint // Only the caller's own is bare. It is no verdict on the call.

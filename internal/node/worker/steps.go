@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // storeTimeout bounds a read or swap of a head, so that another worker gets its chance.
@@ -25,7 +27,7 @@ func transferTimeout(bytes int64) time.Duration {
 // blackoutSteps are logged even if they work, as an actor stands still through them.
 var blackoutSteps = []life.StepKind{life.Cut, life.Send, life.Commit, life.Thaw}
 
-// stepTimeout returns how long a step may take, or 0 if there is no limit.
+// stepTimeout returns how long a step may take, or a transfer may stand still. It is 0 if there is no limit.
 func stepTimeout(s *life.Step, r *running) time.Duration {
 	switch s.Kind {
 	case life.Read, life.Claim, life.Reclaim:
@@ -52,7 +54,11 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	}
 	if limit := stepTimeout(s, r); limit > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, limit)
+		if s.Kind == life.Rebuild || s.Kind == life.Round { // Another try would begin from nothing, and be as slow.
+			ctx, cancel = blob.WhileAdvancing(ctx, limit)
+		} else {
+			ctx, cancel = context.WithTimeout(ctx, limit)
+		}
 		defer cancel()
 	}
 	if s.Limit > 0 {
@@ -99,6 +105,9 @@ func (l *lives) step(ctx context.Context, s *life.Step, r *running) (res life.Re
 	case life.Send:
 		res.Err = l.peers.send(ctx, s.Address, s.Order)
 	}
+	if cause := context.Cause(ctx); errors.Is(res.Err, context.Canceled) && errors.Is(cause, context.DeadlineExceeded) {
+		res.Err = cause
+	}
 	level := slog.LevelDebug
 	if res.Err != nil {
 		level = slog.LevelWarn
@@ -132,6 +141,7 @@ func (l *lives) thaw(ctx context.Context, r *running, head snapshot.Head) error 
 	r.connections.Start()
 	r.phase.Store(open)
 	r.lastLoss.Store(wire.LastLoss(head))
+	r.described.Store(true)
 	w.adopt(r)
 	return nil
 }

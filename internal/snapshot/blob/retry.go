@@ -70,7 +70,9 @@ func RetryOn(ctx context.Context, link Link, size int, call func(context.Context
 		}
 		limited, cancel := context.WithTimeout(ctx, grace+stretch*(attemptTime+time.Duration(size)*time.Second/slowestRate))
 		defer cancel()
-		last = call(limited)
+		if last = call(limited); last == nil {
+			advanced(ctx)
+		}
 		switch {
 		case definite(last):
 			leave(Answered)

@@ -1,0 +1,11 @@
+# restarts-6: `exec` is refused as a lapsed lease is renewed
+
+**Showed** as "the actor is frozen: the actor is busy", with a code that no client repeats.
+
+**Cause.** A lease counts as live a moment before the watchdog has thawed its actors.
+
+**Fix.** The engine's refusal is `ErrFrozen`, which `explain` turns into `unavailable` for every call. Not every `ErrBusy` is mapped there: a checkpoint that fails for a passing obstacle must keep its reason.
+
+**Cost.** None.
+
+**Test.** `TestACallThatFindsTheActorStillFrozenIsRepeated`.
