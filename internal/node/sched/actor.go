@@ -10,6 +10,8 @@ type Terms struct {
 	Sooner bool
 	// Phase, in [0, 1), spreads the first cuts of actors that start together.
 	Phase float64
+	// Unsaved is for how long it has been running since its last commit when it joins.
+	Unsaved time.Duration
 }
 
 // A Kind is a sort of job.

@@ -326,3 +326,13 @@ func TestAllAreSavedSoonAfterAnOutageOfTheStore(t *testing.T) {
 		t.Errorf("packs of %d bytes; %v", w.window.PackSize(), w)
 	}
 }
+
+func TestTheIntervalCountsFromBeforeAWorkersRestart(t *testing.T) {
+	const interval, unsaved = 30 * time.Second, 23 * time.Second
+	now := time.Unix(1e9, 0)
+	p := NewPlan(now, reference(budgetRate))
+	p.Join(now, Terms{Interval: interval, Unsaved: unsaved})
+	if jobs, _ := p.Step(now.Add(interval-unsaved), Uplink{Window: 1 << 30}); len(jobs) != 1 {
+		t.Errorf("the jobs at an age of %v are %v", interval, jobs)
+	}
+}
