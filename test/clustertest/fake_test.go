@@ -58,12 +58,30 @@ type fakeHost struct {
 
 	mu        sync.Mutex
 	instances map[string]*fakeInstance
+	// note and leases are what a fence would keep.
+	note   atomic.Value
+	leases sync.Map
 }
 
 func (h *fakeHost) Disk() (size, spare int64)          { return 0, 0 }
 func (h *fakeHost) SetFloor(int)                       {}
 func (h *fakeHost) CPU() (f engine.Features)           { return f }
 func (h *fakeHost) Extend(string, time.Duration) error { return nil }
+
+func (h *fakeHost) Note() string {
+	note, _ := h.note.Load().(string)
+	return note
+}
+
+func (h *fakeHost) SetNote(note string) error {
+	h.note.Store(note)
+	return nil
+}
+
+func (h *fakeHost) Admitted(id, lease string) bool {
+	admitted, _ := h.leases.Load(id)
+	return admitted == lease
+}
 
 func (h *fakeHost) Detach() error {
 	h.detaching.Lock()
@@ -250,7 +268,11 @@ func (in *fakeInstance) Arrived() []sockets.End                          { retur
 func (in *fakeInstance) NetNS() (*os.File, error)                        { return nil, errors.ErrUnsupported }
 func (in *fakeInstance) Rehearsal() bool                                 { return false }
 func (in *fakeInstance) Round(context.Context, bool, actor.Beside) error { return nil }
-func (in *fakeInstance) Fence(context.Context) error                     { return nil }
+
+func (in *fakeInstance) Fence(context.Context) error {
+	in.host.leases.Delete(in.ID())
+	return nil
+}
 
 func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (kept snapshot.Kept, err error) {
 	quiet()
@@ -273,7 +295,8 @@ func (in *fakeInstance) Exit(ctx context.Context, code int) error {
 	return err
 }
 
-func (in *fakeInstance) Thaw(context.Context, snapshot.Head) error {
+func (in *fakeInstance) Thaw(_ context.Context, head snapshot.Head) error {
+	in.host.leases.Store(in.ID(), head.Owner.Lease)
 	in.abandon()
 	in.host.mu.Lock()
 	defer in.host.mu.Unlock()

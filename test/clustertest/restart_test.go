@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/control/lease"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
 func TestAWorkerHoldsItsLeaseForAsLongAsItsStopTakes(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAWorkerHoldsItsLeaseForAsLongAsItsStopTakes(t *testing.T) {
 	check(t, err)
 	c.start("w1")
 	c.expect(urls, "w1")
-	equal(t, c.where("w1-0"), "running on w1 in epoch 1")
+	equal(t, c.inspect("w1-0").Epoch, 1)
 }
 
 func TestAShutdownWaitsForAnActorThatCannotBeSavedYet(t *testing.T) {
@@ -35,4 +36,23 @@ func TestAShutdownWaitsForAnActorThatCannotBeSavedYet(t *testing.T) {
 	defer time.AfterFunc(14*time.Second, func() { w1.host.unsavable.Store(false) }).Stop() // It waits 10 s for the leader first.
 	c.kill("w1")
 	c.expect(urls, "w2")
+}
+
+func TestARestartWithoutTheStoreKeepsItsActorsRunning(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w1 := c.counting("w1", 3), c.nodes["w1"]
+	c.store.SetFault(func(blobtest.Op, func() error) error { return errCut })
+	for range 2 {
+		w1.stop()
+		c.start("w1")
+		c.expect(urls, "w1")
+	}
+	w1.host.storeless.Store(true) // The others get the store back first.
+	c.store.SetFault(nil)
+	time.Sleep(2 * lease.TTL)
+	c.expect(urls, "w1")
+	w1.host.storeless.Store(false)
+	c.eventually("it has its head again", func() bool { return c.where("w1-0") == "running on w1 in epoch 1" })
+	check(t, errOf(c.Checkpoint(c.ctx, "w1-0", "")))
 }

@@ -122,6 +122,9 @@ func (hollowHost) AddPack(string, string, []byte) error               { return n
 func (hollowHost) Warm(context.Context, string) error                 { return nil }
 func (hollowHost) Disk() (size, spare int64)                          { return 0, 0 }
 func (hollowHost) Detach() error                                      { return nil }
+func (hollowHost) Note() string                                       { return "" }
+func (hollowHost) SetNote(string) error                               { return nil }
+func (hollowHost) Admitted(_, _ string) bool                          { return false }
 func (hollowHost) SetFloor(int)                                       {}
 func (hollowHost) CPU() engine.Features                               { return localCPU() }
 

@@ -97,11 +97,15 @@ type Holder struct {
 	voters            []string
 	bound             time.Duration
 	outdated, closing bool
+
+	// bequest is taken on at inheritAt, unless a lease has been opened by then.
+	bequest   Bequest
+	inheritAt time.Duration
 }
 
 // NewHolder returns a holder with no lease. No other may ever have the same nonce.
 func NewHolder(nonce string) *Holder {
-	return &Holder{prefix: nonce + ".", next: [3]time.Duration{0, timers.Never, timers.Never}, nextBeat: timers.Never}
+	return &Holder{prefix: nonce + ".", next: [3]time.Duration{0, timers.Never, timers.Never}, nextBeat: timers.Never, inheritAt: timers.Never}
 }
 
 // Lease returns the open lease, or "", and until when its actors may run.
@@ -119,11 +123,14 @@ func (h *Holder) Lease() (string, time.Duration) {
 
 // Next returns when Tick and Beat are next due.
 func (h *Holder) Next() time.Duration {
-	return min(h.next[Open], h.controllerDue(), h.storeDue(), h.nextBeat)
+	return min(h.next[Open], h.controllerDue(), h.storeDue(), h.nextBeat, h.inheritAt)
 }
 
 // storeDue is when the leader or the voters will have been silent for too long.
 func (h *Holder) storeDue() time.Duration {
+	if h.Inherited() {
+		return timers.Never // A store that answers opens a new lease instead.
+	}
 	need := h.granted + fallback
 	if h.voters != nil {
 		need = min(need, max(h.lastVoted(), h.bound)+storeAfter(h.term))
@@ -171,6 +178,9 @@ func (h *Holder) Tick(now time.Duration) []Attempt {
 	if h.closing {
 		h.close()
 	}
+	if now >= h.inheritAt {
+		h.inherit(now)
+	}
 	if now >= h.next[Open] {
 		// Each try has a new name, so one that lands late cannot reopen a lease.
 		h.opens++
@@ -204,7 +214,7 @@ func (h *Holder) Done(a Attempt, v Verdict) {
 	case a.Way == Open && v == Granted:
 		h.lease, h.seq, h.held, h.unanswered = a.Lease, 0, true, [3]int{}
 		h.firm, h.granted, h.proved, h.storeAsked = a.Sent+TTL, a.Sent, a.Sent, a.Sent
-		h.next = [3]time.Duration{timers.Never, 0, 0}
+		h.next, h.inheritAt = [3]time.Duration{timers.Never, 0, 0}, timers.Never
 		h.unbind()
 	case a.Way == Open && v == Failed:
 		h.next[Open] = a.Sent + retry
@@ -232,8 +242,10 @@ func (h *Holder) Done(a Attempt, v Verdict) {
 
 // close gives the lease up for a new one.
 func (h *Holder) close() {
-	h.lease = ""
-	h.next = [3]time.Duration{0, timers.Never, timers.Never}
+	if !h.Inherited() { // Otherwise one is being opened already, and attempts at that must not overlap.
+		h.next[Open] = 0
+	}
+	h.lease, h.next[Controller], h.next[Store] = "", timers.Never, timers.Never
 	h.unbind()
 }
 

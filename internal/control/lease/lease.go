@@ -13,6 +13,9 @@
 // does not disturb it. The leader may then end the lease sooner: after the first two steps it
 // seals most of those voters, and waits out only what they and the store have granted.
 //
+// A process that cannot open a lease, because the store is away, renews its predecessor's with the
+// controllers meanwhile: see [Bequest].
+//
 // [Holder], [Grantor] and [Voter] are the three sides, as state machines without I/O. Their
 // times are readings of a monotonic clock, and are never compared between machines.
 package lease

@@ -37,6 +37,9 @@ type world struct {
 	frozen time.Duration
 	// plant breaks the protocol, to show that the test can fail.
 	plant string
+	// restarts lets shake replace the worker's process, which leaves a bequest.
+	restarts bool
+	bequest  Bequest
 }
 
 func controller(i int) string { return fmt.Sprint("c", i) }
@@ -69,6 +72,16 @@ func (w *world) reboot(i int) {
 	}
 }
 
+func (w *world) restart() {
+	w.boots++
+	w.holder = NewHolder(fmt.Sprint("w", w.boots))
+	w.holder.Shorten(DefaultTerm, 3)
+	if w.plant == "forgotten promise" {
+		w.bequest.Voters = nil
+	}
+	w.holder.Inherit(w.slow(), w.bequest)
+}
+
 func (w *world) elect(i int) { w.leader, w.grantor = i, NewGrantor(w.now, w.listed) }
 
 func (w *world) slow() time.Duration { return w.now - w.now/102 }
@@ -93,13 +106,17 @@ func (w *world) update(apply func(Record) (Record, bool)) (Record, bool) {
 }
 
 func (w *world) work() {
-	for _, a := range w.holder.Tick(w.slow()) {
+	holder := w.holder
+	if b := holder.Bequest(); b.Lease != "" {
+		w.bequest = b
+	}
+	for _, a := range holder.Tick(w.slow()) {
 		answered := false
 		done := func(v Verdict) func() {
 			return func() {
 				if !answered {
 					answered = true
-					w.holder.Done(a, v)
+					holder.Done(a, v)
 				}
 			}
 		}
@@ -123,7 +140,7 @@ func (w *world) work() {
 		for i := range w.voters {
 			w.call("w", controller(i), func() func() {
 				v := w.voters[i].Vote(w.now, "w", b)
-				return func() { w.holder.Voted(w.slow(), b, i, v) }
+				return func() { holder.Voted(w.slow(), b, i, v) }
 			})
 		}
 	}
@@ -216,6 +233,10 @@ func (w *world) shake() error {
 			}
 		}
 		for range 12 {
+			if w.restarts && w.rand.IntN(6) == 0 {
+				w.part(w.upTo(8*time.Second), "w", "store")
+				w.restart()
+			}
 			switch w.rand.IntN(12) {
 			case 0, 1, 2, 3:
 				w.reboot(w.rand.IntN(3))
@@ -247,6 +268,42 @@ func TestAShortLeaseNeverRunsAfterItsEnd(t *testing.T) {
 	}
 	if ends < 400 {
 		t.Errorf("only %d leases ended", ends)
+	}
+}
+
+func TestAnInheritedLeaseNeverRunsAfterItsEnd(t *testing.T) {
+	caught := false
+	for seed := range uint64(400) {
+		w := newWorld(seed)
+		w.restarts = true
+		if err := w.shake(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if !caught {
+			w = newWorld(seed)
+			w.restarts, w.plant = true, "forgotten promise"
+			caught = w.shake() != nil
+		}
+	}
+	if !caught {
+		t.Error("no seed catches an heir that forgets the promise")
+	}
+}
+
+func TestRestartsWithoutTheStoreFreezeNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		w := settled(t, seed)
+		w.part(30*time.Second, "store", everyone...)
+		for range 8 {
+			w.restart()
+			w.stoppedUntil = w.now + 500*time.Millisecond
+			if err := w.run(5 * time.Second); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if lease, _ := w.holder.Lease(); w.frozen > 0 || lease == "" || w.holder.Inherited() {
+			t.Errorf("seed %d: frozen for %v, and the lease is now %q", seed, w.frozen, lease)
+		}
 	}
 }
 

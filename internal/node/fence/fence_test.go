@@ -253,6 +253,19 @@ func TestADeadOrHungWatchdogIsReplaced(t *testing.T) {
 	}
 }
 
+func TestTheNextFenceFindsTheNoteAndEachActorsLease(t *testing.T) {
+	r := newRig(t)
+	r.admit("one", time.Hour)
+	must(t, errors.Join(r.SetNote("first"), r.SetNote("last"), r.Close()))
+	r.open()
+	if r.Note() != "last" || !r.Admitted("a", "one") || r.Admitted("a", "two") || r.Admitted("b", "one") {
+		t.Errorf("the note is %q, and the actors are %d", r.Note(), len(r.actors))
+	}
+	if must(t, r.SetNote(strings.Repeat("x", 2000))); r.Note() != "" {
+		t.Errorf("a note that does not fit leaves %q", r.Note())
+	}
+}
+
 func TestAdmitRefusesAMissingCgroup(t *testing.T) {
 	if err := newRig(t).Admit("b", t.TempDir(), nil, "one"); !errors.Is(err, unix.ENOENT) {
 		t.Errorf("got %v", err)

@@ -15,10 +15,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The table's keys are link indexes, with two exceptions.
+// The table's keys are link indexes, with three exceptions.
 const (
 	// watchdogKey's entry holds, as its Actor, the token of the watchdog on duty.
 	watchdogKey uint32 = 0
+	// noteKey's entry holds a note, after the first byte of its Cgroup. A release that
+	// keeps none takes it for an actor that has gone, and removes it.
+	noteKey uint32 = firstUnlinked - 1
 	// firstUnlinked starts the keys of actors without a link.
 	firstUnlinked = 1 << 31
 
@@ -45,7 +48,7 @@ func (e *entry) gone() bool { return errors.Is(unix.Access(e.freezer(), unix.F_O
 func newTable(name string) (*ebpf.Map, error) {
 	return ebpf.NewMap(&ebpf.MapSpec{
 		Name: name, Type: ebpf.Hash, Flags: unix.BPF_F_NO_PREALLOC,
-		KeySize: 4, ValueSize: uint32(binary.Size(entry{})), MaxEntries: maxActors + 1,
+		KeySize: 4, ValueSize: uint32(binary.Size(entry{})), MaxEntries: maxActors + 2,
 	})
 }
 
@@ -99,7 +102,7 @@ func readTable(table *ebpf.Map) (map[uint32]entry, error) {
 	for {
 		n, err := table.BatchLookup(&cursor, keys, values, nil)
 		for i, key := range keys[:n] {
-			if key != watchdogKey {
+			if key != watchdogKey && key != noteKey {
 				all[key] = values[i]
 			}
 		}

@@ -31,6 +31,9 @@ type Host interface {
 	Follow(ids []string)
 	AddPack(id, key string, pack []byte) error
 	Extend(lease string, deadline time.Duration) error
+	Note() string
+	SetNote(note string) error
+	Admitted(id, lease string) bool
 	CPU() engine.Features
 	SetFloor(level int)
 	Disk() (size, spare int64)

@@ -54,6 +54,8 @@ type verdict struct {
 func (w *worker) holdLease(ctx context.Context) error {
 	holder, verdicts := lease.NewHolder(rand.Text()[:12]), make(chan verdict)
 	holder.Shorten(cmp.Or(w.Lease, lease.DefaultTerm), len(w.Controllers))
+	holder.Inherit(fence.Now(), w.inherited.Bequest)
+	bequeathed := w.inherited.Bequest
 	heart := newHeart(ctx, w.Config)
 	var failing [3]bool
 	for {
@@ -90,7 +92,14 @@ func (w *worker) holdLease(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		if err := w.applyLease(holder.Lease()); err != nil {
+		if b := holder.Bequest(); b.Lease != "" && !b.Equal(bequeathed) {
+			if err := w.bequeath(b); err != nil {
+				return err
+			}
+			bequeathed = b
+		}
+		id, deadline := holder.Lease()
+		if err := w.applyLease(id, deadline, holder.Inherited()); err != nil {
 			return err
 		}
 	}
@@ -110,9 +119,11 @@ func (w *worker) linger(ctx context.Context) {
 	}
 }
 
-func (w *worker) applyLease(id string, deadline time.Duration) error {
+func (w *worker) applyLease(id string, deadline time.Duration, inherited bool) error {
 	t := w.currentTenure()
-	if t.lease != id {
+	if inherited {
+		t = w.inherited.tenure
+	} else if t.lease != id {
 		t = newTenure(id)
 	}
 	if int64(deadline) > t.deadline.Load() {
@@ -124,7 +135,11 @@ func (w *worker) applyLease(id string, deadline time.Duration) error {
 			slog.Warn("the lease was renewed late: if that recurs, raise 'lease'", "left", left, "frozen", left <= 0)
 		}
 	}
-	defer w.lives.setLease(id, time.Duration(t.deadline.Load()))
+	if !inherited {
+		defer w.lives.setLease(id, time.Duration(t.deadline.Load()))
+	} else if t.live() {
+		defer w.inherited.grant()
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if old := w.tenure; old != t {
@@ -158,7 +173,11 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	w.mu.Lock()
 	cordon := w.lives.node.Cordon()
-	if w.known != w.version && w.tenure.lease == a.Lease {
+	switch {
+	case w.known == w.version || w.tenure.lease != a.Lease:
+	case w.tenure == w.inherited.tenure:
+		req.Report = w.reportInheritedLocked()
+	default:
 		req.Report = w.reportLocked()
 	}
 	w.mu.Unlock()

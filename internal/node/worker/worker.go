@@ -27,6 +27,7 @@ import (
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/tunnel"
+	"github.com/stet-run/stet/internal/node/fence"
 	"github.com/stet-run/stet/internal/node/network"
 	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/snapshot"
@@ -85,13 +86,15 @@ type worker struct {
 	// leaving is set during the host's shutdown, and drained once the leader needs the worker no more.
 	leaving, drained atomic.Bool
 	// floor is the highest that a leader has told of.
-	floor  atomic.Uint32
-	pauses prometheus.Histogram
+	floor     atomic.Uint32
+	pauses    prometheus.Histogram
+	inherited *inheritance
 
 	mu      sync.Mutex // Guards the rest.
 	tenure  *tenure
 	running map[string]*running
 	// version counts the changes of the report, and known is the one that the leader has.
+	// It starts above that of every earlier process, whose lease this one may renew.
 	version, known uint64
 }
 
@@ -149,7 +152,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		Config: config, ctx: ctx, host: host, store: store, repo: snapshot.NewRepo(store),
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		news: make(chan struct{}, 1), lingers: make(chan struct{}, 1),
-		tenure: newTenure(""), version: 1, pauses: newPauses(),
+		tenure: newTenure(""), version: uint64(fence.Now()), pauses: newPauses(), inherited: newInheritance(host.Note()),
 		running: map[string]*running{}, browsers: semaphore.NewWeighted(maxBrowsers),
 	}
 	if err := w.openRelay(); err != nil {
@@ -181,8 +184,22 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		stop()
 	})()
 	group.Go(func() error {
-		if err := w.prepare(); err != nil {
+		if err := w.recoverActors(); err != nil {
 			return err
+		}
+		probed := make(chan struct{})
+		group.Go(func() error {
+			err := w.probeStore()
+			if err == nil {
+				close(probed)
+			}
+			return err
+		})
+		select {
+		case <-probed:
+		case <-w.inherited.granted: // The last worker has checked the store.
+		case <-ctx.Done():
+			return nil
 		}
 		group.Go(w.forwardUnderLease)
 		group.Go(w.watchUsage)
@@ -206,8 +223,8 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 	return err
 }
 
-// prepare finds the actors of the last worker, and checks the store.
-func (w *worker) prepare() error {
+// recoverActors finds the actors of the last worker.
+func (w *worker) recoverActors() error {
 	instances, err := w.host.Recover(w.ctx)
 	if err != nil {
 		return fmt.Errorf("recover actors: %w", err)
@@ -216,6 +233,12 @@ func (w *worker) prepare() error {
 		w.lives.recovered(in)
 	}
 	w.relay.Recovered()
+	w.carryOn()
+	return nil
+}
+
+// probeStore waits for the store, and checks that it is fit.
+func (w *worker) probeStore() error {
 	try := 0
 	return retry.Do(w.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error {
 		ctx, cancel := context.WithTimeout(w.ctx, storeTimeout)
