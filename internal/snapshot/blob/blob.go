@@ -69,6 +69,8 @@ type Config struct {
 	SecretKey string `json:"secret_key"`
 	// CA is the PEM certificate that signs the servers'. Empty means the system's roots.
 	CA string `json:"ca,omitempty"`
+	// IDFile, unless empty, keeps from one run to the next which of Stet's own stores has answered.
+	IDFile string `json:"-"`
 	// Certificates are shown to a server that asks for one.
 	Certificates []tls.Certificate `json:"-"`
 }

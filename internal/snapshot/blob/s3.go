@@ -64,6 +64,7 @@ func NewS3(cfg Config) (Store, error) {
 		return nil, err
 	}
 	b := &bucket{name: &cfg.Bucket, hedges: rate.NewLimiter(hedgeRate, 4*hedgeRate)}
+	b.identity.load(cfg)
 	for _, url := range cfg.Endpoints {
 		transport := &http.Transport{
 			DialContext:         dial,
