@@ -1,0 +1,17 @@
+# cut-10: each pause hashed all shared memory
+
+**How it showed.** With 2.5 GiB on four processors the median pause was 102 ms here, and up to 164 ms on a busier machine.
+
+**Cause.** Write protection belongs to one page table, so shared objects are compared by hashes: ahead of the pause, and again in it.
+
+**Fix.** Protection cannot be trusted from cut to cut, but it can for the moments between those two (`memory/watch.go`). A brief stop registers every mapping of each large anonymous object and segment with a second userfaultfd,
+which also reports forks, discards, moves and unmappings. Any of those, a changed list of mappings, or a recent `shmat` has the pause hash everything, as before. Otherwise it hashes only the pages that are no longer protected. The median is now 53 ms.
+
+**Cost.** Two more brief stops in each cut of such an actor, a fault for each page that it writes, and page tables for all that is mapped. A fork in that time waits for the worker to read its event.
+
+**What is left.** The pause still grows with the size in these cases:
+- A memfd, which `write`, `fallocate` and a passing `mmap` can change. Its times do not tell, since write faults move them too.
+- A program that keeps forking or ending processes that map the object: a child's page table ends with it.
+- Over 96 processes, or page tables of over a sixteenth of the shared memory or a quarter of the room under the limit.
+
+**Test.** `TestAWatchOnSharedMemoryMissesNoWrite` writes in twelve ways. With the three checks taken out, `forks`, `attaches` and `grows` lost writes. `shared-memory-pause.sh` passes.

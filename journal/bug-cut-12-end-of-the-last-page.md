@@ -1,0 +1,9 @@
+# cut-12: the end of a shared object's last page was lost
+
+**Cause.** Objects that are not mapped in the worker are read with `pread`, which stops at the size.
+
+**Fix.** The rest of that page is read through a mapping. It costs one `mmap` in a cut for each such object.
+
+**Not fixed.** `/dev/shm` is on the volume, whose flush clears what lies beyond a file's end, as ext4 does anywhere.
+
+**Test.** The story `end_of_the_last_page` failed without the fix. `shared-memory-last-page.sh` passes.

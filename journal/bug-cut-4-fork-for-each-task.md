@@ -1,0 +1,18 @@
+# cut-4: a large program that forks for each task was never saved
+
+**How it showed.** With 500 MiB and two short-lived children at a time, every checkpoint and move failed with "written too recently to be copied ahead".
+
+**Cause.** All the pages of a new child counted as written, and some child was always newer than the last round. Beneath that, only a move's last cut could take a long pause, and a move never got that far.
+
+**Fix.** A pause compares page frames (`memory/loans.go`). A dirty page in the same frame as a relative's at that address is not copied: the change says that it is borrowed, and the index names the relative's frame for it.
+The index could always say that, so the format is the same. The rounds make the same comparison as a guess, and leave such pages to the pause.
+- A loan holds only for the cut that made it. If that is not committed, the next one takes the pages back as owed, because the lender may have changed.
+- The kernel can move a page during a pause and use its frame again, so each borrower's frames are read twice.
+- Compaction assumed that a page in its victims was still the one that it had copied. A loan breaks that, and gave a corrupt generation in the test until it compared the extents.
+
+**The last resort.** A requested checkpoint, each round of a move or a suspension, and a routine cut after 20 s of failures double their limit until the pause fits, once the throttle has failed. The flush gets up to 10 s. A `pause` event says so.
+By hand, 500 MiB that cannot be tracked were saved about every 23 s, with pauses of 165 to 280 ms. The limit on stopping threads is not raised.
+
+**Cost.** A pause in which a process with relatives has 256 KiB to copy reads their page maps there. Compaction copies a borrowed page once for each space. A page that a fork has moved is not borrowed.
+
+**Tests.** `TestAForkForEachTaskCopiesOnlyWhatItWrites`, `TestAPoolOfForksIsStagedOnce`, `TestLoansBesidePatchesAndCompaction`, `TestACutThatInsistsTakesALongPause`, and `TestAnActorThatNoShortPauseHoldsIsSavedAndMoved` end to end. `fork-for-each-task.sh` passes.

@@ -1,0 +1,10 @@
+# cut-6: a program with no free descriptor was never saved
+
+**Cause.** Tracking needs a `userfaultfd` call in the address space, which failed with `EMFILE`. An untracked space is copied whole in the pause, and that was given up.
+
+**Fix.** After `EMFILE` the call is made in a child that shares the memory and has an empty table of descriptors. A process whose limit is 0 stays untracked, and gets the [last-resort pause](bug-cut-4-fork-for-each-task.md).
+Raising the child's limit from the worker was tried, and is not permitted without `CAP_SYS_RESOURCE`.
+
+**Cost.** The child uses a pid. If the worker dies in that moment, the program keeps a zombie that only `__WALL` shows.
+
+**Test.** `TestAProgramWithNoFreeDescriptorIsTracked` failed while the child could not be used. `no-free-descriptor.sh` passes.

@@ -1,0 +1,9 @@
+# fidelity-16: a zombie came back as root's
+
+**Cause.** No credentials were saved for it. A first thread that had exited got those of another thread.
+
+**Fix.** The cut reads the user and group ids of both from `/proc`, and the restore applies them before the exit. The field is new, and an older worker ignores it.
+
+**Not fixed.** The core flag of its status: only a real dump sets it, and that would go wherever the host's `core_pattern` says.
+
+**Test.** `testdata/state/zombie_owners.c` failed without the fix. `zombie-owner.sh` passes.

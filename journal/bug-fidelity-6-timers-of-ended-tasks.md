@@ -1,0 +1,12 @@
+# fidelity-6: a timer on the processor time of an ended task
+
+**How it showed.** With a named clock, every restore failed with `timers: invalid argument`. With `CLOCK_THREAD_CPUTIME_ID`, as Go's profiler leaves it, every cut was refused.
+
+**Cause.** The cut took a clock's task for granted, and guessed whose an unnamed one was.
+
+**Fix.** The cut reads each timer's task from the kernel's memory, so it knows both whose time a live one counts and which are dead, also after a pid is reused. A restore makes the dead ones on the clock of a
+helper process, which it then ends. So they are dead in the same way: they can be read and deleted, and `timer_settime` gives `ESRCH`. The restore also treats a named task that the tree lacks as ended, which is for generations that 3e6ac60 stored.
+
+**Cost.** A new field, `Ended`. The other fields describe a silent timer, which is what an older worker restores. Without BTF, a timer that names no thread and signals none is still refused in a process with several.
+
+**Test.** `testdata/state/ended_timers.c` failed without the fix. `timer-of-ended-thread.sh` and `go-profile-unsaved.sh` pass. No stored generation of 3e6ac60 was tried.
