@@ -38,11 +38,10 @@ Thirteen processes of three generations had 109 MiB; the test allows their resto
 
 ## What can still take more
 
-- Forks that are rebuilt in another order than they were made, as those of several threads, or orphans: a version may be loaded once more.
+- Orphans of several processes: a version may be loaded once more. The [order of forks](bug-cut-7-restore-within-the-limit.md) is now searched.
 - Pages that were moved between two forks, if their old place was then written before the second: the first fork gets its own copy of what was moved. Its mapping would need pages of two plots,
   and the kernel joins no mappings that a process has inherited apart, so `mremap` over it would fail. Repeating the move between the forks would work, but needs the history that a cut lacks.
 - A few pages under `MADV_FREE`: see below.
-- A fork's pages are still staged and stored in full.
 
 A rebuild also gets 64 MiB, and 1 MiB for each process, over the actor's limit until it ends.
 
