@@ -3,10 +3,13 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -190,4 +193,64 @@ func TestSheddingSparesACommitWhoseAnswerIsOutstanding(t *testing.T) {
 		t.Fatalf("committed generation %d", h.Generation)
 	}
 	headHolds(t, repo, "a", a.now)
+}
+
+func TestRemovingAForkCostsTheSameHoweverManySiblingsItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, repo, a := newActor(t)
+		a.write("m", 0, 1, 1)
+		a.save(t)
+		for i := range 100 {
+			_, err := repo.Fork(bg, "a", 0, fmt.Sprint("fork", i), spec.Actor{})
+			must(t, err)
+		}
+		time.Sleep(2 * abandonedFork)
+		var calls atomic.Int64
+		store.SetFault(func(_ blobtest.Op, apply func() error) error {
+			calls.Add(1)
+			return apply()
+		})
+		must(t, errors.Join(repo.Remove(bg, "fork0"), repo.Sweep(bg, "fork0")))
+		if calls.Load() > 30 {
+			t.Errorf("it took %d calls", calls.Load())
+		}
+	})
+}
+
+// The upload was under way when its host stalled, and the store is away when the instance has ended.
+func TestAnUploadThatLandsAfterARemovalIsDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, repo, a := newActor(t)
+		a.write("m", 0, 10, 1)
+		must(t, errors.Join(repo.Remove(bg, "a"), repo.Sweep(bg, "a")))
+		time.AfterFunc(strayTime/2, func() {
+			if _, err := a.upload(bg); err != nil {
+				t.Error(err)
+			}
+			store.SetFault(func(blobtest.Op, func() error) error { return context.DeadlineExceeded })
+			time.AfterFunc(time.Hour, func() { store.SetFault(nil) })
+		})
+		must(t, repo.SweepStrays(bg, "a"))
+		if left := keys(t, store, "data/"); len(left) > 0 {
+			t.Errorf("the store has %v", left)
+		}
+	})
+}
+
+func TestAForkAnswersForItsRemovedAncestors(t *testing.T) {
+	_, repo, a := newActor(t)
+	a.save(t)
+	for _, pair := range [][2]string{{"a", "b"}, {"b", "c"}, {"c", "d"}} {
+		_, err := repo.Fork(bg, pair[0], 0, pair[1], spec.Actor{})
+		must(t, err)
+	}
+	for _, step := range []struct {
+		remove string
+		want   []string
+	}{{"a", nil}, {"c", []string{"c"}}, {"b", []string{"c", "b", "a"}}} {
+		must(t, repo.Remove(bg, step.remove))
+		if got, err := repo.RemovedAncestors(bg, "d"); err != nil || !slices.Equal(got, step.want) {
+			t.Errorf("without %s: %v, %v", step.remove, got, err)
+		}
+	}
 }

@@ -5,13 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/retry"
+	"github.com/stet-run/stet/internal/base/timers"
 )
 
 // abandonedFork is how long a pin waits for its fork's head before the fork is called off.
 const abandonedFork = time.Hour
+
+// pinsPerSweep is how many old pins one sweep asks about. A template has one for each fork, and is swept whenever a fork goes.
+const pinsPerSweep = 8
 
 // Sweep deletes the objects of an actor that nothing needs any more. It leaves those
 // of a running epoch to its writer. Anyone may call it at any time.
@@ -25,6 +32,27 @@ func (r *Repo) Sweep(ctx context.Context, id string) error {
 		return err
 	}
 	return r.sweep(ctx, r.warrant(h, func(Head) bool { return true }), keys, h, h.manifests(), nil, h.running)
+}
+
+// strayTime is how long after its caller has given it up an upload may still land.
+const strayTime = 15 * time.Second
+
+// SweepStrays is for an instance that has just ended. If its actor turns out to have been removed, it deletes the uploads
+// that landed after that removal's sweep. It waits for them, and waits out an outage of the store until ctx ends.
+func (r *Repo) SweepStrays(ctx context.Context, id string) error {
+	if err := timers.Sleep(ctx, strayTime); err != nil {
+		return err
+	}
+	return retry.Do(ctx, time.Second, time.Minute, func() error {
+		h, err := r.Head(ctx, id)
+		if err == nil && h.State == Removed {
+			err = r.Sweep(ctx, id)
+		}
+		if isDamage(err) {
+			return retry.Stop(err)
+		}
+		return err
+	})
 }
 
 // Sweep is [Repo.Sweep], and also collects what this epoch has finished with.
@@ -113,7 +141,10 @@ func (r *Repo) sweep(ctx context.Context, warrant *warrant, keys []string, h Hea
 func (r *Repo) reached(ctx context.Context, manifests []Ref, known map[Ref][]string) (map[Ref][]string, error) {
 	reached := map[Ref][]string{}
 	for _, ref := range manifests {
-		if reached[ref] = known[ref]; reached[ref] != nil {
+		if reached[ref] == nil { // All the pins of a template name one manifest.
+			reached[ref] = known[ref]
+		}
+		if reached[ref] != nil {
 			continue
 		}
 		m, err := r.manifest(ctx, ref)
@@ -161,11 +192,13 @@ func (r *Repo) unpin(ctx context.Context, parent, child string) error {
 // dropAbandonedPins calls off the forks that pinned a generation and never wrote a head.
 // The tombstone comes first, so that a fork that was only slow fails cleanly.
 func (r *Repo) dropAbandonedPins(ctx context.Context, h Head) error {
-	for _, pin := range h.Pins {
-		if time.Since(pin.At) < abandonedFork {
-			continue
+	old := slices.DeleteFunc(slices.Clone(h.Pins), func(p Pin) bool { return time.Since(p.At) < abandonedFork })
+	for _, i := range rand.Perm(len(old))[:min(len(old), pinsPerSweep)] {
+		pin := old[i]
+		child, err := r.Head(ctx, pin.Child)
+		if errors.Is(err, ErrNotFound) {
+			child, err = r.create(ctx, Head{ID: pin.Child, State: Removed})
 		}
-		child, err := r.create(ctx, Head{ID: pin.Child, State: Removed})
 		if err != nil && !errors.Is(err, ErrExists) {
 			return err
 		}

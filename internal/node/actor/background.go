@@ -62,6 +62,14 @@ func (in *saver) collect() {
 		}
 	}
 	in.writer.Load().Collect(in.ctx, in.held)
+	go in.host.sweepStrays(in.ID())
+}
+
+// sweepStrays is apart from the instance, so that it keeps none of that in memory.
+func (h *Host) sweepStrays(id string) {
+	if err := h.repo.SweepStrays(h.ctx, id); err != nil && h.ctx.Err() == nil {
+		slog.Warn("an actor's last uploads may stay in the store", "id", id, "error", err)
+	}
 }
 
 // held returns the generations that the instance still reads.
