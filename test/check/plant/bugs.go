@@ -34,7 +34,7 @@ var Bugs = []Bug{
 		{"internal/node/actor/cut.go", "return c, nil", "time.Sleep(20 * time.Millisecond); c.files, err = in.cutVolume(ctx); return c, err"},
 	}},
 	{"no-epoch-test", judge.OneCommitter, history.Plain, times(1, "pause", "partition"), []Edit{
-		{"internal/snapshot/writer.go", "h.Epoch != w.epoch || h.Generation+1 != mine.Generation", "false"},
+		{"internal/snapshot/writer.go", "!w.owns(*h) || h.next() != mine.Generation", "!h.owned()"},
 		{"internal/snapshot/writer.go", "!h.heldBy(Owner{Node: to.Node, Lease: h.Owner.Lease}, epoch)", "false"},
 	}},
 	{"long-pause", judge.ShortPauses, history.Plain, times(2, "suspend"), []Edit{{
@@ -76,8 +76,8 @@ var Bugs = []Bug{
 		{"internal/node/life/start.go", "r.Rehearsal && l.order == nil", "r.Rehearsal && l.order == nil && plan.Why == Move"}, // As between machines.
 	}},
 	{"swap-without-pack", judge.Durable, history.Plain, times(1, "calm"), []Edit{{
-		"internal/snapshot/writer.go", "cur, with := w.head, u.deferred",
-		`cur, with := w.head, u.deferred; if u.Generation%50 == 9 && with.PackKey != "" { with.PackKey += "0" }`,
+		"internal/snapshot/writer.go", "cur, with, audited := w.head, u.deferred, w.audited",
+		`cur, with, audited := w.head, u.deferred, w.audited; if u.Generation%50 == 9 && with.PackKey != "" { with.PackKey += "0" }`,
 	}}},
 	{"checkpoint-hides-loss", judge.Durable, history.Plain, times(8, "death-in-call"), []Edit{hideLosses, trustSlowCalls}},
 	{"move-hides-loss", judge.Lossless, history.Plain, times(8, "death-in-call"), []Edit{hideLosses, trustSlowCalls}},
