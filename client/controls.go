@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
+
+	"connectrpc.com/connect"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
@@ -16,8 +19,35 @@ func (c *Client) Update(ctx context.Context, req *v1.UpdateRequest) (*v1.Actor, 
 
 // ForkWith is [Client.Fork] with all the options.
 func (c *Client) ForkWith(ctx context.Context, req *v1.ForkRequest) (*v1.Actor, error) {
-	res, err := call(ctx, c, c.api.Fork, req)
-	return res.GetActor(), err
+	return c.create(ctx, &v1.Spec{Labels: req.Labels, Lifetime: req.Lifetime}, req.RequestId == "", func() (*v1.Actor, error) {
+		res, err := call(ctx, c, c.api.Fork, req)
+		return res.GetActor(), err
+	})
+}
+
+func hasControls(s *v1.Spec) bool {
+	return s.GetCpus() != 0 || s.GetLifetime().AsDuration() != 0 || len(s.GetLabels()) > 0 || s.GetOutbound() != nil
+}
+
+// create has begin make an actor, and sees to it that none is left without the controls in asked. A leader from before those would drop them.
+// Unless the call is fresh it may be a late repetition, whose actor has been updated since.
+func (c *Client) create(ctx context.Context, asked *v1.Spec, fresh bool, begin func() (*v1.Actor, error)) (*v1.Actor, error) {
+	if !hasControls(asked) {
+		return begin()
+	}
+	tooOld := plainError{rpc.Errorf(connect.CodeFailedPrecondition, "the leading controller's release knows no limits, lifetimes or labels: upgrade every controller first")}
+	// Update came with the controls, and refuses a request that names no actor.
+	switch _, err := callAsItIs(ctx, c, c.api.Update, &v1.UpdateRequest{}); {
+	case connect.CodeOf(err) == connect.CodeUnimplemented:
+		return nil, tooOld
+	case connect.CodeOf(err) != connect.CodeInvalidArgument && err != nil:
+		return nil, err
+	}
+	actor, err := begin()
+	if err == nil && fresh && !hasControls(actor.GetSpec()) { // Such a leader has come in between.
+		return nil, errors.Join(tooOld, c.Remove(ctx, actor.GetName()))
+	}
+	return actor, err
 }
 
 func (c *Client) quotas() stetv1connect.QuotaServiceClient {

@@ -40,7 +40,7 @@ func (t *term) serve() http.Handler {
 
 	options := connect.WithHandlerOptions(handlerOptions, connect.WithInterceptors(t))
 	mux := http.NewServeMux()
-	mux.Handle(api.NewStetServiceHandler(all, options))
+	mux.Handle(api.NewStetServiceHandler(all, options, strictSettings))
 	mux.Handle(api.NewImageServiceHandler(all, options))
 	mux.Handle(api.NewControlServiceHandler(all, options))
 	mux.Handle(api.NewQuotaServiceHandler(t.quotas, options))
