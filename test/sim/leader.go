@@ -125,6 +125,9 @@ func (l *leader) step() {
 	for _, c := range ready.Checks {
 		l.check(c, func() {})
 	}
+	for _, name := range ready.Retired {
+		l.pending = append(l.pending, func() { s.tracef("revoke %s", name); l.sched.Forget(name) })
+	}
 	l.writes = append(l.writes, ready.Writes...)
 	l.noteDrained()
 	for _, c := range ready.Commands {

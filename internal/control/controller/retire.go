@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/controller/ledger"
+	"github.com/stet-run/stet/internal/control/placement"
 	"github.com/stet-run/stet/internal/store"
 )
 
@@ -57,6 +59,20 @@ func (svc nodeService) removeNode(ctx context.Context, try *attempt, name string
 		return rpc.Errorf(connect.CodeUnavailable, "%s is removed, but needs 'stet revoke %s %[1]s': %[3]w", name, role, err)
 	}
 	return nil
+}
+
+// retire does what RemoveNode would for a worker that was drained and has long been down. The scheduler asks again if that fails.
+func (t *term) retire(name string) {
+	key, list := pki.Revocation(pki.Worker, name)
+	for holder := range list { // A bundle that was issued since then is a successor's.
+		list[holder] -= int64(placement.Remembered / time.Second)
+	}
+	if err := t.storeRevocations(t.ctx, key, list); err != nil {
+		slog.Warn("cannot revoke a drained worker", "node", name, "error", err)
+		return
+	}
+	slog.Info("revoked a drained worker that has long been down", "node", name)
+	t.do(func(time.Duration) { t.sched.Forget(name) })
 }
 
 // removeMember forgets a gateway or a controller, which also loses its vote in the embedded etcd.

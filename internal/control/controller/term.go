@@ -120,6 +120,9 @@ func (t *term) do(f func(now time.Duration)) {
 	for _, c := range ready.Leases {
 		slog.Info("lease", "node", c.Owner.Node, "lease", c.Owner.Lease, "state", c.State)
 	}
+	for _, name := range ready.Retired {
+		t.next.commands = append(t.next.commands, func() { t.retire(name) })
+	}
 	for _, c := range ready.Checks {
 		t.checks.add(c)
 	}

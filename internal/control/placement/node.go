@@ -10,8 +10,8 @@ import (
 const (
 	// reachable is the age of a worker's last renewal up to which it gets commands.
 	reachable = 2500 * time.Millisecond
-	// remembered is how long a worker that is down stays listed, and cordoned if it is.
-	remembered = 24 * time.Hour
+	// Remembered is how long a worker that is down stays listed, and cordoned if it is.
+	Remembered = 24 * time.Hour
 )
 
 // A NodeRecord is a worker's entry in the index.
@@ -157,15 +157,20 @@ func (s *Scheduler) node(name string) *node {
 	if n == nil {
 		n = &node{NodeRecord: NodeRecord{Name: name}, left: actorSet{}}
 		s.nodes[name], s.nodeList = n, append(s.nodeList, n)
-		s.expiry.Set(n, s.now+remembered)
+		s.expiry.Set(n, s.now+Remembered)
 	}
 	return n
 }
 
-// expireNodes forgets the workers that have long been down.
+// expireNodes forgets the workers that have long been down. One that was drained must be revoked first.
 func (s *Scheduler) expireNodes() {
 	for n, ok := s.expiry.Pop(s.now); ok; n, ok = s.expiry.Pop(s.now) {
-		if s.nodes[n.Name] == n {
+		switch {
+		case s.nodes[n.Name] != n:
+		case n.Cordoned && len(n.tenures) == 0:
+			s.ready.Retired = append(s.ready.Retired, n.Name)
+			s.expiry.Set(n, s.now+time.Minute)
+		default:
 			s.Forget(n.Name)
 		}
 	}
@@ -347,7 +352,7 @@ func (s *Scheduler) end(t *tenure) {
 		s.coverDebt -= s.coverCost()
 	}
 	t.node.tenures = slices.DeleteFunc(t.node.tenures, func(o *tenure) bool { return o == t })
-	s.expiry.Set(t.node, s.now+remembered)
+	s.expiry.Set(t.node, s.now+Remembered)
 	for _, a := range t.involved.sorted() {
 		if a.command.worker == t {
 			s.abandon(a)

@@ -64,6 +64,8 @@ type Ready struct {
 	Changed []string
 	// Leases holds the leases that have a new state.
 	Leases []lease.Change
+	// Retired names the drained workers that have been down for [Remembered]. Revoke what they had by then, and call Forget.
+	Retired []string
 }
 
 // A Scheduler is not safe for concurrent use. Its times are readings of one monotonic clock.
