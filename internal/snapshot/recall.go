@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -29,7 +30,8 @@ func (r *Repo) Recall(ctx context.Context, id string, epoch uint64, force bool) 
 }
 
 // Finish makes the last commit of a handover for an instance that has sent it, and so will never run again.
-// Whichever of the two swaps lands, the other finds it done. It returns [ErrFenced] if neither can land any more.
+// Whichever of the two swaps lands, the other finds it done. It returns [ErrFenced] if neither can land any more,
+// and [ErrNotFound] if the store has lost part of the cut.
 func (r *Repo) Finish(ctx context.Context, id string, epoch uint64, from Owner, cut Kept, to Owner) error {
 	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
 		if h.has(cut) {
@@ -41,6 +43,11 @@ func (r *Repo) Finish(ctx context.Context, id string, epoch uint64, from Owner, 
 		m, err := r.manifest(ctx, cut.Manifest)
 		if err != nil {
 			return err
+		}
+		if h.Recovery != "" { // It may have come after the upload.
+			if lost, err := r.missing(ctx, m.reads(cut.Manifest)); err != nil || len(lost) > 0 {
+				return cmp.Or(err, ErrNotFound)
+			}
 		}
 		h.push(cut)
 		h.Needs = m.Needs

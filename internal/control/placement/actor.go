@@ -86,7 +86,9 @@ type actor struct {
 	// stuck is set while its worker says so, and finished once that commit has been made for it.
 	stuck    *Stuck
 	finished bool
-	standby  *standby
+	// lostCut is a last cut that the store turns out not to have.
+	lostCut string
+	standby *standby
 	// head is set if it was read since the actor last ran or was sent a command.
 	head *Head
 	// holder is the live lease that the head has named since heldAt, with no instance to show for it.

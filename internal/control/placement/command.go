@@ -307,6 +307,8 @@ func (s *Scheduler) fail(a *actor, c *Command, r Result) {
 	case c.Kind == Sweep:
 		limit = time.Minute
 	case r.Outcome == Unanswered:
+	case c.Kind == Finish:
+		a.lostCut = c.Cut
 	case c.Kind == Stop && c.target == nil && a.Phase == Suspending:
 		s.setPhase(a, Running)
 		a.request.finish(r.Error)

@@ -34,7 +34,7 @@ func (s *Scheduler) wedged(a *actor) bool {
 func (s *Scheduler) unwedge(a *actor) {
 	a.reason = a.at.node.Name + " cannot reach the store"
 	switch {
-	case a.stuck.Cut != "" && !a.finished:
+	case a.stuck.Cut != "" && a.stuck.Cut != a.lostCut && !a.finished:
 		s.send(a, Command{Kind: Finish, Epoch: a.epoch, From: a.at.owner, To: a.stuck.To, Cut: a.stuck.Cut})
 	case !a.finished && a.head == nil:
 		s.read(a) // That shows that the store works.
