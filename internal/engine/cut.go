@@ -98,7 +98,8 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	var obstacle error
 	for began := time.Now(); ; {
 		c.insists = !o.Routine && time.Since(began) < vdsoPatience || o.Hold && time.Since(began) < heldVDSOPatience
-		if err := t.waste.await(ctx, o.Routine && !(o.MayBeLong && errors.Is(t.waste.last, memory.ErrTooMuch))); err != nil {
+		lastResort := o.MayBeLong && errors.Is(t.waste.last, memory.ErrTooMuch)
+		if err := t.waste.await(ctx, o.Routine && !lastResort); err != nil {
 			return nil, err
 		}
 		c.paused = 0
