@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +30,7 @@ type Tracker struct {
 	sb         *sandbox.Sandbox
 	patience   patience
 	watchLists watchLists
-	shapes     map[watchKey]fileref.Shape
+	shapes     map[watchKey]fileref.Watched
 	long       longFiles // the garbage collector closes the last ones
 	network    sockets.Tracker
 	ranks      ranks
@@ -73,6 +74,7 @@ type description struct {
 	address uint64
 	// hidden is the size of an inotify queue that could not be read.
 	hidden int
+	adders []Adder
 }
 
 type inode struct{ dev, ino uint64 }
@@ -87,6 +89,7 @@ type capture struct {
 	// byAddress and epollRoots are nil unless the kernel's memory is read.
 	byAddress  map[uint64]*description
 	epollRoots map[*description]uint64
+	byHandlers map[uint64]int // pids, by the kernel's address of their signal handlers
 
 	mu        sync.Mutex // guards the rest while descriptions are read in parallel
 	kept      []int      // copies of the actor's descriptors, to close at the end
@@ -108,6 +111,9 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	c.cursors.beginCut()
 	tables, err := distinctTables(procs)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.checkSlots(tables); err != nil {
 		return nil, err
 	}
 	var rest []*description
@@ -147,6 +153,7 @@ func (t *Tracker) Capture(procs []*tracee.Process, files *fileref.Table) (*State
 	c.state.Descs = make([]Desc, len(c.descs))
 	c.state.volume = c.sb.Devices().Root
 	for i, d := range c.descs {
+		d.Adders = d.adders
 		if c.state.Descs[i] = d.Desc; d.Kind == KindFile {
 			c.state.files = append(c.state.files, d)
 		}
@@ -164,6 +171,23 @@ func (c *capture) checkCount() error {
 	}
 	if need := len(c.descs) + len(c.sockets); uint64(need) > max(limit.Cur/2, limit.Cur-min(limit.Cur, otherWork)) {
 		return tracee.Unsupported("%d open files, too many for the worker's RLIMIT_NOFILE of %d", len(c.descs), limit.Cur)
+	}
+	return nil
+}
+
+// checkSlots bounds what a cut takes of this process's memory for descriptors, which cost the actor next to nothing.
+func (c *capture) checkSlots(tables []*table) error {
+	const slotSize, least = 256, 1 << 18
+	limit := max(c.sb.MemoryLimit()/slotSize, least)
+	var count atomic.Int64
+	_ = parallel.Each(tables, 64, func(t *table) error {
+		var st unix.Stat_t
+		_ = unix.Stat(t.proc.Path("fd"), &st) // Its size is the number of descriptors. The capture reports a failure.
+		count.Add(st.Size)
+		return nil
+	})
+	if c.sb.MemoryLimit() != 0 && count.Load() > limit {
+		return tracee.Unsupported("%d descriptors, which is over the %d that the actor's memory limit allows", count.Load(), limit)
 	}
 	return nil
 }
@@ -221,8 +245,8 @@ func (c *capture) describe(d *description) (err error) {
 		}
 	}()
 	var st unix.Stat_t
-	if err := unix.Fstat(fd, &st); err != nil {
-		return fmt.Errorf("stat: %w", err)
+	if err := fileref.Stat(fd, &st); err != nil {
+		return err
 	}
 	d.inode = inode{st.Dev, st.Ino}
 	d.Flags, d.Pos = d.slot.info.flags&^unix.O_CLOEXEC, d.slot.info.pos
@@ -352,7 +376,7 @@ func (c *capture) addSocket(d *description, fd int) {
 func (c *capture) captureSocketsAndEpolls() (err error) {
 	var one sync.Mutex
 	captureSockets := func() (err error) {
-		c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, sockets.Files{Orphan: c.files.AddOrphan, Passed: func(fd int) (int, error) {
+		c.state.Sockets, err = c.network.Capture(c.sb, c.procs, c.sockets, sockets.Files{Orphan: c.files.AddOrphan, Names: c.files.Names, Passed: func(fd int) (int, error) {
 			one.Lock()
 			defer one.Unlock()
 			return c.inFlight(fd)

@@ -365,12 +365,14 @@ func (c *capture) readEpolls(view *kernelView) error {
 		for grow(r.Field("eventpoll", instance, "rbr.rb_root.rb_node")); len(level) > 0 && r.Err == nil; {
 			items := level
 			level = nil
-			r.Gather(view.item, items, func(_ int, item kernel.Copy) {
+			r.Gather(view.item, items, func(i int, item kernel.Copy) {
 				grow(item.Number(view.left))
 				grow(item.Number(view.right))
 				in := Interest{FD: int(item.Number(view.targetFD)), Events: uint32(item.Number(view.targetEvents)), Data: item.Number(view.targetData)}
 				if target := c.byAddress[item.Number(view.target)]; target != nil {
-					in.Target = target.index
+					if in.Target = target.index; target.Kind == KindSignalfd {
+						c.noteAdder(d, in, items[i])
+					}
 				} else {
 					missing = fmt.Errorf("epoll entry %d is for a file that no process has open: %w", in.FD, tracee.ErrBusy)
 				}

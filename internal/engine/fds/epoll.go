@@ -154,7 +154,7 @@ func epollEvent(events uint32, data uint64) []byte {
 
 // restoreEpoll fills the instance Descs[desc], whose home is l.
 func (r *Restorer) restoreEpoll(l *layout, desc int) error {
-	interests := r.state.Descs[desc].Epoll
+	interests := l.entries[desc]
 	var s script.Script
 	// Only firing makes an entry spent. So those go in first, asking for every
 	// event, and nearly every file has one to give. Their data is never seen again.
@@ -186,6 +186,16 @@ func (r *Restorer) restoreEpoll(l *layout, desc int) error {
 			// The nearest that can be had: it reports only an error or a hang-up.
 			l.control(&s, desc, unix.EPOLL_CTL_MOD, in, epollEvent(in.Events, in.Data))
 		}
+	}
+	_, err := s.Run(l.proc)
+	return err
+}
+
+// addGuests follows restoreEpoll, which takes events from the instances that it fills.
+func (r *Restorer) addGuests(l *layout) error {
+	var s script.Script
+	for _, g := range l.guests {
+		l.control(&s, g.epoll, unix.EPOLL_CTL_ADD, g.Interest, epollEvent(g.Events, g.Data))
 	}
 	_, err := s.Run(l.proc)
 	return err

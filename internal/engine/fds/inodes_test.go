@@ -2,11 +2,15 @@ package fds_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/enginetest"
 )
@@ -28,7 +32,7 @@ func runScenarios(t *testing.T, file string) {
 
 func TestChangedHostFiles(t *testing.T) {
 	program := enginetest.CompileC(t, "testdata/changed.c")
-	for _, name := range []string{"overwritten", "truncated", "moved", "upgraded", "packaged", "deleted", "numbers", "numbers_elsewhere"} {
+	for _, name := range []string{"overwritten", "truncated", "moved", "upgraded", "packaged", "deleted", "numbers", "numbers_elsewhere", "watched_links"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := hostDir(t)
@@ -40,6 +44,7 @@ func TestChangedHostFiles(t *testing.T) {
 				install(name, bytes.Repeat([]byte("o"), 8192))
 			}
 			install("program", program)
+			check(t, errors.Join(os.Link(dir+"/c", dir+"/d"), os.Link(dir+"/c", dir+"/e")))
 			a := enginetest.New(t)
 			out := a.Start(dir+"/program", strings.TrimSuffix(name, "_elsewhere"), dir)
 			if out.Expect("ready\n"); name == "upgraded" {
@@ -57,6 +62,25 @@ func TestChangedHostFiles(t *testing.T) {
 			out.Serve()
 		})
 	}
+}
+
+// A hard limit cannot be raised again, so the test runs in a process of its own.
+func TestMoreHalfClosedPipesThanHalfTheLimit(t *testing.T) {
+	t.Parallel()
+	var limit unix.Rlimit
+	if check(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); limit.Max <= 4096 {
+		enginetest.RunC(t, "testdata/hoard.c", "pipes")
+	} else if out, err := exec.Command("sh", "-c", `ulimit -n 4096 && exec "$0" -test.run "^$1$"`, os.Args[0], t.Name()).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+func TestDescriptorsCountAgainstTheMemoryLimit(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.Memory = 64 << 20
+	a.Move()
+	a.StartC("testdata/hoard.c", "copies").Serve()
 }
 
 func TestAFileIsItsInode(t *testing.T) { runScenarios(t, "testdata/inodes.c") }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -95,7 +97,7 @@ func (c *capture) captureInotifies() error {
 	if err := unix.Stat(c.procs[0].Path("root"), &root); err != nil {
 		return fmt.Errorf("stat the actor's root: %w", err)
 	}
-	shapes := map[watchKey]fileref.Shape{}
+	shapes := map[watchKey]fileref.Watched{}
 	c.watchLists.last, c.watchLists.next = c.watchLists.next, map[string][]shownWatch{}
 	for _, d := range instances {
 		if err := c.captureWatches(d, inode{root.Dev, root.Ino}, shapes); err != nil {
@@ -147,13 +149,13 @@ type unnamedWatch struct {
 	*Watch
 	on       inode
 	onVolume bool
-	shape    fileref.Shape
+	shape    fileref.Watched
 	// mayBeGhost is false where a ghost with the same numbers would be another inode.
 	mayBeGhost bool
 }
 
 // captureWatches saves the watches of d but for their files, and notes in shapes those outside the volume.
-func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey]fileref.Shape) error {
+func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey]fileref.Watched) error {
 	shown, err := c.watchLists.parse(d.slot.info.rest)
 	if err != nil {
 		return err
@@ -161,11 +163,11 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 	keyOf := func(s shownWatch) watchKey { return watchKey{d.slot.tid, d.slot.fd, s.WD, s.on} }
 	unknown := map[int]bool{}
 	for _, s := range shown {
-		if s.on.dev != root.dev && c.shapes[keyOf(s)] == fileref.AnyShape {
+		if s.on.dev != root.dev && c.shapes[keyOf(s)].Shape == fileref.AnyShape {
 			unknown[s.WD] = true
 		}
 	}
-	isDir, err := d.watchesDirectories(unknown)
+	inodes, err := d.watchedInodes(unknown)
 	if err != nil {
 		return err
 	}
@@ -183,13 +185,15 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 		}
 		if !w.onVolume {
 			w.shape = c.shapes[keyOf(s)]
-			if dir, ok := isDir[s.WD]; dir {
-				w.shape = fileref.Directory
+			if node, ok := inodes[s.WD]; node.IsDir {
+				w.shape.Shape = fileref.Directory
 			} else if ok {
-				w.shape = fileref.NoDirectory
+				if w.shape.Shape = fileref.NoDirectory; c.sb.Devices().IsOverlay(s.on.dev) {
+					w.shape.Address = node.Address
+				}
 			}
 			// In a sandbox of the release before, only an overlay's directories have its device.
-			shapes[keyOf(s)], w.mayBeGhost = w.shape, w.shape != fileref.NoDirectory || c.sb.Devices().IsOverlay(s.on.dev)
+			shapes[keyOf(s)], w.mayBeGhost = w.shape, w.shape.Shape != fileref.NoDirectory || c.sb.Devices().IsOverlay(s.on.dev)
 		}
 		c.state.unnamed = append(c.state.unnamed, w)
 	}
@@ -213,8 +217,8 @@ func (s *State) NameWatches(table *fileref.Table) {
 	s.unnamed = nil
 }
 
-// watchesDirectories answers for each of wds, or for none on a host that cannot tell.
-func (d *description) watchesDirectories(wds map[int]bool) (map[int]bool, error) {
+// watchedInodes answers for each of wds, or for none on a host that cannot tell.
+func (d *description) watchedInodes(wds map[int]bool) (map[int]notify.Inode, error) {
 	if len(wds) == 0 {
 		return nil, nil
 	}
@@ -223,11 +227,11 @@ func (d *description) watchesDirectories(wds map[int]bool) (map[int]bool, error)
 		return nil, err
 	}
 	defer unix.Close(fd)
-	isDir, err := notify.IsDirectory(fd, wds)
+	inodes, err := notify.Inodes(fd, wds)
 	if errors.Is(err, notify.ErrAgain) {
 		return nil, fmt.Errorf("%w: %w", err, tracee.ErrBusy)
 	}
-	return isDir, nil
+	return inodes, nil
 }
 
 // restoreWatches must come last, so that the restore causes no events.
@@ -242,11 +246,22 @@ func (r *Restorer) restoreWatches() error {
 			return r.watch(instances, false, func(w Watch) (int, error) { return r.opener.Handle(w.File) })
 		})
 	for _, i := range instances {
-		if watches := r.state.Descs[i].Inotify.Watches; err == nil && len(watches) > 0 {
-			err = notify.SetNextWD(r.copies[i], watches[len(watches)-1].WD+1)
+		if last := r.state.Descs[i].Inotify.lastWD(); err == nil && last > 0 && last < math.MaxInt32 {
+			err = notify.SetNextWD(r.copies[i], last+1)
 		}
 	}
 	return err
+}
+
+// lastWD returns the highest number that a watch has, or that an unread event still names.
+func (in *Inotify) lastWD() (wd int) {
+	for _, w := range in.Watches {
+		wd = max(wd, w.WD)
+	}
+	for _, e := range in.Events {
+		wd = max(wd, int(e.WD))
+	}
+	return wd
 }
 
 // watchHandles needs the root directory open. Closing it is an event, so a watch on
@@ -304,7 +319,7 @@ func (r *Restorer) noteSocketFiles() {
 
 // deletedFile returns a handle on a file that has no name. When that is closed, a watch
 // on it ends with the events that the last close of any deleted file gives.
-func deletedFile() (int, error) {
+func deletedFile(Watch) (int, error) {
 	fd, err := unix.MemfdCreate("deleted", unix.MFD_CLOEXEC)
 	if err != nil {
 		return -1, err
@@ -320,18 +335,50 @@ func (r *Restorer) watch(instances []int, withHandle bool, open func(Watch) (int
 			if (w.Handle != nil) != withHandle {
 				continue
 			}
-			fd, err := open(w)
-			if errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) {
-				fd, err = deletedFile() // It had been deleted, and what held it has come back without it.
+			err := r.addWatch(i, w, open)
+			// It had been deleted, and what held it has come back without it. Or the cut could not tell its name from another.
+			if errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.EEXIST) {
+				err = r.addWatch(i, w, deletedFile)
 			}
 			if err != nil {
-				return fmt.Errorf("find the file of inotify watch %d: %w", w.WD, err)
-			}
-			err = notify.Watch(r.copies[i], w.WD, fileref.SelfLink(fd), w.Mask)
-			if unix.Close(fd); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (r *Restorer) addWatch(instance int, w Watch, open func(Watch) (int, error)) error {
+	fd, err := open(w)
+	if err != nil {
+		return fmt.Errorf("find the file of inotify watch %d: %w", w.WD, err)
+	}
+	defer unix.Close(fd)
+	return notify.Watch(r.copies[instance], w.WD, fileref.SelfLink(fd), w.Mask)
+}
+
+// mostEvents is how many unread events a restore repeats in all. Each takes some dozen system calls.
+const mostEvents = 1 << 16
+
+// refillInotifies queues the unread events. If there are too many, the longest queues overflow.
+func (r *Restorer) refillInotifies() error {
+	instances := r.ofKind(KindInotify)
+	queues := make([][]notify.Event, len(r.state.Descs))
+	slices.SortStableFunc(instances, func(a, b int) int {
+		return cmp.Compare(len(r.state.Descs[a].Inotify.Events), len(r.state.Descs[b].Inotify.Events))
+	})
+	left := mostEvents
+	for n, i := range instances {
+		queues[i] = r.state.Descs[i].Inotify.Events
+		if share := left / (len(instances) - n); len(queues[i]) > share {
+			queues[i] = append(queues[i][:share:share], notify.Overflow())
+		}
+		left = max(left-len(queues[i]), 0)
+	}
+	return parallel.Each(instances, 1, func(i int) error {
+		if err := notify.Fill(r.copies[i], queues[i]); err != nil {
+			return fmt.Errorf("refill an inotify queue: %w", err)
+		}
+		return nil
+	})
 }

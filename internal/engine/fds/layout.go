@@ -23,6 +23,9 @@ type layout struct {
 	numbers map[int]int
 	// home lists the descriptions whose locks, owner and epoll entries are set from here.
 	home []int
+	// entries has those of the epoll instances in home that are added from here, and guests those of others.
+	entries map[int][]Interest
+	guests  []guest
 	// spare is a number that nothing uses.
 	spare int
 }
@@ -48,7 +51,7 @@ func (r *Restorer) layOut() ([]*layout, error) {
 	housed := make([]bool, len(r.state.Descs))
 	for i := range r.state.Tables {
 		t := &r.state.Tables[i]
-		l := &layout{proc: r.procs[t.Pid], table: t, slots: map[int]Slot{}, numbers: map[int]int{}}
+		l := &layout{proc: r.procs[t.Pid], table: t, slots: map[int]Slot{}, numbers: map[int]int{}, entries: map[int][]Interest{}}
 		if l.proc == nil {
 			return nil, fmt.Errorf("no process %d for a descriptor table", t.Pid)
 		}
@@ -65,18 +68,24 @@ func (r *Restorer) layOut() ([]*layout, error) {
 		}
 	}
 	for _, l := range layouts {
-		l.addExtras(r.state.Descs)
+		r.shareEntries(l, layouts)
+	}
+	for _, l := range layouts {
+		l.addExtras()
 	}
 	return layouts, nil
 }
 
 // addExtras finds numbers for the descriptions that the restore needs here and the table lacks.
-func (l *layout) addExtras(descs []Desc) {
+func (l *layout) addExtras() {
 	needed, watched := slices.Clone(l.home), map[int]bool{}
 	for _, desc := range l.home {
-		for _, in := range descs[desc].Epoll {
+		for _, in := range l.entries[desc] {
 			needed, watched[in.FD] = append(needed, in.Target), true
 		}
+	}
+	for _, g := range l.guests {
+		needed, watched[g.FD] = append(needed, g.epoll, g.Target), true
 	}
 	advance := func() {
 		for _, used := l.slots[l.spare]; used || watched[l.spare]; _, used = l.slots[l.spare] {

@@ -179,9 +179,24 @@ func (p *Pipe) fill(fd int) error {
 	return nil
 }
 
-// createPipes makes every pipe and its ends.
+// createPipes makes every pipe and its ends. It works in parts, since init holds two descriptors of each meanwhile.
 func (r *Restorer) createPipes() error {
-	pipes := r.state.Pipes
+	const part = 200
+	ends := map[int][]int{}
+	for _, i := range r.ofKind(KindPipe) {
+		n := r.state.Descs[i].Pipe.Pipe / part
+		ends[n] = append(ends[n], i)
+	}
+	for from := 0; from < len(r.state.Pipes); from += part {
+		if err := r.createSomePipes(from, r.state.Pipes[from:min(from+part, len(r.state.Pipes))], ends[from/part]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// createSomePipes makes the pipes from that index on, and the descriptions that are their ends.
+func (r *Restorer) createSomePipes(from int, pipes []Pipe, ends []int) error {
 	var s script.Script
 	var fifos []fileref.Request
 	pairs := make([][]byte, len(pipes))
@@ -221,14 +236,13 @@ func (r *Restorer) createPipes() error {
 	}
 
 	var reopened, early, late []int
-	for i, d := range r.state.Descs {
-		switch {
-		case d.Kind != KindPipe:
+	for _, i := range ends {
+		switch d := &r.state.Descs[i]; {
 		case d.File == 0 && d.Flags&fileref.LargeFile == 0:
-			r.copies[i], err = r.init.TakeFD(first[d.Pipe.Pipe][d.Flags&1])
+			r.copies[i], err = r.init.TakeFD(first[d.Pipe.Pipe-from][d.Flags&1])
 		case d.File == 0:
 			reopened = append(reopened, i)
-			s.Add("reopen a pipe", unix.SYS_OPEN, fileref.SelfLink(first[d.Pipe.Pipe][0]), d.Flags&unix.O_ACCMODE|unix.O_NONBLOCK)
+			s.Add("reopen a pipe", unix.SYS_OPEN, fileref.SelfLink(first[d.Pipe.Pipe-from][0]), d.Flags&unix.O_ACCMODE|unix.O_NONBLOCK)
 		case d.Pipe.Unwoken:
 			late = append(late, i)
 		default:

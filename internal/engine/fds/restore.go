@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
@@ -88,8 +87,8 @@ func (r *Restorer) Restore(procs map[int]*tracee.Process) error {
 		func() error { return sysv.WithUnlinked(r.sb, r.init, r.state.Queues, r.createOthers) },
 		func() error { return r.copySockets(socks) },
 		func() error { return socks.Fill(func(ref int) int { return r.copies[ref] }) },
-		r.configure, r.finishTerminals,
-		each(r.install), each(r.takeOwnLocks), r.breakLeases, each(r.finish),
+		r.configure, r.refillInotifies, r.finishTerminals,
+		each(r.install), each(r.addGuests), each(r.takeOwnLocks), r.breakLeases, each(r.finish),
 		r.restoreNodes, r.restoreWatches,
 	)
 }
@@ -265,8 +264,6 @@ func (r *Restorer) configure() error {
 			err = d.Eventfd.fill(fd)
 		case d.Kind == KindTimerfd:
 			err = d.Timerfd.start(fd, r.sb)
-		case d.Kind == KindInotify:
-			err = notify.Fill(fd, d.Inotify.Events)
 		case d.Cursor != nil:
 			err = d.Cursor.seek(fd)
 		case d.Kind == KindFile && d.Pos != 0:

@@ -92,6 +92,7 @@ type Desc struct {
 	Socket   uint64       `cbor:",omitempty"` // its inode in State.Sockets
 	Terminal *TerminalEnd `cbor:",omitempty"`
 	Epoll    []Interest   `cbor:",omitempty"`
+	Adders   []Adder      `cbor:",omitempty"`
 	Eventfd  *Eventfd     `cbor:",omitempty"`
 	Timerfd  *Timerfd     `cbor:",omitempty"`
 	Signals  uint64       `cbor:",omitempty"` // a signalfd's mask

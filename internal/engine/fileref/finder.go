@@ -2,6 +2,7 @@ package fileref
 
 import (
 	"fmt"
+	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
@@ -19,6 +21,7 @@ type Finder struct {
 	known map[fid]string
 	// misses counts the searches in a row that did not find an inode.
 	misses map[fid]int
+	links  map[inode][]string
 }
 
 // nowhere is the path of a watched file that the host has removed or replaced.
@@ -33,7 +36,20 @@ type fid struct {
 	dev    uint64
 	kind   int32
 	handle string
-	shape  Shape
+	Watched
+}
+
+// Watched is what the kernel's memory shows of a watched inode. The zero value is nothing.
+type Watched struct {
+	Shape Shape
+	// Address is the kernel's, for a file in an overlay. That has an inode for each name
+	// of a host file, and they have the same handle.
+	Address uint64
+}
+
+func addressOf(f *os.File) uint64 {
+	var r kernel.Reader
+	return r.Field("file", r.File(int(f.Fd())), "f_inode")
 }
 
 // A Shape says whether an inode is a directory. An overlay numbers its directories by
@@ -48,8 +64,8 @@ const (
 )
 
 func (id fid) shaped(isDir bool) fid {
-	if id.shape = NoDirectory; isDir {
-		id.shape = Directory
+	if id.Shape = NoDirectory; isDir {
+		id.Shape = Directory
 	}
 	return id
 }
@@ -60,7 +76,7 @@ func fidAt(dev uint64, dir int, name string) fid {
 	if err != nil {
 		return fid{}
 	}
-	return fid{dev, h.Type(), string(h.Bytes()), AnyShape}
+	return fid{dev, h.Type(), string(h.Bytes()), Watched{}}
 }
 
 // A watched inode is one that a cut needed the path of.
@@ -90,12 +106,13 @@ func leadsToFID(sb *sandbox.Sandbox, name string, id fid) bool {
 	defer f.Close()
 	info, err := f.Stat()
 	there := fidAt(id.dev, int(f.Fd()), "")
+	there.Address = id.Address // Only a search compares it: an overlay gives a name that it has forgotten a new inode.
 	return err == nil && (there == id || there.shaped(info.IsDir()) == id)
 }
 
 // find searches for the inodes that are not known, and forgets those that are not in all.
 func (f *Finder) find(sb *sandbox.Sandbox, all []watched) error {
-	s := search{sb: sb, found: map[fid]string{}, missing: map[fid]bool{}, files: map[fid]string{}}
+	s := search{sb: sb, found: map[fid]string{}, missing: map[fid]bool{}, files: map[fid]string{}, linked: map[fid]bool{}}
 	misses := map[fid]int{}
 	var unknown []watched
 	for _, w := range all {
@@ -111,10 +128,14 @@ func (f *Finder) find(sb *sandbox.Sandbox, all []watched) error {
 	}
 	written, err := sb.Written()
 	for _, w := range unknown {
-		s.missing[w.fid] = true
+		if s.missing[w.fid] = true; w.Address != 0 {
+			bare := w.fid
+			bare.Address = 0
+			s.linked[bare] = true
+		}
 		if name, ok := written[w.ino]; ok && leadsToFID(sb, name, w.fid) {
 			s.files[w.fid] = name
-			if w.shape == NoDirectory {
+			if w.Shape == NoDirectory {
 				delete(s.missing, w.fid)
 			}
 		}
@@ -149,11 +170,21 @@ type search struct {
 	// files are the missing ones that match a file that the actor wrote in an overlay.
 	// If its shape is not known, a directory may match too.
 	files map[fid]string
+	// linked has, without their addresses, the missing ones that have one.
+	linked map[fid]bool
 }
 
 // note returns how many of the missing ones the file at path is.
 func (s *search) note(id fid, path string, isDir bool) (n int) {
-	for _, id := range []fid{id, id.shaped(isDir)} {
+	ids := []fid{id, id.shaped(isDir)}
+	if exact := id.shaped(isDir); s.linked[exact] {
+		if f, err := s.sb.Open(path, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
+			exact.Address = addressOf(f)
+			ids = append(ids, exact)
+			f.Close()
+		}
+	}
+	for _, id := range ids {
 		if s.missing[id] && (isDir || s.files[id] == "") {
 			s.found[id] = path
 			delete(s.missing, id)
@@ -206,7 +237,7 @@ func (s *search) searchMounts() error {
 func (s *search) searchBelow(dev uint64, top string, skip []string) {
 	left, onlyDirs := s.missingOn(dev), true
 	for id := range s.missing {
-		onlyDirs = onlyDirs && (id.dev != dev || id.shape == Directory || s.files[id] != "")
+		onlyDirs = onlyDirs && (id.dev != dev || id.Shape == Directory || s.files[id] != "")
 	}
 	for queue := []string{top}; len(queue) > 0 && left > 0; queue = queue[1:] {
 		dir, err := s.sb.Open(queue[0], unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW)

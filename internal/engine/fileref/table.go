@@ -1,6 +1,7 @@
 package fileref
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -41,6 +42,7 @@ type Table struct {
 	mu      sync.Mutex
 	entries []*entry
 	watched []watched
+	linked  []linked
 	byName  map[name]*entry
 	places  sync.Map // From a Place to the function that names it.
 
@@ -94,18 +96,35 @@ func (t *Table) Add(magicLink string) (ID, error) {
 // AddFD is like Add for a descriptor of the caller's, which it does not keep.
 func (t *Table) AddFD(fd int) (ID, error) {
 	var st unix.Stat_t
-	if err := unix.Fstat(fd, &st); err != nil {
-		return 0, fmt.Errorf("stat: %w", err)
-	}
 	link, err := Readlink(fd)
 	if err != nil {
 		return 0, err
+	}
+	if err := Stat(fd, &st); err != nil {
+		return 0, err
+	}
+	if st.Dev == 0 {
+		return t.AddKnown(fd, &st, link)
 	}
 	prefix, err := t.sb.MissingPrefix(fd)
 	if err != nil {
 		return 0, err
 	}
 	return t.AddKnown(fd, &st, prefix+link)
+}
+
+// Stat is fstat, but gives only a type for an entry in /proc that refuses it because its process has gone.
+func Stat(fd int, st *unix.Stat_t) error {
+	err := unix.Fstat(fd, st)
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) {
+		if link, _ := Readlink(fd); processEntry.MatchString(strings.TrimSuffix(link, deletedSuffix)) {
+			*st, err = unix.Stat_t{Mode: unix.S_IFDIR}, nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("stat: %w", err)
+	}
+	return nil
 }
 
 // AddKnown is like AddFD for a caller that has the results of fstat and [Readlink].
@@ -156,7 +175,7 @@ func (t *Table) Deleted(dev, ino uint64) ID {
 // as inotify shows them. The actor must be stopped. If its path is not known yet, Finish
 // searches for it and returns an error that wraps [tracee.ErrBusy], since only a later
 // cut can tell that the path is right.
-func (t *Table) AddWatched(dev, ino uint64, h Handle, shape Shape) ID {
+func (t *Table) AddWatched(dev, ino uint64, h Handle, shape Watched) ID {
 	id := fid{dev, h.Type, string(h.Bytes), shape}
 	name, ok := t.finder.lookUp(t.sb, id)
 	t.mu.Lock()
@@ -186,6 +205,10 @@ func Readlink(fd int) (string, error) {
 }
 
 func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err error) {
+	if st.Dev == 0 { // see Stat
+		e.file = File{Path: Path(strings.TrimSuffix(link, deletedSuffix)), Dead: true}
+		return nil
+	}
 	if h, ok := t.cache.carried(st, link); ok {
 		e.file = File{Path: Path(h.Path), Host: &h}
 		return nil
@@ -266,7 +289,7 @@ func (t *Table) leadsTo(path string, st *unix.Stat_t) bool {
 // node has not seen before, so call it after the pause, and after every Add.
 func (t *Table) Finish() (*State, error) {
 	defer t.Close()
-	if err := t.finder.find(t.sb, t.watched); err != nil {
+	if err := cmp.Or(t.finder.find(t.sb, t.watched), t.finder.findLinks(t.sb, t.linked)); err != nil {
 		return nil, err
 	}
 	s := &State{Files: make([]File, len(t.entries)), Ghosts: t.ghosts, Orphans: slices.Compact(slices.Sorted(slices.Values(t.orphans)))}

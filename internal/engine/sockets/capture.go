@@ -63,6 +63,8 @@ type Files struct {
 	Passed func(fd int) (ref int, err error)
 	// Orphan is shown the deleted file that a socket is bound to. A restore makes another.
 	Orphan func(fd int) error
+	// Names returns every path of a socket's file.
+	Names func(fd int, st *unix.Stat_t) ([]string, error)
 }
 
 // Capture saves socks, and the sockets in flight between them. Every process of

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -62,8 +64,9 @@ var (
 		unix.NETLINK_EXT_ACK, unix.NETLINK_GET_STRICT_CHK)
 )
 
-// beforeBind holds the options that decide what bind and connect do.
+// beforeBind holds the options that decide what bind and connect do, or that a connected socket refuses.
 var beforeBind = map[optionName]bool{
+	{unix.SOL_TCP, unix.TCP_FASTOPEN}:           true,
 	{unix.SOL_IPV6, unix.IPV6_V6ONLY}:           true,
 	{unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT}: true,
 	{unix.SOL_SOCKET, unix.SO_BINDTODEVICE}:     true,
@@ -165,13 +168,19 @@ func (c *Common) rawOption(level, name int) []byte {
 	return nil
 }
 
+// refusals are the answers to an option that names what this host lacks, or that no longer applies to the socket.
+var refusals = []error{unix.EINVAL, unix.ENOENT, unix.ENOPROTOOPT, unix.EOPNOTSUPP, unix.EADDRNOTAVAIL}
+
 // setOptions sets either the options that must precede bind, or the others.
 func (c *Common) setOptions(fd int, early bool) error {
 	for _, o := range c.Options {
 		if beforeBind[optionName{o.Level, o.Name}] != early {
 			continue
 		}
-		if err := unix.SetsockoptString(fd, o.Level, o.Name, string(o.Value)); err != nil {
+		err := unix.SetsockoptString(fd, o.Level, o.Name, string(o.Value))
+		if slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }) {
+			slog.Warn("a restored socket has lost an option that this host refuses it", "level", o.Level, "option", o.Name, "err", err)
+		} else if err != nil {
 			return fmt.Errorf("set option %d at level %d: %w", o.Name, o.Level, err)
 		}
 	}

@@ -13,7 +13,12 @@
 // for a while, and TCP's are then brought out: see tcp_hidden.go.
 package sockets
 
-import "net/netip"
+import (
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 // OutsideMark is the SO_MARK of every socket that the worker opens in an
 // actor's network namespace. The accepted end inherits it (tcp_fwmark_accept),
@@ -94,6 +99,16 @@ type File struct {
 	Path     []byte
 	Mode     uint32
 	UID, GID int
+	// Links are its other paths.
+	Links [][]byte `cbor:",omitempty"`
+	// Times are those of its last access and modification.
+	Times []unix.Timespec `cbor:",omitempty"`
+}
+
+// NeedsFormat4 reports whether s has something that earlier releases refused to save, and would not restore.
+func (s *State) NeedsFormat4() bool {
+	return s != nil && (slices.ContainsFunc(s.Unix, func(u *Unix) bool { return u.File != nil && len(u.File.Links) > 0 }) ||
+		slices.ContainsFunc(s.UDP, func(u *UDP) bool { return len(u.Bounces) > 0 || u.hearsGroup() }))
 }
 
 // A Message is a datagram, or a run of stream bytes, queued at a Unix socket.
@@ -174,8 +189,19 @@ type UDP struct {
 	Local, Remote netip.AddrPort
 	Groups        []Group    `cbor:",omitempty"`
 	Queue         []Datagram `cbor:",omitempty"`
-	// Failed is a pending ECONNREFUSED.
-	Failed bool `cbor:",omitempty"`
+	// Failed is a pending ECONNREFUSED, or the error of the last of Bounces.
+	Failed  bool     `cbor:",omitempty"`
+	Bounces []Bounce `cbor:",omitempty"`
+}
+
+// A Bounce is an ICMP error in a socket's queue of errors.
+type Bounce struct {
+	Type, Code uint8
+	Info       uint32 `cbor:",omitempty"`
+	// From has reported it, for a datagram to To that began with Data.
+	From netip.Addr
+	To   netip.AddrPort
+	Data []byte
 }
 
 // A Group is a multicast membership.

@@ -64,6 +64,9 @@ func (c *capture) saveAcceptQueues() error {
 		}
 	}
 	for port, clients := range waiting {
+		if err := c.saveUnqueued(clients); err != nil {
+			return err
+		}
 		read, err := c.readAcceptQueues(c.listeners[port], clients)
 		for _, l := range c.listeners[port] {
 			if err == nil && !read {

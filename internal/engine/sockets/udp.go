@@ -32,7 +32,11 @@ func (c *capture) addUDP(fd int, com Common) error {
 	if u.ShutWrite, err = c.udpShutWrite(fd, u); err != nil {
 		return err
 	}
-	if _, corked := u.option(unix.SOL_UDP, unix.UDP_CORK); corked {
+	_, corked := u.option(unix.SOL_UDP, unix.UDP_CORK)
+	if q := newQueueReader(); q != nil { // MSG_MORE holds one back too.
+		corked = corked || q.Field("udp_sock", q.sock(fd), "pending") != 0
+	}
+	if corked {
 		if unsent, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ); err != nil || unsent > 0 {
 			return cmp.Or(err, busy("half-written datagram at %v", u.Local))
 		}
@@ -54,10 +58,17 @@ func (c *capture) saveDatagrams(fd int, u *UDP) error {
 	if err != nil {
 		return err
 	}
-	if ready&unix.POLLERR != 0 {
+	q := newQueueReader()
+	if ready&unix.POLLERR != 0 && q != nil {
+		if err := c.saveBounces(q, q.sock(fd), u); err != nil {
+			return err
+		}
+	}
+	if ready&unix.POLLERR != 0 && len(u.Bounces) == 0 {
 		// A peek would take the error. The only one that loopback gives can be had again.
 		_, queued := u.option(unix.SOL_IP, unix.IP_RECVERR)
-		if ready&unix.POLLIN != 0 || queued || !u.Remote.IsValid() {
+		_, queued6 := u.option(unix.SOL_IPV6, unix.IPV6_RECVERR)
+		if ready&unix.POLLIN != 0 || queued || queued6 || !u.Remote.IsValid() {
 			return busy("error pending at UDP socket %v", u.Local)
 		}
 		u.Failed = true
@@ -66,12 +77,15 @@ func (c *capture) saveDatagrams(fd int, u *UDP) error {
 	if ready&unix.POLLIN == 0 {
 		return nil
 	}
-	if a := u.Local.Addr(); !a.IsUnspecified() && !a.IsLoopback() && !a.IsGlobalUnicast() {
-		return busy("unread datagrams at %v, which is not a unicast address", u.Local)
+	if a := u.Local.Addr(); !a.IsUnspecified() && !a.IsLoopback() && !a.IsGlobalUnicast() && u.device() == 0 {
+		return busy("unread datagrams at %v, which is neither a unicast address nor an IPv4 group that the socket has joined", u.Local)
 	}
-	// Datagrams from outside may keep coming, so read no more than the buffer can hold.
-	pieces, err := c.peekDatagrams(fd, &u.Common, u.ReceiveBuffer+math.MaxUint16)
-	if q := newQueueReader(); q != nil && errors.Is(err, tracee.ErrBusy) {
+	var pieces []piece
+	if len(u.Bounces) == 0 { // A peek could take the error.
+		// Datagrams from outside may keep coming, so read no more than the buffer can hold.
+		pieces, err = c.peekDatagrams(fd, &u.Common, u.ReceiveBuffer+math.MaxUint16)
+	}
+	if q != nil && (len(u.Bounces) > 0 || errors.Is(err, tracee.ErrBusy)) {
 		pieces, err = q.datagrams(q.sock(fd))
 	}
 	for _, p := range pieces {
@@ -106,7 +120,23 @@ func (r *Restored) restoreUDP() error {
 			count(b.Local.Addr().IsUnspecified())-count(a.Local.Addr().IsUnspecified()),
 			b.Family-a.Family)
 	})
-	for _, step := range []func(*UDP) error{r.openUDP, r.completeUDP} {
+	shut := slices.ContainsFunc(order, (*UDP).hearsGroup)
+	open := func(u *UDP) error {
+		err := r.openUDP(u)
+		if err == nil && shut { // or it would hear the datagrams for the next member of its group
+			err = setFilter(r.fds[u.ID], dropAll)
+		}
+		return err
+	}
+	complete := func(u *UDP) error {
+		if shut {
+			if err := setInt(r.fds[u.ID], unix.SO_DETACH_FILTER, 0); err != nil {
+				return err
+			}
+		}
+		return r.completeUDP(u)
+	}
+	for _, step := range []func(*UDP) error{open, complete} {
 		for _, u := range order {
 			if err := step(u); err != nil {
 				return fmt.Errorf("UDP socket at %v: %w", u.Local, err)
@@ -115,6 +145,22 @@ func (r *Restored) restoreUDP() error {
 	}
 	return nil
 }
+
+// dropAll is a filter of one instruction, which returns zero.
+var dropAll = []byte{unix.BPF_RET, 0, 0, 0, 0, 0, 0, 0}
+
+// device returns the interface on which u has joined the IPv4 group that it is bound to, or 0.
+func (u *UDP) device() int {
+	for _, g := range u.Groups {
+		if g.Addr == u.Local.Addr() && g.Addr.Is4() {
+			return g.Interface
+		}
+	}
+	return 0
+}
+
+// hearsGroup reports whether u is bound to a multicast address, and has datagrams for it.
+func (u *UDP) hearsGroup() bool { return u.Local.Addr().IsMulticast() && len(u.Queue) > 0 }
 
 func (r *Restored) openUDP(u *UDP) error {
 	fd, err := r.create(&u.Common)
@@ -129,6 +175,14 @@ func (r *Restored) openUDP(u *UDP) error {
 		err = bindAnywhere(fd, u.Family, u.Local)
 	}
 	if err != nil {
+		return err
+	}
+	for _, g := range u.Groups {
+		if err := g.join(fd); err != nil {
+			return err
+		}
+	}
+	if err := u.bounce(fd); err != nil {
 		return err
 	}
 	// Once connected, the socket takes only its peer's datagrams.
@@ -146,7 +200,7 @@ func (r *Restored) openUDP(u *UDP) error {
 			return fmt.Errorf("connect to %v: %w", u.Remote, err)
 		}
 	}
-	if u.Failed && (tuple{u.Local, u.Remote}).inside() {
+	if u.Failed && len(u.Bounces) == 0 && (tuple{u.Local, u.Remote}).inside() {
 		if err := send(fd, nil, nil, nil); err != nil {
 			return err
 		}
@@ -159,11 +213,6 @@ func (r *Restored) completeUDP(u *UDP) error {
 	if err := errors.Join(setInt(fd, unix.SO_REUSEADDR, 0), setInt(fd, unix.SO_BROADCAST, 0)); err != nil {
 		return err
 	}
-	for _, g := range u.Groups {
-		if err := g.join(fd); err != nil {
-			return err
-		}
-	}
 	return r.complete(&u.Common)
 }
 
@@ -174,37 +223,38 @@ func (u *UDP) inject(datagrams []Datagram) error {
 		if to.Addr().IsUnspecified() {
 			to = netip.AddrPortFrom(loopback(d.From.Addr()), to.Port())
 		}
-		if err := d.sendRaw(to); err != nil {
+		if err := sendRaw(unix.IPPROTO_UDP, d.From.Addr(), to.Addr(), u.device(), udpPacket(d.From.Port(), to.Port(), d.Data)); err != nil {
 			return fmt.Errorf("requeue datagram from %v: %w", d.From, err)
 		}
 	}
 	return nil
 }
 
-func (d Datagram) sendRaw(to netip.AddrPort) error {
-	const headerSize, checksumAt = 8, 6
-	family := familyOf(to.Addr())
-	fd, err := newSocket(kind{family, unix.SOCK_RAW, unix.IPPROTO_UDP})
+// sendRaw sends a packet from any address. One for a group arrives through device, and stays on this host.
+func sendRaw(protocol int, from, to netip.Addr, device int, packet []byte) error {
+	const checksumAt = 6
+	family := familyOf(to)
+	fd, err := newSocket(kind{family, unix.SOCK_RAW, protocol})
 	if err != nil {
 		return err
 	}
 	defer unix.Close(fd)
 	if family == unix.AF_INET {
-		err = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1)
-	} else {
 		err = errors.Join(
-			unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_TRANSPARENT, 1),
-			unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_CHECKSUM, checksumAt))
+			unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1),
+			unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_MULTICAST_TTL, 0),
+			unix.SetsockoptIPMreqn(fd, unix.SOL_IP, unix.IP_MULTICAST_IF, &unix.IPMreqn{Ifindex: int32(device)}))
+	} else {
+		err = unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_TRANSPARENT, 1)
+		if protocol == unix.IPPROTO_UDP {
+			err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_CHECKSUM, checksumAt))
+		}
 	}
 	if err != nil {
 		return err
 	}
-	if err := bindInet(fd, family, netip.AddrPortFrom(d.From.Addr(), 0)); err != nil {
+	if err := bindInet(fd, family, netip.AddrPortFrom(from, 0)); err != nil {
 		return err
 	}
-	packet := make([]byte, headerSize, headerSize+len(d.Data))
-	binary.BigEndian.PutUint16(packet, d.From.Port())
-	binary.BigEndian.PutUint16(packet[2:], to.Port())
-	binary.BigEndian.PutUint16(packet[4:], uint16(cap(packet)))
-	return send(fd, encodeInet(family, netip.AddrPortFrom(to.Addr(), 0)), append(packet, d.Data...), nil)
+	return send(fd, encodeInet(family, netip.AddrPortFrom(to, 0)), packet, nil)
 }

@@ -55,7 +55,10 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 		inner = int(results[s.result].Value)
 		return nil
 	})
-	if err = errors.Join(err, putBack()); err != nil {
+	if err = errors.Join(err, putBack()); err == nil && f != nil {
+		err = r.relink(f)
+	}
+	if err != nil {
 		return -1, err
 	}
 	files, err := take(r.init(), inner)
@@ -64,6 +67,22 @@ func (r *Restored) bindPath(fd int, name string, f *File) (int, error) {
 		return -1, err
 	}
 	return files[0], nil
+}
+
+// relink puts the new file in the place of the old one at each of its other paths.
+func (r *Restored) relink(f *File) error {
+	for _, link := range f.Links {
+		dir := path.Dir(string(link))
+		putBack, err := r.keepTimes(dir)
+		if err != nil {
+			return err
+		}
+		err = r.init().Run(tracee.NewCall(unix.SYS_UNLINK, string(link)), tracee.NewCall(unix.SYS_LINK, string(f.Path), string(link)))
+		if err := errors.Join(err, putBack()); err != nil {
+			return fmt.Errorf("link %q: %w", link, err)
+		}
+	}
+	return nil
 }
 
 // A script is a batch of calls, some of which may fail.
@@ -102,6 +121,9 @@ func bindScript(fd int, name, dir string, f *File) *script {
 	if f != nil {
 		s.do(unix.SYS_CHOWN, name, f.UID, f.GID)
 		s.do(unix.SYS_CHMOD, name, f.Mode)
+		if t := f.Times; len(t) == 2 {
+			s.do(unix.SYS_UTIMENSAT, unix.AT_FDCWD, name, tracee.Words(uint64(t[0].Sec), uint64(t[0].Nsec), uint64(t[1].Sec), uint64(t[1].Nsec)), 0)
+		}
 		s.do(unix.SYS_RENAMEAT, unix.AT_FDCWD, name, home, path.Base(string(f.Path)))
 	} else {
 		s.do(unix.SYS_UNLINK, name)

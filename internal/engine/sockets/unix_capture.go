@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -100,14 +98,15 @@ func (c *capture) boundFile(fd int, connected bool) (*File, error) {
 	case connected:
 		return nil, nil
 	}
-	path, err := os.Readlink(fdPath(file))
+	names, err := c.files.Names(file, &st)
 	if err != nil {
 		return nil, fmt.Errorf("find bound file: %w", err)
 	}
-	if st.Nlink > 1 || strings.HasSuffix(path, " (deleted)") {
-		return nil, tracee.Unsupported("hard link to a Unix socket")
+	f := &File{Path: []byte(names[0]), Mode: st.Mode &^ unix.S_IFMT, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid), Times: []unix.Timespec{st.Atim, st.Mtim}}
+	for _, name := range names[1:] {
+		f.Links = append(f.Links, []byte(name))
 	}
-	return &File{Path: []byte(path), Mode: st.Mode &^ unix.S_IFMT, UID: c.innerID(st.Uid), GID: c.innerID(st.Gid)}, nil
+	return f, nil
 }
 
 func fdPath(fd int) string { return "/proc/self/fd/" + strconv.Itoa(fd) }

@@ -42,13 +42,13 @@ func SetNextWD(instance, wd int) error {
 	return unix.IoctlSetInt(instance, request, wd)
 }
 
-// Watch adds a watch with the descriptor wd.
+// Watch adds a watch with the descriptor wd. It gives EEXIST if the instance watches that inode already.
 func Watch(instance, wd int, path string, mask uint32) error {
 	if err := SetNextWD(instance, wd); err != nil {
 		return fmt.Errorf("choose inotify watch %d: %w", wd, err)
 	}
 	// Every watch has IN_UNMOUNT, and asking for it makes an empty mask valid.
-	got, err := unix.InotifyAddWatch(instance, path, mask|unix.IN_UNMOUNT)
+	got, err := unix.InotifyAddWatch(instance, path, mask|unix.IN_UNMOUNT|unix.IN_MASK_CREATE)
 	if err != nil {
 		return fmt.Errorf("add inotify watch %d: %w", wd, err)
 	} else if got != wd {

@@ -81,21 +81,29 @@ func ready() (*reader, error) {
 	return r, nil
 }
 
-// IsDirectory tells, for each of an instance's watches that is in wds, whether it is on a
-// directory. Nothing may change the watches meanwhile. Its errors are those of [Peek].
-func IsDirectory(instance int, wds map[int]bool) (map[int]bool, error) {
+// An Inode is what a watch is on.
+type Inode struct {
+	// Address is the kernel's.
+	Address uint64
+	IsDir   bool
+}
+
+// Inodes returns the inode of each of an instance's watches that is in wds.
+// Nothing may change the watches meanwhile. Its errors are those of [Peek].
+func Inodes(instance int, wds map[int]bool) (map[int]Inode, error) {
 	r, err := ready()
 	if err != nil {
 		return nil, err
 	}
-	w, found := walk{reader: r}, map[int]bool{}
+	w, found := walk{reader: r}, map[int]Inode{}
 	group := w.group(instance)
 	head := group + w.marks
 	const mostWatches = 1 << 20
 	for n, at := 0, w.Pointer(head); at != head && len(found) < len(wds) && n < mostWatches && w.Err == nil; n, at = n+1, w.Pointer(at) {
 		mark := at - w.markLink
 		if wd := int(int32(w.Number(mark+w.markWD, 4))); wds[wd] {
-			found[wd] = w.Number(w.Pointer(w.Pointer(mark+w.connector)+w.object)+w.mode, 2)&unix.S_IFMT == unix.S_IFDIR
+			at := w.Pointer(w.Pointer(mark+w.connector) + w.object)
+			found[wd] = Inode{at, w.Number(at+w.mode, 2)&unix.S_IFMT == unix.S_IFDIR}
 		}
 	}
 	if w.Err != nil {

@@ -1,5 +1,6 @@
 // The actor changes host files that it holds. They are in the directory that is the second argument.
 #include "kinds.h"
+#include <sys/inotify.h>
 
 static const char *dir;
 
@@ -84,8 +85,26 @@ static void numbers(void) {
 	CHECK(gives(OK(open("a", O_RDONLY)), "written") && !unlink("a") && access("a", F_OK));
 }
 
+// An overlay has an inode for each name of a host file, with the same number.
+static void watched_links(void) {
+	struct inotify_event e;
+	int fd = OK(inotify_init1(IN_NONBLOCK)), only = OK(inotify_init1(IN_NONBLOCK));
+	const char *names[] = {"c", "d", "e"};
+	for (int i = 0; i < 3; i++) CHECK(open(names[i], O_PATH) > 0 && inotify_add_watch(fd, names[i], IN_OPEN) == i + 1);
+	OK(inotify_add_watch(only, "d", IN_OPEN));
+	await_cuts();
+	checkpoint(), checkpoint();
+	for (int i = 0; i < 3; i++) {
+		OK(open(names[i], O_RDONLY));
+		CHECK(read(fd, &e, sizeof e) == sizeof e);
+		CHECK(e.wd == i + 1);
+		CHECK(!events(fd));
+		CHECK((read(only, &e, sizeof e) > 0) == (i == 1));
+	}
+}
+
 int main(int argc, char **argv) {
-	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers)};
+	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers), S(watched_links)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;

@@ -1,6 +1,7 @@
 // A file is its inode: what is held or watched comes back, whatever has happened to its name.
 #include "kinds.h"
 #include <sys/inotify.h>
+#include <sys/signalfd.h>
 #include <sys/un.h>
 
 static void twice(void) { checkpoint(), checkpoint(); }
@@ -140,5 +141,71 @@ static void linked_into_a_successor(void) {
 	CHECK(gives(OK(open("a/g", O_RDONLY)), "two") && !close(dir));
 }
 
-SCENARIOS(S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
+// As ssh does for its ControlMaster, and then with names further away.
+static void linked_socket(void) {
+	int server = listening("temporary"), far = listening("far"), system = listening("/etc/first");
+	CHECK(!link("temporary", "control") && !unlink("temporary") && !link("/etc/first", "/etc/second"));
+	CHECK(!mkdir("/app/a", 0755) && !link("far", "/app/a/one") && !link("far", "/home/two") && !unlink("far"));
+	struct stat before, after;
+	OK(stat("control", &before));
+	twice();
+	dial("control"), dial("/app/a/one"), dial("/home/two"), dial("/etc/first"), dial("/etc/second");
+	CHECK(accept(server, 0, 0) > 0 && accept(far, 0, 0) > 0 && accept(far, 0, 0) > 0 && accept(system, 0, 0) > 0 && access("temporary", F_OK));
+	CHECK(!stat("control", &after) && !memcmp(&before.st_mtim, &after.st_mtim, sizeof after.st_mtim));
+	CHECK(!stat("/home/two", &after) && after.st_nlink == 2);
+}
+
+static void in_a_reaped_process(void) {
+	char path[64];
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	sprintf(path, "/proc/%d/fd", k.pid);
+	int dir = OK(open(path, O_RDONLY));
+	OK(chdir(path));
+	join_child(k);
+	twice();
+	CHECK(openat(dir, "0", O_RDONLY) == -1 && open("0", O_RDONLY) == -1);
+}
+
+// The next watch does not get the number of one whose end is yet to be read.
+static void ended_watch(void) {
+	int fd = OK(inotify_init1(IN_NONBLOCK));
+	OK(inotify_add_watch(fd, "/app", IN_CREATE));
+	int ended = OK(inotify_add_watch(fd, ".", IN_CREATE));
+	OK(inotify_rm_watch(fd, ended));
+	twice();
+	CHECK(inotify_add_watch(fd, ".", IN_CREATE) > ended);
+}
+
+// A restore repeats only so many events. The short queue stays whole, and the others say that they lost some.
+static void neglected_watchers(void) {
+	int fds[7];
+	for (int i = 0; i < 7; i++) OK(inotify_add_watch(fds[i] = OK(inotify_init1(IN_NONBLOCK)), ".", i ? IN_OPEN | IN_CLOSE : IN_CREATE));
+	close(create("f", ""));
+	for (int i = 0; i < 6000; i++) close(open("f", O_RDONLY));
+	checkpoint();
+	CHECK(heard(fds[0], 1, IN_CREATE));
+	for (int i = 1; i < 7; i++) CHECK(heard(fds[i], -1, IN_Q_OVERFLOW));
+}
+
+// The parent holds both the epoll instance and the first signalfd, but the child adds both.
+static void signalfd_of_a_child(void) {
+	sigset_t one, two;
+	sigemptyset(&one), sigaddset(&one, SIGUSR1), sigprocmask(SIG_BLOCK, &one, 0);
+	sigemptyset(&two), sigaddset(&two, SIGUSR2), sigprocmask(SIG_BLOCK, &two, 0);
+	int poller = OK(epoll_create1(0)), inherited = OK(signalfd(-1, &one, 0));
+	child k = fork_child();
+	if (!k.pid) {
+		struct epoll_event e[2] = {{EPOLLIN}};
+		CHECK(!epoll_ctl(poller, EPOLL_CTL_ADD, inherited, e) && !epoll_ctl(poller, EPOLL_CTL_ADD, OK(signalfd(-1, &two, 0)), e));
+		pause_child(k);
+		CHECK(!epoll_wait(poller, e, 2, 0) && !raise(SIGUSR1) && !raise(SIGUSR2) && epoll_wait(poller, e, 2, 0) == 2);
+		_exit(0);
+	}
+	twice();
+	join_child(k);
+}
+
+SCENARIOS(S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(neglected_watchers), S(signalfd_of_a_child),
+	S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
 	S(watched_working_directory), S(watched_socket), S(watched_deleted_socket))

@@ -102,7 +102,8 @@ func (p Pair) settle() (*view, error) {
 func (v *view) copyInput(q *Queues, canonical bool) error {
 	q.Lines, q.Input = nil, nil
 	held := v.head - v.tail
-	exact := held == disciplineRoom || held < disciplineRoom && len(v.behind) == 0
+	// A line that is too long by itself loses its last keys, and its end takes the ring's spare byte.
+	exact := held == disciplineRoom || held < disciplineRoom && len(v.behind) == 0 || canonical && v.lineHead-v.tail == ringSize
 	for n := v.tail; n != v.head && exact; n++ {
 		i := n % ringSize
 		if !canonical || n-v.tail >= v.lineHead-v.tail || v.ends[i/8]>>(i%8)&1 == 0 {

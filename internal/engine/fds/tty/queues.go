@@ -247,11 +247,11 @@ func (p Pair) fillInput(q Queues, canonical bool) error {
 	room, rest := disciplineRoom, q.Input
 	for i, line := range q.Lines {
 		text, newline := bytes.CutSuffix(line, []byte("\n"))
-		if len(text) >= room { // Only an older snapshot has such a line. It may be echoed again.
+		if len(text) >= room && (i > 0 || len(text) > disciplineRoom) { // Only an older snapshot has such a line. It may be echoed again.
 			rest = append(bytes.Join(q.Lines[i:], nil), q.Input...)
 			break
 		}
-		room -= len(text) + 1
+		room = max(room-len(text)-1, 0)
 		quote(text)
 		if newline {
 			keys = append(keys, '\n')

@@ -216,6 +216,26 @@ func TestFullInputThatLooksSmallSurvives(t *testing.T) {
 	}
 }
 
+func TestALineThatIsTooLongSurvives(t *testing.T) {
+	long := strings.Repeat("x", 5000)
+	for _, keys := range []string{long + "\n", long + "\x04", long[:4095] + "\n", long + "\nnext\x7f\n" + long + "\n"} {
+		untouched, peeked, restored := openPair(func(*unix.Termios) {}), openPair(func(*unix.Termios) {}), openPair(func(*unix.Termios) {})
+		for _, p := range []Pair{untouched, peeked} {
+			check(Pair{Slave: p.Master}.write([]byte(keys)))
+			must(p.settle())
+			reads(p.Master) // The echo is not all kept.
+		}
+		check(restored.Fill(must(peeked.Peek(unshielded))))
+		all := func(p Pair) []byte {
+			defer p.close()
+			return bytes.Join(reads(p.Slave), []byte("|"))
+		}
+		if want, a, b := all(untouched), all(peeked), all(restored); len(want) < disciplineRoom || !bytes.Equal(a, want) || !bytes.Equal(b, want) {
+			t.Errorf("%d bytes became %d after a peek and %d after a restore", len(want), len(a), len(b))
+		}
+	}
+}
+
 func TestInputForASlaveThatWasNeverOpened(t *testing.T) {
 	open := func() Pair {
 		return Pair{must(unix.Open("/dev/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)), -1}

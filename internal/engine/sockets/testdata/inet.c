@@ -472,6 +472,79 @@ static void crowd(int n, const char *kind) {
 	hold();
 }
 
+static void fast_open(void) {
+	address at = inet("127.0.0.1", 7000);
+	int l = listener(SOCK_STREAM, at), c = socket(AF_INET, SOCK_STREAM, 0);
+	set(l, SOL_TCP, TCP_FASTOPEN, 5), set(c, SOL_TCP, TCP_FASTOPEN, 1);
+	CHECK(!connect(c, &at.sa, at.len));
+	int s = take(l);
+	hold();
+	CHECK(talk(c, s) && get(c, SOL_TCP, TCP_FASTOPEN) == 1 && get(l, SOL_TCP, TCP_FASTOPEN) == 5);
+}
+
+// The handshakes wait for the first bytes. By then the backlog is full, so the listener drops those.
+static void unqueued(void) {
+	address at = inet("127.0.0.1", 7000);
+	int l = listener(SOCK_STREAM, at), c[4], seen = 0;
+	set(l, SOL_TCP, TCP_DEFER_ACCEPT, 600);
+	for (int i = 0; i < 4; i++) c[i] = dial(SOCK_STREAM, at);
+	CHECK(!listen(l, 0));
+	put(c[0], "one"), await(l, POLLIN), put(c[1], "two"), put(c[2], "three");
+	CHECK(!shutdown(c[2], SHUT_WR) && put_stream(c[3], 0, 30000) == 30000 && !shutdown(c[3], SHUT_WR));
+	hold();
+	CHECK(!listen(l, 7));
+	for (int n = 0; n < 4; n++) {
+		int s = take(l), i = 0;
+		while (!same(peer(s), own(c[i]))) i++;
+		CHECK(i == 0 ? got(s, "one") : i == 1 ? got(s, "two") : i == 2 ? got(s, "three") && got(s, "") : drain(s) == 30000);
+		seen |= 1 << i;
+	}
+	CHECK(seen == 15);
+}
+
+static int bounced(int fd, address to, const char *s) {
+	char b[64], control[256];
+	address a;
+	struct msghdr m = {&a, sizeof a.un, &(struct iovec){b, sizeof b}, 1, control, sizeof control};
+	ssize_t n = recvmsg(fd, &m, MSG_ERRQUEUE);
+	a.len = m.msg_namelen;
+	return n == (ssize_t)strlen(s) && !memcmp(b, s, n) && same(a, to) && *(uint32_t *)CMSG_DATA(CMSG_FIRSTHDR(&m)) == ECONNREFUSED;
+}
+
+static void unread_errors(void) {
+	address nobody = inet("127.0.0.1", 7001), other = inet("127.0.0.9", 7002), nobody6 = inet("::1", 7001);
+	int u = bound(SOCK_DGRAM, inet("0.0.0.0", 7000)), six = dial(SOCK_DGRAM, nobody6);
+	set(u, SOL_IP, IP_RECVERR, 1), set(six, SOL_IPV6, IPV6_RECVERR, 1);
+	put_to(u, inet("127.0.0.1", 7000), "data"), await(u, POLLIN);
+	put_to(u, nobody, "one");
+	while (!get(u, SOL_SOCKET, SO_ERROR)) {}
+	put_to(u, other, "other");
+	while (!get(u, SOL_SOCKET, SO_ERROR)) {}
+	put(six, "six"), await(six, 0);
+	hold();
+	CHECK(got(u, "data") && bounced(u, nobody, "one") && bounced(u, other, "other") && !bounced(u, other, ""));
+	CHECK(get(six, SOL_SOCKET, SO_ERROR) == ECONNREFUSED && bounced(six, nobody6, "six"));
+}
+
+// Each member has its own part of what was sent, and gets no more by a restore.
+static void group_datagrams(void) {
+	address group = inet("239.1.2.3", 7000);
+	struct ip_mreqn join = {group.v4.sin_addr, .imr_ifindex = 1};
+	int m[3], s = bound(SOCK_DGRAM, inet("127.0.0.1", 7001));
+	CHECK(!setsockopt(s, SOL_IP, IP_MULTICAST_IF, &(struct ip_mreqn){.imr_address = own(s).v4.sin_addr}, sizeof join));
+	for (int i = 0; i < 3; i++) {
+		address at = i == 2 ? inet("0.0.0.0", 7000) : group;
+		set(m[i] = socket(AF_INET, SOCK_DGRAM, 0), SOL_SOCKET, SO_REUSEADDR, 1);
+		CHECK(!bind(m[i], &at.sa, at.len) && !setsockopt(m[i], SOL_IP, IP_ADD_MEMBERSHIP, &join, sizeof join));
+	}
+	put_to(s, group, "one"), put_to(s, group, "two");
+	CHECK(got(m[1], "one") && got(m[2], "one") && got(m[2], "two"));
+	hold();
+	CHECK(got_from(m[0], own(s), "one") && got(m[0], "two") && got(m[1], "two") && empty(m[0]) && empty(m[1]) && empty(m[2]));
+	put_to(s, group, "three");
+	CHECK(got(m[0], "three") && got(m[2], "three"));
+}
+
 int main(int argc, char **argv) {
 	if (argc == 4) crowd(atoi(argv[2]), argv[3]);
 	SCENE(families) SCENE(full_buffers) SCENE(large_backlog) SCENE(corked) SCENE(closing) SCENE(unconnected)
@@ -479,5 +552,6 @@ int main(int argc, char **argv) {
 	SCENE(outside) SCENE(server) SCENE(own_clients) SCENE(unaccepted_bytes) SCENE(closed_sender)
 	SCENE(netlink_answers) SCENE(netlink_overrun) SCENE(urgent)
 	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp) SCENE(carried)
+	SCENE(fast_open) SCENE(unqueued) SCENE(unread_errors) SCENE(group_datagrams)
 	return 2;
 }

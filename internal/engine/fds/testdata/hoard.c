@@ -1,0 +1,29 @@
+// It holds many descriptors.
+#include "kinds.h"
+
+static int raise_limit(void) {
+	struct rlimit most;
+	OK(getrlimit(RLIMIT_NOFILE, &most));
+	most.rlim_cur = most.rlim_max;
+	OK(setrlimit(RLIMIT_NOFILE, &most));
+	return most.rlim_max;
+}
+
+static void pipes(void) {
+	int p[2];
+	for (int left = raise_limit() / 2 + 100; left > 0; left--) OK(pipe(p)), put(p[1], "x"), close(p[1]);
+	checkpoint();
+	CHECK(gives(p[0], "x") && gives(p[0], ""));
+}
+
+static void copies(void) {
+	int each = raise_limit() > 16384 ? 10000 : 1000, pids[270], n = 270000 / each;
+	for (int i = 0; i < each; i++) OK(dup(0));
+	for (int i = 0; i < n; i++)
+		if (!(pids[i] = OK(fork()))) pause();
+	refused("memory limit allows");
+	for (int i = 0; i < n; i++) kill(pids[i], SIGKILL), wait(0);
+	cut();
+}
+
+SCENARIOS(S(pipes), S(copies))
