@@ -1,0 +1,16 @@
+# store-1: one full or hung disk stops a third of the groups
+
+**How it showed.** Each group that the node led took 16 MiB of entries and then none, through any node. Actors went unsaved and did not fail over.
+
+**Cause.** With asynchronous writes a leader sends heartbeats whatever its disk does, and Raft drops proposals once 16 MiB are unapplied on the leader.
+
+**Fix.** Package `watchfs` times every call to the disk, and every wait for room, in ticks that the process lived to see. The longest travels with the pings. From 2 s a node benches its replica of each
+group in which a majority waits under half as long: no ticks and no messages, so the others elect as for a dead node. Peers give it no lead, copy or question, leave it out of the store's fullness,
+and after 10 minutes rebuild its groups elsewhere. It forwards its own clients' requests. Pings no longer wait for a roster to be saved.
+
+**Not done, by reasoning.** Going wholly silent would turn a slow or full store into a dead one, and end reads when all disks are full. Raft's transfer of the lead needs the peers not to hand it back, which those of 3e6ac60 would.
+
+**Cost.** One call of over 2 s on one node costs its groups an election, and it a catching up. One more field in pings, which 3e6ac60 ignores. A stuck node of 3e6ac60 still stops its groups.
+
+**Tests.** `TestALeaderWhoseDiskIsStuckGivesWayAndComesBack` (full and hung) and `TestALongStuckNodeIsRebuiltElsewhere` fail with the threshold at an hour. `TestReadsGoOnWhileAllDisksAreFull` guards the other side.
+Both cases pass.

@@ -1,0 +1,17 @@
+# store-14: an old disk without a witness loses acknowledged writes
+
+**How it showed.** Node 2 was down while 0 and 1 committed. Node 0 came back from a backup while 1 was off, and elected a leader with 2. All 48 objects were denied.
+
+**Cause.** A starting node was content with whichever peers answered.
+
+**Fix** (`company.go`). A node records the peers that are in touch, under a new stamp. One that stops says farewell, and is shown a stamp that no earlier copy has; one that crashes is dropped after 2 s.
+A start waits until one of the recorded peers has vouched, or another disk answers for each, which is the operator's word. A node that stopped in good order need not wait,
+if a file that it made then still has its inode and time of change. Copying files changes those.
+
+**Cost.** Availability: if the only peer that was in touch stays down after a crash of both, the third node cannot stand in until the peer is back or started empty. A stop takes up to 0.5 s longer.
+One new record, one file and one call, all of which 3e6ac60 ignores.
+
+**What remains.** A block-level snapshot of a node that was stopped in good order is trusted, and so is a copy made within 2 s of a peer's crash if only that peer answers.
+Waiting after every orderly stop too would close the first, but `TestOldDiskRejoinsAsNew` wants such a node to serve. Replicas that have diverged are still not detected.
+
+**Tests.** `TestAnOldDiskWaitsForAWitness`, `TestANodeThatStopsIsAWitnessOfEarlierCopies`, `TestFilesThatWereCopiedBackWaitForAWitness` and `TestAWitnessThatIsLostIsNotWaitedFor` fail without the fix. The case passes.

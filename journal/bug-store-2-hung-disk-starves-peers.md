@@ -1,0 +1,12 @@
+# store-2: one hung disk makes the sound nodes refuse uploads
+
+**How it showed.** A sound node took 481 uploads of 600 KiB, and then answered `SlowDown` to all.
+
+**Cause.** Copies that queued behind a hung batch kept their upload's memory after it had been acknowledged. So did a large copy for the node's own disk, which the report did not name.
+
+**Fix.** An upload that returns with copies outstanding purges them from the queues, and cuts a large copy off from its buffer. Only the one batch that has left still holds memory, about 4 MiB a peer.
+A node that says that its disk is stuck gets no copies at all (store-1).
+
+**Cost.** A large local copy that lags by 0.75 s is now dropped and repaired, as a remote one was.
+
+**Test.** `TestCopiesForAHungDiskKeepNoUploadMemory`, for a peer's disk and the node's own, with 8 MiB of upload memory. Both fail without the fix. The case passes.

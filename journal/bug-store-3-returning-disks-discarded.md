@@ -1,0 +1,14 @@
+# store-3: whole disks that come back are thrown away
+
+**How it showed.** Two or three nodes of a group ran for 8 s on empty directories. Back on their disks, they set their metadata aside, and the group stayed stopped.
+
+**Cause.** An empty node marked its former self as replaced as soon as the roster's own group had a quorum.
+
+**Fix.** It first commits an empty command in every group that may still seat the old disk (`checkSpare`). That proves a quorum without it, which pings would not. Until then it is `joining` and says why.
+After `node recover` the rebuilt groups pass the same check. A second setting aside no longer erases the first.
+
+**Cost.** While one of the old disk's groups has no quorum, its other groups stay at two copies, until the node is marked away after 10 minutes. No change of format or protocol. An empty node of 3e6ac60 behaves as before.
+
+**What remains.** A disk that was rightly replaced does not get its seats back if another node fails just afterwards. It keeps its blobs, and `node recover` applies.
+
+**Tests.** `TestDisksThatAGroupNeedsKeepTheirPlace` and `TestMetadataThatWasSetAsideOutlivesLaterOnes` fail on 3e6ac60. The case passes.
