@@ -1,16 +1,23 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/netip"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/pki"
+	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/cli/config"
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/node/network"
+	"github.com/stet-run/stet/internal/node/network/networktest"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
@@ -60,6 +67,39 @@ func TestRevokedCredentialsOpenNothing(t *testing.T) {
 	c.Eventually(func() error {
 		if _, err := old.Nodes(t.Context()); err == nil || !strings.Contains(err.Error(), "are revoked") {
 			return errors.Join(errors.New("the bundle is not refused as revoked"), err)
+		}
+		return nil
+	})
+}
+
+func TestAnEgressNodeRefusesARemovedWorker(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	far := netip.AddrPortFrom(networktest.Public, 8001)
+	networktest.Echo(t, c.World.Outside, far)
+	bundle, err := config.Load(config.BundlePath(c.Dir, "worker-2"))
+	must(t, err)
+	worker, err := bundle.Worker()
+	must(t, err)
+	inside, err := os.Open(fmt.Sprintf("/proc/%d/ns/net", c.Node("worker-1").Pid))
+	must(t, err)
+	defer inside.Close()
+	egress := tunnel.Instance{Address: c.Node("egress-1").Service.String(), ID: "test", Epoch: 1}
+	connect := func() error {
+		return network.Enter(inside, func() error {
+			conn, err := egress.Connect(t.Context(), worker.Identity.ClientTLS(pki.Egress), rand.Text(), far, false)
+			if err == nil {
+				tunnel.Refuse(conn)
+			}
+			return err
+		})
+	}
+	c.Eventually(connect)
+	c.Run("fault", "kill", "worker-2")
+	c.Eventually(func() error { _, err := c.Try("node", "rm", "worker-2"); return err })
+	c.Eventually(func() error {
+		if err := connect(); err == nil || !strings.Contains(err.Error(), "401") && !strings.Contains(err.Error(), "certificate") {
+			return errors.Join(errors.New("the removed worker is not refused"), err)
 		}
 		return nil
 	})

@@ -70,6 +70,13 @@ func (id *Identity) Revoke(list RevocationList) {
 	}
 }
 
+// Revoked returns all that the identity refuses.
+func (id *Identity) Revoked() RevocationList {
+	id.revoked.mu.RLock()
+	defer id.revoked.mu.RUnlock()
+	return maps.Clone(id.revoked.list)
+}
+
 // merge returns the watches that the list may concern.
 func (id *Identity) merge(list RevocationList) []*watch {
 	id.revoked.mu.Lock()

@@ -7,6 +7,8 @@ const (
 	ProfilesPath = "/debug/pprof/"
 	// HealthPath answers 200 while a node can do its job, and otherwise 503 with the reason.
 	HealthPath = "/healthz"
+	// RevokedPath is where a controller gives an egress node the revocations that it knows of.
+	RevokedPath = "/revoked"
 	// ContentPath is where a controller reads and writes an actor's files as HTTP bodies.
 	ContentPath = "/stet.v1.FileService/Content"
 )

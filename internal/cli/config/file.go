@@ -41,7 +41,7 @@ type File struct {
 	PeerListen    string `yaml:"peer-listen,omitempty" for:"controller gateway store" help:"host:port to bind for other nodes"`
 	PeerAdvertise string `yaml:"peer-advertise,omitempty" for:"gateway store" help:"host:port by which other nodes reach peer-listen"`
 
-	Controllers     []string          `yaml:"controllers,omitempty" for:"controller gateway worker" help:"host:port of each controller"`
+	Controllers     []string          `yaml:"controllers,omitempty" for:"controller egress gateway worker" help:"host:port of each controller"`
 	ControllerPeers map[string]string `yaml:"controller-peers,omitempty" for:"controller" help:"NAME=host:port of each controller's embedded etcd"`
 	StorePeers      map[string]string `yaml:"store-peers,omitempty" for:"controller store" help:"NAME=host:port on which each founding store meets the others"`
 

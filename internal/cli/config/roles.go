@@ -102,7 +102,12 @@ func (f File) Gateway() (gateway.Config, error) {
 // EgressNode returns an egress node's settings.
 func (f File) EgressNode() (relay.EgressConfig, error) {
 	id, err := f.identity(pki.Egress)
-	return relay.EgressConfig{Identity: id, Listen: cmp.Or(f.Listen, hostPort("", EgressPort)), StopTimeout: f.StopTimeout}, err
+	if len(f.Controllers) > 0 {
+		err = errors.Join(err, addresses("controllers", f.Controllers...))
+	}
+	return relay.EgressConfig{
+		Identity: id, Controllers: f.Controllers, Listen: cmp.Or(f.Listen, hostPort("", EgressPort)), StopTimeout: f.StopTimeout,
+	}, err
 }
 
 // S3 returns how to reach the bucket.

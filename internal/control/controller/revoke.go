@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -82,4 +83,8 @@ func (s *server) watchRevocations(ctx context.Context, key string) {
 	for ok := true; ok; ok = timers.Sleep(ctx, recheck) == nil {
 		_ = s.storeRevocations(ctx, key, known) // What is known stands.
 	}
+}
+
+func (s *server) serveRevoked(w http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(w).Encode(s.Identity.Revoked()) // If the caller has left, it asks again.
 }

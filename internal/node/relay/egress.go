@@ -38,6 +38,8 @@ type EgressConfig struct {
 	Listen   string
 	Listener net.Listener
 	Identity *pki.Identity
+	// Controllers are the host:port addresses at which it learns of revoked workers.
+	Controllers []string
 	// Dial, if not nil, connects in place of this host.
 	Dial func(ctx context.Context, to netip.AddrPort) (net.Conn, error)
 	// StopTimeout is 0 for the default.
@@ -80,6 +82,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	}
 	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	e := &egress{EgressConfig: config, ctx: lasting, stopping: ctx, node: &Node{}, actors: map[string]*egressActor{}}
+	go watchRevocations(lasting, config.Identity, config.Controllers)
 	mux := http.NewServeMux()
 	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)
 	mux.HandleFunc(tunnel.ForwardPattern, e.serveResume)
@@ -95,7 +98,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 		}
 		stop(reason("its egress node has stopped"))
 	}()
-	err = rpc.Serve(lasting, config.Listener, config.Identity.ServerTLS(pki.Worker), mux)
+	err = rpc.Serve(lasting, config.Listener, config.Identity.ServerTLS(pki.Worker), rpc.Vet(config.Identity, mux))
 	for stop(reason("its egress node has failed")); e.count() > 0; { // Both ends of each are being told.
 		time.Sleep(10 * time.Millisecond)
 	}
