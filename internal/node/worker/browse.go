@@ -3,26 +3,28 @@ package worker
 import (
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/node/actor"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
 )
 
-// maxBrowsers bounds the copies of saved files that a worker has at once. Further calls wait.
-const maxBrowsers = 8
+// maxBrowsers bounds the copies of saved files that a worker has at once. One tenant can have half.
+// A further call waits for browsePatience.
+const maxBrowsers, browsePatience = 16, time.Minute
 
 // browse returns a throwaway instance with the files of an actor's newest generation. The caller calls end.
 func (w commandService) browse(ctx context.Context, id string) (_ *running, end func(), _ error) {
-	if err := w.browsers.Acquire(ctx, 1); err != nil {
-		return nil, nil, err
-	}
-	in, err := w.rebuildFiles(ctx, id)
-	if err != nil {
-		w.browsers.Release(1)
+	in, free, err := w.rebuildFiles(ctx, id)
+	if errors.Is(err, errBrowsersTaken) {
+		return nil, nil, connect.NewError(connect.CodeResourceExhausted, err)
+	} else if err != nil {
 		if _, ok := errors.AsType[*actor.StartError](err); ok {
 			return nil, nil, rpc.Errorf(connect.CodeFailedPrecondition, "%s", text(err.Error()))
 		}
@@ -32,20 +34,48 @@ func (w commandService) browse(ctx context.Context, id string) (_ *running, end 
 	r.tenure.Store(w.currentTenure())
 	return r, func() {
 		go func() { // The caller has its answer already.
-			defer w.browsers.Release(1)
+			defer free()
 			in.End(life.ErrKilled)
 			r.end()
 		}()
 	}, nil
 }
 
-func (w commandService) rebuildFiles(ctx context.Context, id string) (Instance, error) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout(0))
+func (w commandService) rebuildFiles(ctx context.Context, id string) (_ Instance, free func(), _ error) {
+	ctx, cancel := context.WithTimeout(ctx, browsePatience+transferTimeout(0))
 	defer cancel()
 	head, err := w.repo.Head(ctx, id)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	head.ID = "files-" + snapshot.NewID() // It must not get in the way of the actor's own instances.
-	return w.host.Rebuild(ctx, life.Plan{Head: head, From: head.Latest(), Why: life.Browse})
+	tenant := spec.Tenant(head.Spec.Name)
+	if free = w.browsers.Try(tenant); free == nil {
+		if free, err = w.awaitBrowser(ctx, tenant); err != nil {
+			return nil, nil, err
+		}
+		head, err = w.repo.Head(ctx, id) // It may have changed meanwhile.
+	}
+	var in Instance
+	if err == nil {
+		head.ID = "files-" + snapshot.NewID() // It must not get in the way of the actor's own instances.
+		in, err = w.host.Rebuild(ctx, life.Plan{Head: head, From: head.Latest(), Why: life.Browse})
+	}
+	if err != nil {
+		free()
+	}
+	return in, free, err
+}
+
+var errBrowsersTaken = errors.New("too many calls are reading the files of actors that do not run: finish or end some")
+
+func (w commandService) awaitBrowser(ctx context.Context, tenant string) (free func(), _ error) {
+	ctx, cancel := context.WithTimeout(ctx, browsePatience)
+	defer cancel()
+	for free == nil {
+		if timers.Sleep(ctx, 20*time.Millisecond) != nil {
+			return nil, errBrowsersTaken
+		}
+		free = w.browsers.Try(tenant)
+	}
+	return free, nil
 }

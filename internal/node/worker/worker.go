@@ -19,10 +19,10 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/api/stet/v1/stetv1connect"
+	"github.com/stet-run/stet/internal/base/fair"
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/rpc"
@@ -76,7 +76,7 @@ type worker struct {
 	control     stetv1connect.ControlServiceClient
 	// news tells the lease's goroutine that the report has changed, and lingers that the worker is about to stop.
 	news, lingers chan struct{}
-	browsers      *semaphore.Weighted
+	browsers      fair.Places
 	lives         *lives
 	relay         *relay.Node
 	// moves has the value of tunnel.MovedHeader for each instance that has left of late.
@@ -153,7 +153,7 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		controllers: controllers, control: stetv1connect.NewControlServiceClient(controllers, rpc.ControllersURL),
 		news: make(chan struct{}, 1), lingers: make(chan struct{}, 1),
 		tenure: newTenure(""), version: uint64(fence.Now()), pauses: newPauses(), inherited: newInheritance(host.Note()),
-		running: map[string]*running{}, browsers: semaphore.NewWeighted(maxBrowsers),
+		running: map[string]*running{}, browsers: fair.Places{Total: maxBrowsers},
 	}
 	if err := w.openRelay(); err != nil {
 		return err
