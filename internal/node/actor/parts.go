@@ -95,7 +95,9 @@ type Status struct {
 	ChangedBytes, StoredBytes uint64
 	// Memory is the bytes charged to the actor, and Staged those that its cut holds in the worker.
 	Memory, Staged int64
-	CPUTime        time.Duration
+	// Cached is the part of Memory that no restore has to load: the kernel's caches, of files above all.
+	Cached  int64
+	CPUTime time.Duration
 	// Disk is the bytes that its files take of the worker's disk, or will.
 	Disk int64
 	// Fetching says that some of its files are still only in the store.
@@ -135,6 +137,9 @@ func (in *parts) readStatus() Status {
 	if in.ctx.Err() == nil {
 		// Figures that cannot be read, as the instance ends, stay zero.
 		s.Memory, _ = in.sandbox.Cgroup().MemoryUsage()
+		if r, err := in.sandbox.Cgroup().Resident(); err == nil {
+			s.Cached = max(0, s.Memory-r.Private-r.Shared)
+		}
 		s.CPUTime, _ = in.sandbox.Cgroup().CPUTime()
 		s.Staged, _ = in.stage.Usage()
 		s.Fetching, s.Waiting = in.volume.Fetching(), s.Waiting || in.volume.Waiting()

@@ -127,8 +127,8 @@ func (w *worker) watchUsage() error {
 				w.version++
 			}
 			u.cpuTime, u.checkpoints, u.changed, u.sampled = s.CPUTime, s.Checkpoints, s.ChangedBytes, now
-			if math.Abs(float64(s.Memory-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
-				u.memory, u.cpu = s.Memory, cpu
+			if needed := s.Memory - s.Cached; math.Abs(float64(needed-u.memory)) > float64(u.memory)/8+1<<20 || math.Abs(cpu-u.cpu) > 0.5 {
+				u.memory, u.cpu = needed, cpu
 				w.version++
 			}
 			if max(s.Disk-u.disk, u.disk-s.Disk) > u.disk/8+16<<20 {

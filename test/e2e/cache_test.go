@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+)
+
+func TestPageCacheIsNotMemoryThatAnActorNeeds(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	path := config.BundlePath(c.Dir, "worker-1")
+	bundle, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, append([]byte("memory: 512MiB\n"), bundle...), 0o600))
+	c.Run("fault", "restart", "worker-1")
+	// awaitUse waits until the worker counts so many MiB as taken.
+	awaitUse := func(least, most int64) {
+		c.Eventually(func() error {
+			nodes, err := c.Client().Nodes(t.Context())
+			for _, n := range nodes {
+				if n.Name != "worker-1" {
+					continue
+				}
+				if used := (n.MemoryBytes - n.MemoryFreeBytes) >> 20; n.State == "ready" && n.MemoryBytes == 512<<20 && used >= least && used <= most {
+					return nil
+				}
+				return fmt.Errorf("the worker is %v", n)
+			}
+			return fmt.Errorf("no worker is listed: %w", err)
+		})
+	}
+	awaitUse(0, 0)
+	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
+	c.Run("exec", "a", "--", "sh", "-c", "head -c 128M /dev/zero >file && head -c 32M /dev/zero >/dev/shm/held")
+	awaitUse(28, 96)
+}
