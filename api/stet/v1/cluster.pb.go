@@ -1825,6 +1825,87 @@ func (*DozeResponse) Descriptor() ([]byte, []int) {
 	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
+type AdmitLabelRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The actor's name, with its tenant.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitLabelRequest) Reset() {
+	*x = AdmitLabelRequest{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitLabelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitLabelRequest) ProtoMessage() {}
+
+func (x *AdmitLabelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitLabelRequest.ProtoReflect.Descriptor instead.
+func (*AdmitLabelRequest) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *AdmitLabelRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type AdmitLabelResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitLabelResponse) Reset() {
+	*x = AdmitLabelResponse{}
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitLabelResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitLabelResponse) ProtoMessage() {}
+
+func (x *AdmitLabelResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitLabelResponse.ProtoReflect.Descriptor instead.
+func (*AdmitLabelResponse) Descriptor() ([]byte, []int) {
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{29}
+}
+
 type LocateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1842,7 +1923,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1935,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[28]
+	mi := &file_stet_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1948,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_stet_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LocateResponse) GetId() string {
@@ -1933,7 +2014,7 @@ type Report_Instance struct {
 
 func (x *Report_Instance) Reset() {
 	*x = Report_Instance{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2026,7 @@ func (x *Report_Instance) String() string {
 func (*Report_Instance) ProtoMessage() {}
 
 func (x *Report_Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[29]
+	mi := &file_stet_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2113,7 @@ type Report_Forwarded struct {
 
 func (x *Report_Forwarded) Reset() {
 	*x = Report_Forwarded{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2125,7 @@ func (x *Report_Forwarded) String() string {
 func (*Report_Forwarded) ProtoMessage() {}
 
 func (x *Report_Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[30]
+	mi := &file_stet_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2183,7 @@ type Report_Stuck struct {
 
 func (x *Report_Stuck) Reset() {
 	*x = Report_Stuck{}
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2195,7 @@ func (x *Report_Stuck) String() string {
 func (*Report_Stuck) ProtoMessage() {}
 
 func (x *Report_Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_stet_v1_cluster_proto_msgTypes[31]
+	mi := &file_stet_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,19 +2393,24 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x06reader\x18\x04 \x01(\bR\x06reader\"\x1d\n" +
 	"\vDozeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0e\n" +
-	"\fDozeResponse\"\xa2\x01\n" +
+	"\fDozeResponse\"'\n" +
+	"\x11AdmitLabelRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12AdmitLabelResponse\"\xa2\x01\n" +
 	"\x0eLocateResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\tR\x04rest\x12$\n" +
 	"\x05route\x18\x05 \x01(\v2\x0e.stet.v1.RouteR\x05route\x12\x16\n" +
-	"\x06reader\x18\x06 \x01(\tR\x06reader2\xcd\x03\n" +
+	"\x06reader\x18\x06 \x01(\tR\x06reader2\x94\x04\n" +
 	"\x0eControlService\x126\n" +
 	"\x05Renew\x12\x15.stet.v1.RenewRequest\x1a\x16.stet.v1.RenewResponse\x12J\n" +
 	"\vWatchRoutes\x12\x1b.stet.v1.WatchRoutesRequest\x1a\x1c.stet.v1.WatchRoutesResponse0\x01\x129\n" +
 	"\x06Locate\x12\x16.stet.v1.LocateRequest\x1a\x17.stet.v1.LocateResponse\x123\n" +
-	"\x04Doze\x12\x14.stet.v1.DozeRequest\x1a\x15.stet.v1.DozeResponse\x12K\n" +
+	"\x04Doze\x12\x14.stet.v1.DozeRequest\x1a\x15.stet.v1.DozeResponse\x12E\n" +
+	"\n" +
+	"AdmitLabel\x12\x1a.stet.v1.AdmitLabelRequest\x1a\x1b.stet.v1.AdmitLabelResponse\x12K\n" +
 	"\fAuthenticate\x12\x1c.stet.v1.AuthenticateRequest\x1a\x1d.stet.v1.AuthenticateResponse\x12?\n" +
 	"\bAnnounce\x12\x18.stet.v1.AnnounceRequest\x1a\x19.stet.v1.AnnounceResponse\x129\n" +
 	"\x06Rejoin\x12\x16.stet.v1.RejoinRequest\x1a\x17.stet.v1.RejoinResponse2\x89\x05\n" +
@@ -2355,7 +2441,7 @@ func file_stet_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_stet_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_stet_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_stet_v1_cluster_proto_goTypes = []any{
 	(StopRequest_Mode)(0),          // 0: stet.v1.StopRequest.Mode
 	(Outcome_Result)(0),            // 1: stet.v1.Outcome.Result
@@ -2387,34 +2473,36 @@ var file_stet_v1_cluster_proto_goTypes = []any{
 	(*LocateRequest)(nil),          // 27: stet.v1.LocateRequest
 	(*DozeRequest)(nil),            // 28: stet.v1.DozeRequest
 	(*DozeResponse)(nil),           // 29: stet.v1.DozeResponse
-	(*LocateResponse)(nil),         // 30: stet.v1.LocateResponse
-	(*Report_Instance)(nil),        // 31: stet.v1.Report.Instance
-	(*Report_Forwarded)(nil),       // 32: stet.v1.Report.Forwarded
-	(*Report_Stuck)(nil),           // 33: stet.v1.Report.Stuck
-	nil,                            // 34: stet.v1.Route.TokensEntry
-	(*Actor)(nil),                  // 35: stet.v1.Actor
-	(*CheckpointRequest)(nil),      // 36: stet.v1.CheckpointRequest
-	(*ExecRequest)(nil),            // 37: stet.v1.ExecRequest
-	(*LogsRequest)(nil),            // 38: stet.v1.LogsRequest
-	(*CheckpointResponse)(nil),     // 39: stet.v1.CheckpointResponse
-	(*ExecResponse)(nil),           // 40: stet.v1.ExecResponse
-	(*Record)(nil),                 // 41: stet.v1.Record
+	(*AdmitLabelRequest)(nil),      // 30: stet.v1.AdmitLabelRequest
+	(*AdmitLabelResponse)(nil),     // 31: stet.v1.AdmitLabelResponse
+	(*LocateResponse)(nil),         // 32: stet.v1.LocateResponse
+	(*Report_Instance)(nil),        // 33: stet.v1.Report.Instance
+	(*Report_Forwarded)(nil),       // 34: stet.v1.Report.Forwarded
+	(*Report_Stuck)(nil),           // 35: stet.v1.Report.Stuck
+	nil,                            // 36: stet.v1.Route.TokensEntry
+	(*Actor)(nil),                  // 37: stet.v1.Actor
+	(*CheckpointRequest)(nil),      // 38: stet.v1.CheckpointRequest
+	(*ExecRequest)(nil),            // 39: stet.v1.ExecRequest
+	(*LogsRequest)(nil),            // 40: stet.v1.LogsRequest
+	(*CheckpointResponse)(nil),     // 41: stet.v1.CheckpointResponse
+	(*ExecResponse)(nil),           // 42: stet.v1.ExecResponse
+	(*Record)(nil),                 // 43: stet.v1.Record
 }
 var file_stet_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: stet.v1.RenewRequest.owner:type_name -> stet.v1.Owner
 	5,  // 1: stet.v1.RenewRequest.report:type_name -> stet.v1.Report
-	31, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
-	31, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
-	31, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
-	32, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
-	31, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
-	33, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
+	33, // 2: stet.v1.Report.instances:type_name -> stet.v1.Report.Instance
+	33, // 3: stet.v1.Report.spent:type_name -> stet.v1.Report.Instance
+	33, // 4: stet.v1.Report.standbys:type_name -> stet.v1.Report.Instance
+	34, // 5: stet.v1.Report.forwarded:type_name -> stet.v1.Report.Forwarded
+	33, // 6: stet.v1.Report.arriving:type_name -> stet.v1.Report.Instance
+	35, // 7: stet.v1.Report.stuck:type_name -> stet.v1.Report.Stuck
 	2,  // 8: stet.v1.StopRequest.to:type_name -> stet.v1.Owner
 	0,  // 9: stet.v1.StopRequest.mode:type_name -> stet.v1.StopRequest.Mode
 	1,  // 10: stet.v1.Outcome.result:type_name -> stet.v1.Outcome.Result
 	5,  // 11: stet.v1.Outcome.report:type_name -> stet.v1.Report
-	35, // 12: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
-	34, // 13: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
+	37, // 12: stet.v1.StatusResponse.actors:type_name -> stet.v1.Actor
+	36, // 13: stet.v1.Route.tokens:type_name -> stet.v1.Route.TokensEntry
 	25, // 14: stet.v1.WatchRoutesResponse.routes:type_name -> stet.v1.Route
 	25, // 15: stet.v1.LocateResponse.route:type_name -> stet.v1.Route
 	2,  // 16: stet.v1.Report.Stuck.to:type_name -> stet.v1.Owner
@@ -2422,40 +2510,42 @@ var file_stet_v1_cluster_proto_depIdxs = []int32{
 	24, // 18: stet.v1.ControlService.WatchRoutes:input_type -> stet.v1.WatchRoutesRequest
 	27, // 19: stet.v1.ControlService.Locate:input_type -> stet.v1.LocateRequest
 	28, // 20: stet.v1.ControlService.Doze:input_type -> stet.v1.DozeRequest
-	18, // 21: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
-	20, // 22: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
-	22, // 23: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
-	8,  // 24: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
-	9,  // 25: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
-	10, // 26: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
-	11, // 27: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
-	13, // 28: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
-	16, // 29: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
-	6,  // 30: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
-	36, // 31: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
-	37, // 32: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
-	38, // 33: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
-	38, // 34: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
-	4,  // 35: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
-	26, // 36: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
-	30, // 37: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
-	29, // 38: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
-	19, // 39: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
-	21, // 40: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
-	23, // 41: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
-	15, // 42: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
-	15, // 43: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
-	15, // 44: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
-	12, // 45: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
-	14, // 46: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
-	17, // 47: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
-	7,  // 48: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
-	39, // 49: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
-	40, // 50: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
-	41, // 51: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
-	41, // 52: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
-	35, // [35:53] is the sub-list for method output_type
-	17, // [17:35] is the sub-list for method input_type
+	30, // 21: stet.v1.ControlService.AdmitLabel:input_type -> stet.v1.AdmitLabelRequest
+	18, // 22: stet.v1.ControlService.Authenticate:input_type -> stet.v1.AuthenticateRequest
+	20, // 23: stet.v1.ControlService.Announce:input_type -> stet.v1.AnnounceRequest
+	22, // 24: stet.v1.ControlService.Rejoin:input_type -> stet.v1.RejoinRequest
+	8,  // 25: stet.v1.WorkerService.Start:input_type -> stet.v1.StartRequest
+	9,  // 26: stet.v1.WorkerService.Prepare:input_type -> stet.v1.PrepareRequest
+	10, // 27: stet.v1.WorkerService.Stop:input_type -> stet.v1.StopRequest
+	11, // 28: stet.v1.WorkerService.Warm:input_type -> stet.v1.WarmRequest
+	13, // 29: stet.v1.WorkerService.Follow:input_type -> stet.v1.FollowRequest
+	16, // 30: stet.v1.WorkerService.Status:input_type -> stet.v1.StatusRequest
+	6,  // 31: stet.v1.WorkerService.ResetForwarded:input_type -> stet.v1.ResetForwardedRequest
+	38, // 32: stet.v1.WorkerService.Checkpoint:input_type -> stet.v1.CheckpointRequest
+	39, // 33: stet.v1.WorkerService.Exec:input_type -> stet.v1.ExecRequest
+	40, // 34: stet.v1.WorkerService.Logs:input_type -> stet.v1.LogsRequest
+	40, // 35: stet.v1.WorkerService.Events:input_type -> stet.v1.LogsRequest
+	4,  // 36: stet.v1.ControlService.Renew:output_type -> stet.v1.RenewResponse
+	26, // 37: stet.v1.ControlService.WatchRoutes:output_type -> stet.v1.WatchRoutesResponse
+	32, // 38: stet.v1.ControlService.Locate:output_type -> stet.v1.LocateResponse
+	29, // 39: stet.v1.ControlService.Doze:output_type -> stet.v1.DozeResponse
+	31, // 40: stet.v1.ControlService.AdmitLabel:output_type -> stet.v1.AdmitLabelResponse
+	19, // 41: stet.v1.ControlService.Authenticate:output_type -> stet.v1.AuthenticateResponse
+	21, // 42: stet.v1.ControlService.Announce:output_type -> stet.v1.AnnounceResponse
+	23, // 43: stet.v1.ControlService.Rejoin:output_type -> stet.v1.RejoinResponse
+	15, // 44: stet.v1.WorkerService.Start:output_type -> stet.v1.Outcome
+	15, // 45: stet.v1.WorkerService.Prepare:output_type -> stet.v1.Outcome
+	15, // 46: stet.v1.WorkerService.Stop:output_type -> stet.v1.Outcome
+	12, // 47: stet.v1.WorkerService.Warm:output_type -> stet.v1.WarmResponse
+	14, // 48: stet.v1.WorkerService.Follow:output_type -> stet.v1.FollowResponse
+	17, // 49: stet.v1.WorkerService.Status:output_type -> stet.v1.StatusResponse
+	7,  // 50: stet.v1.WorkerService.ResetForwarded:output_type -> stet.v1.ResetForwardedResponse
+	41, // 51: stet.v1.WorkerService.Checkpoint:output_type -> stet.v1.CheckpointResponse
+	42, // 52: stet.v1.WorkerService.Exec:output_type -> stet.v1.ExecResponse
+	43, // 53: stet.v1.WorkerService.Logs:output_type -> stet.v1.Record
+	43, // 54: stet.v1.WorkerService.Events:output_type -> stet.v1.Record
+	36, // [36:55] is the sub-list for method output_type
+	17, // [17:36] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2468,14 +2558,14 @@ func file_stet_v1_cluster_proto_init() {
 	}
 	file_stet_v1_stet_proto_init()
 	file_stet_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
-	file_stet_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
+	file_stet_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stet_v1_cluster_proto_rawDesc), len(file_stet_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

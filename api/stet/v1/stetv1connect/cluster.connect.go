@@ -46,6 +46,9 @@ const (
 	ControlServiceLocateProcedure = "/stet.v1.ControlService/Locate"
 	// ControlServiceDozeProcedure is the fully-qualified name of the ControlService's Doze RPC.
 	ControlServiceDozeProcedure = "/stet.v1.ControlService/Doze"
+	// ControlServiceAdmitLabelProcedure is the fully-qualified name of the ControlService's AdmitLabel
+	// RPC.
+	ControlServiceAdmitLabelProcedure = "/stet.v1.ControlService/AdmitLabel"
 	// ControlServiceAuthenticateProcedure is the fully-qualified name of the ControlService's
 	// Authenticate RPC.
 	ControlServiceAuthenticateProcedure = "/stet.v1.ControlService/Authenticate"
@@ -89,6 +92,8 @@ type ControlServiceClient interface {
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Doze asks that an idle actor be suspended, and returns once it is or has proved busy.
 	Doze(context.Context, *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error)
+	// AdmitLabel fails with resource_exhausted if the tenant of an actor that asks for a label by itself may store no more.
+	AdmitLabel(context.Context, *connect.Request[v1.AdmitLabelRequest]) (*connect.Response[v1.AdmitLabelResponse], error)
 	// Authenticate tells another controller whose token a user has shown.
 	Authenticate(context.Context, *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error)
 	// Announce says that a controller or gateway is ready.
@@ -132,6 +137,12 @@ func NewControlServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(controlServiceMethods.ByName("Doze")),
 			connect.WithClientOptions(opts...),
 		),
+		admitLabel: connect.NewClient[v1.AdmitLabelRequest, v1.AdmitLabelResponse](
+			httpClient,
+			baseURL+ControlServiceAdmitLabelProcedure,
+			connect.WithSchema(controlServiceMethods.ByName("AdmitLabel")),
+			connect.WithClientOptions(opts...),
+		),
 		authenticate: connect.NewClient[v1.AuthenticateRequest, v1.AuthenticateResponse](
 			httpClient,
 			baseURL+ControlServiceAuthenticateProcedure,
@@ -159,6 +170,7 @@ type controlServiceClient struct {
 	watchRoutes  *connect.Client[v1.WatchRoutesRequest, v1.WatchRoutesResponse]
 	locate       *connect.Client[v1.LocateRequest, v1.LocateResponse]
 	doze         *connect.Client[v1.DozeRequest, v1.DozeResponse]
+	admitLabel   *connect.Client[v1.AdmitLabelRequest, v1.AdmitLabelResponse]
 	authenticate *connect.Client[v1.AuthenticateRequest, v1.AuthenticateResponse]
 	announce     *connect.Client[v1.AnnounceRequest, v1.AnnounceResponse]
 	rejoin       *connect.Client[v1.RejoinRequest, v1.RejoinResponse]
@@ -182,6 +194,11 @@ func (c *controlServiceClient) Locate(ctx context.Context, req *connect.Request[
 // Doze calls stet.v1.ControlService.Doze.
 func (c *controlServiceClient) Doze(ctx context.Context, req *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error) {
 	return c.doze.CallUnary(ctx, req)
+}
+
+// AdmitLabel calls stet.v1.ControlService.AdmitLabel.
+func (c *controlServiceClient) AdmitLabel(ctx context.Context, req *connect.Request[v1.AdmitLabelRequest]) (*connect.Response[v1.AdmitLabelResponse], error) {
+	return c.admitLabel.CallUnary(ctx, req)
 }
 
 // Authenticate calls stet.v1.ControlService.Authenticate.
@@ -209,6 +226,8 @@ type ControlServiceHandler interface {
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
 	// Doze asks that an idle actor be suspended, and returns once it is or has proved busy.
 	Doze(context.Context, *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error)
+	// AdmitLabel fails with resource_exhausted if the tenant of an actor that asks for a label by itself may store no more.
+	AdmitLabel(context.Context, *connect.Request[v1.AdmitLabelRequest]) (*connect.Response[v1.AdmitLabelResponse], error)
 	// Authenticate tells another controller whose token a user has shown.
 	Authenticate(context.Context, *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error)
 	// Announce says that a controller or gateway is ready.
@@ -248,6 +267,12 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 		connect.WithSchema(controlServiceMethods.ByName("Doze")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlServiceAdmitLabelHandler := connect.NewUnaryHandler(
+		ControlServiceAdmitLabelProcedure,
+		svc.AdmitLabel,
+		connect.WithSchema(controlServiceMethods.ByName("AdmitLabel")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlServiceAuthenticateHandler := connect.NewUnaryHandler(
 		ControlServiceAuthenticateProcedure,
 		svc.Authenticate,
@@ -276,6 +301,8 @@ func NewControlServiceHandler(svc ControlServiceHandler, opts ...connect.Handler
 			controlServiceLocateHandler.ServeHTTP(w, r)
 		case ControlServiceDozeProcedure:
 			controlServiceDozeHandler.ServeHTTP(w, r)
+		case ControlServiceAdmitLabelProcedure:
+			controlServiceAdmitLabelHandler.ServeHTTP(w, r)
 		case ControlServiceAuthenticateProcedure:
 			controlServiceAuthenticateHandler.ServeHTTP(w, r)
 		case ControlServiceAnnounceProcedure:
@@ -305,6 +332,10 @@ func (UnimplementedControlServiceHandler) Locate(context.Context, *connect.Reque
 
 func (UnimplementedControlServiceHandler) Doze(context.Context, *connect.Request[v1.DozeRequest]) (*connect.Response[v1.DozeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.Doze is not implemented"))
+}
+
+func (UnimplementedControlServiceHandler) AdmitLabel(context.Context, *connect.Request[v1.AdmitLabelRequest]) (*connect.Response[v1.AdmitLabelResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("stet.v1.ControlService.AdmitLabel is not implemented"))
 }
 
 func (UnimplementedControlServiceHandler) Authenticate(context.Context, *connect.Request[v1.AuthenticateRequest]) (*connect.Response[v1.AuthenticateResponse], error) {
