@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/client"
+	"github.com/stet-run/stet/internal/base/pki"
 )
 
 func (a *app) node() *cobra.Command {
@@ -34,8 +37,12 @@ func (a *app) removeNode() *cobra.Command {
 		Short: "Forget a node that is down, or take one out of the store, and revoke its credentials",
 		RunE: calling(func(ctx context.Context, c *client.Client, args []string) error {
 			a.Step("removing %s", args[0])
+			nodes, _ := c.Nodes(ctx) // The removal says what is wrong.
 			if err := c.RemoveNode(ctx, args[0]); err != nil {
 				return err
+			}
+			if slices.ContainsFunc(nodes, func(n *v1.Node) bool { return n.Name == args[0] && n.Role == string(pki.Store) }) {
+				a.Warn("the bundle of %s holds the store's own key, which opens every snapshot: erase it, or change that key", args[0])
 			}
 			return a.say(map[string]any{"removed": args[0]}, "removed %s", args[0])
 		}),

@@ -41,6 +41,8 @@ type Config struct {
 	Bucket string
 	// AccessKey and SecretKey sign every S3 request.
 	AccessKey, SecretKey string
+	// PreviousKey, if set, is accepted too, so that the key can be changed one node at a time.
+	PreviousKey pki.StoreKey
 
 	// Groups is the number of Raft groups in a new store, fixed from then on. Zero means 24, or one for each founder.
 	Groups int
@@ -72,6 +74,8 @@ func (c Config) validate() error {
 		return errors.New("a store needs the peer addresses of three founding nodes or more")
 	case c.Identity == nil || c.Identity.Role != pki.Store:
 		return errors.New("a store node needs a certificate with the store role")
+	case c.PreviousKey != pki.StoreKey{} && (c.PreviousKey.Access == "" || c.PreviousKey.Secret == "" || c.PreviousKey.Access == c.AccessKey):
+		return errors.New("the previous key needs a secret key, and another access key than the present one")
 	case c.AccessKey == "" || c.SecretKey == "":
 		return errors.New("a store needs an access key and a secret key")
 	case c.Zone != "" && pki.CheckNode(c.Zone) != nil:

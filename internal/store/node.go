@@ -102,8 +102,8 @@ func live(ctx context.Context, cfg Config, env environment) (err error) {
 	calls := newMux()
 	calls.Handle(helloPath, storesOnly(peer.Handle(n.serveHello)))
 	calls.Handle(statusPath, operators(peer.Handle(n.serveStatus)))
-	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey}
-	key.Others = pki.WorkerKeys{Key: pki.StoreKey{Access: key.Access, Secret: key.Secret}, Identity: cfg.Identity}
+	others := pki.WorkerKeys{Key: pki.StoreKey{Access: cfg.AccessKey, Secret: cfg.SecretKey}, Previous: cfg.PreviousKey, Identity: cfg.Identity}
+	key := sigv4.Key{Access: cfg.AccessKey, Secret: cfg.SecretKey, Others: others, Trust: others}
 	objects := n.monitored(calls, s3.NewServer(n, key, cfg.Bucket, cfg.Log))
 	if err := n.listen(cfg.PeerListen, cfg.Identity.ServerTLS(pki.Store, pki.Controller, pki.Admin, pki.Monitor), n.notingPeers(calls)); err != nil {
 		return err

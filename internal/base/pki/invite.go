@@ -20,7 +20,7 @@ func (a *Authority) Invite(node string, until time.Time) (*Identity, error) {
 	return a.issue(Joiner, node, until)
 }
 
-// JoinKey returns the key of the token that has this identity. Secret is one that all controllers know.
+// JoinKey returns the key of the token that has this identity. Secret is the store's secret key, or a controller's.
 func (id *Identity) JoinKey(secret string) [JoinKeySize]byte { return joinKey(id.pair.Leaf, secret) }
 
 // PeerJoinKey is [Identity.JoinKey] for the other end of a connection. It returns false
@@ -33,7 +33,7 @@ func PeerJoinKey(state *tls.ConnectionState, secret string) (key [JoinKeySize]by
 }
 
 func joinKey(cert *x509.Certificate, secret string) [JoinKeySize]byte {
-	mac := hmac.New(sha256.New, []byte("join "+secret))
+	mac := hmac.New(sha256.New, []byte("join "+joinSecret(secret)))
 	mac.Write(cert.RawTBSCertificate)
 	return [JoinKeySize]byte(mac.Sum(nil))
 }

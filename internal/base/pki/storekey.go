@@ -14,11 +14,19 @@ import (
 // derivable begins the access key of a store whose nodes all know workers' keys. No earlier release made one with a 1.
 const derivable = "STET1"
 
+// unshared begins a secret key that no controller is given. What they all need of it, to open tokens, follows joinMark in theirs.
+const unshared, joinMark = "stet2-", "-join-"
+
+// controllerMark begins the name in a controller's access key. No node's name has a colon.
+const controllerMark = "controller:"
+
 // A StoreKey signs requests to the store.
 type StoreKey struct{ Access, Secret string }
 
 // NewStoreKey returns the key of a new store.
-func NewStoreKey() StoreKey { return StoreKey{derivable + rand.Text()[:15], rand.Text() + rand.Text()} }
+func NewStoreKey() StoreKey {
+	return StoreKey{derivable + rand.Text()[:15], unshared + rand.Text() + rand.Text()}
+}
 
 // ForWorker returns a key that is revoked with the worker's certificate, or k itself if its store knows no others.
 func (k StoreKey) ForWorker(node string) StoreKey {
@@ -28,25 +36,80 @@ func (k StoreKey) ForWorker(node string) StoreKey {
 	return k.derive(fmt.Sprintf("%s.%s.%d", k.Access, node, time.Now().Unix()))
 }
 
-func (k StoreKey) derive(access string) StoreKey {
-	mac := hmac.New(sha256.New, []byte(k.Secret))
-	mac.Write([]byte("worker " + access))
-	return StoreKey{access, hex.EncodeToString(mac.Sum(nil))}
-}
-
-// WorkerKeys knows the keys that [StoreKey.ForWorker] has made of Key, and that Identity has not been told to revoke.
-type WorkerKeys struct {
-	Key      StoreKey
-	Identity *Identity
-}
-
-// Secret returns that of a worker's access key, if it is valid.
-func (w WorkerKeys) Secret(access string) (string, bool) {
-	rest, ours := strings.CutPrefix(access, w.Key.Access+".")
-	dot := strings.LastIndexByte(rest, '.')
-	issued, err := strconv.ParseInt(rest[dot+1:], 10, 64)
-	if !ours || dot < 0 || err != nil || w.Identity.check(Worker, rest[:dot], time.Unix(issued, 0)) != nil {
-		return "", false
+// ForController returns a key that is revoked with the controller's certificate, or k itself if controllers share that.
+func (k StoreKey) ForController(node string) StoreKey {
+	if !strings.HasPrefix(k.Secret, unshared) {
+		return k
 	}
-	return w.Key.derive(access).Secret, true
+	return k.ForWorker(controllerMark + node)
+}
+
+func (k StoreKey) derive(access string) StoreKey {
+	secret := digest(k.Secret, "worker "+access)
+	if strings.HasPrefix(access, k.Access+"."+controllerMark) {
+		secret += joinMark + joinSecret(k.Secret)
+	}
+	return StoreKey{access, secret}
+}
+
+func digest(secret, text string) string {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte(text))
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// joinSecret returns what the store's secret key and those of its controllers have in common.
+func joinSecret(secret string) string {
+	if strings.HasPrefix(secret, unshared) {
+		return digest(secret, "join")
+	}
+	if own, common, found := strings.Cut(secret, joinMark); found && len(own) == 2*sha256.Size {
+		return common
+	}
+	return secret
+}
+
+// WorkerKeys knows the keys that [StoreKey.ForWorker] and [StoreKey.ForController] have made of Key, and that Identity has not been told to revoke.
+// While Key replaces Previous, it also knows that, and the keys made of it.
+type WorkerKeys struct {
+	Key, Previous StoreKey
+	Identity      *Identity
+}
+
+// Secret returns that of an access key, if it is valid.
+func (w WorkerKeys) Secret(access string) (string, bool) {
+	secret, role := w.find(access)
+	return secret, role != ""
+}
+
+// Trusted reports whether an access key is valid, and may do more than a worker's.
+func (w WorkerKeys) Trusted(access string) bool {
+	_, role := w.find(access)
+	return role != "" && role != Worker
+}
+
+func (w WorkerKeys) find(access string) (secret string, _ Role) {
+	for _, k := range []StoreKey{w.Key, w.Previous} {
+		if k.Access == "" || k.Secret == "" {
+			continue
+		}
+		if access == k.Access {
+			return k.Secret, Store
+		}
+		rest, ours := strings.CutPrefix(access, k.Access+".")
+		dot := strings.LastIndexByte(rest, '.')
+		issued, err := strconv.ParseInt(rest[dot+1:], 10, 64)
+		if !ours || dot < 0 || err != nil {
+			continue
+		}
+		role := Worker
+		node, isController := strings.CutPrefix(rest[:dot], controllerMark)
+		if isController {
+			role = Controller
+		}
+		if w.Identity.check(role, node, time.Unix(issued, 0)) == nil {
+			return k.derive(access).Secret, role
+		}
+	}
+	return "", ""
 }

@@ -39,3 +39,44 @@ func TestAWorkersKeyIsItsOwnUntilItIsRevoked(t *testing.T) {
 		t.Error("a store of the last release would not know the key")
 	}
 }
+
+func TestAControllersKeyEndsWithIt(t *testing.T) {
+	issue := pkitest.Issuer(t)
+	keys := pki.WorkerKeys{Key: pki.NewStoreKey(), Identity: issue(pki.Store, "s")}
+	controller, namesake := keys.Key.ForController("n"), keys.Key.ForWorker("n")
+	if secret, _ := keys.Secret(controller.Access); secret != controller.Secret || strings.Contains(secret, keys.Key.Secret) {
+		t.Fatalf("its secret is %q, and the store takes %q", controller.Secret, secret)
+	}
+	if !keys.Trusted(controller.Access) || keys.Trusted(namesake.Access) {
+		t.Error("only a controller's key may do more than a worker's")
+	}
+	joiner := issue(pki.Worker, "w")
+	if want := joiner.JoinKey(keys.Key.Secret); joiner.JoinKey(controller.Secret) != want || joiner.JoinKey(namesake.Secret) == want {
+		t.Error("a controller's key, and no worker's, must open tokens")
+	}
+	_, list := pki.Revocation(pki.Controller, "n")
+	keys.Identity.Revoke(list)
+	_, revoked := keys.Secret(controller.Access)
+	if _, other := keys.Secret(namesake.Access); revoked || !other {
+		t.Errorf("after the controller's revocation, its key is valid: %v; and the worker's: %v", revoked, other)
+	}
+	if old := (pki.StoreKey{Access: keys.Key.Access, Secret: "OFTHELASTRELEASE"}); old.ForController("n") != old {
+		t.Error("the controllers of the last release would not open the same tokens")
+	}
+}
+
+func TestTheStoresKeyCanBeChangedWhileTheOldOneIsInUse(t *testing.T) {
+	keys := pki.WorkerKeys{Key: pki.NewStoreKey(), Previous: pki.NewStoreKey(), Identity: pkitest.Issuer(t)(pki.Store, "s")}
+	after := pki.WorkerKeys{Key: keys.Key, Identity: keys.Identity}
+	for k, trusted := range map[pki.StoreKey]bool{keys.Previous: true, keys.Previous.ForController("c"): true, keys.Previous.ForWorker("w"): false} {
+		if secret, _ := keys.Secret(k.Access); secret != k.Secret || keys.Trusted(k.Access) != trusted {
+			t.Errorf("%s is not taken as before", k.Access)
+		}
+		if _, valid := after.Secret(k.Access); valid {
+			t.Errorf("%s is valid after the change", k.Access)
+		}
+	}
+	if _, valid := after.Secret(""); valid {
+		t.Error("the empty key is valid")
+	}
+}

@@ -124,8 +124,13 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 	if role.IsNode() && role != pki.Gateway && role != pki.Egress {
 		f.S3Bucket, f.S3AccessKey, f.S3SecretKey = s.S3Bucket, s.S3AccessKey, s.S3SecretKey
 	}
-	if role == pki.Worker && len(s.StorePeers) > 0 {
-		key := pki.StoreKey{Access: s.S3AccessKey, Secret: s.S3SecretKey}.ForWorker(name)
+	if key := (pki.StoreKey{Access: f.S3AccessKey, Secret: f.S3SecretKey}); len(s.StorePeers) > 0 {
+		switch role {
+		case pki.Worker:
+			key = key.ForWorker(name)
+		case pki.Controller:
+			key = key.ForController(name)
+		}
 		f.S3AccessKey, f.S3SecretKey = key.Access, key.Secret
 	}
 	if role == pki.Controller || role == pki.Worker {

@@ -44,6 +44,8 @@ type Key struct {
 	Others interface {
 		Secret(access string) (string, bool)
 	}
+	// Trust, if not nil, says which of those are not limited.
+	Trust interface{ Trusted(access string) bool }
 }
 
 // A Signature is that of a verified request.
@@ -125,8 +127,10 @@ func (k Key) secret(access string) (secret string, known bool) {
 	return k.Others.Secret(access)
 }
 
-// Limited reports whether a verified request was signed with one of the further keys.
-func (k Key) Limited(s *Signature) bool { return s.access != k.Access }
+// Limited reports whether a verified request was signed with one of the further keys, and no trusted one.
+func (k Key) Limited(s *Signature) bool {
+	return s.access != k.Access && (k.Trust == nil || !k.Trust.Trusted(s.access))
+}
 
 // Recheck returns [ErrKey] if the key of a verified request has been revoked since.
 func (k Key) Recheck(s *Signature) error {
