@@ -55,10 +55,12 @@ func TestAnActorThatWorksOrWaitsForAnAnswerStaysAwake(t *testing.T) {
 	}
 	run("computes", "while True: sum(range(1000000)); time.sleep(0.02)")
 	run("waits", "socket.create_connection((sys.argv[1], 9000)).recv(1)")
+	run("half-closes", "c = socket.create_connection((sys.argv[1], 9000)); c.shutdown(socket.SHUT_WR); c.recv(1)")
+	run("has-sent", "c = socket.create_connection((sys.argv[1], 9000), 0.5)\ntry: c.sendall(bytes(1 << 26))\nexcept TimeoutError: c.close(); time.sleep(3600)")
 	run("polls", "while True: socket.socket(type=socket.SOCK_DGRAM).sendto(b'', (sys.argv[1], 9000)); time.sleep(0.2)")
 	run("rests", "time.sleep(3600)")
 	expect(t, runCounter(c, "answers", "--idle-after", "1s")+"/slow/4", 1)
-	for _, name := range []string{"answers", "computes", "waits", "polls"} {
+	for _, name := range []string{"answers", "computes", "waits", "half-closes", "has-sent", "polls"} {
 		if now := c.Inspect(name); now.State != "running" || now.Epoch != 1 {
 			t.Errorf("got %+v", now)
 		}

@@ -121,7 +121,8 @@ func runHub(c *cluster) error {
 	if err != nil {
 		return err
 	}
-	if _, err := network.ServeDNS(ns, netip.AddrPortFrom(hubAddr, 53), egress, policy.Resolvers); err != nil {
+	// Its clients are whole workers.
+	if _, err := network.ServeDNS(ns, netip.AddrPortFrom(hubAddr, 53), egress, policy.Resolvers, 4*network.WorkerQueries); err != nil {
 		return err
 	}
 	if err := serveOutbound(ns, egress, policy); err != nil {

@@ -18,8 +18,8 @@ import (
 const (
 	hostResolvConf = "/etc/resolv.conf"
 	queryTimeout   = 2 * time.Second
-	// maxQueries bounds both queries in flight and open TCP connections. One actor can have half.
-	maxQueries = 1024
+	// WorkerQueries is a worker's bound for [ServeDNS].
+	WorkerQueries = 1024
 )
 
 // A Resolver relays DNS queries. Since it asks from the host's side, it also
@@ -37,7 +37,8 @@ type Resolver struct {
 // ServeDNS answers at addr in the namespace ns by asking the upstream servers,
 // in order, from the namespace from. With none given it asks those that
 // /etc/resolv.conf names at the time. Addr need not exist yet.
-func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.AddrPort) (*Resolver, error) {
+// MaxQueries bounds both queries in flight and open TCP connections. One client can have half.
+func ServeDNS(ns *os.File, addr netip.AddrPort, from *os.File, upstream []netip.AddrPort, maxQueries int) (*Resolver, error) {
 	r := &Resolver{from: from, upstream: upstream, busy: fair.Places{Total: maxQueries}}
 	listen := net.ListenConfig{Control: setOption(unix.SOL_IP, unix.IP_FREEBIND, 1)}
 	err := Enter(ns, func() (err error) {

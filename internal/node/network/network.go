@@ -104,7 +104,7 @@ func Open(c Config) (*Node, error) {
 	for slot, id := range links {
 		n.links[id], n.taken[slot] = slot, true
 	}
-	if n.dns, err = ServeDNS(n.ns, netip.AddrPortFrom(gateway, 0), n.ns, c.Resolvers); err != nil {
+	if n.dns, err = ServeDNS(n.ns, netip.AddrPortFrom(gateway, 0), n.ns, c.Resolvers, WorkerQueries); err != nil {
 		return nil, err
 	}
 	if c.Intercept {

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -253,5 +255,67 @@ func BenchmarkConnect(b *testing.B) {
 		b.StartTimer()
 		_, err := node.Connect(fmt.Sprint(i), ns)
 		must(b, err)
+	}
+}
+
+func TestDialsThatWaitHoldNoThreads(t *testing.T) {
+	const dials = 500
+	w := nt.NewWorld(t)
+	ns := nt.Namespace(t)
+	_, err := w.Node(t).Connect("a", ns) // Its link stays closed, so nothing answers.
+	must(t, err)
+	count := func(dir string) int { all, _ := os.ReadDir(dir); return len(all) }
+	waiting := func() (n int) {
+		must(t, network.Enter(ns, func() error { all, err := netlink.SocketDiagTCP(unix.AF_INET); n = len(all); return err }))
+		return n
+	}
+	threads := count("/proc/self/task")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	var dialers sync.WaitGroup
+	for i := 0; i < dials && ctx.Err() == nil; i++ {
+		dialers.Go(func() { _, _ = network.DialFrom(ctx, ns, "tcp", netip.AddrPortFrom(nt.Public, 7)) })
+		for i%20 == 0 && waiting() <= i && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	if more := count("/proc/self/task") - threads; more > dials/2 || ctx.Err() != nil {
+		t.Errorf("%d dials took %d threads: %v", dials, more, ctx.Err())
+	}
+	cancel()
+	dialers.Wait()
+}
+
+func TestOneActorsSlowQueriesFailNoOthers(t *testing.T) {
+	ns := nt.Namespace(t)
+	upstream, asked := nt.ListenPacket(t, ns, "127.0.0.1:5353"), new(atomic.Int64)
+	go func() {
+		_ = dns.ActivateAndServe(nil, upstream, dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
+			if asked.Add(1); query.Question[0].Name == "good.test." {
+				_ = w.WriteMsg(new(dns.Msg).SetReply(query))
+			}
+		}))
+	}()
+	at := netip.MustParseAddrPort("127.0.0.1:53")
+	resolver, err := network.ServeDNS(ns, at, ns, []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:5353")}, 16)
+	must(t, err)
+	defer resolver.Close()
+	from := func(addr string) (conn dns.Conn) {
+		must(t, network.Enter(ns, func() (err error) {
+			conn.Conn, err = net.DialUDP("udp", &net.UDPAddr{IP: net.ParseIP(addr)}, net.UDPAddrFromAddrPort(at))
+			return err
+		}))
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	greedy, other := from("127.0.0.2"), from("127.0.0.3")
+	for refused := false; !refused; {
+		must(t, greedy.WriteMsg(new(dns.Msg).SetQuestion("slow.test.", dns.TypeA)))
+		must(t, greedy.SetReadDeadline(time.Now().Add(100*time.Microsecond)))
+		_, err := greedy.ReadMsg()
+		refused = err == nil
+	}
+	reply, _, err := (&dns.Client{Timeout: patience}).ExchangeWithConn(new(dns.Msg).SetQuestion("good.test.", dns.TypeA), &other)
+	if err != nil || reply.Rcode != dns.RcodeSuccess {
+		t.Errorf("after %d slow queries: %v, %v", asked.Load(), reply, err)
 	}
 }
