@@ -1,0 +1,14 @@
+# streams-9: bytes that a job had sent were thrown away when it exited
+
+**How it showed.** A job sent 10 MB to a slow server, closed and exited with 0. The server was reset after 8 MB. Without an egress node it waited for ever. A client of the gateway lost the end of a last reply in the same way.
+
+**Cause.** The exit closed the actor's link and reset its relayed connections at once, although the worker or the actor's kernel still held bytes.
+
+**Fix.** Before the exit is committed, `Set.Flush` waits for the sockets that the program has closed, and for relayed connections whose end the far side has not confirmed.
+So a host that dies meanwhile leaves no exit code 0 for bytes that never arrived, unless a routine cut fell after the exit.
+
+**Cost.** An exit shows later by as long as the far ends take, and by 30 s if they take nothing. What the program has left running runs on meanwhile.
+
+**What is left.** Durable replies cannot leave before that commit, and still get only a second after it. Their client is reset, and so told.
+
+**Test.** `TestWhatAProgramSendsBeforeItExitsArrives` in `test/e2e` fails on 3e6ac60 in all three ways. The case `exit-drops-sent-bytes` passes, also with `--direct`.
