@@ -48,10 +48,17 @@ type saver struct {
 func (in *saver) initSaving() {
 	in.work, in.mayLoad, in.flushLimit = make(chan func(), 1), make(chan struct{}), usualFlush
 	in.client = sync.OnceValue(func() *sched.Client {
-		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64()}, in.grant)
+		client := in.host.scheduler.Join(sched.Terms{Interval: max(in.record.Spec.Interval, 0), Sooner: in.record.Spec.Sooner, Phase: rand.Float64(), Unsaved: in.unsaved()}, in.grant)
 		context.AfterFunc(in.ctx, client.Leave)
 		return client
 	})
+}
+
+// unsaved returns for how long the instance has run since its last cut. An earlier worker may have started it.
+func (in *saver) unsaved() time.Duration {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return max(0, min(time.Since(in.status.CutAt), time.Since(in.record.Started)))
 }
 
 // beginSaving has a running instance saved, loaded and collected until it ends.

@@ -100,7 +100,7 @@ func (b *bucket) commitHedged(ctx context.Context, key string, entry Entry) (str
 	if !limited {
 		deadline = began.Add(time.Minute)
 	}
-	first, p := b.pick(key, nil), parcel{entry: entry, deadline: deadline, result: results}
+	first, p := b.pickProven(key), parcel{entry: entry, deadline: deadline, result: results}
 	p.entry.MaxWait = deadline.Sub(began) / 2
 	first.post(p)
 	hedge := time.NewTimer(max(commitHedge, hedgeFactor*time.Duration(b.usualCommit.Load())))
