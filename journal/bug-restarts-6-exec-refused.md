@@ -6,6 +6,8 @@
 
 **Fix.** The engine's refusal is `ErrFrozen`, which `explain` turns into `unavailable` for every call. Not every `ErrBusy` is mapped there: a checkpoint that fails for a passing obstacle must keep its reason.
 
+With that alone the case failed at stall 30, with "clone pid 1: errno 513": the freezer had interrupted an injected `clone`. A call that the kernel would restart is now `ErrBusy`, and no verdict on the command.
+
 **Cost.** None.
 
-**Test.** `TestACallThatFindsTheActorStillFrozenIsRepeated`.
+**Test.** `TestACallThatFindsTheActorStillFrozenIsRepeated` and `TestACallThatTheKernelWouldRestartIsWorthAnotherTry`.

@@ -50,7 +50,14 @@ type Result struct {
 	Err error
 }
 
+// errCutShort is for a call that the kernel would have started again, as after the freezer has interrupted it.
+var errCutShort = fmt.Errorf("the call was interrupted: %w", ErrBusy)
+
 func resultOf(rax uint64) Result {
+	switch rax {
+	case restartSys, restartAlways, restartNoHand, restartBlock:
+		return Result{Value: rax, Err: errCutShort}
+	}
 	if rax > ^uint64(4095) {
 		return Result{Value: rax, Err: unix.Errno(-rax)}
 	}
