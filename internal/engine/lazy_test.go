@@ -103,6 +103,16 @@ func TestAProgramReadsItselfThroughProcDuringALoad(t *testing.T) {
 	finishLazy(out)
 }
 
+func TestAnIgnoredSignalShortensNoWriteDuringALoad(t *testing.T) {
+	a, out := startLazy(t, "ignored", stuck)
+	out.Expect("<<signalled>>")
+	time.Sleep(settleTime)
+	a.Source.Stuck.Store(false)
+	must(t, a.Tree.Loaded(t.Context()))
+	out.Send("\n")
+	finishLazy(out)
+}
+
 func TestALoadWaitsThroughAnOutage(t *testing.T) {
 	a, out := startLazy(t, "sweep", func(s *enginetest.Slow) { s.Down.Store(true) })
 	if time.Sleep(settleTime); strings.Contains(out.String(), "read\n") || out.Exited() {

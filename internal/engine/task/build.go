@@ -182,5 +182,8 @@ func (tree *Tree) bury(saved *Process) error {
 	if err := run(&s, p.Threads[0]); err != nil {
 		return err
 	}
+	if debugger := tree.threads[saved.Exited.Debugger]; debugger != nil {
+		return p.KillUnder(debugger)
+	}
 	return p.Exit(saved.Exited.Status)
 }

@@ -88,6 +88,14 @@ func Capture(g *tracee.Group, files *fileref.Table, sb *sandbox.Sandbox, memo *M
 	); err != nil {
 		return nil, err
 	}
+	for _, z := range g.Zombies {
+		if z.TracerPid == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(c.members, func(t *tracee.Thread) bool { return t.Tid == z.TracerPid }); i >= 0 {
+			c.procs[z.Tgid].Exited.Debugger = c.members[i].NSTid
+		}
+	}
 	for _, p := range g.Procs[1:] {
 		for _, t := range p.Threads {
 			if t.Vforked == nil {

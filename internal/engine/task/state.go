@@ -80,6 +80,8 @@ type Exited struct {
 	Name   []byte
 	// Credentials decide who may signal it. They have only ids.
 	Credentials *Credentials `cbor:",omitempty"`
+	// Debugger, if not 0, is the thread that was tracing it when it was killed, and has yet to hear of that.
+	Debugger int `cbor:",omitempty"`
 }
 
 // A Thread is a live thread.

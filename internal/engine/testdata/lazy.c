@@ -91,6 +91,27 @@ static void peek(void) {
 	CHECK(pread(mem, &word, 8, (off_t)at(PAGES / 2)) == 8 && word == PAGES / 2 + 1);
 }
 
+static int ends[2];
+static atomic_int writer;
+
+static void *write_much(void *unused) {
+	static char bytes[1 << 18];
+	writer = gettid();
+	CHECK(write(ends[1], bytes, sizeof bytes) == sizeof bytes && close(ends[1]) == 0);
+	return unused;
+}
+
+// A signal that it ignores reaches a thread in the middle of a write.
+static void ignored(void) {
+	static char taken[4096];
+	pthread_t thread;
+	CHECK(pipe(ends) == 0 && pthread_create(&thread, 0, write_much, 0) == 0 && read(ends[0], taken, 1) == 1);
+	CHECK(syscall(SYS_tgkill, getpid(), writer, SIGWINCH) == 0);
+	ask("signalled");
+	while (read(ends[0], taken, sizeof taken) > 0) {}
+	CHECK(pthread_join(thread, 0) == 0);
+}
+
 static void sweep(void) {
 	puts("reading");
 	expect(0, PAGES);
@@ -108,6 +129,7 @@ int main(int argc, char **argv) {
 	if (!strcmp(argv[1], "remap")) remap();
 	if (!strcmp(argv[1], "grow")) grow();
 	if (!strcmp(argv[1], "peek")) peek();
+	if (!strcmp(argv[1], "ignored")) ignored();
 	if (!strcmp(argv[1], "sweep")) sweep();
 	ask("done");
 	return 0;

@@ -23,7 +23,7 @@ func (g *Group) CrossCheck() error {
 				return err
 			}
 			// Timers run on, calls count as switches, and a twin is one more child.
-			want.State, want.TracerPid, want.Caught, want.VoluntarySwitches = got.State, got.TracerPid, 0, got.VoluntarySwitches
+			want.State, want.TracerPid, want.Caught, want.Ignored, want.VoluntarySwitches = got.State, got.TracerPid, 0, 0, got.VoluntarySwitches
 			want.Pending, want.SharedPending = want.Pending&got.Pending, want.SharedPending&got.SharedPending
 			if t.state != asleep {
 				want.Blocked = got.Blocked

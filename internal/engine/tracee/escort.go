@@ -133,10 +133,27 @@ func (e *escort) end(ctx context.Context) (err error) {
 	})
 	for _, c := range e.charges {
 		if c.signal != 0 && err == nil { // The tracer's end would drop it.
+			_ = e.hideIgnored(c) // After an error the short count stands.
 			err = unlessGone(c.ptrace(unix.PTRACE_DETACH, uintptr(c.signal)))
 		}
 	}
 	return err
+}
+
+// hideIgnored drops the signal of a thread that stands still for one which it ignores, and has it finish the
+// transfer which that has cut short. Only because the thread is traced has the signal reached it at all.
+func (e *escort) hideIgnored(c *charge) error {
+	const byDefault = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) | 1<<(unix.SIGCONT-1)
+	t := &Thread{Tid: c.Tid, tracer: e.tracer, state: stopped}
+	status, err := ReadStatus(c.Tid)
+	if err != nil || (status.Ignored|byDefault)&^status.Caught&(1<<(c.signal-1)) == 0 {
+		return err
+	}
+	if err := t.getRegs(&t.Regs); err != nil || !t.leavingTransfer() {
+		return err
+	}
+	c.signal = 0
+	return e.group.alone(t, func() error { return nil })
 }
 
 // handle lets a thread go on from an event, or leaves it at rest.

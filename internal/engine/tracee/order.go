@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -62,6 +63,45 @@ func byWave[T any](items []T, wave func(T) int) (waves [][]T) {
 		waves = append(waves, groups[n])
 	}
 	return waves
+}
+
+// A releaseOrder keeps that order for a stop that is given up, whose threads go one by one. Tracers may share it.
+type releaseOrder struct {
+	roster *Roster
+	mu     sync.Mutex
+	// addressed has, by process, the threads that are still traced and not fragile.
+	addressed map[int]map[int]bool
+}
+
+func (s *stopper) orderRelease() *releaseOrder {
+	o := &releaseOrder{roster: s.roster, addressed: map[int]map[int]bool{}}
+	for tid, t := range s.threads {
+		if seen := s.roster.threads[tid]; seen != nil && (t.state == running || t.state == stopped) && !s.roster.fragile(tid) {
+			if o.addressed[seen.status.Tgid] == nil {
+				o.addressed[seen.status.Tgid] = map[int]bool{}
+			}
+			o.addressed[seen.status.Tgid][tid] = true
+		}
+	}
+	return o
+}
+
+// holds reports whether the thread should wait for a sibling.
+func (o *releaseOrder) holds(t *Thread) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.roster.fragile(t.Tid) && len(o.addressed[o.roster.threads[t.Tid].status.Tgid]) > 0
+}
+
+// left says that nothing is to wait for those threads any more.
+func (o *releaseOrder) left(threads ...*Thread) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, t := range threads {
+		if seen := o.roster.threads[t.Tid]; seen != nil {
+			delete(o.addressed[seen.status.Tgid], t.Tid)
+		}
+	}
 }
 
 // attaching reports whether regs are those of a call that makes a thread a tracee.

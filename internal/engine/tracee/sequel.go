@@ -94,7 +94,7 @@ var sequelCode, afterWait, afterRest = func() ([]byte, uint64, uint64) {
 	return p.text, waited, moved
 }()
 
-// enterSequel sets the thread's registers to make r. If the process has no room for that,
+// enterSequel sets the thread's registers to make r. If the process has no room for that, or its filters refuse it,
 // it leaves them alone. Until they are set, nothing that it writes changes the result.
 func (t *Thread) enterSequel(r *rest) error {
 	regs := t.Regs
@@ -113,6 +113,19 @@ func (t *Thread) enterSequel(r *rest) error {
 	case inMessage:
 		args[1] = record + uint64(recordHeader)
 	}
+	wait := [4]uint64{record + uint64(recordPoll), 1}
+	if r.timeout != (unix.Timespec{}) {
+		wait[2] = record + uint64(recordTimeout)
+	}
+	filters, err := t.ownFilters()
+	if err == nil && !filters.allow(r.nr, afterRest, args, &regs) {
+		if regs.Rip != afterRest {
+			_, err = t.Process.WriteAt([]byte{0}, int64(record)+recordInUse)
+		}
+		return err
+	} else if err != nil {
+		return err
+	}
 	content := slices.Concat(
 		Words(uint64(r.nr)), Words(args[:]...),
 		Words(uint64(uint32(args[0]))|uint64(r.ready)<<32, uint64(r.ends)<<48, uint64(r.timeout.Sec), uint64(r.timeout.Nsec)),
@@ -123,11 +136,8 @@ func (t *Thread) enterSequel(r *rest) error {
 	// It looks like an interrupted call. So if a handler runs, the transfer ends short after all.
 	regs.Rbx, regs.Rax = regs.Rbx+regs.Rax, restartNoHand
 	regs.Rip, regs.Orig_rax = afterRest, uint64(r.nr)
-	if r.ready != 0 {
-		regs.Rip, regs.Orig_rax, args = afterWait, unix.SYS_PPOLL, [4]uint64{record + uint64(recordPoll), 1}
-		if r.timeout != (unix.Timespec{}) {
-			args[2] = record + uint64(recordTimeout)
-		}
+	if r.ready != 0 && filters.allow(unix.SYS_PPOLL, afterWait, wait, &regs) { // Otherwise it waits in the transfer itself.
+		regs.Rip, regs.Orig_rax, args = afterWait, unix.SYS_PPOLL, wait
 	}
 	regs.Rdi, regs.Rsi, regs.Rdx, regs.R10 = args[0], args[1], args[2], args[3]
 	t.Regs = regs

@@ -13,7 +13,7 @@ import (
 // call, where /proc takes a dozen. Without one, a stop asks /proc.
 type sketch struct {
 	pulse
-	status    Status // It lacks Caught, and has a State only for a zombie, or a thread that a tracer holds.
+	status    Status // It lacks Caught and Ignored, and has a State only for a zombie, or a thread that a tracer holds.
 	namespace uint64
 	shares    [Handlers + 1]uint64 // The address of each resource.
 	childless bool

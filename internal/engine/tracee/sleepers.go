@@ -334,6 +334,8 @@ func (g *Group) allSheltered() bool {
 // rouse stops those of the tracer's threads that are asleep. Their Sleep still describes them.
 func (tr *tracer) rouse(threads ...*Thread) error {
 	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool { return t.state != asleep })
+	// The fragile ones go first: see order.go.
+	slices.SortStableFunc(threads, func(a, b *Thread) int { return waveAt(0, b.Sleep.fragile) - waveAt(0, a.Sleep.fragile) })
 	g, soon := tr.group, Monotonic()+leastSleep/4
 	if len(threads) > 0 && g.untouched && !g.allSheltered() {
 		return ErrExposed // Another could run beside its call.

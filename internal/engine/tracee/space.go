@@ -119,7 +119,11 @@ func (t *Thread) mapScratch() error {
 	if s.scratch != 0 {
 		return nil
 	}
-	return t.mapped(t.stepLocked(t.mapping()))
+	r, err := t.stepLocked(t.mapping())
+	if err == nil && errors.Is(r.Err, unix.ENOMEM) {
+		r, err = t.scratchFromStackLocked()
+	}
+	return t.mapped(r, err)
 }
 
 func (*Thread) mapping() Call {
@@ -131,7 +135,9 @@ func (t *Thread) mapped(r Result, err error) error {
 	if err != nil {
 		return err
 	}
-	if r.Err != nil {
+	if errors.Is(r.Err, ErrBusy) {
+		return r.Err
+	} else if r.Err != nil {
 		return Unsupported("pid %d, which may not map 1 MiB of executable memory (%v)", t.Process.NSPid, r.Err)
 	}
 	t.Process.space.scratch = r.Value
@@ -176,7 +182,9 @@ func (tr *tracer) setScratches(wanted bool, which func(*Thread) bool) (err error
 		}
 	}
 	stepEachLocked(leaders, call, func(t *Thread, r Result, failure error) {
-		err = cmp.Or(err, unlessGone(done(t, r, failure)))
+		if !wanted || !errors.Is(r.Err, unix.ENOMEM) { // Its first call then tries another way.
+			err = cmp.Or(err, unlessGone(done(t, r, failure)))
+		}
 		t.Process.space.mu.Unlock()
 	})
 	return err
@@ -220,14 +228,22 @@ func (p *Process) VDSOStart() (uint64, error) {
 	return r.Start, err
 }
 
-func mappedVDSO(pid int) (page.Range, error) {
+func readMaps(pid int) ([]*procfs.ProcMap, error) {
 	proc, err := procfs.NewProc(pid)
 	if err != nil {
-		return page.Range{}, gone(err)
+		return nil, gone(err)
 	}
 	maps, err := proc.ProcMaps()
 	if err != nil {
-		return page.Range{}, gone(err)
+		return nil, gone(err)
+	}
+	return maps, nil
+}
+
+func mappedVDSO(pid int) (page.Range, error) {
+	maps, err := readMaps(pid)
+	if err != nil {
+		return page.Range{}, err
 	}
 	for _, m := range maps {
 		if m.Pathname == "[vdso]" {

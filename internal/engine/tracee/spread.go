@@ -27,16 +27,7 @@ func (p *Process) Spread() error {
 	if from == to {
 		return nil
 	}
-	// In between it pauses in a loop, with every signal blocked.
-	err := t.do(func() error {
-		regs := t.Regs
-		regs.Rip, regs.Orig_rax = p.Scratch(), noSyscall
-		if _, err := p.WriteAt(parkingCode, int64(regs.Rip)); err != nil {
-			return err
-		}
-		from.threads = slices.DeleteFunc(from.threads, func(other *Thread) bool { return other == t })
-		return from.ask(t.masking(allSignals), t.operation(unix.PTRACE_SETREGS, 0, regsBytes(&regs)), t.order(unix.PTRACE_DETACH, 0))
-	})
+	err := t.do(t.park)
 	if t.tracer = to; err == nil {
 		err = t.do(func() error {
 			to.threads = append(to.threads, t)
@@ -49,4 +40,15 @@ func (p *Process) Spread() error {
 		return fmt.Errorf("hand pid %d to another tracer: %w", p.NSPid, err)
 	}
 	return nil
+}
+
+// park lets go of a thread from [Thread.Clone], which pauses in a loop with every signal blocked. It runs on t's tracer.
+func (t *Thread) park() error {
+	regs, tr := t.Regs, t.tracer
+	regs.Rip, regs.Orig_rax = t.Process.Scratch(), noSyscall
+	if _, err := t.Process.WriteAt(parkingCode, int64(regs.Rip)); err != nil {
+		return err
+	}
+	tr.threads = slices.DeleteFunc(tr.threads, func(other *Thread) bool { return other == t })
+	return tr.ask(t.masking(allSignals), t.operation(unix.PTRACE_SETREGS, 0, regsBytes(&regs)), t.order(unix.PTRACE_DETACH, 0))
 }

@@ -13,12 +13,13 @@ import (
 
 // Status is part of a thread's status file under /proc. Ids named NS are as the actor sees them.
 type Status struct {
-	State                          byte
-	Tgid, PPid, TracerPid          int
-	NSTgid, NSTid, NSPgid, NSSid   int
-	Threads                        int
-	Umask                          uint32
-	Caught, Pending, SharedPending uint64
+	State                        byte
+	Tgid, PPid, TracerPid        int
+	NSTgid, NSTid, NSPgid, NSSid int
+	Threads                      int
+	Umask                        uint32
+	Caught, Ignored              uint64
+	Pending, SharedPending       uint64
 	// Blocked is the mask in force, which inside a call like ppoll is that call's.
 	Blocked                                    uint64
 	CapInheritable, CapPermitted, CapEffective uint64
@@ -94,6 +95,8 @@ func ReadStatus(tid int) (s Status, err error) {
 			s.SharedPending = number(16)
 		case "SigCgt":
 			s.Caught = number(16)
+		case "SigIgn":
+			s.Ignored = number(16)
 		case "SigBlk":
 			s.Blocked = number(16)
 		case "CapInh":

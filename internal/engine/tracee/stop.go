@@ -345,10 +345,14 @@ func (s *stopper) missing() (tids, pids []int, err error) {
 			}
 			// A process that died during the survey may have left orphans that it missed,
 			// and a parent hears nothing of a zombie that is still traced.
-			if _, zombie := dead[pid]; !zombie || !known || status.Threads == 1 && status.TracerPid != 0 {
+			_, zombie := dead[pid]
+			killed := zombie && status.TracerPid != 0 && s.killedUnderDebugger(pid)
+			if !zombie || !known || status.Threads == 1 && status.TracerPid != 0 && !killed {
 				tids = append(tids, pid)
 			}
-			alive = status.Threads - 1
+			if !killed {
+				alive = status.Threads - 1
+			}
 		}
 		if alive != len(threads) {
 			tids, pids = append(tids, pid), append(pids, pid)
@@ -516,12 +520,19 @@ func (s *stopper) giveUp() {
 	if len(s.loans) > 0 {
 		_, _ = s.unmapScratches(), s.settleLoans() // The stop's own error matters more.
 	}
+	order := s.orderRelease()
 	_ = s.onTracers(func(tr *tracer) error {
+		defer order.left(tr.threads...)
 		for b := newBackoff(); ; b.wait() {
+			held := false
 			for _, t := range tr.threads {
 				if t.state == running {
 					_ = t.ptrace(unix.PTRACE_INTERRUPT, 0)
 					_ = t.catch()
+				}
+				if t.state == stopped && t.Process == nil && order.holds(t) && b.elapsed() < min(s.options.Limit, stragglerPatience) {
+					held = true
+					continue
 				}
 				if t.state == stopped {
 					s.rescue(t)
@@ -529,8 +540,11 @@ func (s *stopper) giveUp() {
 				if t.state == stopped && t.Process == nil && !t.lost {
 					_ = tr.detach(t)
 				}
+				if t.state != running {
+					order.left(t)
+				}
 			}
-			expected := slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state == running && worthWaiting(t.Tid) })
+			expected := held || slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state == running && worthWaiting(t.Tid) })
 			if !expected || b.elapsed() > stragglerLimit || b.elapsed() > stragglerPatience && s.ctx.Err() != nil {
 				return nil
 			}

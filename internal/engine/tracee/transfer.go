@@ -66,10 +66,10 @@ func (t *Thread) leavingTransfer() bool {
 }
 
 // finishTransfer sends a thread whose transfer the stop has cut short on to the rest of
-// it. Where a filter of the program's own might object to that, the short count stands,
+// it. Where a filter of the program's own would object to that, the short count stands,
 // as it does after SIGSTOP.
 func (t *Thread) finishTransfer() error {
-	if !t.leavingTransfer() || t.filtered() {
+	if !t.leavingTransfer() {
 		return nil
 	}
 	nr, _ := splitCall(&t.Regs)

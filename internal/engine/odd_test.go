@@ -1,0 +1,30 @@
+package engine_test
+
+import (
+	"testing"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
+)
+
+// runStories runs a C file once with each of the arguments.
+func runStories(t *testing.T, path string, stories ...string) {
+	t.Parallel()
+	for _, story := range stories {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			enginetest.RunC(t, path, story)
+		})
+	}
+}
+
+func TestAProcessThatCanMapNothingIsSaved(t *testing.T) {
+	runStories(t, "testdata/cramped.c", "space", "data")
+}
+
+func TestADebuggerHearsOfAKillAfterARestore(t *testing.T) {
+	runStories(t, "testdata/killed.c", "child", "threads", "stranger")
+}
+
+func TestACutShortensNoWriteThatAFilterLetsGoOn(t *testing.T) {
+	runStories(t, "testdata/confined.c", "waits", "plain", "exact")
+}

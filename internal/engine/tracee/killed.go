@@ -1,0 +1,46 @@
+package tracee
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A debugger at its prompt hears only at its next command that its program has been killed. Until then
+// every thread of that is a zombie which it traces. They are saved as one zombie, with its debugger.
+// Any other end comes while the debugger waits for one, and so passes.
+
+// killedUnderDebugger reports whether that is the state of a process.
+func (s *stopper) killedUnderDebugger(pid int) bool {
+	tids := listThreads(pid)
+	return len(tids) > 0 && !slices.ContainsFunc(tids, func(tid int) bool {
+		status, _ := ReadStatus(tid) // One that has gone has no state.
+		stat, _ := ReadStat(tid)
+		return status.State != 'Z' || stat.ExitCode != int(unix.SIGKILL) || pidNamespace(status.TracerPid) != s.namespace
+	})
+}
+
+// KillUnder is [Process.Kill] for a process from [Thread.Clone], whose end the debugger is then the first to hear of.
+func (p *Process) KillUnder(debugger *Thread) error {
+	defer p.close()
+	t := p.Threads[0]
+	if err := t.do(t.park); err != nil {
+		return err
+	}
+	t.state = ended
+	_, err := debugger.Call(unix.SYS_PTRACE, unix.PTRACE_SEIZE, p.NSPid, 0, 0)
+	if errors.Is(err, unix.EPERM) {
+		err = nil // This host lets no program attach, so only its parent hears of it.
+	}
+	if err := errors.Join(err, unix.Kill(p.Tgid, unix.SIGKILL)); err != nil {
+		return fmt.Errorf("kill pid %d under its debugger: %w", p.NSPid, err)
+	}
+	for b := newBackoff(); p.group.ctx.Err() == nil; b.wait() {
+		if s, err := ReadStatus(t.Tid); err != nil || s.State == 'Z' {
+			return nil //nolint:nilerr // A parent that ignores its children has reaped it.
+		}
+	}
+	return p.group.ctx.Err()
+}

@@ -1,0 +1,25 @@
+// Answers each line of input, unless its second thread's epoll_wait has failed.
+static atomic_int waiter;
+
+static void *wait_for_ever(void *unused) {
+	int epoll = epoll_create1(0);
+	waiter = gettid();
+	CHECK(epoll_wait(epoll, &(struct epoll_event){0}, 1, -1) > 0);
+	return unused;
+}
+
+// await_sleep returns once that thread is in its call.
+static void await_sleep(void) {
+	for (char path[64], text[16] = ""; atoi(text) != SYS_epoll_wait; usleep(100)) {
+		sprintf(path, "/proc/self/task/%d/syscall", waiter);
+		int fd = open(path, O_RDONLY);
+		if (fd >= 0) CHECK(read(fd, text, sizeof text - 1) > 0 && close(fd) == 0);
+	}
+}
+
+int main(void) {
+	CHECK(pthread_create(&(pthread_t){0}, 0, wait_for_ever, 0) == 0);
+	char c;
+	do await_sleep();
+	while (write(1, "intact\n", 7) && read(0, &c, 1) == 1);
+}
