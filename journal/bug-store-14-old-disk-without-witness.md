@@ -12,6 +12,7 @@ if a file that it made then still has its inode and time of change. Copying file
 One new record, one file and one call, all of which 3e6ac60 ignores.
 
 **What remains.** A block-level snapshot of a node that was stopped in good order is trusted, and so is a copy made within 2 s of a peer's crash if only that peer answers.
-Waiting after every orderly stop too would close the first, but `TestOldDiskRejoinsAsNew` wants such a node to serve. Replicas that have diverged are still not detected.
+Waiting after every orderly stop too would close the first, but `TestOldDiskRejoinsAsNew` wants such a node to serve. If it happens, a replica that is sent another entry than one that it has applied leaves its group,
+and its node's status names `node recover` (`TestAReplicaWithAnotherHistoryKeepsOut`). A leader that sends a snapshot at once still overwrites it unnoticed.
 
 **Tests.** `TestAnOldDiskWaitsForAWitness`, `TestANodeThatStopsIsAWitnessOfEarlierCopies`, `TestFilesThatWereCopiedBackWaitForAWitness` and `TestAWitnessThatIsLostIsNotWaitedFor` fail without the fix. The case passes.

@@ -6,6 +6,7 @@
 
 **Fix.** It first commits an empty command in every group that may still seat the old disk (`checkSpare`). That proves a quorum without it, which pings would not. Until then it is `joining` and says why.
 After `node recover` the rebuilt groups pass the same check. A second setting aside no longer erases the first.
+A node without a replica keeps a group's blobs until all the group's holders answer, vote and are whole (`TestBlobsStayWhileTheirGroupIsInDoubt`).
 
 **Cost.** While one of the old disk's groups has no quorum, its other groups stay at two copies, until the node is marked away after 10 minutes. No change of format or protocol. An empty node of 3e6ac60 behaves as before.
 

@@ -153,7 +153,15 @@ func (n *node) seatsKnownTo(replicas, group int) groups.Seats {
 func (n *node) Excused(group int) bool {
 	r := n.roster.Load()
 	_, member := r.ByID(n.me.ID)
-	return r.Former[n.me.ID] == roster.Removed || member && !slices.Contains(r.Holders(group), n.me.ID)
+	if r.Former[n.me.ID] != roster.Removed && (!member || slices.Contains(r.Holders(group), n.me.ID)) {
+		return false
+	}
+	all := n.holdings(group)
+	return !slices.ContainsFunc(r.Holders(group), func(node roster.NodeID) bool {
+		return !n.mesh.Alive(node) || !slices.ContainsFunc(all, func(h holding) bool {
+			return roster.NodeOf(h.Replica) == node && slices.Contains(all[0].Seats.Voters, h.Replica) && h.WholeAt >= all[0].Seats.Since
+		})
+	})
 }
 
 // A survey is a node's knowledge of one group's replicas, as groups.Peers.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -203,4 +204,23 @@ func TestAWitnessThatIsLostIsNotWaitedFor(t *testing.T) {
 	c.start(1)
 	c.waitReady()
 	c.expect(2, objects)
+}
+
+// Node 3 holds a blob of each group, some of which are not its own.
+func TestBlobsStayWhileTheirGroupIsInDoubt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.shutDown(0)
+	c.shutDown(3)
+	for g := range c.nodes[3].cfg.Groups {
+		must(c.nodes[3].disk.Create(fmt.Sprintf("/node/data/%d/%s", g, catalog.Ticket{Node: 77, Run: 1, N: 5}), "")).Close()
+	}
+	c.start(3)
+	c.waitReady(3)
+	time.Sleep(2 * c.nodes[3].env.pace.Audit)
+	if n := len(c.blobs(3)); n != 8 {
+		t.Errorf("%d of 8 blobs are left while a node is down", n)
+	}
+	c.start(0)
+	c.waitBlobs(6, 3)
 }

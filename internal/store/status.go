@@ -32,7 +32,7 @@ func (n *node) status(ctx context.Context) Status {
 	var err error
 	if stall := n.stall(n.me.ID); stall >= stuckAfter {
 		err = fmt.Errorf("its disk has been full or stuck for %v", stall.Round(time.Second))
-	} else {
+	} else if err = n.checkHistories(); err == nil {
 		_, _, err = n.readRoster(ctx)
 	}
 	r := n.roster.Load()
@@ -56,6 +56,16 @@ func (n *node) status(ctx context.Context) Status {
 		}
 	}
 	return s
+}
+
+func (n *node) checkHistories() error {
+	for g := range n.groups() {
+		if n.host.Diverged(g) {
+			return fmt.Errorf("group %d has two histories, since an old disk was trusted: "+
+				"start either this node or the group's others on empty directories, and run 'stet node recover'", g)
+		}
+	}
+	return nil
 }
 
 func (n *node) checkGroups(ctx context.Context, r *roster.Roster) error {

@@ -159,7 +159,13 @@ func (h *Host) Close() {
 func (h *Host) Bench(group int, out bool) { h.benched[group].Store(out) }
 
 // Benched reports whether the local replica of a group is cut off.
-func (h *Host) Benched(group int) bool { return h.benched[group].Load() }
+func (h *Host) Benched(group int) bool { return h.benched[group].Load() || h.Diverged(group) }
+
+// Diverged reports whether the local replica of a group has committed other entries than its leader.
+func (h *Host) Diverged(group int) bool {
+	r := h.replicas[group].Load()
+	return r != nil && r.diverged.Load()
+}
 
 func (h *Host) send(group int, m *raftpb.Message) {
 	if !h.Benched(group) {
@@ -172,7 +178,7 @@ func (h *Host) Step(group int, m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgSnap { // An earlier release sends it in one piece, and finds out by itself if that was in vain.
 		_ = h.Install(group, m, func(emit func([]byte) error) error { return emit(m.GetSnapshot().GetData()) })
 	} else if r := h.addressee(group, m); r != nil {
-		r.do(func() { _ = r.raft.Step(m) }) // Raft refuses messages from replicas that have left
+		r.do(func() { r.stepLocked(m) })
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,6 +23,9 @@ type replica struct {
 	log     *raft.MemoryStorage // the durable log, which is short enough to keep in memory too
 	applies queue[*raftpb.Message]
 	header  header // owned by Host.writeLogs
+
+	// diverged is set once a leader has shown another entry than one that the replica has applied. It then keeps out.
+	diverged atomic.Bool
 
 	applyMu sync.Mutex // held while the group's space is written
 	stored  Position   // of the space
@@ -146,6 +151,25 @@ func (r *replica) respondLocked(m *raftpb.Message) {
 			r.host.send(r.group, resp)
 		}
 	}
+}
+
+// stepLocked hands Raft a message, unless it shows that the group has committed two histories, as it can
+// once an old disk was trusted. Raft would go on from both, or never.
+func (r *replica) stepLocked(m *raftpb.Message) {
+	differs := func(index, term uint64) bool {
+		if index > r.position.Index {
+			return false
+		}
+		mine, err := r.log.Term(index)
+		return err == nil && mine != term
+	}
+	if m.GetType() == raftpb.MsgApp &&
+		(differs(m.GetIndex(), m.GetLogTerm()) || slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) })) &&
+		m.GetTerm() >= r.raft.BasicStatus().GetTerm() {
+		r.diverged.Store(true)
+		return
+	}
+	_ = r.raft.Step(m) // Raft refuses messages from replicas that have left.
 }
 
 func (r *replica) tickLocked() {

@@ -239,3 +239,25 @@ func TestALostSnapshotIsAHole(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAReplicaWithAnotherHistoryKeepsOut(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t, false, vfs.NewMem())
+	second := c.hosts[1].Load()
+	c.waitFor("applying", func() bool { return second.Report(0).Index > 1 })
+	for _, test := range []struct {
+		term uint64
+		want bool
+	}{{1, false}, {1 << 20, true}} { // A deposed leader may well differ.
+		at := second.Report(0)
+		second.Step(0, &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(roster.ReplicaID(3, 0)), To: &at.Replica, Term: &test.term, Index: &at.Index, LogTerm: new(uint64(1)),
+		})
+		if second.Diverged(0) != test.want {
+			t.Fatalf("after a message of term %d: %v", test.term, !test.want)
+		}
+	}
+	if err := second.Read(t.Context(), 0, func(catalog.View) error { return nil }); err == nil {
+		t.Error("it still answers")
+	}
+}

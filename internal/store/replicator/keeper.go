@@ -25,7 +25,7 @@ type Store interface {
 	Seats(group int) groups.Seats
 	// Commit runs a command in a group.
 	Commit(ctx context.Context, group int, c catalog.Command) error
-	// Excused reports whether the placement, knowing this node, puts a group elsewhere.
+	// Excused reports whether the placement, knowing this node, puts a group on others that all answer, vote and have its data.
 	Excused(group int) bool
 	// Stuck reports whether a node has said that its disk is full or hangs.
 	Stuck(node roster.NodeID) bool
