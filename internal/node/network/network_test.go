@@ -319,3 +319,24 @@ func TestOneActorsSlowQueriesFailNoOthers(t *testing.T) {
 		t.Errorf("after %d slow queries: %v, %v", asked.Load(), reply, err)
 	}
 }
+
+func TestAnActorHasOnlyItsShareOfTrackedFlows(t *testing.T) {
+	w := nt.NewWorld(t)
+	node, service := w.Node(t), echo(t, w.Outside, nt.Public)
+	greedy, other := actor(t, node, "a"), actor(t, node, "b")
+	conn := nt.ListenPacket(t, greedy, ":0")
+	for port := range network.MaxFlows + 2000 {
+		_, err := conn.WriteTo(nil, &net.UDPAddr{IP: nt.Public.AsSlice(), Port: 1000 + port})
+		must(t, err)
+	}
+	var tracked int
+	must(t, network.Enter(w.Host, func() error {
+		flows, err := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
+		tracked = len(flows)
+		return err
+	}))
+	if tracked < network.MaxFlows/2 || tracked > network.MaxFlows+100 {
+		t.Errorf("the host tracks %d flows", tracked)
+	}
+	must(t, nt.Reach(other, "tcp", service, 1, patience))
+}

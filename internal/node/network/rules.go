@@ -17,6 +17,9 @@ const (
 	Destination = 16
 )
 
+// MaxFlows bounds the connections and UDP flows of one actor that the host tracks. Its table has 262,144 by default.
+const MaxFlows = 16384
+
 type exprs = []expr.Any
 
 func table() *nftables.Table {
@@ -74,8 +77,21 @@ func installRules(c Config, dns *Resolver, intercept *interceptor) error {
 	}
 	rule(toActor, ipv4, address, setAddr(Destination))
 
+	flows := &nftables.Set{Table: t, Name: "flows", KeyType: nftables.TypeIPAddr, Dynamic: true, Size: 1 << 16}
+	if err := conn.AddSet(flows, nil); err != nil {
+		return err
+	}
+	crowded := slices.Concat(fromActor, ipv4, matchState(expr.CtStateBitNEW), exprs{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: Source, Len: 4},
+		&expr.Dynset{
+			SrcRegKey: 1, SetName: flows.Name, SetID: flows.ID, Operation: unix.NFT_DYNSET_OP_ADD,
+			Exprs: exprs{&expr.Connlimit{Count: MaxFlows, Flags: expr.NFT_CONNLIMIT_F_INV}},
+		},
+	})
+
 	redirect := chain("dns", nftables.ChainTypeNAT, nftables.ChainHookPrerouting, *nftables.ChainPriorityNATDest)
 	rule = chain("input", nftables.ChainTypeFilter, nftables.ChainHookInput, *nftables.ChainPriorityFilter)
+	rule(crowded, refuse)
 	for proto, port := range map[byte]uint16{unix.IPPROTO_UDP: dns.udpPort, unix.IPPROTO_TCP: dns.tcpPort} {
 		port := binary.BigEndian.AppendUint16(nil, port)
 		redirect(fromActor, toGateway, matchProto(proto), matchTransport(2, 0, 53),
@@ -97,6 +113,7 @@ func installRules(c Config, dns *Resolver, intercept *interceptor) error {
 	rule = chain("forward", nftables.ChainTypeFilter, nftables.ChainHookForward, *nftables.ChainPriorityFilter)
 	// Masquerading skips an invalid packet, which would leave with the link's address.
 	rule(fromActor, matchState(expr.CtStateBitINVALID), drop)
+	rule(crowded, refuse)
 	rule(fromActor, exprs{&expr.Verdict{Kind: expr.VerdictGoto, Chain: "policy"}})
 	rule(toActor, matchState(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED), accept)
 	rule(toActor, drop)
