@@ -1,0 +1,7 @@
+# A sandbox's /proc descriptor was used while it was closed
+
+**Cause.** `openInProc` and `ProcPath` took the descriptor's number with nothing to keep it from being closed and given to another sandbox.
+
+**Fix.** `Sandbox.InProc` replaces `ProcPath`. It and `openInProc` hold the descriptor for as long as it is used, and fail once the sandbox is closed.
+
+**Test.** `TestProcIsNotUsedAfterClose`, which fails if the number is taken as before. The cluster was not run under the race detector again.

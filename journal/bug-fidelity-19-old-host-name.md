@@ -1,0 +1,9 @@
+# A fork's old host name did not resolve
+
+**Cause.** `/etc/hosts` had only the present name, and a program keeps the one that it read at its start.
+
+**Fix.** The volume notes each name that it has run under, out of the actor's sight, and `/etc/hosts` leads all of them to the actor. The newest 31 and the oldest are kept.
+
+**What is left.** A generation that the released version stored has no such note, unless it is on an image. A fork of it knows only its own name.
+
+**Test.** `TestEarlierHostNamesLeadToTheActor` fails without it. `fork-hostname.sh` passes.

@@ -1,0 +1,19 @@
+# Tiny images exhausted a worker, or blocked all imports
+
+**Causes.** An index of 4 MiB decoded into hundreds of megabytes, and 64 were kept at once. A whiteout's name had no bound, and took quadratic time without a look at the context. Two places served all tenants, and an upload took none.
+Imports left 1 GiB of the disk, where actors' writes fail from up to 16 GiB.
+
+**Fix.**
+
+- A description's values are counted before it is decoded, in archives and in a registry's answers. Four indexes may be nested.
+- A name has at most 4,095 bytes. All names and attributes together are bounded, as the library keeps them in memory. Directories that only a name implies count as files.
+- Every reader of a layer ends with the context.
+- Each tenant has its own places for calls, uploads and unpacking.
+- Imports take only the disk that the worker has for further actors, and what one is about to write counts against the others.
+
+**Cost.** An image beyond the new bounds is refused. A lack of room is now `resource_exhausted`.
+
+**What is left.** Unpacking is still in the worker's process. Three tenants together can hold all six places for an hour.
+
+**Tests.** `TestIndexesAreBoundedBeforeTheyAreDecoded` and `TestUnpackingIsBounded` fail without the bounds. `TestOneTenantsImportsHoldUpNoOthers` and `TestImportsTogetherLeaveTheActorsTheirDisk` test the new shares alone.
+Both cases pass; the worker grew by 8 MiB.

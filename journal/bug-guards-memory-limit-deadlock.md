@@ -1,0 +1,13 @@
+# A memory limit around a worker could deadlock the machine
+
+It was seen once, and **was not reproduced**: it hangs the whole machine. All of this comes from the kernel's source and manual.
+
+**Cause.** In `shrink_folio_list`, reclaim for a cgroup of version 1 waits for a page that is being written, if the caller may enter file systems. Under a limit that covers the worker and its actors,
+the block server's own `pwrite` reclaims, meets a page of its volume, and waits for itself. Version 2 and the machine's own reclaim do not wait there.
+
+**Fix.** Every thread of a block server sets `PR_SET_IO_FLUSHER`, which is made for this: its allocations then never enter a file system. It also asks to be the last that is killed for memory.
+
+**What is left.** Both need `CAP_SYS_RESOURCE`, which the packaged unit has. Without it, under such a limit, the deadlock remains, and the worker and `stet doctor` warn.
+Moving the server out of the limited group would cure that too, but would escape a limit that the operator has set. The worker itself has no protection from the killer.
+
+**Test.** `TestAServerNeverWaitsForWritebackToGetMemory` reads the threads' flags. The machine at hand lacked the capability, so **it has only ever been skipped**. With another `prctl` in its place, the call for all threads worked.
