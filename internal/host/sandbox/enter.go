@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/host/devnum"
+	"github.com/stet-run/stet/internal/host/share"
 )
 
 // enter turns the builder's child into init. It returns only if it fails.
@@ -94,7 +95,7 @@ func mountKernelDirs() error {
 			unix.Unshare(unix.CLONE_NEWIPC), // It comes with a file system.
 			mountAt("proc", dirs[0], "proc", inert|unix.MS_NODEV, ""),
 			mountAt("sysfs", dirs[1], "sysfs", inert|unix.MS_NODEV|unix.MS_RDONLY, ""),
-			mountAt("devpts", dirs[2], "devpts", inert, "newinstance,ptmxmode=0666,mode=0620,gid=5,max=1024"),
+			mountAt("devpts", dirs[2], "devpts", inert, "newinstance,"+share.TerminalOptions(share.MaxTerminals)),
 			mountAt("mqueue", dirs[3], "mqueue", inert|unix.MS_NODEV, ""))
 		if err != nil || try == tries || !slices.ContainsFunc(dirs, hasPoolDevice) {
 			return err

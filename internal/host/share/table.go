@@ -37,6 +37,8 @@ type Actor struct {
 	Group *cgroup.Group
 	// Init is the pid of its first process.
 	Init int
+	// Terminals opens the root of its devpts mount.
+	Terminals func() (*os.File, error)
 }
 
 type member struct {
@@ -46,6 +48,8 @@ type member struct {
 	mu      sync.Mutex // guards what follows; taken before the table's
 	gone    bool
 	meminfo liveFile
+	// terminals is the limit that its mount was last given.
+	terminals int
 	// mask is that of its threads, unless they have chosen their own.
 	mask unix.CPUSet
 	// used is its processor time at the last look.
@@ -83,7 +87,9 @@ func (t *Table) Add(ctx context.Context, a Actor) error {
 	if t.members[m] = true; m.count > 0 {
 		t.balanceLocked()
 	}
+	actors := len(t.members)
 	t.mu.Unlock()
+	_ = m.limitTerminals(freeTerminals(), actors) // It then has the most that any actor may.
 	context.AfterFunc(ctx, func() { t.remove(m) })
 	return t.pin(m)
 }
@@ -112,8 +118,9 @@ func (t *Table) update() {
 	}
 	t.balanceLocked()
 	t.mu.Unlock()
+	free := freeTerminals()
 	for _, m := range members {
-		_ = t.pin(m) // It has worked before, so the actor is gone.
+		_ = errors.Join(t.pin(m), m.limitTerminals(free, len(members))) // They have worked before, so the actor is gone.
 	}
 }
 

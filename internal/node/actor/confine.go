@@ -1,7 +1,10 @@
 package actor
 
 import (
+	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/share"
@@ -21,7 +24,10 @@ func (in *parts) confine() error {
 			return err
 		}
 	}
-	err := in.host.shares.Add(in.ctx, share.Actor{Limits: in.limits(), Dir: in.shareDir(), Group: in.sandbox.Cgroup(), Init: in.sandbox.Pid()})
+	err := in.host.shares.Add(in.ctx, share.Actor{
+		Limits: in.limits(), Dir: in.shareDir(), Group: in.sandbox.Cgroup(), Init: in.sandbox.Pid(),
+		Terminals: func() (*os.File, error) { return in.sandbox.Open("/dev/pts", os.O_RDONLY|unix.O_DIRECTORY) },
+	})
 	if err != nil || s.CPUs == 0 {
 		return err
 	}
