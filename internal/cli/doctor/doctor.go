@@ -9,6 +9,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fds"
 	"github.com/stet-run/stet/internal/engine/memory"
+	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
 )
 
@@ -16,7 +17,7 @@ import (
 type Result struct {
 	Name string `json:"name"`
 	OK   bool   `json:"ok"`
-	// Optional says that actors run without it, and some of their state is refused.
+	// Optional says that actors run without it, but some of their state is refused, or they are at risk.
 	Optional bool `json:"optional,omitempty"`
 	// Problem and Remedy are set unless OK.
 	Problem string `json:"problem,omitempty"`
@@ -29,8 +30,8 @@ type check struct {
 	remedy string
 }
 
-// kernelTypes names the one optional check.
-const kernelTypes = "kernel types"
+// The optional checks.
+const kernelTypes, memoryLimit = "kernel types", "memory limit"
 
 var checks = []check{
 	{"root", isRoot, "run workers and local clusters as root"},
@@ -44,6 +45,7 @@ var checks = []check{
 	{kernelTypes, fds.ExactLocks, "use a kernel built with CONFIG_DEBUG_INFO_BTF, without lockdown"},
 	{"socket diagnostics", socketDiagnostics, "modprobe unix_diag tcp_diag udp_diag"},
 	{"cgroups", cgroups, "mount cgroup2 with the memory and pids controllers; under systemd, set Delegate=yes"},
+	{memoryLimit, volume.CheckLimits, "remove that limit and set the worker's memory instead, or grant the capability, or use cgroup v2"},
 	{"fuse", opens("/dev/fuse"), "modprobe fuse"},
 	{"loop devices", opens("/dev/loop-control"), "modprobe loop"},
 	{"file systems", fileSystems("ext4", "overlay"), "modprobe ext4 overlay"},
@@ -66,7 +68,7 @@ func Run() []Result {
 			} else if err != nil {
 				results[i] = Result{Name: c.name, Problem: err.Error(), Remedy: c.remedy}
 			}
-			results[i].Optional = c.name == kernelTypes
+			results[i].Optional = c.name == kernelTypes || c.name == memoryLimit
 		})
 	}
 	wg.Wait()

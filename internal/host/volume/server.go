@@ -46,6 +46,7 @@ type serverConfig struct {
 func serve() {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
 	_ = priority.Raise() // The worker has warned of a refusal.
+	protect()
 	debug.SetGCPercent(50)
 	c, err := configure()
 	must(err)

@@ -129,6 +129,9 @@ func OpenHost(config Config) (*Host, error) {
 	if h.config.Dir, err = volume.Resolve(config.Dir); err != nil {
 		return nil, err
 	}
+	if err := volume.CheckLimits(); err != nil {
+		slog.Warn("the worker's memory limit is unsafe", "error", err)
+	}
 	if h.shares, err = share.NewTable(h.ctx); err != nil {
 		return nil, err
 	}

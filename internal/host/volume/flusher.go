@@ -1,0 +1,32 @@
+package volume
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/cgroup"
+)
+
+// protect tells the kernel that this process is a disk. When it is short of memory it then never waits for a volume's
+// pages to be written, which only it can do, and is the last to be killed. Both need CAP_SYS_RESOURCE: see [CheckLimits].
+func protect() {
+	_, _, _ = syscall.AllThreadsSyscall6(unix.SYS_PRCTL, unix.PR_SET_IO_FLUSHER, 1, 0, 0, 0, 0) // Later threads inherit it.
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-999"), 0)
+}
+
+// CheckLimits returns an error if the caller's block servers could deadlock. Under a memory limit of
+// cgroup version 1, whoever needs memory waits for pages that are being written, unless it is protected.
+func CheckLimits() error {
+	if limit := cgroup.LegacyLimitAbove(); limit > 0 && !mayProtect() {
+		return fmt.Errorf("a cgroup of version 1 holds the worker and its actors to %d MiB, and it lacks CAP_SYS_RESOURCE: reaching that limit can hang the machine", limit>>20)
+	}
+	return nil
+}
+
+func mayProtect() bool {
+	_, err := unix.PrctlRetInt(unix.PR_GET_IO_FLUSHER, 0, 0, 0, 0) // It takes the same capability.
+	return err == nil
+}

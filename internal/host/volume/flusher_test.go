@@ -1,0 +1,27 @@
+package volume
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/prometheus/procfs"
+)
+
+func TestAServerNeverWaitsForWritebackToGetMemory(t *testing.T) {
+	t.Parallel()
+	if !mayProtect() {
+		t.Skip("no CAP_SYS_RESOURCE")
+	}
+	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_GETPID, 0, 0, 0); errno != 0 {
+		t.Skip("built with cgo")
+	}
+	v, _ := newVolume(t, smallSize)
+	threads, err := procfs.AllThreads(v.state.Pid)
+	check(t, err)
+	for _, thread := range threads {
+		const noIO = 0x80000 // PF_MEMALLOC_NOIO
+		if stat, err := thread.Stat(); err == nil && stat.Flags&noIO == 0 {
+			t.Errorf("thread %d has the flags %#x", thread.PID, stat.Flags)
+		}
+	}
+}
