@@ -22,10 +22,16 @@ const (
 // flushEvery is the rest between the flushes that follow Prepare.
 const flushEvery = 10 * time.Millisecond
 
-// Prepare makes the next cut quick, while the actor runs. It discards freed blocks
+// Prepare is PrepareSlowing for a caller that cannot slow the actor.
+func (v *Volume) Prepare(ctx context.Context) (release func(), err error) {
+	return v.PrepareSlowing(ctx, func() {})
+}
+
+// PrepareSlowing makes the next cut quick, while the actor runs. It discards freed blocks
 // and flushes until little is left, and keeps it so until that cut. An actor that writes
 // about as fast as that is slowed until release, which the caller runs after the cut.
-func (v *Volume) Prepare(ctx context.Context) (release func(), err error) {
+// The kernel holds up only writes of data. For changes to inodes and directories it calls slow, which must last until then too.
+func (v *Volume) PrepareSlowing(ctx context.Context, slow func()) (release func(), err error) {
 	if err := v.trimIfWorthIt(ctx); err != nil {
 		return nil, err
 	}
@@ -36,7 +42,11 @@ func (v *Volume) Prepare(ctx context.Context) (release func(), err error) {
 	lift := func() {}
 	if outrun {
 		lift = func() { _ = v.limitDirty(0) } // fails only if the device is gone
-		err = v.squeeze(ctx, dirty)
+		dirty, err = v.squeeze(ctx, dirty)
+	}
+	if outrun && err == nil && dirty > tightLimit*3/2 {
+		slow()
+		_, _, err = v.catchUp(ctx)
 	}
 	if err != nil {
 		lift()

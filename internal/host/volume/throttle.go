@@ -18,10 +18,11 @@ const tightLimit = 4 << 20
 // squeeze flushes a volume with about that many dirty bytes, and leaves it under
 // tightLimit. A writer that is over the limit sleeps until it is under, so the limit
 // comes down by only a part of what is flushed, and the writer gets the rest.
-func (v *Volume) squeeze(ctx context.Context, dirty int64) error {
+// It returns what the last flush wrote.
+func (v *Volume) squeeze(ctx context.Context, dirty int64) (int64, error) {
 	start, err := v.written()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	tick := time.NewTicker(2 * time.Millisecond)
 	defer tick.Stop()
@@ -37,7 +38,7 @@ func (v *Volume) squeeze(ctx context.Context, dirty int64) error {
 		}
 		now, statErr := v.written()
 		if err := cmp.Or(err, statErr); err != nil {
-			return err
+			return 0, err
 		}
 		limit, last = limit-(now-last)/3*2, now
 		if ended {
@@ -46,10 +47,13 @@ func (v *Volume) squeeze(ctx context.Context, dirty int64) error {
 			go flush()
 		}
 		if err := v.limitDirty(max(limit, tightLimit)); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return cmp.Or(v.limitDirty(tightLimit), <-flushed, v.flush(ctx))
+	if err := cmp.Or(v.limitDirty(tightLimit), <-flushed); err != nil {
+		return 0, err
+	}
+	return v.countedFlush(ctx)
 }
 
 // A deviceStat counts the reads that a device has served and the bytes that it has taken.

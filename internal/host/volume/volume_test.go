@@ -118,7 +118,8 @@ func TestPrepareEndsUnderAWriterThatNeverRests(t *testing.T) {
 	strict := func() string {
 		return shell(t, "/", fmt.Sprintf("cat /sys/block/loop%d/bdi/strict_limit", v.state.Loop))
 	}
-	check(t, v.squeeze(ctx, 100<<20))
+	_, err := v.squeeze(ctx, 100<<20)
+	check(t, err)
 	if strict() != "1\n" {
 		t.Error("the writer is not slowed")
 	}

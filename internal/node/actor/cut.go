@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -75,11 +76,13 @@ func (in *saver) mayBeLong(req request) bool {
 func (in *saver) tryCut(ctx context.Context, req request) (_ *cut, err error) {
 	c, handover := &cut{commands: in.commands}, req.handover
 	release, mayBeLong := func() {}, in.mayBeLong(req)
+	unslow := func() error { return nil }
+	slow := sync.OnceFunc(func() { unslow = in.tree.Slow() })
 	c.Cut, err = in.tree.Cut(ctx, engine.CutOptions{
 		Hold: handover != nil, Routine: req.routine, MayBeLong: mayBeLong,
 		Before: func(ctx context.Context) error {
 			release()
-			lift, err := in.volume.Prepare(ctx)
+			lift, err := in.volume.PrepareSlowing(ctx, slow)
 			if release = func() {}; err == nil {
 				release = lift
 			}
@@ -98,7 +101,7 @@ func (in *saver) tryCut(ctx context.Context, req request) (_ *cut, err error) {
 		},
 	})
 	release()
-	if err != nil {
+	if err = errors.Join(err, unslow()); err != nil {
 		return nil, errors.Join(err, c.close(false))
 	}
 	return c, nil
