@@ -17,6 +17,7 @@ import (
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
+	"github.com/stet-run/stet/internal/engine/shmem"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -193,7 +194,7 @@ func (c *capture) captureWatches(d *description, root inode, shapes map[watchKey
 				}
 			}
 			// In a sandbox of the release before, only an overlay's directories have its device.
-			shapes[keyOf(s)], w.mayBeGhost = w.shape, w.shape.Shape != fileref.NoDirectory || c.sb.Devices().IsOverlay(s.on.dev)
+			shapes[keyOf(s)], w.mayBeGhost = w.shape, w.shape.Shape != fileref.NoDirectory || c.sb.Devices().IsOverlay(s.on.dev) || shmem.OnDevice(s.on.dev)
 		}
 		c.state.unnamed = append(c.state.unnamed, w)
 	}

@@ -71,7 +71,7 @@ type entry struct {
 	version version
 }
 
-// A ghostRef is a ghost's number, and the first file that led to it.
+// A ghostRef is a ghost's number, or zero for shared memory, and a file that led to it.
 type ghostRef struct {
 	n    int
 	file ID
@@ -156,7 +156,7 @@ func (t *Table) entry(key name) *entry {
 	return e
 }
 
-// Deleted returns a file whose name is deleted and whose inode has this device and number, or zero if the
+// Deleted returns a memfd, or a file whose name is deleted, with this device and inode number, or zero if the
 // table has none. A removed directory above such a file becomes one. Call it after every Add.
 func (t *Table) Deleted(dev, ino uint64) ID {
 	t.ghostMu.Lock()
@@ -215,6 +215,9 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 	}
 	if shmem.OnDevice(st.Dev) {
 		e.file.Shared, err = t.shared.Add(fd)
+		t.ghostMu.Lock()
+		defer t.ghostMu.Unlock()
+		t.byInode[inodeOf(st)] = ghostRef{file: e.id}
 		return err
 	}
 	if path, ok := procstat.Abandoned(link, st); ok {

@@ -51,6 +51,15 @@ func checkBoth(a *enginetest.Actor, out *enginetest.Output, beforeOriginal func(
 	out.Succeed()
 }
 
+func TestHalfADatagramIsAnObstacle(t *testing.T) {
+	t.Parallel()
+	a, out := start(t, "inet", "half_a_datagram")
+	out.Expect("ready")
+	if _, err := a.Tree.Cut(t.Context(), engine.CutOptions{}); !errors.Is(err, tracee.ErrBusy) || !strings.Contains(err.Error(), "half-written") {
+		t.Fatalf("the cut gave %v", err)
+	}
+}
+
 func TestScenes(t *testing.T) {
 	holds := map[string]int{
 		"unix/unaccepted_bytes": 2, "unix/own_peeks": 2, "unix/last_rights": 2, "unix/released_mark": 2,
@@ -61,7 +70,7 @@ func TestScenes(t *testing.T) {
 			"unaccepted_bytes unaccepted_kinds unaccepted_pipes own_peeks last_rights released_mark empty_datagram empty_in_flight deleted_names",
 		"inet": "families full_buffers large_backlog corked closing unconnected accept_queue shared_port " +
 			"options datagrams multicast netlink unaccepted_bytes unaccepted_shared empty_udp closed_sender " +
-			"netlink_answers netlink_overrun urgent unaccepted_urgent fast_open unqueued unread_errors group_datagrams",
+			"netlink_answers netlink_overrun urgent unaccepted_urgent fast_open unqueued unread_errors group_datagrams joined_datagrams",
 	} {
 		for scene := range strings.FieldsSeq(scenes) {
 			t.Run(program+"/"+scene, func(t *testing.T) {

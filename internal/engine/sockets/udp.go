@@ -81,11 +81,14 @@ func (c *capture) saveDatagrams(fd int, u *UDP) error {
 		return busy("unread datagrams at %v, which is neither a unicast address nor an IPv4 group that the socket has joined", u.Local)
 	}
 	var pieces []piece
-	if len(u.Bounces) == 0 { // A peek could take the error.
+	// A peek could take the error, or give several datagrams as one.
+	_, joins := u.option(unix.SOL_UDP, unix.UDP_GRO)
+	direct := q != nil && (len(u.Bounces) > 0 || joins)
+	if !direct {
 		// Datagrams from outside may keep coming, so read no more than the buffer can hold.
 		pieces, err = c.peekDatagrams(fd, &u.Common, u.ReceiveBuffer+math.MaxUint16)
 	}
-	if q != nil && (len(u.Bounces) > 0 || errors.Is(err, tracee.ErrBusy)) {
+	if direct || q != nil && errors.Is(err, tracee.ErrBusy) {
 		pieces, err = q.datagrams(q.sock(fd))
 	}
 	for _, p := range pieces {
@@ -105,7 +108,11 @@ func (q *queueReader) datagrams(sock uint64) (pieces []piece, err error) {
 			from = netip.AddrFrom4([4]byte(ip[12:]))
 		}
 		port := binary.BigEndian.Uint16(q.Bytes(head+q.Number(skb+q.udp, 2), 2))
-		pieces = append(pieces, piece{data: q.payload(skb), from: encodeInet(familyOf(from), netip.AddrPortFrom(from, port))})
+		p := piece{data: q.payload(skb), from: encodeInet(familyOf(from), netip.AddrPortFrom(from, port))}
+		for size := int(q.Field("skb_shared_info", head+q.Number(skb+q.end, 4), "gso_size")); size > 0 && len(p.data) > size; p.data = p.data[size:] {
+			pieces = append(pieces, piece{data: p.data[:size], from: p.from})
+		}
+		pieces = append(pieces, p)
 	}
 	return pieces, q.Err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/devnum"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // ErrGone reports that a sandbox's init has ended, or never started.
@@ -79,7 +80,7 @@ func attach(dir string, st state) (_ *Sandbox, err error) {
 		awaitExit(pidfd)
 	}()
 	s.close = sync.OnceValue(func() error {
-		err := Destroy(dir)
+		_, err := destroy(dir)
 		pidfd.Close()
 		<-s.done
 		s.proc.Close()
@@ -87,7 +88,7 @@ func attach(dir string, st state) (_ *Sandbox, err error) {
 			err = errors.Join(err, devnum.Return(held[1:]))
 		}
 		held[0].Close()
-		return err
+		return errors.Join(err, volume.RemoveNumbered(st.Loops))
 	})
 	return s, nil
 }
@@ -111,20 +112,26 @@ func awaitExit(pidfd *os.File) {
 // Destroy kills and removes whatever is left of the sandbox that was started with
 // dir, at any stage. It removes its own files from dir, and nothing else.
 func Destroy(dir string) error {
+	loops, err := destroy(dir)
+	return errors.Join(err, volume.RemoveNumbered(loops))
+}
+
+// destroy leaves the loop devices, which whoever holds an overlay keeps in use.
+func destroy(dir string) (loops []string, err error) {
 	st, err := loadState(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := cgroup.Remove(st.Cgroup); err != nil {
-		return err
+		return nil, err
 	}
 	if err := releaseIDs(); err != nil {
-		return err
+		return nil, err
 	}
-	return os.RemoveAll(filepath.Join(dir, stateFile))
+	return st.Loops, os.RemoveAll(filepath.Join(dir, stateFile))
 }
 
 // Kill sends SIGKILL to every process, frozen or not, and does not wait.

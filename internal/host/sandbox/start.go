@@ -23,6 +23,7 @@ import (
 
 	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/devnum"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // Config describes a sandbox.
@@ -134,13 +135,22 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 	p := plan{Config: c}
 	p.Devices.Numbering = renumber(c.Devices.Numbering, c.HostInodes)
 	devices, err := p.numberCopies(ctx, p.Devices.Numbering != c.Devices.Numbering)
+	var loops []string
+	defer func() {
+		for _, dev := range devices {
+			dev.Close()
+		}
+		if err != nil {
+			err = errors.Join(err, volume.RemoveNumbered(loops))
+		}
+	}()
 	for _, dev := range devices {
-		defer dev.Close()
+		loops = append(loops, dev.Name())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("keep the numbers of changed host files: %w", err)
 	}
-	st := state{Root: c.Root, Numbering: p.Devices.Numbering, HostLayers: p.Devices.HostLayers, Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
+	st := state{Root: c.Root, Numbering: p.Devices.Numbering, HostLayers: p.Devices.HostLayers, Loops: loops, Limits: cgroup.Limits{Memory: c.Memory, Pids: c.Pids}}
 	st.BootID, st.RunDir = bootID(c.ID), c.RunDir
 	if err := st.writeBootID(); err != nil {
 		return nil, err

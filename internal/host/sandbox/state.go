@@ -22,6 +22,7 @@ type state struct {
 	Mounts              []mount
 	BootID, RunDir      string         `json:",omitempty"`
 	Numbering           int            `json:",omitempty"`
+	Loops               []string       `json:",omitempty"` // under the layers of origins
 	HostLayers          map[string]int `json:",omitempty"`
 }
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"os"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -19,12 +22,13 @@ const (
 const (
 	inodesPerNumberedGroup = 1 << 15
 	numberedGroupSize      = 16 << 20
-	// These devices are left in place for the next user, as losetup leaves its own.
+	// Its loop devices lie between those that losetup picks and the volumes'.
 	firstNumberedLoop = 1 << 10
 )
 
 // Numbered returns a block device with an ext4 file system that has an empty file without a name for each
 // inode number in generations, with that generation. It lasts until it is closed and no longer mounted.
+// Then pass its name to [RemoveNumbered].
 func Numbered(ctx context.Context, uuid [16]byte, generations map[uint32]uint32) (*os.File, error) {
 	var script strings.Builder
 	var groups int64
@@ -47,10 +51,21 @@ func Numbered(ctx context.Context, uuid [16]byte, generations map[uint32]uint32)
 	if err := e2fsprogs(ctx, script.String(), "debugfs", "-w", "-f", "-", path); err != nil {
 		return nil, err
 	}
-	for n := firstNumberedLoop; n < firstLoop; n++ {
-		if dev, err := bindLoop(n, disk, loopUser{}); !errors.Is(err, unix.EBUSY) && !errors.Is(err, unix.ENXIO) {
+	for range 1000 {
+		dev, err := bindLoop(firstNumberedLoop+rand.N(firstLoop-firstNumberedLoop), disk, loopUser{})
+		if !errors.Is(err, unix.EBUSY) && !errors.Is(err, unix.ENXIO) && !errors.Is(err, fs.ErrNotExist) {
 			return dev, err
 		}
 	}
 	return nil, errors.New("no loop device is free")
+}
+
+// RemoveNumbered deletes devices that [Numbered] made. It waits a moment for their last users.
+func RemoveNumbered(names []string) (err error) {
+	for _, name := range names {
+		if n, bad := strconv.Atoi(strings.TrimPrefix(name, "/dev/loop")); bad == nil {
+			err = errors.Join(err, removeLoop(n, 0))
+		}
+	}
+	return err
 }

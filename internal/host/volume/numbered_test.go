@@ -11,6 +11,7 @@ func TestNumberedHasEachNumber(t *testing.T) {
 	for _, generations := range []map[uint32]uint32{{FirstNumbered: 7}, {inodesPerNumberedGroup: 1, 40_000_001: 1 << 31}, {LastNumbered: 3}} {
 		dev, err := Numbered(t.Context(), [16]byte{1}, generations)
 		check(t, err)
+		t.Cleanup(func() { check(t, RemoveNumbered([]string{dev.Name()})) })
 		defer dev.Close()
 		fs, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
 		check(t, err)

@@ -206,6 +206,53 @@ static void signalfd_of_a_child(void) {
 	join_child(k);
 }
 
-SCENARIOS(S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(neglected_watchers), S(signalfd_of_a_child),
+// Whatever holds a deleted file, its watch lives on and still hears of it.
+static void watched_ghosts(void) {
+	int fd = OK(inotify_init1(IN_NONBLOCK)), held[7], wds[7];
+	OK(mkfifo("fifo", 0600));
+	held[0] = OK(open("fifo", O_RDWR)), held[1] = OK(open(".", O_TMPFILE | O_RDWR, 0600)), held[2] = create("/dev/shm/f", "");
+	held[3] = OK(open("/etc/passwd", O_RDWR)), held[4] = create("/etc/own", ""), held[5] = OK(memfd_create("m", 0)), held[6] = create("/etc/linked", "");
+	for (int i = 0; i < 7; i++) wds[i] = OK(inotify_add_watch(fd, self(held[i]), IN_ATTRIB | IN_DELETE_SELF));
+	int mapped = create("mapped", "x"), wd = OK(inotify_add_watch(fd, "mapped", IN_DELETE_SELF));
+	void *at = mmap(0, 1, PROT_READ, MAP_SHARED, mapped, 0);
+	CHECK(!close(mapped) && !unlink("mapped") && !unlink("fifo") && !unlink("/dev/shm/f") && !unlink("/etc/passwd") && !unlink("/etc/own"));
+	CHECK(!link("/etc/linked", "/etc/other") && !unlink("/etc/linked"));
+	heard(fd, 0, 0);
+	twice();
+	CHECK(!heard(fd, wd, IN_DELETE_SELF)); // A restore sets the memfd's attributes last, which shows.
+	for (int i = 0; i < 7; i++) CHECK(!fchmod(held[i], 0700) && heard(fd, wds[i], IN_ATTRIB));
+	munmap(at, 1);
+	await_event(fd, wd, IN_DELETE_SELF);
+}
+
+static void watched_kernel_files(void) {
+	char path[64];
+	int fd = OK(inotify_init1(IN_NONBLOCK)), master = OK(posix_openpt(O_RDWR | O_NOCTTY));
+	child reaped = fork_child();
+	if (!reaped.pid) pause_child(reaped), _exit(0);
+	child zombie = fork_child();
+	if (!zombie.pid) pause_child(zombie), _exit(0);
+	for (int i = 0; i < 4; i++) sprintf(path, "/proc/%d/%s", i & 1 ? zombie.pid : reaped.pid, i & 2 ? "net" : "."), OK(inotify_add_watch(fd, path, IN_ATTRIB));
+	OK(inotify_add_watch(fd, ptsname(master), IN_ATTRIB));
+	OK(inotify_add_watch(fd, "/dev/mqueue", IN_CREATE));
+	join_child(reaped), put(zombie.link, "x");
+	OK(waitid(P_PID, zombie.pid, &(siginfo_t){0}, WEXITED | WNOWAIT));
+	twice();
+}
+
+static void entries_of_an_ended_leader(void) {
+	char path[64];
+	child k = fork_child();
+	if (!k.pid) pthread_create(&(pthread_t){0}, 0, rest, 0), pause_child(k), syscall(SYS_exit, 0);
+	const char *names[] = {"maps", "mem", "mounts", "net/dev", "fd", "task", "cwd"};
+	for (int i = 0; i < 7; i++) sprintf(path, "/proc/%d/%s", k.pid, names[i]), OK(open(path, i < 6 ? O_RDONLY : O_PATH | O_NOFOLLOW));
+	put(k.link, "x");
+	while (!access(path, F_OK)) sched_yield();
+	twice();
+	kill(k.pid, SIGKILL);
+}
+
+SCENARIOS(S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
+	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(neglected_watchers), S(signalfd_of_a_child),
 	S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
 	S(watched_working_directory), S(watched_socket), S(watched_deleted_socket))

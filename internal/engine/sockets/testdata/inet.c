@@ -1,5 +1,6 @@
 #include "scene.h"
 #include <linux/filter.h>
+#include <netinet/udp.h>
 #include <sys/resource.h>
 #include <linux/rtnetlink.h>
 
@@ -545,6 +546,20 @@ static void group_datagrams(void) {
 	CHECK(got(m[0], "three") && got(m[2], "three"));
 }
 
+// Datagrams that the kernel has joined come back one by one, as they may always arrive.
+static void joined_datagrams(void) {
+	int r = bound(SOCK_DGRAM, inet("127.0.0.1", 7000)), s = dial(SOCK_DGRAM, own(r));
+	set(r, SOL_UDP, UDP_GRO, 1), set(s, SOL_UDP, UDP_SEGMENT, 3);
+	put(s, "onetwo3"), await(r, POLLIN);
+	if (hold()) CHECK(got(r, "one") && got(r, "two") && got(r, "3") && empty(r));
+}
+
+static void half_a_datagram(void) {
+	int r = bound(SOCK_DGRAM, inet("127.0.0.1", 7000)), s = dial(SOCK_DGRAM, own(r));
+	CHECK(send(s, "half", 4, MSG_MORE) == 4);
+	hold();
+}
+
 int main(int argc, char **argv) {
 	if (argc == 4) crowd(atoi(argv[2]), argv[3]);
 	SCENE(families) SCENE(full_buffers) SCENE(large_backlog) SCENE(corked) SCENE(closing) SCENE(unconnected)
@@ -552,6 +567,6 @@ int main(int argc, char **argv) {
 	SCENE(outside) SCENE(server) SCENE(own_clients) SCENE(unaccepted_bytes) SCENE(closed_sender)
 	SCENE(netlink_answers) SCENE(netlink_overrun) SCENE(urgent)
 	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp) SCENE(carried)
-	SCENE(fast_open) SCENE(unqueued) SCENE(unread_errors) SCENE(group_datagrams)
+	SCENE(fast_open) SCENE(unqueued) SCENE(unread_errors) SCENE(group_datagrams) SCENE(joined_datagrams) SCENE(half_a_datagram)
 	return 2;
 }
