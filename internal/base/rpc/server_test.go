@@ -102,7 +102,7 @@ func TestStalledStreamsHoldUpNoOther(t *testing.T) {
 		}))
 		for range stalled {
 			req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+way, map[string]io.Reader{"/up": source}[way])
-			go client.Transport.RoundTrip(req) //nolint:errcheck,bodyclose // Nobody reads it.
+			go client.Transport.RoundTrip(req) //nolint:errcheck // Nobody reads it.
 		}
 		source.settle()
 		res, err := client.Post(url, "", strings.NewReader("hello"))
