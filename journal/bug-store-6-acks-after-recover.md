@@ -19,3 +19,8 @@ Each new instance of an actor that has lived through a recovery lists its keys a
 
 **Tests:** `TestWhatIsAcknowledgedAfterARecoveryIsWhole` (random losses before an upload, before a swap and before its answer), `TestANewWriterDoesNotBuildOnWhatARecoveryHasLost`,
 `TestAnInstanceThatIsAheadOfItsHeadCanCatchUp`, and on a cluster `TestActorsThatOutliveARecoverySaveAgainWhatItHasLost`.
+
+**Under load:** two clusters of three stores went through ten recoveries each, with three actors that compare 8 MiB of memory with a file. The survivor was level, had been away during forks and moves, or lacked three of its data files.
+After each, every actor was checkpointed, suspended and resumed, `fsck` passed that generation, and no actor saw a difference. Older generations were not restored. A larger store was tried only in the library.
+
+**Seen there, and left:** a lost `rm` brings a head back that the controllers no longer list. The recovery names it, and it keeps its storage until they rebuild their index.

@@ -11,3 +11,5 @@ For each fork it follows the chain of pins, and pins what is loose directly in t
 **Cost:** one small read for each host file at an instance's first checkpoint. `fsck` reads an actor's host files. A pin that a recovery puts on a remoter ancestor lasts until the fork is removed.
 
 **Tests:** `TestARecoveryPutsLostPinsBack`, `TestAHostFileThatHasLostAPartIsReportedAndStoredAgain`, `TestACommitAfterARecoveryStoresItsOtherNeedsAgain` and `TestACheckCoversTheSeed`.
+
+**A sibling:** a pin or a label whose manifest was lost stopped the actor's collection for good. After a recovery such a manifest counts as reaching nothing, unless it is the newest. `TestCollectionGoesOnPastManifestsThatARecoveryHasLost`.

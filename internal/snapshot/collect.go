@@ -115,7 +115,7 @@ func (w *Writer) findGarbage(ctx context.Context) (err error) {
 	w.sweeping.Lock()
 	defer w.sweeping.Unlock()
 	h := w.Head()
-	pinned, err := w.repo.reached(ctx, Head{Pins: h.Pins}.manifests(), w.pinned)
+	pinned, err := w.repo.reachedFrom(ctx, h, Head{Pins: h.Pins}.manifests(), w.pinned)
 	if err != nil {
 		return err
 	}

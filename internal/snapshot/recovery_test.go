@@ -404,3 +404,22 @@ func TestAFailedUploadWritesNoWrongPartOfAHostFile(t *testing.T) {
 		}
 	}
 }
+
+func TestCollectionGoesOnPastManifestsThatARecoveryHasLost(t *testing.T) {
+	store, repo, a := newActor(t)
+	a.write("m", 0, 8, 1)
+	h, err := a.commit(bg, CommitOptions{Name: "lost"})
+	must(t, err)
+	_, err = repo.Fork(bg, "a", 0, "child", spec.Actor{})
+	must(t, errors.Join(err, store.Delete(bg, h.Latest().Manifest.Key)))
+	mark(t, repo, "a", "child")
+	for c, i := a.collector(), uint64(0); i < 40; i++ {
+		a.write("m", 0, 8, 3+i)
+		a.saveAgain(t)
+		must(t, errors.Join(c.collect(bg), a.Sweep(bg), repo.Sweep(bg, "a")))
+	}
+	if left := keys(t, store, dataPrefix("a")); len(left) > 20 {
+		t.Errorf("%d packs are left", len(left))
+	}
+	headHolds(t, repo, "a", a.now)
+}

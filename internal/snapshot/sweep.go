@@ -12,6 +12,7 @@ import (
 
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/base/timers"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // abandonedFork is how long a pin waits for its fork's head before the fork is called off.
@@ -113,7 +114,7 @@ func (r *Repo) keysUnder(ctx context.Context, prefix string) (keys []string, _ e
 // sweep deletes those keys that are not reached from manifests, spared or in flight.
 // The keys must have been listed before h was read, so that h is at least as new as any of them.
 func (r *Repo) sweep(ctx context.Context, warrant *warrant, keys []string, h Head, manifests []Ref, spared []string, inFlight func(key string) bool) error {
-	reached, err := r.reached(ctx, manifests, nil)
+	reached, err := r.reachedFrom(ctx, h, manifests, nil)
 	if err != nil {
 		return err
 	}
@@ -137,7 +138,23 @@ func (r *Repo) sweep(ctx context.Context, warrant *warrant, keys []string, h Hea
 	return errors.Join(err, r.dropAbandonedPins(ctx, h))
 }
 
-// reached returns the keys that each manifest reaches, reading those that known lacks.
+// reachedFrom is reached for some manifests of h, of which a recovery may have lost some.
+func (r *Repo) reachedFrom(ctx context.Context, h Head, manifests []Ref, known map[Ref][]string) (map[Ref][]string, error) {
+	for {
+		reached, err := r.reached(ctx, manifests, known)
+		if !errors.Is(err, blob.ErrNotFound) {
+			return reached, err
+		}
+		unread := manifests[slices.IndexFunc(manifests, func(ref Ref) bool { return reached[ref] == nil })]
+		if !r.lostInRecovery(ctx, h, unread) {
+			return nil, err
+		}
+		reached[unread] = []string{unread.Key}
+		known = reached
+	}
+}
+
+// reached returns the keys that each manifest reaches, reading those that known lacks. After an error it has those before the one that failed.
 func (r *Repo) reached(ctx context.Context, manifests []Ref, known map[Ref][]string) (map[Ref][]string, error) {
 	reached := map[Ref][]string{}
 	for _, ref := range manifests {
@@ -149,11 +166,21 @@ func (r *Repo) reached(ctx context.Context, manifests []Ref, known map[Ref][]str
 		}
 		m, err := r.manifest(ctx, ref)
 		if err != nil {
-			return nil, err
+			return reached, err
 		}
-		reached[ref] = append(slices.Collect(maps.Keys(m.Packs)), ref.Key)
+		reached[ref] = m.reads(ref)
 	}
 	return reached, nil
+}
+
+// lostInRecovery reports whether a manifest that was not found may count as reaching nothing. It must be lost, and not collected since
+// h was read. The recovery has then pinned anew what forks need. But an owner may still build on what the newest one reached.
+func (r *Repo) lostInRecovery(ctx context.Context, h Head, ref Ref) bool {
+	if h.Recovery == "" || ref == h.Latest().Manifest {
+		return false
+	}
+	now, err := r.Head(ctx, h.ID)
+	return err == nil && slices.Contains(now.manifests(), ref)
 }
 
 func (h Head) manifests() (refs []Ref) {
