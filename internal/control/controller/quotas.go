@@ -142,10 +142,18 @@ func (svc *quotaService) stored(ctx context.Context, tenant string) (int64, erro
 	var total atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(32)
+	var counted sync.Map
 	for _, id := range ids {
 		group.Go(func() error {
-			bytes, err := t.repo.Stored(ctx, id)
-			total.Add(bytes)
+			// A removed actor's objects stay for its forks, and nobody else answers for them.
+			owners, err := t.repo.RemovedAncestors(ctx, id)
+			for _, owner := range append(owners, id) {
+				if _, done := counted.LoadOrStore(owner, true); !done && err == nil {
+					var bytes int64
+					bytes, err = t.repo.Stored(ctx, owner)
+					total.Add(bytes)
+				}
+			}
 			return err
 		})
 	}
