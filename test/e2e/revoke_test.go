@@ -104,3 +104,62 @@ func TestAnEgressNodeRefusesARemovedWorker(t *testing.T) {
 		return nil
 	})
 }
+
+// refusedEverywhere returns once no store node takes a bundle's key.
+func refusedEverywhere(t *testing.T, c *localtest.Cluster, bundle config.File) {
+	ca, err := os.ReadFile(filepath.Join(c.Dir, config.CAFile))
+	must(t, err)
+	endpoints, _ := local.Find(c.Dir)
+	for _, endpoint := range endpoints.S3 {
+		s3 := bundle.S3()
+		s3.Endpoints, s3.Region, s3.CA = []string{endpoint}, "here", string(ca)
+		store, err := blob.NewS3(s3)
+		must(t, err)
+		c.Eventually(func() error {
+			if _, _, err := store.Get(t.Context(), "leases/worker-1"); err == nil || !strings.Contains(err.Error(), "InvalidAccessKeyId") {
+				return fmt.Errorf("a read with the key gave %w", err)
+			}
+			return nil
+		})
+	}
+}
+
+func TestARemovedControllersKeyOpensNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	bundle, err := config.Load(config.BundlePath(c.Dir, "controller-3"))
+	must(t, err)
+	c.Run("fault", "kill", "controller-3")
+	c.Eventually(func() error { _, err := c.Try("node", "rm", "controller-3"); return err })
+	refusedEverywhere(t, c, bundle)
+}
+
+// The steps of docs/deploy.md. A local cluster issues a node's bundle at each start.
+func TestTheStoresKeyIsChangedOneNodeAtATime(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "2")
+	c.Run("run", "--name", "a", "--node", "worker-2", "--", "sleep", "infinity")
+	old, err := config.Load(config.BundlePath(c.Dir, "store-1"))
+	must(t, err)
+	set := func(previous, key pki.StoreKey) {
+		path := filepath.Join(c.Dir, config.SharedFile)
+		shared, err := config.Load(path)
+		must(t, err)
+		shared.S3PreviousAccessKey, shared.S3PreviousSecretKey, shared.S3AccessKey, shared.S3SecretKey = previous.Access, previous.Secret, key.Access, key.Secret
+		must(t, config.WritePrivate(path, shared.Encode()))
+	}
+	restart := func(nodes ...string) {
+		for _, node := range nodes {
+			c.Run("fault", "kill", node)
+			c.Run("fault", "start", node)
+			c.AwaitReady()
+			c.Eventually(func() error { _, err := c.Try("checkpoint", "a"); return err })
+		}
+	}
+	key := pki.NewStoreKey()
+	set(pki.StoreKey{Access: old.S3AccessKey, Secret: old.S3SecretKey}, key)
+	restart("store-1", "store-2", "store-3", "controller-1", "controller-2", "controller-3", "worker-1", "worker-2")
+	set(pki.StoreKey{}, key)
+	restart("store-1", "store-2", "store-3")
+	refusedEverywhere(t, c, old)
+}

@@ -130,6 +130,8 @@ func (c *Cluster) Issue(role pki.Role, name string, hosts ...string) (File, erro
 			key = key.ForWorker(name)
 		case pki.Controller:
 			key = key.ForController(name)
+		case pki.Store:
+			f.S3PreviousAccessKey, f.S3PreviousSecretKey = s.S3PreviousAccessKey, s.S3PreviousSecretKey
 		}
 		f.S3AccessKey, f.S3SecretKey = key.Access, key.Secret
 	}

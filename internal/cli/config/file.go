@@ -76,6 +76,9 @@ type File struct {
 	S3Bucket    string   `yaml:"s3-bucket,omitempty" for:"controller store worker" help:"the bucket"`
 	S3AccessKey string   `yaml:"s3-access-key,omitempty"`
 	S3SecretKey string   `yaml:"s3-secret-key,omitempty"`
+	// Store nodes also accept the previous key, while it is being replaced.
+	S3PreviousAccessKey string `yaml:"s3-previous-access-key,omitempty"`
+	S3PreviousSecretKey string `yaml:"s3-previous-secret-key,omitempty"`
 	// S3CA is the authority of the endpoints, in PEM. Empty means the system's.
 	S3CA string `yaml:"s3-ca,omitempty"`
 

@@ -1,0 +1,17 @@
+# known-2: a removed controller or store kept access to every snapshot
+
+**Showed:** 30 s after `node rm controller-3`, its bundle still read an actor's head.
+
+**Cause:** only workers had a derived key, and the store's own could not be changed without stopping every node.
+
+**Fix:** a controller's key is derived as a worker's is, with its role in the access key, and is revoked with it. Store nodes accept `s3-previous-access-key` and the keys made of it beside the present one,
+so the key is changed one node at a time. `node rm` of a store says that its bundle holds that key.
+
+All controllers must open the same tokens, and did so with the store's secret. A controller's secret now ends in a digest of that, which opens tokens and nothing else.
+Controllers of the release before would make another key of it, so this holds only for a secret that begins with `stet2-`: in new clusters, and in others after a change of key.
+
+**Cost:** two new keys in `cluster.yaml`. A change of key restarts each store node twice and every controller and worker once, and voids unused tokens.
+
+**Left:** a removed store node's key works until it is changed. Keys to another maker's service are not Stet's to revoke.
+
+**Tests:** `TestAControllersKeyEndsWithIt` and `TestTheStoresKeyCanBeChangedWhileTheOldOneIsInUse`; on a cluster, `TestARemovedControllersKeyOpensNoSnapshot` and `TestTheStoresKeyIsChangedOneNodeAtATime`.
