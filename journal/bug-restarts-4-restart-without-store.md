@@ -7,8 +7,10 @@
 **Fix.** A process that has no lease after 250 ms renews its predecessor's with the controllers, and goes on trying to open its own. That covers SIGKILL too.
 - The lease's name and its promise (term and voters) are a note in the fence's table. So it is written without a disk, before any beat or head uses it, and does not outlast a reboot. The lock on the directory shows that its writer is gone.
 - The heir keeps the promise, and its beats cover any grant that the old process may have had. It never renews through the store.
-- Package `life` is not told of that lease, so nothing is started, claimed or handed over under it. Only instances that the fence has under it run on, and are reported and served. One that was fenced for a handover waits for the store.
+- Nothing is started, claimed or handed over under that lease. Only instances that the fence has under it run on, and are reported and served. One that was fenced for a handover waits for the store, or is evicted if only this worker lacks that. A forced stop ends an instance unsaved, as on any such worker.
 
 **Cost.** Those actors are not saved until the store is back, like all others. No change of protocol. 3e6ac60 leaves no note, so the first restart of an upgrade still needs the store.
 
-**Tests.** In `internal/control/lease`, 400 seeds with restarts never let an ended lease run, and catch an heir that forgets the promise. `TestARestartWithoutTheStoreKeepsItsActorsRunning` in `test/clustertest` fails if nothing is inherited. `test/sim` does not model an heir.
+**Tests.** In `internal/control/lease`, 400 seeds with restarts never let an ended lease run, and catch an heir that forgets the promise. `TestARestartWithoutTheStoreKeepsItsActorsRunning` in `test/clustertest` fails if nothing is inherited. Every restart in `test/sim` has an heir.
+
+**Tried.** The first version called an evicted epoch unrun if this process had not run it, which hid a loss. The simulator found that at seed 17.

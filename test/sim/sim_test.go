@@ -90,6 +90,7 @@ func TestOneFaultStopsNoActor(t *testing.T) {
 		"a worker cut off from the controllers": func(s *Sim, w *Worker) { w.ControllersCutUntil = s.now + outage },
 		"a worker cut off from the store":       func(s *Sim, w *Worker) { w.StoreCutUntil = s.now + outage },
 		"a worker's restart":                    func(_ *Sim, w *Worker) { w.Restart() },
+		"a restart without the store":           func(s *Sim, w *Worker) { s.StoreDownUntil = s.now + outage; w.Restart() },
 		"a blip of 3 s": func(s *Sim, w *Worker) {
 			w.ControllersCutUntil, w.StoreCutUntil = s.now+3*time.Second, s.now+3*time.Second
 		},

@@ -29,9 +29,10 @@ type Worker struct {
 	rate   float64
 	starts int
 	run    *run
-	// fence and instances outlive the process.
+	// fence, instances and bequest outlive the process.
 	fence     map[string]time.Duration
 	instances map[string]*instance
+	bequest   lease.Bequest
 	// storeSeen is when it last reached the store.
 	storeSeen time.Duration
 	// drainedUnder is the last cordon under which a leader has called it empty.
@@ -109,9 +110,10 @@ func (w *Worker) Restart() {
 	}
 	w.starts++
 	r := &run{
-		Worker: w, holder: lease.NewHolder(fmt.Sprint(w.Name, "/", w.starts)), version: 1,
+		Worker: w, holder: lease.NewHolder(fmt.Sprint(w.Name, "/", w.starts)), version: 1 + uint64(w.clock()),
 		life: life.New(w.Name, 32), tasks: map[*life.Step]*task{}, callers: map[*life.Order]func(life.Reply){},
 	}
+	r.holder.Inherit(w.clock(), w.bequest)
 	w.run, r.store = r, storeClient{w.sim, &r.process, &w.StoreCutUntil}
 	for _, id := range w.Actors() {
 		if in := w.instances[id]; in.thawed {
@@ -221,7 +223,11 @@ func (r *run) watchStore() {
 
 func (r *run) tick() {
 	r.watchStore()
-	for _, a := range r.holder.Tick(r.clock()) {
+	attempts := r.holder.Tick(r.clock())
+	if r.holder.Inherited() {
+		r.lease, _ = r.holder.Lease()
+	}
+	for _, a := range attempts {
 		if a.Way == lease.Controller {
 			r.renew(a)
 			continue
@@ -249,7 +255,9 @@ func (r *run) renew(a lease.Attempt) {
 		Capacity: placement.Capacity{Memory: r.Memory, MemoryFree: r.Memory - int64(len(r.instances))*ActorMemory, CPUs: 64, StoreAway: r.storeAway()},
 	}
 	if r.known != r.version {
-		req.Report = r.report()
+		if req.Report = r.report(); req.Report.Lease != a.Lease {
+			req.Report = nil
+		}
 	}
 	cordon := r.life.Cordon()
 	call(r.sim, &r.process, &l.process, func() time.Duration { return r.ControllersCutUntil }, lease.TTL,
@@ -286,6 +294,13 @@ func (r *run) done(a lease.Attempt, v lease.Verdict) {
 	if id != r.lease {
 		r.lease, r.known = id, 0
 	}
-	r.life.SetLease(r.clock(), id, r.fence[id])
+	if id != "" {
+		r.bequest = r.holder.Bequest()
+	}
+	if !r.holder.Inherited() {
+		r.life.SetLease(r.clock(), id, r.fence[id])
+	} else if v == lease.Granted && r.life.Report().Lease == "" {
+		r.life.Inherit(id, slices.DeleteFunc(r.Actors(), func(actor string) bool { return r.instances[actor].lease != id }))
+	}
 	r.tick()
 }

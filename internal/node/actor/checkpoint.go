@@ -46,7 +46,7 @@ func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 	if errors.Is(result.err, errCalledOff) {
 		return result
 	}
-	if errors.Is(ctx.Err(), context.Canceled) && result.err != nil {
+	if ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.DeadlineExceeded) && result.err != nil {
 		return saved{err: context.Cause(ctx)} // Called off, which is no failure.
 	}
 	if result.err != nil {

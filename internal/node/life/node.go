@@ -14,6 +14,7 @@
 package life
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type Node struct {
 	now, deadline time.Duration
 	actors        map[string]*life
 	timers        timers.Queue[*life]
+	// inherited is the earlier process's lease, while that stands in for an open one.
+	inherited string
 	// places counts the cold restores that may yet begin, and waiting holds those that found none.
 	places  int
 	waiting []*life
@@ -88,7 +91,7 @@ func (n *Node) SetLease(now time.Duration, lease string, deadline time.Duration)
 	if lease == n.self.Lease {
 		return
 	}
-	n.self.Lease = lease
+	n.self.Lease, n.inherited = lease, ""
 	for _, l := range n.sorted() {
 		l.retryAt = 0
 		l.callOff()
@@ -185,10 +188,11 @@ type Report struct {
 
 // Report describes the node.
 func (n *Node) Report() Report {
-	r := Report{Lease: n.self.Lease, Cordon: n.cordon, Arriving: n.arriving()}
+	self := snapshot.Owner{Node: n.self.Node, Lease: cmp.Or(n.self.Lease, n.inherited)}
+	r := Report{Lease: self.Lease, Cordon: n.cordon, Arriving: n.arriving()}
 	for _, l := range n.sorted() {
 		switch {
-		case l.state.thawed() && l.owner == n.self:
+		case l.state.thawed() && l.owner == self:
 			r.Running = append(r.Running, Epoch{l.id, l.plan.Epoch})
 			if l.stuck() {
 				s := Stuck{ID: l.id, Epoch: l.plan.Epoch}
@@ -198,7 +202,7 @@ func (n *Node) Report() Report {
 				r.Stuck = append(r.Stuck, s)
 			}
 		case l.spent != 0:
-			r.Spent = append(r.Spent, Spent{l.id, l.spent, l.spent > l.ran})
+			r.Spent = append(r.Spent, Spent{l.id, l.spent, l.spent > l.ran && n.inherited == ""}) // What that process ran is not known.
 		case l.standsBy():
 			r.Standbys = append(r.Standbys, Epoch{l.id, l.preparedBy.Epoch})
 		}

@@ -30,5 +30,8 @@ func (l *life) stuck() bool {
 	return l.step != nil && l.cause == nil && l.node.now >= l.stuckAt && (l.step.Kind == Commit || l.step.Kind == Exit && l.forced)
 }
 
-// IsStuck reports whether an actor's instance is [Stuck].
-func (n *Node) IsStuck(id string) bool { return n.actors[id] != nil && n.actors[id].stuck() }
+// IsStuck reports whether an actor's instance is [Stuck], or cannot go on for want of the store since a restart.
+func (n *Node) IsStuck(id string) bool {
+	l := n.actors[id]
+	return l != nil && (l.stuck() || l.stranded())
+}

@@ -4,9 +4,8 @@ import (
 	"encoding/json"
 	"log/slog"
 	"sync"
-	"sync/atomic"
+	"time"
 
-	v1 "github.com/stet-run/stet/api/stet/v1"
 	"github.com/stet-run/stet/internal/control/lease"
 )
 
@@ -18,8 +17,6 @@ type inheritance struct {
 	// granted is closed by grant, once the controllers have renewed it.
 	granted chan struct{}
 	grant   func()
-	// found is set once the instances that run under it are known.
-	found atomic.Bool
 }
 
 func newInheritance(note string) *inheritance {
@@ -52,39 +49,23 @@ func (w *worker) carryOn() {
 		return
 	}
 	var heirs []*running
+	var ids []string
 	for _, r := range w.all() {
 		if w.host.Admitted(r.ID(), h.Lease) && r.tenure.CompareAndSwap(nil, h.tenure) {
-			heirs = append(heirs, r)
+			heirs, ids = append(heirs, r), append(ids, r.ID())
 		}
 	}
-	h.found.Store(true)
-	w.changed()
 	go func() {
 		select {
 		case <-h.granted:
 		case <-w.ctx.Done():
 			return
 		}
+		w.lives.tell(func(time.Duration) { w.lives.node.Inherit(h.Lease, ids) })
 		for _, r := range heirs {
 			if r.tenure.Load() == h.tenure {
 				r.connections.Start()
 			}
 		}
 	}()
-}
-
-// reportInheritedLocked returns the report for a renewal of the inherited lease, or nil if there is none yet.
-func (w *worker) reportInheritedLocked() *v1.Report {
-	h := w.inherited
-	if !h.found.Load() {
-		return nil
-	}
-	report := w.reportLocked()
-	report.Lease = h.Lease
-	for _, e := range w.lives.node.Unclaimed() {
-		if r := w.lives.built[e.ID]; r.tenure.Load() == h.tenure {
-			report.Instances = append(report.Instances, &v1.Report_Instance{Id: e.ID, Epoch: e.Epoch, MemoryBytes: r.usage.memory, DiskBytes: r.usage.disk})
-		}
-	}
-	return report
 }

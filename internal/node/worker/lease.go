@@ -173,12 +173,11 @@ func (w *worker) attempt(ctx context.Context, a lease.Attempt) (lease.Verdict, e
 	req.DiskBytes, req.DiskFreeBytes = w.host.Disk()
 	w.mu.Lock()
 	cordon := w.lives.node.Cordon()
-	switch {
-	case w.known == w.version || w.tenure.lease != a.Lease:
-	case w.tenure == w.inherited.tenure:
-		req.Report = w.reportInheritedLocked()
-	default:
+	if w.known != w.version && w.tenure.lease == a.Lease {
 		req.Report = w.reportLocked()
+	}
+	if req.Report.GetLease() != a.Lease { // That of an inherited lease waits until its actors have been found.
+		req.Report = nil
 	}
 	w.mu.Unlock()
 	if req.Report != nil {
