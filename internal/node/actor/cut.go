@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,7 @@ type cut struct {
 // takeCut captures the actor. For a handover, the actor stays stopped if it succeeds.
 func (in *saver) takeCut(ctx context.Context, req request) (c *cut, _ error) {
 	began, cuts := time.Now(), 0
+	defer in.showIfLong(began)()
 	if req.handover != nil {
 		in.flushLimit = max(in.flushLimit, longestFlush) // The actor has to stop anyway.
 	}
@@ -71,6 +73,27 @@ func (in *saver) takeCut(ctx context.Context, req request) (c *cut, _ error) {
 // mayBeLong reports whether being saved matters more to the actor than the length of a pause.
 func (in *saver) mayBeLong(req request) bool {
 	return !req.routine || !in.failingSince.IsZero() && time.Since(in.failingSince) >= longUnsaved
+}
+
+// showIfLong has the status tell of a cut that is not over after longCut.
+func (in *saver) showIfLong(began time.Time) (over func()) {
+	const longCut = 15 * time.Second
+	note, shown := "a checkpoint has been under way since "+began.UTC().Format(time.RFC3339), make(chan struct{})
+	timer := time.AfterFunc(longCut, func() {
+		defer close(shown)
+		in.updateStatus(func(s *Status) { s.LastError = cmp.Or(s.LastError, note) })
+	})
+	return func() {
+		if timer.Stop() {
+			return
+		}
+		<-shown
+		in.updateStatus(func(s *Status) {
+			if s.LastError == note {
+				s.LastError = ""
+			}
+		})
+	}
 }
 
 func (in *saver) tryCut(ctx context.Context, req request) (_ *cut, err error) {
