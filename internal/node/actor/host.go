@@ -62,6 +62,8 @@ type Config struct {
 	// Bandwidth is the bytes a second that routine checkpoints share, and StageMemory
 	// the bytes that hold changed pages before they spill to disk. 0 means the default.
 	Bandwidth, StageMemory int64
+	// AdmitLabel, if not nil, may refuse a label that an actor asks for by itself.
+	AdmitLabel func(ctx context.Context, actor string) error
 }
 
 // A Host is the actors of one node. Goroutines may share it.

@@ -58,6 +58,12 @@ func (in *saver) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	if admit := in.host.config.AdmitLabel; label != "" && admit != nil {
+		if err := admit(r.Context(), in.record.Spec.Name); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
+	}
 	generation, err := in.Checkpoint(r.Context(), label)
 	if err != nil {
 		http.Error(w, "checkpoint: "+err.Error(), http.StatusServiceUnavailable)

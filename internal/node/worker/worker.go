@@ -63,6 +63,7 @@ type Config struct {
 
 	images *importer    // nil on a host that is not this machine
 	relay  relay.Config // the same
+	labels *labelGate   // the same
 }
 
 type worker struct {
@@ -109,6 +110,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Network.Intercept = len(config.Egress) > 0
+	config.labels = &labelGate{}
 	host, err := openHost(config)
 	if err != nil {
 		return err
@@ -154,6 +156,9 @@ func RunOn(parent context.Context, config Config, host Host, store blob.Store) e
 		news: make(chan struct{}, 1), lingers: make(chan struct{}, 1),
 		tenure: newTenure(""), version: uint64(fence.Now()), pauses: newPauses(), inherited: newInheritance(host.Note()),
 		running: map[string]*running{}, browsers: fair.Places{Total: maxBrowsers},
+	}
+	if w.labels != nil {
+		w.labels.worker.Store(w)
 	}
 	if err := w.openRelay(); err != nil {
 		return err
