@@ -13,3 +13,4 @@ A node without a replica keeps a group's blobs until all the group's holders ans
 **What remains.** A disk that was rightly replaced does not get its seats back if another node fails just afterwards. It keeps its blobs, and `node recover` applies.
 
 **Tests.** `TestDisksThatAGroupNeedsKeepTheirPlace` and `TestMetadataThatWasSetAsideOutlivesLaterOnes` fail on 3e6ac60. The case passes.
+So does the checker's new story `store-disks-return`, played twice.

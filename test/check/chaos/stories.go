@@ -93,7 +93,10 @@ var stories = []story{
 	{"double-outage", onAll, 2, doubleOutage},
 	{"power-cut", onAll, 3, powerCut},
 	{"down-and-up", onAll, 2, downAndUp},
-	{"two-disks-lost", onAll, 0, twoDisksLost}, // Only on request: after other stories, the last copy may have flipped bits.
+	{"two-disks-lost", onAll, 0, twoDisksLost},    // Only on request: after other stories, the last copy may have flipped bits.
+	{"store-stays-full", onAll, 0, diskStaysFull}, // These take long.
+	{"store-disk-hangs", onAll, 0, diskHangs},
+	{"store-disks-return", onAll, 0, disksGoAndReturn},
 	{"calm", onAll, 0, func(s *scene) { s.wait(8, 9) }},
 }
 

@@ -1,0 +1,78 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/test/check/history"
+)
+
+// outlast keeps a store's disk stuck for a minute, and has a worker die halfway.
+func outlast(s *scene) {
+	s.wait(25, 30)
+	pastLease(s, "kill")
+	s.wait(25, 30)
+}
+
+func diskStaysFull(s *scene) {
+	s.shrink("full", s.pick("store-2", "store-3"), 0)
+	outlast(s)
+}
+
+// diskHangs moves a store to a file system of its own, and freezes that.
+func diskHangs(s *scene) {
+	const node = "store-1" // The others' disks are mounts.
+	disk := s.c.disk(node)
+	image, copied := disk+".img", disk+".copy"
+	thaw := func() error { return s.c.run(context.WithoutCancel(s.ctx), "fsfreeze", "--unfreeze", disk) }
+	defer func() {
+		if s.err != nil { // Nothing is mended then, and the node could not even be killed.
+			_, _ = thaw(), unix.Unmount(disk, unix.MNT_DETACH)
+		}
+	}()
+	s.fail("kill", node)
+	s.do(func() error { return s.c.run(s.ctx, "mkfs.ext4", "-q", "-d", disk, image, "8G") })
+	s.do(func() error { return s.c.run(s.ctx, "mount", "-o", "loop,discard", image, disk) })
+	s.do(func() error { return os.Remove(image) })
+	s.mend()
+	s.do(func() error { return s.r.Settle(s.ctx) })
+
+	s.inflict(history.Fault{Kind: "hung-disk", Node: node}, func() error { return s.c.run(s.ctx, "fsfreeze", "--freeze", disk) }, thaw)
+	outlast(s)
+	s.mend()
+	s.do(func() error { return s.r.Settle(s.ctx) })
+
+	s.fail("kill", node)
+	s.do(func() error { return s.c.run(s.ctx, "cp", "-a", disk, copied) })
+	s.do(func() error { return unix.Unmount(disk, unix.MNT_DETACH) })
+	s.do(func() error { return errors.Join(os.RemoveAll(disk), os.Rename(copied, disk)) })
+}
+
+// disksGoAndReturn starts most or all stores on empty directories, as if their volumes were not mounted, and then on their disks again.
+func disksGoAndReturn(s *scene) {
+	nodes := s.nodes(onStores)[s.IntN(2):]
+	swap := func(step func(disk, name string) error) {
+		s.fail("kill", nodes...)
+		for _, node := range nodes {
+			for _, name := range []string{"meta", "data"} {
+				s.do(func() error { return step(s.c.disk(node), name) })
+			}
+		}
+		s.mend()
+	}
+	for _, node := range nodes {
+		defer s.r.Fault(history.Fault{Kind: "unmounted", Node: node})()
+	}
+	s.wait(2, 2.5) // Actors that have just been restored finish their fetches.
+	swap(func(disk, name string) error {
+		return os.Rename(filepath.Join(disk, name), filepath.Join(disk, "away-"+name))
+	})
+	s.wait(6, 8)
+	swap(func(disk, name string) error {
+		return errors.Join(os.RemoveAll(filepath.Join(disk, name)), os.Rename(filepath.Join(disk, "away-"+name), filepath.Join(disk, name)))
+	})
+}
