@@ -58,3 +58,20 @@ func TestEtcdRefusesARevokedController(t *testing.T) {
 	old.CloseIdleConnections()
 	equal(t, admitted(), false)
 }
+
+func TestAGatewayRefusesARevokedMonitor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	monitor := c.as(pki.Monitor, "old", pki.Gateway)
+	admitted := func() bool {
+		res, err := monitor.Get("https://" + c.address(1, 7306) + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer res.Body.Close()
+		return res.StatusCode == http.StatusOK
+	}
+	equal(t, admitted(), true)
+	check(t, c.Revoke(c.ctx, "monitor", "old"))
+	c.eventually("it is refused", func() bool { return !admitted() })
+}

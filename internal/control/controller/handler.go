@@ -44,7 +44,7 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)
 	allow(clockPath, leader, pki.Controller)
-	allow(rpc.RevokedPath, http.HandlerFunc(s.serveRevoked), pki.Egress)
+	allow(rpc.RevokedPath, http.HandlerFunc(s.serveRevoked), pki.Egress, pki.Gateway)
 	allow(reachPath, http.HandlerFunc(s.serveReach), pki.Controller)
 	allow(api.ControlServiceRejoinProcedure, connect.NewUnaryHandler(api.ControlServiceRejoinProcedure, s.Rejoin, handlerOptions), pki.Controller)
 	s.monitor(mux, leader)

@@ -128,13 +128,14 @@ func Run(ctx context.Context, config Config) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { g.watch(lasting, config); return nil })
+	group.Go(func() error { rpc.WatchRevocations(ctx, config.Identity, config.Controllers); return nil })
 	group.Go(func() error { g.announce(ctx, config); return nil })
 	group.Go(func() error {
 		defer stop(tunnel.ErrReset)
 		return g.serveUsers(ctx, l, public, config.StopTimeout)
 	})
 	group.Go(func() error {
-		return rpc.Serve(ctx, private, config.Identity.ServerTLS(pki.Controller, pki.Monitor), g.monitoring())
+		return rpc.Serve(ctx, private, config.Identity.ServerTLS(pki.Controller, pki.Monitor), rpc.Vet(config.Identity, g.monitoring()))
 	})
 	return group.Wait()
 }

@@ -82,7 +82,7 @@ func RunEgress(ctx context.Context, config EgressConfig) (err error) {
 	}
 	lasting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	e := &egress{EgressConfig: config, ctx: lasting, stopping: ctx, node: &Node{}, actors: map[string]*egressActor{}}
-	go watchRevocations(lasting, config.Identity, config.Controllers)
+	go rpc.WatchRevocations(lasting, config.Identity, config.Controllers)
 	mux := http.NewServeMux()
 	mux.HandleFunc(tunnel.ConnectPattern, e.serveConnect)
 	mux.HandleFunc(tunnel.ForwardPattern, e.serveResume)

@@ -1,4 +1,4 @@
-package relay
+package rpc
 
 import (
 	"context"
@@ -9,16 +9,15 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/base/pki"
-	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// watchRevocations has an egress node refuse the workers that the controllers refuse. While none answers, what is known stands.
-func watchRevocations(ctx context.Context, id *pki.Identity, addresses []string) {
+// WatchRevocations has a node without the store refuse those whom the controllers refuse. While none answers, what is known stands.
+func WatchRevocations(ctx context.Context, id *pki.Identity, addresses []string) {
 	const least, entriesPerSecond = 2 * time.Second, 1000 // A fleet's list grows for years.
-	controllers, err := rpc.NewControllers(id, addresses)
+	controllers, err := NewControllers(id, addresses)
 	if err != nil {
-		slog.Warn("revoked workers will be served", "error", err)
+		slog.Warn("revoked nodes will be served", "error", err)
 		return
 	}
 	defer controllers.Drop()
@@ -32,10 +31,10 @@ func watchRevocations(ctx context.Context, id *pki.Identity, addresses []string)
 	}
 }
 
-func askRevocations(ctx context.Context, controllers *rpc.Controllers) (pki.RevocationList, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTime)
+func askRevocations(ctx context.Context, controllers *Controllers) (pki.RevocationList, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, rpc.ControllersURL+rpc.RevokedPath, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, ControllersURL+RevokedPath, nil)
 	if err != nil {
 		return nil, err
 	}
