@@ -14,5 +14,7 @@ The index could always say that, so the format is the same. The rounds make the 
 By hand, 500 MiB that cannot be tracked were saved about every 23 s, with pauses of 165 to 280 ms. The limit on stopping threads is not raised.
 
 **Cost.** A pause in which a process with relatives has 256 KiB to copy reads their page maps there. Compaction copies a borrowed page once for each space. A page that a fork has moved is not borrowed.
+On a busy machine of 32 cores, the case's program paused for about 20 ms, and for 15 to 75 ms with 2,000 MiB. A pool of 200 forks of 500 MiB paused for at most 77 ms, and was restored in 8 s.
 
-**Tests.** `TestAForkForEachTaskCopiesOnlyWhatItWrites`, `TestAPoolOfForksIsStagedOnce`, `TestLoansBesidePatchesAndCompaction`, `TestACutThatInsistsTakesALongPause`, and `TestAnActorThatNoShortPauseHoldsIsSavedAndMoved` end to end. `fork-for-each-task.sh` passes.
+**Tests.** `TestAForkForEachTaskCopiesOnlyWhatItWrites`, `TestAPoolOfForksIsStagedOnce`, `TestLoansBesidePatchesAndCompaction`, `TestACutThatInsistsTakesALongPause`, and `TestAnActorThatNoShortPauseHoldsIsSavedAndMoved` end to end.
+The first two failed with loans turned off. `fork-for-each-task.sh` passes. The `fsck` of 3e6ac60 reads a generation with borrowed pages as whole.

@@ -10,4 +10,5 @@ A cut that fails for another reason keeps its stage, within that share, so that 
 
 **Cost.** An actor whose changed pages need over three quarters of the free room is no longer saved there.
 
-**Tests.** `TestAPoolOfForksIsStagedOnce`, `TestPagesThatTheStageShedsAreStagedAgain`, `TestALargeSpillLeavesRoomForASmallOneAndForVolumes`. `forks-fill-the-disk.sh` passes.
+**Tests.** `TestAPoolOfForksIsStagedOnce`, `TestPagesThatTheStageShedsAreStagedAgain`, `TestALargeSpillLeavesRoomForASmallOneAndForVolumes`.
+The first failed with loans turned off, and the second when shed pages were not reclaimed. No test fills a real disk with a spill. `forks-fill-the-disk.sh` passes.

@@ -7,4 +7,4 @@ Raising the child's limit from the worker was tried, and is not permitted withou
 
 **Cost.** The child uses a pid. If the worker dies in that moment, the program keeps a zombie that only `__WALL` shows.
 
-**Test.** `TestAProgramWithNoFreeDescriptorIsTracked` failed while the child could not be used. `no-free-descriptor.sh` passes.
+**Test.** `TestAProgramWithNoFreeDescriptorIsTracked` failed without the child. `no-free-descriptor.sh` passes.

@@ -24,4 +24,4 @@ To save which pages are freed and advise them again would be wrong: the kernel's
 
 **Cost.** Each pause reads `memory.stat`. An actor that keeps freeing has its memory looked through at each cut, and faults those pages in again.
 
-**Test.** `TestNoCutHoldsManyFreedPages`. `freed-pages-come-back.sh` passes.
+**Test.** `TestNoCutHoldsManyFreedPages` failed with the old pacing and no count in the pause. `freed-pages-come-back.sh` passes.
