@@ -38,7 +38,7 @@ func (f File) Controller() (controller.Config, error) {
 		return controller.Config{}, err
 	}
 	c := controller.Config{
-		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.S3(), Controllers: f.Controllers, StorePeers: f.StorePeers,
+		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers, StorePeers: f.StorePeers,
 		Listen: cmp.Or(f.Listen, hostPort("", ControllerPort)), Advertise: f.Advertise,
 		Peers: f.ControllerPeers, PeerListen: cmp.Or(f.PeerListen, hostPort("0.0.0.0", ControllerPeerPort)),
 		Etcd:      controller.Etcd{Endpoints: f.EtcdEndpoints, Cert: f.EtcdCert, Key: f.EtcdKey, CA: f.EtcdCA},
@@ -57,7 +57,7 @@ func (f File) Worker() (worker.Config, error) {
 		return worker.Config{}, err
 	}
 	c := worker.Config{
-		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.S3(), Controllers: f.Controllers,
+		Name: id.Node, Dir: f.dir(id), Identity: id, Store: f.nodeS3(id), Controllers: f.Controllers,
 		Listen: cmp.Or(f.Listen, hostPort("", WorkerPort)), Advertise: f.Advertise, ShuttingDown: worker.SystemStopping,
 		Hide: f.Hide, Memory: int64(f.Memory), Bandwidth: int64(f.Bandwidth), StageMemory: int64(f.StageMemory), Lease: f.Lease,
 	}
@@ -117,6 +117,13 @@ func (f File) S3() blob.Config {
 		Endpoints: f.S3Endpoints, Region: f.S3Region, Bucket: f.S3Bucket,
 		AccessKey: f.S3AccessKey, SecretKey: f.S3SecretKey, CA: f.S3CA,
 	}
+}
+
+// nodeS3 is [File.S3] for a node, which remembers in its directory which store it belongs to.
+func (f File) nodeS3(id *pki.Identity) blob.Config {
+	c := f.S3()
+	c.IDFile = filepath.Join(f.dir(id), "store-id")
+	return c
 }
 
 // Network returns what actors may reach.
