@@ -66,5 +66,5 @@ Refusing every terminal with unread input there was only reasoned about: typing 
 - Full input (4 KiB, or 2 KiB of finished lines) is not taken, because the first read has the kernel edit and echo what waits behind it.
   The BPF reader copies the line discipline's ring and those buffers instead. Without BTF, or with the output suspended, cuts wait by name.
   So they do for an unread packet-mode status.
-- Input to a terminal whose slave has never been opened is not saved. Opening the slave would make the master
-  see a hang-up afterwards.
+- Input to a terminal whose slave has never been opened was at first not saved, since opening the slave would make the master
+  see a hang-up afterwards. [It is saved now](bug-inventory-a9-unopened-slave.md).

@@ -79,7 +79,7 @@ let a stalled rebuild end its own successor. Now only a start that was refused e
   The likeliest taker was a new sandbox's `/proc`, whose process cannot plug numbers first; it now looks at what it got, and mounts again.
   A local failover under load lost the number of `/opt` once, before the last mount was guarded. Holding each overlay in the pool until its number is plugged would close this, but pins dead volumes.
 - A host file that the actor has changed gets its copy's inode number, as it does whenever the kernel forgets it. Keeping the old one takes a file handle of the
-  lower layer, and so a capability that would let the inner overlay read the host's secrets.
+  lower layer, and so a capability that would let the inner overlay read the host's secrets. One that is open [now keeps it in another way](bug-fidelity-2-changed-host-file.md).
 - `/dev`, `/proc`, `/sys` and `/run/stet` get new devices. Each would take another number from the pool, and make clashes likelier.
 
 ## A position in a directory

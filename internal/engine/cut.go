@@ -357,6 +357,9 @@ func (k *capture) finish(ctx context.Context) (_ *Cut, err error) {
 	if k.Files, err = k.table.Finish(); err != nil {
 		return nil, err
 	}
+	if err := k.Descriptors.CheckCopies(k.Files); err != nil {
+		return nil, err
+	}
 	var shared []string
 	k.Shared, shared = k.objects.Finish()
 	cut.Spaces = slices.Concat(cut.Spaces, shared)

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/sandbox"
 )
 
@@ -42,4 +43,14 @@ func (s *State) Copies(files *fileref.State) (list []sandbox.Copy) {
 		}
 	}
 	return list
+}
+
+// CheckCopies refuses a cut after which a locked file would have another inode number, for the reason of engine.Needs.CheckDevices.
+func (s *State) CheckCopies(files *fileref.State) error {
+	for _, c := range s.Copies(files) {
+		if !c.CanKeep() && slices.Contains(s.Writable(files), Writable{string(c.Path), true}) {
+			return tracee.Unsupported("a POSIX lock on %q, a changed host file whose inode number cannot be kept", c.Path)
+		}
+	}
+	return nil
 }

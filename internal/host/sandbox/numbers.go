@@ -32,6 +32,12 @@ const (
 	maskLayer   = 4 // which gives the bits that a new actor's has
 )
 
+// CanKeep reports whether a sandbox can give c its number.
+func (c Copy) CanKeep() bool {
+	_, _, ok := c.place()
+	return ok
+}
+
 // place returns the layer and the number there, if c's can be given back.
 func (c Copy) place() (layer int, ino uint32, ok bool) {
 	low := c.Number & (1<<layerShift - 1)

@@ -252,7 +252,16 @@ static void entries_of_an_ended_leader(void) {
 	kill(k.pid, SIGKILL);
 }
 
-SCENARIOS(S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
+// The sandbox's own files in /etc have numbers that no restore can give back.
+static void locked_without_its_number(void) {
+	int fd = OK(open("/etc/hosts", O_RDWR));
+	OK(fcntl(fd, F_SETLK, &(struct flock){.l_type = F_WRLCK}));
+	refused("inode number cannot be kept");
+	OK(fcntl(fd, F_SETLK, &(struct flock){.l_type = F_UNLCK}));
+	checkpoint();
+}
+
+SCENARIOS(S(locked_without_its_number), S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
 	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(neglected_watchers), S(signalfd_of_a_child),
 	S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
 	S(watched_working_directory), S(watched_socket), S(watched_deleted_socket))

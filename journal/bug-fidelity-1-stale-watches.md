@@ -1,0 +1,18 @@
+# fidelity-1: a watch on a removed directory or a socket's file was unrestorable
+
+**Cause.** A watch on the volume is saved as a file handle, and a restore frees or replaces some inodes.
+
+**Fix.**
+
+| The watch is on | Now |
+|---|---|
+| A removed directory above a deleted file | It becomes a ghost, in which the restore plants that file, so the watch still hears of it |
+| A removed working directory, or a file that only a mapping holds | Watches are named after every other part of the cut |
+| A bound socket's file | The restore notes the handle before it binds, and watches the new file. That also mends stored generations |
+| An image's `/etc/hosts` | The file is written in place |
+| A memfd (found on the way: the watch silently ended) | It names the shared object |
+| Anything else that has gone | It is put on a memfd that is closed at once, which gives `IN_DELETE_SELF` and `IN_IGNORED` |
+
+**Left.** The watch on a deleted socket's file, or on the removed directory above it, ends at the restore and not at the socket's close. A watcher of a memfd sees one `IN_ATTRIB`.
+
+**Test.** The `watched_` scenarios of `TestAFileIsItsInode`, and `TestAnotherHostNameKeepsTheInodesOfAnImage`. Those for the five ways failed on 3e6ac60. `watched-removed-directory.sh` and `watched-socket-file.sh` failed there and pass.

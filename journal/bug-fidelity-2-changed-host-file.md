@@ -1,0 +1,22 @@
+# fidelity-2: a changed host file got a new inode number
+
+**Cause.** An overlay shows a copy under its lower file's number only while it has the inode cached, unless it can decode the origin that the copy names. Ours could not: the inner overlay has no file handles.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| Give the inner overlay handles | Its mounter would need the capability that reads the host's secrets, and another host has other numbers. Only reasoned about |
+| Have the restore repeat the copy-up | It moves all the content at each restore, and needs a host with the same numbers. Only reasoned about |
+| Refuse in `CheckDevices` | Every worker would refuse |
+| **A layer of origins** | Chosen |
+
+**Fix.** A cut saves the number of each changed host file. For those that are open, the restore makes a sparse ext4 in memory with an empty inode of that number, mounts it as the lower layer whose position gives the same high bits, and writes its handle into the copy's `trusted.overlay.origin`. The handle's generation is the copy's own number, so a stale mark leads nowhere. Only that outer overlay gets `CAP_DAC_READ_SEARCH`; it could already override permissions, and reaches the host only through the inner one.
+
+The first try wrote a UUID of zero, as `uuid=off` promises, and the origin was not found. With the file system's real UUID and `uuid=null` it was.
+
+**Cost.** No two layers share their high bits, so the unchanged files of that system directory get new numbers at that restore, as on a host with other inodes. Such a restore runs `mke2fs` and `debugfs` and takes a loop device. The copy's change time moves once. The generation needs a worker of format 4.
+
+**Left.** Numbers that ext4 cannot hold, and those of the sandbox's own three files in `/etc`, are not kept; a cut is refused while such a file is locked. Eleven layers can be in use at once. A generation that 3e6ac60 stored does not have the number.
+
+**Test.** `TestChangedHostFiles/numbers` and `numbers_elsewhere` failed on 3e6ac60. `TestNumberedHasEachNumber`. `changed-host-database.sh` failed there and passes.

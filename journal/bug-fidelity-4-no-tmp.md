@@ -1,0 +1,7 @@
+# fidelity-4: a Unix connection needed /tmp
+
+**Cause.** The restore bound its passing listeners, and sockets with deleted names, below the actor's `/tmp`.
+
+**Fix.** It uses `/run`, which is a mount point in every sandbox. No other step of a restore names a directory that the actor can remove.
+
+**Test.** `TestAFileIsItsInode/connected_without_tmp` and `image-without-tmp.sh` failed on 3e6ac60 and pass.
