@@ -6,7 +6,7 @@ export GOFLAGS += -trimpath
 
 PREFIX ?= /usr/local
 
-.PHONY: build install dist demo test test-long lint setup
+.PHONY: build install dist demo test test-long test-known lint setup
 
 build:
 	go build -o bin/stet ./cmd/stet
@@ -35,6 +35,10 @@ test: setup build
 
 test-long: setup build
 	$(TEST) $(LONG) -skip $(MAIN_JOB)
+
+# These are expected to fail, and none fails the target.
+test-known: setup build
+	$(ROOT) test/known/run.sh
 
 lint:
 	$(ROOT) scripts/setup.sh lint
