@@ -16,8 +16,10 @@ A cut whose time runs out in any of them fails, and is tried again. A process th
 **Options that were only reasoned about.** Refusing `O_DIRECT` in the filter breaks programs that do not fall back, and would need `openat2` refused too.
 Dirtying all mapped pages costs their size at each cut, and misses a mapping that has gone.
 
-**Cost.** Only a cut that follows both a read and a write of the device waits. A neighbour that keeps the item asleep now delays such cuts, where it used to falsify them.
+The device does not see a direct read of a *host* file, so the cut also adds up `read_bytes` of the actor's processes. With over 256 of those it waits in any case.
 
-**What is left.** A direct read of a *host* file into a mapping of the volume is not counted by the device, so it causes no wait.
+**Cost.** Only a cut that follows both a read from a disk and a write to the volume waits. That took 10 ms at the median and 43 at p99, at a load of about 70 on 32 cores, beside the rest of the pause. A neighbour that keeps the item asleep now delays such cuts, where it used to falsify them.
+
+**What is left.** That delay. And a read of a host file causes no wait if its process has ended and was reaped by nobody, as when its parent ignores `SIGCHLD`.
 
 **Test.** `TestACutWaitsForPagesThatTheKernelHasYetToDirty` puts the item to sleep on another volume's page. Without step 3 the restored file has old bytes.

@@ -178,3 +178,13 @@ func TestALimitOnProcessorsOutlastsBoostsAndThrottles(t *testing.T) {
 	unboost()
 	expect(limited)
 }
+
+func TestAGroupsReadsAreKnown(t *testing.T) {
+	if _, err := os.Stat("/proc/self/io"); err != nil {
+		t.Skip(err)
+	}
+	g, _ := populate(t, Limits{})
+	if _, known := g.ReadBytes(); !known {
+		t.Error("they are not")
+	}
+}

@@ -63,13 +63,11 @@ func (v *Volume) CutContext(ctx context.Context) (*Cut, error) {
 		return nil, err
 	}
 	defer func() { <-v.holding }()
-	if err := v.awaitReads(ctx); err != nil {
-		return nil, err
-	}
-	if err := v.awaitRedirtying(ctx); err != nil {
-		return nil, err
-	}
+	// The flush comes first, so that a write which was under way counts as a change.
 	if err := v.flush(ctx); err != nil {
+		return nil, err
+	}
+	if err := v.awaitAllRedirtying(ctx); err != nil {
 		return nil, err
 	}
 	// A flush takes blocks that belong together at different moments. They are of one instant if the next finds nothing.

@@ -75,14 +75,27 @@ func (h *heldImage) Load(ctx context.Context, want page.Ranges, put func([]byte,
 
 func TestACutWaitsForPagesThatTheKernelHasYetToDirty(t *testing.T) {
 	t.Parallel()
+	t.Run("from the volume", func(t *testing.T) { cutBehindTheWorkItem(t, false) })
+	t.Run("from another disk", func(t *testing.T) { cutBehindTheWorkItem(t, true) })
+}
+
+func cutBehindTheWorkItem(t *testing.T, foreign bool) {
 	const size = 2 * page.Size
 	v, im := newVolume(t, smallSize)
 	content := writeRandom(t, v, "source", 2<<20)
 	im.commit(t, v)
 	c, base := im.config(t), &heldImage{image: new(*im)}
 	c.LoadAfter, c.Base = time.Hour, func(context.Context) (page.Space, error) { return base, nil }
-	v = openVolume(t, c)
-	source, err := os.OpenFile(filepath.Join(v.Path(), "source"), os.O_RDONLY|unix.O_DIRECT, 0)
+	disk := openVolume(t, c)
+	if !foreign {
+		v = disk
+	} else {
+		v.CountReadsBy(func() (uint64, bool) {
+			stat, err := disk.deviceStat()
+			return uint64(stat.reads), err == nil
+		})
+	}
+	source, err := os.OpenFile(filepath.Join(disk.Path(), "source"), os.O_RDONLY|unix.O_DIRECT, 0)
 	check(t, err)
 	defer source.Close()
 	mapFile := func(v *Volume) (*os.File, []byte) {
@@ -101,7 +114,7 @@ func TestACutWaitsForPagesThatTheKernelHasYetToDirty(t *testing.T) {
 			base.Lock()
 			defer base.Unlock()
 			go func() { _, err := source.ReadAt(m, from); read <- err }()
-			eventually(t, "the read waits", func() bool { reads, _ := v.inFlight(); return reads > 0 })
+			eventually(t, "the read waits", func() bool { reads, _ := disk.inFlight(); return reads > 0 })
 			check(t, unix.Msync(m, unix.MS_SYNC))
 			meanwhile()
 		}()

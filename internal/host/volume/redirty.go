@@ -9,7 +9,10 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/timers"
 )
@@ -23,14 +26,53 @@ const everyQueue = "/proc/sys/vm/stat_refresh"
 // lookAgain is the rest between two looks at what the kernel has yet to do.
 const lookAgain = 200 * time.Microsecond
 
-// awaitRedirtying returns once the pages of the reads that have ended are dirty. It has
+// CountReadsBy gives the volume a count of its user's reads from any disk, such as of the host's files. That must
+// change with each read, and may report that it is not known. Call it before the first cut.
+func (v *Volume) CountReadsBy(count func() (n uint64, known bool)) { v.reads.byUser = count }
+
+// reads is what had been read when the kernel was last seen to have nothing to dirty.
+type reads struct {
+	device atomic.Int64
+	user   atomic.Uint64
+	byUser func() (uint64, bool)
+}
+
+// awaitRedirtying returns once the pages of the reads that the device has ended are dirty. It has
 // to wait only if the device has served a read since the last wait, and taken a write since the last commit.
-func (v *Volume) awaitRedirtying(ctx context.Context) error {
+func (v *Volume) awaitRedirtying(ctx context.Context) error { return v.awaitKernel(ctx, false) }
+
+// awaitAllRedirtying is awaitRedirtying for a user that is stopped, and covers all of its reads.
+func (v *Volume) awaitAllRedirtying(ctx context.Context) error {
+	// A direct read can return to its caller before the device has counted it.
+	for !v.unchanged() && v.Err() == nil {
+		if reads, _ := v.inFlight(); reads == 0 {
+			break
+		}
+		if err := timers.Sleep(ctx, lookAgain); err != nil {
+			return err
+		}
+	}
+	if v.reads.byUser == nil || v.unchanged() {
+		return v.awaitRedirtying(ctx)
+	}
+	var n uint64
+	var known bool
+	if err := within(ctx, func() error { n, known = v.reads.byUser(); return nil }); err != nil {
+		return err
+	}
+	err := v.awaitKernel(ctx, !known || n != v.reads.user.Load())
+	if err == nil {
+		v.reads.user.Store(n)
+	}
+	return err
+}
+
+func (v *Volume) awaitKernel(ctx context.Context, anyway bool) error {
 	if v.unchanged() {
 		return nil
 	}
 	stat, err := v.deviceStat()
-	if err != nil || stat.reads == v.redirtied.Load() {
+	if err != nil || stat.reads == v.reads.device.Load() && !anyway {
 		return cmp.Or(v.Err(), err)
 	}
 	// After this the work item has begun, if it had anything to do.
@@ -40,29 +82,21 @@ func (v *Volume) awaitRedirtying(ctx context.Context) error {
 	if err := awaitWorkItem(ctx); err != nil {
 		return fmt.Errorf("wait for the kernel to finish the host's direct reads: %w", err)
 	}
-	v.redirtied.Store(stat.reads)
+	v.reads.device.Store(stat.reads)
 	return nil
 }
 
-// awaitReads returns once the device has no read under way. A direct read can return to its caller before the device has counted it.
-func (v *Volume) awaitReads(ctx context.Context) error {
-	for !v.unchanged() && v.Err() == nil {
-		if reads, _ := v.inFlight(); reads == 0 {
-			break
-		}
-		if err := timers.Sleep(ctx, lookAgain); err != nil {
-			return err
-		}
-	}
-	return v.Err()
+func passQueues(ctx context.Context) error {
+	return within(ctx, func() error {
+		_, err := os.ReadFile(everyQueue)
+		return err
+	})
 }
 
-func passQueues(ctx context.Context) error {
+// within makes a call that cannot be interrupted, and stops waiting for it when ctx ends.
+func within(ctx context.Context, call func() error) error {
 	done := make(chan error, 1)
-	go func() {
-		_, err := os.ReadFile(everyQueue)
-		done <- err
-	}()
+	go func() { done <- call() }()
 	select {
 	case err := <-done:
 		return err
@@ -107,21 +141,23 @@ func kernelThreads() ([]string, error) {
 
 // mayRedirty reports whether a kernel thread is at work for the queue "events", unless it is known to sleep in another item.
 func mayRedirty(pid string) bool {
-	read := func(name string) (string, bool) {
-		text, err := os.ReadFile("/proc/" + pid + "/" + name)
-		return string(text), err == nil
+	// There are hundreds, so this spares each the calls of an [os.File].
+	fd, err := unix.Open("/proc/"+pid+"/comm", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	var name [64]byte
+	var n int
+	if err == nil {
+		n, err = unix.Read(fd, name[:])
+		unix.Close(fd)
 	}
-	name, ok := read("comm")
-	if !ok {
-		_, err := os.Stat("/proc/" + pid)
-		return err == nil
+	if err != nil {
+		return !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESRCH)
 	}
-	if !strings.HasSuffix(name, "+events\n") {
+	if !bytes.HasSuffix(name[:n], []byte("+events\n")) {
 		return false
 	}
 	// The stack of a thread that runs says nothing, and lacks the frame that every item is called from.
-	stack, _ := read("stack")
-	return !strings.Contains(stack, " worker_thread+") || strings.Contains(stack, " bio_dirty_fn")
+	stack, _ := os.ReadFile("/proc/" + pid + "/stack")
+	return !bytes.Contains(stack, []byte(" worker_thread+")) || bytes.Contains(stack, []byte(" bio_dirty_fn"))
 }
 
 // awaitNoPins returns once the machine has no page pinned, as those of the work item are. It is

@@ -85,10 +85,10 @@ type Volume struct {
 	cutOpen      atomic.Bool
 	withheld     atomic.Int64                       // the blocks of the last Withhold
 	atCut        atomic.Int64                       // the bytes that the device had taken at the last cut
-	redirtied    atomic.Int64                       // the reads that it had served at the last awaitRedirtying
 	stopFlushing atomic.Pointer[context.CancelFunc] // of the latest Prepare
 	saved        saved
 	trimmed      trimmed
+	reads        reads
 	unlinked     unlinked
 	// Turns for calls on the file system and on the server, which may have been abandoned.
 	syncing, asking chan struct{}

@@ -75,6 +75,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 
 // join connects the worker to a sandbox, new or recovered.
 func (in builder) join() error {
+	in.volume.CountReadsBy(in.sandbox.Cgroup().ReadBytes)
 	netns, err := in.sandbox.NetNS()
 	if err != nil {
 		return err
