@@ -225,6 +225,7 @@ func (n *node) listen(addr string, conf *tls.Config, handler http.Handler) error
 	if err != nil {
 		return err
 	}
+	handler = rpc.Vet(n.cfg.Identity, handler)
 	conf.NextProtos = []string{"http/1.1"}
 	conf.DynamicRecordSizingDisabled = true
 	server := &http.Server{
