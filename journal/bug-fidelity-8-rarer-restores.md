@@ -2,11 +2,9 @@
 
 | Way | Fix |
 |---|---|
-| Sixty full inotify queues took over a minute | A restore repeats 65,536 events in all, side by side. The longest queues are cut short, with `IN_Q_OVERFLOW` |
+| Sixty full inotify queues took over a minute | A cut saves 65,536 events in all, and a restore repeats no more, side by side. The longest queues are cut short, with `IN_Q_OVERFLOW` |
 | Watches on two links of a host file | The search compares the overlay's inodes by address. Their `i_nlink` is 1, so that was no way to tell which need it. In a stored generation the second watch ends with `IN_IGNORED` |
 | `TCP_FASTOPEN` on a client | It is set before the connection. An option that the host refuses is logged, and fails nothing |
 | Many half-closed pipes | Pipes are made 200 at a time |
-
-**Left.** A cut still reads every queued event in its pause.
 
 **Test.** `TestAFileIsItsInode/neglected_watchers`, `TestChangedHostFiles/watched_links`, `TestScenes/inet/fast_open` and `TestMoreHalfClosedPipesThanHalfTheLimit` failed on 3e6ac60. The four cases pass; in `neglected-watchers.sh` the actor ran again after 3 s.

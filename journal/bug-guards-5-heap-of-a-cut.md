@@ -6,6 +6,6 @@
 
 **Cost.** One `stat` for each descriptor table in a pause.
 
-**Left.** There is no single budget. Sockets, message queues and inotify queues keep their own bounds, which do not follow `--memory`.
+**Left.** There is no single budget. Sockets, message queues and [inotify queues](bug-fidelity-8-rarer-restores.md) keep their own bounds, which do not follow `--memory`.
 
 **Test.** `TestDescriptorsCountAgainstTheMemoryLimit` failed without the fix. `deleted-host-files-stall-worker.sh` passes: the worker grew by 75 MiB.

@@ -72,9 +72,9 @@ type description struct {
 	inode inode
 	// address is the kernel's for the description, if the host shows it.
 	address uint64
-	// hidden is the size of an inotify queue that could not be read.
-	hidden int
-	adders []Adder
+	// unread is the size of an inotify queue, and hidden the same if it could not be read.
+	unread, hidden int
+	adders         []Adder
 }
 
 type inode struct{ dev, ino uint64 }
@@ -336,7 +336,7 @@ func (c *capture) describeAnonymous(d *description, fd int, kind string) (err er
 	case "eventpoll":
 		d.Kind = KindEpoll
 	case "inotify":
-		err = d.peekEvents(fd)
+		err = d.describeInotify(fd)
 	case "eventfd":
 		d.Kind, d.Eventfd = KindEventfd, parseEventfd(&info)
 	case "userfaultfd": // No program can make one. A cut that was interrupted has left it there, unused.

@@ -59,22 +59,43 @@ func (p *patience) wait(unread int, now time.Time) bool {
 	return false
 }
 
-// peekEvents saves the queue of d. Where it cannot be read, an overflow stands in for it.
-func (d *description) peekEvents(fd int) error {
+func (d *description) describeInotify(fd int) (err error) {
 	notify.Load()
 	d.Kind, d.Inotify = KindInotify, &Inotify{}
-	unread, err := notify.Unread(fd)
-	if err != nil || unread == 0 {
+	d.unread, err = notify.Unread(fd)
+	return err
+}
+
+// mostEvents is how many unread events a cut saves in all. Each takes a restore some dozen system calls.
+const mostEvents = 1 << 16
+
+// shareEvents divides mostEvents among queues, so that only the longest go short. take returns how much of its share a queue has used.
+func shareEvents[T any](queues []T, length func(T) int, take func(queue T, share int) int) {
+	left := mostEvents
+	for n, q := range slices.SortedStableFunc(slices.Values(queues), func(a, b T) int { return cmp.Compare(length(a), length(b)) }) {
+		share := left / (len(queues) - n)
+		left -= min(take(q, share), share)
+	}
+}
+
+// peekEvents saves up to limit events of d's queue. Where that cannot be read, an overflow stands in for it.
+func (d *description) peekEvents(limit int) error {
+	if d.unread == 0 {
+		return nil
+	}
+	fd, err := d.slot.take()
+	if err != nil {
 		return err
 	}
-	switch d.Inotify.Events, err = notify.Peek(fd); {
+	defer unix.Close(fd)
+	switch d.Inotify.Events, err = notify.Peek(fd, limit); {
 	case errors.Is(err, notify.ErrAgain):
 		return fmt.Errorf("%w: %w", err, tracee.ErrBusy)
 	case errors.Is(err, notify.ErrUnavailable):
 		warnOnce.Do(func() {
 			slog.Warn("a restored actor will get IN_Q_OVERFLOW for inotify events that it had not read", "err", err)
 		})
-		d.Inotify.Events, d.hidden = []notify.Event{notify.Overflow()}, unread
+		d.Inotify.Events, d.hidden = []notify.Event{notify.Overflow()}, d.unread
 		return nil
 	}
 	return err
@@ -84,9 +105,17 @@ var warnOnce sync.Once
 
 func (c *capture) captureInotifies() error {
 	instances := ofKind(c.descs, KindInotify)
-	unread := 0
-	for _, d := range instances {
+	var unread int
+	var err error
+	shareEvents(instances, func(d *description) int { return d.unread }, func(d *description, share int) int {
+		if e := d.peekEvents(share); e != nil {
+			err = fmt.Errorf("%v: %w", d.slot, e)
+		}
 		unread += d.hidden
+		return len(d.Inotify.Events)
+	})
+	if err != nil {
+		return err
 	}
 	if c.patience.wait(unread, time.Now()) {
 		return fmt.Errorf("inotify events wait to be read: %w", tracee.ErrBusy)
@@ -358,24 +387,19 @@ func (r *Restorer) addWatch(instance int, w Watch, open func(Watch) (int, error)
 	return notify.Watch(r.copies[instance], w.WD, fileref.SelfLink(fd), w.Mask)
 }
 
-// mostEvents is how many unread events a restore repeats in all. Each takes some dozen system calls.
-const mostEvents = 1 << 16
-
-// refillInotifies queues the unread events. If there are too many, the longest queues overflow.
+// refillInotifies queues the unread events. An earlier release may have saved too many.
 func (r *Restorer) refillInotifies() error {
 	instances := r.ofKind(KindInotify)
-	queues := make([][]notify.Event, len(r.state.Descs))
-	slices.SortStableFunc(instances, func(a, b int) int {
-		return cmp.Compare(len(r.state.Descs[a].Inotify.Events), len(r.state.Descs[b].Inotify.Events))
-	})
-	left := mostEvents
-	for n, i := range instances {
+	queues := map[int][]notify.Event{}
+	for _, i := range instances {
 		queues[i] = r.state.Descs[i].Inotify.Events
-		if share := left / (len(instances) - n); len(queues[i]) > share {
+	}
+	shareEvents(instances, func(i int) int { return len(queues[i]) }, func(i, share int) int {
+		if len(queues[i]) > share {
 			queues[i] = append(queues[i][:share:share], notify.Overflow())
 		}
-		left = max(left-len(queues[i]), 0)
-	}
+		return len(queues[i])
+	})
 	return parallel.Each(instances, 1, func(i int) error {
 		if err := notify.Fill(r.copies[i], queues[i]); err != nil {
 			return fmt.Errorf("refill an inotify queue: %w", err)

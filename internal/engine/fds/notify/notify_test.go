@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"flag"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -32,7 +33,7 @@ func newInstance() int { return must(unix.InotifyInit1(unix.IN_NONBLOCK | unix.I
 
 func peek(instance int) []Event {
 	for {
-		if events, err := Peek(instance); !errors.Is(err, ErrAgain) {
+		if events, err := Peek(instance, math.MaxInt); !errors.Is(err, ErrAgain) {
 			return must(events, err)
 		}
 		time.Sleep(time.Millisecond)

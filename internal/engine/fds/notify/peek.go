@@ -38,8 +38,9 @@ var (
 func Load() { loading.Do(func() { go func() { loaded.Store(load()) }() }) }
 
 // Peek returns the events that wait in instance, and leaves them there. Nothing may
-// read the instance meanwhile. It returns [ErrAgain] until [Load] is done.
-func Peek(instance int) ([]Event, error) {
+// read the instance meanwhile. After limit events, an overflow stands for the rest.
+// It returns [ErrAgain] until [Load] is done.
+func Peek(instance, limit int) ([]Event, error) {
 	r, err := ready()
 	if err != nil {
 		return nil, err
@@ -53,6 +54,10 @@ func Peek(instance int) ([]Event, error) {
 	var events []Event
 	size := 0
 	for at := w.Pointer(head); at != head && size <= want && w.Err == nil; {
+		if len(events) == limit {
+			events, size = append(events, Overflow()), want
+			break
+		}
 		var e Event
 		e, at = w.event(at)
 		events, size = append(events, e), size+e.size()

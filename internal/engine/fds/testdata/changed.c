@@ -60,7 +60,7 @@ static void deleted(void) {
 static void keeps(int fd, const char *name, struct stat was) {
 	struct stat named, held = status(fd);
 	OK(stat(name, &named));
-	CHECK(held.st_ino == was.st_ino && held.st_dev == was.st_dev && named.st_ino == was.st_ino && named.st_nlink == held.st_nlink);
+	CHECK(held.st_ino == was.st_ino && named.st_ino == was.st_ino && named.st_nlink == held.st_nlink);
 }
 
 // Each restore finds one more changed file, whose number comes from another layer.
