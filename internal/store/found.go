@@ -22,6 +22,8 @@ const (
 	helloPath = "/hello"
 	// listenFor is how long all founders must have been empty and uncalled. Members ping an address several times in that.
 	listenFor = time.Second
+	// On a node that is short of processors, a call may wait so many times its lag before it is heard.
+	lagsPerListen = 8
 )
 
 // A hello is what a node tells another that belongs to no store yet.
@@ -112,7 +114,7 @@ func (n *node) findStore() error {
 		}
 		r, err := choose(n.me.ID, answers, n.cfg.Groups)
 		if err == nil && !slices.ContainsFunc(answers, func(a *hello) bool { return a != nil && a.Roster != nil }) {
-			if emptySince = cmp.Or(emptySince, time.Now()); asked.Sub(emptySince) < listenFor {
+			if emptySince = cmp.Or(emptySince, time.Now()); asked.Sub(emptySince) < listenFor+lagsPerListen*n.Lag() {
 				return errors.New("listening for an earlier store")
 			}
 			r.Founded = time.Now().UnixMilli()

@@ -151,7 +151,7 @@ func (n *node) assemble(metaFS patientFS) error {
 		Outdated: func(witness string) { n.fail(fmt.Errorf("%w: %s has seen it further on", errOutdated, witness)) },
 	})
 	n.host, err = groups.Open(n.ctx, groups.Config{
-		DB: n.db, FS: metaFS, Incoming: path.Join(n.cfg.Dir, incomingDir), Node: n.me.ID, Groups: n.groups(), Stamp: stamp,
+		DB: n.db, FS: n.env.fs, PatientFS: metaFS, Incoming: path.Join(n.cfg.Dir, incomingDir), Node: n.me.ID, Groups: n.groups(), Stamp: stamp,
 		Transport: n.mesh, Observer: n.ledger, Fail: n.fail, Log: n.cfg.Log,
 	})
 	if err != nil {

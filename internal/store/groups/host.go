@@ -58,14 +58,14 @@ type Observer interface {
 // Config is what a [Host] needs.
 type Config struct {
 	DB *pebble.DB
-	// FS is the database's. Incoming is a directory on it for snapshots that are arriving.
-	FS        vfs.FS
-	Incoming  string
-	Node      roster.NodeID
-	Groups    int
-	Stamp     *Stamp
-	Transport Transport
-	Observer  Observer
+	// FS has the database, and PatientFS is the same but waits for room. Incoming is a directory on it for snapshots that are arriving.
+	FS, PatientFS vfs.FS
+	Incoming      string
+	Node          roster.NodeID
+	Groups        int
+	Stamp         *Stamp
+	Transport     Transport
+	Observer      Observer
 	// Fail is told of a failure of the database, after which the host must be closed.
 	Fail func(error)
 	Log  *slog.Logger

@@ -33,7 +33,8 @@ func (h *Host) Install(group int, m *raftpb.Message, pieces Pieces) error {
 	}
 	name := h.tableName()
 	defer func() { _ = h.cfg.FS.Remove(name) }() // Pebble has taken it, or else the next start removes it.
-	err := h.writeTable(name, func(w *sstable.Writer) error {
+	// A snapshot that does not fit is refused: waiting, it would keep the room that the node needs.
+	err := writeTable(h.cfg.FS, name, func(w *sstable.Writer) error {
 		if err := w.DeleteRange([]byte(catalog.SpaceOf(group)), []byte(catalog.SpaceOf(group+1))); err != nil {
 			return err
 		}
@@ -68,8 +69,8 @@ func (h *Host) tableName() string {
 	return path.Join(h.cfg.Incoming, fmt.Sprint(h.tables.Add(1), ".sst"))
 }
 
-func (h *Host) writeTable(name string, fill func(*sstable.Writer) error) error {
-	f, err := h.cfg.FS.Create(name, vfs.WriteCategoryUnspecified)
+func writeTable(disk vfs.FS, name string, fill func(*sstable.Writer) error) error {
+	f, err := disk.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func (h *Host) writeTable(name string, fill func(*sstable.Writer) error) error {
 // ingest replaces a space with the table that a snapshot names, and notes that in the batch for its log.
 func (h *Host) ingest(batch *pebble.Batch, snap *raftpb.Snapshot) error {
 	stamp, note := record.Encode(h.cfg.Stamp.Load()+1), h.tableName()
-	if err := h.writeTable(note, func(w *sstable.Writer) error { return w.Set(ingestedKey, stamp) }); err != nil {
+	if err := writeTable(h.cfg.PatientFS, note, func(w *sstable.Writer) error { return w.Set(ingestedKey, stamp) }); err != nil {
 		return err
 	}
 	if err := h.cfg.DB.Ingest(context.Background(), []string{note, string(snap.GetData())}); err != nil {

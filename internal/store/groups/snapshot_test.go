@@ -81,7 +81,7 @@ func (c *trio) open(node roster.NodeID, disk vfs.FS) (h *Host, end func(), err e
 		c.check(errors.Join(Found(batch, first, node), batch.Commit(pebble.Sync)))
 	}
 	h, err = Open(c.t.Context(), Config{
-		DB: db, FS: disk, Incoming: "/incoming", Node: node, Groups: 1, Stamp: must(LoadStamp(db)),
+		DB: db, FS: disk, PatientFS: disk, Incoming: "/incoming", Node: node, Groups: 1, Stamp: must(LoadStamp(db)),
 		Transport: c, Observer: c, Fail: func(err error) { c.t.Log(err) }, Log: log,
 	})
 	if err != nil {
