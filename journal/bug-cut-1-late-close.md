@@ -18,8 +18,11 @@
 **Not `FIFREEZE`** (only reasoned about). A worker that is killed in a pause would leave the actor's files frozen, an older worker would never thaw them, and unmounting a frozen file system does not free it.
 
 **Cost.** A second `syncfs` in each pause that has changes. The first restore of an older generation reads all its inodes and directories, also of its image, before the actor runs.
+With 200,000 files and a local base, opening the volume took 405 ms in place of 53. A distant store was not timed.
+
+**What failed.** `e2fsck` moved a file's time from 2350 to 1941, taking it for a fault of old kernels. It is now told to leave that alone.
 
 **What is left.** A kernel thread that gets no processor through two flushes, between marking an inode free and clearing its bit, could leak that inode unnoticed.
 
 **Tests.** `TestACutHasWhatChangesBetweenItsFlushAndItsMark` and `TestADamagedBaseIsRepaired` fail without the loop and the repair. `TestASoundBaseIsNotReadWhole` keeps other restores lazy.
-Both cases pass: 8 of 8 and 57 of 57 generations. The read-ahead's turn and the rule of three losses have no test of their own.
+Both cases pass: 8 of 8 and 57 of 57 generations. So did the 8 generations of a run of the first case on the released binary, restored by this one. The read-ahead's turn and the rule of three losses have no test of their own.

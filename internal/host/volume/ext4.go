@@ -58,7 +58,7 @@ func runTool(ctx context.Context, input, tool string, args ...string) ([]byte, e
 		path = "/sbin/" + tool
 	}
 	cmd := exec.CommandContext(ctx, path, args...)
-	cmd.Env = []string{"MKE2FS_CONFIG=/nonexistent", "E2FSCK_CONFIG=/dev/null"} // built-in defaults only
+	cmd.Env = []string{"MKE2FS_CONFIG=/nonexistent", "E2FSCK_CONFIG=/dev/stdin"} // none of the host's settings
 	cmd.Stdin = strings.NewReader(input)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr

@@ -44,11 +44,19 @@ func mend(ctx context.Context, c Config, dev *os.File) (linked []uint64, err err
 	return linked, nil
 }
 
+// e2fsckConfig leaves alone the times from 2310 to 2378, which e2fsck takes for a fault of old kernels.
+const e2fsckConfig = `[problems]
+0x010082 = {
+	force_no = true
+	no_ok = true
+}
+`
+
 // repair frees what no name leads to, and makes the bitmaps and counts anew. It
 // optimizes nothing, for that would move the entries of directories that are being read.
 func repair(ctx context.Context, dev string) error {
 	const corrected = 1
-	_, err := runTool(ctx, "", "e2fsck", "-f", "-y", "-E", "fixes_only", dev)
+	_, err := runTool(ctx, e2fsckConfig, "e2fsck", "-f", "-y", "-E", "fixes_only", dev)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == corrected {
 		return nil
 	}
@@ -57,7 +65,7 @@ func repair(ctx context.Context, dev string) error {
 
 // fsck fails unless dev has a sound file system with nothing leaked. The kernel keeps no totals in the superblock.
 func fsck(ctx context.Context, dev string) error {
-	out, err := runTool(ctx, "", "e2fsck", "-f", "-n", "-E", "fixes_only", dev)
+	out, err := runTool(ctx, e2fsckConfig, "e2fsck", "-f", "-n", "-E", "fixes_only", dev)
 	if err != nil || bytes.Contains(out, []byte("differences")) || bytes.Contains(out, []byte("wrong for group")) {
 		return errors.Join(fmt.Errorf("the file system is not sound: %s", out), err)
 	}

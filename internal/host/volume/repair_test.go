@@ -103,6 +103,7 @@ func TestADamagedBaseIsRepaired(t *testing.T) {
 			t.Parallel()
 			v, im := newVolume(t, smallSize)
 			shell(t, v.Path(), "mkdir d; seq 500 | (cd d; xargs touch); head -c 3M /dev/urandom >big; ln big link; mkfifo fifo")
+			shell(t, v.Path(), "touch -d 2350-01-01 late; touch -d 1950-01-01 early; touch beyond; fallocate -n -l 1M beyond; ln -s $(seq -s/ 90) far")
 			im.commit(t, v)
 			check(t, e2fsprogs(t.Context(), "set_bg 0 free_blocks_count 7\nset_bg 0 checksum calc\nsetb 30000 50\n", "debugfs", "-w", "-f", "-", im.Path))
 			if im.Blocks = (page.Ranges{{End: smallSize}}); fsck(t.Context(), im.Path) == nil {
