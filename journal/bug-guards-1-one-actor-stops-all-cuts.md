@@ -6,7 +6,7 @@
 
 **Fix.**
 - The lock on forks is taken after the token and the gate, just before the first thread is interrupted. A stop of over 50 ms gives it back, and takes it again when the tree has stopped.
-- The wait for the gate ends with its context or after 10 s. After 100 ms it stops the tree for a moment, which interrupts the `splice` and lets the read or write finish. Any use of a stream that lasts 100 ms does the same, and so does `Close`. So such a program is saved, and its output flows.
+- The wait for the gate ends with its context or after 10 s. After 100 ms it stops the tree for a moment, which interrupts the `splice` and lets the read or write finish. Any use or close of a stream that lasts 100 ms does the same, and so does the tree's `Close`. So such a program is saved, and its output flows.
 - An output is read only after `poll`, which takes no lock, has found something in it.
 - Each directory of a `PATH` is tried once, and at most 2,048 of them.
 - A cut that has been under way for 15 s shows in `last_error`.

@@ -226,7 +226,7 @@ func (s *Session) Forget() error {
 		return fds
 	})
 	if s.ctx.Err() != nil {
-		s.closeFiles()
+		t.closeStreams(s.closeFiles)
 	}
 	return err
 }

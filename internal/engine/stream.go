@@ -154,7 +154,7 @@ func (s *Session) CloseInput() error {
 	if s.stdin == nil {
 		return nil
 	}
-	defer s.stdin.Close()
+	defer s.tree.closeStreams(func() { s.stdin.Close() })
 	return s.edit(func(record *slot) []int32 {
 		defer func() { record.Stdin = noFD }()
 		return []int32{record.Stdin}

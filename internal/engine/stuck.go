@@ -69,6 +69,15 @@ func (t *Tree) dislodge() {
 	}
 }
 
+// closeStreams runs closing, which closes streams that init has let go of. The last close of a pipe's end waits for its lock too.
+func (t *Tree) closeStreams(closing func()) {
+	if t.streams.enter(t.ctx) == nil {
+		defer t.streams.leave()
+		defer time.AfterFunc(stuckAfter, t.dislodge).Stop()
+	}
+	closing()
+}
+
 // stopHoldingForks runs stop, which must use options, and keeps the worker from forking until allow.
 //
 // That hold is the whole worker's: a fork that waits for it makes every other actor's cut wait. So

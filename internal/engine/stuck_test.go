@@ -33,7 +33,7 @@ func TestASpliceToItsOutputKeepsNoActorFromBeingSaved(t *testing.T) {
 	out.ExpectCount("reporting\n", 4)
 }
 
-func TestOutputIsReadPastASpliceThatHoldsItsPipe(t *testing.T) {
+func TestOutputIsReadAndClosedPastASpliceThatHoldsItsPipe(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
 	a.Install("/app/splices", enginetest.CompileC(t, "testdata/splices.c"))
@@ -42,12 +42,17 @@ func TestOutputIsReadPastASpliceThatHoldsItsPipe(t *testing.T) {
 	s, err := a.Tree.Spawn(ctx, "splices", engine.Command{Args: []string{"/app/splices"}, Stdin: true})
 	must(t, err)
 	pids, _ := tracee.Walk(a.Sandbox.Pid())
-	for call := []byte(nil); !bytes.HasPrefix(call, fmt.Append(nil, unix.SYS_SPLICE, " ")); time.Sleep(time.Millisecond) {
-		call, err = os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pids[1]))
-		must(t, errors.Join(err, ctx.Err()))
+	awaitSplice := func() {
+		for call := []byte(nil); !bytes.HasPrefix(call, fmt.Append(nil, unix.SYS_SPLICE, " ")); time.Sleep(time.Millisecond) {
+			call, err = os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pids[1]))
+			must(t, errors.Join(err, ctx.Err()))
+		}
 	}
+	awaitSplice()
 	defer context.AfterFunc(ctx, func() { _ = a.Sandbox.Kill() })() // Nothing else would end the read.
 	must(t, s.ReadOutput(ctx, make([]byte, 64), func(int, bool) error { return ctx.Err() }))
+	awaitSplice()
+	must(t, errors.Join(s.Forget(), ctx.Err()))
 }
 
 // A heldConduit stays in its first read until it is let go.
