@@ -9,7 +9,7 @@ import (
 
 func TestARevokedAdminIsRefusedOnItsOpenConnection(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
+	c := startCluster(t, 3)
 	client := peer.NewClient(must(c.authority.Issue(pki.Admin, "leaver")).ClientTLS(pki.Store), nil)
 	defer client.Close()
 	node := c.nodes[0].cfg
