@@ -217,6 +217,10 @@ func (s cutStore) Put(ctx context.Context, key string, data []byte, cond blob.Co
 	return s.Store.Put(ctx, key, data, cond)
 }
 
+func (s cutStore) Commit(ctx context.Context, c blob.Commit) (string, error) {
+	return blob.CommitInTurn(ctx, s, c)
+}
+
 func (s cutStore) Get(ctx context.Context, key string) ([]byte, string, error) {
 	if s.cut.Load() {
 		return nil, "", errCut

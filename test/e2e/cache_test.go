@@ -34,7 +34,12 @@ func TestPageCacheIsNotMemoryThatAnActorNeeds(t *testing.T) {
 		})
 	}
 	awaitUse(0, 0)
-	c.Run("run", "--name", "a", "--interval", "0", "--", "sleep", "infinity")
-	c.Run("exec", "a", "--", "sh", "-c", "head -c 128M /dev/zero >file && head -c 32M /dev/zero >/dev/shm/held")
-	awaitUse(28, 96)
+	hold := func(name, size string) {
+		c.Run("run", "--name", name, "--interval", "0", "--", "sh", "-c", "dd if=/dev/zero count=1 bs="+size+" | sleep infinity")
+	}
+	hold("a", "32M")
+	awaitUse(24, 48)
+	c.Run("exec", "a", "--", "sh", "-c", "head -c 200M /dev/zero >file")
+	hold("b", "32M") // Once that shows, the figures are from after the write.
+	awaitUse(52, 96)
 }
