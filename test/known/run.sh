@@ -8,6 +8,7 @@ export STET_BINARY=${STET_BINARY:-$PWD/bin/stet}
 export STET=$STET_BINARY
 readonly limit=300
 
+# shellcheck disable=SC2317 # xargs calls it.
 run_script() {
   local log verdict
   log=$(mktemp)
