@@ -30,8 +30,8 @@ var Bugs = []Bug{
 		"epoch = h.Epoch; if n := len(h.Kept); n > 1 { h.Kept = h.Kept[:n-1]; h.Generation = h.Latest().Generation }",
 	}}},
 	{"files-after-memory", judge.Whole, history.Plain, times(2, "death"), []Edit{
-		{"internal/node/actor/cut.go", "c.files, err = in.cutVolume(ctx)", ""},
-		{"internal/node/actor/cut.go", "return c, nil", "time.Sleep(20 * time.Millisecond); c.files, err = in.cutVolume(ctx); return c, err"},
+		{"internal/node/actor/cut.go", "c.files, err = in.cutVolume(ctx, mayBeLong)", ""},
+		{"internal/node/actor/cut.go", "return c, nil", "time.Sleep(20 * time.Millisecond); c.files, err = in.cutVolume(ctx, mayBeLong); return c, err"},
 	}},
 	{"no-epoch-test", judge.OneCommitter, history.Plain, times(1, "pause", "partition"), []Edit{
 		{"internal/snapshot/writer.go", "!w.owns(*h) || h.next() != mine.Generation", "!h.owned()"},
@@ -149,8 +149,10 @@ var Bugs = []Bug{
 		"internal/control/controller/fork.go", `saved, err := svc.checkpoints.checkpointSince(ctx, id, "", since)`, "saved, err := &v1.CheckpointResponse{}, error(nil)",
 	}}},
 	{"gateway-resends", judge.Delivered, history.DurableReplies, times(1, "calm"), []Edit{{
-		"internal/control/gateway/proxy.go", "return sent.Load(), err",
-		"if err == nil && time.Now().UnixMilli()%20 == 0 { res.Body.Close(); sent.Store(false) }\nreturn sent.Load(), err",
+		"internal/control/gateway/web.go", "return x.reply, nil",
+		"if x.reply.Header.Get(\"Upgrade\") == \"\" && x.r.ContentLength == 0 && rand.N(20) == 0 { x.drop(); return x.RoundTrip(r) }\nreturn x.reply, nil",
+	}, {
+		"internal/control/gateway/web.go", "import (", "import (\n\"math/rand/v2\"",
 	}}},
 	{"output-repeats", judge.Output, history.Tenant, times(3, "death"), []Edit{{
 		"internal/node/command/read.go", "if at.Len < had.Len {", "if false {",
