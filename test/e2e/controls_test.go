@@ -171,6 +171,27 @@ func TestQuotasAndSharedActors(t *testing.T) {
 		return nil
 	})
 	acme.Checkpoint("a")
+	label := func() string {
+		return acme.Run("exec", "a", "--", "curl", "-sS", "-X", "POST", "--unix-socket", "/run/stet/socket", "http://stet/checkpoint?label=inside")
+	}
+	if got := label(); !strings.Contains(got, "the quota is 4.0 MiB") {
+		t.Errorf("beyond the quota, the actor's own request for a label gets %s", got)
+	}
 	c.Run("quota", "set", "acme")
+	if got := label(); !strings.Contains(got, "generation") {
+		t.Errorf("without a quota it gets %s", got)
+	}
 	acme.Run("fork", "a", "c")
+}
+
+func TestWhatAForkKeepsOfARemovedActorCountsAsStored(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers", "1")
+	acme := c.Tenant("acme")
+	acme.Run("run", "--name", "parent", "--", "sleep", "infinity")
+	acme.Run("exec", "parent", "--", "sh", "-c", "head -c 8M /dev/urandom >data")
+	acme.Run("fork", "parent", "child")
+	acme.Run("rm", "parent")
+	c.Run("quota", "set", "acme", "--stored", "6MiB") // That is its first measure.
+	fails(t, acme, "the quota is 6.0 MiB", "fork", "child", "another")
 }

@@ -42,6 +42,7 @@ func (s *server) handler() http.Handler {
 	allow(api.ControlServiceAnnounceProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceLocateProcedure, leader, pki.Gateway)
 	allow(api.ControlServiceDozeProcedure, leader, pki.Worker)
+	allow(api.ControlServiceAdmitLabelProcedure, leader, pki.Worker)
 	allow(api.ControlServiceAuthenticateProcedure, leader, pki.Controller)
 	allow(clockPath, leader, pki.Controller)
 	allow(rpc.RevokedPath, http.HandlerFunc(s.serveRevoked), pki.Egress, pki.Gateway)
