@@ -13,3 +13,5 @@ For each fork it follows the chain of pins, and pins what is loose directly in t
 **Tests:** `TestARecoveryPutsLostPinsBack`, `TestAHostFileThatHasLostAPartIsReportedAndStoredAgain`, `TestACommitAfterARecoveryStoresItsOtherNeedsAgain` and `TestACheckCoversTheSeed`.
 
 **A sibling:** a pin or a label whose manifest was lost stopped the actor's collection for good. After a recovery such a manifest counts as reaching nothing, unless it is the newest. `TestCollectionGoesOnPastManifestsThatARecoveryHasLost`.
+
+**Another:** a worker with a damaged image in its cache would have started new actors on it. A recovery now removes such an image from its tenant's list. `TestNothingIsAcknowledgedOnAnImageThatARecoveryHasLost`.

@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/control/controller/token"
 	"github.com/stet-run/stet/internal/control/rescue"
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store"
 )
@@ -86,6 +87,8 @@ type recovery struct {
 	Groups  int              `json:"groups"`
 	Actors  []rescue.Outcome `json:"actors"`
 	Dropped []string         `json:"dropped"`
+	// Images lists the IDs of the images that were removed.
+	Images []string `json:"removed_images,omitempty"`
 	// Revoked lists the IDs of the tokens that were not known to be valid.
 	Revoked []string `json:"revoked_tokens"`
 }
@@ -100,6 +103,12 @@ func (a *app) rebuildStore(ctx context.Context, admin *store.Admin, addr string,
 	r := recovery{Groups: len(damage.Survivors), Dropped: append([]string{}, damage.Dropped...), Revoked: []string{}}
 	for _, key := range r.Dropped {
 		a.Warn("deleted %s, whose bytes are lost", key)
+	}
+	if err == nil {
+		r.Images, err = snapshot.NewRepo(bucket).DropBrokenImages(ctx)
+	}
+	for _, id := range r.Images {
+		a.Warn("removed image %s, of which a part is lost: import it again for new actors", id)
 	}
 	if err == nil {
 		a.Step("sealing leases, and checking every actor")

@@ -119,7 +119,11 @@ func (c *checker) image(ctx context.Context, h Head) error {
 	if h.Spec.Image == "" {
 		return nil
 	}
-	build, err := c.Build(ctx, h.Spec.ImageBuild())
+	return c.build(ctx, h.Spec.ImageBuild())
+}
+
+func (c *checker) build(ctx context.Context, name string) error {
+	build, err := c.Build(ctx, name)
 	if err == nil {
 		_, _, err = c.content(ctx, build.Manifest)
 	}

@@ -77,6 +77,25 @@ func (r *Repo) DropBrokenHostFiles(ctx context.Context) error {
 	return nil
 }
 
+// DropBrokenImages takes each image that has lost a pack out of its tenant's list, and returns their IDs.
+// A worker that has one in its cache would otherwise start new actors on it, which no other could restore.
+func (r *Repo) DropBrokenImages(ctx context.Context) (ids []string, _ error) {
+	entries, err := r.entries(ctx, imagePrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		err := r.newChecker(false).build(ctx, e.Build)
+		if isDamage(err) {
+			ids, err = append(ids, e.ID), r.swapEntry(ctx, ImageEntry{Removed: true, key: e.key, etag: e.etag})
+		}
+		if err != nil {
+			return ids, fmt.Errorf("image %s: %w", e.ID, err)
+		}
+	}
+	return ids, nil
+}
+
 // Repin pins again the objects of its ancestors that a fork reads and that no pin keeps.
 // The manifest that a lost pin named may be gone, so the new one names one that only lists them.
 func (r *Repo) Repin(ctx context.Context, id, recovery string) error {

@@ -423,3 +423,28 @@ func TestCollectionGoesOnPastManifestsThatARecoveryHasLost(t *testing.T) {
 	}
 	headHolds(t, repo, "a", a.now)
 }
+
+func TestNothingIsAcknowledgedOnAnImageThatARecoveryHasLost(t *testing.T) {
+	store := blobtest.NewMemory()
+	repo, images := NewRepo(store), map[string]ImageEntry{}
+	for _, id := range []string{"broken", "sound"} {
+		var err error
+		images[id], err = repo.PutImage(bg, "", Image{ID: id}, page.Change{Space: "s", Written: span(0, 1), Data: pages{0: 1}})
+		must(t, err)
+	}
+	must(t, store.Delete(bg, images["broken"].Manifest.Key))
+	dropped, err := repo.DropBrokenImages(bg)
+	must(t, err)
+	if left, err := repo.Images(bg, ""); !slices.Equal(dropped, []string{"broken"}) || len(left) != 1 || left[0].ID != "sound" {
+		t.Errorf("%v were dropped, and %v are left: %v", dropped, left, err)
+	}
+	for id, e := range images {
+		h, err := repo.Create(bg, id, spec.Actor{Image: e.ID + "/" + e.Build}, second)
+		must(t, err)
+		a := resume(t, repo, h, model{})
+		mark(t, repo, id)
+		if _, err := a.commit(bg, CommitOptions{}); (err != nil) != (id == "broken") {
+			t.Errorf("a commit on the %s image gives %v", id, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package rescue_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/control/lease"
 	"github.com/stet-run/stet/internal/control/rescue"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
 )
 
@@ -62,6 +64,42 @@ func TestOnlyAnInstanceThatIsKnownToRunMayCommitAfterwards(t *testing.T) {
 			if r := must(repo.Check(ctx, id)); len(r.Problems) > 0 {
 				t.Errorf("%s: %v", id, r.Problems)
 			}
+		}
+	})
+}
+
+// Only the heads of "ahead" and "gone" are in doubt. Each actor but "whole" has lost its one pack.
+func TestEveryActorThatHasLostSomethingIsNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store := t.Context(), blobtest.NewMemory()
+		repo, writers := snapshot.NewRepo(store), map[string]*snapshot.Writer{}
+		commit := func(id string) (snapshot.Head, error) {
+			return writers[id].Commit(ctx, must(writers[id].Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{})
+		}
+		for _, id := range []string{"ahead", "holed", "whole"} {
+			w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, id, spec.Actor{Name: id}, snapshot.Owner{Node: "a", Lease: "1"})))
+			writers[id] = must(w, err)
+			if h := must(commit(id)); id != "whole" {
+				must(0, store.Delete(ctx, h.Latest().Manifest.Key))
+			}
+		}
+		survivor, _, err := store.Get(ctx, "heads/ahead")
+		must(commit("ahead"))
+		must(store.Put(ctx, "heads/ahead", must(survivor, err), blob.Condition{}))
+
+		known := map[string]rescue.Instance{"ahead": {Name: "ahead", Node: "a", Epoch: 1, Generation: 2}, "gone": {Name: "gone"}}
+		var got []string
+		for _, o := range must(rescue.Fence(ctx, store, func(key string) bool { return key == "heads/ahead" || key == "heads/gone" }, known)) {
+			got = append(got, fmt.Sprintf("%s %v %.12s", o.Name, o.Fenced, o.Lost))
+		}
+		if want := []string{"ahead false generation 1", "gone true all of it: t", "holed false generation 1"}; !slices.Equal(got, want) {
+			t.Errorf("got %q", got)
+		}
+		if h, err := commit("ahead"); err != nil || h.Generation != 3 {
+			t.Errorf("the instance that is the only whole copy commits generation %d: %v", h.Generation, err)
+		}
+		if name, err := repo.LastRecovery(ctx); name == "" || must(repo.Head(ctx, "whole")).Recovery != name {
+			t.Errorf("the recovery is announced as %q: %v", name, err)
 		}
 	})
 }

@@ -33,7 +33,7 @@ func (h *Host) LogEnd(group int) (end LogEnd) {
 	if r == nil || h.Report(group).Index == 0 {
 		return end
 	}
-	for err := error(raft.ErrUnavailable); err != nil; { // The log may be cut between the two calls.
+	for err := raft.ErrUnavailable; err != nil; { // The log may be cut between the two calls.
 		end.Index, _ = r.log.LastIndex()
 		end.Term, err = r.log.Term(end.Index)
 	}
