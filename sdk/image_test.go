@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/google/go-containerregistry/pkg/name"
@@ -27,19 +28,36 @@ with stet.Sandbox.create(sys.argv[1]) as s:
     print(s.files.exists("moved"), s.files.get_info("link").type, s.files.list("e"))
 `
 
+const withoutPermission = `
+import sys, stet
+with stet.Sandbox.create(sys.argv[1]) as s:
+    s.commands.run("mkdir -m 700 /private && echo >/private/key && ln -s /private/key /link", user="0")
+    for call, path in (s.files.remove, "/private/key"), (s.files.exists, "/private/a/b"), (s.files.read, "/link"), (s.files.read, "/none/a"):
+        try:
+            call(path)
+        except stet.SandboxException as error:
+            print(str(error).split(": ")[-1])
+`
+
 func testOnBusyBox(t *testing.T, u *user) {
+	check(t, runOnBusyBox(t, u, "", onBusyBox, "[('-a b', 'file'), ('e', 'dir')] 0o600 two\nFalse link []\n"))
+	check(t, runOnBusyBox(t, u, "1000", withoutPermission, strings.Repeat("permission denied\n", 3)+"no such file or directory\n"))
+}
+
+// runOnBusyBox gives a Python program the ID of an image with that user.
+func runOnBusyBox(t *testing.T, u *user, as, program, want string) error {
 	layer := imagetest.Programs(t, "busybox")
 	for _, tool := range []string{"sh", "sleep", "cat", "mv", "rm", "mkdir", "stat", "find", "chmod", "readlink", "ln"} {
 		layer = append(layer, imagetest.Link(tar.TypeSymlink, "bin/"+tool, "busybox"))
 	}
-	source := imagetest.New(t, oci.Config{Entrypoint: []string{"/missing"}, WorkingDir: "/work"}, layer)
+	source := imagetest.New(t, oci.Config{Entrypoint: []string{"/missing"}, WorkingDir: "/work", User: as}, layer)
 	image, err := u.tenant.Client().ImportImage(t.Context(), "busybox", func(w io.Writer) error {
 		return tarball.Write(name.MustParseReference("busybox"), source, w)
 	})
 	check(t, err)
-	out, err := u.run(t.Context(), "python3", "-c", onBusyBox, image.Id)
-	check(t, err)
-	if want := fmt.Sprintln("[('-a b', 'file'), ('e', 'dir')] 0o600 two\nFalse link []"); out != want {
-		t.Fatalf("got %s", out)
+	out, err := u.run(t.Context(), "python3", "-c", program, image.Id)
+	if err == nil && out != want {
+		return fmt.Errorf("got %s", out)
 	}
+	return err
 }

@@ -35,15 +35,14 @@ func TestPackagesAndTheirManuals(t *testing.T) {
 	}
 }
 
-func TestCallsRideThroughFaults(t *testing.T) {
-	t.Parallel()
-	u, marks := newUser(t, "--workers=2"), t.TempDir()
-	u.Run("node", "drain", "worker-2")
+// ride runs a program of testdata in each language. Progress returns once each has made a whole round more, and finish ends them.
+func ride(t *testing.T, u *user, program string) (progress, finish func()) {
+	marks := t.TempDir()
 	group, ctx := errgroup.WithContext(t.Context())
-	for _, args := range [][]string{{"python3", "ride.py", marks}, {"node", "ride.mjs", marks}} {
+	for _, args := range [][]string{{"python3", program + ".py", marks}, {"node", program + ".mjs", marks}} {
 		group.Go(func() error { _, err := u.run(ctx, args...); return err })
 	}
-	progress := func() {
+	progress = func() {
 		for _, name := range []string{"python", "node"} {
 			done, _ := filepath.Glob(filepath.Join(marks, name+"-*"))
 			u.Eventually(func() error {
@@ -55,6 +54,27 @@ func TestCallsRideThroughFaults(t *testing.T) {
 			})
 		}
 	}
+	return progress, func() { check(t, errors.Join(os.WriteFile(filepath.Join(marks, "stop"), nil, 0o600), group.Wait())) }
+}
+
+func TestInputArrivesOnceThroughRestartsAndMoves(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, "--workers=2")
+	u.Run("node", "drain", "worker-2")
+	progress, finish := ride(t, u, "input")
+	for _, step := range []string{"fault restart worker-1", "node uncordon worker-2", "node drain worker-1", "fault restart controller-1", "fault restart worker-2"} {
+		progress()
+		u.Run(strings.Fields(step)...)
+	}
+	progress()
+	finish()
+}
+
+func TestCallsRideThroughFaults(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, "--workers=2")
+	u.Run("node", "drain", "worker-2")
+	progress, finish := ride(t, u, "ride")
 	progress()
 	u.Run("node", "uncordon", "worker-2")
 	u.Run("node", "drain", "worker-1")
@@ -69,5 +89,5 @@ func TestCallsRideThroughFaults(t *testing.T) {
 		}
 	}
 	progress()
-	check(t, errors.Join(os.WriteFile(filepath.Join(marks, "stop"), nil, 0o600), group.Wait()))
+	finish()
 }

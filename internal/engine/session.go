@@ -91,6 +91,10 @@ func (t *Tree) openSession(index int, record slot) (*Session, error) {
 		stdin: take(record.Stdin), stdout: take(record.Stdout), stderr: take(record.Stderr),
 		done: make(chan struct{}), conduit: Direct{},
 	}
+	if info, err := s.stdin.Stat(); err == nil && info.Mode().Type() != os.ModeNamedPipe { // See endInput.
+		s.stdin.Close()
+		s.stdin = nil
+	}
 	s.ctx, s.cancel = context.WithCancelCause(t.ctx)
 	go func() {
 		defer close(s.done)
@@ -216,14 +220,14 @@ func (s *Session) Forget() error {
 	if t.Session(s.id) != s {
 		return nil
 	}
-	err := s.edit(func(record *slot) []int32 {
+	err := s.edit(func(_ *tracee.Process, record *slot) ([]int32, error) {
 		fds := []int32{record.Stdin, record.Stdout, record.Stderr}
 		*record = slot{}
 		s.cancel(errForgotten)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		delete(t.sessions, s.id)
-		return fds
+		return fds, nil
 	})
 	if s.ctx.Err() != nil {
 		t.closeStreams(s.closeFiles)
@@ -232,7 +236,7 @@ func (s *Session) Forget() error {
 }
 
 // edit changes the session's slot, and then closes the descriptors of init that change returns.
-func (s *Session) edit(change func(*slot) []int32) error {
+func (s *Session) edit(change func(init *tracee.Process, record *slot) ([]int32, error)) error {
 	t := s.tree
 	return t.inInit(t.ctx, func(init *tracee.Process) error {
 		slots, err := t.readSlots(s.index, 1)
@@ -240,7 +244,10 @@ func (s *Session) edit(change func(*slot) []int32) error {
 			return err
 		}
 		record := slots[s.index]
-		unused := change(&record)
+		unused, err := change(init, &record)
+		if err != nil {
+			return err
+		}
 		if err := t.writeSlot(s.index, record); err != nil {
 			return err
 		}

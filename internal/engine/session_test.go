@@ -92,6 +92,23 @@ func TestSessionsOutliveWorkersAndHosts(t *testing.T) {
 	}
 }
 
+func TestInputEndsThoughItsWorkerIsKilledInClosingIt(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	counter := a.Start("wc", "-l")
+	counter.Send("one\n")
+	must(t, counter.Session().BeginCloseInput())
+	a.Detach()
+	a.Attach()
+	a.Move()
+	if n, err := counter.Session().WriteInput(t.Context(), []byte("two\n")); n != 0 || err == nil {
+		t.Errorf("a later write gave %d, %v", n, err)
+	}
+	must(t, counter.Session().CloseInput())
+	counter.Expect("1\n")
+	counter.Succeed()
+}
+
 func TestTerminalShellSurvives(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)

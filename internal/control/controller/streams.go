@@ -146,9 +146,13 @@ func (s *server) Exec(ctx context.Context, user *connect.BidiStream[v1.ExecReque
 		start.Session, start.Ephemeral = rand.Text(), true
 	}
 	name := start.Name
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A caller that is behind learns late of a move.
+	stall := timers.NewStall(holdAfter, func() { commands{s}.keepHolding(ctx, name, start.Session) })
 	var ending error
 	try := func(address string) error {
-		attached, err := relayExec(ctx, s.worker(address), first, user)
+		attached, err := relayExec(ctx, s.worker(address), first, user, stall)
 		if !attached {
 			return err
 		}
@@ -189,7 +193,7 @@ func (s *server) atFiles(ctx context.Context, start *v1.ExecStart, try func(addr
 	}
 }
 
-func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, first *v1.ExecRequest, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse]) (attached bool, _ error) {
+func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, first *v1.ExecRequest, user *connect.BidiStream[v1.ExecRequest, v1.ExecResponse], stall *timers.Stall) (attached bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	worker := client.Exec(ctx)
 	defer func() { cancel(); _ = worker.CloseRequest(); _ = worker.CloseResponse() }()
@@ -211,7 +215,7 @@ func relayExec(ctx context.Context, client stetv1connect.WorkerServiceClient, fi
 				}
 			}()
 		}
-		if err := user.Send(res); err != nil {
+		if err := stall.Do(func() error { return user.Send(res) }); err != nil {
 			return true, err
 		}
 	}

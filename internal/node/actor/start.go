@@ -118,7 +118,7 @@ func (in *Instance) launch(ctx context.Context, cmd engine.Command, head snapsho
 	if head.Abandoned {
 		const note = "its last instance ended before it was ever saved, so it has started again from scratch"
 		in.event("loss", note)
-		err = in.logs.Append(outlog.System, []byte(note+"\n"))
+		err = in.logs.Append(outlog.System, fmt.Appendf(nil, "%s, epoch %d\n", note, head.Epoch))
 	}
 	return errors.Join(err, in.markRunning())
 }

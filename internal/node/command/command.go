@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -97,6 +98,10 @@ type Command struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	writing chan struct{} // holds a value during a write
+	// unsure says that its worker was killed in starting it. Set.starting guards it.
+	unsure bool
+	// unborn says that it has never run, so that its request has not been served.
+	unborn atomic.Bool
 
 	mu       sync.Mutex // guards the rest, and orders appends to the log
 	now      note

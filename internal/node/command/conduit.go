@@ -2,9 +2,8 @@ package command
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
@@ -15,14 +14,10 @@ func Spooled(t *outlog.Log) engine.Conduit { return spooled{journal: t} }
 
 type spooled struct {
 	engine.Direct
-	journal  *outlog.Log
-	terminal bool
+	journal *outlog.Log
 }
 
 func (s spooled) Read(fd int, stderr bool, p []byte) (int, error) {
-	if s.terminal {
-		return s.journal.TakeUnspliced(fd, streamOf(stderr), p)
-	}
 	return s.journal.Take(fd, streamOf(stderr), p)
 }
 
@@ -40,18 +35,23 @@ type conduit struct {
 }
 
 func (c *Command) conduit() conduit {
-	return conduit{spooled{journal: c.journal, terminal: c.TTY}, c}
+	return conduit{Spooled(c.journal), c}
+}
+
+func (d conduit) Read(fd int, stderr bool, p []byte) (int, error) {
+	c := d.command
+	if !c.TTY {
+		return d.Conduit.Read(fd, stderr, p)
+	}
+	return c.journal.TakeUnspliced(func(spool *os.File) error { return readOnce(c.set.receiptPath(c.name(), outputReceipt), fd, spool) }, streamOf(stderr), p)
 }
 
 // Write leaves a note of doubt, which the note of what was written takes back. If the
 // worker is killed in between, the next one learns that from the receipt.
 func (d conduit) Write(fd int, p []byte) (int, error) {
 	c := d.command
-	if ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0); ready == 0 {
-		return 0, unix.EAGAIN // The copier would only say the same.
-	}
 	input, _ := c.Status()
-	n, err := copyOnce(c.receiptPath(), input, fd, p, func() {
+	n, err := writeOnce(c.set.receiptPath(c.name(), inputReceipt), input, fd, p, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.now.InputInDoubt = true
@@ -65,9 +65,12 @@ func (d conduit) Write(fd int, p []byte) (int, error) {
 	return n, err
 }
 
-// receiptPath names the file in which the copier tells of the last write. It ends as a spool's name does, so that nobody takes it for a log.
-func (c *Command) receiptPath() string {
-	return filepath.Join(c.set.config.Dir, c.name()+".input"+outlog.SpoolSuffix)
+// A command's receipts tell of the last write to its input, and of the last read from its terminal.
+const inputReceipt, outputReceipt = ".input", ".output"
+
+// receiptPath names a receipt of the command whose log has that name. It ends as a spool's name does, so that nobody takes it for a log.
+func (s *Set) receiptPath(name, kind string) string {
+	return filepath.Join(s.config.Dir, name+kind+outlog.SpoolSuffix)
 }
 
 // settleInput finds out how the write ended that a killed worker had begun.
@@ -77,7 +80,7 @@ func (c *Command) settleInput() {
 	if !c.now.InputInDoubt {
 		return
 	}
-	if n, ok := lateOutcome(c.receiptPath(), c.now.Input); ok {
-		c.tookLocked(n)
+	if r, ok := lateReceipt(c.set.receiptPath(c.name(), inputReceipt)); ok && r.At == c.now.Input && !r.UnderWay {
+		c.tookLocked(int(r.Wrote))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
@@ -71,7 +72,7 @@ func TestInputThatMayHaveArrivedIsNotSentAgain(t *testing.T) {
 			dir, in := t.TempDir(), Input{Data: []byte("ab"), At: new(uint64(0))}
 			c, _ := instance(t, dir, 1, false)
 			killedInWrite(t, c, in)
-			f, err := os.Create(c.receiptPath())
+			f, err := os.Create(c.set.receiptPath(c.name(), inputReceipt))
 			if err = errors.Join(err, spoil(f), f.Close()); err != nil {
 				t.Fatal(err)
 			}
@@ -140,5 +141,28 @@ func TestOtherInputForAPlaceThatIsTakenIsRefused(t *testing.T) {
 	_, _, err := c.Write(t.Context(), Input{Data: []byte("do not delete"), At: new(uint64(len(long)))})
 	if !errors.Is(err, ErrInputDiffers) || s.input.String() != long+"keep " {
 		t.Errorf("the command got %q, and the caller %v", s.input.String()[len(long):], err)
+	}
+}
+
+func TestATerminalsOutputOutlivesAWorkerThatIsKilledInARead(t *testing.T) {
+	const text = "ends in \xff\xff"
+	dir := t.TempDir()
+	c, _ := instance(t, dir, 1, false)
+	c.TTY = true
+	var pipe [2]int
+	if _, err := copier.Conn(time.Minute); errors.Join(err, unix.Pipe2(pipe[:], unix.O_CLOEXEC)) != nil {
+		t.Fatal("no copier or pipe", err)
+	}
+	defer unix.Close(pipe[0])
+	defer unix.Close(pipe[1])
+	_, _ = unix.Write(pipe[1], []byte(text))
+	if n, err := c.conduit().Read(pipe[0], false, make([]byte, maxCopy)); n != len(text) {
+		t.Fatalf("read %d bytes, %v", n, err)
+	}
+	c, s := instance(t, dir, 2, false)
+	close(s.writes)
+	var h heard
+	if h.all(t, c); h.out[0].String() != text {
+		t.Errorf("got %q", h.out[0].String())
 	}
 }

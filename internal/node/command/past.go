@@ -110,7 +110,7 @@ func (s *Set) Once(request string, do func() error) error {
 
 // rememberLocked adds a command that is being dropped to the past.
 func (s *Set) rememberLocked(c *Command) error {
-	if c.Request == nil {
+	if c.Request == nil || c.unborn.Load() {
 		return nil
 	}
 	if _, exit := c.Status(); exit != nil {

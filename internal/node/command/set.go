@@ -27,6 +27,8 @@ const (
 	maxArgs     = 1 << 10
 	// Of the commands that have ended, a set keeps the newest maxEnded, with up to endedBytes of log.
 	maxEnded, endedBytes = 256, 64 << 20
+	// birthPatience is how long a process may take to die with the worker that was starting it.
+	birthPatience = 2 * time.Second
 )
 
 // A Spec says what to run.
@@ -114,6 +116,9 @@ func (s *Set) Recover() error {
 }
 
 func (s *Set) open(ctx context.Context, name string, saved page.Space) error {
+	if saved == nil {
+		lateReceipt(s.receiptPath(name, outputReceipt)) // The copier may still be filling the spool.
+	}
 	c, err := s.newCommand(name)
 	if err != nil {
 		return err
@@ -152,12 +157,17 @@ func (s *Set) add(c *Command) {
 }
 
 // Adopt joins the commands to their processes, and begins to keep their output.
-func (s *Set) Adopt(processes []Process) error {
+func (s *Set) Adopt(processes []Process) (err error) {
 	for _, p := range processes {
-		if c := s.Get(p.ID()); c != nil {
-			c.process = p
-		} else if _, err := s.create(p, Spec{ID: p.ID()}); err != nil {
-			return err
+		c := s.Get(p.ID())
+		if c == nil {
+			if c, err = s.announce(Spec{ID: p.ID()}); err != nil {
+				return err
+			}
+		}
+		if c.process = p; c.Pid == 0 {
+			c.unsure = true
+			c.join(p)
 		}
 	}
 	for _, c := range s.List() {
@@ -165,6 +175,9 @@ func (s *Set) Adopt(processes []Process) error {
 	}
 	for _, c := range s.List() {
 		switch {
+		case c.Pid == 0: // It has never run.
+			c.unborn.Store(true)
+			s.drop(c)
 		case c.now.Exit == nil && c.process == nil: // It was being removed.
 			s.drop(c)
 		case c.now.Exit == nil:
@@ -176,8 +189,9 @@ func (s *Set) Adopt(processes []Process) error {
 	return nil
 }
 
-func (s *Set) create(p Process, spec Spec) (*Command, error) {
-	info := Info{ID: spec.ID, Pid: p.Pid(), TTY: p.TTY(), Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
+// announce makes the log of a command that is about to be started, so that the next worker knows it if this one is killed.
+func (s *Set) announce(spec Spec) (*Command, error) {
+	info := Info{ID: spec.ID, Background: spec.Background, Started: time.Now().UnixNano(), Request: hashRequest(spec.Request)}
 	info.Args, info.Ephemeral = abridge(spec.Args), spec.Ephemeral
 	if spec.Args != nil {
 		info.Digest = spec.digest()
@@ -186,11 +200,32 @@ func (s *Set) create(p Process, spec Spec) (*Command, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Info, c.process, c.now.Epoch = info, p, s.config.Epoch
+	c.Info, c.now.Epoch = info, s.config.Epoch
+	c.noteLocked()
+	return c, nil
+}
+
+// join gives an announced command its process, and adds it to the set.
+func (c *Command) join(p Process) {
+	c.process, c.Pid, c.TTY, c.fullNote = p, p.Pid(), p.TTY(), -noteEvery
 	c.noteLocked()
 	c.awaitReaders()
-	s.add(c)
-	return c, nil
+	c.set.add(c)
+}
+
+// stillborn reports whether the command was killed, before it had run, together with the worker that was starting it. It needs s.starting.
+func (c *Command) stillborn() bool {
+	if !c.unsure {
+		return false
+	}
+	c.unsure = false
+	ctx, cancel := context.WithTimeout(c.ctx, birthPatience)
+	defer cancel()
+	if c.await(ctx, func() bool { return c.now.Exit != nil || c.now.At != position{} }) != nil {
+		return false
+	}
+	defer c.mu.Unlock()
+	return c.now.At == position{} && *c.now.Exit == exitKilled
 }
 
 // abridge returns as much of a command line as a set keeps.
@@ -249,6 +284,14 @@ func (c *Command) standsFor(spec Spec) error {
 func (s *Set) Start(spec Spec) (*Command, error) {
 	s.starting.Lock()
 	defer s.starting.Unlock()
+	for _, c := range s.List() {
+		if (c.ID == spec.ID || c.Request != nil && bytes.Equal(c.Request, hashRequest(spec.Request))) && c.stillborn() {
+			c.unborn.Store(true)
+			if err := s.removeLocked(c); err != nil {
+				return nil, err
+			}
+		}
+	}
 	if c := s.Get(spec.ID); c != nil {
 		if err := c.standsFor(spec); err != nil {
 			return nil, err
@@ -261,14 +304,17 @@ func (s *Set) Start(spec Spec) (*Command, error) {
 	if err := s.makeRoomLocked(); err != nil {
 		return nil, err
 	}
-	p, err := s.config.Spawn(s.ctx, spec)
+	c, err := s.announce(spec)
 	if err != nil {
 		return nil, err
 	}
-	c, err := s.create(p, spec)
+	p, err := s.config.Spawn(s.ctx, spec)
 	if err != nil {
-		return nil, errors.Join(err, p.SignalGroup(syscall.SIGKILL), p.Forget())
+		c.cancel(ErrRemoved)
+		c.journal.Close()
+		return nil, errors.Join(err, c.removeFiles())
 	}
+	c.join(p)
 	c.run()
 	return c, nil
 }
@@ -356,12 +402,16 @@ func (s *Set) drop(c *Command) {
 	}
 	delete(s.commands, c.ID)
 	s.dropped = true
-	if err := errors.Join(s.rememberLocked(c), c.journal.Remove(), os.RemoveAll(c.receiptPath())); err != nil && s.ctx.Err() == nil {
+	if err := errors.Join(s.rememberLocked(c), c.removeFiles()); err != nil && s.ctx.Err() == nil {
 		s.config.Fail(err)
 	}
 	if _, inCut := s.marks[c]; !inCut {
 		c.journal.Close()
 	}
+}
+
+func (c *Command) removeFiles() error {
+	return errors.Join(c.journal.Remove(), os.RemoveAll(c.set.receiptPath(c.name(), inputReceipt)), os.RemoveAll(c.set.receiptPath(c.name(), outputReceipt)))
 }
 
 // Mark opens a cut, while the actor is stopped. If it is the actor's last here, readers get nothing more.

@@ -62,9 +62,9 @@ func (t *Log) Take(pipe int, stream Stream, p []byte) (n int, err error) {
 	return spool.ReadAt(p[:moved], spoolHeader)
 }
 
-// TakeUnspliced is [Log.Take] for a terminal, from which the kernel does not splice. The bytes are read straight
-// into the spool. Their count does not outlive a killed process, so any 0xff at their end is then lost.
-func (t *Log) TakeUnspliced(fd int, stream Stream, p []byte) (int, error) {
+// TakeUnspliced is [Log.Take] for a terminal, from which the kernel does not splice. It calls fill, which has [Fill]
+// called on the spool, best by a process that outlives this one. P must hold a page.
+func (t *Log) TakeUnspliced(fill func(spool *os.File) error, stream Stream, p []byte) (int, error) {
 	spool, err := t.openSpool()
 	if err != nil {
 		return 0, err
@@ -75,14 +75,41 @@ func (t *Log) TakeUnspliced(fd int, stream Stream, p []byte) (int, error) {
 	if _, err := spool.Write(blank); err != nil { // Within one page, that is whole or not at all.
 		return 0, err
 	}
-	mapped, err := unix.Mmap(int(spool.Fd()), 0, len(blank), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
+	if err := fill(spool); err != nil {
 		return 0, err
 	}
-	n, err := unix.Read(fd, mapped[spoolHeader:min(spoolHeader+len(p), len(mapped))])
-	n = copy(p, mapped[spoolHeader:][:max(n, 0)])
-	_ = unix.Munmap(mapped) // It fails only for a range that is not mapped.
-	return n, err
+	n, err := spool.ReadAt(blank, 0)
+	if n < spoolHeader {
+		return 0, err
+	}
+	_, _, data := parseSpool(blank[:n])
+	if len(data) == 0 && blank[spoolHeader-1]&padded != 0 { // The one who was to fill it has died.
+		return 0, unix.EAGAIN
+	}
+	return copy(p, data), nil
+}
+
+// Fill reads once from fd straight into a spool of [Log.TakeUnspliced], and then records the count.
+// If the process is killed in between, any 0xff at the end of the bytes is lost.
+func Fill(spool *os.File, fd int) error {
+	mapped, err := unix.Mmap(int(spool.Fd()), 0, page.Size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	defer unix.Munmap(mapped) //nolint:errcheck // It fails only for a range that is not mapped.
+	n, err := unix.Read(fd, mapped[spoolHeader:])
+	if err == nil && spool.Truncate(int64(spoolHeader+n)) == nil {
+		mapped[spoolHeader-1] &^= padded
+	}
+	return err
+}
+
+func parseSpool(spool []byte) (end int64, stream Stream, data []byte) {
+	end, stream, data = int64(binary.LittleEndian.Uint64(spool)), Stream(spool[spoolHeader-1]), spool[spoolHeader:]
+	if stream&padded != 0 {
+		stream, data = stream&^padded, data[:lastRead(data)]
+	}
+	return end, stream, data
 }
 
 // unspool appends what an earlier process had taken and not appended.
@@ -93,10 +120,7 @@ func (t *Log) unspool() error {
 	} else if err != nil {
 		return err
 	}
-	end, stream, data := int64(binary.LittleEndian.Uint64(data)), Stream(data[spoolHeader-1]), data[spoolHeader:]
-	if stream&padded != 0 {
-		stream, data = stream&^padded, data[:lastRead(data)]
-	}
+	end, stream, data := parseSpool(data)
 	err = t.Follow(context.Background(), end, false, func(r Record) error {
 		if r.Stream == stream {
 			data = data[min(len(r.Data), len(data)):]

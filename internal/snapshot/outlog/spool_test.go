@@ -38,11 +38,14 @@ func TestWhatWasTakenArrivesOnceWhereverTheProcessDies(t *testing.T) {
 		buf := make([]byte, 32<<10)
 		take, most := (*outlog.Log).Take, 4000
 		if rapid.Bool().Draw(t, "terminal") {
-			take, most = (*outlog.Log).TakeUnspliced, 1000
+			most = 1000
+			take = func(log *outlog.Log, fd int, stream outlog.Stream, p []byte) (int, error) {
+				return log.TakeUnspliced(func(spool *os.File) error { return outlog.Fill(spool, fd) }, stream, p)
+			}
 		}
 		for i := range rapid.IntRange(1, 12).Draw(t, "pieces") {
 			stream := rapid.SampledFrom([]outlog.Stream{outlog.Stdout, outlog.Stderr}).Draw(t, "stream")
-			piece := bytes.Repeat([]byte{byte(i), 0xff, 2}, rapid.IntRange(0, most).Draw(t, "size"))
+			piece := bytes.Repeat([]byte{byte(i), 2, 0xff}, rapid.IntRange(0, most).Draw(t, "size"))
 			_, err := unix.Write(pipe[1], piece)
 			check(err)
 			want[stream] = append(want[stream], piece...)
