@@ -1,0 +1,15 @@
+# A killed worker ended `exec -i`
+
+**How it showed.** With four piped streams, `exec -i` failed within a few kills of the worker: "how much arrived is not known".
+
+**Cause.** A process that is killed in `write` cannot record the count, and nothing else knows it.
+
+**Fix.** The helper `stet-copier` makes the write, outlives the worker, and leaves the count in a receipt file. The worker locks the receipt before it asks and the copier unlocks it, so the next worker waits for a request that is still on its way. Doubt remains only if the copier is killed as well.
+
+A new test with restarts under the packages found two more windows. A kill in `CloseInput`, after init's record had lost the descriptor and before that was closed, left the command waiting for ever: the pipe is now first replaced by `/dev/null` with one `dup2`. A kill in `Spawn` after the record was written killed the newborn, whose code 137 then stood for the caller's command: the log is now written before the fork, and a repeated start replaces a process that died of SIGKILL without output. Both causes were read from the code after one hang and one "input is closed".
+
+**Cost.** One more process for each worker, started at first use. Each write of up to 64 KiB is a round trip to it; that was not measured. A start that a kill has interrupted can wait 2 s. No stored format changes.
+
+**Tests.** `TestInputGoesOnAfterAWorkerIsKilledInAWrite` (fails without the receipt), `TestInputThatMayHaveArrivedIsNotSentAgain`, `TestAStartIsRepeatedRightlyWhereverItsWorkerWasKilled`, `TestInputEndsThoughItsWorkerIsKilledInClosingIt`, `TestInputArrivesOnceThroughRestartsAndMoves`. The case passed through 100 kills.
+
+**Tried.** Only reasoned about: `splice` from a spool with the offset in a shared mapping. Each piece then takes a slot of the pipe, so seventeen small writes to a command that is not reading would block.

@@ -1,0 +1,11 @@
+# A suspension failed every reader
+
+**How it showed.** `exec` and `commands.run` failed at once with "resume it first".
+
+**Cause.** The controller refused every call about a suspended actor.
+
+**Fix.** A call that has been attached, or comes with a cursor, waits for the resumption. So do `WaitCommand` and a download that has begun. A new call is refused as before. So is a client's repetition of `RunCommand` that has had no output, and a `cp` out of the actor.
+
+**Cost.** Such a reader waits without limit, and its controller asks the leader five times a second.
+
+**Tests.** `TestReadersAtRestLoseNothingToAMoveOrASuspension`, which fails on 3e6ac60. The case passes.

@@ -1,0 +1,11 @@
+# `exec` skipped output beside another reader
+
+**How it showed.** With `command wait` beside it, `exec` gave 34 of 60 MB and exit code 0.
+
+**Cause.** The command could run ahead of the fastest reader, whoever that was.
+
+**Fix.** A reader is an owner or an onlooker. Onlookers set the pace of a foreground command only once it has had no owner for 10 s, counted afresh on each worker. `exec` fails at its end if output was no longer kept.
+
+**Cost.** `command wait` on a command with much output, whose `exec` has just left, stalls for up to 10 s. So does an `AttachCommand` without `owner` that goes on after `RunCommand`.
+
+**Tests.** `TestAnOnlookerNeverTakesACommandAwayFromItsOwner` and `TestExecOnABackgroundCommand`, which fail without the fix; `TestAnOnlookerReadsACommandThatHasLostItsOwner`. The case passes with all 60 MB.
