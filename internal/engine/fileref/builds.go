@@ -21,9 +21,11 @@ import (
 
 // The cache has a directory for each build, named by its hash, with the content in the file buildName.
 // For each path at which a restore has needed it, a tree beside that file has a link to it at that path.
+// A build has one more copy for each [Look] that a host gives it.
 
 const (
 	buildName  = "build"
+	buildMode  = 0o555
 	partPrefix = "part-"
 	// keepUnused is how long a build stays that nothing has open, and that no cut or restore has asked for.
 	keepUnused = 10 * time.Minute
@@ -33,7 +35,7 @@ const (
 type build struct {
 	hash string
 	used time.Time
-	// names has a name below its directory for each copy. Only the release before made more than one.
+	// names has a name below its directory for each copy.
 	names map[inode]string
 }
 
@@ -82,7 +84,9 @@ func (c *Cache) loadBuild(hash string) (ok bool) {
 			case st.Mode&unix.S_IFMT == unix.S_IFDIR:
 				queue = append(queue, name)
 			case st.Mode&unix.S_IFMT == unix.S_IFREG:
-				_ = root.Link(name, buildName) // The release before had none. If it fails, keep makes one.
+				if st.Mode&0o777 == buildMode {
+					_ = root.Link(name, buildName) // The release before had none. If it fails, keep makes one.
+				}
 				c.remember(hash, name, &st)
 				ok = true
 			}
@@ -121,12 +125,16 @@ func (c *Cache) carried(st *unix.Stat_t, link string) (HostFile, bool) {
 
 // keep stores the build h, which write supplies, unless it is there already.
 func (c *Cache) keep(h HostFile, write func(io.Writer) error) error {
+	return c.keepAs(h, buildName, Look{buildMode, unix.Timespec{Nsec: unix.UTIME_OMIT}}, write)
+}
+
+func (c *Cache) keepAs(h HostFile, name string, look Look, write func(io.Writer) error) error {
 	c.mu.Lock()
 	if b := c.builds[h.Hash]; b != nil {
 		b.used = time.Now()
 	}
 	c.mu.Unlock()
-	path := c.pathOf(h.Hash)
+	path := filepath.Join(c.dir, h.Hash, name)
 	_, err, _ := c.flight.Do(path, func() (any, error) {
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -142,7 +150,8 @@ func (c *Cache) keep(h HostFile, write func(io.Writer) error) error {
 		var st unix.Stat_t
 		sum := sha256.New()
 		// Actors reach the file through a mount of its own, never through the private directory.
-		err = errors.Join(write(io.MultiWriter(part, sum)), part.Chmod(0o555), part.Sync(), unix.Fstat(int(part.Fd()), &st), part.Close())
+		err = errors.Join(write(io.MultiWriter(part, sum)), part.Chmod(fs.FileMode(look.Mode)),
+			unix.UtimesNano(part.Name(), []unix.Timespec{look.Mtime, look.Mtime}), part.Sync(), unix.Fstat(int(part.Fd()), &st), part.Close())
 		if err != nil {
 			return nil, err
 		}
@@ -155,22 +164,39 @@ func (c *Cache) keep(h HostFile, write func(io.Writer) error) error {
 		if err := os.Rename(part.Name(), path); err != nil {
 			return nil, err
 		}
-		c.remember(h.Hash, buildName, &st)
+		c.remember(h.Hash, name, &st)
 		return nil, nil
 	})
 	return err
 }
 
 // carry returns a handle on the build h, fetching it if need be. The handle is on
-// a read-only mount of its own, so that /proc shows the file under its old path.
-func (c *Cache) carry(ctx context.Context, h HostFile) (int, error) {
+// a read-only mount of its own, so that /proc shows the file under its old path. look may be nil.
+func (c *Cache) carry(ctx context.Context, h HostFile, look *Look) (int, error) {
 	if !isHash(h.Hash) || !filepath.IsAbs(h.Path) || filepath.Clean(h.Path) != h.Path {
 		return -1, errors.New("malformed name")
 	}
 	if err := c.keep(h, func(w io.Writer) error { return c.supply(ctx, h, w) }); err != nil {
 		return -1, fmt.Errorf("fetch the saved build: %w", err)
 	}
-	top, err := c.linkAtPath(h)
+	name := buildName
+	if look != nil {
+		// To the actor, the file is a stranger's.
+		look := Look{look.Mode&0o777 | unix.S_IROTH, look.Mtime}
+		name = fmt.Sprintf("%o-%d.%d", look.Mode, look.Mtime.Sec, look.Mtime.Nsec)
+		err := c.keepAs(h, name, look, func(w io.Writer) error {
+			f, err := os.Open(c.pathOf(h.Hash))
+			if err == nil {
+				_, err = io.Copy(w, f)
+				f.Close()
+			}
+			return err
+		})
+		if err != nil {
+			return -1, fmt.Errorf("copy the saved build: %w", err)
+		}
+	}
+	top, err := c.linkAtPath(h, name)
 	if err != nil {
 		return -1, fmt.Errorf("name the saved build: %w", err)
 	}
@@ -197,18 +223,18 @@ func (c *Cache) supply(ctx context.Context, h HostFile, w io.Writer) error {
 	return c.fetch(ctx, h, w)
 }
 
-// linkAtPath returns a directory in which the kept build h has its path.
-func (c *Cache) linkAtPath(h HostFile) (top string, err error) {
+// linkAtPath returns a directory in which the copy of h with that name has its path.
+func (c *Cache) linkAtPath(h HostFile, name string) (top string, err error) {
 	root, err := os.OpenRoot(filepath.Join(c.dir, h.Hash))
 	if err != nil {
 		return "", err
 	}
 	defer root.Close()
-	tree := fmt.Sprintf("%x", sha256.Sum256([]byte(h.Path)))
+	tree := fmt.Sprintf("%x", sha256.Sum256([]byte(name+h.Path)))
 	if err := root.MkdirAll(tree+path.Dir(h.Path), 0o700); err != nil {
 		return "", err
 	}
-	if err := root.Link(buildName, tree+h.Path); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := root.Link(name, tree+h.Path); err != nil && !errors.Is(err, fs.ErrExist) {
 		return "", err
 	}
 	return filepath.Join(root.Name(), tree), nil

@@ -68,14 +68,14 @@ func TestCarriedBuild(t *testing.T) {
 		_, err := io.WriteString(w, served)
 		return err
 	}))
-	if _, err := c.carry(t.Context(), h); err == nil || !strings.Contains(err.Error(), path) {
+	if _, err := c.carry(t.Context(), h, nil); err == nil || !strings.Contains(err.Error(), path) {
 		t.Fatalf("a damaged download gave %v", err)
 	}
-	if _, err := c.carry(t.Context(), HostFile{Path: "/../../x", Hash: h.Hash}); err == nil {
+	if _, err := c.carry(t.Context(), HostFile{Path: "/../../x", Hash: h.Hash}, nil); err == nil {
 		t.Fatal("a path outside the cache was accepted")
 	}
 	served = "build 1"
-	handle := must(c.carry(t.Context(), h))
+	handle := must(c.carry(t.Context(), h, nil))
 	defer unix.Close(handle)
 	if link := must(Readlink(handle)); link != path {
 		t.Errorf("/proc shows it as %s", link)
@@ -105,7 +105,7 @@ func TestAnyNameIsCarriedAndSurvivesARestart(t *testing.T) {
 	dir := t.TempDir()
 	c, h := elsewhere(t, dir)
 	for _, h.Path = range []string{"/usr/caf\xe9/x", "/usr/a", "/usr/a/b", strings.Repeat("/"+strings.Repeat("d", 254), 16)} {
-		handle := must(c.carry(t.Context(), h))
+		handle := must(c.carry(t.Context(), h, nil))
 		var st unix.Stat_t
 		must(0, unix.Fstat(handle, &st))
 		if got, _ := must(OpenCache(dir, nil)).carried(&st, must(Readlink(handle))); got != h {
@@ -151,7 +151,7 @@ func TestRenamesLeaveOneCopy(t *testing.T) {
 func TestUnusedBuildsAreDropped(t *testing.T) {
 	dir := t.TempDir()
 	c, h := elsewhere(t, dir)
-	handle := must(c.carry(t.Context(), h))
+	handle := must(c.carry(t.Context(), h, nil))
 	defer unix.Close(handle)
 	left := func(now time.Time) int {
 		c.sweep(now)

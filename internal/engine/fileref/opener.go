@@ -94,7 +94,7 @@ func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int) (err err
 			return nil
 		}
 	}
-	if o.handles[i], err = cache.carry(ctx, h); err != nil {
+	if o.handles[i], err = cache.carry(ctx, h, o.state.Files[i].Look); err != nil {
 		return fmt.Errorf("this host has another build of %s, or none: %w", h.Path, err)
 	}
 	return nil

@@ -49,6 +49,8 @@ type File struct {
 	Host *HostFile `cbor:",omitempty"`
 	// Inode is the number that such a file had on the host, or zero.
 	Inode uint32 `cbor:",omitempty"`
+	// Look is set for such a file that the actor has deleted, unless it is a process's executable.
+	Look *Look `cbor:",omitempty"`
 	// Number is the inode number of a host file that the actor has changed, if it is not yet that of the copy.
 	Number uint64 `cbor:",omitempty"`
 	// Ghost, if not zero, says that the name was deleted. The inode is Ghosts[Ghost-1].
@@ -60,6 +62,14 @@ type File struct {
 	// Dead marks an entry of /proc whose process or thread has gone.
 	Dead bool `cbor:",omitempty"`
 }
+
+// A Look is the permissions and the time of a host file.
+type Look struct {
+	Mode  uint32
+	Mtime unix.Timespec
+}
+
+func lookOf(st *unix.Stat_t) *Look { return &Look{st.Mode & 0o777, st.Mtim} }
 
 // Process returns the pid and the rest of the path if f is an entry in /proc of a process that had not been reaped.
 func (f File) Process() (pid int, entry string) {

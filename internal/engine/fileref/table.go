@@ -66,6 +66,8 @@ type entry struct {
 	once sync.Once
 	err  error
 	file File
+	// program says that it may have to be executed, whatever its mode.
+	program bool
 	// host is a handle on a host file that Finish must identify, or -1.
 	host    int
 	version version
@@ -210,7 +212,9 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 		return nil
 	}
 	if h, ok := t.cache.carried(st, link); ok {
-		e.file = File{Path: Path(h.Path), Host: &h}
+		if e.file = (File{Path: Path(h.Path), Host: &h}); st.Mode&0o777 != buildMode {
+			e.file.Look = lookOf(st)
+		}
 		return nil
 	}
 	if shmem.OnDevice(st.Dev) {
@@ -244,6 +248,9 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 		// O_PATH reaches even files that the actor may not read. Those stay out of the cut.
 		if !strings.HasPrefix(path, "/etc/") { // Some there are the sandbox's own, and none is a library.
 			e.file.Inode = uint32(st.Ino)
+		}
+		if deleted {
+			e.file.Look = lookOf(st)
 		}
 		err = e.holdHost(fd, st)
 	case place == sandbox.Elsewhere && inProc:
@@ -299,7 +306,9 @@ func (t *Table) Finish() (*State, error) {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for i, e := range t.entries {
-		s.Files[i] = e.file
+		if s.Files[i] = e.file; e.program {
+			s.Files[i].Look = nil
+		}
 		if e.host < 0 {
 			continue
 		}

@@ -124,7 +124,28 @@ func TestStartsOnAFullVolume(t *testing.T) {
 // The test makes its own /opt and /etc, in a mount namespace that ends with its thread.
 func TestHostSecretsCannotBeRead(t *testing.T) {
 	t.Parallel()
+	checkSecrets(t, newConfig(t))
+}
+
+// Such an overlay has one more capability.
+func TestHostSecretsCannotBeReadBesideCopiesThatKeepTheirNumbers(t *testing.T) {
+	t.Parallel()
 	c := newConfig(t)
+	const number = 8<<layerShift | 1000
+	for _, dir := range []string{"/opt", "/etc"} {
+		put(t, c.Root+privateDir+dir+"/copy", "", 0o644)
+		c.Devices.Copies = append(c.Devices.Copies, Copy{[]byte(dir + "/copy"), number})
+	}
+	f, err := checkSecrets(t, c).Open("/opt/copy", unix.O_PATH)
+	check(t, err)
+	defer f.Close()
+	var st unix.Stat_t
+	if check(t, unix.Fstat(int(f.Fd()), &st)); st.Ino != number {
+		t.Errorf("the copy has the number %#x", st.Ino)
+	}
+}
+
+func checkSecrets(t *testing.T, c Config) *Sandbox {
 	opt, etc := t.TempDir(), t.TempDir()
 	check(t, os.Chmod(opt, 0o755), os.Chmod(etc, 0o755))
 	for path, mode := range map[string]os.FileMode{
@@ -158,6 +179,7 @@ func TestHostSecretsCannotBeRead(t *testing.T) {
 	if b, _ := os.ReadFile(opt + "/open"); string(b) != "PUBLIC\n" {
 		t.Errorf("the host's file became %q", b)
 	}
+	return s
 }
 
 func TestWhatIsHiddenStaysSo(t *testing.T) {

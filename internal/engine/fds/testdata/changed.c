@@ -47,12 +47,15 @@ static void packaged(void) {
 	CHECK(status(reader).st_size == 20 << 20 && gives(OK(open("program", O_RDONLY)), "next"));
 }
 
-// A name in another directory is all that is left of it.
+// A name in another directory is all that is left of the first.
 static void deleted(void) {
 	await_cuts();
-	int fd = OK(open("a", O_RDWR | O_TRUNC));
-	CHECK(!link("a", "/usr/other") && !unlink("a"));
+	int fd = OK(open("a", O_RDWR | O_TRUNC)), unchanged = OK(open("b", O_RDONLY));
+	struct stat before = status(unchanged);
+	CHECK(!link("a", "/usr/other") && !unlink("a") && !unlink("b") && !unlink("program"));
 	checkpoint(), checkpoint();
+	struct stat after = status(unchanged);
+	CHECK(after.st_mode == before.st_mode && !memcmp(&after.st_mtim, &before.st_mtim, sizeof after.st_mtim));
 	put(fd, "one file");
 	CHECK(gives(OK(open("/usr/other", O_RDONLY)), "one file"));
 }
