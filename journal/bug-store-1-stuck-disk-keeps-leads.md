@@ -15,3 +15,4 @@ and after 10 minutes rebuild its groups elsewhere. It forwards its own clients' 
 **Tests.** `TestALeaderWhoseDiskIsStuckGivesWayAndComesBack` (full and hung) and `TestALongStuckNodeIsRebuiltElsewhere` fail with the threshold at an hour. `TestReadsGoOnWhileAllDisksAreFull` guards the other side.
 Both cases pass.
 The checker's new stories `store-disk-hangs` (a frozen ext4) and `store-stays-full`, a minute each with a worker's death halfway, kept every promise that they test in one run; the longest silence around a failover was 1.7 s.
+Stretched to five minutes each, with 8 actors, they did so again, and the longest was 2.9 s.
