@@ -40,6 +40,8 @@ func TestPageCacheIsNotMemoryThatAnActorNeeds(t *testing.T) {
 	hold("a", "32M")
 	awaitUse(24, 48)
 	c.Run("exec", "a", "--", "sh", "-c", "head -c 200M /dev/zero >file")
-	hold("b", "32M") // Once that shows, the figures are from after the write.
-	awaitUse(52, 96)
+	hold("b", "32M")
+	awaitUse(52, 512)
+	hold("c", "32M") // The last figures may have been from the middle of the write. Those that show this one are not.
+	awaitUse(80, 144)
 }
