@@ -4,7 +4,7 @@
 
 **Cause:** the store authenticated a request and never authorized it.
 
-**Fix:** `s3/permit.go`. A derived key reaches only the cluster's bucket, and under `access/` only reads the two lists of revocations. The check covers single requests, multipart uploads, each key of a batch deletion, and each key of a commit.
+**Fix:** `s3/permit.go`. A derived key reaches only the cluster's bucket, and under `access/` only reads the two lists of revocations. Nor does it reach `control/`, or write `recovery`. The check covers single requests, multipart uploads, each key of a batch deletion, and each key of a commit.
 
 **Cost:** none measured. It holds once every store node is upgraded, and not in a cluster whose workers still hold the store's own key.
 

@@ -17,8 +17,8 @@ import (
 
 // This file has the steps of a recovery that concern all actors, wherever their heads lie.
 
-// recoveryKey holds the name of the last recovery that has marked every head.
-const recoveryKey = "recovery"
+// RecoveryKey holds the name of the last recovery that has marked every head.
+const RecoveryKey = "recovery"
 
 // Mark records a recovery in an actor's head. From then on no deletion that was decided earlier is begun,
 // and no generation is committed until its writer has found all that it builds on.
@@ -35,14 +35,14 @@ func (r *Repo) Mark(ctx context.Context, id, recovery string) (Head, error) {
 // Announce tells those who ask [Repo.LastRecovery] that every head is marked.
 func (r *Repo) Announce(ctx context.Context, recovery string) error {
 	return blob.Retry(ctx, 0, func(ctx context.Context) error {
-		_, err := r.store.Put(ctx, recoveryKey, []byte(recovery), blob.Condition{})
+		_, err := r.store.Put(ctx, RecoveryKey, []byte(recovery), blob.Condition{})
 		return err
 	})
 }
 
 // LastRecovery returns the name of the store's last recovery, or "" if it has had none. It makes one attempt.
 func (r *Repo) LastRecovery(ctx context.Context) (string, error) {
-	name, _, err := r.store.Get(ctx, recoveryKey)
+	name, _, err := r.store.Get(ctx, RecoveryKey)
 	if errors.Is(err, blob.ErrNotFound) {
 		return "", nil
 	}
