@@ -17,10 +17,13 @@ Each new instance of an actor that has lived through a recovery lists its keys a
 
 **Still fails, by name:** checkpoints of an actor whose image is lost, whose lost blocks its host had not fetched, or whose block server is of the release before.
 
+**Still loses the instance:** a move or suspension whose last commit was already sent when the disks were lost, if its packs are lost too. The call fails.
+
 **Tests:** `TestWhatIsAcknowledgedAfterARecoveryIsWhole` (random losses before an upload, before a swap and before its answer), `TestANewWriterDoesNotBuildOnWhatARecoveryHasLost`,
 `TestAnInstanceThatIsAheadOfItsHeadCanCatchUp`, and on a cluster `TestActorsThatOutliveARecoverySaveAgainWhatItHasLost`.
 
 **Under load:** two clusters of three stores went through ten recoveries each, with three actors that compare 8 MiB of memory with a file. The survivor was level, had been away during forks and moves, or lacked three of its data files.
-After each, every actor was checkpointed, suspended and resumed, `fsck` passed that generation, and no actor saw a difference. Older generations were not restored. A larger store was tried only in the library.
+After each, every actor was checkpointed, suspended and resumed, `fsck` passed that generation, and no actor saw a difference. Ten more recoveries went the same way with a survivor that lacked about 60% of its data files, and actors with a forked child and shared memory.
+The promise checker kept every promise that it tested through six episodes of `two-disks-lost`, with the limit on pauses off. Older generations were not restored. A larger store was tried only in the library.
 
 **Seen there, and left:** a lost `rm` brings a head back that the controllers no longer list. The recovery names it, and it keeps its storage until they rebuild their index.
