@@ -40,6 +40,9 @@ func (p *program) relieve() error {
 	if _, err := p.cluster.Try("exec", p.name, "--", "sh", "-c", fmt.Sprint("kill -USR1 ", p.presser)); err != nil {
 		return err
 	}
-	_, err := p.cluster.Try("exec", "--session", pressSession, p.name) // It fails if that did.
+	if _, err := p.cluster.Try("exec", "--session", pressSession, p.name); err != nil { // It fails if that did.
+		return err
+	}
+	_, err := p.cluster.Try("command", "rm", p.name, pressSession)
 	return err
 }

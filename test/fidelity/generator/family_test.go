@@ -1,0 +1,47 @@
+package generator
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine"
+	"github.com/stet-run/stet/internal/engine/enginetest"
+	"github.com/stet-run/stet/internal/engine/memory"
+)
+
+func TestARandomFamilyKeepsItsMemory(t *testing.T) {
+	family := enginetest.CompileC(t, "testdata/family.c")
+	for seed := *first; seed < *first+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			a, sharedMiB := enginetest.New(t), 1
+			if seed%3 == 0 {
+				sharedMiB = 144 // So much is watched.
+			}
+			a.Install("/app/family", family)
+			programs := []*enginetest.Output{a.Start("/app/family", fmt.Sprint(seed), fmt.Sprint(sharedMiB))}
+			compare(programs)
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range *restores {
+				if random.IntN(2) == 0 {
+					a.Stage.SetLimits(1<<20, 1<<20) // It spills.
+				}
+				for committed := false; !committed || random.IntN(3) > 0; {
+					time.Sleep(time.Duration(random.IntN(50_000)) * time.Microsecond)
+					a.Method, committed = memory.Method(random.IntN(3)), random.IntN(2) == 0
+					if _, err := a.TryCut(engine.CutOptions{MayBeLong: true}, committed); err != nil {
+						t.Fatalf("%v\n%s", err, programs[0])
+					}
+					if !committed && random.IntN(3) == 0 {
+						a.Stage.Shed()
+					}
+				}
+				compare(programs)
+				a.Failover()
+				compare(programs)
+			}
+		})
+	}
+}
