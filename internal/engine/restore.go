@@ -83,6 +83,11 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		return err
 	}
 	defer release()
+	dismiss, err := sb.Cgroup().AllowHelpers()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, dismiss()) }()
 	objects, err := t.shared.Restore(ctx, s.Shared, init, src)
 	if err != nil {
 		return fmt.Errorf("shared memory: %w", err)
@@ -123,7 +128,7 @@ func (t *Tree) rebuild(ctx context.Context, s *state, init *tracee.Process, src 
 		{"attaches", func() error { return t.returnTurnstile(init) }},
 		{"start times", func() error { return t.lendStarts(init) }},
 		{"threads", func() error { return tree.Finish(task.Clocks{Monotonic: s.Monotonic, Boottime: s.Boottime}, t.clocks) }},
-		{"processor time", func() error { return carryUsage(s, tree.Procs, opener) }},
+		{"processor time", func() error { return carryUsage(ctx, s, tree.Procs, opener, src) }},
 		{"random numbers", func() error { return reseedAll(s, tree.Procs, opener) }},
 		{"boot id", func() error { return t.announceFork(s) }},
 		{"sessions", func() error { return t.restoreSessions(s.Sessions) }},

@@ -1,11 +1,15 @@
 package engine
 
 import (
+	"context"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/page"
 	"github.com/stet-run/stet/internal/engine/cputime"
 	"github.com/stet-run/stet/internal/engine/fileref"
 	"github.com/stet-run/stet/internal/engine/memory"
@@ -15,7 +19,7 @@ import (
 
 // carryUsage has the processor-time clocks of the restored processes go on, wherever they have a known C library
 // and other code that could read them through it, or are written in Go.
-func carryUsage(s *state, procs map[int]*tracee.Process, opener *fileref.Opener) error {
+func carryUsage(ctx context.Context, s *state, procs map[int]*tracee.Process, opener *fileref.Opener, src page.Source) error {
 	saved := map[int]*task.Process{}
 	for _, p := range s.Tasks.Processes {
 		saved[p.Pid] = p
@@ -34,11 +38,40 @@ func carryUsage(s *state, procs map[int]*tracee.Process, opener *fileref.Opener)
 		if lib = lib.WithGo(code.goCalls(p, &space)); lib == (cputime.Library{}) {
 			continue
 		}
-		if err := cputime.Carry(p, lib, *past); err != nil {
+		var users cputime.Users
+		for _, pid := range space.Pids {
+			stacks, err := signalStacks(ctx, saved[pid], src, space.Space)
+			if err != nil {
+				return fmt.Errorf("pid %d: %w", pid, err)
+			}
+			users.Threads, users.SignalStacks = append(users.Threads, procs[pid].Threads...), append(users.SignalStacks, stacks...)
+		}
+		if err := cputime.Carry(p, users, lib, *past); err != nil {
 			return fmt.Errorf("pid %d: %w", p.NSPid, err)
 		}
 	}
 	return nil
+}
+
+// signalStacks reads the frames of the handlers that run on signal stacks, as Go's do. The process may not have those pages yet.
+func signalStacks(ctx context.Context, p *task.Process, src page.Source, space string) (frames []byte, _ error) {
+	const deepest = 64 << 10 // Twice the size of Go's.
+	for _, t := range p.Threads {
+		if t.AltStack == nil {
+			continue
+		}
+		base, size, top := binary.LittleEndian.Uint64(t.AltStack), binary.LittleEndian.Uint64(t.AltStack[16:]), t.Regs.Rsp&^7
+		if top-base >= size || top > math.MaxInt64 {
+			continue
+		}
+		used := min(size-(top-base), deepest) &^ 7
+		pages := make([]byte, page.Ceil(top+used)-page.Floor(top))
+		if err := src.Space(space).Read(ctx, pages, page.Floor(top)); err != nil {
+			return nil, fmt.Errorf("read a signal stack: %w", err)
+		}
+		frames = append(frames, pages[top%page.Size:][:used]...)
+	}
+	return frames, nil
 }
 
 // codeFiles reads each file of code once.

@@ -55,9 +55,16 @@ type entry struct {
 	Usage
 }
 
-// Carry has the clocks of a restored process go on from past. Its threads must have their saved
-// registers, which it may move back to the start of a function.
-func Carry(p *tracee.Process, lib Library, past Past) error {
+// Users are those who may be in the middle of a function that is to be replaced.
+type Users struct {
+	// Threads are all that share the memory. They must have their saved registers, which may be moved back to the start of a function.
+	Threads []*tracee.Thread
+	// SignalStacks holds the parts of their signal stacks that are in use, in whole words.
+	SignalStacks []byte
+}
+
+// Carry has the clocks of a restored process go on from past.
+func Carry(p *tracee.Process, users Users, lib Library, past Past) error {
 	vdso, err := vdsoClock(p)
 	if errors.Is(err, tracee.ErrNoVDSO) { // Valgrind, which unmaps it, runs no code that it has not seen mapped.
 		return nil
@@ -98,14 +105,14 @@ func Carry(p *tracee.Process, lib Library, past Past) error {
 		if function == 0 {
 			continue
 		}
-		if err := divert(p, function, replacement(i)); err != nil {
+		if err := divert(p, users.Threads, function, replacement(i)); err != nil {
 			return err
 		}
 	}
 	if lib.golang == 0 {
 		return nil
 	}
-	return divertGo(p, lib.golang, replacement(goIndex), [3]uint64{replacement(0), replacement(1), replacement(2)})
+	return divertGo(p, users, lib.golang, replacement(goIndex), [3]uint64{replacement(0), replacement(1), replacement(2)})
 }
 
 var errForeign = errors.New("the program has something of its own there")
@@ -149,13 +156,13 @@ func readTable(p *tracee.Process) (restores uint64, entries map[uint64]Usage, er
 const jumpSize = 12
 
 // divert makes a function jump to its replacement, unless a thread is in the middle of those bytes and cannot go back.
-func divert(p *tracee.Process, function, to uint64) error {
+func divert(p *tracee.Process, threads []*tracee.Thread, function, to uint64) error {
 	jump, have := slices.Concat([]byte{0x48, 0xb8}, tracee.Words(to), []byte{0xff, 0xe0}), make([]byte, 2*jumpSize)
 	if _, err := p.ReadAt(have, int64(function)); err != nil || bytes.HasPrefix(have, jump) {
 		return err
 	}
 	var inside []*tracee.Thread
-	for _, t := range p.Threads {
+	for _, t := range threads {
 		if at := t.Regs.Rip - function; at > 0 && at < jumpSize {
 			inside = append(inside, t)
 		}

@@ -75,6 +75,8 @@ type Actor struct {
 	Later bool
 	// Memory, if not zero, is the limit of each later sandbox.
 	Memory int64
+	// Tasks, if not zero, is the limit on the processes and threads of each later sandbox.
+	Tasks int
 	// HostFiles may be replaced before a restore.
 	HostFiles *fileref.Cache
 	// Source, if not nil, is where each restore loads memory from, on demand.
@@ -146,7 +148,7 @@ func (a *Actor) boot(needs engine.Needs, base volume.Opener, unlinked []byte) {
 	a.must(os.MkdirAll(a.hostPath("run"), 0o755))
 	a.Sandbox, err = sandbox.Start(ctx, sandbox.Config{
 		ID: a.id, Hostname: "test", Dir: a.SandboxDir(), Root: a.Volume.Path(), RunDir: a.hostPath("run"), Init: stub.ELF(),
-		Memory: cmp.Or(a.Memory, memoryLimit), Pids: 4096, Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
+		Memory: cmp.Or(a.Memory, memoryLimit), Pids: cmp.Or(a.Tasks, 4096), Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
 	})
 	a.must(err)
 	a.Attach()

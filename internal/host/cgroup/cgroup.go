@@ -54,10 +54,8 @@ func Create(p Paths, l Limits) (*Group, error) {
 			return nil, fmt.Errorf("create cgroup: %w", err)
 		}
 	}
-	if l.Pids > 0 {
-		if err := write(p.Pids, "pids.max", strconv.Itoa(l.Pids)); err != nil {
-			return nil, fmt.Errorf("limit tasks: %w", err)
-		}
+	if err := p.limitTasks(l.Pids); err != nil {
+		return nil, err
 	}
 	if l.Memory > 0 && p.Memory != p.Unified {
 		// Version 1 counts TCP's buffers apart, and only if they have a limit. Any that a cut can save fit in the least.
@@ -120,6 +118,21 @@ func (g *Group) Headroom(n int64) (release func(), err error) {
 		return nil, fmt.Errorf("raise memory limit: %w", err)
 	}
 	return release, nil
+}
+
+// AllowHelpers doubles the limit on tasks until dismiss. It is for a restore, in which no code of the actor's runs.
+func (g *Group) AllowHelpers() (dismiss func() error, err error) {
+	return func() error { return g.paths.limitTasks(g.limits.Pids) }, g.paths.limitTasks(2 * g.limits.Pids)
+}
+
+func (p Paths) limitTasks(n int) error {
+	if n == 0 {
+		return nil
+	}
+	if err := write(p.Pids, "pids.max", strconv.Itoa(n)); err != nil {
+		return fmt.Errorf("limit tasks: %w", err)
+	}
+	return nil
 }
 
 func (g *Group) adjust(delta int64) error {
