@@ -9,11 +9,11 @@ import (
 func TestProcessorTimeNeverGoesBack(t *testing.T) {
 	t.Parallel()
 	needKernel(t)
-	for _, linking := range []string{"-pie", "-static", "-static-pie"} {
-		t.Run(linking, func(t *testing.T) {
+	for name, flags := range map[string][]string{"pie": {"-pie"}, "static": {"-static"}, "static pie": {"-static-pie"}, "static with Go": {"-static", "testdata/cgo.c"}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			a := enginetest.New(t)
-			a.Install("/app/usage", enginetest.CompileC(t, "testdata/usage.c", linking))
+			a.Install("/app/usage", enginetest.CompileC(t, "testdata/usage.c", flags...))
 			a.Start("/app/usage").Serve()
 		})
 	}

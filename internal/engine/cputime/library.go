@@ -65,7 +65,8 @@ func ReadStatic(path string) (o Object) {
 		return o
 	}
 	defer f.Close()
-	if f.Section(".gopclntab") != nil { // Go makes its calls itself, and has many symbols.
+	hasTLS := slices.ContainsFunc(f.Progs, func(p *elf.Prog) bool { return p.Type == elf.PT_TLS })
+	if f.Section(".gopclntab") != nil && !hasTLS { // Go alone makes its calls itself, and has many symbols.
 		return o
 	}
 	symbols, _ := f.Symbols() // It may have none.
