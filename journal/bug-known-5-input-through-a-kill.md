@@ -10,6 +10,6 @@ A new test with restarts under the packages found two more windows. A kill in `C
 
 **Cost.** One more process for each worker, started at first use. Each write of up to 64 KiB is a round trip to it; that was not measured. A start that a kill has interrupted can wait 2 s. No stored format changes.
 
-**Tests.** `TestInputGoesOnAfterAWorkerIsKilledInAWrite` (fails without the receipt), `TestInputThatMayHaveArrivedIsNotSentAgain`, `TestAStartIsRepeatedRightlyWhereverItsWorkerWasKilled`, `TestInputEndsThoughItsWorkerIsKilledInClosingIt`, `TestInputArrivesOnceThroughRestartsAndMoves`. The case passed through 100 kills.
+**Tests.** `TestInputGoesOnAfterAWorkerIsKilledInAWrite` (fails without the receipt), `TestInputThatMayHaveArrivedIsNotSentAgain`, `TestAStartIsRepeatedRightlyWhereverItsWorkerWasKilled`, `TestInputEndsThoughItsWorkerIsKilledInClosingIt`, `TestInputArrivesOnceThroughRestartsAndMoves`. The case passed through 100 kills, and four Python writers of that last test through 240.
 
 **Tried.** Only reasoned about: `splice` from a spool with the offset in a shared mapping. Each piece then takes a slot of the pipe, so seventeen small writes to a command that is not reading would block.
