@@ -47,9 +47,9 @@ func (s *Scheduler) Evict(name string, how Kind) {
 
 func (n *node) evicting() bool { return n.evict != "" && n.Cordoned }
 
-// CordonOf returns what the named worker is to be told with each grant: not 0 while it is cordoned, and different for each cordon.
+// CordonOf returns what the named worker is to be told with each grant: not 0 while it is cordoned or shuts down, and different for each cordon.
 func (s *Scheduler) CordonOf(name string) uint64 {
-	if n := s.nodes[name]; n != nil && n.Cordoned {
+	if n := s.nodes[name]; n != nil && n.draining() {
 		return max(n.Cordon, 1)
 	}
 	return 0

@@ -92,10 +92,10 @@ func (s *Scheduler) misfit(n *node, need need) string {
 		return "runs a release that is too old for it"
 	case n.Cordoned && !need.anywhere:
 		return "is cordoned"
-	case n.current.closed() && !need.anywhere: // It has yet to hear of the cordon's end.
-		return unanswering
 	case n.Leaving:
 		return "is shutting down"
+	case n.current.closed() && !need.anywhere: // It has yet to hear of the cordon's end.
+		return unanswering
 	// An actor that runs has much to lose on a doubtful worker. One that does not may as well try.
 	case need.not != nil && n.StoreAway:
 		return "cannot reach the store"
