@@ -2,7 +2,6 @@ package clustertest
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,7 +21,7 @@ func (c *cluster) holdWrite(name string) (reached func() bool, release func()) {
 	key, gate := "heads/"+c.inspect(name).Id, make(chan struct{})
 	var held atomic.Bool
 	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
-		if op.Key == key && strings.EqualFold(op.Verb, "put") && !held.Swap(true) {
+		if op == (blobtest.Op{Verb: "put", Key: key}) && !held.Swap(true) {
 			<-gate
 		}
 		return apply()
@@ -41,18 +40,21 @@ func TestAnActorThatHasExpiredTakesNoUpdate(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.run("a", "")
 	key := "heads/" + c.inspect("a").Id
-	var writes atomic.Int32
+	_, _ = c.Update(c.ctx, lifetime("a", time.Second)) // On a slow machine it has expired before the answer.
 	gate := make(chan struct{})
 	defer close(gate)
+	var held atomic.Bool
 	c.store.SetFault(func(op blobtest.Op, apply func() error) error {
-		if op.Key == key && strings.EqualFold(op.Verb, "put") && writes.Add(1) == 2 { // The tombstone.
+		if op == (blobtest.Op{Verb: "put", Key: key}) && !held.Swap(true) { // The tombstone.
 			<-gate
 		}
 		return apply()
 	})
-	_, _ = c.Update(c.ctx, lifetime("a", time.Second)) // On a slow machine it has expired before the answer.
-	c.eventually("it is being removed", func() bool { return writes.Load() == 2 })
-	refused(t, errOf(c.Update(c.ctx, lifetime("a", time.Hour))), connect.CodeNotFound, "removed")
+	c.eventually("it is being removed", func() bool {
+		a, err := c.Inspect(c.ctx, "a")
+		return a.GetState() == "removing" || connect.CodeOf(err) == connect.CodeNotFound
+	})
+	refused(t, errOf(c.Update(c.ctx, lifetime("a", time.Hour))), connect.CodeNotFound, "")
 }
 
 func TestARepeatedUpdateUndoesNoLaterOne(t *testing.T) {

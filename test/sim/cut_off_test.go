@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -120,5 +122,55 @@ func TestOnlyASuspensionOutlastsTheIndex(t *testing.T) {
 	checkSettled(t, s, 1)
 	if len(s.Running("a")) != 1 || len(s.Running("b")) != 0 {
 		t.Fatalf("a runs on %v, and b on %v", s.Running("a"), s.Running("b"))
+	}
+}
+
+// halfCutOff does at random one of the things that take a long or one-sided partition.
+func halfCutOff(s *Sim, r *rand.Rand, actors int) {
+	w, id := s.Workers[r.IntN(len(s.Workers))], fmt.Sprint("a", r.IntN(actors))
+	long := 10*time.Second + time.Duration(r.Int64N(int64(20*time.Second)))
+	move := func() {
+		s.Do(func(sc *placement.Scheduler) {
+			if v, _ := sc.View(s.now, id); !v.Busy && v.Phase == placement.Running {
+				sc.Move(id, w.Name)
+			}
+		})
+	}
+	switch r.IntN(4) {
+	case 0:
+		w.ControllersCutUntil = s.now + long
+	case 1: // A forced drain.
+		s.Cordon(w, true)
+		s.Do(func(sc *placement.Scheduler) {
+			sc.Evict(w.Name, []placement.Kind{"", placement.ForceStop, placement.Kill}[r.IntN(3)])
+		})
+	case 2: // A drain of a move's target.
+		move()
+		s.Run(time.Duration(r.Int64N(int64(restoreTime))))
+		s.Elect(0)
+		s.Cordon(w, true)
+	case 3: // The source loses the store while the target rebuilds.
+		move()
+		s.Run(restoreTime / 2)
+		if on := s.instances[id]; len(on) > 0 {
+			on[0].worker.StoreCutUntil = s.now + long
+		}
+	}
+}
+
+func TestNeverTwoInstancesAndNeverStuckWhenHalfCutOff(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		s := cluster(seed, 5, 20)
+		if *seeds == 1 {
+			s.Trace = t.Output()
+		}
+		chaosWith(t, seed, s, func(s *Sim, r *rand.Rand, actors *int) {
+			if r.IntN(5) == 0 {
+				halfCutOff(s, r, *actors)
+			} else {
+				disturb(s, r, actors)
+			}
+		})
+		checkSettled(t, s, seed)
 	}
 }

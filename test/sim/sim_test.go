@@ -217,7 +217,9 @@ func disturb(s *Sim, r *rand.Rand, actors *int) {
 	actions[r.IntN(len(actions))]()
 }
 
-func chaos(t testing.TB, seed uint64, s *Sim) {
+func chaos(t testing.TB, seed uint64, s *Sim) { chaosWith(t, seed, s, disturb) }
+
+func chaosWith(t testing.TB, seed uint64, s *Sim, disturb func(*Sim, *rand.Rand, *int)) {
 	r, actors := rand.New(rand.NewPCG(seed, 2)), len(s.heads)
 	s.Loss, s.Late, s.RestoreFailures = r.Float64()*0.1, r.Float64()*0.05, r.Float64()*0.3
 	failures := r.Float64() * 0.05
