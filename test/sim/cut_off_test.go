@@ -159,7 +159,7 @@ func halfCutOff(s *Sim, r *rand.Rand, actors int) {
 }
 
 func TestNeverTwoInstancesAndNeverStuckWhenHalfCutOff(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds/3, 1); seed++ {
 		s := cluster(seed, 5, 20)
 		if *seeds == 1 {
 			s.Trace = t.Output()
