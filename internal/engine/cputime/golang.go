@@ -2,13 +2,13 @@ package cputime
 
 import (
 	"bytes"
-	"debug/elf"
 	"encoding/binary"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/elffile"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -36,7 +36,7 @@ const goSyscallAt, goClockAt, goUsageAt, goTimesAt = headerAt - 32, headerAt - 2
 // FindGo returns the offset of that function in the program at path, or 0 if it has none.
 func FindGo(path string) uint64 {
 	const searched, alignment = 256 * page.Size, 16 // The runtime comes first.
-	f, err := elf.Open(path)
+	f, err := elffile.Open(path)
 	if err != nil {
 		return 0
 	}

@@ -5,11 +5,13 @@ import (
 	"debug/elf"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
 	"sync"
 
+	"github.com/stet-run/stet/internal/engine/elffile"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
@@ -49,18 +51,15 @@ func ReadObject(path string, isLibrary bool) (o Object) {
 	if info, err := file.Stat(); err == nil && info.Size() > large {
 		return Object{Reads: true}
 	}
-	if f, err := elf.NewFile(file); err == nil {
-		symbols, _ := f.DynamicSymbols() // It may have none.
-		o.Reads = slices.ContainsFunc(symbols, func(s elf.Symbol) bool {
-			return slices.Contains([]string{"clock", "clock_gettime", "getrusage", "times", "dlsym"}, s.Name)
-		})
+	if f, err := elffile.New(file); err == nil {
+		o.Reads = len(f.Symbols(elf.SHT_DYNSYM, "clock", "clock_gettime", "getrusage", "times", "dlsym")) > 0
 	}
 	return o
 }
 
 // ReadStatic looks at a program that has no C library beside it. It finds its own only by the symbol table.
 func ReadStatic(path string) (o Object) {
-	f, err := elf.Open(path)
+	f, err := elffile.Open(path)
 	if err != nil {
 		return o
 	}
@@ -69,10 +68,10 @@ func ReadStatic(path string) (o Object) {
 	if f.Section(".gopclntab") != nil && !hasTLS { // Go alone makes its calls itself, and has many symbols.
 		return o
 	}
-	symbols, _ := f.Symbols() // It may have none.
 	var l Library
+	symbols := f.Symbols(elf.SHT_SYMTAB, append(slices.Collect(maps.Keys(l.byName())), "errno")...)
 	locate(f, symbols, jumpSize, l.byName())
-	errno := slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == "errno" && elf.ST_TYPE(s.Info) == elf.STT_TLS })
+	errno := slices.IndexFunc(symbols, func(s elffile.Symbol) bool { return s.Name == "errno" && elf.ST_TYPE(s.Info) == elf.STT_TLS })
 	for _, p := range f.Progs {
 		if p.Type == elf.PT_TLS && p.Align > 0 && errno >= 0 { // That block ends at the thread pointer.
 			l.errno = symbols[errno].Value - p.Memsz - (p.Align-(p.Vaddr+p.Memsz)%p.Align)%p.Align
@@ -106,22 +105,21 @@ func (o Object) At(start, end, offset uint64) (l Library, ok bool) {
 
 // findFunctions sets each variable to the offset of its function, which must have room for so many bytes.
 func findFunctions(file io.ReaderAt, room uint64, wanted map[string]*uint64) error {
-	f, err := elf.NewFile(file)
+	f, err := elffile.New(file)
 	if err != nil {
 		return err
 	}
-	symbols, err := f.DynamicSymbols()
-	locate(f, symbols, room, wanted)
+	locate(f, f.Symbols(elf.SHT_DYNSYM, slices.Collect(maps.Keys(wanted))...), room, wanted)
 	for name, to := range wanted {
-		if *to == 0 && err == nil {
-			err = fmt.Errorf("no function %s", name)
+		if *to == 0 {
+			return fmt.Errorf("no function %s", name)
 		}
 	}
-	return err
+	return nil
 }
 
 // locate is findFunctions for those that are among symbols.
-func locate(f *elf.File, symbols []elf.Symbol, room uint64, wanted map[string]*uint64) {
+func locate(f *elffile.File, symbols []elffile.Symbol, room uint64, wanted map[string]*uint64) {
 	for _, s := range symbols {
 		if to := wanted[s.Name]; to != nil && elf.ST_TYPE(s.Info) == elf.STT_FUNC && int(s.Section) < len(f.Sections) && s.Section != elf.SHN_UNDEF && s.Size >= room {
 			section := f.Sections[s.Section]

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/elffile"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -49,7 +50,7 @@ type Hook struct {
 
 // Find returns the hook in the file at path, which the actor knows by name, or nil if it has none.
 func Find(path, name string) *Hook {
-	f, err := elf.Open(path)
+	f, err := elffile.Open(path)
 	if err != nil {
 		return nil
 	}
@@ -67,11 +68,10 @@ func Find(path, name string) *Hook {
 	if page.Ceil(h.spare)-h.spare < codeSize {
 		return nil
 	}
-	symbols, _ := f.DynamicSymbols() // It may have none.
 	if libraryName.MatchString(name) {
-		h.slot = importSlot(f, symbols, "getpid")
+		h.slot = importSlot(f, "getpid")
 	} else {
-		h.operand = onlyJump(f, symbols, "openssl_get_fork_id")
+		h.operand = onlyJump(f, "openssl_get_fork_id")
 	}
 	if h.slot == 0 && h.operand == 0 {
 		return nil
@@ -80,18 +80,18 @@ func Find(path, name string) *Hook {
 }
 
 // importSlot returns where the loader puts the address of an imported function, or 0.
-func importSlot(f *elf.File, symbols []elf.Symbol, name string) uint64 {
-	number := 1 + slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == name })
+func importSlot(f *elffile.File, name string) uint64 {
+	symbols := f.Symbols(elf.SHT_DYNSYM, name)
 	for _, section := range f.Sections {
-		if section.Type != elf.SHT_RELA || number == 0 { //nolint:misspell // ELF's name
+		if section.Type != elf.SHT_RELA || len(symbols) == 0 { //nolint:misspell // ELF's name
 			continue
 		}
-		data, _ := section.Data() // What cannot be read has no slot.
+		data := f.Data(section)
 		relocations := make([]elf.Rela64, len(data)/binary.Size(elf.Rela64{}))
 		_, _ = binary.Decode(data, binary.LittleEndian, relocations) // They fit.
 		for _, r := range relocations {
 			kind := elf.R_X86_64(elf.R_TYPE64(r.Info))
-			if int(elf.R_SYM64(r.Info)) == number && (kind == elf.R_X86_64_JMP_SLOT || kind == elf.R_X86_64_GLOB_DAT) {
+			if int(elf.R_SYM64(r.Info)) == symbols[0].Number && (kind == elf.R_X86_64_JMP_SLOT || kind == elf.R_X86_64_GLOB_DAT) {
 				return r.Off
 			}
 		}
@@ -100,13 +100,13 @@ func importSlot(f *elf.File, symbols []elf.Symbol, name string) uint64 {
 }
 
 // onlyJump returns the address of the operand in a function that does nothing but jump to another, or 0.
-func onlyJump(f *elf.File, symbols []elf.Symbol, name string) uint64 {
+func onlyJump(f *elffile.File, name string) uint64 {
 	const longest, jump = 16, 0xe9
-	i := slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == name })
-	if i < 0 || symbols[i].Size > longest || symbols[i].Section == elf.SHN_UNDEF || int(symbols[i].Section) >= len(f.Sections) {
+	symbols := f.Symbols(elf.SHT_DYNSYM, name)
+	if len(symbols) == 0 || symbols[0].Size > longest || symbols[0].Section == elf.SHN_UNDEF || int(symbols[0].Section) >= len(f.Sections) {
 		return 0
 	}
-	s, section := symbols[i], f.Sections[symbols[i].Section]
+	s, section := symbols[0], f.Sections[symbols[0].Section]
 	body := make([]byte, s.Size)
 	if section.ReaderAt == nil {
 		return 0

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/elffile"
 )
 
 // tailOfCode returns a niche for a process without a vDSO: the end of a page of code that its file's segment does not fill.
@@ -32,7 +33,7 @@ func (p *Process) tailOfCode() (uint64, error) {
 // endsUnused reports whether a segment of the file's code ends in the page before the offset end, well short of a niche there.
 func endsUnused(path string, end uint64) bool {
 	const margin = 64 // A fork's new getpid goes right behind the segment.
-	f, err := elf.Open(path)
+	f, err := elffile.Open(path)
 	if err != nil {
 		return false
 	}
