@@ -15,3 +15,6 @@ which also reports forks, discards, moves and unmappings. Any of those, a change
 - Over 96 processes, or page tables of over a sixteenth of the shared memory or a quarter of the room under the limit.
 
 **Test.** `TestAWatchOnSharedMemoryMissesNoWrite` writes in twelve ways. With the three checks taken out, `forks`, `attaches` and `grows` lost writes. `shared-memory-pause.sh` passes.
+
+**Attempt to break it.** A second look read the watch against the ways to change a mapping, `remap_file_pages` and `shmdt` among them, and against the rounds, which protect pages too. A third of the seeds of `family.c` in the generator
+share 144 MiB, in calm times and among forks, attachments, discards and holes. No write was lost. `TestKnownAPauseHashesAllSharedMemory` shows what is left.

@@ -7,3 +7,5 @@
 **Not fixed.** The kernel joins no new mapping to a tracked neighbour. Linux does not promise to, and `docs/fidelity.md` now lists it.
 
 **Test.** `TestAMappingThatGrowsAtTheEndOfALoadStaysWhole` failed without the fix. `mremap-after-resume.sh` passes.
+
+**Attempt to break it.** A second look reran the case, and ran `family.c`, which moves pages, through 96 loads on demand. It found nothing new. `TestKnownANewMappingIsNotJoinedToItsNeighbour` shows the part that is not fixed.

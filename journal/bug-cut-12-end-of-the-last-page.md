@@ -7,3 +7,6 @@
 **Not fixed.** `/dev/shm` is on the volume, whose flush clears what lies beyond a file's end, as ext4 does anywhere.
 
 **Test.** The story `end_of_the_last_page` failed without the fix. `shared-memory-last-page.sh` passes.
+
+**Attempt to break it.** A second look had eight processes of `family.c` keep writing past the end of a memfd, which was right in 240 restores. `TestKnownDevShmLosesBytesPastTheEnd` shows the rest.
+Reading those bytes in the pause would not mend it, since any earlier writeback clears them too.

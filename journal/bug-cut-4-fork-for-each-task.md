@@ -18,3 +18,6 @@ On a busy machine of 32 cores, the case's program paused for about 20 ms, and fo
 
 **Tests.** `TestAForkForEachTaskCopiesOnlyWhatItWrites`, `TestAPoolOfForksIsStagedOnce`, `TestLoansBesidePatchesAndCompaction`, `TestACutThatInsistsTakesALongPause`, and `TestAnActorThatNoShortPauseHoldsIsSavedAndMoved` end to end.
 The first two failed with loans turned off. `fork-for-each-task.sh` passes. The `fsck` of 3e6ac60 reads a generation with borrowed pages as whole.
+
+**Attempt to break it.** A second look wrote `family.c` for the generator: up to eight children, orphans and daemons that fork, end, move, free and edit their shared pages. It ran through 240 restores, 96 of them on demand,
+with half of the cuts uncommitted and some stages shed. Four copies also ran on a cluster for about 450 generations each, through moves, suspensions, hosts' deaths and workers' restarts. No byte was wrong. Reuse of the host's pids was only read, not forced.

@@ -12,3 +12,6 @@ A cut that fails for another reason keeps its stage, within that share, so that 
 
 **Tests.** `TestAPoolOfForksIsStagedOnce`, `TestPagesThatTheStageShedsAreStagedAgain`, `TestALargeSpillLeavesRoomForASmallOneAndForVolumes`.
 The first failed with loans turned off, and the second when shed pages were not reclaimed. No test fills a real disk with a spill. `forks-fill-the-disk.sh` passes.
+
+**Attempt to break it.** A second look put a worker on an ext4 loop disk of 2 GiB, with three self-checking actors, and filled and freed that disk twelve times during their cuts. Spills failed both at the check and in the write itself.
+Each actor was saved once there was room, and was right after its host's death. The generator now sheds stages at random too.

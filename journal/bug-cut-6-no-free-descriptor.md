@@ -8,3 +8,5 @@ Raising the child's limit from the worker was tried, and is not permitted withou
 **Cost.** The child uses a pid. If the worker dies in that moment, the program keeps a zombie that only `__WALL` shows.
 
 **Test.** `TestAProgramWithNoFreeDescriptorIsTracked` failed without the child. `no-free-descriptor.sh` passes.
+
+**Attempt to break it.** A second look reran the case, and the test on two cores, and read what the child could take from the program, such as its POSIX locks. It found nothing. The generator cuts programs at their limit of descriptors.

@@ -25,3 +25,7 @@ To save which pages are freed and advise them again would be wrong: the kernel's
 **Cost.** Each pause reads `memory.stat`. An actor that keeps freeing has its memory looked through at each cut, and faults those pages in again.
 
 **Test.** `TestNoCutHoldsManyFreedPages` failed with the old pacing and no count in the pause. `freed-pages-come-back.sh` passes.
+
+**Attempt to break it.** A second look restored random families of children, orphans and daemons with freed pages 240 times, and compared their memory. All were right; that test does not measure what they take.
+It then tried the other limit. An actor with as many tasks as it may have, one of them an orphan or a daemon, could never be restored, because the helper that forks those did not fit.
+A restore now doubles that limit until it is over. `TestAnActorAtItsLimitOfTasksIsRestored` failed without that.

@@ -9,3 +9,5 @@
 **Cost.** A fast writer of a large private file mapping is now slowed, where a twin used to hold it. No format changes.
 
 **Test.** `TestTruncationAfterTheCutChangesNoSavedPage` failed without the fix. `twin-and-truncated-file.sh` passes.
+
+**Attempt to break it.** A second look added `family.c` to the generator. Its members keep truncating a file under a private mapping, while cuts use twins at random. No page was wrong in 240 restores.

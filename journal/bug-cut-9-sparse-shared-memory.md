@@ -7,3 +7,5 @@
 **Cost.** A few more calls for each object in a restore.
 
 **Test.** The story `sparse_objects`, with a memfd of 2^60 bytes and two objects of 32 TiB, failed without the fix. `large-sparse-shared-memory.sh` passes.
+
+**Attempt to break it.** A second look gave `family.c` in the generator a memfd of 4 TiB, which eight processes write far apart. It was right in 240 restores.

@@ -7,3 +7,5 @@
 **Not fixed.** The core flag of its status: only a real dump sets it, and that would go wherever the host's `core_pattern` says.
 
 **Test.** `testdata/state/zombie_owners.c` failed without the fix. `zombie-owner.sh` passes.
+
+**Attempt to break it.** A second look read the change, reran the case, and ran CRIU's suite, whose tests of zombies pass. It found nothing.

@@ -10,3 +10,6 @@ helper process, which it then ends. So they are dead in the same way: they can b
 **Cost.** A new field, `Ended`. The other fields describe a silent timer, which is what an older worker restores. Without BTF, a timer that names no thread and signals none is still refused in a process with several.
 
 **Test.** `testdata/state/ended_timers.c` failed without the fix. `timer-of-ended-thread.sh` and `go-profile-unsaved.sh` pass. By hand, an actor with such a timer that 3e6ac60 had suspended was resumed, and deleted it.
+
+**Attempt to break it.** A second look found that the helper process did not fit an actor that was at its limit of tasks, so every restore failed. A restore now doubles that limit until it is over, and
+`TestAnActorAtItsLimitOfTasksIsRestored` failed without that. The generator's `family.c` always has such a timer.

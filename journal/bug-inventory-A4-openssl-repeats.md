@@ -9,3 +9,7 @@
 **Not fixed.** The other generators that that page lists. `MADV_WIPEONFORK` memory is still emptied only in a fork.
 
 **Test.** `TestCopiesOfACutDrawTheirOwnNumbersFromOpenSSL` now also fails over. It failed for Python and for Node without the fix.
+
+**Attempt to break it.** A second look found that every restore now gave the actor's own files to `debug/elf`, which believes their sizes. A sparse file with a section of 384 MiB made the readers of a restore allocate 1 to 10 GiB in all.
+The search for the C library had the same fault. Both now use package `elffile`, which reads at most 128 MiB of a file's sections. `TestNoFileOfCodeTakesMuchMemoryInARestore` failed without it.
+The real programs pass. `TestKnownNodeRepeatsUUIDsAfterAFailover` shows a generator that still repeats.

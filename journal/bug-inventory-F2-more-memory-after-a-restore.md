@@ -13,3 +13,6 @@ The search now also tries up to three processes as the one that forks them all. 
 - Freed pages that forks share, which `MADV_PAGEOUT` passes over.
 
 Raising the limit by what a restore wastes was considered and not built: an actor could multiply its memory with it, and a worker's restart would take the room away.
+
+**Attempt to break it.** A second look wrote `TestKnownARestoreNeedsMoreMemory` for what is left. Freed pages that forks share took 32 MiB where the actor had needed none, and the orphans of two rewriting processes 192 MiB for 160.
+A simple program that moves pages between two forks did not grow by more than the count's error.

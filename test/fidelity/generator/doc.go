@@ -5,6 +5,9 @@
 // exec. The memory package's churn.c, which covers mappings, runs beside it. Half of the restores
 // are under pressure: at the memory limit, on a full disk, with no inodes or descriptors left, or with
 // modes, owners and names changed. A seed fixes the programs' choices but not where the cuts land.
+//
+// testdata/family.c covers the pages that forks share, shared memory and dead timers, through failed commits and shed stages.
+//
 // For a longer run:
 //
 //	go test ./test/fidelity/generator -seeds 100 -restores 20 -pressure -timeout 1h

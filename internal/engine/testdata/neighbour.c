@@ -1,0 +1,10 @@
+// A mapping that is made beside an older one is joined to it, so that one mremap can move both.
+int main(void) {
+	enum { SIZE = 8 << 20, RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED };
+	char *p = (char *)0x200000000000;
+	CHECK(mmap(p, SIZE, RW, ANON, -1, 0) == p);
+	memset(p, 1, SIZE);
+	cut();
+	CHECK(mmap(p + SIZE, SIZE, RW, ANON, -1, 0) == p + SIZE);
+	CHECK(mremap(p, 2 * SIZE, 3 * SIZE, MREMAP_MAYMOVE) != MAP_FAILED);
+}
