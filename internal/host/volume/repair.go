@@ -34,7 +34,7 @@ func mend(ctx context.Context, c Config, dev *os.File) (linked []uint64, err err
 		return nil, err
 	}
 	if !c.Grow && (c.Check == Always || len(c.Unlinked) == 0 || c.Check == IfLeaking && !bytes.Equal(c.Unlinked, encodeCount(unlinked))) {
-		if err := repair(ctx, dev.Name()); err != nil {
+		if err := repair(ctx, dev); err != nil {
 			return nil, err
 		}
 	}
@@ -44,23 +44,47 @@ func mend(ctx context.Context, c Config, dev *os.File) (linked []uint64, err err
 	return linked, nil
 }
 
-// e2fsckConfig leaves alone the times from 2310 to 2378, which e2fsck takes for a fault of old kernels.
+// e2fsckConfig leaves alone the times from 2310 to 2378, which e2fsck takes for a fault
+// of old kernels, and the indexes of directories, though their feature is off in a repair.
 const e2fsckConfig = `[problems]
 0x010082 = {
 	force_no = true
 	no_ok = true
 }
+0x010047 = {
+	force_no = true
+	no_ok = true
+	no_nomsg = true
+}
 `
 
 // repair frees what no name leads to, and makes the bitmaps and counts anew. It
 // optimizes nothing, for that would move the entries of directories that are being read.
-func repair(ctx context.Context, dev string) error {
-	const corrected = 1
-	_, err := runTool(ctx, e2fsckConfig, "e2fsck", "-f", "-y", "-E", "fixes_only", dev)
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == corrected {
-		return nil
+func repair(ctx context.Context, dev *os.File) error {
+	// No option keeps e2fsck from giving an index to each large directory of an image.
+	if err := allowIndexes(dev, false); err != nil {
+		return err
 	}
-	return err
+	const corrected = 1
+	_, err := runTool(ctx, e2fsckConfig, "e2fsck", "-f", "-y", "-E", "fixes_only", dev.Name())
+	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != corrected) {
+		return err
+	}
+	return allowIndexes(dev, true)
+}
+
+// allowIndexes sets the feature dir_index in the superblock, which has no checksum.
+func allowIndexes(dev *os.File, on bool) error {
+	const compatibleAt, dirIndex = 1024 + 0x5c, 0x20
+	var b [1]byte
+	if _, err := dev.ReadAt(b[:], compatibleAt); err != nil {
+		return err
+	}
+	if b[0] &^= dirIndex; on {
+		b[0] |= dirIndex
+	}
+	_, err := dev.WriteAt(b[:], compatibleAt)
+	return errors.Join(err, dev.Sync())
 }
 
 // fsck fails unless dev has a sound file system with nothing leaked. The kernel keeps no totals in the superblock.

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -114,6 +115,72 @@ func TestADamagedBaseIsRepaired(t *testing.T) {
 			restoreSound(t, im, c, shell(t, v.Path(), listing))
 		})
 	}
+}
+
+// An image's large directories have no index, which e2fsck likes to add.
+func TestARepairKeepsThePlacesInDirectories(t *testing.T) {
+	t.Parallel()
+	made, err := MakeImage(t.Context(), t.TempDir(), func(root string) error {
+		shell(t, root, "mkdir plain; seq -f name-%g 2000 | (cd plain; xargs touch)")
+		return nil
+	}, func(int64) error { return nil })
+	check(t, err)
+	defer made.Close()
+	im := newImage(t, made.Size)
+	im.apply(t, made.Blocks)
+	c := im.config(t)
+	c.Grow = true
+	v := openVolume(t, c)
+	shell(t, v.Path(), "mkdir indexed; seq -f name-%g 2000 | (cd indexed; xargs touch)")
+	im.commit(t, v)
+	c = im.config(t)
+	c.Check = Always
+	repaired := openVolume(t, c)
+	for _, dir := range []string{"plain", "indexed"} {
+		if !bytes.Equal(dirents(t, filepath.Join(v.Path(), dir)), dirents(t, filepath.Join(repaired.Path(), dir))) {
+			t.Errorf("the entries of %s have moved", dir)
+		}
+	}
+}
+
+// dirents returns a directory's entries, with the place of each.
+func dirents(t *testing.T, dir string) []byte {
+	f, err := os.Open(dir)
+	check(t, err)
+	defer f.Close()
+	entries := make([]byte, 1<<20)
+	n, err := unix.Getdents(int(f.Fd()), entries)
+	check(t, err)
+	return entries[:n]
+}
+
+func TestARepairChangesNothingThatIsSound(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, 256<<20)
+	shell(t, v.Path(), `
+		mkdir many shrunk sticky; seq 3000 | (cd many; xargs mkdir); chmod 7777 sticky
+		seq 3000 | (cd shrunk; xargs touch); seq 2990 | (cd shrunk; xargs rm)
+		touch "$(printf 'n\377\n')" "many/$(printf '\303\251')" $(seq -s '' 120); mknod whiteout c 0 0; mkfifo fifo
+		truncate -s $((16 * 1024 * 1024 * 1024 * 1024 - 4096)) largest; ln -s $(printf %04095d 0) longest; ln -s $(printf %059d 0) short
+		echo x >beyond; fallocate -n -l 1M beyond; echo y >>beyond
+		head -c 1M /dev/urandom >shifted; fallocate -p -o 8192 -l 8192 shifted; fallocate -i -l 4096 shifted; fallocate -z -n -o 1M -l 1M shifted
+		touch blocks; PATH=$PATH:/sbin chattr -e blocks; echo z | dd of=blocks bs=1G seek=9 status=none; PATH=$PATH:/sbin chattr +AdSsu beyond
+		touch -d 2350-01-01 late; touch -d 1901-12-14 early; touch -d 2446-01-01 last; chown 4000000000:4000000000 last`)
+	for i, name := range []string{"beyond", "many", "fifo", "short"} {
+		path := filepath.Join(v.Path(), name)
+		check(t, unix.Lsetxattr(path, "trusted.empty", nil, 0), unix.Lsetxattr(path, "trusted.large", make([]byte, 1000*(i%2)+10), 0))
+	}
+	shell(t, v.Path(), "touch deep; for i in $(seq 9); do fallocate -o ${i}M -l 4096 deep; done; truncate -s 2M deep") // Its tree could be flatter.
+	im.commit(t, v)
+	digest := func() string { return shell(t, "/", "tail -c +8193 "+im.Path+" | cksum") } // The first two blocks have only summaries.
+	before := digest()
+	dev, err := os.OpenFile(im.Path, os.O_RDWR, 0)
+	check(t, err)
+	check(t, repair(t.Context(), dev), dev.Close())
+	if digest() != before {
+		t.Error("blocks have changed")
+	}
+	im.fsck(t)
 }
 
 func TestASoundBaseIsNotReadWhole(t *testing.T) {
