@@ -183,8 +183,8 @@ func TestAGroupsReadsAreKnown(t *testing.T) {
 	if _, err := os.Stat("/proc/self/io"); err != nil {
 		t.Skip(err)
 	}
-	g, _ := populate(t, Limits{})
-	if _, known := g.ReadBytes(); !known {
-		t.Error("they are not")
+	g, cmd := populate(t, Limits{})
+	if readers, known := g.Readers(); !known || len(readers) != 1 || readers[0].Pid != cmd.Process.Pid {
+		t.Errorf("they are %v, %v", readers, known)
 	}
 }

@@ -1,21 +1,30 @@
 package cgroup
 
-import "strconv"
+import (
+	"slices"
+	"strconv"
+)
 
-// ReadBytes returns what the group's processes, and those that they have reaped, have asked any disk for.
-// It reports false if that cannot be had quickly.
-func (g *Group) ReadBytes() (sum uint64, known bool) {
+// A Reader is a process, and the bytes that it and those that it has reaped have asked any disk for.
+type Reader struct {
+	Pid   int
+	Bytes int64
+}
+
+// Readers lists the group's processes by pid. It reports false if that cannot be had quickly.
+func (g *Group) Readers() (readers []Reader, known bool) {
 	const mostProcs = 256
 	pids, err := g.Procs()
 	if err != nil || len(pids) > mostProcs {
-		return 0, false
+		return nil, false
 	}
+	slices.Sort(pids)
 	for _, pid := range pids {
 		n, err := readKey("/proc/"+strconv.Itoa(pid), "io", "read_bytes:")
 		if err != nil {
-			return 0, false
+			return nil, false
 		}
-		sum += uint64(n)
+		readers = append(readers, Reader{pid, n})
 	}
-	return sum, true
+	return readers, true
 }

@@ -159,3 +159,22 @@ func cutBehindTheWorkItem(t *testing.T, foreign bool) {
 	im.apply(t, change)
 	expectFile(t, openVolume(t, im.config(t)), "mapped", content[1<<20:][:size])
 }
+
+func TestOnlyAThreadThatSleepsInAnotherItemIsPassed(t *testing.T) {
+	const below = "[<0>] process_one_work+0x19e/0x3c0\n[<0>] worker_thread+0x1ba/0x330\n[<0>] kthread+0xe3/0x120\n"
+	for name, c := range map[string]struct {
+		stack, wchan string
+		want         bool
+	}{
+		"asleep in another":     {"[<0>] msleep+0x2d/0x40\n[<0>] other_fn+0x10/0x20\n" + below, "msleep", true},
+		"asleep in it":          {"[<0>] folio_wait_bit_common+0x1/0x2\n[<0>] bio_dirty_fn+0x3/0x4\n" + below, "folio_wait_bit_common", false},
+		"running":               {"", "0", false},
+		"preempted before it":   {below, "0", false},
+		"asleep in it since":    {below, "folio_wait_bit_common", false},
+		"preempted, and unread": {below, "", false},
+	} {
+		if got := sleepsElsewhere(c.stack, c.wchan); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}

@@ -26,7 +26,7 @@ const everyQueue = "/proc/sys/vm/stat_refresh"
 // lookAgain is the rest between two looks at what the kernel has yet to do.
 const lookAgain = 200 * time.Microsecond
 
-// CountReadsBy gives the volume a count of its user's reads from any disk, such as of the host's files. That must
+// CountReadsBy gives the volume a number for its user's reads from any disk, such as of the host's files. That must
 // change with each read, and may report that it is not known. Call it before the first cut.
 func (v *Volume) CountReadsBy(count func() (n uint64, known bool)) { v.reads.byUser = count }
 
@@ -155,9 +155,15 @@ func mayRedirty(pid string) bool {
 	if !bytes.HasSuffix(name[:n], []byte("+events\n")) {
 		return false
 	}
-	// The stack of a thread that runs says nothing, and lacks the frame that every item is called from.
 	stack, _ := os.ReadFile("/proc/" + pid + "/stack")
-	return !bytes.Contains(stack, []byte(" worker_thread+")) || bytes.Contains(stack, []byte(" bio_dirty_fn"))
+	wchan, _ := os.ReadFile("/proc/" + pid + "/wchan")
+	return !sleepsElsewhere(string(stack), string(wchan))
+}
+
+// sleepsElsewhere judges a thread by its stack, and by the function that it slept in afterwards. One that waits for
+// a processor has a stack too, and may be about to enter the work item. The stack of one that runs says nothing.
+func sleepsElsewhere(stack, wchan string) bool {
+	return strings.Contains(stack, " worker_thread+") && strings.Contains(stack, " "+wchan+"+") && !strings.Contains(stack, " bio_dirty_fn")
 }
 
 // awaitNoPins returns once the machine has no page pinned, as those of the work item are. It is

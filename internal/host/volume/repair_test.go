@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -196,6 +197,28 @@ func TestASoundBaseIsNotReadWhole(t *testing.T) {
 	if check(t, err); sectors*512 >= 20000*inodeSize {
 		t.Errorf("its mount read %d KiB", sectors/2)
 	}
+}
+
+// A restore is given up when it seems to stand still, and the next would begin from nothing.
+func TestTheFetchesOfARepairAreReported(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	im.commit(t, v)
+	var fetches atomic.Int64
+	c := im.config(t)
+	c.Check, c.Fetched = Always, func() { fetches.Add(1) }
+	if openVolume(t, c); fetches.Load() == 0 {
+		t.Error("none was")
+	}
+}
+
+func TestAFullVolumeIsRepaired(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, MinSize)
+	holdDeleted(t, v, 1)
+	shell(t, v.Path(), "mkdir d; seq 20000 | (cd d; xargs touch) 2>/dev/null || :; cat /dev/zero >d/1 2>/dev/null || :")
+	im.commit(t, v)
+	restoreSound(t, im, im.config(t), shell(t, v.Path(), listing))
 }
 
 var errLost = errors.New("object not found")

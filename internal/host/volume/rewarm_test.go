@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,5 +51,40 @@ func TestRewarmFetchesWholeFilesThatAreReadAndNoOthers(t *testing.T) {
 	check(t, <-ended)
 	if n := cached(open[files]); n != 0 {
 		t.Errorf("%d pages of a file that nobody read are cached", n)
+	}
+}
+
+// If the read-ahead is the last to close a deleted file, it frees that while the actor is stopped.
+func TestTheReadAheadOpensNoFileDuringACut(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	writeRandom(t, v, "file", 1<<20)
+	im.commit(t, v)
+	f, err := os.Open(filepath.Join(v.Path(), "file"))
+	check(t, err, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+	defer f.Close()
+	handle, _, err := unix.NameToHandleAt(int(f.Fd()), "", unix.AT_EMPTY_PATH)
+	check(t, err)
+	fetches := func(ctx context.Context) bool {
+		const budget = 1 << 30
+		w := &rewarmer{volume: v, budget: budget}
+		w.fetch(ctx, handle)
+		return w.budget < budget
+	}
+
+	writeRandom(t, v, "change", 1)
+	before, _ := v.written()
+	v.asking <- struct{}{} // holds up the mark
+	cut := make(chan error)
+	go func() { _, err := v.Cut(); cut <- err }()
+	eventually(t, "the cut has begun", func() bool { now, _ := v.written(); return now > before })
+	brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if fetches(brief) {
+		t.Error("it reads ahead during a cut")
+	}
+	<-v.asking
+	if check(t, <-cut); !fetches(t.Context()) {
+		t.Error("it does not read ahead after a cut")
 	}
 }

@@ -33,6 +33,8 @@ type Source struct {
 	Image Opener
 	// Lost reports whether an error of those means that trying again is of no use. Nil takes none for that.
 	Lost func(error) bool
+	// Fetched, if not nil, is called whenever blocks have come. A repair can need many before Open returns.
+	Fetched func()
 }
 
 // lostAfter is how long such errors must go on. A store that is being repaired can give them for a moment.
@@ -52,6 +54,7 @@ const endOfPieces = ^uint64(0)
 type supplier struct {
 	listener *net.UnixListener
 	lost     func(error) bool
+	fetched  func()
 	// losses has the errors that have lasted for lostAfter.
 	losses chan error
 
@@ -69,7 +72,7 @@ func supply(ctx context.Context, dir string, from Source, base page.Space) (*sup
 	if err != nil {
 		return nil, err
 	}
-	s := &supplier{listener: l, lost: from.Lost, losses: make(chan error), open: from.Base, image: from.Image, base: base}
+	s := &supplier{listener: l, lost: from.Lost, fetched: from.Fetched, losses: make(chan error), open: from.Base, image: from.Image, base: base}
 	context.AfterFunc(ctx, func() { l.Close() })
 	go func() {
 		for ctx.Err() == nil {
@@ -135,6 +138,9 @@ func (s *supplier) serve(ctx context.Context, w *wire) {
 	defer context.AfterFunc(ctx, func() { w.Close() })()
 	var mu sync.Mutex
 	put := func(p []byte, off uint64) error {
+		if off != endOfPieces && s.fetched != nil {
+			s.fetched()
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		head := binary.NativeEndian.AppendUint64(binary.NativeEndian.AppendUint64(nil, off), uint64(len(p)))

@@ -51,8 +51,9 @@ type Config struct {
 	Size int64
 	// Base opens the saved blocks. Nil makes a new file system.
 	Base Opener
-	// Lost is as in a [Source].
-	Lost func(error) bool
+	// Lost and Fetched are as in a [Source].
+	Lost    func(error) bool
+	Fetched func()
 	// History is the content of [HistorySpace] beside them, if any.
 	History []byte
 	// Unlinked is the content of [UnlinkedSpace] beside them, if any.
@@ -143,7 +144,7 @@ func open(ctx context.Context, c Config) (_ *Volume, err error) {
 			return nil, err
 		}
 	}
-	v, err := newVolumeIn(c.Dir, Source{Base: c.Base, Lost: c.Lost}, base)
+	v, err := newVolumeIn(c.Dir, Source{Base: c.Base, Lost: c.Lost, Fetched: c.Fetched}, base)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/stet-run/stet/internal/node/command"
 	"github.com/stet-run/stet/internal/node/life"
 	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
@@ -51,7 +52,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 			return err
 		}
 	}
-	disk.Base, disk.Lost = in.base(saved), lost
+	disk.Base, disk.Lost, disk.Fetched = in.base(saved), lost, func() { blob.Advanced(ctx) }
 	if err := errors.Join(describeBase(ctx, &disk, plan, saved), in.writeRunDir()); err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 
 // join connects the worker to a sandbox, new or recovered.
 func (in builder) join() error {
-	in.volume.CountReadsBy(in.sandbox.Cgroup().ReadBytes)
+	in.volume.CountReadsBy(func() (uint64, bool) { return engine.Reads(in.sandbox) })
 	netns, err := in.sandbox.NetNS()
 	if err != nil {
 		return err

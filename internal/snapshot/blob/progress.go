@@ -14,14 +14,15 @@ func WhileAdvancing(parent context.Context, patience time.Duration) (context.Con
 	ctx, cancel := context.WithCancelCause(parent)
 	timer := time.AfterFunc(patience, func() { cancel(fmt.Errorf("no progress for %v: %w", patience, context.DeadlineExceeded)) })
 	advance := func() {
-		if advanced(parent); ctx.Err() == nil {
+		if Advanced(parent); ctx.Err() == nil {
 			timer.Reset(patience)
 		}
 	}
 	return context.WithValue(ctx, progressKey{}, advance), func() { cancel(nil); timer.Stop() }
 }
 
-func advanced(ctx context.Context) {
+// Advanced counts as such a success, for a transfer that is made under another context.
+func Advanced(ctx context.Context) {
 	if advance, ok := ctx.Value(progressKey{}).(func()); ok {
 		advance()
 	}

@@ -71,7 +71,7 @@ func RetryOn(ctx context.Context, link Link, size int, call func(context.Context
 		limited, cancel := context.WithTimeout(ctx, grace+stretch*(attemptTime+time.Duration(size)*time.Second/slowestRate))
 		defer cancel()
 		if last = call(limited); last == nil {
-			advanced(ctx)
+			Advanced(ctx)
 		}
 		switch {
 		case definite(last):
