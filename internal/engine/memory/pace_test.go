@@ -8,14 +8,18 @@ import (
 	"pgregory.net/rapid"
 )
 
-// However fast a program writes, and however slow the disk, the rounds end with a short pause, and few of them spill.
-// A program that copying outruns is never slowed. The rounds are those of [Tracker.Ahead], on a node that has memory for an overdraft.
+// However fast a program writes, the rounds end with a short pause, and few of them spill. A program that copying outruns
+// is never slowed. The rounds are those of [Tracker.Ahead]. The slowest disks need a node that has memory for an overdraft.
 func TestRoundsConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const mib, intoMemory = 1 << 20, 1000 << 20
 		size := float64(rapid.IntRange(1, 16<<10).Draw(t, "MiB")) * mib
 		writing := float64(rapid.IntRange(0, 4000).Draw(t, "MiB written a second")) * mib
-		disk := float64(rapid.IntRange(10, 1000).Draw(t, "MiB spilled a second")) * mib
+		overdraft, slowest := rapid.Bool().Draw(t, "memory for an overdraft"), 150
+		if overdraft {
+			slowest = 10
+		}
+		disk := float64(rapid.IntRange(slowest, 1000).Draw(t, "MiB spilled a second")) * mib
 		share := [...]float64{Free: 1, Slowed: 0.25, Crawling: 0.02}
 		pace, left, spilled := pacer{highest: Crawling}, size, 0.0
 		inMemory, diskBound := size/allowanceShare/3, false
@@ -29,7 +33,7 @@ func TestRoundsConverge(t *testing.T) {
 				break
 			}
 			seconds := left / intoMemory
-			if !b.cheap {
+			if !b.cheap || !overdraft && left > size/allowanceShare/3 {
 				seconds, spilled = left/disk, spilled+left
 			}
 			diskBound = !b.cheap && seconds > coldPerGiB.Seconds()*left/(1<<30)
