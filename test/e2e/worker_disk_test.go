@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -41,6 +42,24 @@ END`)
 	must(t, err)
 	if n, _ := strconv.Atoi(strings.TrimSpace(string(left))); n < 50 {
 		t.Errorf("it left %q MiB", left)
+	}
+}
+
+func TestACopyIntoANewActorLeavesTheWorkersDiskToTheOthers(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	smallDisk(t, c)
+	c.Up("--workers", "1")
+	c.Run("run", "--name", "small", "--", "sleep", "600")
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "file"), bytes.Repeat([]byte("data"), 300<<20/4), 0o644))
+	_, err := c.Try("run", "--name", "large", "--disk", "1GiB", "--copy", dir, "--", "sleep", "600")
+	if err == nil || !strings.Contains(err.Error(), "disk is nearly full") {
+		t.Errorf("the copy gave %v", err)
+	}
+	c.Run("exec", "small", "--", "sh", "-c", "head -c 8M /dev/urandom >file && sync file")
+	if c.Checkpoint("small"); c.Inspect("small").Epoch != 1 {
+		t.Error("the small actor was restored")
 	}
 }
 
