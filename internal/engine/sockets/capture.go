@@ -25,6 +25,7 @@ type Tracker struct {
 
 	failingSince time.Time         // zero after a success
 	fresh        map[kind][][]byte // the options of new sockets
+	settled      map[uint64]uint32 // by listener, how many packets it had dropped when no client was left waiting
 }
 
 // A capture is one call of Capture.

@@ -142,6 +142,7 @@ type inetEntry struct {
 	timer           bool
 	expires         time.Duration
 	mark            uint32
+	cookie          uint64
 }
 
 // foreign reports whether a socket that the actor does not hold is the worker's, or connected to it.
@@ -169,7 +170,7 @@ func parseInet(b []byte) (inetEntry, error) {
 		state: b[1], timer: b[2] != 0,
 		expires: time.Duration(native.Uint32(b[52:])) * time.Millisecond,
 		in:      int(native.Uint32(b[56:])), out: int(native.Uint32(b[60:])),
-		inode: uint64(native.Uint32(b[68:])),
+		inode: uint64(native.Uint32(b[68:])), cookie: native.Uint64(b[44:]),
 	}
 	err := eachAttribute(b[72:], func(typ uint16, v []byte) {
 		switch typ {

@@ -123,9 +123,13 @@ func (q *queueReader) payload(skb uint64) []byte {
 	shared := q.Pointer(skb+q.head) + q.Number(skb+q.end, 4)
 	for i := range q.Number(shared+q.fragmentCount, 1) {
 		f := q.Bytes(shared+q.fragments+i*fragmentSize, fragmentSize)
-		data = append(data, q.Bytes(q.Page(native.Uint64(f))+uint64(native.Uint32(f[12:])), int(native.Uint32(f[8:])))...)
+		size := int(native.Uint32(f[8:]))
+		if len(data)+size > length {
+			break // It has been freed meanwhile.
+		}
+		data = append(data, q.Bytes(q.Page(native.Uint64(f))+uint64(native.Uint32(f[12:])), size)...)
 	}
-	for next := q.Pointer(shared + q.chained); next != 0; next = q.Pointer(next) {
+	for next := q.Pointer(shared + q.chained); next != 0 && len(data) < length; next = q.Pointer(next) {
 		data = append(data, q.payload(next)...)
 	}
 	if len(data) != length && q.Err == nil {

@@ -138,6 +138,9 @@ func (c *capture) linkTCP() error {
 	if err := c.saveClosedClients(connected); err != nil {
 		return err
 	}
+	if err := c.saveOrphans(connected); err != nil {
+		return err
+	}
 	return c.saveAcceptQueues()
 }
 
@@ -307,14 +310,20 @@ func (c *capture) saveClosedClient(queued inetEntry) error {
 	if queued, err = c.findTCP(queued.tuple); err != nil || queued.state == 0 || client.state == synSent {
 		return err
 	}
+	t := c.addClosedClient(queued.reverse(), queued.in+client.out)
+	t.queued, t.wrote = true, queued.state != closeWait || queued.in > 1
+	return nil
+}
+
+// addClosedClient adds a waiting client that has no descriptor, and has sent about so many bytes.
+func (c *capture) addClosedClient(at tuple, sent int) *tcpSocket {
 	t := &tcpSocket{
 		TCP: &TCP{
-			Common: Common{ID: c.newID(), Family: familyOf(queued.local.Addr()), Type: unix.SOCK_STREAM, Protocol: unix.IPPROTO_TCP},
-			Phase:  Waiting, Closed: true, Local: queued.remote, Remote: queued.local,
+			Common: Common{ID: c.newID(), Family: familyOf(at.remote.Addr()), Type: unix.SOCK_STREAM, Protocol: unix.IPPROTO_TCP},
+			Phase:  Waiting, Closed: true, Local: at.local, Remote: at.remote,
 		},
-		fd: -1, info: &timedInfo{&unix.TCPInfo{Bytes_sent: uint64(max(queued.in+client.out, 1))}, lastTick()},
-		queued: true, wrote: queued.state != closeWait || queued.in > 1,
+		fd: -1, info: &timedInfo{&unix.TCPInfo{Bytes_sent: uint64(max(sent, 1))}, lastTick()},
 	}
 	c.tcp, c.state.TCP = append(c.tcp, t), append(c.state.TCP, t.TCP)
-	return nil
+	return t
 }

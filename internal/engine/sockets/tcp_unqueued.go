@@ -41,10 +41,7 @@ func (c *capture) saveSendQueue(t *tcpSocket) error {
 	}
 	var urgent *Mark
 	if q := newQueueReader(); q != nil {
-		sock := q.sock(t.fd)
-		if ahead := int32(q.Number(sock+q.urgentEnd, 4) - q.Number(sock+q.unacked, 4)); ahead > 0 {
-			urgent = &Mark{At: int(ahead) - 1}
-		}
+		urgent = q.sentMark(q.sock(t.fd))
 		err = q.Err
 	}
 	info, errInfo := tcpInfo(t.fd)
@@ -56,4 +53,12 @@ func (c *capture) saveSendQueue(t *tcpSocket) error {
 	}
 	t.Outbound, t.Urgent, t.wrote = slices.Clone(data), urgent, false
 	return c.charge(len(data))
+}
+
+// sentMark returns the place of an urgent byte among those that a socket has yet to deliver, or nil.
+func (q *queueReader) sentMark(sock uint64) *Mark {
+	if ahead := int32(q.Number(sock+q.urgentEnd, 4) - q.Number(sock+q.unacked, 4)); ahead > 0 {
+		return &Mark{At: int(ahead) - 1}
+	}
+	return nil
 }

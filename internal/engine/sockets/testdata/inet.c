@@ -503,6 +503,28 @@ static void unqueued(void) {
 	CHECK(seen == 15);
 }
 
+// These clients are closed before the full backlog takes them. The last has more bytes than it may send at once.
+static void orphans(void) {
+	address at = inet("127.0.0.1", 7000);
+	int l = listener(SOCK_STREAM, inet("::", 7000)), c[4], seen = 0;
+	in_port_t ports[4];
+	set(l, SOL_TCP, TCP_DEFER_ACCEPT, 600);
+	for (int i = 0; i < 4; i++) ports[i] = own(c[i] = dial(SOCK_STREAM, i == 2 ? inet("::1", 7000) : at)).v4.sin_port;
+	CHECK(!listen(l, 0));
+	put(c[0], "one"), await(l, POLLIN), put(c[1], "two"), put(c[2], "th"), put(c[2], "ree");
+	CHECK(put_stream(c[3], 0, 60000) == 60000 && put_stream(c[3], 60000, 60000) == 60000);
+	for (int i = 0; i < 4; i++) close(c[i]);
+	hold();
+	CHECK(!listen(l, 7));
+	for (int n = 0; n < 4; n++) {
+		int s = take(l), i = 0;
+		while (peer(s).v4.sin_port != ports[i]) i++;
+		CHECK(i == 3 ? drain(s) == 120000 : got(s, (const char *[]){"one", "two", "three"}[i]) && got(s, ""));
+		seen |= 1 << i;
+	}
+	CHECK(seen == 15);
+}
+
 static int bounced(int fd, address to, const char *s) {
 	char b[64], control[256];
 	address a;
@@ -568,5 +590,6 @@ int main(int argc, char **argv) {
 	SCENE(netlink_answers) SCENE(netlink_overrun) SCENE(urgent)
 	SCENE(unaccepted_urgent) SCENE(one_process) SCENE(unaccepted_shared) SCENE(empty_udp) SCENE(carried)
 	SCENE(fast_open) SCENE(unqueued) SCENE(unread_errors) SCENE(group_datagrams) SCENE(joined_datagrams) SCENE(half_a_datagram)
+	SCENE(orphans)
 	return 2;
 }
