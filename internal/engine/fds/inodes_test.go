@@ -32,7 +32,10 @@ func runScenarios(t *testing.T, file string) {
 
 func TestChangedHostFiles(t *testing.T) {
 	program := enginetest.CompileC(t, "testdata/changed.c")
-	for _, name := range []string{"overwritten", "truncated", "moved", "upgraded", "packaged", "deleted", "numbers", "numbers_elsewhere", "watched_links"} {
+	for _, name := range []string{
+		"overwritten", "truncated", "moved", "upgraded", "packaged", "deleted", "numbers", "numbers_elsewhere", "watched_links",
+		"watched_copy", "owners_flags", "owners_lease", "locked_twins", "locked_original", "numbers_without_room",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := hostDir(t)
@@ -47,8 +50,11 @@ func TestChangedHostFiles(t *testing.T) {
 			check(t, errors.Join(os.Link(dir+"/c", dir+"/d"), os.Link(dir+"/c", dir+"/e")))
 			a := enginetest.New(t)
 			out := a.Start(dir+"/program", strings.TrimSuffix(name, "_elsewhere"), dir)
-			if out.Expect("ready\n"); name == "upgraded" {
+			if out.Expect("ready\n"); name == "upgraded" || name == "locked_twins" {
 				install("a", []byte("the host's next build"))
+			}
+			if name == "locked_twins" {
+				install("b", []byte("the host's next build"))
 			}
 			out.Send("x")
 			if out.Expect("<<"); name == "numbers_elsewhere" {

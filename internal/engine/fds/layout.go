@@ -153,7 +153,7 @@ func (r *Restorer) takeOwnLocks(l *layout) error {
 	for _, desc := range l.home {
 		d := &r.state.Descs[desc]
 		for _, lock := range d.Locks {
-			lock.take(&s, l.numbers[desc], d.Flags)
+			r.takeOn(&s, lock, l.numbers[desc], d)
 		}
 	}
 	_, err := s.Run(l.proc)
@@ -171,7 +171,7 @@ func (r *Restorer) finish(l *layout) error {
 	}
 	for _, slot := range l.table.Slots {
 		for _, lock := range slot.Locks {
-			lock.take(&s, slot.FD, 0)
+			r.takeOn(&s, lock, slot.FD, &r.state.Descs[slot.Desc])
 		}
 	}
 	_, err := s.Run(l.proc)

@@ -62,19 +62,19 @@ func parseLocks(info string, posix bool) (locks []Lock, err error) {
 }
 
 // take adds the calls that take l through fd, which has these flags.
-func (l Lock) take(s *script.Script, fd, flags int) {
+func (l Lock) take(add func(label string, nr uintptr, args ...any) tracee.ResultOf, fd, flags int) {
 	span := tracee.Words(uint64(l.Type), uint64(l.Start), uint64(l.Len), 0) // struct flock
 	switch l.Class {
 	case classPOSIX:
-		s.Add("F_SETLK", unix.SYS_FCNTL, fd, unix.F_SETLK, span)
+		add("F_SETLK", unix.SYS_FCNTL, fd, unix.F_SETLK, span)
 	case classOFD:
-		s.Add("F_OFD_SETLK", unix.SYS_FCNTL, fd, unix.F_OFD_SETLK, span)
+		add("F_OFD_SETLK", unix.SYS_FCNTL, fd, unix.F_OFD_SETLK, span)
 	case classFlock:
 		how := unix.LOCK_SH
 		if l.Type == unix.F_WRLCK {
 			how = unix.LOCK_EX
 		}
-		s.Add("flock", unix.SYS_FLOCK, fd, how|unix.LOCK_NB)
+		add("flock", unix.SYS_FLOCK, fd, how|unix.LOCK_NB)
 	case classLease:
 		held := l.Type
 		if l.Breaking {
@@ -84,11 +84,25 @@ func (l Lock) take(s *script.Script, fd, flags int) {
 				held = unix.F_RDLCK
 			}
 		}
-		s.Add("setfsuid", unix.SYS_SETFSUID, int(l.FileOwner))
-		s.Add("F_SETLEASE", unix.SYS_FCNTL, fd, unix.F_SETLEASE, int(held))
-		s.Add("setfsuid", unix.SYS_SETFSUID, 0)
+		add("setfsuid", unix.SYS_SETFSUID, int(l.FileOwner))
+		add("F_SETLEASE", unix.SYS_FCNTL, fd, unix.F_SETLEASE, int(held))
+		add("setfsuid", unix.SYS_SETFSUID, 0)
 		// With no owner, a break that is repeated sends no second signal.
-		s.Add("F_SETOWN", unix.SYS_FCNTL, fd, unix.F_SETOWN, 0)
+		add("F_SETOWN", unix.SYS_FCNTL, fd, unix.F_SETOWN, 0)
+	}
+}
+
+// takeOn is like take, for one of the State's descriptions. Nobody can open a carried build or write to it, so a
+// lease there has nothing to report, and a lock that its inode's other users are in the way of guards nothing.
+func (r *Restorer) takeOn(s *script.Script, l Lock, fd int, d *Desc) {
+	switch {
+	case d.Kind != KindFile || !r.opener.Carried(d.File):
+		l.take(s.Add, fd, d.Flags)
+	case l.Class != classLease:
+		l.take(func(label string, nr uintptr, args ...any) tracee.ResultOf {
+			s.Try(label, func(tracee.Result) error { return nil }, nr, args...)
+			return 0
+		}, fd, d.Flags)
 	}
 }
 
@@ -96,7 +110,7 @@ func (l Lock) take(s *script.Script, fd, flags int) {
 func (r *Restorer) breakLeases() error {
 	for i, d := range r.state.Descs {
 		for _, l := range d.Locks {
-			if !l.Breaking {
+			if !l.Breaking || d.Kind == KindFile && r.opener.Carried(d.File) {
 				continue
 			}
 			mode := unix.O_WRONLY

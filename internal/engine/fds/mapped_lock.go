@@ -207,7 +207,7 @@ func (s *State) MappedLocker() func(calls *script.Script, file fileref.ID, fd in
 		mu.Lock()
 		defer mu.Unlock()
 		if types := left[file]; len(types) > 0 {
-			Lock{Class: classFlock, Type: types[0]}.take(calls, fd, 0)
+			Lock{Class: classFlock, Type: types[0]}.take(calls.Add, fd, 0)
 			left[file] = types[1:]
 		}
 	}

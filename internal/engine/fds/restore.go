@@ -171,6 +171,9 @@ func (r *Restorer) openFiles(descs []int, flags int) error {
 	for i, desc := range descs {
 		d := &r.state.Descs[desc]
 		requests[i] = fileref.Request{ID: d.File, Flags: d.Flags | flags, Distinct: true}
+		if _, entry := r.opener.File(d.File).Process(); entry == "/stat" {
+			requests[i].Flags &^= unix.O_ACCMODE // It takes no writes, and its cover is read-only.
+		}
 		if d.Kind == KindPipe {
 			requests[i].Flags &^= unix.O_DIRECT // only fcntl can ask a FIFO for packets
 		}

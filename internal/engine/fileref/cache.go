@@ -35,6 +35,7 @@ type Cache struct {
 
 	mu      sync.Mutex
 	hashes  map[version]string
+	hashed  int               // about how many bytes that takes
 	builds  map[string]*build // by hash
 	kept    map[inode]*build
 	sweeper *time.Timer // nil while there are no builds
@@ -147,6 +148,11 @@ func (c *Cache) hash(handle int, v version) (string, error) {
 		hash = hex.EncodeToString(sum.Sum(nil))
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		// Each path that an actor gives a host file is another version.
+		const entry, most = 256, 16 << 20
+		if c.hashed += entry + len(v.path); c.hashed > most {
+			c.hashes, c.hashed = map[version]string{}, entry+len(v.path)
+		}
 		c.hashes[v] = hash
 		return hash, nil
 	})

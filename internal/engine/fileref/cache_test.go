@@ -169,3 +169,14 @@ func TestUnusedBuildsAreDropped(t *testing.T) {
 		t.Fatal("an unused build stays")
 	}
 }
+
+func TestRenamesDoNotGrowTheHeap(t *testing.T) {
+	c, handle := must(OpenCache(t.TempDir(), nil)), install(t, filepath.Join(t.TempDir(), "lib.so"), "build 1")
+	const turns = 5000
+	for turn := range turns {
+		must(c.identify(handle, fmt.Sprint("/usr/turn", turn, strings.Repeat("/d", 2000))))
+	}
+	if len(c.hashes) == turns {
+		t.Error("the cache remembers every name that the file has had")
+	}
+}

@@ -21,12 +21,15 @@ func (t *Table) addGhost(id ID, fd int, st *unix.Stat_t, name string, place sand
 	t.ghostMu.Lock()
 	defer t.ghostMu.Unlock()
 	if place != sandbox.Elsewhere {
-		dir := name
 		for _, parent := range removedParents(fd) {
+			t.above[id] = append(t.above[id], inode{st.Dev, parent})
+		}
+		dir := name
+		for i, parent := range t.above[id] {
 			dir = path.Dir(dir)
-			t.removed[inode{st.Dev, parent}] = dir
+			t.removed[parent] = removedDir{dir, t.above[id][i+1:]}
 			if place == sandbox.OnVolume {
-				t.orphans = append(t.orphans, parent)
+				t.orphans = append(t.orphans, parent.ino)
 			}
 		}
 	}

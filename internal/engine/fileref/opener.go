@@ -193,6 +193,12 @@ func (o *Opener) Sandbox() *sandbox.Sandbox { return o.sb }
 // File returns the saved form of a file.
 func (o *Opener) File(id ID) File { return o.state.Files[id-1] }
 
+// Carried reports whether a host file has come back as one of the cache's builds, which no path leads to.
+// Other files with that content, and other actors, may have the same inode.
+func (o *Opener) Carried(id ID) bool {
+	return id != 0 && o.File(id).Host != nil && o.handles[id-1] >= 0
+}
+
 // Handle returns a descriptor of the worker's that leads to the file. The caller closes it.
 func (o *Opener) Handle(id ID) (int, error) {
 	handle := o.handles[id-1]
@@ -259,7 +265,8 @@ func (o *Opener) OpenAll(p *tracee.Process, requests []Request) ([]int, error) {
 			s.Add(label, unix.SYS_OPEN, string(f.Path), flags)
 			continue
 		default:
-			s.Add(label, unix.SYS_OPEN, SelfLink(next[0]), flags&^unix.O_NOFOLLOW)
+			// A carried build is a stranger's, so only the worker can set O_NOATIME.
+			s.Add(label, unix.SYS_OPEN, SelfLink(next[0]), flags&^(unix.O_NOFOLLOW|unix.O_NOATIME))
 		}
 		next = next[1:]
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -31,7 +32,11 @@ func (o *Opener) raiseGhosts() (err error) {
 	}
 	file := func(names []int) File { return o.state.Files[names[0]] }
 	ghost := func(names []int) Ghost { return o.state.Ghosts[file(names).Ghost-1] }
-	slices.SortStableFunc(names, func(a, b []int) int { return cmp.Compare(file(a).Path, file(b).Path) })
+	turns := make([]string, len(names))
+	for i, names := range names {
+		turns[i] = o.turnOf(file(names))
+	}
+	slices.SortStableFunc(names, func(a, b []int) int { return cmp.Compare(turns[file(a).Ghost-1], turns[file(b).Ghost-1]) })
 	linked, err := o.findLinked()
 	defer func() {
 		for _, f := range linked {
@@ -47,6 +52,17 @@ func (o *Opener) raiseGhosts() (err error) {
 		}
 	}
 	return nil
+}
+
+// turnOf returns a key that sorts ghosts so that each is raised in its own directory. Several may have had
+// one path: the one that has it now comes first, and each removed one is followed by all that is in it.
+func (o *Opener) turnOf(f File) string {
+	parts := strings.Split(string(f.Path), "/")
+	ghosts := slices.Concat([]int{f.Ghost}, f.Within, make([]int, len(parts)))
+	for i := range parts {
+		parts[i] += fmt.Sprintf("\x00%010d", ghosts[len(parts)-1-i])
+	}
+	return strings.Join(parts, "/")
 }
 
 // findLinked opens, by their numbers, the ghosts that have another name in a system directory, where

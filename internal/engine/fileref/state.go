@@ -55,6 +55,8 @@ type File struct {
 	Number uint64 `cbor:",omitempty"`
 	// Ghost, if not zero, says that the name was deleted. The inode is Ghosts[Ghost-1].
 	Ghost int `cbor:",omitempty"`
+	// Within has, from the nearest up, the number of each removed directory above a ghost, or zero for one that is no ghost.
+	Within []int `cbor:",omitempty"`
 	// Shared names a memfd or other shared memory.
 	Shared shmem.ID `cbor:",omitempty"`
 	// System marks what another host may lack, other than content: a directory, say.

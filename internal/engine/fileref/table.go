@@ -51,7 +51,14 @@ type Table struct {
 	orphans []uint64
 	copied  int64 // the bytes of content in ghosts
 	byInode map[inode]ghostRef
-	removed map[inode]string // the directories above ghosts, with their last paths
+	removed map[inode]removedDir // the directories above ghosts
+	above   map[ID][]inode       // those of each name, from the nearest up
+}
+
+// A removedDir is a directory's last path, and the removed ones above it.
+type removedDir struct {
+	path  string
+	above []inode
 }
 
 type name struct {
@@ -81,7 +88,10 @@ type ghostRef struct {
 
 // NewTable returns an empty table for a cut of the actor in sb. finder is the actor's own.
 func NewTable(sb *sandbox.Sandbox, cache *Cache, finder *Finder, shared *shmem.Set) *Table {
-	return &Table{sb: sb, cache: cache, finder: finder, shared: shared, byName: map[name]*entry{}, byInode: map[inode]ghostRef{}, removed: map[inode]string{}}
+	return &Table{
+		sb: sb, cache: cache, finder: finder, shared: shared,
+		byName: map[name]*entry{}, byInode: map[inode]ghostRef{}, removed: map[inode]removedDir{}, above: map[ID][]inode{},
+	}
 }
 
 // Add names the file behind a magic link of /proc, such as one in fd or map_files,
@@ -164,10 +174,10 @@ func (t *Table) Deleted(dev, ino uint64) ID {
 	t.ghostMu.Lock()
 	defer t.ghostMu.Unlock()
 	node := inode{dev, ino}
-	if path, ok := t.removed[node]; ok && t.byInode[node].n == 0 {
+	if dir, ok := t.removed[node]; ok && t.byInode[node].n == 0 {
 		t.ghosts = append(t.ghosts, Ghost{Mode: unix.S_IFDIR | 0o755})
-		e := t.entry(name{inode: node, link: path + deletedSuffix})
-		e.file = File{Path: Path(path), Ghost: len(t.ghosts)}
+		e := t.entry(name{inode: node, link: dir.path + deletedSuffix})
+		e.file, t.above[e.id] = File{Path: Path(dir.path), Ghost: len(t.ghosts)}, dir.above
 		t.byInode[node] = ghostRef{len(t.ghosts), e.id}
 	}
 	return t.byInode[node].file
@@ -308,6 +318,9 @@ func (t *Table) Finish() (*State, error) {
 	for i, e := range t.entries {
 		if s.Files[i] = e.file; e.program {
 			s.Files[i].Look = nil
+		}
+		for _, dir := range t.above[e.id] {
+			s.Files[i].Within = append(s.Files[i].Within, t.byInode[dir].n)
 		}
 		if e.host < 0 {
 			continue

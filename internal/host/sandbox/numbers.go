@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 
@@ -85,15 +86,29 @@ func (p *plan) numberCopies(ctx context.Context, moved bool) (devices []*os.File
 
 // markCopies gives each copy in a system directory an origin, and returns their generations by layer and number.
 func (p *plan) markCopies(dir string) (map[int]map[uint32]uint32, error) {
-	layers := map[int]map[uint32]uint32{}
+	// A mark may need a block. On a full disk, so many can come from those that the volume holds back.
+	const mostBorrowed = 16
+	layers, borrowed := map[int]map[uint32]uint32{}, 0
 	for _, c := range p.Devices.Copies {
 		name, inside := strings.CutPrefix(string(c.Path), dir+"/")
 		layer, ino, ok := c.place()
 		if !inside || !ok {
 			continue
 		}
-		generation, err := setOrigin(p.Root+privateDir+"/"+layerName(dir), name, layer, ino)
-		if err != nil {
+		upper := p.Root + privateDir + "/" + layerName(dir)
+		generation, err := setOrigin(upper, name, layer, ino)
+		if errors.Is(err, unix.ENOSPC) && borrowed < mostBorrowed {
+			borrowed++
+			var room volume.Revival
+			if room, err = volume.BeginRevival(p.Root); err == nil {
+				generation, err = setOrigin(upper, name, layer, ino)
+				err = errors.Join(err, room.End())
+			}
+		}
+		if errors.Is(err, unix.ENOSPC) {
+			slog.Warn("a changed host file gets another inode number, since it has no room for one more extended attribute", "actor", p.ID, "path", string(c.Path))
+			continue
+		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Path, err)
 		}
 		if layers[layer] == nil {

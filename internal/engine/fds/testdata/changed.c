@@ -1,6 +1,8 @@
 // The actor changes host files that it holds. They are in the directory that is the second argument.
 #include "kinds.h"
+#include <sys/file.h>
 #include <sys/inotify.h>
+#include <sys/xattr.h>
 
 static const char *dir;
 
@@ -106,8 +108,78 @@ static void watched_links(void) {
 	}
 }
 
+// A watch follows the file through its copy, and through the restores that number it.
+static void watched_copy(void) {
+	struct inotify_event e;
+	int fd = OK(inotify_init1(IN_NONBLOCK)), wd = OK(inotify_add_watch(fd, "a", IN_MODIFY));
+	await_cuts();
+	int a = OK(open("a", O_RDWR));
+	for (int i = 0; i < 3; i++) {
+		checkpoint();
+		put(a, "x");
+		CHECK(read(fd, &e, sizeof e) == sizeof e && e.wd == wd && e.mask == IN_MODIFY && !events(fd));
+	}
+	OK(unlink("a"));
+	checkpoint(), checkpoint();
+	put(a, "x");
+	CHECK(read(fd, &e, sizeof e) == sizeof e && e.wd == wd && e.mask == IN_MODIFY);
+}
+
+// Only a file's owner may ask for O_NOATIME, and a deleted host file comes back as a stranger's.
+static void owners_flags(void) {
+	await_cuts();
+	int fd = OK(open("a", O_RDONLY | O_NOATIME));
+	OK(unlink("a"));
+	checkpoint(), checkpoint();
+	CHECK(fcntl(fd, F_GETFL) & O_NOATIME && read(fd, &(char){0}, 1) == 1);
+}
+
+static void owners_lease(void) {
+	await_cuts();
+	int fd = OK(open("a", O_RDONLY));
+	CHECK(!fcntl(fd, F_SETLEASE, F_RDLCK) && !unlink("a"));
+	checkpoint(), checkpoint();
+	CHECK(read(fd, &(char){0}, 1) == 1);
+}
+
+// Both have the same content, and so become one build on a host that has others.
+static void locked_twins(void) {
+	int a = OK(open("a", O_RDONLY)), b = OK(open("b", O_RDONLY));
+	CHECK(!flock(a, LOCK_EX) && !flock(b, LOCK_EX));
+	await_cuts();
+	checkpoint(), checkpoint();
+	CHECK(!flock(a, LOCK_UN) && !flock(b, LOCK_UN));
+}
+
+static void locked_original(void) {
+	await_cuts();
+	int fd = OK(open("a", O_RDONLY));
+	char *at = mmap(0, 8192, PROT_READ, MAP_SHARED, fd, 0);
+	OK(flock(fd, LOCK_EX));
+	write_to("a", 0, "new");
+	checkpoint(), checkpoint();
+	CHECK(*at == 'o' && flock(OK(open("a", O_RDONLY)), LOCK_EX | LOCK_NB) == -1 && read(fd, at = malloc(1), 1) == 1 && *at == 'n');
+}
+
+// The mark that keeps a number has to fit beside the actor's own attributes, on a disk that is full.
+// The other file has room for none, which costs it its number.
+static void numbers_without_room(void) {
+	static char b[1 << 16];
+	await_cuts();
+	int a = OK(open("a", O_RDWR)), other = OK(open("b", O_RDWR)), filler = create("/tmp/filler", "");
+	struct stat first = status(a);
+	OK(fsetxattr(a, "user.a", b, 32, 0));
+	for (int size = 4096, n = 0; size >= 0; size--)
+		while (sprintf(b, "user.%d", n++), !fsetxattr(other, b, b, size, 0)) {}
+	for (long size = 1L << 32, at = 0; size >= 4096; size /= 2)
+		while (!fallocate(filler, 0, at, size)) at += size;
+	checkpoint(), checkpoint();
+	keeps(a, "a", first);
+}
+
 int main(int argc, char **argv) {
-	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers), S(watched_links)};
+	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers), S(watched_links),
+		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(numbers_without_room)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;

@@ -261,7 +261,109 @@ static void locked_without_its_number(void) {
 	checkpoint();
 }
 
-SCENARIOS(S(locked_without_its_number), S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
+// Three directories have had one path, and each has a deleted file. Each watcher hears of its own alone.
+static void watched_namesakes_in(const char *top) {
+	int fds[3], logs[3];
+	OK(chdir(top));
+	for (int i = 0; i < 3; i++) {
+		CHECK(!mkdir("a", 0755) && !mkdir("a/logs", 0755));
+		logs[i] = create("a/logs/log", "");
+		OK(inotify_add_watch(fds[i] = OK(inotify_init1(IN_NONBLOCK)), "a/logs", IN_MODIFY | IN_DELETE_SELF));
+		CHECK(!unlink("a/logs/log") && (i == 2 || (!rmdir("a/logs") && !rmdir("a"))));
+	}
+	twice();
+	for (int i = 0; i < 3; i++) {
+		CHECK(!events(fds[0]) && !events(fds[1]) && !events(fds[2]));
+		put(logs[i], "x");
+		CHECK(heard(fds[i], 1, IN_MODIFY));
+	}
+}
+
+static void watched_namesakes(void) { watched_namesakes_in("/tmp/t"); }
+static void watched_system_namesakes(void) { watched_namesakes_in("/etc"); }
+
+// hold_entries opens whatever can be opened below a directory of /proc, and polls what can be polled.
+static void hold_entries(const char *path, int poller, int depth) {
+	DIR *dir = opendir(path);
+	for (struct dirent *e; dir && (e = readdir(dir));) {
+		char *name, b[8];
+		if (*e->d_name == '.' || strstr(path, "/fd")) continue;
+		OK(asprintf(&name, "%s/%s", path, e->d_name));
+		open(name, O_PATH | O_NOFOLLOW), open(name, O_WRONLY | O_NOFOLLOW);
+		int fd = open(name, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+		(void)!read(fd, b, sizeof b), epoll_ctl(poller, EPOLL_CTL_ADD, fd, &(struct epoll_event){EPOLLPRI});
+		if (e->d_type == DT_DIR && depth) hold_entries(name, poller, depth - 1 + !strcmp(e->d_name, "task"));
+	}
+}
+
+static void every_entry(int reap) {
+	char path[64];
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	sprintf(path, "/proc/%d", k.pid);
+	hold_entries(path, OK(epoll_create1(0)), 1);
+	put(k.link, "x");
+	OK(waitid(P_PID, k.pid, &(siginfo_t){0}, WEXITED | (reap ? 0 : WNOWAIT)));
+	twice();
+}
+
+static void every_entry_of_a_zombie(void) { every_entry(0); }
+static void every_entry_of_a_reaped_process(void) { every_entry(1); }
+
+static void *show_entries(void *unused) {
+	char path[64];
+	sprintf(path, "/proc/%d/task/%d", getpid(), gettid());
+	hold_entries(path, OK(epoll_create1(0)), 1);
+	return unused;
+}
+
+static void every_entry_of_an_ended_thread(void) {
+	pthread_t thread;
+	CHECK(!pthread_create(&thread, 0, show_entries, 0) && !pthread_join(thread, 0));
+	twice();
+}
+
+static void work_in(const char *entry, int reap) {
+	char path[64];
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	sprintf(path, "/proc/%d/%s", k.pid, entry);
+	OK(chdir(path));
+	put(k.link, "x");
+	OK(waitid(P_PID, k.pid, &(siginfo_t){0}, WEXITED | (reap ? 0 : WNOWAIT)));
+	twice();
+}
+
+static void in_a_zombie(void) { work_in("fd", 0), work_in("fdinfo", 0), work_in("task", 0), work_in("net", 0), work_in("net/stat", 0); }
+static void in_the_network_of_a_reaped_process(void) { work_in("net", 1), work_in("net/stat", 1); }
+
+static void watched_pipe(void) {
+	int p[2], fd = OK(inotify_init1(IN_NONBLOCK));
+	OK(pipe(p));
+	OK(inotify_add_watch(fd, self(p[0]), IN_MODIFY | IN_ATTRIB));
+	twice();
+}
+
+// One adder has closed both descriptors, and the other has ended.
+static void signalfd_of_a_stranger(void) {
+	sigset_t one;
+	sigemptyset(&one), sigaddset(&one, SIGUSR1), sigprocmask(SIG_BLOCK, &one, 0);
+	int poller = OK(epoll_create1(0)), fds[] = {OK(signalfd(-1, &one, 0)), OK(signalfd(-1, &one, 0))};
+	child k[2];
+	for (int i = 0; i < 2; i++)
+		if (!(k[i] = fork_child()).pid) {
+			CHECK(!epoll_ctl(poller, EPOLL_CTL_ADD, fds[i], &(struct epoll_event){EPOLLIN}) && !close(poller) && !close(fds[i]));
+			pause_child(k[i]), _exit(0);
+		}
+	join_child(k[1]);
+	twice();
+	for (int i = 0; i < 2; i++) OK(epoll_ctl(poller, EPOLL_CTL_DEL, fds[i], 0));
+	join_child(k[0]);
+}
+
+SCENARIOS(S(watched_namesakes), S(watched_system_namesakes), S(every_entry_of_a_zombie), S(every_entry_of_a_reaped_process),
+	S(every_entry_of_an_ended_thread), S(in_a_zombie), S(in_the_network_of_a_reaped_process), S(watched_pipe), S(signalfd_of_a_stranger),
+	S(locked_without_its_number), S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
 	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(neglected_watchers), S(signalfd_of_a_child),
 	S(linked_into_a_successor), S(listed_and_removed), S(connected_without_tmp), S(entries_of_a_zombie), S(watched_parent), S(watched_system_parent),
 	S(watched_working_directory), S(watched_socket), S(watched_deleted_socket))
