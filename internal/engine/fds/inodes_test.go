@@ -35,6 +35,7 @@ func TestChangedHostFiles(t *testing.T) {
 	for _, name := range []string{
 		"overwritten", "truncated", "moved", "upgraded", "packaged", "deleted", "numbers", "numbers_elsewhere", "watched_links",
 		"watched_copy", "owners_flags", "owners_lease", "locked_twins", "locked_original", "numbers_without_room",
+		"marks_without_room", "numbers_of_the_rest", "numbers_in_a_new_directory", "numbers_with_a_deleted_name",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -305,5 +305,6 @@ func (o *Opener) Close() error {
 			o.handles[i] = -1
 		}
 	}
+	o.sb.Unpin()
 	return o.revival.End()
 }

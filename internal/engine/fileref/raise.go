@@ -14,6 +14,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/tracee"
+	"github.com/stet-run/stet/internal/host/volume"
 )
 
 // raiseGhosts gives each ghost its old names for just long enough to take handles on them.
@@ -77,7 +78,7 @@ func (o *Opener) findLinked() (map[uint64]*os.File, error) {
 		if err != nil {
 			return linked, err
 		}
-		f, err := o.sb.Open(written[g.Linked], unix.O_PATH|unix.O_NOFOLLOW)
+		f, err := o.sb.Open(written[o.sb.Successor(g.Linked)], unix.O_PATH|unix.O_NOFOLLOW)
 		if err != nil {
 			return linked, fmt.Errorf("find the other name of a deleted file: %w", err)
 		}
@@ -179,35 +180,5 @@ func (o *Opener) fill(g Ghost, handle int) error {
 		return err
 	}
 	defer revived.Close()
-	return errors.Join(moveContent(f, revived), f.Truncate(g.Size), os.Remove(revived.Name()))
-}
-
-// moveContent frees each piece of from before it writes it, so that it needs no more room than from has.
-func moveContent(to, from *os.File) error {
-	buf := make([]byte, 1<<20)
-	for at := int64(0); ; {
-		data, err := from.Seek(at, unix.SEEK_DATA)
-		if errors.Is(err, unix.ENXIO) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		hole, err := from.Seek(data, unix.SEEK_HOLE)
-		if err != nil {
-			return err
-		}
-		for at = data; at < hole; {
-			piece := buf[:min(int64(len(buf)), hole-at)]
-			if _, err := from.ReadAt(piece, at); err != nil {
-				return err
-			}
-			if err := unix.Fallocate(int(from.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, int64(len(piece))); err != nil {
-				return err
-			}
-			if _, err := to.WriteAt(piece, at); err != nil {
-				return err
-			}
-			at += int64(len(piece))
-		}
-	}
+	return errors.Join(volume.MoveContent(f, revived), f.Truncate(g.Size), os.Remove(revived.Name()))
 }

@@ -19,6 +19,7 @@ import (
 // programs such as SQLite know a file by that. A new overlay shows the number of the copy's origin, if it can
 // find that in a lower layer, with the layer's position in the high bits. So the position that the host's files had is
 // given to a file system that has nothing but such origins, and the host's files move to another.
+// That renumbers the unchanged ones, so it is only for copies that cannot be made again: see recopy.go.
 
 // A Copy is a host file that the actor has changed, and the inode number that it is to keep.
 type Copy struct {
@@ -119,6 +120,8 @@ func (p *plan) markCopies(dir string) (map[int]map[uint32]uint32, error) {
 	return layers, nil
 }
 
+const originAttribute = "trusted.overlay.origin"
+
 // setOrigin has a file in an upper layer name the inode ino of a layer as its origin. The generation that it returns is the
 // file's own number, so that a mark which an earlier restore left on another file leads nowhere.
 func setOrigin(upper, name string, layer int, ino uint32) (generation uint32, err error) {
@@ -137,15 +140,15 @@ func setOrigin(upper, name string, layer int, ino uint32) (generation uint32, er
 		return 0, err
 	}
 	// This is the kernel's struct ovl_fb: version, magic, length, flags, type, the UUID, and ext4's handle.
-	const attribute, length = "trusted.overlay.origin", 29
+	const length = 29
 	uuid := uuidOf(layer)
 	origin := append([]byte{0, 0xfb, length, 0, 1}, uuid[:]...)
 	origin = binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(origin, ino), uint32(st.Ino))
-	link, present := fmt.Sprintf("/proc/self/fd/%d", f.Fd()), make([]byte, length)
-	if _, err := unix.Getxattr(link, attribute, present); err == nil && bytes.Equal(present, origin) {
+	link, present := linkTo(f), make([]byte, length)
+	if _, err := unix.Getxattr(link, originAttribute, present); err == nil && bytes.Equal(present, origin) {
 		return uint32(st.Ino), nil
 	}
-	return uint32(st.Ino), unix.Setxattr(link, attribute, origin, 0)
+	return uint32(st.Ino), unix.Setxattr(link, originAttribute, origin, 0)
 }
 
 // stackLayers mounts what the overlay on dir still lacks, and returns its lower layers from the top down.

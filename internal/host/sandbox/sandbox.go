@@ -30,6 +30,9 @@ type Sandbox struct {
 	close func() error
 
 	devices Devices
+	pins    pins
+	// successors has the number of each copy that was made again, by that of the old one.
+	successors map[uint64]uint64
 }
 
 // Attach finds the sandbox that an earlier process started with dir.
@@ -80,6 +83,7 @@ func attach(dir string, st state) (_ *Sandbox, err error) {
 		awaitExit(pidfd)
 	}()
 	s.close = sync.OnceValue(func() error {
+		s.Unpin()
 		_, err := destroy(dir)
 		pidfd.Close()
 		<-s.done

@@ -84,7 +84,12 @@ func Start(ctx context.Context, c Config) (*Sandbox, error) {
 	if err := c.complete(); err != nil {
 		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
-	s, err := start(ctx, c)
+	successors := map[uint64]uint64{}
+	s, err := start(ctx, c, true, successors)
+	if errors.Is(err, errNoRecopy) {
+		c.Builder = nil
+		s, err = start(ctx, c, false, successors)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start sandbox: %w", err), Destroy(c.Dir))
 	}
@@ -123,7 +128,7 @@ func (c *Config) complete() error {
 	return nil
 }
 
-func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
+func start(ctx context.Context, c Config, mayRecopy bool, successors map[uint64]uint64) (_ *Sandbox, err error) {
 	if err := Destroy(c.Dir); err != nil {
 		return nil, err
 	}
@@ -134,7 +139,12 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 	}
 	p := plan{Config: c}
 	p.Devices.Numbering = renumber(c.Devices.Numbering, c.HostInodes)
-	devices, err := p.numberCopies(ctx, p.Devices.Numbering != c.Devices.Numbering)
+	moved := p.Devices.Numbering != c.Devices.Numbering
+	var again []Copy
+	if mayRecopy && !moved {
+		again = p.chooseRecopies()
+	}
+	devices, err := p.numberCopies(ctx, moved)
 	var loops []string
 	defer func() {
 		for _, dev := range devices {
@@ -189,7 +199,18 @@ func start(ctx context.Context, c Config) (_ *Sandbox, err error) {
 	if err := st.save(c.Dir); err != nil {
 		return nil, err
 	}
-	return attach(c.Dir, st)
+	s, err := attach(c.Dir, st)
+	if err != nil {
+		return nil, err
+	}
+	s.successors = successors
+	if err := s.recopyAll(again); err != nil {
+		for _, dev := range devices {
+			dev.Close() // or Close could not remove it
+		}
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
 }
 
 // A Builder is the process that will build one sandbox. Until it is given to [Start] it

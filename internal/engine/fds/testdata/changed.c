@@ -90,6 +90,55 @@ static void numbers(void) {
 	CHECK(gives(OK(open("a", O_RDONLY)), "written") && !unlink("a") && access("a", F_OK));
 }
 
+// A changed file keeps its number at no cost to the others, by which a tree walk finds its way back and the loader knows its libraries.
+static void numbers_of_the_rest(void) {
+	struct stat place, unchanged, now;
+	char b[8];
+	await_cuts();
+	int a = OK(open("a", O_RDWR | O_APPEND));
+	put(a, "more");
+	CHECK(!fallocate(a, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 4096) && !fchown(a, 7, 8) && !fchmod(a, 02750) && !fsetxattr(a, "user.a", "value", 5, 0));
+	CHECK(!stat(".", &place) && !stat("b", &unchanged));
+	for (int i = 0; i < 3; i++) {
+		struct stat was = status(a);
+		checkpoint();
+		keeps(a, "a", was), keeps(OK(open("b", O_RDONLY)), "b", unchanged), keeps(OK(open(".", O_RDONLY)), ".", place);
+		CHECK(!stat(".", &now) && !memcmp(&now.st_mtim, &place.st_mtim, sizeof now.st_mtim));
+		now = status(a);
+		CHECK(now.st_uid == 7 && now.st_gid == 8 && now.st_mode == was.st_mode && now.st_size == was.st_size && now.st_blocks <= was.st_blocks);
+		CHECK(!memcmp(&now.st_mtim, &was.st_mtim, sizeof now.st_mtim) && fgetxattr(a, "user.a", b, sizeof b) == 5 && !memcmp(b, "value", 5));
+		CHECK(pread(a, b, 2, 4095) == 2 && !memcmp(b, "\0o", 2) && pread(a, b, 5, was.st_size - 5) == 5 && !memcmp(b + 1, "more", 4));
+		put(a, "more");
+		CHECK(status(a).st_size == was.st_size + 4);
+	}
+}
+
+// A restore finds the file's deleted name by the number of its copy.
+static void numbers_with_a_deleted_name(void) {
+	await_cuts();
+	int a = OK(open("a", O_RDWR | O_TRUNC));
+	struct stat was = status(a);
+	OK(link("a", "other"));
+	int other = OK(open("other", O_RDONLY));
+	OK(unlink("other"));
+	checkpoint(), checkpoint();
+	put(a, "written");
+	keeps(a, "a", was);
+	CHECK(gives(other, "written"));
+}
+
+// The file has its old path, but in a directory that hides the host's.
+static void numbers_in_a_new_directory(void) {
+	await_cuts();
+	int a = OK(open("a", O_RDWR | O_TRUNC));
+	struct stat was = status(a);
+	CHECK(!rename(dir, "/usr/elsewhere") && !mkdir(dir, 0755) && !chdir(dir) && !rename("/usr/elsewhere/a", "a"));
+	put(a, "written");
+	checkpoint(), checkpoint();
+	keeps(a, "a", was);
+	CHECK(gives(OK(open("a", O_RDONLY)), "written"));
+}
+
 // An overlay has an inode for each name of a host file, with the same number.
 static void watched_links(void) {
 	struct inotify_event e;
@@ -161,25 +210,31 @@ static void locked_original(void) {
 	CHECK(*at == 'o' && flock(OK(open("a", O_RDONLY)), LOCK_EX | LOCK_NB) == -1 && read(fd, at = malloc(1), 1) == 1 && *at == 'n');
 }
 
-// The mark that keeps a number has to fit beside the actor's own attributes, on a disk that is full.
-// The other file has room for none, which costs it its number.
-static void numbers_without_room(void) {
+// A new copy, or the mark on one that has been renamed, has to fit beside the actor's own attributes on a disk that is full.
+static void without_room(const char *name) {
 	static char b[1 << 16];
 	await_cuts();
 	int a = OK(open("a", O_RDWR)), other = OK(open("b", O_RDWR)), filler = create("/tmp/filler", "");
 	struct stat first = status(a);
+	OK(rename("a", name));
 	OK(fsetxattr(a, "user.a", b, 32, 0));
 	for (int size = 4096, n = 0; size >= 0; size--)
 		while (sprintf(b, "user.%d", n++), !fsetxattr(other, b, b, size, 0)) {}
 	for (long size = 1L << 32, at = 0; size >= 4096; size /= 2)
 		while (!fallocate(filler, 0, at, size)) at += size;
+	long listed = flistxattr(other, b, sizeof b);
 	checkpoint(), checkpoint();
-	keeps(a, "a", first);
+	keeps(a, name, first);
+	CHECK(flistxattr(other, b, sizeof b) == listed);
 }
+
+static void numbers_without_room(void) { without_room("a"); }
+static void marks_without_room(void) { without_room("z"); }
 
 int main(int argc, char **argv) {
 	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers), S(watched_links),
-		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(numbers_without_room)};
+		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(numbers_without_room),
+		S(marks_without_room), S(numbers_of_the_rest), S(numbers_in_a_new_directory), S(numbers_with_a_deleted_name)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;
