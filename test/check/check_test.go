@@ -30,3 +30,15 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestErrandsGoRight(t *testing.T) {
+	plan := chaos.Plan{Seed: 1, Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Stories: []string{"errands", "planned-restart"}}
+	h, err := runLocal(t.Context(), localtest.Binary(t), t.TempDir(), record.Load{Actors: 1, Seed: plan.Seed}, plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	v := judge.Judge(h, judge.Limits{})
+	if report(t.Output(), h, v); len(v.Violations) > 0 || len(h.Errands) == 0 {
+		t.Error("a promise was broken, or no errand ran")
+	}
+}

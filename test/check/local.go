@@ -18,6 +18,7 @@ import (
 
 func localCommand(o *options) *cobra.Command {
 	var binary, node string
+	var errands bool
 	plan := chaos.Plan{Log: slog.Default()}
 	cmd := &cobra.Command{
 		Use: "check", Short: "Fail a new cluster on this machine, and hold it to its promises", Args: cobra.NoArgs,
@@ -37,7 +38,9 @@ func localCommand(o *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			h, err := runLocal(cmd.Context(), binary, o.dir, o.load(cmd, node), plan)
+			load := o.load(cmd, node)
+			load.Errands = errands && node == ""
+			h, err := runLocal(cmd.Context(), binary, o.dir, load, plan)
 			return errors.Join(err, o.finish(h, ""))
 		},
 	}
@@ -46,6 +49,7 @@ func localCommand(o *options) *cobra.Command {
 	flags.IntVar(&plan.Faults, "faults", 100, "how many faults to inject")
 	flags.StringSliceVar(&plan.Stories, "stories", nil, "play only these, one at a time")
 	flags.BoolVar(&plan.Direct, "direct", false, "use no egress node, so that workers forward connections")
+	flags.BoolVar(&errands, "errands", true, "also run errands, unless --node is given")
 	flags.StringVar(&node, "node", "", "start all actors on this worker, and make no routine moves")
 	return cmd
 }

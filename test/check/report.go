@@ -89,6 +89,8 @@ func report(w io.Writer, h *history.History, v *judge.Verdict) {
 	fmt.Fprintf(w, "%d actors for %v: %d replies, %d acknowledged checkpoints, %d datagrams outside, %d failovers, %d handovers\n",
 		len(h.Actors), h.Ended.Round(time.Second), replies, acks, beats, v.Failovers, v.Handovers)
 	fmt.Fprintf(w, "%d faults%s\n", len(h.Faults), tally(h))
+	failed := slices.DeleteFunc(slices.Clone(h.Errands), func(e history.Errand) bool { return e.Err == "" })
+	fmt.Fprintf(w, "%d errands, %d of them with a step that failed openly\n", len(h.Errands), len(failed))
 	for _, row := range []struct {
 		name   string
 		sorted []time.Duration

@@ -34,6 +34,19 @@ func greedyNeighbour(s *scene) {
 	s.wait(4, 6)
 }
 
+// stubbornNeighbour holds the lock of its output's pipe for ever, in a splice from a silent socket. The others must still be saved.
+func stubbornNeighbour(s *scene) {
+	_, node := s.victim()
+	s.neighbour(node, `cc -D_GNU_SOURCE -xc -o hold - <<END
+#include <fcntl.h>
+#include <sys/socket.h>
+int main(void) { int pair[2]; socketpair(AF_UNIX, SOCK_STREAM, 0, pair); for (;;) splice(pair[0], 0, 1, 0, 4096, 0); }
+END
+./hold & while sleep 0.2; do echo waiting >&2; done`)
+	s.wait(4, 6)
+	s.do(func() error { return s.r.Saved(s.ctx, s.r.Now()) })
+}
+
 // neighbourFillsDisk writes, within its own limit, more than its worker has room for.
 func neighbourFillsDisk(s *scene) {
 	const node = "worker-4"

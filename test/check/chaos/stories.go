@@ -47,6 +47,9 @@ var stories = []story{
 	{"greedy-neighbour", onWorkers, 1, greedyNeighbour},
 	{"neighbour-fills-disk", onWorkers, 1, neighbourFillsDisk},
 	{"restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.fail("restart", node) }},
+	{"planned-restart", onWorkers, 3, func(s *scene) { _, node := s.victim(); s.terminate(node) }},
+	{"planned-restart-in-load", onWorkers, 2, restartInLoad},
+	{"stubborn-neighbour", onWorkers, 1, stubbornNeighbour},
 	{"fault-in-move", onWorkers, 4, faultInMove},
 	{"fault-in-nap", onWorkers, 3, faultInNap},
 	{"starved-in-restore", onWorkers, 1, starvedInRestore},
@@ -63,6 +66,7 @@ var stories = []story{
 	{"store-split", onStores, 2, split},
 	{"store-outage", onStores, 3, outage},
 	{"store-restart", onStores, 4, restartAll},
+	{"store-planned-restart", onStores, 3, plannedRestart},
 	{"store-full", onStores, 1, fullDisk},
 	{"store-flipped-data", onStores, 1, flippedData},
 	{"store-flipped-metadata", onStores, 1, flippedMetadata},
@@ -73,11 +77,14 @@ var stories = []story{
 	{"controller-split", onControllers, 2, split},
 	{"controller-outage", onControllers, 3, outage},
 	{"controller-restart", onControllers, 4, restartAll},
+	{"controller-planned-restart", onControllers, 3, plannedRestart},
 	{"controller-full", onControllers, 1, fullDisk},
 	{"controllers-lost", onControllers, 2, func(s *scene) { s.fail("wipe", s.nodes(s.lane)...) }},
 
 	{"gateway-fault", onGateway, 6, oneNode},
+	{"gateway-planned-restart", onGateway, 2, plannedRestart},
 	{"egress-fault", onEgress, 6, withEgress(oneNode)},
+	{"egress-planned-restart", onEgress, 2, withEgress(plannedRestart)},
 
 	{"death-in-takeover", onAll, 4, deathInTakeover},
 	{"death-in-slow-call", onAll, 3, deathInSlowCall},
@@ -90,6 +97,9 @@ var stories = []story{
 	{"voters-forget", onAll, 3, votersForget},
 	{"stores-fill-up", onAll, 1, storesFillUp},
 	{"leader-cut-off", onAll, 3, leaderCutOff},
+	{"leader-goes-in-drain", onAll, 3, leaderGoesInDrain},
+	{"restart-without-a-store", onAll, 3, restartWithout(1)},
+	{"restart-in-outage", onAll, 3, restartWithout(2)},
 	{"double-outage", onAll, 2, doubleOutage},
 	{"power-cut", onAll, 3, powerCut},
 	{"down-and-up", onAll, 2, downAndUp},
@@ -97,6 +107,7 @@ var stories = []story{
 	{"store-stays-full", onAll, 0, diskStaysFull}, // These take long.
 	{"store-disk-hangs", onAll, 0, diskHangs},
 	{"store-disks-return", onAll, 0, disksGoAndReturn},
+	{"errands", onAll, 0, func(s *scene) { s.r.RunErrands(s.ctx) }},
 	{"calm", onAll, 0, func(s *scene) { s.wait(8, 9) }},
 }
 

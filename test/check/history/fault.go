@@ -17,6 +17,8 @@ const (
 	Pause   = "pause"
 	Hang    = "hang"
 	Restart = "restart"
+	// Terminate is a planned restart: the process gets SIGTERM, and is started again once it has ended.
+	Terminate = "terminate"
 	// Tracer kills the process that holds threads in a pause.
 	Tracer = "tracer"
 	// Spoil damages the copies that a worker keeps of stored data.

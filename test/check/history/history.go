@@ -33,6 +33,7 @@ type History struct {
 	Handovers []Handover
 	Accesses  []Access
 	Probes    []Probe
+	Errands   []Errand
 	Faults    []Fault
 	// ImageRemovals are the calls that succeeded in removing an image which an actor had.
 	ImageRemovals []Span
@@ -54,6 +55,8 @@ type Actor struct {
 	Acks    []Ack
 	Views   []View
 	Heads   []Head
+	// Blanks are the answers of inspect that said it does not know the generation.
+	Blanks []Span
 	// Commits has each distinct entry that any head listed.
 	Commits []Commit
 	Beats   []Beat

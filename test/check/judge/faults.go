@@ -102,6 +102,9 @@ func (t *trial) mayEnd(node string, span history.Span) bool {
 			if f.Node != node || !f.Overlaps(span) || f.Kind == history.Neighbour {
 				continue
 			}
+			if t.restartsInTime(f) && len(s.faults)-t.hits(s, gateway)-t.hits(s, egress)-t.hits(s, store) == 1 {
+				continue
+			}
 			passing := slices.Contains([]string{history.Isolate, history.Pause, history.Hang, history.Restart, history.Tracer}, f.Kind)
 			bearable := f.Kind == history.Tracer || f.Length() <= blip || !t.cuts(f, store) || !t.cuts(f, controller)
 			if alone := len(s.faults)-t.hits(s, gateway)-t.hits(s, egress) == 1; !passing || !bearable || !alone {
@@ -110,6 +113,11 @@ func (t *trial) mayEnd(node string, span history.Span) bool {
 		}
 	}
 	return false
+}
+
+// restartsInTime reports whether a fault is a restart that must cost nothing, whatever the stores do. A slow machine can delay a planned one too long.
+func (t *trial) restartsInTime(f history.Fault) bool {
+	return f.Kind == history.Terminate && t.limits.Stop != 0 || f.Kind == history.Restart && f.Length() <= blip
 }
 
 // spared counts the nodes of a role that none of the faults hit, and all of them.

@@ -65,6 +65,19 @@ func (s *subject) lossesShow() {
 	}
 }
 
+// blanksHaveCauses lets inspect say that it does not know only while the store is out of a controller's reach. A slow machine can look like that.
+func (s *subject) blanksHaveCauses() {
+	for _, b := range s.Blanks {
+		near := history.Span{Start: b.Start - lease, End: b.End}
+		blind := slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
+			role := s.h.Roles[f.Node]
+			return f.Overlaps(near) && (role == store || role == controller && (f.Kind == history.Pause || f.Kind == history.Isolate && s.cuts(f, store)))
+		})
+		down := slices.ContainsFunc(s.handovers("", near), func(h history.Handover) bool { return h.Verb == "down" })
+		s.require(blind || down || s.limits.Stop == 0, Shown, b.End, "inspect did not know its generation, though the store was in reach")
+	}
+}
+
 // refusedByTarget reports whether a move failed before its handover. The actor must then run on where it was.
 // If its id was lost, the error is a repetition's, and the first attempt may have moved the actor.
 func (t *trial) refusedByTarget(call history.Handover) bool {

@@ -140,7 +140,7 @@ func Judge(h *history.History, limits Limits) *Verdict {
 			s.acksHold, s.restoresAreLatest, s.savedWorkSurvives, s.cutsAreWhole, s.headsRise, s.oneCommitter, s.oneInstance,
 			s.measurePauses, s.comesBack, s.reportsItsOrigin, s.oldOnesAreSilent, s.endsHaveCauses, s.drainsFinish, s.outlastsOutages,
 			s.successLosesNothing, s.lossesHaveCauses, s.movesSucceed, s.ageIsTrue, s.streamsSurvive,
-			s.savedWhenShort, s.labelsStay, s.logIsWhole, s.lossesShow,
+			s.savedWhenShort, s.labelsStay, s.logIsWhole, s.lossesShow, s.blanksHaveCauses,
 		} {
 			rule()
 		}
@@ -155,6 +155,7 @@ func Judge(h *history.History, limits Limits) *Verdict {
 		slices.Sort(list)
 	}
 	t.pausesAreShort()
+	t.errandsGoRight()
 	t.tenantsStayApart()
 	t.storeIsLinearizable()
 	slices.SortStableFunc(t.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })

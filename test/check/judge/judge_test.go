@@ -122,6 +122,13 @@ func (s *script) command(streamed, result string) {
 	s.a.Commands = append(s.a.Commands, history.Command{Span: s.span(ms), Want: "abc", Streamed: streamed, Result: result, ExitCode: exitCode})
 }
 
+func (s *script) blank() { s.a.Blanks = append(s.a.Blanks, s.span(ms)) }
+
+func (s *script) errand(wrong, err string) {
+	s.Errands = append(s.Errands, history.Errand{Span: s.span(ms), Kind: history.Downloads, Wrong: wrong, Err: err})
+	s.Mended = append(s.Mended, s.span(ms).End)
+}
+
 func (s *script) claim() {
 	span := s.span(ms)
 	s.checkpoint()
@@ -390,6 +397,22 @@ func TestVerdicts(t *testing.T) {
 			s.during(history.Fault{Kind: history.Isolate, Node: "c"}, func() { s.showLoss(nil); last(s.a.Views).Live = false })
 		}},
 		{"it says nothing although the store is there", Shown, func(s *script) { s.showLoss(nil); last(s.a.Views).Live = false }},
+		{"it does not know while a store is away", kept, func(s *script) { s.during(history.Fault{Kind: "kill", Node: "s"}, s.blank) }},
+		{"it does not know for no reason", Shown, (*script).blank},
+		{"a planned restart costs a write", Unharmed, func(s *script) { s.fail(history.Terminate, "w1", lease); s.restore("w2") }},
+		{"a quick restart does, while a store is dead", Unharmed, func(s *script) {
+			s.during(history.Fault{Kind: "kill", Node: "s"}, func() { s.fail(history.Restart, "w1", ms) })
+			s.restore("w2")
+		}},
+		{"a planned restart fails a command", Output, func(s *script) {
+			s.during(history.Fault{Kind: history.Terminate, Node: "c"}, func() { s.command("", ""); last(s.a.Commands).Err = "gone" })
+		}},
+		{"one of the gateway breaks a connection", Connected, func(s *script) {
+			s.stream(history.Stream{Err: "reset"}, func() { s.fail(history.Terminate, "g", ms) })
+		}},
+		{"an errand fails in a fault", kept, func(s *script) { s.during(history.Fault{Kind: "kill", Node: "g"}, func() { s.errand("", "reset") }) }},
+		{"it fails in a calm", Output, func(s *script) { s.errand("", "reset") }},
+		{"it goes wrong in a fault", Output, func(s *script) { s.during(history.Fault{Kind: "kill", Node: "g"}, func() { s.errand("short", "") }) }},
 		{"a labelled generation is gone", Durable, func(s *script) { s.a.Listed, s.a.Pinned = true, 1 }},
 		{"a log", kept, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: s.writes} }},
 		{"it ends early", Logged, func(s *script) { s.a.Log = &history.Log{Span: s.span(ms), Lines: 3} }},

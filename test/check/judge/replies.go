@@ -94,7 +94,7 @@ func (s *subject) logIsWhole() {
 func (s *subject) outputIsWhole() {
 	for _, c := range s.Commands {
 		if c.Err != "" {
-			s.require(s.mayFail(c.Span), Output, c.End, "a command failed: %s", c.Err)
+			s.require(s.mayFail(c.Span) && !s.planned(c.Span), Output, c.End, "a command failed: %s", c.Err)
 			continue
 		}
 		s.require(c.ExitCode == exitCode && c.Result == c.Want, Output, c.End, "a command gave %q and exit code %d", c.Result, c.ExitCode)

@@ -49,7 +49,7 @@ func (s *subject) mayBreak(c history.Stream) bool {
 			return true
 		}
 		if slices.ContainsFunc(s.h.Faults, func(f history.Fault) bool {
-			brief := f.Length() <= blip && (f.Kind == history.Isolate || f.Kind == history.Pause)
+			brief := f.Length() <= blip && (f.Kind == history.Isolate || f.Kind == history.Pause) || f.Kind == history.Terminate
 			cutOff := f.Node == node && f.Kind == history.Isolate && s.cuts(f, relay) && (!c.Outbound || f.Length() >= egressSilence && f.Overlaps(c.Span))
 			return f.Overlaps(near) && !brief && (s.h.Roles[f.Node] == relay || cutOff)
 		}) {

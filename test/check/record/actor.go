@@ -283,7 +283,8 @@ func (r *Recorder) inspect(ctx context.Context) {
 		for _, a := range r.actors {
 			if v := seen[a.name]; v != nil {
 				a.said = strings.TrimSpace(fmt.Sprintf("%s on %q in epoch %d %s %s", v.State, v.Node, v.Epoch, v.Reason, v.LastError))
-				if v.GenerationUnknown { // It has given no figures to judge.
+				if v.GenerationUnknown {
+					a.Blanks = append(a.Blanks, s)
 					continue
 				}
 				var age *time.Duration

@@ -49,6 +49,8 @@ type Load struct {
 	// Node, if not empty, is where all actors start. They then move only when told to.
 	Node string
 	Seed uint64
+	// Errands runs one errand after another meanwhile. They need a gateway without TLS.
+	Errands bool
 }
 
 // A Source is where faults come from. It returns once it has ended them all.
@@ -123,6 +125,9 @@ func Run(ctx context.Context, target Target, load Load, source Source) (*history
 		running.Go(func() { r.repeat(clients, 50*time.Millisecond, g.peek) })
 	}
 	running.Go(func() { r.repeat(clients, 500*time.Millisecond, r.inspect) })
+	if load.Errands {
+		running.Go(func() { r.repeat(clients, time.Second, r.RunErrands) })
+	}
 	if target.Outside != nil {
 		running.Go(func() { r.listen(clients, target.Outside) })
 		running.Go(func() { r.answerCalls(clients, target.Calls) })

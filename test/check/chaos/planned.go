@@ -1,0 +1,75 @@
+package chaos
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/cli/local"
+	"github.com/stet-run/stet/test/check/history"
+	"github.com/stet-run/stet/test/check/record"
+)
+
+// terminate sends SIGTERM to a node's process, which is started again once it has ended. Mend waits for that.
+func (s *scene) terminate(node string) {
+	var old int
+	await := func(done func(pid int) bool) error {
+		return s.r.Await(s.ctx, func() []string {
+			if info, err := local.Describe(s.c.dir, node); err != nil || info.Pid == 0 || !done(info.Pid) {
+				return []string{fmt.Sprint(node, " has no new process")}
+			}
+			return nil
+		})
+	}
+	s.do(func() error { return await(func(pid int) bool { old = pid; return true }) })
+	s.inflict(history.Fault{Kind: history.Terminate, Node: node},
+		func() error { return unix.Kill(old, unix.SIGTERM) }, func() error { return await(func(pid int) bool { return pid != old }) })
+}
+
+func plannedRestart(s *scene) { s.terminate(s.nodes(s.lane)[0]) }
+
+// restartInLoad asks a worker to restart while it may still be loading the large actor's memory.
+func restartInLoad(s *scene) {
+	actor := s.r.Find(history.Large)
+	s.do(func() error { return s.r.Nap(s.ctx, actor) })
+	s.do(func() error { return s.r.Replaced(s.ctx) })
+	s.terminate(s.r.Node(actor))
+}
+
+// restartWithout returns a story in which a worker's process is restarted while some stores are dead.
+func restartWithout(stores int) func(*scene) {
+	return func(s *scene) {
+		s.wait(2, 2.5) // Actors that have just been restored finish their fetches.
+		s.fail("kill", s.nodes(onStores)[:stores]...)
+		s.wait(0, 2)
+		if _, node := s.victim(); s.IntN(3) > 0 {
+			s.terminate(node)
+		} else {
+			s.do(func() error {
+				defer s.r.Fault(history.Fault{Kind: history.Restart, Node: node})()
+				return s.command("restart", node)()
+			})
+		}
+		s.wait(7, 8)
+	}
+}
+
+// leaderGoesInDrain changes the leader during a drain, and during a move onto that worker.
+func leaderGoesInDrain(s *scene) {
+	_, node := s.victim()
+	leader := s.r.Leader(s.ctx)
+	defer beside(func() { s.r.Move(s.ctx, s.r.Find(history.Huge), node) })()
+	s.wait(0, 0.3)
+	var failed error
+	drained := beside(func() { failed = s.r.Drain(s.ctx, node, record.Patience) })
+	if s.wait(0, 0.3); leader != "" && s.IntN(2) == 0 {
+		s.terminate(leader)
+	} else if leader != "" {
+		s.fail(s.pick("kill", "pause"), leader)
+	}
+	if drained(); failed == nil {
+		s.r.StaysEmpty(s.ctx, node)
+	}
+	s.mend()
+	s.do(func() error { return s.r.Uncordon(s.ctx, node) })
+}

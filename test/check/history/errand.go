@@ -1,0 +1,36 @@
+package history
+
+// An Errand is a short use of an actor of its own, whose right outcome is known beforehand.
+type Errand struct {
+	Span
+	Kind ErrandKind
+	// Wrong describes an outcome that nothing excuses, and Err the first step that failed openly.
+	Wrong, Err string `json:",omitempty"`
+}
+
+// An ErrandKind says what an errand does.
+type ErrandKind string
+
+// The kinds of errand.
+const (
+	// Resets has each side of a raw connection reset it while the other sends.
+	Resets ErrandKind = "resets"
+	// EarlyReply uploads to a server that answers before it reads.
+	EarlyReply ErrandKind = "early-reply"
+	// Downloads rests in the middle of a download while the actor moves, and again while it exits.
+	Downloads ErrandKind = "downloads"
+	// SlowReader rests in the middle of a command's input and output while the actor moves.
+	SlowReader ErrandKind = "slow-reader"
+	// RepeatedUpdate repeats an update after a later one.
+	RepeatedUpdate ErrandKind = "repeated-update"
+	// LateUpdate extends a lifetime at about its end.
+	LateUpdate ErrandKind = "late-update"
+	// Deletes reads and deletes files after a restore, and uses a fork from that time.
+	Deletes ErrandKind = "deletes"
+	// ForksForTasks saves and moves a large program that always has new children.
+	ForksForTasks ErrandKind = "forks-for-tasks"
+	// WatchesRemoved moves a program that watches a removed directory.
+	WatchesRemoved ErrandKind = "watches-removed"
+	// StaysEmpty looks at a drained worker. It has no actor.
+	StaysEmpty ErrandKind = "stays-empty"
+)
