@@ -46,6 +46,7 @@ func localCommand(o *options) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&binary, "stet", "", "the stet `binary` to check (default: one built from this source tree)")
+	flags.StringVar(&plan.From, "from", "", "an earlier `binary` that founds the cluster, for the stories of upgrades")
 	flags.IntVar(&plan.Faults, "faults", 100, "how many faults to inject")
 	flags.StringSliceVar(&plan.Stories, "stories", nil, "play only these, one at a time")
 	flags.BoolVar(&plan.Direct, "direct", false, "use no egress node, so that workers forward connections")
@@ -56,7 +57,7 @@ func localCommand(o *options) *cobra.Command {
 
 // runLocal plays a plan on a new cluster below dir. It returns as record.Run does.
 func runLocal(ctx context.Context, binary, dir string, load record.Load, plan chaos.Plan) (*history.History, error) {
-	cluster, err := chaos.Start(ctx, binary, filepath.Join(dir, "cluster"), plan.Direct)
+	cluster, err := chaos.Start(ctx, binary, filepath.Join(dir, "cluster"), plan)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,9 +45,9 @@ type Cluster struct {
 	line        io.Closer
 }
 
-// Start brings up a cluster of the stet binary in a new directory, with an egress node unless direct. Close removes it, all but its logs.
-func Start(ctx context.Context, binary, dir string, direct bool) (_ *Cluster, err error) {
-	c := &Cluster{binary: binary, dir: dir, direct: direct}
+// Start brings up a cluster of the stet binary in a new directory, as the plan needs it. Close removes it, all but its logs.
+func Start(ctx context.Context, binary, dir string, p Plan) (_ *Cluster, err error) {
+	c := &Cluster{binary: cmp.Or(p.From, binary), dir: dir, direct: p.Direct}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -63,6 +64,7 @@ func Start(ctx context.Context, binary, dir string, direct bool) (_ *Cluster, er
 			return nil, errors.Join(err, c.Close())
 		}
 	}
+	c.binary = binary
 	return c, nil
 }
 

@@ -26,7 +26,9 @@ type Plan struct {
 	Stories []string
 	// Direct leaves out the egress node, so that workers forward the connections of actors that have left.
 	Direct bool
-	Log    *slog.Logger
+	// From, if not empty, is the binary that founds the cluster. A node that is started again has the present one.
+	From string
+	Log  *slog.Logger
 }
 
 // A story is one way to fail. Stories in different lanes can be played together.

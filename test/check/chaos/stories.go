@@ -107,6 +107,8 @@ var stories = []story{
 	{"store-stays-full", onAll, 0, diskStaysFull}, // These take long.
 	{"store-disk-hangs", onAll, 0, diskHangs},
 	{"store-disks-return", onAll, 0, disksGoAndReturn},
+	{"upgrade", onAll, 0, upgrade(false)},
+	{"upgrade-reversed", onAll, 0, upgrade(true)},
 	{"errands", onAll, 0, func(s *scene) { s.r.RunErrands(s.ctx) }},
 	{"calm", onAll, 0, func(s *scene) { s.wait(8, 9) }},
 }
