@@ -17,9 +17,12 @@ const MaxTerminals = 1024
 func TerminalOptions(most int) string { return fmt.Sprint("ptmxmode=0666,mode=0620,gid=5,max=", most) }
 
 // terminalLimit returns how many terminals one of so many actors may have, when the host has free ones for them all.
-// It leaves twice as many as it has. Until the next look, all actors together, or any 24 of them, can take half of those that are free.
+// It leaves twice as many as it has. The last ones are kept for actors that have few. Of the
+// others, any 24 actors can take half until the next look, and all together no more than there are.
 func terminalLimit(has, free, actors int) int {
-	return max(min(MaxTerminals, (has+free)/3, has+max(free/(2*min(actors, 24)), 1)), 1)
+	const few, kept = 8, 256
+	step := max(free-kept, 0) / max(2*min(actors, 24), actors)
+	return max(min(MaxTerminals, (has+free)/3, max(has+step, few)), 1)
 }
 
 // freeTerminals returns how many more the kernel gives to mounts other than the host's own.

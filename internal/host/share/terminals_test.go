@@ -15,7 +15,7 @@ func TestGreedyActorsLeaveTerminalsToTheOthers(t *testing.T) {
 		t.Errorf("an actor that is alone may have %d", got)
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		greedy := make([]int, rapid.IntRange(1, 24).Draw(t, "greedy actors"))
+		greedy := make([]int, rapid.IntRange(1, 200).Draw(t, "greedy actors"))
 		actors, free := len(greedy)+rapid.IntRange(1, 60).Draw(t, "others"), pool
 		for range 100 {
 			seen := free

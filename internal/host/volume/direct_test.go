@@ -79,73 +79,95 @@ func TestACutWaitsForPagesThatTheKernelHasYetToDirty(t *testing.T) {
 	t.Run("from another disk", func(t *testing.T) { cutBehindTheWorkItem(t, true) })
 }
 
-func cutBehindTheWorkItem(t *testing.T, foreign bool) {
-	const size = 2 * page.Size
-	v, im := newVolume(t, smallSize)
-	content := writeRandom(t, v, "source", 2<<20)
-	im.commit(t, v)
-	c, base := im.config(t), &heldImage{image: new(*im)}
-	c.LoadAfter, c.Base = time.Hour, func(context.Context) (page.Space, error) { return base, nil }
-	disk := openVolume(t, c)
-	if !foreign {
-		v = disk
-	} else {
-		v.CountReadsBy(func() (uint64, bool) {
-			stat, err := disk.deviceStat()
-			return uint64(stat.reads), err == nil
-		})
-	}
-	source, err := os.OpenFile(filepath.Join(disk.Path(), "source"), os.O_RDONLY|unix.O_DIRECT, 0)
-	check(t, err)
-	defer source.Close()
-	mapFile := func(v *Volume) (*os.File, []byte) {
-		writeRandom(t, v, "mapped", size)
-		f, err := os.OpenFile(filepath.Join(v.Path(), "mapped"), os.O_RDWR, 0)
-		check(t, err)
-		m, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		check(t, err, v.flush(t.Context()))
-		t.Cleanup(func() { check(t, unix.Munmap(m), f.Close()) })
-		return f, m
-	}
-	// The pages are written back while the read waits for its blocks.
-	readIntoClean := func(m []byte, from int64, meanwhile func()) {
-		read := make(chan error, 1)
-		func() {
-			base.Lock()
-			defer base.Unlock()
-			go func() { _, err := source.ReadAt(m, from); read <- err }()
-			eventually(t, "the read waits", func() bool { reads, _ := disk.inFlight(); return reads > 0 })
-			check(t, unix.Msync(m, unix.MS_SYNC))
-			meanwhile()
-		}()
-		check(t, <-read)
-	}
-	neighbour, _ := newVolume(t, smallSize)
-	theirFile, theirs := mapFile(neighbour)
-	_, ours := mapFile(v)
-	im.commit(t, v)
+// A directReader reads from a volume of its own into mappings that are written back meanwhile.
+type directReader struct {
+	disk    *Volume
+	base    *heldImage
+	source  *os.File
+	content []byte
+}
 
-	// A second writeback of a page holds its lock until the first has ended, and the work item sleeps on that.
+func newDirectReader(t *testing.T, v *Volume, im *image) directReader {
+	r := directReader{content: writeRandom(t, v, "source", 2<<20)}
+	im.commit(t, v)
+	c := im.config(t)
+	r.base = &heldImage{image: new(*im)}
+	c.LoadAfter, c.Base = time.Hour, func(context.Context) (page.Space, error) { return r.base, nil }
+	r.disk = openVolume(t, c)
+	var err error
+	r.source, err = os.OpenFile(filepath.Join(r.disk.Path(), "source"), os.O_RDONLY|unix.O_DIRECT, 0)
+	check(t, err)
+	t.Cleanup(func() { r.source.Close() })
+	return r
+}
+
+const mappedSize = 2 * page.Size
+
+func mapFile(t *testing.T, v *Volume) (*os.File, []byte) {
+	writeRandom(t, v, "mapped", mappedSize)
+	f, err := os.OpenFile(filepath.Join(v.Path(), "mapped"), os.O_RDWR, 0)
+	check(t, err)
+	m, err := unix.Mmap(int(f.Fd()), 0, mappedSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err, v.flush(t.Context()))
+	t.Cleanup(func() { check(t, unix.Munmap(m), f.Close()) })
+	return f, m
+}
+
+// readIntoClean has the pages written back while the read waits for its blocks.
+func (r directReader) readIntoClean(t *testing.T, m []byte, from int64, meanwhile func()) {
+	read := make(chan error, 1)
+	func() {
+		r.base.Lock()
+		defer r.base.Unlock()
+		go func() { _, err := r.source.ReadAt(m, from); read <- err }()
+		eventually(t, "the read waits", func() bool { reads, _ := r.disk.inFlight(); return reads > 0 })
+		check(t, unix.Msync(m, unix.MS_SYNC))
+		meanwhile()
+	}()
+	check(t, <-read)
+}
+
+// holdWorkItem puts it to sleep on a neighbour's page. A second writeback of a page holds its lock until the first has ended.
+func (r directReader) holdWorkItem(t *testing.T) (resume func()) {
+	neighbour, _ := newVolume(t, smallSize)
+	file, m := mapFile(t, neighbour)
 	var syncs sync.WaitGroup
-	resume := sync.OnceFunc(func() { check(t, unix.Kill(neighbour.state.Pid, unix.SIGCONT)); syncs.Wait() })
-	defer resume()
-	readIntoClean(theirs, 0, func() {
+	resume = sync.OnceFunc(func() { check(t, unix.Kill(neighbour.state.Pid, unix.SIGCONT)); syncs.Wait() })
+	t.Cleanup(resume)
+	r.readIntoClean(t, m, 0, func() {
 		stopServer(t, neighbour)
 		for range 2 {
-			_, err := theirFile.WriteAt([]byte{1}, 0)
+			_, err := file.WriteAt([]byte{1}, 0)
 			check(t, err)
 			thread := make(chan int)
 			syncs.Go(func() {
 				runtime.LockOSThread()
 				defer runtime.UnlockOSThread()
 				thread <- unix.Gettid()
-				_ = unix.Fdatasync(int(theirFile.Fd()))
+				_ = unix.Fdatasync(int(file.Fd()))
 			})
 			wchan := fmt.Sprintf("/proc/self/task/%d/wchan", <-thread)
 			eventually(t, "the writeback waits", func() bool { in, _ := os.ReadFile(wchan); return strings.Contains(string(in), "folio_wait") })
 		}
 	})
-	readIntoClean(ours, 1<<20, func() {})
+	return resume
+}
+
+func cutBehindTheWorkItem(t *testing.T, foreign bool) {
+	v, im := newVolume(t, smallSize)
+	r := newDirectReader(t, v, im)
+	if !foreign {
+		v = r.disk
+	} else {
+		v.CountReadsBy(func() (uint64, bool) {
+			stat, err := r.disk.deviceStat()
+			return uint64(stat.reads), err == nil
+		})
+	}
+	_, ours := mapFile(t, v)
+	im.commit(t, v)
+	resume := r.holdWorkItem(t)
+	r.readIntoClean(t, ours, 1<<20, func() {})
 
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
@@ -157,7 +179,7 @@ func cutBehindTheWorkItem(t *testing.T, foreign bool) {
 	change, err := cut.Change()
 	check(t, err)
 	im.apply(t, change)
-	expectFile(t, openVolume(t, im.config(t)), "mapped", content[1<<20:][:size])
+	expectFile(t, openVolume(t, im.config(t)), "mapped", r.content[1<<20:][:mappedSize])
 }
 
 func TestOnlyAThreadThatSleepsInAnotherItemIsPassed(t *testing.T) {
