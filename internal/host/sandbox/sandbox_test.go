@@ -192,14 +192,14 @@ func TestWhatIsHiddenStaysSo(t *testing.T) {
 	put(t, etc+"/deep/er/npmrc", "_authToken=SECRET\n", 0o644)
 	put(t, etc+"/open", "PUBLIC\n", 0o644)
 	check(t, os.Symlink("managed/pip.conf", etc+"/pip.conf"), os.Symlink("/etc/deep/er", etc+"/linked"),
-		os.Symlink("linked/npmrc", etc+"/step"), os.Symlink("step", etc+"/npmrc"))
+		os.Symlink("linked/npmrc", etc+"/step"), os.Symlink("step", etc+"/npmrc"), os.Symlink("vault/site.key", etc+"/listed"))
 	c := newConfig(t)
-	c.Hide = []string{"/opt", "/etc/linked/late", "/etc/missing/late"}
+	c.Hide = []string{"/opt", "/etc/linked/late", "/etc/missing/late", "/etc/listed"}
 
 	runtime.LockOSThread()
 	check(t, unix.Unshare(unix.CLONE_NEWNS), unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
 	check(t, unix.Mount(opt, "/opt", "", unix.MS_BIND, ""), unix.Mount(etc, "/etc", "", unix.MS_BIND, ""))
-	s := run(t, c, `grep -rh SECRET /opt /etc; ls /opt; cat /etc/open; echo mine >/opt/licence; cat /opt/licence`, "PUBLIC mine")
+	s := run(t, c, `grep -rh SECRET /opt /etc; ls /opt; readlink /etc/listed; cat /etc/open; echo mine >/opt/licence; cat /opt/licence`, "PUBLIC mine")
 	for _, path := range []string{"/opt/late", "/etc/deep/er/late", "/etc/missing/late"} {
 		put(t, path, "SECRET\n", 0o644)
 		if _, err := s.Open(path, unix.O_RDONLY); !errors.Is(err, os.ErrNotExist) {

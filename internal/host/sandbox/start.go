@@ -110,7 +110,7 @@ func (c *Config) complete() error {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return err
 	}
-	var hide []string
+	var hide, listed []string
 	for _, path := range append([]string{c.Dir, c.Root}, c.Hide...) {
 		abs, err := filepath.Abs(path)
 		if err != nil {
@@ -120,9 +120,9 @@ func (c *Config) complete() error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		hide = append(hide, cmp.Or(resolved, abs))
+		hide, listed = append(hide, cmp.Or(resolved, abs)), append(listed, abs)
 	}
-	c.Root, c.Hide = hide[1], hide
+	c.Root, c.Hide = hide[1], append(hide, listed...) // A file may come to take a link's place.
 	sum := sha256.Sum256([]byte(hide[0]))
 	c.Cgroup = cmp.Or(c.Cgroup, fmt.Sprintf("stet-%s-%x", c.ID, sum[:6]))
 	return nil
