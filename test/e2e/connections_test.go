@@ -243,9 +243,9 @@ func askOnce(address, text string) error {
 	return err
 }
 
-// talkToCommand talks to cat, through stet exec.
-func (c *crowd) talkToCommand(cluster *localtest.Cluster) {
-	cmd := cluster.Command(context.Background(), "exec", "-i", "a", "--", "cat")
+// talkToCommand talks to a command that echoes, through stet exec.
+func (c *crowd) talkToCommand(cluster *localtest.Cluster, command ...string) {
+	cmd := cluster.Command(context.Background(), append([]string{"exec", "-i", "a", "--"}, command...)...)
 	cmd.Stderr = os.Stderr // It says why it has ended.
 	in, err := cmd.StdinPipe()
 	must(c.t, err)
@@ -278,7 +278,7 @@ func TestConnectionsSurviveMovesRestartsAndADrain(t *testing.T) {
 			outbound, inbound := newCrowd(t), newCrowd(t)
 			outbound.talkOn("outbound", runEchoer(t, c, 5, flags...))
 			inbound.talkInbound(c.Inspect("a").URLs, 50)
-			inbound.talkToCommand(c)
+			inbound.talkToCommand(c, "cat")
 			for _, step := range []string{
 				"fault restart worker-1", "move a --to worker-2", "move a --to worker-3", "fault restart worker-1",
 				"fault restart worker-3", "move a --to worker-1", "move a --to worker-2",
