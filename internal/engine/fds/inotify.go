@@ -15,6 +15,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/fds/notify"
 	"github.com/stet-run/stet/internal/engine/fileref"
+	"github.com/stet-run/stet/internal/engine/helper"
 	"github.com/stet-run/stet/internal/engine/parallel"
 	"github.com/stet-run/stet/internal/engine/script"
 	"github.com/stet-run/stet/internal/engine/shmem"
@@ -271,7 +272,7 @@ func (r *Restorer) restoreWatches() error {
 		return nil
 	}
 	err := script.Steps(
-		func() error { return r.watchHandles(instances) },
+		func() error { return helper.OnOwnThread(func() error { return r.watchHandles(instances) }) },
 		func() error {
 			return r.watch(instances, false, func(w Watch) (int, error) { return r.opener.Handle(w.File) })
 		})
@@ -294,16 +295,22 @@ func (in *Inotify) lastWD() (wd int) {
 	return wd
 }
 
-// watchHandles needs the root directory open. Closing it is an event, so a watch on
-// the root has no handle and comes later, and no child may inherit it meanwhile.
+// watchHandles finds the volume by its thread's working directory, and so must have a thread of its own. An open directory
+// would do, but a child that inherited it would cause an event. And forks cannot be held, as a look-up may wait for the store.
 func (r *Restorer) watchHandles(instances []int) error {
-	defer HoldForks()()
-	root, err := r.sb.Open("/", unix.O_RDONLY|unix.O_DIRECTORY)
+	const mount = unix.AT_FDCWD
+	root, err := r.sb.Open("/", unix.O_PATH|unix.O_DIRECTORY)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	mount := int(root.Fd())
+	if err := unix.Unshare(unix.CLONE_FS); err != nil {
+		return err
+	}
+	if err := unix.Fchdir(int(root.Fd())); err != nil {
+		return err
+	}
+	defer unix.Chdir("/") //nolint:errcheck // Otherwise the thread's end lets go of the volume.
 	var handles []fileref.Handle
 	for _, i := range instances {
 		for _, w := range r.state.Descs[i].Inotify.Watches {

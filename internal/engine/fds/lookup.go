@@ -14,7 +14,7 @@ import (
 func lookUpAhead(root int, handles []fileref.Handle) {
 	const searches = 8
 	var top unix.Stat_t
-	if len(handles) <= searches || unix.Fstat(root, &top) != nil {
+	if len(handles) <= searches || unix.Fstatat(root, "", &top, unix.AT_EMPTY_PATH) != nil {
 		return
 	}
 	children := map[uint64]int{}
@@ -39,16 +39,22 @@ func lookUpAhead(root int, handles []fileref.Handle) {
 	}
 }
 
-func lookUpDirectories(parent int) {
-	fd, err := unix.Openat(parent, ".", unix.O_RDONLY|unix.O_NOATIME|unix.O_CLOEXEC, 0)
+// listSearched returns the entries of a directory that the kernel has searched, and so has mostly read already.
+func listSearched(dir int) []entry {
+	defer HoldForks()() // A child that inherited it would close it once it is watched.
+	fd, err := unix.Openat(dir, ".", unix.O_RDONLY|unix.O_NOATIME|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return
+		return nil
 	}
 	defer unix.Close(fd)
 	entries, _ := readEntries(fd)
-	_ = parallel.Each(entries, 256, func(e entry) error {
+	return entries
+}
+
+func lookUpDirectories(parent int) {
+	_ = parallel.Each(listSearched(parent), 256, func(e entry) error {
 		if e.isDir {
-			_ = unix.Fstatat(fd, e.name, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW)
+			_ = unix.Fstatat(parent, e.name, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW)
 		}
 		return nil
 	})
