@@ -72,6 +72,8 @@ const (
 	// A stop gives threads nudging to leave the vDSO. A cut that someone has asked for then tries again for vdsoPatience,
 	// and one that is to move for heldVDSOPatience. After that, being saved matters more than fitting every kernel.
 	nudging, vdsoPatience, heldVDSOPatience = 10 * time.Millisecond, patience * 3 / 4, 8 * time.Second
+	// When it tries again, the thread that was inside first gets leading to leave, while the others run.
+	leading = 400 * time.Millisecond
 	// longestGrace is how long a server may get to catch up with its stopped clients.
 	longestGrace = 32 * time.Millisecond
 	// patience is how long Cut goes on trying.
@@ -156,6 +158,7 @@ type cutter struct {
 	stopping      tracee.Options
 	calledStopped bool
 	insists       bool          // This attempt is given up if a thread stops inside the vDSO.
+	inside        int           // The last that has.
 	paused        time.Duration // In this attempt.
 	longest       time.Duration
 }
@@ -183,13 +186,20 @@ func (c *cutter) stopToCapture(ctx context.Context) (*pause, error) {
 	if c.stopping.Nudging = nudging; c.Hold && c.insists {
 		c.stopping.Nudging = lastLimit / 2
 	}
-	defer func() { c.stopping.Nudging = 0 }()
+	if c.insists && !c.Hold && c.inside != 0 {
+		c.stopping.Lead, c.stopping.Leading = c.inside, leading
+	}
+	defer func() { c.stopping.Nudging, c.stopping.Lead, c.stopping.Leading = 0, 0, 0 }()
 	p, err := c.stopAll(ctx, c.Hold, c.unknown)
-	if err == nil && c.insists && featuresFor(p.Procs).Inside {
+	if err != nil || !c.insists {
+		return p, err
+	}
+	if t := insideVDSO(p.Procs); t != nil {
+		c.inside = t.Tid
 		c.count(time.Since(p.Began))
 		return nil, errors.Join(errInVDSO, p.end(false))
 	}
-	return p, err
+	return p, nil
 }
 
 var errInVDSO = fmt.Errorf("a thread is inside the vDSO: %w", tracee.ErrBusy)

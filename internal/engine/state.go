@@ -102,10 +102,18 @@ func (s *state) needsFormat4() bool {
 // featuresFor returns what a stopped tree needs of another host.
 func featuresFor(procs []*tracee.Process) Features {
 	f := LocalCPU()
-	f.Inside = slices.ContainsFunc(procs, func(p *tracee.Process) bool {
-		return slices.ContainsFunc(p.Threads, func(t *tracee.Thread) bool { return t.InVDSO })
-	})
+	f.Inside = insideVDSO(procs) != nil
 	return f
+}
+
+// insideVDSO returns a thread that was stopped there, or nil.
+func insideVDSO(procs []*tracee.Process) *tracee.Thread {
+	for _, p := range procs {
+		if i := slices.IndexFunc(p.Threads, func(t *tracee.Thread) bool { return t.InVDSO }); i >= 0 {
+			return p.Threads[i]
+		}
+	}
+	return nil
 }
 
 // Needs is what a restore requires of its host, sandbox and volume.

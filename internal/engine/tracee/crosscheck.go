@@ -2,7 +2,6 @@ package tracee
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,7 +37,7 @@ func (g *Group) CrossCheck() error {
 				}
 			}
 		}
-		return tr.rouse(slices.Clone(tr.threads)...)
+		return tr.rouseAny(tr.threads)
 	}, nil)
 	if err == nil {
 		g.woken.Store(false) // That they could have woken would hide every difference.

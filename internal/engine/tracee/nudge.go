@@ -2,6 +2,7 @@ package tracee
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +37,23 @@ func (t *Thread) nudge() bool {
 	t.nudged = &nudge{began: now, until: now.Add(min(length, left)), length: length, from: t.Regs}
 	_ = t.ptrace(unix.PTRACE_CONT, 0) // The poll notices one that is gone.
 	return true
+}
+
+// leadOut stops [Options.Lead] outside the vDSO if it can. On a busy host each nudge waits for a
+// processor, and too few fit in a pause. These are in none, as all the other threads run.
+func (s *stopper) leadOut(tids []int) error {
+	lead, nudging := s.options.Lead, s.options.Nudging
+	if !slices.Contains(tids, lead) || s.roster.endangers(lead) {
+		return nil
+	}
+	s.Began, s.options.Nudging = time.Now(), s.options.Leading
+	defer func() { s.Began, s.options.Nudging = time.Time{}, nudging }()
+	s.wakings++
+	err := s.seize([]int{lead}, nil, false)
+	for err == nil && len(s.inState(running)) > 0 && time.Since(s.Began) < s.options.Leading && s.ctx.Err() == nil {
+		err = s.onTracers((*tracer).gather, nil)
+	}
+	return err
 }
 
 // endNudge interrupts a thread whose nudge has lasted long enough.

@@ -41,7 +41,38 @@ func (r *Roster) fragile(tid int) bool {
 	return seen.childless && tid != seen.status.Tgid // It may be on its way into one.
 }
 
-// fragile is the same for a stopped thread.
+// addressed reports whether a signal for its process may be addressed to the thread.
+func (r *Roster) addressed(tid int) bool {
+	const alone = 2 // With init, which sends none.
+	seen := r.threads[tid]
+	return seen != nil && (!seen.childless || seen.reaper || tid == seen.status.Tgid && r.processes > alone)
+}
+
+// endangers reports whether the thread may be stopped only after a fragile sibling.
+func (r *Roster) endangers(tid int) bool {
+	if !r.addressed(tid) {
+		return false
+	}
+	for other, sibling := range r.threads {
+		if other != tid && sibling.status.Tgid == r.threads[tid].status.Tgid && r.fragile(other) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkOrder returns [ErrExposed] if one of those sleepers could get a signal that would wake a fragile sibling which has been left alone.
+func (g *Group) checkOrder(threads ...*Thread) error {
+	for _, t := range threads {
+		if g.options.Roster.addressed(t.Tid) && !g.allSheltered() &&
+			slices.ContainsFunc(t.Process.Threads, func(sibling *Thread) bool { return sibling != t && sibling.Sleep != nil && sibling.Sleep.fragile }) {
+			return ErrExposed
+		}
+	}
+	return nil
+}
+
+// fragile is [Roster.fragile] for a stopped thread.
 func (t *Thread) fragile() bool {
 	nr, _ := splitCall(&t.Regs)
 	switch {
@@ -86,11 +117,26 @@ func (s *stopper) orderRelease() *releaseOrder {
 	return o
 }
 
-// holds reports whether the thread should wait for a sibling.
-func (o *releaseOrder) holds(t *Thread) bool {
+// holds reports whether the thread should wait for a sibling. Once it is overdue,
+// that must be one which signals are addressed to, and which lacks only a processor.
+func (o *releaseOrder) holds(t *Thread, overdue bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.roster.fragile(t.Tid) && len(o.addressed[o.roster.threads[t.Tid].status.Tgid]) > 0
+	if !o.roster.fragile(t.Tid) {
+		return false
+	}
+	for tid := range o.addressed[o.roster.threads[t.Tid].status.Tgid] {
+		if !overdue || o.roster.addressed(tid) && wantsProcessor(tid) {
+			return true
+		}
+	}
+	return false
+}
+
+// wantsProcessor reports whether an interrupted thread, or its tracer, has only to be scheduled.
+func wantsProcessor(tid int) bool {
+	status, _ := ReadStatus(tid) // One that has gone has no state.
+	return status.State == 'R' || status.State == 't'
 }
 
 // left says that nothing is to wait for those threads any more.

@@ -2,6 +2,7 @@ package tracee_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -35,4 +36,53 @@ func TestAStopThatIsGivenUpLetsNoIgnoredSignalShow(t *testing.T) {
 	}
 	out.Send("\n")
 	out.ExpectCount("intact\n", 2)
+}
+
+func startFragileCrowd(t *testing.T) (out *enginetest.Output, root, pid int) {
+	if !tracee.CanLeaveSleepers() {
+		t.Skip("this host does not show which calls its threads sleep in")
+	}
+	a := enginetest.New(t)
+	out = a.StartC("testdata/fragile_crowd.c")
+	out.Expect("intact\n")
+	pids, _ := tracee.Walk(a.Sandbox.Pid())
+	return out, pids[0], pids[1]
+}
+
+func TestACallInASleeperLetsNoIgnoredSignalShow(t *testing.T) {
+	out, root, pid := startFragileCrowd(t)
+	options := patient
+	options.Daring, options.Filters = tracee.LeaveAll, math.MaxInt
+	for i := range 3 { // The first thread may not be back in its read at first.
+		g, err := tracee.Stop(t.Context(), root, options)
+		must(t, err)
+		if _, err := g.Procs[1].Call(unix.SYS_GETPID); err != nil && !errors.Is(err, tracee.ErrExposed) {
+			t.Error(err)
+		}
+		must(t, unix.Kill(pid, unix.SIGCHLD))
+		_, err = g.Release()
+		must(t, err)
+		out.Send("\n")
+		out.ExpectCount("intact\n", i+2)
+	}
+}
+
+// On a busy host a thread is late for want of a processor. Here it is because it is being nudged.
+func TestAStopThatIsGivenUpWaitsForALateParent(t *testing.T) {
+	out, root, pid := startFragileCrowd(t)
+	out.Send("s\n")
+	out.ExpectCount("intact\n", 2)
+	tracee.SetAfterRequest(func() { _ = unix.Kill(pid, unix.SIGCHLD) })
+	defer tracee.SetAfterRequest(nil)
+	for i := range 10 {
+		g, err := tracee.Stop(t.Context(), root, tracee.Options{Limit: time.Nanosecond, Nudging: 200 * time.Millisecond})
+		if err == nil {
+			_, err = g.Release()
+		}
+		if err != nil && !errors.Is(err, tracee.ErrSlow) {
+			t.Fatal(err)
+		}
+		out.Send("\n")
+		out.ExpectCount("intact\n", i+3)
+	}
 }

@@ -160,7 +160,7 @@ func (s *Sleep) endsBefore(t time.Duration) bool { return s.deadline != 0 && s.d
 
 // leaveSleepers makes members of the threads that can be left alone, and returns the others.
 func (s *stopper) leaveSleepers(tids []int) (others []int) {
-	s.calmUntil = Monotonic() + leastSleep
+	s.calmUntil = Monotonic() + s.options.Leading + leastSleep
 	if s.options.Daring == StopAll || slices.ContainsFunc(tids, s.roster.traced) { // A debugger must be stopped with its threads.
 		s.calmUntil = math.MaxInt64
 		return tids
@@ -198,11 +198,10 @@ func (s *stopper) leaveSleepers(tids []int) (others []int) {
 
 // takeBackFragile takes back the sleepers that must be stopped if those threads are, and returns them. See order.go.
 func (s *stopper) takeBackFragile(stopping []int) (tids []int) {
-	const alone = 2 // With init, which sends none.
 	addressed := map[int]bool{}
 	for _, tid := range stopping {
-		if seen := s.roster.threads[tid]; seen != nil && (!seen.childless || seen.reaper || tid == seen.status.Tgid && s.roster.processes > alone) {
-			addressed[seen.status.Tgid] = true
+		if s.roster.addressed(tid) {
+			addressed[s.roster.threads[tid].status.Tgid] = true
 		}
 	}
 	return s.takeBack(func(t *Thread) bool { return t.Sleep.fragile && addressed[t.sketch.status.Tgid] })
@@ -331,8 +330,16 @@ func (g *Group) allSheltered() bool {
 	return !slices.ContainsFunc(g.sleepers, func(t *Thread) bool { return !g.sheltered(t.sketch, t.Sleep) })
 }
 
-// rouse stops those of the tracer's threads that are asleep. Their Sleep still describes them.
+// rouse stops sleepers of the tracer's. Their Sleep still describes them.
 func (tr *tracer) rouse(threads ...*Thread) error {
+	if err := tr.group.checkOrder(threads...); err != nil {
+		return err
+	}
+	return tr.rouseAny(threads)
+}
+
+// rouseAny is rouse for those of threads that are asleep, whatever their siblings do.
+func (tr *tracer) rouseAny(threads []*Thread) error {
 	threads = slices.DeleteFunc(slices.Clone(threads), func(t *Thread) bool { return t.state != asleep })
 	// The fragile ones go first: see order.go.
 	slices.SortStableFunc(threads, func(a, b *Thread) int { return waveAt(0, b.Sleep.fragile) - waveAt(0, a.Sleep.fragile) })

@@ -20,6 +20,9 @@ type Options struct {
 	Limit time.Duration
 	// Nudging is for how much of that time threads that are caught inside the vDSO run on to leave it.
 	Nudging time.Duration
+	// Lead, unless it is 0, is a thread that is mostly inside the vDSO. It gets Leading to leave that before any other is stopped.
+	Lead    int
+	Leading time.Duration
 	// ClockOffset is the tree's monotonic clock less the caller's.
 	ClockOffset time.Duration
 	// Filters is the number of seccomp filters that are not the programs' own.
@@ -64,6 +67,9 @@ const (
 // exec or an exit. If it cannot within the limit, it lets go and returns an error that
 // wraps [ErrSlow]. The context also bounds later calls in the group.
 func Stop(ctx context.Context, root int, o Options) (*Group, error) {
+	if o.Nudging > 0 { // Few nudges succeed, and each waits for the caller to get a processor.
+		defer hurryCaller()()
+	}
 	o.Roster = cmp.Or(o.Roster, new(Roster))
 	_, tids, depths := o.Roster.walk(root)
 	o.Roster.describeSleeps(o.ClockOffset)
@@ -84,7 +90,7 @@ type stopper struct {
 	threads   map[int]*Thread
 	depths    map[int]int // The listed threads' depths in the tree, or nil to stop no others.
 	round     int         // Counts the calls of seize.
-	wakings   int         // Counts those of them that were for sleepers.
+	wakings   int         // Counts those of them that were for sleepers, or for a lead.
 	roster    *Roster
 	next      int               // The tracer for the next thread.
 	debugged  map[int]bool      // The threads that a program was found to trace. threadsMu guards it.
@@ -105,6 +111,9 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 	}
 	var err error
 	if s.naps, err = s.observe(tids); err == nil {
+		err = s.leadOut(tids)
+	}
+	if err == nil {
 		err = s.stopEarly(tids)
 	}
 	if err == nil {
@@ -530,7 +539,7 @@ func (s *stopper) giveUp() {
 					_ = t.ptrace(unix.PTRACE_INTERRUPT, 0)
 					_ = t.catch()
 				}
-				if t.state == stopped && t.Process == nil && order.holds(t) && b.elapsed() < min(s.options.Limit, stragglerPatience) {
+				if t.state == stopped && t.Process == nil && order.holds(t, b.elapsed() > min(s.options.Limit, stragglerPatience)) {
 					held = true
 					continue
 				}

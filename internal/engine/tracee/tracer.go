@@ -15,6 +15,7 @@ import (
 
 const (
 	maxTracers = 16
+	tracerNice = -15
 	// usualTracers is the most that a stop starts. More only contend for the kernel's locks.
 	usualTracers = 4
 	// reapEvery is how often an idle tracer looks for threads that were killed. Until it
@@ -154,7 +155,20 @@ func (tr *tracer) reapIdle() {
 // hurry favours the calling thread, whose id is tid. That only shortens pauses, so a refusal is no error.
 func hurry(tid int) {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
-	_ = unix.Setpriority(unix.PRIO_PROCESS, tid, -15)
+	_ = unix.Setpriority(unix.PRIO_PROCESS, tid, tracerNice)
+}
+
+// hurryCaller gives the calling goroutine a tracer's priority until relax.
+func hurryCaller() (relax func()) {
+	runtime.LockOSThread()
+	level, err := unix.Getpriority(unix.PRIO_PROCESS, 0) // It is 20 less the nice value.
+	if err != nil || unix.Setpriority(unix.PRIO_PROCESS, 0, tracerNice) != nil {
+		return runtime.UnlockOSThread
+	}
+	return func() {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-level) // Anyone may give up a favour.
+		runtime.UnlockOSThread()
+	}
 }
 
 // reap collects the threads that have died.
