@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -52,7 +53,11 @@ func TestARestartWithoutTheStoreKeepsItsActorsRunning(t *testing.T) {
 	c.store.SetFault(nil)
 	time.Sleep(2 * lease.TTL)
 	c.expect(urls, "w1")
+	c.eventually("it is shown to run unsaved", func() bool {
+		a := c.inspect("w1-0")
+		return a.State == "running" && strings.Contains(a.LastError, "not being saved") && !a.GenerationUnknown
+	})
 	w1.host.storeless.Store(false)
-	c.eventually("it has its head again", func() bool { return c.where("w1-0") == "running on w1 in epoch 1" })
+	c.eventually("it has its head again", func() bool { return c.inspect("w1-0").LastError == "" && c.where("w1-0") == "running on w1 in epoch 1" })
 	check(t, errOf(c.Checkpoint(c.ctx, "w1-0", "")))
 }

@@ -112,7 +112,7 @@ func (svc describeService) describe(ctx context.Context, views ...placement.View
 	defer cancel()
 	group.SetLimit(64)
 	for i, a := range actors {
-		if a.Usage == nil && views[i].Phase != placement.Creating {
+		if (a.Usage == nil || a.GenerationUnknown) && views[i].Phase != placement.Creating {
 			group.Go(func() error { svc.addHead(ctx, a); return nil })
 		}
 	}
@@ -178,7 +178,7 @@ func (svc describeService) addStatus(ctx context.Context, address string, actors
 	for _, live := range res.Msg.Actors {
 		if a := actors[live.Id]; a != nil {
 			a.Epoch, a.Generation, a.RestoredFrom, a.CheckpointAge = live.Epoch, live.Generation, live.RestoredFrom, live.CheckpointAge
-			a.LastError, a.Usage, a.LastLoss = live.LastError, live.Usage, live.LastLoss
+			a.LastError, a.Usage, a.LastLoss, a.GenerationUnknown = live.LastError, live.Usage, live.LastLoss, live.GenerationUnknown
 		}
 	}
 }
@@ -189,13 +189,13 @@ func (svc describeService) addHead(ctx context.Context, a *v1.Actor) {
 		a.GenerationUnknown, a.LastError = true, "its generation is not known: "+err.Error()
 		return
 	}
-	a.Epoch, a.Generation, a.LastLoss = h.Epoch, h.Generation, wire.LastLoss(h)
+	a.Epoch, a.Generation, a.LastLoss, a.GenerationUnknown = h.Epoch, h.Generation, wire.LastLoss(h), false
 	if at := h.Latest().CutAt; !at.IsZero() {
 		a.CheckpointAge = durationpb.New(max(time.Since(at), 0))
 	}
 	if h.State == snapshot.Exited {
 		a.State, a.Node, a.ExitCode = string(placement.StateExited), "", new(int32(h.ExitCode))
-	} else if a.State == string(placement.StateRunning) {
+	} else if a.State == string(placement.StateRunning) && a.Usage == nil {
 		a.State = string(placement.StateStarting) // Its worker has just said that it has no instance.
 	}
 }

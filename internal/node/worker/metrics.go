@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"time"
@@ -64,12 +65,13 @@ func (w statusService) readMetrics(report monitor.Report) {
 		if loss := r.lastLoss.Load(); loss != nil {
 			report(lossMetric, float64(loss.Time.Seconds), spec.Name, r.ID())
 		}
-		if s.CutAt.IsZero() {
-			s.CutAt = time.Now() // It has outlived the last worker, and its head is yet to be read.
+		if r.described.Load() { // Otherwise it has outlived the last worker, and its head is yet to be read.
+			report(ageMetric, max(0, time.Since(cmp.Or(s.CutAt, time.Now())).Seconds()), spec.Name, r.ID())
+			report(generationMetric, float64(s.Generation), spec.Name, r.ID())
 		}
 		for metric, value := range map[monitor.Metric]float64{
-			ageMetric: max(0, time.Since(s.CutAt).Seconds()), intervalMetric: max(0, spec.Interval.Seconds()),
-			blockedMetric: monitor.Bool(s.LastError != ""), generationMetric: float64(s.Generation), epochMetric: float64(s.Epoch),
+			intervalMetric: max(0, spec.Interval.Seconds()),
+			blockedMetric:  monitor.Bool(s.LastError != ""), epochMetric: float64(s.Epoch),
 			commitsMetric: float64(s.Checkpoints), failuresMetric: float64(s.Failed),
 			lastPauseMetric: s.LastPause.Seconds(), maxPauseMetric: s.MaxPause.Seconds(),
 			changedMetric: float64(s.ChangedBytes), uploadedMetric: float64(s.StoredBytes),

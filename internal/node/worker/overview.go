@@ -19,7 +19,7 @@ type statusService struct{ *worker }
 func (w statusService) Status(_ context.Context, req *connect.Request[v1.StatusRequest]) (*connect.Response[v1.StatusResponse], error) {
 	res := &v1.StatusResponse{}
 	for _, id := range req.Msg.Ids {
-		if r := w.find(id); r != nil && r.ctx.Err() == nil && r.described.Load() {
+		if r := w.find(id); r != nil && w.shows(r) {
 			res.Actors = append(res.Actors, w.describe(r))
 		}
 	}
@@ -30,7 +30,7 @@ func (w statusService) Status(_ context.Context, req *connect.Request[v1.StatusR
 func (w statusService) Overview(context.Context, *connect.Request[v1.OverviewRequest]) (*connect.Response[v1.OverviewResponse], error) {
 	res := &v1.OverviewResponse{Risk: &v1.Risk{}}
 	for _, r := range w.all() {
-		if r.ctx.Err() != nil || !r.described.Load() {
+		if !w.shows(r) {
 			continue
 		}
 		a := w.describe(r)
@@ -45,11 +45,17 @@ func (w statusService) Overview(context.Context, *connect.Request[v1.OverviewReq
 	return connect.NewResponse(res), nil
 }
 
+// shows reports whether to tell of an instance. One that lacks its head is left out, unless it has to run on like that.
+func (w statusService) shows(r *running) bool {
+	return r.ctx.Err() == nil && (r.described.Load() || w.storeAway.Load() && r.live())
+}
+
 // describe returns the fields that the instance knows.
 func (w statusService) describe(r *running) *v1.Actor {
-	s := w.status(r)
+	described, s := r.described.Load(), w.status(r)
 	a := &v1.Actor{
 		Id: r.ID(), Epoch: s.Epoch, Generation: s.Generation, RestoredFrom: s.RestoredFrom, LastError: text(s.LastError), LastLoss: r.lastLoss.Load(),
+		GenerationUnknown: !described,
 		Usage: &v1.Usage{
 			MemoryBytes: s.Memory, Checkpoints: s.Checkpoints, FailedCheckpoints: s.Failed,
 			LastPause: durationpb.New(s.LastPause), MaxPause: durationpb.New(s.MaxPause), UploadedBytes: int64(s.StoredBytes),
@@ -69,6 +75,8 @@ func (w statusService) status(r *running) actor.Status {
 	s := r.Status()
 	if w.storeAway.Load() && s.Waiting {
 		s.LastError = "it waits for its pages, and its worker cannot reach the store"
+	} else if w.storeAway.Load() && !r.described.Load() {
+		s.LastError = "it is not being saved: its worker has not reached the store since a restart"
 	}
 	return s
 }
