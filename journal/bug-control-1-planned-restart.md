@@ -9,3 +9,5 @@
 **Cost.** A restart takes as long as the slowest load. An actor whose load begins during that wait still has only 20 s, and is restored again if that is too short; its neighbours stay.
 
 **Test.** `TestAWorkerHoldsItsLeaseForAsLongAsItsStopTakes` in `test/clustertest` fails if the lease ends before the instances are let go.
+
+**Attempt to break it.** The case passes again. `TestRestartingEveryNodeInTurnCostsNothing` in `test/e2e` gave SIGTERM to each of ten nodes ten times (`-restarts 10`), on a machine at a load of over 100. No actor changed its epoch.

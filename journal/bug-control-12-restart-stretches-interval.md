@@ -9,3 +9,5 @@
 **Cost.** After a restart the first, full checkpoints of overdue actors are all due at once. The scheduler's limits still pace them.
 
 **Test.** `TestTheIntervalCountsFromBeforeAWorkersRestart`.
+
+**Attempt to break it.** A second look read the change and ran the case again, which passes.

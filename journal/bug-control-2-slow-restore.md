@@ -11,3 +11,5 @@
 **Not done.** A rebuild that does stand still for its whole limit drops what it has fetched. Blocks that the volume's server fetches for a restore do not count as progress. A move's `Send` keeps its fixed limit, after which the move fails and the actor runs on.
 
 **Test.** `TestOnlyTheTimeWithoutProgressIsLimited`.
+
+**Attempt to break it.** A second look read the change and ran the case again, which passes. What is listed as not done is still so.

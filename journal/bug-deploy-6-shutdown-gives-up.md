@@ -9,3 +9,5 @@
 **Cost.** An actor that can never be saved holds its host's shutdown up for those 14 minutes. The log names it at once.
 
 **Test.** `TestAShutdownWaitsForAnActorThatCannotBeSavedYet` in `test/clustertest` fails with a single try.
+
+**Attempt to break it.** A second look only read the loop, for a way to spin or to end early, and found none.

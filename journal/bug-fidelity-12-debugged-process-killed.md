@@ -11,3 +11,5 @@
 **Not done.** The documented refusals: gdb at `catch fork`, `strace` on a stopped job, and `strace -f su`. An exit or another fatal signal that a debugger has not waited for still counts as passing.
 
 **Test.** `TestADebuggerHearsOfAKillAfterARestore` fails without either half.
+
+**Attempt to break it.** A second look only read the change and ran its tests again, and found nothing.

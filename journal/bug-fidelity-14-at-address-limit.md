@@ -9,3 +9,5 @@
 **Cost.** None for other processes. A worker that dies in such a pause leaves the process 1 MiB over its limit. A stack within 1 MiB of the worker's own `RLIMIT_STACK`, or the limit on mappings, still refuses. A process at its limit has no room for the record that finishes a transfer, so a cut can shorten its blocking write.
 
 **Test.** `TestAProcessThatCanMapNothingIsSaved`, for both limits, fails without the fallback.
+
+**Attempt to break it.** A second look only read the change and ran its tests again, and found nothing.

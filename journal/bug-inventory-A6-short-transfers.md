@@ -11,3 +11,5 @@
 **Not done.** A filter that refuses the rest leaves the short count. So does an ignored signal that wakes one thread during a load and is taken by another. `splice` and the other calls that may return short anyway are unchanged.
 
 **Tests.** `TestACutShortensNoWriteThatAFilterLetsGoOn` and `TestAnIgnoredSignalShortensNoWriteDuringALoad` each fail without their fix.
+
+**Attempt to break it.** A second look only read the change and ran its tests again, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestNoOtherGoroutineGetsTheMainThread` in `internal/engine/helper` fails without the `init`.
+
+**Attempt to break it.** A second look read the change, and ran one engine test in six loops of 200 s side by side. None hung.

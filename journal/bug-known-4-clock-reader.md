@@ -11,3 +11,5 @@
 **Test.** `TestSlowNudgesDoNotUseUpTheLimitOfAStop` fails if the bound is taken out. `TestACutLetsThreadsLeaveTheVDSO` is unchanged, and passed twice beside 8 busy loops on two cores of a machine at a load of about 70.
 
 **Tried.** With 1.5 s for moves too, and nudges that fell back to 40 µs after each success, that test failed beside 16 loops: 10 of 40 held cuts were inside. The final code was not run beside 16. Single steps and breakpoints were not tried: either kills the program if its tracer dies.
+
+**Attempt to break it.** Beside 16 busy loops on two cores `TestACutLetsThreadsLeaveTheVDSO` failed, with 25 of 40 cuts inside. Only 3% of nudges end outside, each took 24 ms, and a requested cut's 10 ms allowed none. Such a cut now first nudges the thread that was inside, for up to 400 ms, while the others run (`Options.Lead`; commands' streams wait). With only that the test failed once in three runs. The nudging thread now also has a tracer's priority, which made a nudge 13 ms, and three runs of three passed. It is still a matter of chance on a starved host, and with several such threads only one is helped. `TestALeadLeavesTheVDSOWithoutNudgesInThePause` fails without the lead.

@@ -9,3 +9,5 @@
 **Cost.** After those 3 s the warming competes with the rebuild.
 
 **Test.** `TestThePiecesOfALoadGiveWayOnlyOnce`.
+
+**Attempt to break it.** A second look only read the change, and found nothing.

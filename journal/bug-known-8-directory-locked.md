@@ -9,3 +9,5 @@
 **Cost.** A second worker on a directory that is really in use fails after 10 s, not at once.
 
 **Test.** `TestAWorkerWaitsForTheLastOnesChildToLetGoOfTheDirectory`.
+
+**Attempt to break it.** The case passes again, and the scripts for [restarts-4](bug-restarts-4-restart-without-store.md) never met the lock. A worker that cannot end keeps it: see [guards-1](bug-guards-1-one-actor-stops-all-cuts.md).

@@ -11,3 +11,5 @@
 **Test.** The three tests of `internal/snapshot/blob/swap_test.go` fail without the hedge.
 
 **Not done.** Overlapping `Open` attempts: an earlier one that read the record late would replace the lease of a later one.
+
+**Attempt to break it.** A second look read the hedge for a swap that could land twice or be reported as refused after it had landed, and found none. The case passes again, with 12 restarts.

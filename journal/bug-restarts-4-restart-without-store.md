@@ -14,3 +14,5 @@
 **Tests.** In `internal/control/lease`, 400 seeds with restarts never let an ended lease run, and catch an heir that forgets the promise. `TestARestartWithoutTheStoreKeepsItsActorsRunning` in `test/clustertest` fails if nothing is inherited. Every restart in `test/sim` has an heir.
 
 **Tried.** The first version called an evicted epoch unrun if this process had not run it, which hid a loss. The simulator found that at seed 17.
+
+**Attempt to break it.** A second look cut a worker with six actors off from the store, and killed its process twice. All ran on with their unsaved files. An actor that died during a third restart failed over with a `last_loss`. A rollback, `rm` and a forced drain each left no second copy, and the drain named every loss. Cut off from the controllers too, the heir's actors failed over; restarted with the controllers back, it kept its old copy frozen. A copied directory was only reasoned about: on another host it has no note. The one fault found is in [restarts-5](bug-restarts-5-generation-zero.md).

@@ -11,3 +11,5 @@ With that alone the case failed at stall 30, with "clone pid 1: errno 513": the 
 **Cost.** None.
 
 **Test.** `TestACallThatFindsTheActorStillFrozenIsRepeated` and `TestACallThatTheKernelWouldRestartIsWorthAnotherTry`.
+
+**Attempt to break it.** A second look read the change and ran the case again: no `exec` failed in 50 stalls.

@@ -11,3 +11,5 @@ since a handler can also fail on another child of the role's context before the 
 **Cost.** A call that completes in the instant of the stop loses its answer and is repeated.
 
 **Test.** `TestAServerThatIsStoppingGivesNoVerdict` in `internal/base/rpc` fails on 3e6ac60. The cases `planned-restart-fails-commands`, `planned-restart-ends-calls` and `controller-restart-ends-calls` pass.
+
+**Attempt to break it.** The three cases pass again. In 100 restarts of `TestRestartingEveryNodeInTurnCostsNothing` in `test/e2e` no call failed, and `exec`, `exec -i`, `logs -f` and connections in both directions carried on exactly. Connections are ended before the only gateway or egress node is restarted, as those wait for them.
