@@ -116,11 +116,18 @@ func (s *subject) forced(node string, span history.Span) bool {
 	return slices.ContainsFunc(s.handovers(node, span), func(h history.Handover) bool { return h.Force && h.Err != "" })
 }
 
+// hasNoSuccessor reports whether a move found no worker while only one had been upgraded. The others cannot read what that one saves.
+func (t *trial) hasNoSuccessor(call history.Handover) bool {
+	ended := slices.DeleteFunc(slices.Clone(t.h.Faults), func(f history.Fault) bool { return f.End > call.Start })
+	old, all := t.spared(worker, ended)
+	return t.h.Upgrade && all-old == 1 && strings.Contains(call.Err, "no worker fits") && strings.Contains(call.Err, "format")
+}
+
 // movesSucceed requires that, while nothing fails, some worker can restore what the actor has become.
 // A move that reports the actor's loss may have met a failover, which lasts from its last answer.
 func (s *subject) movesSucceed() {
 	for _, call := range s.h.Handovers {
-		if call.Verb != "move" || call.Actor != s.name || call.To != "" {
+		if call.Verb != "move" || call.Actor != s.name || call.To != "" || s.hasNoSuccessor(call) {
 			continue
 		}
 		exposed := call.Span
