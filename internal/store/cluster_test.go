@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -57,11 +58,24 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// reserveSubnet returns the start of loopback addresses that no other cluster has, also in another process.
+func reserveSubnet(t testing.TB) string {
+	for {
+		subnet := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
+		mark, err := net.Listen("tcp", subnet+"254:9899")
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			must(mark, err)
+			t.Cleanup(func() { mark.Close() })
+			return subnet
+		}
+	}
+}
+
 // newCluster describes a store whose founders are not started yet.
 func newCluster(t testing.TB, founders int, options ...func(*cluster)) *cluster {
 	c := &cluster{
 		t: t, authority: must(pki.NewAuthority()), cut: map[[2]string]bool{},
-		subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)),
+		subnet: reserveSubnet(t),
 	}
 	for _, option := range options {
 		option(c)

@@ -160,13 +160,18 @@ func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
 				if i == 5 {
 					commit = func(ctx context.Context, c blob.Commit) (string, error) { return blob.CommitInTurn(ctx, s, c) }
 				}
-				if _, err := commit(t.Context(), c); errors.Is(err, blob.ErrPrecondition) {
+				// A swap that was sent to two servers may end in doubt, and is then repeated.
+				outcome := blob.Retry(t.Context(), len(c.Pack), func(context.Context) error {
+					_, err := commit(t.Context(), c)
+					return err
+				})
+				if errors.Is(outcome, blob.ErrPrecondition) {
 					return
 				}
 				data, _, err := s.Get(t.Context(), head)
 				pack, _, failed := s.Get(t.Context(), c.PackKey)
 				if winners.Add(1) > 1 || !bytes.Equal(data, c.Data) || !bytes.Equal(pack, c.Pack) {
-					t.Errorf("%s: commit %d was not refused, and is not the one winner: %v", head, i, errors.Join(err, failed))
+					t.Errorf("%s: commit %d was not refused, and is not the one winner: %v", head, i, errors.Join(outcome, err, failed))
 				}
 			})
 		}
