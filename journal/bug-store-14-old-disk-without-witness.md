@@ -16,3 +16,10 @@ Waiting after every orderly stop too would close the first, but `TestOldDiskRejo
 and its node's status names `node recover` (`TestAReplicaWithAnotherHistoryKeepsOut`). A leader that sends a snapshot at once still overwrites it unnoticed.
 
 **Tests.** `TestAnOldDiskWaitsForAWitness`, `TestANodeThatStopsIsAWitnessOfEarlierCopies`, `TestFilesThatWereCopiedBackWaitForAWitness` and `TestAWitnessThatIsLostIsNotWaitedFor` fail without the fix. The case passes.
+
+**Attempt to break it.** A second look restored a snapshot of a node that had stopped in good order, with the stale peer stopped before the snapshot and after it. Both served without a witness.
+In the second order it is the *peer* whose orderly stop is trusted, so copied files were not safe either. No mark on a disk can tell a snapshot from the disk, so the mark is gone, and **every start waits for a witness**; this replaces what is said above of orderly stops.
+`TestASnapshotOfAStoppedNodeLosesNothing` fails without that. `TestOldDiskRejoinsAsNew` asserted the bug: it wanted a node to serve in the very state of the first order. It now wants the node to wait, and is otherwise unchanged.
+The cost: if nodes were stopped one after another, the last two must both return, or be started empty.
+By reading, a witness that came back at another address was waited for without end, since the roster needs the waiting node's vote. Its pings now carry its address (`TestAWitnessIsFoundAtAnotherAddress`).
+Still open: a peer that crashed at the time of the copy, or ran on cut off, vouches for it. The first looks exactly like a power cut of all after which two return. `TestKnownOldDiskWhoseWitnessSawNoMore` shows it.

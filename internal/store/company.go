@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/store/groups"
@@ -23,6 +20,7 @@ import (
 
 // This file keeps a disk that may be an old copy from voting until a peer that would know has vouched for it.
 // A peer that was away when the copy was made may never have seen the disk further on, so its word is not enough.
+// Nor is an orderly stop: a snapshot of the stopped node's disk looks just the same.
 
 const (
 	farewellPath = "/peer/farewell"
@@ -30,8 +28,6 @@ const (
 	lastAnswer = 500 * time.Millisecond
 	// absentAfter is how long a peer may be silent and still count as company.
 	absentAfter = 2 * time.Second
-	// stopMark is a file that a node makes as it stops. No copy of it has the same inode and time of change.
-	stopMark = "stopped"
 )
 
 var companyKey = []byte("n/company")
@@ -39,8 +35,6 @@ var companyKey = []byte("n/company")
 // A company is the peers that were last in touch with a disk.
 type company struct {
 	Nodes []roster.NodeID
-	// Mark describes the stopMark, if the node has stopped in good order. Only a copy can then be old.
-	Mark string `cbor:",omitempty"`
 }
 
 // companyBook keeps a node's company up to date.
@@ -52,6 +46,9 @@ type companyBook struct {
 	saved company
 	// farewells has when each peer last said that it stops.
 	farewells map[roster.NodeID]time.Time
+
+	// unlisted has, by name, each roster.Member that has called from another address or disk than its roster lists.
+	unlisted sync.Map
 }
 
 func loadCompany(db *pebble.DB, stamp *groups.Stamp) (*companyBook, error) {
@@ -68,23 +65,10 @@ func (b *companyBook) alert() {
 	}
 }
 
-func (n *node) describeStopMark() string {
-	info, err := n.env.fs.Stat(path.Join(n.cfg.Dir, stopMark))
-	if err != nil {
-		return ""
-	}
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return fmt.Sprint(stat.Ino, stat.Ctim)
-	}
-	return fmt.Sprint(info.ModTime().UnixNano())
-}
-
 // awaitWitness returns once the disk may be trusted, or the node stops. The node must not advance its stamp before.
 func (n *node) awaitWitness() {
-	if last := n.company.saved; last.Mark != "" && last.Mark == n.describeStopMark() {
-		return
-	}
 	_ = retry.Do(n.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error { // It fails only if the node stops.
+		n.followMoves()
 		var absent []string
 		for _, id := range n.company.saved.Nodes {
 			if n.mesh.Alive(id) {
@@ -104,12 +88,33 @@ func (n *node) awaitWitness() {
 	})
 }
 
-// succeeded reports whether another disk answers in a member's place.
+// caller returns what a member has said of itself, if that differs from the roster.
+func (b *companyBook) caller(m roster.Member) roster.Member {
+	if said, ok := b.unlisted.Load(m.Name); ok {
+		return said.(roster.Member)
+	}
+	return m
+}
+
+// followMoves calls members where they now are. The roster may not be able to say so until this node votes.
+func (n *node) followMoves() {
+	n.rosterMu.Lock()
+	defer n.rosterMu.Unlock()
+	members := slices.Clone(n.roster.Load().Members)
+	for i, m := range members {
+		if said := n.company.caller(m); said.ID == m.ID {
+			members[i].Addr = said.Addr
+		}
+	}
+	n.mesh.Connect(members)
+}
+
+// succeeded reports whether another disk answers under a member's name.
 func (n *node) succeeded(m roster.Member) bool {
 	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
 	defer cancel()
 	var h hello
-	return n.client.Call(ctx, m.Addr, helloPath, greeting{}, &h) == nil && h.Member.Name == m.Name && h.Member.ID != m.ID
+	return n.client.Call(ctx, n.company.caller(m).Addr, helloPath, greeting{}, &h) == nil && h.Member.Name == m.Name && h.Member.ID != m.ID
 }
 
 // keepCompany notes who comes and goes, until the node stops.
@@ -144,7 +149,7 @@ func (n *node) noteCompany(leaving roster.NodeID) error {
 	if len(now) == 0 {
 		now = b.saved.Nodes
 	}
-	if leaving == 0 && b.saved.Mark == "" && slices.Equal(now, b.saved.Nodes) {
+	if leaving == 0 && slices.Equal(now, b.saved.Nodes) {
 		return nil
 	}
 	b.saved = company{Nodes: now}
@@ -159,8 +164,7 @@ func (n *node) serveFarewell(_ context.Context, leaving roster.NodeID) (peer.Sig
 	return peer.Sighting{Run: n.me.Run, Stamp: n.company.stamp.Load()}, err
 }
 
-// takeLeave tells the peers that this node stops, and marks its disk as stopped in good order.
-// Whatever fails here leaves things as after a crash.
+// takeLeave tells the peers that this node stops. Whatever fails here leaves things as after a crash.
 func (n *node) takeLeave() {
 	ctx, cancel := context.WithTimeout(context.Background(), n.env.farewellTime)
 	defer cancel()
@@ -174,7 +178,4 @@ func (n *node) takeLeave() {
 		})
 	}
 	wg.Wait()
-	if f, err := n.env.fs.Create(path.Join(n.cfg.Dir, stopMark), vfs.WriteCategoryUnspecified); err == nil && f.Close() == nil {
-		_ = n.db.Set(companyKey, record.Encode(company{n.company.saved.Nodes, n.describeStopMark()}), pebble.Sync)
-	}
 }

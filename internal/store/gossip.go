@@ -34,6 +34,8 @@ type exchange struct {
 	Holdings []holding     // by group; only in the answer
 	Fill     fill          `cbor:",omitzero"`  // only in the answer
 	Stall    time.Duration `cbor:",omitempty"` // of the disk; only in the answer
+	// From is the caller, if its roster lists it otherwise.
+	From *roster.Member `cbor:",omitempty"`
 }
 
 // gossip is the last that each other node has said. It guides, but safety never rests on its being fresh.
@@ -60,6 +62,9 @@ func (n *node) servePing(_ context.Context, ping exchange) (exchange, error) {
 	if ping.Roster != nil {
 		n.hear(ping.Roster)
 	}
+	if ping.From != nil {
+		n.company.unlisted.Store(ping.From.Name, *ping.From)
+	}
 	r := n.roster.Load()
 	p := exchange{Version: r.Version, Fill: n.fillOf(n.me.ID), Stall: n.stall(n.me.ID)}
 	if r.Version > ping.Version {
@@ -74,7 +79,11 @@ func (n *node) servePing(_ context.Context, ping exchange) (exchange, error) {
 func (n *node) ping(ctx context.Context, to roster.NodeID) {
 	var p exchange
 	r := n.roster.Load()
-	if n.mesh.Call(ctx, to, pingPath, exchange{Version: r.Version}, nil, &p) != nil || len(p.Holdings) != n.groups() {
+	ping := exchange{Version: r.Version}
+	if listed, _ := r.ByID(n.me.ID); listed.Addr != n.cfg.PeerAdvertise {
+		ping.From = new(n.member())
+	}
+	if n.mesh.Call(ctx, to, pingPath, ping, nil, &p) != nil || len(p.Holdings) != n.groups() {
 		n.claimAddress(ctx, r, to)
 		return // the mesh keeps track of who answers
 	}

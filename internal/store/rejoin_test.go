@@ -82,7 +82,7 @@ func TestOldDiskRejoinsAsNew(t *testing.T) {
 	c.shutDown(0) // the witness must remember over a restart
 	c.start(0)
 	c.start(2)
-	c.waitReady(0)
+	c.waitReason(0, "only store-1 can tell") // Its own disk might as well be the old one.
 	c.nodes[1].setDisk(backup)
 	var log syncBuffer
 	c.nodes[1].cfg.Log = log.logger()

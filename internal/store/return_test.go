@@ -105,11 +105,11 @@ func TestMetadataThatWasSetAsideOutlivesLaterOnes(t *testing.T) {
 	}
 }
 
-// startWithPoliteThird starts three nodes, of which the last does not stop before the others have taken note.
-func startWithPoliteThird(t *testing.T, options ...func(*cluster)) *cluster {
+// startPolite starts three nodes, none of which stops before the others have taken note.
+func startPolite(t *testing.T, options ...func(*cluster)) *cluster {
 	c := newCluster(t, 3, options...)
-	c.nodes[2].env.farewellTime = patience
-	for i := range c.nodes {
+	for i, n := range c.nodes {
+		n.env.farewellTime = patience
 		c.start(i)
 	}
 	c.waitReady()
@@ -123,7 +123,7 @@ func (c *cluster) copyDisk(i int) *vfs.MemFS {
 // Nodes 0 and 1 commit without node 2. Node 0 then comes back from a copy, and only node 2 is there to ask.
 func TestAnOldDiskWaitsForAWitness(t *testing.T) {
 	t.Parallel()
-	c := startWithPoliteThird(t)
+	c := startPolite(t)
 	c.shutDown(2)
 	objects := c.fill(0, "before", 6)
 	backup := c.copyDisk(0)
@@ -147,7 +147,7 @@ func TestAnOldDiskWaitsForAWitness(t *testing.T) {
 // Nothing is written between the copy and node 2's stop.
 func TestANodeThatStopsIsAWitnessOfEarlierCopies(t *testing.T) {
 	t.Parallel()
-	c := startWithPoliteThird(t)
+	c := startPolite(t)
 	backup := c.copyDisk(0)
 	c.shutDown(2)
 	objects := c.fill(0, "after", 24)
@@ -155,7 +155,7 @@ func TestANodeThatStopsIsAWitnessOfEarlierCopies(t *testing.T) {
 	c.shutDown(1)
 	c.nodes[0].setDisk(backup)
 	c.start(2)
-	c.waitState(CatchingUp, 2)
+	c.waitReason(2, "can tell")
 	c.start(0)
 	c.eventually("set the copy aside", func() error {
 		if s, _ := c.status(0); !hasAside(backup, "/node") && !strings.Contains(s.Reason, "can tell") {
@@ -170,7 +170,7 @@ func TestANodeThatStopsIsAWitnessOfEarlierCopies(t *testing.T) {
 
 func TestFilesThatWereCopiedBackWaitForAWitness(t *testing.T) {
 	t.Parallel()
-	c := startWithPoliteThird(t, onDisk)
+	c := startPolite(t, onDisk)
 	c.shutDown(2)
 	c.shutDown(0)
 	backup := t.TempDir()
@@ -193,7 +193,7 @@ func TestFilesThatWereCopiedBackWaitForAWitness(t *testing.T) {
 
 func TestAWitnessThatIsLostIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
-	c := startWithPoliteThird(t)
+	c := startPolite(t)
 	c.shutDown(2)
 	objects := c.fill(0, "key", 12)
 	c.powerOff(rand.New(rand.NewPCG(1, 1)), 0, 1)
@@ -223,4 +223,58 @@ func TestBlobsStayWhileTheirGroupIsInDoubt(t *testing.T) {
 	}
 	c.start(0)
 	c.waitBlobs(6, 3)
+}
+
+// Nothing on a snapshot of a stopped node tells it from the disk itself. Node 2 stops before or after it is made.
+func TestASnapshotOfAStoppedNodeLosesNothing(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		stops [2]int
+		waits int
+	}{"before": {[2]int{2, 0}, 0}, "after": {[2]int{0, 2}, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startPolite(t)
+			c.shutDown(test.stops[0])
+			c.shutDown(test.stops[1])
+			snapshot := c.copyDisk(0)
+			c.start(0)
+			objects := c.fill(0, "after", 12)
+			c.shutDown(0)
+			c.shutDown(1)
+			c.nodes[0].setDisk(snapshot)
+			c.start(0)
+			c.start(2)
+			c.waitReason(test.waits, "only store-1 can tell")
+			c.start(1)
+			c.waitReady()
+			for i := range c.nodes {
+				c.expect(i, objects)
+			}
+		})
+	}
+}
+
+// The roster cannot name the new address before the node that waits has voted.
+func TestAWitnessIsFoundAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"its own", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			c := startPolite(t)
+			objects := c.fill(0, "key", 6)
+			c.shutDown(2)
+			c.shutDown(1)
+			c.shutDown(0)
+			if c.nodes[1].cfg.PeerListen = c.subnet + "99:9901"; disk == "empty" {
+				c.wipe(1)
+			}
+			c.start(0)
+			c.start(2)
+			c.waitReason(0, "only store-1 can tell")
+			c.start(1)
+			c.waitReady()
+			c.expect(1, objects)
+		})
+	}
 }
