@@ -16,3 +16,7 @@ and after 10 minutes rebuild its groups elsewhere. It forwards its own clients' 
 Both cases pass.
 The checker's new stories `store-disk-hangs` (a frozen ext4) and `store-stays-full`, a minute each with a worker's death halfway, kept every promise that they test in one run; the longest silence around a failover was 1.7 s.
 Stretched to five minutes each, with 8 actors, they did so again, and the longest was 2.9 s.
+
+**Attempt to break it.** A second look put objects for a minute through all nodes, with syncs slowed to about 2 s on one, two and all three disks. Nothing was lost, but two slow disks served worse than three: one writer got nothing for 68 s.
+Benching starts an election, and a vote must be synced. With syncs longer than the election timeout none ever finished, where the old leader would have gone on. A group without a leader now gives each round three times what its fastest majority waits for its disks.
+The longest gap went from 68 to 22 s with two slow disks, and from 11 to 2.6 s with one; with three it stayed at 36 s (one run each, on a loaded machine). `TestSlowDisksElectALeaderInPlaceOfAStuckOne` fails without it.

@@ -14,3 +14,5 @@ It cannot start on a disk that crashed between the two steps until the new relea
 **Tests.** `TestOneSnapshotIsEnoughHoweverSlow` fails without the hold, and `TestACrashLeavesASnapshotWholeOrOut` without the repair at start. In the case the node is ready after 26 s at 705 commits a second.
 No group of over 4 GiB was tried.
 On a local cluster, a wiped node of each release became `ready` from nodes of the other, and 3e6ac60 opened a directory that had ingested snapshots.
+
+**Attempt to break it.** A second look cut the power of a rejoining node 24 times, each at one of the 30 writes from the linking of a snapshot's table on. It always came back whole, and set nothing aside. Nothing was changed.

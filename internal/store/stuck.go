@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/stet-run/stet/internal/store/roster"
@@ -9,8 +10,12 @@ import (
 // This file has a node whose disk is full or hangs count as a dead one, for as long as others can do its work.
 // It still answers pings, and passes its clients' requests on.
 
-// stuckAfter is how long one call to a disk may take.
-const stuckAfter = 2 * time.Second
+const (
+	// stuckAfter is how long one call to a disk may take.
+	stuckAfter = 2 * time.Second
+	// syncsPerVote is how many syncs a vote may wait for: its own, one that is under way, and one to spare.
+	syncsPerVote = 3
+)
 
 // stall returns how long a node has been waiting for its disk, when it last said.
 func (n *node) stall(node roster.NodeID) time.Duration {
@@ -30,18 +35,26 @@ func (n *node) Stuck(node roster.NodeID) bool { return n.stall(node) >= stuckAft
 func (n *node) bench() {
 	mine := n.stall(n.me.ID)
 	for g := range n.groups() {
-		n.host.Bench(g, mine >= stuckAfter && n.hasQuorumFasterThan(g, mine/2))
+		quorum, alive := n.quorumStall(g)
+		n.host.Bench(g, mine >= stuckAfter && alive && quorum < mine/2)
+		n.host.PaceElections(g, syncsPerVote*quorum)
 	}
 }
 
-func (n *node) hasQuorumFasterThan(group int, stall time.Duration) bool {
-	voters, faster := n.Seats(group).Voters, 0
+// quorumStall returns how long the fastest majority of a group waits for its disks, and whether a majority answers.
+func (n *node) quorumStall(group int) (time.Duration, bool) {
+	voters := n.Seats(group).Voters
+	var stalls []time.Duration
 	for _, replica := range voters {
-		if node := roster.NodeOf(replica); n.mesh.Alive(node) && n.stall(node) < stall {
-			faster++
+		if node := roster.NodeOf(replica); n.mesh.Alive(node) {
+			stalls = append(stalls, n.stall(node))
 		}
 	}
-	return 2*faster > len(voters)
+	if 2*len(stalls) <= len(voters) {
+		return 0, false
+	}
+	slices.Sort(stalls)
+	return stalls[len(voters)/2], true
 }
 
 // stuckReporter returns a chore that logs when the disk gets stuck and free. The log may be on that disk, so nothing else waits for it.

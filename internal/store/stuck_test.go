@@ -80,18 +80,20 @@ func hungFS(disk vfs.FS, hang *sync.RWMutex, chosen func(errorfs.Op) bool) vfs.F
 	}))
 }
 
-// waitLead waits until a node leads its store's only group.
-func (c *cluster) waitLead(i int) {
+// waitLead waits until one of these nodes leads its store's only group.
+func (c *cluster) waitLead(nodes ...int) {
 	c.t.Helper()
-	admin := peer.NewClient(c.nodes[i].cfg.Identity.ClientTLS(pki.Store), nil)
+	admin := peer.NewClient(c.nodes[0].cfg.Identity.ClientTLS(pki.Store), nil)
 	defer admin.Close()
 	c.eventually("lead", func() error {
-		var a account
-		err := admin.Call(c.t.Context(), c.nodes[i].cfg.PeerListen, accountPath, struct{}{}, &a)
-		if err == nil && a.Reports[0].Leader != a.Reports[0].Replica {
-			err = errors.New("another leads")
+		for _, i := range nodes {
+			var a account
+			err := admin.Call(c.t.Context(), c.nodes[i].cfg.PeerListen, accountPath, struct{}{}, &a)
+			if err != nil || a.Reports[0].Leader == a.Reports[0].Replica {
+				return err
+			}
 		}
-		return err
+		return errors.New("another leads, or none")
 	})
 }
 
@@ -246,4 +248,73 @@ func TestRepairsGoRoundADiskWhoseReadsHang(t *testing.T) {
 	defer hang.Unlock()
 	c.start(2)
 	c.waitReady(2)
+}
+
+// The upload begins while the hung disk is the only place for its second copy.
+func TestAnUploadLeavesAHungDiskOnceAnotherNodeIsBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var hang sync.RWMutex
+	var writes atomic.Int64
+	c.nodes[0].env.fs = hungFS(c.nodes[0].disk, &hang, func(op errorfs.Op) bool {
+		chosen := (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && strings.Contains(op.Path, dataDir)
+		if chosen {
+			writes.Add(1)
+		}
+		return chosen
+	})
+	for i := range c.nodes {
+		c.start(i)
+	}
+	c.waitReady()
+	c.shutDown(2)
+	c.put(1, "elected", nil)
+	hang.Lock()
+	defer hang.Unlock()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for writes.Load() == 0 && t.Context().Err() == nil {
+			_, _ = c.nodes[1].s3.Put(t.Context(), "pack", content(1, maxInline+1), blob.Condition{})
+		}
+	}()
+	c.waitReason(0, "full or stuck")
+	c.start(2)
+	c.waitState(Ready, 2)
+	select {
+	case <-done:
+	case <-time.After(patience / 3): // It would end by itself after half a minute or more.
+		t.Error("the upload still waits for the hung disk")
+	}
+}
+
+// A vote must be synced, which here takes longer than a group waits for a leader.
+func TestSlowDisksElectALeaderInPlaceOfAStuckOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var hang sync.RWMutex
+	var slow atomic.Bool
+	for i, n := range c.nodes {
+		n.cfg.Groups = 1
+		n.env.fs = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if slow.Load() && op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(800 * time.Millisecond)
+			}
+			return nil
+		}))
+		if i == 0 {
+			n.env.fs = hangable(n.disk, &hang)
+		}
+		c.start(i)
+	}
+	c.waitReady()
+	c.waitLead(0)
+	slow.Store(true)
+	defer slow.Store(false)
+	hang.Lock()
+	defer hang.Unlock()
+	c.put(1, "before", nil)
+	c.waitReason(0, "full or stuck")
+	c.waitLead(1, 2)
+	c.put(1, "after", nil)
 }

@@ -83,6 +83,8 @@ type Host struct {
 
 	replicas []atomic.Pointer[replica]
 	benched  []atomic.Bool
+	// slowdowns has by how many times each group's clock is slowed while it has no leader.
+	slowdowns []atomic.Int64
 
 	mu     sync.Mutex // guards floors, and changes of replicas
 	floors []uint64   // the least serial that a new replica of each group may have
@@ -91,12 +93,13 @@ type Host struct {
 // Open loads the replicas in the database. They keep still until [Host.Start], and stop when ctx ends.
 func Open(ctx context.Context, cfg Config) (*Host, error) {
 	h := &Host{
-		cfg:      cfg,
-		writes:   newQueue[write](),
-		transfer: make(chan struct{}, 4),
-		replicas: make([]atomic.Pointer[replica], cfg.Groups),
-		benched:  make([]atomic.Bool, cfg.Groups),
-		floors:   make([]uint64, cfg.Groups),
+		cfg:       cfg,
+		writes:    newQueue[write](),
+		transfer:  make(chan struct{}, 4),
+		replicas:  make([]atomic.Pointer[replica], cfg.Groups),
+		benched:   make([]atomic.Bool, cfg.Groups),
+		slowdowns: make([]atomic.Int64, cfg.Groups),
+		floors:    make([]uint64, cfg.Groups),
 	}
 	if err := errors.Join(checkIngested(cfg.DB), cfg.FS.RemoveAll(cfg.Incoming), cfg.FS.MkdirAll(cfg.Incoming, 0o700)); err != nil {
 		return nil, err
@@ -132,7 +135,7 @@ func (h *Host) Start() {
 	h.wg.Go(func() {
 		t := time.NewTicker(tick)
 		defer t.Stop()
-		for {
+		for ticks := int64(0); ; ticks++ {
 			select {
 			case <-h.ctx.Done():
 				return
@@ -141,7 +144,11 @@ func (h *Host) Start() {
 			runtime.Gosched() // On a node that lags, time passes no faster than heartbeats get through its run queue.
 			for g := range h.replicas {
 				if r := h.replicas[g].Load(); r != nil && !h.Benched(g) {
-					r.do(r.tickLocked)
+					r.do(func() {
+						if r.leader != 0 || ticks%max(h.slowdowns[g].Load(), 1) == 0 {
+							r.tickLocked()
+						}
+					})
 				}
 			}
 		}
@@ -157,6 +164,11 @@ func (h *Host) Close() {
 // Bench cuts the local replica of a group off from the others and stops its clock, or undoes that. To them it is dead,
 // so they elect another leader. Raft itself would let one whose disk is stuck lead for ever, and take ever fewer proposals.
 func (h *Host) Bench(group int, out bool) { h.benched[group].Store(out) }
+
+// PaceElections gives each round of a group's elections at least so long. A round that ends before its votes are synced elects nobody.
+func (h *Host) PaceElections(group int, round time.Duration) {
+	h.slowdowns[group].Store(1 + int64(round/(electionTicks*tick)))
+}
 
 // Benched reports whether the local replica of a group is cut off.
 func (h *Host) Benched(group int) bool { return h.benched[group].Load() || h.Diverged(group) }

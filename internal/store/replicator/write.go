@@ -110,9 +110,16 @@ func (k *Keeper) Write(ctx context.Context, group int, e catalog.Extent, body io
 	defer time.AfterFunc(writeTimeout, cancel).Stop()
 	var failures []error
 	var patience <-chan time.Time
-	for range targets {
+	review := time.NewTicker(stragglerTime)
+	defer review.Stop()
+	for len(targets) > 0 {
 		select {
+		case <-review.C:
+			if k.betterElsewhere(group, len(holders), targets) {
+				return holders, unavailable("a disk is stuck", failures)
+			}
 		case o := <-outcomes:
+			targets = slices.DeleteFunc(targets, func(replica uint64) bool { return replica == o.replica })
 			if o.err != nil {
 				failures = append(failures, o.err)
 			} else if holders = append(holders, o.replica); len(holders) == catalog.MinCopies {
@@ -144,6 +151,13 @@ func (k *Keeper) targets(group int) []uint64 {
 		}
 	}
 	return targets
+}
+
+// betterElsewhere reports whether an upload waits for a stuck disk, which another attempt could do without.
+func (k *Keeper) betterElsewhere(group, copies int, pending []uint64) bool {
+	sound := func(replicas []uint64) int { return len(slices.DeleteFunc(slices.Clone(replicas), k.stuck)) }
+	return copies+sound(pending) < catalog.MinCopies && slices.ContainsFunc(pending, k.stuck) &&
+		sound(slices.DeleteFunc(k.targets(group), k.silent)) >= catalog.MinCopies
 }
 
 func unavailable(what string, failures []error) error {
