@@ -13,7 +13,7 @@ import (
 
 // Node 2 loses power as node 0's disk is copied. To nodes 0 and 2, what follows looks like a power cut of all three.
 func TestKnownOldDiskWhoseWitnessSawNoMore(t *testing.T) {
-	c := startPolite(t)
+	c := startCluster(t, 3)
 	rng := rand.New(rand.NewPCG(1, 1))
 	c.powerOff(rng, 0, 2)
 	backup := c.copyDisk(0)

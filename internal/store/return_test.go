@@ -193,7 +193,12 @@ func TestFilesThatWereCopiedBackWaitForAWitness(t *testing.T) {
 
 func TestAWitnessThatIsLostIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
-	c := startPolite(t)
+	c := newCluster(t, 3)
+	c.nodes[2].env.farewellTime = patience
+	for i := range c.nodes {
+		c.start(i)
+	}
+	c.waitReady()
 	c.shutDown(2)
 	objects := c.fill(0, "key", 12)
 	c.powerOff(rand.New(rand.NewPCG(1, 1)), 0, 1)
