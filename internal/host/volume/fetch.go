@@ -92,7 +92,7 @@ func (f *fetcher) needFew(r page.Range, read func()) {
 		close(served)
 	})
 	go func() {
-		f.get(true, missing, func(p []byte, off uint64) {
+		f.get(order{Together: true}, missing, func(p []byte, off uint64) {
 			if f.put(p, off); len(missing()) == 0 {
 				serve()
 			}
@@ -122,12 +122,12 @@ func (f *fetcher) startLocked(unit uint64) chan struct{} {
 
 // fetch brings the missing blocks of r, and those that come with them.
 func (f *fetcher) fetch(r page.Range) {
-	f.get(true, func() page.Ranges { return f.disk.missing(r) }, f.put)
+	f.get(order{Together: true}, func() page.Ranges { return f.disk.missing(r) }, f.put)
 }
 
 // fetchAhead brings blocks that a restore is likely to ask for, one after another, all at once.
 func (f *fetcher) fetchAhead(early page.Ranges) {
-	f.get(true, func() (all page.Ranges) {
+	f.get(order{Together: true, Unasked: true}, func() (all page.Ranges) {
 		for _, r := range early {
 			all = append(all, f.disk.missing(r)...)
 		}
@@ -135,15 +135,15 @@ func (f *fetcher) fetchAhead(early page.Ranges) {
 	}, f.put)
 }
 
-// get orders blocks until missing returns none, and passes them to put.
-func (f *fetcher) get(together bool, missing func() page.Ranges, put func([]byte, uint64)) {
+// get makes orders of that kind until missing returns no blocks, and passes them to put.
+func (f *fetcher) get(kind order, missing func() page.Ranges, put func([]byte, uint64)) {
 	defer f.base.watch()()
 	insist("fetch blocks", func() error {
 		want := missing()
 		if len(want) == 0 {
 			return nil
 		}
-		return f.base.order(order{want, together}, func(p []byte, off uint64) error { put(p, off); return nil })
+		return f.base.order(order{want, kind.Together, kind.Unasked || !f.stalls.waits()}, func(p []byte, off uint64) error { put(p, off); return nil })
 	})
 }
 
@@ -155,12 +155,12 @@ func (f *fetcher) loadAll(first []uint32) {
 		for _, r := range units {
 			if !f.hurried.Load() && len(f.eager(r)) > 0 {
 				began := time.Now()
-				f.get(true, func() page.Ranges { return f.disk.missing(r) }, f.putGently)
+				f.get(order{Together: true, Unasked: true}, func() page.Ranges { return f.disk.missing(r) }, f.putGently)
 				time.Sleep(min(time.Since(began), longestRest))
 			}
 		}
 		slices.SortFunc(units, func(a, b page.Range) int { return cmp.Compare(a.Start, b.Start) })
-		f.get(false, func() (all page.Ranges) {
+		f.get(order{Unasked: true}, func() (all page.Ranges) {
 			for _, unit := range slices.Compact(slices.Clone(units)) {
 				for _, r := range f.eager(unit) {
 					all = all.Append(r)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -257,4 +258,60 @@ func TestAReadOfBlocksThatAreLostFailsTheVolume(t *testing.T) {
 	defer next.Close()
 	eventually(t, "the volume fails", func() bool { return errors.Is(next.Err(), errLost) })
 	<-read
+}
+
+// A spoiledImage has lost some blocks, and holds up others.
+type spoiledImage struct {
+	*image
+	lost, slow page.Ranges
+	released   chan struct{}
+	failures   chan time.Time
+}
+
+func (s *spoiledImage) Load(ctx context.Context, want page.Ranges, put func([]byte, uint64) error) error {
+	if len(want.Intersect(s.lost)) > 0 {
+		select {
+		case s.failures <- time.Now():
+		default:
+		}
+		return errLost
+	} else if len(want.Intersect(s.slow)) > 0 {
+		<-s.released
+	}
+	return s.image.Load(ctx, want, put)
+}
+
+// A restore would lose the actor's latest work, and meet the same blocks again.
+func TestLostBlocksThatNobodyReadsFailNoVolume(t *testing.T) {
+	t.Parallel()
+	v, im := newVolume(t, smallSize)
+	middleOf := func(name string) page.Ranges {
+		var block uint64
+		_, err := fmt.Sscan(shell(t, "/", fmt.Sprintf("PATH=$PATH:/sbin debugfs -R 'bmap %s/%s 1024' %s 2>/dev/null", rootDir, name, im.Path)), &block)
+		check(t, err)
+		return page.Ranges{{Start: block * page.Size, End: (block + 1) * page.Size}}
+	}
+	writeRandom(t, v, "lost", 8<<20)
+	content := writeRandom(t, v, "slow", 8<<20)
+	im.commit(t, v)
+	base := &spoiledImage{im, middleOf("lost"), middleOf("slow"), make(chan struct{}), make(chan time.Time)}
+	c := im.config(t)
+	c.LoadAfter, c.Base = time.Hour, func(context.Context) (page.Space, error) { return base, nil }
+	c.Lost = func(err error) bool { return errors.Is(err, errLost) }
+	v = openVolume(t, c)
+	f, err := os.Open(filepath.Join(v.Path(), "slow"))
+	check(t, err, unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM), v.Hurry(t.Context()))
+	defer f.Close()
+	got, done := make([]byte, page.Size), make(chan error)
+	go func() { _, err := f.ReadAt(got, 1024*page.Size); done <- err }()
+	for first, last := <-base.failures, (time.Time{}); last.Sub(first) < lostAfter+time.Second && v.Err() == nil; {
+		select {
+		case last = <-base.failures:
+		case <-v.Failed():
+		}
+	}
+	close(base.released)
+	if check(t, <-done, v.Err()); !bytes.Equal(got, content[1024*page.Size:][:page.Size]) {
+		t.Error("the read has other bytes")
+	}
 }

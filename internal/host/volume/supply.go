@@ -46,6 +46,8 @@ type order struct {
 	Want page.Ranges
 	// Together asks also for what comes at no further cost.
 	Together bool
+	// Unasked says that no read waits for them.
+	Unasked bool
 }
 
 const endOfPieces = ^uint64(0)
@@ -154,7 +156,9 @@ func (s *supplier) serve(ctx context.Context, w *wire) {
 		}
 		var problem []byte
 		if err := s.load(ctx, o, put); err != nil {
-			s.noteFailure(err)
+			if !o.Unasked {
+				s.noteFailure(err)
+			}
 			problem = []byte(err.Error())
 		}
 		if put(problem, endOfPieces) != nil {
