@@ -7,3 +7,6 @@
 **Cost.** Such a restore reads all inodes and directories.
 
 **Test.** `TestInodesThatNobodyRevivesAreFreed`, which fails without the repair.
+
+**Attempt to break it.** A second look moved actors that held deleted things of several kinds. One with a removed directory in `/usr` left an inode at each move, and the repair freed it.
+A volume with no free block or inode is repaired too (`TestAFullVolumeIsRepaired`).

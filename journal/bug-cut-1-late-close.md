@@ -18,11 +18,22 @@
 **Not `FIFREEZE`** (only reasoned about). A worker that is killed in a pause would leave the actor's files frozen, an older worker would never thaw them, and unmounting a frozen file system does not free it.
 
 **Cost.** A second `syncfs` in each pause that has changes. The first restore of an older generation reads all its inodes and directories, also of its image, before the actor runs.
-With 200,000 files and a local base, opening the volume took 405 ms in place of 53. A distant store was not timed.
+With 200,000 files and a local base, opening the volume took 405 ms in place of 53.
 
 **What failed.** `e2fsck` moved a file's time from 2350 to 1941, taking it for a fault of old kernels. It is now told to leave that alone.
 
 **What is left.** A kernel thread that gets no processor through two flushes, between marking an inode free and clearing its bit, could leak that inode unnoticed.
 
 **Tests.** `TestACutHasWhatChangesBetweenItsFlushAndItsMark` and `TestADamagedBaseIsRepaired` fail without the loop and the repair. `TestASoundBaseIsNotReadWhole` keeps other restores lazy.
-Both cases pass: 8 of 8 and 57 of 57 generations. So did the 8 generations of a run of the first case on the released binary, restored by this one. The read-ahead's turn and the rule of three losses have no test of their own.
+Both cases pass: 8 of 8 and 57 of 57 generations. So did the 8 generations of a run of the first case on the released binary, restored by this one.
+
+**Attempt to break it.** A second look found that the repair changed sound file systems. `e2fsck` indexes every large directory that has no index, as those of an image, whatever `fixes_only` says.
+That moved the entries under a program that had half read one. The feature `dir_index` is now off for the length of a repair (`TestARepairKeepsThePlacesInDirectories`, which fails without that).
+With odd names, sizes, flags, extents, attributes and times, a repair changes no block but the superblock and the descriptors (`TestARepairChangesNothingThatIsSound`). A full volume is repaired too.
+
+A repair's fetches did not count as progress, so by the code one that took over about a minute was given up and begun again for ever. They now count. The test checks only that the volume reports them.
+With 80,000 files in 20,000 directories, and a mock store that takes 30 ms and then 100 MB/s for each request, opening took 3.0 s in place of 0.3, and 3.8 s on an image.
+Its misses start the load of the whole volume, there 1 GiB, also when it is only opened to read a stopped actor's files. On a narrow link that can take longer than promise 5 allows; it was not timed there.
+
+Of five actors that held deleted files, sockets, directories and programs, only one was repaired at its moves: its working directory was a removed one in `/usr`.
+The read-ahead's turn and the rule of three losses now have tests. Both cases pass again.

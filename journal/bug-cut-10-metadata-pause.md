@@ -9,3 +9,5 @@
 **Cost.** Such an actor hardly runs for the length of one large flush and the cut, in stops of 20 to 75 ms. Those stops are not in the pause that is reported.
 
 **Test.** `TestPrepareSlowsAnActorThatKeepsChangingInodes` fails if nothing slows it. In `metadata-pause.sh` the median pause is now 4.9 ms, at a load of about 55 on 32 cores.
+
+**Attempt to break it.** A second look ran the case again, for a median of 6.5 ms. An actor that kept copying and removing `/usr/include` had a median of 6.5 ms and at most 33 in 74 cuts, at a load of about 250 on 32 cores. Nothing was changed.

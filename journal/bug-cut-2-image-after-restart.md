@@ -10,3 +10,6 @@ A background load that meets such an error harms nobody, and goes on trying.
 **Cost.** None. Block servers of the released version need no change.
 
 **Tests.** `TestAnImageIsServedAfterTheVolumesOwnBlocksAreCollected` fails without the first part. `TestAReadOfBlocksThatAreLostFailsTheVolume` covers the second. The case passes.
+
+**Attempt to break it.** A second look found that the background load did harm. Once it had met a lost object for 10 s, any read in flight failed the volume, and the restore lost work and met the same object.
+An order now says if no read waits for it, and its errors do not count (`TestLostBlocksThatNobodyReadsFailNoVolume`, which fails without that). A block server of the released version does not say so. The case passes again.

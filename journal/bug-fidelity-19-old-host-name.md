@@ -7,3 +7,5 @@
 **What is left.** A generation that the released version stored has no such note, unless it is on an image. A fork of it knows only its own name.
 
 **Test.** `TestEarlierHostNamesLeadToTheActor` fails without it. `fork-hostname.sh` passes.
+
+**Attempt to break it.** A second look read the fix, and ran the case and the test again. It found nothing new.

@@ -9,3 +9,6 @@
 **Cost.** Actors that relied on a directory which was listed in `hide` no longer see it. Links *inside* a hidden directory are not followed, as they often lead to ordinary programs.
 
 **Test.** `TestWhatIsHiddenStaysSo` fails without any one of the three. The case passes.
+
+**Attempt to break it.** A second look found that a path in `hide` was resolved before its links were followed. So only a link's target was hidden, and not its own name, where a file may come to be.
+Both now are, and the test fails without that. The case passes again.

@@ -17,3 +17,5 @@ Imports left 1 GiB of the disk, where actors' writes fail from up to 16 GiB.
 
 **Tests.** `TestIndexesAreBoundedBeforeTheyAreDecoded` and `TestUnpackingIsBounded` fail without the bounds. `TestOneTenantsImportsHoldUpNoOthers` and `TestImportsTogetherLeaveTheActorsTheirDisk` test the new shares alone.
 Both cases pass; the worker grew by 8 MiB.
+
+**Attempt to break it.** A second look read the bounds and the shares against the unpacking, and found no way past them. Both cases pass again. `TestKnownAFewTenantsImportsHoldUpNoOthers` shows what three tenants can still do.

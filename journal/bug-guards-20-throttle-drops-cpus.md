@@ -5,3 +5,5 @@
 **Fix.** The group keeps all three, and writes the quota and period that follow from them.
 
 **Test.** `TestALimitOnProcessorsOutlastsBoostsAndThrottles`, which fails with the old release of a throttle.
+
+**Attempt to break it.** A second look read every writer of the quota, and ran the test five times on two busy cores. It found nothing.

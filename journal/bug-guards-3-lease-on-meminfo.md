@@ -7,3 +7,5 @@
 **Cost.** One descriptor for each actor.
 
 **Test.** `TestALeaseOnMeminfoHoldsNothingUp` fails after 45 s with a blocking open. In the case the failover now takes 3 s.
+
+**Attempt to break it.** A second look read the other writes to files that an actor has mounted. They come before its start, or do not block. The case passes again, and the tests pass on two busy cores. Nothing was changed.

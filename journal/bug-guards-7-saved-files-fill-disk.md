@@ -9,4 +9,7 @@ so one that holds over 32 MiB when that room is gone is ended. It has its actor'
 
 **What is left.** Throwaways count against no tenant's quota. A restore is counted only once it runs, as before.
 
-**Test.** `TestReadingSavedFilesLeavesTheWorkersDiskToActors` fails on the released binary. The case passes. `--copy` has no test of its own.
+**Test.** `TestReadingSavedFilesLeavesTheWorkersDiskToActors` fails on the released binary. The case passes.
+
+**Attempt to break it.** A second look copied 300 MiB into a new actor on a worker with 256 MiB. That is refused by name, and a neighbour still writes and is saved.
+`TestACopyIntoANewActorLeavesTheWorkersDiskToTheOthers` fails on the released binary. The case passes again.

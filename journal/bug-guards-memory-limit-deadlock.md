@@ -11,3 +11,6 @@ the block server's own `pwrite` reclaims, meets a page of its volume, and waits 
 Moving the server out of the limited group would cure that too, but would escape a limit that the operator has set. The worker itself has no protection from the killer.
 
 **Test.** `TestAServerNeverWaitsForWritebackToGetMemory` reads the threads' flags. The machine at hand lacked the capability, so **it has only ever been skipped**. With another `prctl` in its place, the call for all threads worked.
+
+**Attempt to break it.** A second look was by reading alone. The flag is set before the server does any work, the build has no cgo, which would refuse the call, and the worker's unit keeps the capability.
+One cycle may remain even with it. Writeback on a volume that is still being fetched can need a block from the worker, whose own allocations may wait for that writeback. That was not tried.

@@ -9,6 +9,9 @@ A host with a large `kernel.pty.max` holds nobody back.
 
 **Cost.** On a default host with many actors, one that opens over 64 terminals within a second gets `ENOSPC`.
 
-**What is left.** Some 48 actors that all take their step in the same second can still take all. Terminals that are open are never taken back.
+**What is left.** Terminals that are open are never taken back.
 
 **Tests.** `TestGreedyActorsLeaveTerminalsToTheOthers` for the rule, and `TestAnActorGetsNoMoreTerminalsThanItsShare` on a real mount with a few terminals. The machine's own were never used up.
+
+**Attempt to break it.** A second look gave the property test up to 200 greedy actors, and it failed with a few dozen. The step now shrinks with the number of actors, and the last 256 terminals are for those that have under 8.
+With 75 actors on a default host, one can open some 37 a second. An actor with 150 terminals was moved twice.

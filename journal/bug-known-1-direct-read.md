@@ -20,6 +20,18 @@ The device does not see a direct read of a *host* file, so the cut also adds up 
 
 **Cost.** Only a cut that follows both a read from a disk and a write to the volume waits. That took 10 ms at the median and 43 at p99, at a load of about 70 on 32 cores, beside the rest of the pause. A neighbour that keeps the item asleep now delays such cuts, where it used to falsify them.
 
-**What is left.** That delay. And a read of a host file causes no wait if its process has ended and was reaped by nobody, as when its parent ignores `SIGCHLD`.
+**What is left.** That delay.
 
 **Test.** `TestACutWaitsForPagesThatTheKernelHasYetToDirty` puts the item to sleep on another volume's page. Without step 3 the restored file has old bytes.
+
+**Attempt to break it.** A second look found two ways past the proof.
+
+- The reads of a zombie, or of a child whose parent ignores `SIGCHLD`, show in no process. Now any change of the list of processes, or of the last id handed out, counts as a read (`engine.Reads`).
+  `TestTheReadsOfAProcessThatNobodyReapsAreNoticed` fails with the sum. Where the kernel's structures cannot be read, every cut that follows a write waits.
+- Step 3 took a thread that was preempted just before the item, or between two of its runs, for one that sleeps in another. It must now also be asleep. That was found by reading, and only the rule has a test.
+
+So an actor that forks and writes now waits in each pause. For a shell loop the median went from 3.8 to 18 ms, and the longest of 70 was 46 ms, at a load of about 250 on 32 cores. Three other ordinary actors stayed under 52 ms.
+The case, cut to 120 s, lost no byte in 71 suspensions. That shell loop, beside its neighbour and its stalls, had a median of 16 ms, and two pauses over 100 ms (110 and 138). It was never left unsaved.
+
+The dependence on the work item remains: `TestKnownANeighboursDirectReadHoldsUpNoCut`. ext4 has no switch that makes `O_DIRECT` buffered without a journal, encryption or verity, and none would cover the host's files.
+A filter can refuse the flag but not clear it. A listener could, but then opens would wait for the worker. We found no counter of direct reads for one group or volume. None of that was built.
