@@ -21,3 +21,8 @@ The first two failed with loans turned off. `fork-for-each-task.sh` passes. The 
 
 **Attempt to break it.** A second look wrote `family.c` for the generator: up to eight children, orphans and daemons that fork, end, move, free and edit their shared pages. It ran through 240 restores, 96 of them on demand,
 with half of the cuts uncommitted and some stages shed. Four copies also ran on a cluster for about 450 generations each, through moves, suspensions, hosts' deaths and workers' restarts. No byte was wrong. Reuse of the host's pids was only read, not forced.
+
+The older generator did find a wrong byte, once in about 1,500 restores at the memory limit (seed 91012): in a child, at a page that its parent had since given to `MADV_FREE`.
+Reclaim takes such a page from the parent or its twin, and leaves it to the child. If that came between the loan and the copy, the child borrowed zeros.
+Pages are now looked at again after the copy. If a lent one has gone, the cut is tried again, and one that only a twin has lost stays owed, so that no later cut lends it.
+`TestAForkKeepsThePagesThatItsParentHasFreed` has the kernel reclaim at that moment, and failed without this, in the pause and with a twin. The seed itself did not fail again in 16 short runs before the change.

@@ -47,6 +47,8 @@ type part struct {
 	borrowed []page.Loan
 	own      page.Ranges
 	twin     *twin
+	lent     page.Ranges // the pages that others borrow
+	vanished page.Ranges // own pages that the kernel has taken from the twin, and perhaps not from the process
 	// unprotectedBytes is how much the next pause will copy too, unless Ahead comes between.
 	unprotectedBytes uint64
 }
@@ -168,8 +170,10 @@ func (c *Pending) lend() error {
 		pt.own = less(pt.dirty, found.pages())
 		for from, pages := range found {
 			pt.borrowed = append(pt.borrowed, page.Loan{From: c.parts[from].name, Pages: pages})
+			c.parts[from].lent = c.parts[from].lent.Union(pages)
 		}
 	}
+	afterLending()
 	return nil
 }
 
@@ -189,6 +193,9 @@ func (c *Pending) hold(pt *part, p *tracee.Process) error {
 		return fmt.Errorf("%d MiB could not be copied ahead: %w", bytes>>20, err)
 	}
 	if err := c.copy(context.Background(), pt, pt.mem, now); err != nil {
+		return err
+	}
+	if err := pt.checkCopied(pt.pagemap, now.Intersect(pt.lent)); err != nil {
 		return err
 	}
 	// Reading has brought the unsure pages in, which shows whose they are.
@@ -380,7 +387,7 @@ func (c *Pending) Finish(ctx context.Context) (*State, []string, error) {
 		for _, loan := range pt.borrowed {
 			t.stage.Borrow(pt.name, loan)
 		}
-		pt.saved, pt.owed, pt.doubted = less(held, gone), nil, nil
+		pt.saved, pt.owed, pt.doubted = less(held, gone), pt.vanished, nil
 		t.recopied += int64(pt.unprotectedBytes)
 		if pt.uffd < 0 {
 			pt.recopied += pt.data.Len()

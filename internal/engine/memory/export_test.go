@@ -33,3 +33,10 @@ func WithoutInspector(t *testing.T) {
 	hostInspector = func() (*inspector, error) { return nil, errors.ErrUnsupported }
 	t.Cleanup(func() { hostInspector = old })
 }
+
+// AfterLending has a test that is not parallel run f in each pause, once the loans are settled.
+func AfterLending(t *testing.T, f func()) {
+	old := afterLending
+	afterLending = f
+	t.Cleanup(func() { afterLending = old })
+}

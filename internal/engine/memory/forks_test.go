@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stet-run/stet/internal/engine"
@@ -134,4 +135,16 @@ func TestNoCutHoldsManyFreedPages(t *testing.T) {
 	}
 	a.Failover()
 	tell("v")
+}
+
+func TestAForkKeepsThePagesThatItsParentHasFreed(t *testing.T) {
+	for name, method := range map[string]memory.Method{"pause": memory.CopyAhead, "twin": memory.Twin} {
+		t.Run(name, func(t *testing.T) {
+			a, tell := startForks(t, method, "lender", 1<<20) // So little is not copied ahead.
+			memory.AfterLending(t, sync.OnceFunc(a.Reclaim))
+			a.Cut()
+			a.Failover()
+			tell("v")
+		})
+	}
 }

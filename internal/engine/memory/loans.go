@@ -2,11 +2,13 @@ package memory
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/engine/tracee"
 )
 
 // A new fork has all its pages to save, but shares nearly all of them. A page that lies in the same frame as a relative's
@@ -74,6 +76,26 @@ func findLoans(claims []claim) []loans {
 		found[run.to][run.from] = found[run.to][run.from].Append(run.Range)
 	}
 	return found
+}
+
+// afterLending is where a test has the kernel reclaim memory.
+var afterLending = func() {}
+
+// checkCopied looks for pages that have just been copied as zeros, because the kernel had taken them under MADV_FREE.
+// It takes a shared page only from those who have freed it, so such a copy must not stand for a borrower's, now or later.
+func (pt *part) checkCopied(pagemap int, pages page.Ranges) error {
+	if len(pages) == 0 {
+		return nil
+	}
+	span := page.Range{Start: pages[0].Start, End: pages[len(pages)-1].End}
+	held, err := matches(pagemap, span, query{inverted: isZero, all: isZero, any: isPresent | isSwapped, report: isZero})
+	if err != nil {
+		return err
+	}
+	if pt.vanished = pt.vanished.Union(pages.Subtract(held)); len(pt.vanished.Intersect(pt.lent)) > 0 {
+		return fmt.Errorf("the kernel has taken a freed page that a fork still has: %w", tracee.ErrBusy)
+	}
+	return nil
 }
 
 // frames has the frame of each page of a window that is private and yet mapped more than once, and zero for the others.

@@ -186,13 +186,18 @@ func (c *Pending) drain(ctx context.Context, pt *part) error {
 	pages := pt.own.Subtract(tw.lacking)
 	private := spansOf(pt.vmas, func(v *vma) bool { return v.Kind.private() })
 	tw.forget(slices.DeleteFunc(private.Subtract(pages), func(r page.Range) bool { return r.Len() < worthwhile }))
+	pagemap, err := openProc(tw.proc.Path("pagemap"))
+	if err != nil {
+		return errors.Join(tw.check(), err)
+	}
+	defer unix.Close(pagemap)
 	var done uint64
 	for slice := range batches(pages, page.Ceil(uint64(c.tracker.allowance/8))) {
 		if err := c.copy(ctx, pt, tw.mem, slice); err != nil {
 			return errors.Join(tw.check(), err)
 		}
 		end := slice[len(slice)-1].End
-		if err := tw.check(); err != nil {
+		if err := errors.Join(pt.checkCopied(pagemap, slice), tw.check()); err != nil {
 			return err
 		}
 		tw.forget(private.Intersect(page.Ranges{{Start: done, End: end}}))

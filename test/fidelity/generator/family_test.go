@@ -3,6 +3,7 @@ package generator
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,7 +32,12 @@ func TestARandomFamilyKeepsItsMemory(t *testing.T) {
 				for committed := false; !committed || random.IntN(3) > 0; {
 					time.Sleep(time.Duration(random.IntN(50_000)) * time.Microsecond)
 					a.Method, committed = memory.Method(random.IntN(3)), random.IntN(2) == 0
-					if _, err := a.TryCut(engine.CutOptions{MayBeLong: true}, committed); err != nil {
+					var reclaim sync.WaitGroup
+					if delay := time.Duration(random.IntN(100)) * time.Millisecond; random.IntN(3) == 0 {
+						reclaim.Go(func() { time.Sleep(delay); a.Reclaim() })
+					}
+					_, err := a.TryCut(engine.CutOptions{MayBeLong: true}, committed)
+					if reclaim.Wait(); err != nil {
 						t.Fatalf("%v\n%s", err, programs[0])
 					}
 					if !committed && random.IntN(3) == 0 {

@@ -2,6 +2,7 @@
 //
 //   tasks    forks a child for each task, two at a time
 //   pool     forks idle children, which check theirs too. With "w" the parent rewrites its pages, and with "x" the first child exits.
+//   lender   frees its pages after it has forked a child, which checks them
 //   crowded  has no free descriptor
 //   nofiles  may not have any
 //   frees    fills and frees three buffers of that size in turn
@@ -49,6 +50,17 @@ static void pool(void) {
 	}
 }
 
+static void lender(void) {
+	int go[2];
+	CHECK(pipe(go) == 0);
+	char c;
+	if (!fork()) {
+		for (; read(go[0], &c, 1) == 1; dprintf(1, "ok\n")) verify();
+	}
+	CHECK(madvise(data, pages * PAGE, MADV_FREE) == 0);
+	while ((c = asked(-1))) CHECK(write(go[1], &c, 1) == 1);
+}
+
 static void frees(void) {
 	for (long *all = data, turn = 0;; turn++) {
 		data = all + turn % 3 * pages * PAGE / 8;
@@ -69,6 +81,7 @@ int main(int argc, char **argv) {
 	fill();
 	if (!strcmp(argv[1], "tasks")) tasks();
 	if (!strcmp(argv[1], "pool")) pool();
+	if (!strcmp(argv[1], "lender")) lender();
 	if (!strcmp(argv[1], "frees")) frees();
 	for (char c; read(0, &c, 1) == 1; dprintf(1, "ok\n")) verify();
 }
