@@ -20,7 +20,7 @@ On a busy machine of 32 cores, the case's program paused for about 20 ms, and fo
 The first two failed with loans turned off. `fork-for-each-task.sh` passes. The `fsck` of 3e6ac60 reads a generation with borrowed pages as whole.
 
 **Attempt to break it.** A second look wrote `family.c` for the generator: up to eight children, orphans and daemons that fork, end, move, free and edit their shared pages. It ran through 240 restores, 96 of them on demand,
-with half of the cuts uncommitted and some stages shed. Four copies also ran on a cluster for about 450 generations each, through moves, suspensions, hosts' deaths and workers' restarts. No byte was wrong. Reuse of the host's pids was only read, not forced.
+with half of the cuts uncommitted and some stages shed. Four copies also ran on a cluster for about 450 generations each, twice, through moves, suspensions, hosts' deaths and workers' restarts. No byte was wrong. Reuse of the host's pids was only read, not forced.
 
 The older generator did find a wrong byte, once in about 1,500 restores at the memory limit (seed 91012): in a child, at a page that its parent had since given to `MADV_FREE`.
 Reclaim takes such a page from the parent or its twin, and leaves it to the child. If that came between the loan and the copy, the child borrowed zeros.
