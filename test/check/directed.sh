@@ -32,7 +32,7 @@ except OSError:
 print(sent, secret[0] != 0, boot() == first, flush=True), open("done", "w"), time.sleep(9999)' && await parent listening || return
   curl -sS --noproxy '*' --max-time 180 "$(field parent 'urls["8000"]')" >"$work/reply" &
   await parent connected && quiet fork parent child || return
-  for actor in child parent; do quiet exec $actor -- touch go && await $actor 'done' || return; done
+  for actor in child parent; do quiet exec "$actor" -- touch go && await "$actor" 'done' || return; done
   wait $! && [[ $(<"$work/reply") == parent && $(stet logs child) == "False False False" && $(stet logs parent) == "True True True" ]]
 }
 
