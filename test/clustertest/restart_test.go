@@ -61,3 +61,20 @@ func TestARestartWithoutTheStoreKeepsItsActorsRunning(t *testing.T) {
 	c.eventually("it has its head again", func() bool { return c.inspect("w1-0").LastError == "" && c.where("w1-0") == "running on w1 in epoch 1" })
 	check(t, errOf(c.Checkpoint(c.ctx, "w1-0", "")))
 }
+
+func TestARestartWaitsForAnActorThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w2 := c.counting("w1", 1), c.nodes["w2"]
+	w2.host.slow.Lock()
+	moved := background(func() error { return errOf(c.Move(c.ctx, "w1-0", "w2")) })
+	c.eventually("w2 rebuilds it", func() bool { return w2.host.reading.Load() > 0 })
+	stopped := background(func() error { w2.stop(); return nil })
+	time.Sleep(time.Second)
+	w2.host.slow.Unlock()
+	check(t, stopped())
+	c.start("w2")
+	check(t, moved())
+	c.expect(urls, "w2")
+	equal(t, c.inspect("w1-0").Epoch, 2)
+}

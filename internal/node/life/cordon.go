@@ -64,3 +64,18 @@ func (n *Node) arriving() (all []Epoch) {
 	}
 	return all
 }
+
+// Brings reports whether the order may end with a head that names this worker.
+func (o *Order) Brings() bool {
+	return o != nil && (o.Kind == Start || o.Kind == Prepare && o.Cut.Generation != 0)
+}
+
+// Expects reports whether an actor is on its way here. If the worker ended now, nobody would know that it had not run.
+func (n *Node) Expects() bool {
+	for _, l := range n.actors {
+		if l.order.Brings() || slices.ContainsFunc(l.queue, (*Order).Brings) {
+			return true
+		}
+	}
+	return len(n.offers) > 0
+}

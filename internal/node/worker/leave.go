@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/stet-run/stet/internal/base/timers"
@@ -36,11 +37,29 @@ func SystemStopping() bool {
 	return strings.TrimSpace(string(state)) == "stopping"
 }
 
-// settle readies the actors for a restart, while the worker still serves them. One whose memory is not all loaded would be lost.
+// settle readies the actors for a restart, while the worker still serves them. One that is on its way here, or whose memory
+// is not all loaded, would be lost. It waits for a moment without any, and only then refuses further ones.
 func (w *worker) settle() {
 	ctx, cancel := context.WithTimeout(w.ctx, stopPatience)
 	defer cancel()
-	w.forAll(func(r *running) { r.Settle(ctx) })
+	var settled sync.Map
+	for {
+		w.forAll(func(r *running) {
+			r.Settle(ctx)
+			settled.Store(r, nil)
+		})
+		w.mu.Lock()
+		calm := !w.lives.node.Expects()
+		for _, r := range w.running {
+			_, ok := settled.Load(r)
+			calm = calm && ok
+		}
+		w.lives.closed = calm
+		w.mu.Unlock()
+		if calm || timers.Sleep(ctx, leaveStep) != nil {
+			return
+		}
+	}
 }
 
 // putAway saves an instance and gives it to nobody. It tries until the instance has ended, or ctx has.

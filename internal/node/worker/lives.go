@@ -26,6 +26,8 @@ type lives struct {
 	callers map[*life.Order]chan<- life.Reply
 	// built has every instance from its rebuild to its end, and so also the frozen ones.
 	built map[string]*running
+	// closed is set once the worker is about to stop, and takes on no further actor.
+	closed bool
 }
 
 func newLives(w *worker) *lives {
@@ -81,8 +83,10 @@ func (l *lives) tell(events func(now time.Duration)) {
 func (l *lives) submit(call context.Context, o *life.Order) (life.Reply, error) {
 	replies := make(chan life.Reply, 1)
 	l.tell(func(now time.Duration) {
-		l.callers[o] = replies
-		l.node.Submit(now, o)
+		if !l.closed || !o.Brings() { // Otherwise the stop ends the call.
+			l.callers[o] = replies
+			l.node.Submit(now, o)
+		}
 	})
 	select {
 	case reply := <-replies:
