@@ -6,8 +6,9 @@
 
 **Fix.** The lease has a context of its own. At SIGTERM the worker goes on serving until all loads are over, for up to 14 minutes. It then stops serving and lets go of its instances, still renewing, and takes the last grant just before it exits. If letting go hangs, the lease ends after a minute.
 
-**Cost.** A restart takes as long as the slowest load. An actor whose load begins during that wait still has only 20 s, and is restored again if that is too short; its neighbours stay.
+**Cost.** A restart takes as long as the slowest load.
 
 **Test.** `TestAWorkerHoldsItsLeaseForAsLongAsItsStopTakes` in `test/clustertest` fails if the lease ends before the instances are let go.
 
 **Attempt to break it.** The case passes again. `TestRestartingEveryNodeInTurnCostsNothing` in `test/e2e` gave SIGTERM to each of ten nodes ten times (`-restarts 10`), on a machine at a load of over 100. No actor changed its epoch.
+A script that also kept moving, suspending, forking and copying through 36 restarts broke it: two moves failed with a loss, as their target got SIGTERM between the swap and the thaw. The state was whole, but nobody could know that the epoch had not run. A stopping worker now waits for a moment at which nothing is on its way to it and all is loaded, and refuses arrivals only from then. That also covers a load that begins during the wait. A source that never swaps delays the restart by up to a minute. The script then gave no loss. `TestARestartWaitsForAnActorThatIsOnItsWay` fails without the wait. A move that picks a target which is just restarting still fails, with nothing lost: `TestKnownAMoveOutlastsItsTargetsRestart`.

@@ -53,6 +53,7 @@ type cluster struct {
 }
 
 type node struct {
+	dead atomic.Bool
 	dir  string
 	run  func(context.Context) error
 	stop func()
@@ -124,7 +125,7 @@ func (c *cluster) addWorker(i int) {
 	for _, address := range c.controllers {
 		config.Controllers = append(config.Controllers, c.relay(address, &n.isolated))
 	}
-	n.run = func(ctx context.Context) error { return worker.RunOn(ctx, config, n.host, store) }
+	n.run = func(ctx context.Context) error { return worker.RunOn(ctx, config, mortalHost{n.host, &n.dead}, store) }
 	c.add(name, n)
 	c.t.Cleanup(func() { c.kill(name) })
 }
@@ -140,6 +141,7 @@ func (c *cluster) start(names ...string) {
 		n, done := c.nodes[name], make(chan struct{})
 		ctx, cancel := context.WithCancel(c.ctx)
 		n.stop = func() { cancel(); <-done }
+		n.dead.Store(false)
 		go func() {
 			defer close(done)
 			if err := n.run(ctx); err != nil {
@@ -149,12 +151,27 @@ func (c *cluster) start(names ...string) {
 	}
 }
 
+// A mortalHost ends its worker at the next renewal, once it is dead.
+type mortalHost struct {
+	*fakeHost
+	dead *atomic.Bool
+}
+
+func (h mortalHost) Extend(lease string, deadline time.Duration) error {
+	if h.dead.Load() {
+		return errors.New("the host died")
+	}
+	return h.fakeHost.Extend(lease, deadline)
+}
+
 // kill stops nodes, and the actors on them.
 func (c *cluster) kill(names ...string) {
 	var wg sync.WaitGroup
 	for _, name := range names {
 		wg.Go(func() {
 			n := c.nodes[name]
+			// A worker that is asked to stop waits for the actors that are on their way to it.
+			defer time.AfterFunc(time.Second, func() { n.dead.Store(!n.shuttingDown.Load()) }).Stop()
 			if n.stop(); n.host != nil {
 				for _, in := range n.host.all() {
 					in.End(errors.New("the host died"))
