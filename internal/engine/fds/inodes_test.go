@@ -34,7 +34,7 @@ func TestChangedHostFiles(t *testing.T) {
 	program := enginetest.CompileC(t, "testdata/changed.c")
 	for _, name := range []string{
 		"overwritten", "truncated", "moved", "upgraded", "packaged", "deleted", "numbers", "numbers_elsewhere", "watched_links",
-		"watched_copy", "owners_flags", "owners_lease", "locked_twins", "locked_original", "numbers_without_room",
+		"watched_copy", "owners_flags", "owners_lease", "locked_twins", "locked_original", "leased_copy", "running_copy", "numbers_without_room",
 		"marks_without_room", "numbers_of_the_rest", "numbers_in_a_new_directory", "numbers_with_a_deleted_name",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -200,6 +200,24 @@ static void locked_twins(void) {
 	CHECK(!flock(a, LOCK_UN) && !flock(b, LOCK_UN));
 }
 
+static void leased_copy(void) {
+	await_cuts();
+	int fd = OK(open("a", O_RDWR));
+	OK(fcntl(fd, F_SETLEASE, F_WRLCK));
+	checkpoint(), checkpoint();
+	CHECK(fcntl(fd, F_GETLEASE) == F_WRLCK);
+}
+
+// The host's file has been changed while it runs, and is open besides.
+static void running_copy(void) {
+	await_cuts();
+	int fd = OK(open("program", O_RDONLY));
+	OK(chmod("program", 0700));
+	struct stat was = status(fd), exe;
+	checkpoint(), checkpoint();
+	CHECK(status(fd).st_ino == was.st_ino && !stat("/proc/self/exe", &exe) && exe.st_ino == was.st_ino);
+}
+
 static void locked_original(void) {
 	await_cuts();
 	int fd = OK(open("a", O_RDONLY));
@@ -233,7 +251,7 @@ static void marks_without_room(void) { without_room("z"); }
 
 int main(int argc, char **argv) {
 	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers), S(watched_links),
-		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(numbers_without_room),
+		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(leased_copy), S(running_copy), S(numbers_without_room),
 		S(marks_without_room), S(numbers_of_the_rest), S(numbers_in_a_new_directory), S(numbers_with_a_deleted_name)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)

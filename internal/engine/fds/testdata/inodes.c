@@ -361,7 +361,28 @@ static void signalfd_of_a_stranger(void) {
 	join_child(k[0]);
 }
 
-SCENARIOS(S(watched_namesakes), S(watched_system_namesakes), S(every_entry_of_a_zombie), S(every_entry_of_a_reaped_process),
+static void every_entry_of_a_live_process(void) {
+	char path[64];
+	child k = fork_child();
+	if (!k.pid) pause_child(k), _exit(0);
+	sprintf(path, "/proc/%d", k.pid);
+	hold_entries(path, OK(epoll_create1(0)), 1);
+	twice();
+	join_child(k);
+}
+
+static void watched_oddities(void) {
+	int fd = OK(inotify_init1(IN_NONBLOCK));
+	CHECK(!symlink("x", "link") && !symlink("x", "/etc/link") && !mknod("/etc/fifo", S_IFIFO, 0));
+	const char *names[] = {"link", "/etc/link", "/etc/fifo", "/bin", "/dev/null", "/run/stet", "/sys/kernel", "/proc/self", "/proc/sys/net", "/etc/hosts", "/dev/shm", "/run"};
+	for (int i = 0; i < 12; i++) OK(inotify_add_watch(fd, names[i], IN_ATTRIB | IN_DONT_FOLLOW));
+	for (int i = 0; i < 3; i++) CHECK(open(names[i], O_PATH | O_NOFOLLOW) > 0 && !unlink(names[i]));
+	inotify_add_watch(fd, self(OK(socket(AF_UNIX, SOCK_STREAM, 0))), IN_ATTRIB), inotify_add_watch(fd, self(fd), IN_ATTRIB);
+	twice();
+}
+
+SCENARIOS(S(every_entry_of_a_live_process), S(watched_oddities),
+	S(watched_namesakes), S(watched_system_namesakes), S(every_entry_of_a_zombie), S(every_entry_of_a_reaped_process),
 	S(every_entry_of_an_ended_thread), S(in_a_zombie), S(in_the_network_of_a_reaped_process), S(watched_pipe), S(signalfd_of_a_stranger),
 	S(locked_without_its_number), S(watched_ghosts), S(watched_kernel_files), S(entries_of_an_ended_leader),
 	S(linked_socket), S(in_a_reaped_process), S(ended_watch), S(neglected_watchers), S(signalfd_of_a_child),
