@@ -11,3 +11,5 @@ This is also fidelity-5.
 **Left.** A kernel without BTF does not show the real inode, so the fault remains there. Comparing page frames would tell, and was only reasoned about. Generations that 3e6ac60 stored with this fault cannot be mended: they do not say which build was mapped.
 
 **Test.** `TestChangedHostFiles/overwritten`, `truncated`, `moved` and `upgraded`, `overwritten-library.sh` and `overwritten-mapped-file.sh` failed on 3e6ac60 and pass.
+
+**Attempt to break it.** A second look mapped a host file, locked it and then overwrote it (`TestChangedHostFiles/locked_original`), and changed the mode of a running program that was also open (`running_copy`). It added a random program that maps, overwrites, truncates, renames, links and deletes host files (`TestRandomChangesToHeldAndWatchedFiles`). No mapping came back wrong, and both cases pass. A kernel without BTF was not tried.

@@ -16,3 +16,5 @@
 **Left.** The watch on a deleted socket's file, or on the removed directory above it, ends at the restore and not at the socket's close. A watcher of a memfd sees one `IN_ATTRIB`.
 
 **Test.** The `watched_` scenarios of `TestAFileIsItsInode`, and `TestAnotherHostNameKeepsTheInodesOfAnImage`. Those for the five ways failed on 3e6ac60. `watched-removed-directory.sh` and `watched-socket-file.sh` failed there and pass.
+
+**Attempt to break it.** A second look gave three directories one path in turn, each watched and each with a deleted file. All the files came back in the last removed one, so one watch ended and another heard of strangers. A file now names the removed directories above it, and a restore raises each directory together with what is in it (`watched_namesakes` and `watched_system_namesakes`, which failed before). Watches on deleted links and FIFOs, pipes, sockets and mount points restored, and one on a changed host file goes on hearing of it. A generation that 3e6ac60 stored with watches on a removed directory, a socket's file and a deleted one was resumed by the new binary. The early end on a deleted socket's file is `TestKnownWatchOnADeletedSocketEndsEarly`.

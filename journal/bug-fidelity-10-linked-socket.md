@@ -7,3 +7,5 @@
 **Cost.** A generation with several names needs a worker of format 4.
 
 **Test.** `TestAFileIsItsInode/linked_socket` failed on 3e6ac60. `ssh-master-unsaved.sh` passes.
+
+**Attempt to break it.** A second look had a random program link and unlink the names of watched, listening sockets, on the volume and in an overlay, also on a full disk. Nothing broke, and the case passes.

@@ -7,3 +7,5 @@
 **Left.** Without BTF the old way and its refusals remain.
 
 **Test.** `TestChangedHostFiles/packaged` and `deleted`, and `upgraded-running-program.sh`, failed on 3e6ac60 and pass.
+
+**Attempt to break it.** A second look had a random program change, link and delete host files that it holds, also on a full disk. Their content always came back, and the case passes.

@@ -5,3 +5,5 @@
 **Fix.** Both do.
 
 **Test.** `TestALineThatIsTooLongSurvives` failed on 3e6ac60. `long-typed-line.sh` passes.
+
+**Attempt to break it.** A second look only ran the case again, which passes.

@@ -11,3 +11,5 @@
 **Left.** Timestamps and local errors in that queue, and datagrams for an IPv6 group, a group that the socket has not joined or a broadcast address, are still refused until they are read.
 
 **Test.** `TestScenes/inet/unread_errors` and `group_datagrams`, and `TestAFileIsItsInode/in_a_reaped_process`, failed on 3e6ac60.
+
+**Attempt to break it.** A second look worked in `net` of a reaped process and in five directories of zombies, and held every entry of a reaped process. All were saved and restored. It read the code for UDP and ran its tests on two cores, but wrote no new program for it.

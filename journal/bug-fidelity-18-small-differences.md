@@ -11,3 +11,5 @@
 | `ulimit -t` counts from zero | Open, not tried |
 
 **Test.** `TestAFileIsItsInode/ended_watch`, `TestHalfADatagramIsAnObstacle` and `TestScenes/inet/joined_datagrams` failed on 3e6ac60. `TestChangedHostFiles/deleted` checks the mode and time.
+
+**Attempt to break it.** A second look added tests for the three that stay: `TestKnownChangeTimeAtADeletedName`, `TestKnownNumberOfASocketFile` and `TestKnownProcessorLimitStartsAfresh`. It did not try to mend them.

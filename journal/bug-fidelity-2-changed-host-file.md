@@ -20,3 +20,10 @@ The first try wrote a UUID of zero, as `uuid=off` promises, and the origin was n
 **Left.** Numbers that ext4 cannot hold, and those of the sandbox's own three files in `/etc`, are not kept; a cut is refused while such a file is locked. Eleven layers can be in use at once. A generation that 3e6ac60 stored does not have the number.
 
 **Test.** `TestChangedHostFiles/numbers` and `numbers_elsewhere` failed on 3e6ac60. `TestNumberedHasEachNumber`. `changed-host-database.sh` failed there and passes.
+
+**Attempt to break it.** A second look found two new faults.
+
+- The unchanged files lost their numbers whenever one changed file was open, which 3e6ac60 had kept. A restore now has the new overlay make the copy again, empty, and moves the content and attributes into it, so nothing is renumbered. The layer of origins remains for a file that is renamed or linked, for a host with other numbers, and beyond 64 files or 64 MiB (`TestKnownRenamedHostFileRenumbersTheOthers`). If the path turns out not to lead to the host's file, the sandbox is started again with that layer. It costs a read and a new upload of that content at each restore, and new change and birth times. Its first form broke a deleted second name, which is found by the copy's number (`numbers_with_a_deleted_name`).
+- On a full disk the mark did not fit beside a file's own extended attributes, and every restore failed. It now borrows a block. A file that has no room even then loses its number, with a warning in the log (`marks_without_room`; the same program without the rename failed before).
+
+A watch and a lease on a numbered file held. A file that is held only under a deleted name, or only by a mapping, still gets the number of its copy. The added capability was read again, and not attacked beyond the existing test.

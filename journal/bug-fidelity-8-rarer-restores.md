@@ -8,3 +8,5 @@
 | Many half-closed pipes | Pipes are made 200 at a time |
 
 **Test.** `TestAFileIsItsInode/neglected_watchers`, `TestChangedHostFiles/watched_links`, `TestScenes/inet/fast_open` and `TestMoreHalfClosedPipesThanHalfTheLimit` failed on 3e6ac60. The four cases pass; in `neglected-watchers.sh` the actor ran again after 3 s.
+
+**Attempt to break it.** A second look ran the four cases again, and they pass. It read the list of options for one that the same host would refuse, which the warning would now hide, and found none that a live socket needs. That warning is in the worker's log alone, and is no event of the actor's.

@@ -7,3 +7,5 @@
 **Cost.** None measured.
 
 **Test.** `TestAnyNameIsCarriedAndSurvivesARestart` and `TestNoEntryKeepsTheCacheFromOpening`. They use the new internal calls, so they were not run on the old code. `odd-name-bricks-worker.sh` failed on 3e6ac60 and passes.
+
+**Attempt to break it.** A second look ran both tests against the cache of 3e6ac60, with the calls adapted. Both fail there, in `OpenCache`. The case passes.

@@ -9,3 +9,5 @@
 **Left.** There is no single budget. Sockets, message queues and [inotify queues](bug-fidelity-8-rarer-restores.md) keep their own bounds, which do not follow `--memory`.
 
 **Test.** `TestDescriptorsCountAgainstTheMemoryLimit` failed without the fix. `deleted-host-files-stall-worker.sh` passes: the worker grew by 75 MiB.
+
+**Attempt to break it.** A second look sent the same pages to many sockets with `sendfile`. One cut of an actor of 32 MiB then allocated 791 MiB in all, for 96 MiB of queues. The bound on sockets is now twice the memory limit, between 64 and 256 MiB, except in a move (`TestSocketQueuesCountAgainstTheMemoryLimit` failed before). The case passes.

@@ -7,3 +7,11 @@
 **Left.** The copies are charged to no actor. An actor can cause at most one of each host file, and the floor of free space still applies.
 
 **Test.** `TestRenamesLeaveOneCopy` and `TestUnusedBuildsAreDropped`, not run on the old code. `renamed-host-files-fill-disk.sh` passes, with 8 MiB left.
+
+**Attempt to break it.** A second look ran both tests against the cache of 3e6ac60, which has no sweep, and both fail there. The case passes. It found three more faults:
+
+- With one copy for each hash, two host files of one content became one inode, and locks on both failed every restore (`locked_twins`). No path leads to that inode, so a lock that is in conflict there is now left out.
+- The table of hashes kept an entry for each name that a file had ever had, in the worker's heap. It is now emptied at 16 MiB (`TestRenamesDoNotGrowTheHeap`).
+- The directories for a build's path were made without regard to the floor of free space. They now respect it; that has no test.
+
+The two tests fail without their fixes.

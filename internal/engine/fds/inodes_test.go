@@ -90,4 +90,12 @@ func TestDescriptorsCountAgainstTheMemoryLimit(t *testing.T) {
 	a.StartC("testdata/hoard.c", "copies").Serve()
 }
 
+func TestSocketQueuesCountAgainstTheMemoryLimit(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	a.Memory = 32 << 20
+	a.Move()
+	a.StartC("testdata/hoard.c", "queues").Serve()
+}
+
 func TestAFileIsItsInode(t *testing.T) { runScenarios(t, "testdata/inodes.c") }

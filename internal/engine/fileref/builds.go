@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -231,6 +232,13 @@ func (c *Cache) linkAtPath(h HostFile, name string) (top string, err error) {
 	}
 	defer root.Close()
 	tree := fmt.Sprintf("%x", sha256.Sum256([]byte(name+h.Path)))
+	if _, err := root.Lstat(tree + h.Path); err == nil {
+		return filepath.Join(root.Name(), tree), nil
+	}
+	const dirSize = 4096
+	if err := room.Of(c.dir).Check(dirSize * int64(strings.Count(h.Path, "/"))); err != nil {
+		return "", err
+	}
 	if err := root.MkdirAll(tree+path.Dir(h.Path), 0o700); err != nil {
 		return "", err
 	}

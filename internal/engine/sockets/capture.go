@@ -246,6 +246,8 @@ func (c *capture) charge(n int) error {
 	limit := int64(maxQueued)
 	if c.carry != nil {
 		limit = maxCarried
+	} else if memory := c.sb.MemoryLimit(); memory > 0 {
+		limit = min(limit, max(2*memory, 64<<20)) // Queues are charged to the actor, so only the same pages many times over come to more.
 	}
 	if c.queued.Add(int64(n)) > limit {
 		return tracee.Unsupported("over %d MiB of unread bytes in sockets", limit>>20)

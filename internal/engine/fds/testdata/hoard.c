@@ -1,5 +1,6 @@
 // It holds many descriptors.
 #include "kinds.h"
+#include <sys/sendfile.h>
 
 static int raise_limit(void) {
 	struct rlimit most;
@@ -26,4 +27,15 @@ static void copies(void) {
 	cut();
 }
 
-SCENARIOS(S(pipes), S(copies))
+// The sockets hold the same pages many times over.
+static void queues(void) {
+	int file = create("f", ""), p[2];
+	OK(ftruncate(file, 1 << 20));
+	for (long queued = 0; queued < 72 << 20; close(p[0])) {
+		OK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, p));
+		queued += OK(sendfile(p[0], file, &(off_t){0}, 1 << 20));
+	}
+	refused("over 64 MiB of unread bytes");
+}
+
+SCENARIOS(S(queues), S(pipes), S(copies))

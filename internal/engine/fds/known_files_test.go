@@ -1,0 +1,29 @@
+//go:build known
+
+package fds_test
+
+import (
+	"testing"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
+)
+
+const knownFiles = "testdata/known.c"
+
+func TestKnownRenamedHostFileRenumbersTheOthers(t *testing.T) {
+	enginetest.RunC(t, knownFiles, "renumbered")
+}
+
+func TestKnownChangeTimeAtADeletedName(t *testing.T) { enginetest.RunC(t, knownFiles, "change_time") }
+
+func TestKnownNumberOfASocketFile(t *testing.T) { enginetest.RunC(t, knownFiles, "socket_number") }
+
+func TestKnownWatchOnADeletedSocketEndsEarly(t *testing.T) {
+	enginetest.RunC(t, knownFiles, "early_end")
+}
+
+func TestKnownLeaseOnADeletedHostFile(t *testing.T) { enginetest.RunC(t, knownFiles, "lost_lease") }
+
+func TestKnownProcessorLimitStartsAfresh(t *testing.T) {
+	enginetest.RunC(t, knownFiles, "processor_limit")
+}

@@ -1,0 +1,67 @@
+// Each scenario shows a known issue, and is expected to fail.
+#include "kinds.h"
+#include <sys/inotify.h>
+#include <sys/resource.h>
+#include <sys/un.h>
+
+static struct stat named(const char *name) {
+	struct stat st;
+	OK(stat(name, &st));
+	return st;
+}
+
+static int bound(void) {
+	int fd = OK(socket(AF_UNIX, SOCK_STREAM, 0));
+	OK(bind(fd, (void *)&(struct sockaddr_un){AF_UNIX, "s"}, sizeof(struct sockaddr_un)));
+	return fd;
+}
+
+static void renumbered(void) {
+	CHECK(open("/usr/bin/env", O_RDONLY) > 0 && !rename("/usr/bin/env", "/usr/bin/renamed"));
+	ino_t was = named("/usr/lib").st_ino;
+	checkpoint();
+	CHECK(named("/usr/lib").st_ino == was);
+}
+
+static void change_time(void) {
+	CHECK(create("f", "") && !unlink("f") && create("f", ""));
+	struct stat was = named("f");
+	checkpoint();
+	struct stat now = named("f");
+	CHECK(!memcmp(&now.st_ctim, &was.st_ctim, sizeof now.st_ctim));
+}
+
+static void socket_number(void) {
+	bound();
+	ino_t was = named("s").st_ino;
+	checkpoint();
+	CHECK(named("s").st_ino == was);
+}
+
+static void early_end(void) {
+	int fd = OK(inotify_init1(IN_NONBLOCK));
+	CHECK(bound() && inotify_add_watch(fd, "s", IN_DELETE_SELF) > 0 && !unlink("s"));
+	checkpoint();
+	CHECK(!events(fd));
+}
+
+static void lost_lease(void) {
+	int fd = OK(open("/usr/bin/env", O_RDONLY));
+	CHECK(!fcntl(fd, F_SETLEASE, F_RDLCK) && !unlink("/usr/bin/env"));
+	checkpoint();
+	CHECK(fcntl(fd, F_GETLEASE) == F_RDLCK);
+}
+
+static volatile sig_atomic_t warned;
+static void warn(int unused) { warned = 1; }
+
+static void processor_limit(void) {
+	signal(SIGXCPU, warn);
+	OK(setrlimit(RLIMIT_CPU, &(struct rlimit){2, RLIM_INFINITY}));
+	while (clock() < 1.5 * CLOCKS_PER_SEC) {}
+	checkpoint();
+	while (clock() < 3 * CLOCKS_PER_SEC) {}
+	CHECK(warned);
+}
+
+SCENARIOS(S(renumbered), S(change_time), S(socket_number), S(early_end), S(lost_lease), S(processor_limit))
