@@ -41,10 +41,16 @@ func (m *moment) recent() bool {
 	return at != nil && time.Since(*at) < claimLife
 }
 
-// claimAddress tells whatever node is at a silent member's address that the store exists.
+// claimAddress tells whatever node is at a silent member's address that the store exists. If that node is of the store,
+// its roster is heard: after a long absence, none of the members that this node knows may be left.
 func (n *node) claimAddress(ctx context.Context, r *roster.Roster, member roster.NodeID) {
-	if m, ok := r.ByID(member); ok && ctx.Err() == nil {
-		_ = n.client.Call(ctx, m.Addr, helloPath, greeting{r}, nil) // or after the next ping
+	m, ok := r.ByID(member)
+	if !ok || ctx.Err() != nil {
+		return
+	}
+	var h hello
+	if n.client.Call(ctx, m.Addr, helloPath, greeting{r}, &h) == nil && h.Roster != nil && h.Roster.Store == r.Store && h.Roster.Version > r.Version {
+		n.hear(h.Roster)
 	}
 }
 

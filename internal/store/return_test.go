@@ -283,3 +283,25 @@ func TestAWitnessIsFoundAtAnotherAddress(t *testing.T) {
 		})
 	}
 }
+
+// Each node starts in turn without its volume, and later with it. No disk that node 0's knows is there to tell it the news.
+func TestADiskReturnsAfterAllItsPeersWereReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	objects := c.fill(0, "before", 6)
+	var disks []*vfs.MemFS
+	for i, n := range c.nodes {
+		disks = append(disks, n.disk)
+		c.wipe(i)
+		c.start(i)
+		c.waitReady()
+	}
+	maps.Copy(objects, c.fill(0, "meanwhile", 6))
+	for i, n := range c.nodes {
+		c.shutDown(i)
+		n.setDisk(disks[i])
+		c.start(i)
+		c.waitReady()
+	}
+	c.expect(0, objects)
+}
