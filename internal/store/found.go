@@ -76,7 +76,7 @@ func choose(me roster.NodeID, answers []*hello, groups int) (*roster.Roster, err
 			return nil, fmt.Errorf("no node has the store's metadata, and %s has set some aside in %s", a.Member.Name, asideDir)
 		case a.Called:
 			return nil, fmt.Errorf("no founding node has the store's metadata, but other nodes know a store at the address of %s: "+
-				"bring back the disks, or stop all nodes to found a new store", a.Member.Name)
+				"bring back the disks, or to found a new store, stop all nodes and remove store-id on workers and controllers", a.Member.Name)
 		case slices.ContainsFunc(founders, func(m roster.Member) bool { return m.Name == a.Member.Name }):
 			return nil, fmt.Errorf("two founding nodes are called %s", a.Member.Name)
 		}
