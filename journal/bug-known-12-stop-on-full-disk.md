@@ -12,3 +12,5 @@ Pebble's lock, and `Run` returns nil. To the disk that is a crash, which the nod
 **Test.** `TestANodeStopsQuietlyWhileAWriteWaitsForRoom`, with room again and without; the node then starts again and has everything. It panics on 3e6ac60.
 
 **Rejected, by reading.** Pretending that the write succeeded would let Pebble delete the log that a pretended table replaces. Returning from `Fatalf` makes `Commit` report success.
+
+**Attempt to break it.** A second look filled the disk at a random write of a start or of a rejoining, and stopped the node up to 3 s later, 36 times. It never panicked, and always came back whole. Nothing was changed.

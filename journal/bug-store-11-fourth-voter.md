@@ -9,3 +9,5 @@
 **Cost.** The successor stays `catching-up`, without a vote in some groups, until the dead node is removed or back. No change of protocol.
 
 **Test.** `TestNoFourthVoterBesideADeadOne` fails on 3e6ac60. The case passes.
+
+**Attempt to break it.** A second look added two successors beside a dead node, stopped one, and then removed the dead node. Every object stayed readable, and all nodes became `ready`. Nothing was changed.

@@ -10,3 +10,5 @@ Nodes whose disks are stuck are asked last, the local one included.
 **Cost.** A read that no node can advance within 10 s now fails, and the client repeats it. A local read that has begun to hang cannot be interrupted.
 
 **Test.** `TestRepairsGoRoundADiskWhoseReadsHang` fails without the deadline and the order. The case passes.
+
+**Attempt to break it.** A second look read the fix, and ran its case again and its test on two cores. It found nothing.

@@ -12,3 +12,5 @@ The head now gets `used`, and the next generation comes after that. An older nod
 
 **Not fixed: a template's head still grows by about 170 bytes for each fork.** Past 1 MiB it is swapped by a plain put, which a full store refuses.
 Listing the children under one manifest would be a seventh of that, but the release before would drop such pins when it rewrites the head, so it needs a level of its own for heads.
+
+**Attempt to break the fix of the lost marker.** A second look removed each of the two markers, both, the manifest and the lock. The node became `ready` each time, and served every object.

@@ -16,3 +16,7 @@
 The client's header is not signed, so whoever reaches the S3 port can delay a founding. Other S3 clients can use a second store until a member of the first returns.
 
 **Tests.** `TestEmptyFoundersJoinTheStoreThatOutlivedThem`, `TestASecondStoreStopsServingWhenTheFirstReturns` and `TestAClientKeepsToItsStore` fail on 3e6ac60. `TestAClientRemembersItsStoreOverARestart` covers the file. The case passes.
+
+**Attempt to break it.** A second look opened a local cluster of 3e6ac60 with this release, wiped each store node in turn, took it down and up, also with a node dead, and opened it with 3e6ac60 again. All of that worked.
+With all three wiped the founders waited, as they should, but their advice left out `store-id`, and `stet up` then waited for over 100 s. The advice now names it.
+By reading, which of two stores is the elder rests on their founders' clocks: with a clock that is far behind, the first store would be the one that refuses clients. It would erase nothing. No other maker's S3 was tried.
