@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,7 +14,7 @@ import (
 )
 
 // DeletionTime is how long after the reading of a head a deletion may still be under way on its strength.
-// Most of an actor's objects lie in other groups than its head, so no swap can guard them.
+// It is a second defence, for the deletions that can have no guard: those that do not travel in a commit stream.
 const DeletionTime = 5 * time.Second
 
 var errUnwarranted = errors.New("the head has changed since the garbage was found")
@@ -33,6 +34,8 @@ type warrant struct {
 
 	mu   sync.Mutex
 	read time.Time // when the last reading began that found it to hold
+	// recovery was known to be over before that.
+	recovery string
 }
 
 func (r *Repo) warrant(h Head, also func(now Head) bool) *warrant {
@@ -41,21 +44,22 @@ func (r *Repo) warrant(h Head, also func(now Head) bool) *warrant {
 
 func (w *Writer) warrantLocked() *warrant { return w.repo.warrant(w.head.Head, w.owns) }
 
-// renew returns until when the warrant holds, or errUnwarranted.
-func (a *warrant) renew(ctx context.Context) (time.Time, error) {
+// renew returns until when the warrant holds, and after which recovery, or errUnwarranted.
+func (a *warrant) renew(ctx context.Context) (_ time.Time, recovery string, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if began := time.Now(); began.Sub(a.read) > DeletionTime/5 {
+	recovery = a.repo.knownRecovery()
+	if began := time.Now(); began.Sub(a.read) > DeletionTime/5 || recovery != a.recovery {
 		now, err := a.repo.read(ctx, a.id)
 		if err != nil {
-			return time.Time{}, err
+			return time.Time{}, "", err
 		}
 		if now.etag == "" || !a.holds(now.Head) {
-			return time.Time{}, errUnwarranted
+			return time.Time{}, "", errUnwarranted
 		}
-		a.read = began
+		a.read, a.recovery = began, recovery
 	}
-	return a.read.Add(DeletionTime), nil
+	return a.read.Add(DeletionTime), recovery, nil
 }
 
 // delete deletes objects, those of one group with one call.
@@ -80,14 +84,21 @@ func (r *Repo) delete(ctx context.Context, warrant *warrant, keys []string) erro
 }
 
 func (r *Repo) drop(ctx context.Context, warrant *warrant, keys []string) error {
-	until, err := warrant.renew(ctx)
+	until, recovery, err := warrant.renew(ctx)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(ctx, until)
+	limited, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
-	return blob.Retry(ctx, 0, func(ctx context.Context) error {
-		_, err := r.store.Commit(ctx, blob.Commit{Drop: keys})
+	err = blob.Retry(limited, 0, func(ctx context.Context) error {
+		_, err := r.store.Commit(ctx, blob.Commit{Drop: keys, Guard: r.guard(keys[0], recovery)})
 		return err
 	})
+	if !errors.Is(err, blob.ErrPrecondition) {
+		return err
+	}
+	if last, err := r.LastRecovery(limited); err != nil || last == recovery {
+		return cmp.Or(err, errUnwarranted) // A recovery is under way.
+	}
+	return r.drop(ctx, warrant, keys)
 }

@@ -86,7 +86,7 @@ func (r *Repo) Remove(ctx context.Context, id string) error {
 			return errDone
 		}
 		// The spec goes too: its environment may hold secrets.
-		*h = Head{ID: id, State: Removed, LastOwner: h.Owner, Epoch: h.Epoch, Generation: h.Generation, Parent: h.Parent, Pins: h.Pins}
+		*h = Head{ID: id, State: Removed, LastOwner: h.Owner, Epoch: h.Epoch, Generation: h.Generation, Parent: h.Parent, Pins: h.Pins, Recovery: h.Recovery}
 		return nil
 	})
 	return err
@@ -151,8 +151,8 @@ func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID str
 	child := Head{ID: newID, Spec: actor, State: Suspended, Due: true, Parent: id, Recovery: parent.Recovery, Needs: m.Needs, Generation: max(source.Generation, m.Generation) - 1}
 	child.push(Kept{CutAt: m.CutAt, Manifest: source.Manifest})
 	h, err := r.create(ctx, child)
-	if errors.Is(err, ErrExists) && h.Parent == id && h.State != Removed {
-		return h, nil
+	if err == nil || errors.Is(err, ErrExists) && h.Parent == id && h.State != Removed {
+		return r.settleFork(ctx, h, parent)
 	}
 	return h, err
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,19 +35,33 @@ func (r *Repo) Mark(ctx context.Context, id, recovery string) (Head, error) {
 
 // Announce tells those who ask [Repo.LastRecovery] that every head is marked.
 func (r *Repo) Announce(ctx context.Context, recovery string) error {
-	return blob.Retry(ctx, 0, func(ctx context.Context) error {
-		_, err := r.store.Put(ctx, RecoveryKey, []byte(recovery), blob.Condition{})
-		return err
-	})
+	return r.overwrite(ctx, RecoveryKey, []byte(recovery))
+}
+
+// overwrite sets a key that nobody else writes. It does so on a condition, since a full store takes no other writes.
+func (r *Repo) overwrite(ctx context.Context, key string, data []byte) error {
+	for {
+		err := blob.Retry(ctx, len(data), func(ctx context.Context) error {
+			_, etag, err := r.store.Get(ctx, key)
+			if err == nil || errors.Is(err, blob.ErrNotFound) {
+				_, err = r.store.Put(ctx, key, data, blob.Condition{ETag: etag, Absent: err != nil})
+			}
+			return err
+		})
+		if !errors.Is(err, blob.ErrPrecondition) { // An earlier attempt may have landed meanwhile.
+			return err
+		}
+	}
 }
 
 // LastRecovery returns the name of the store's last recovery, or "" if it has had none. It makes one attempt.
 func (r *Repo) LastRecovery(ctx context.Context) (string, error) {
 	name, _, err := r.store.Get(ctx, RecoveryKey)
-	if errors.Is(err, blob.ErrNotFound) {
-		return "", nil
+	if err != nil && !errors.Is(err, blob.ErrNotFound) {
+		return "", err
 	}
-	return string(name), err
+	r.recovery.Store(string(name))
+	return string(name), nil
 }
 
 // DropBrokenHostFiles makes each host file that has lost a part count as not stored, so that the next worker to need it stores it again.
@@ -131,6 +146,21 @@ func (r *Repo) Repin(ctx context.Context, id, recovery string) error {
 	return nil
 }
 
+// settleFork is for a fork whose head has just been written. A recovery since its pin, which left the parent's head as pinned,
+// has not seen it. So it marks the fork, or calls it off if the pin is lost.
+func (r *Repo) settleFork(ctx context.Context, child, pinned Head) (Head, error) {
+	parent, err := r.read(ctx, pinned.ID)
+	switch {
+	case err != nil || parent.etag != "" && parent.Recovery == child.Recovery:
+		return child, err
+	case slices.ContainsFunc(parent.Pins, func(p Pin) bool { return p.Child == child.ID }):
+		return r.Mark(ctx, child.ID, cmp.Or(parent.Recovery, child.Recovery))
+	case child.Epoch > 0 || child.Recovery != pinned.Recovery:
+		return child, nil
+	}
+	return Head{}, cmp.Or(r.Remove(ctx, child.ID), fmt.Errorf("a recovery of the store has undone this fork: %w", ErrNotFound))
+}
+
 // ownerOf returns the actor among whose objects a pack lies.
 func ownerOf(key string) string { return path.Base(path.Dir(key)) }
 
@@ -141,7 +171,7 @@ func (r *Repo) pin(ctx context.Context, owner, child string, packs map[string]pa
 		return err
 	}
 	ref := Ref{Key: dataPrefix(owner) + "pin-" + NewID(), Length: uint64(len(stored)), Sum: xxh3.Hash(stored)}
-	if err := r.put(ctx, ref.Key, stored); err != nil {
+	if err := r.overwrite(ctx, ref.Key, stored); err != nil {
 		return err
 	}
 	cur, err := r.read(ctx, owner)

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,11 +32,16 @@ type Repo struct {
 	uploads, downloads blob.Link
 	cache              string // a directory, or empty
 	hostFiles          HostFiles
+	// recovery is the last that [Repo.LastRecovery] has heard of.
+	recovery *atomic.Value
 }
 
 // NewRepo returns the snapshots in s.
 func NewRepo(s blob.Store) *Repo {
-	return &Repo{store: s, uploads: blob.Direct, downloads: blob.Direct, compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))}
+	return &Repo{
+		store: s, uploads: blob.Direct, downloads: blob.Direct, recovery: &atomic.Value{},
+		compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+	}
 }
 
 // WithLinks returns a repo whose packs wait for their turn on these links.

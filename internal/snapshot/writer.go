@@ -136,6 +136,9 @@ func (w *Writer) Commit(ctx context.Context, u *Upload, opts CommitOptions) (Hea
 	cur, with, audited := w.head, u.deferred, w.audited
 	with.Drop = w.takeGarbageBesideLocked()
 	w.mu.Unlock()
+	if len(with.Drop) > 0 {
+		with.Guard = w.repo.guard(with.Drop[0], w.repo.knownRecovery())
+	}
 	short := w.short.Load()
 	change := func(h *Head, _ bool) error {
 		switch landed := h.has(mine); {

@@ -75,6 +75,9 @@ func Fence(ctx context.Context, store blob.Store, inDoubt func(key string) bool,
 	if err := each(ctx, store, headPrefix, func(id string) error { return r.mark(ctx, id) }); err != nil {
 		return nil, fmt.Errorf("mark heads: %w", err)
 	}
+	if err := r.repo.RaiseGuards(ctx, r.name); err != nil {
+		return nil, fmt.Errorf("stop earlier deletions: %w", err)
+	}
 	// From then on an instance runs only by a controller's grant, which it gets by reporting itself, and no earlier deletion is under way.
 	if err := timers.Sleep(ctx, max(lease.TTL, snapshot.DeletionTime)*11/10); err != nil {
 		return nil, err

@@ -38,6 +38,15 @@ type Commit struct {
 	Condition
 	// Drop is deleted after the swap, and only if that has been made.
 	Drop []string
+	// Guard can call off those deletions. A commit that has no swap then fails with [ErrPrecondition].
+	Guard Guard
+}
+
+// A Guard fails if the object at Key exists and does not hold Value. Key must lie in the group of what it guards.
+// Only a commit that travels as one call has it checked. The zero value never fails.
+type Guard struct {
+	Key   string `cbor:"1,keyasint,omitempty"`
+	Value string `cbor:"2,keyasint,omitempty"`
 }
 
 func (c Commit) keys() []string {

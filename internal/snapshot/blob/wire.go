@@ -63,6 +63,7 @@ type Entry struct {
 	PackKey string   `cbor:"6,keyasint,omitempty"`
 	Pack    []byte   `cbor:"-"`
 	Drop    []string `cbor:"8,keyasint,omitempty"`
+	Guard   Guard    `cbor:"9,keyasint,omitzero"`
 	// MaxWait is how long it may wait for admission. A node refuses it then, while its client still listens.
 	MaxWait time.Duration `cbor:"7,keyasint,omitempty"`
 }
@@ -109,6 +110,9 @@ func Expand(data []byte) ([]byte, error) { return headDecoder.DecodeAll(data, ni
 
 func newEntry(c Commit) Entry {
 	e := Entry{Key: c.Key, Size: int64(len(c.Data)), Absent: c.Absent, ETag: c.ETag, PackKey: c.PackKey, Pack: c.Pack, Drop: c.Drop}
+	if len(c.Drop) > 0 {
+		e.Guard = c.Guard
+	}
 	if c.Key != "" {
 		encoder := headEncoders.Get().(*zstd.Encoder)
 		defer headEncoders.Put(encoder)

@@ -33,7 +33,7 @@ const (
 	Fence                  // make Blob void, and the earlier blobs of its node, unless already committed
 	Close                  // refuse all commands and reads but the privileged; see package groups
 	Reopen                 // undo Close
-	Commit                 // remove Drop; and if Swap's condition holds, set Key to Object, if there is one, and make Swap
+	Commit                 // unless Guard fails: remove Drop; and if Swap's condition holds, set Key to Object, if there is one, and make Swap
 )
 
 // A Condition guards a change of a key. The zero value allows any.
@@ -71,6 +71,14 @@ type Command struct {
 
 	Swap *Swap    `cbor:"13,keyasint,omitempty"`
 	Drop []string `cbor:"14,keyasint,omitempty"`
+	// Guard is ignored by earlier releases. Only a recovery writes what can fail it, and that needs this release on every node.
+	Guard *Guard `cbor:"15,keyasint,omitempty"`
+}
+
+// A Guard fails if Key exists and does not hold Value inline.
+type Guard struct {
+	_          struct{} `cbor:",toarray"`
+	Key, Value string
 }
 
 // A Swap sets a key to an inline object whose tag no other swap has.
@@ -81,13 +89,16 @@ type Swap struct {
 	Object    Object
 }
 
-// Keys returns the keys that a [Commit] changes.
+// Keys returns the keys that a [Commit] reads or changes.
 func (c *Command) Keys() (keys []string) {
 	if c.Swap != nil {
 		keys = append(keys, c.Swap.Key)
 	}
 	if c.Key != "" {
 		keys = append(keys, c.Key)
+	}
+	if c.Guard != nil {
+		keys = append(keys, c.Guard.Key)
 	}
 	return append(keys, c.Drop...)
 }
@@ -224,6 +235,11 @@ func (t *Txn) put(c *Command, replicas []uint64) Code {
 }
 
 func (t *Txn) commit(c *Command, replicas []uint64) Code {
+	if c.Guard != nil {
+		if o, found := t.get(c.Guard.Key); found && string(o.Inline) != c.Guard.Value {
+			return ErrPrecondition
+		}
+	}
 	for _, key := range c.Drop {
 		if old, found := t.get(key); found {
 			t.remove(key, old)

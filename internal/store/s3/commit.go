@@ -10,11 +10,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/stet-run/stet/internal/snapshot"
 	"github.com/stet-run/stet/internal/snapshot/blob"
 	"github.com/stet-run/stet/internal/store/buffer"
 	"github.com/stet-run/stet/internal/store/catalog"
@@ -128,13 +130,13 @@ func (s *commitStream) land(in blob.Entry) (etag string, _ error) {
 		return "", s.backend.Land(s.ctx, c, in.Pack)
 	}
 	// A group deletes whether or not the swap holds, and one whose swap is refused may know nothing of what the head needs.
-	drop := catalog.Command{Op: catalog.Commit, Drop: c.Drop}
-	c.Drop = nil
+	drop := catalog.Command{Op: catalog.Commit, Drop: c.Drop, Guard: c.Guard}
+	c.Drop, c.Guard = nil, nil
 	if err := s.backend.Land(s.ctx, c, in.Pack); err != nil {
 		return "", err
 	}
 	if len(drop.Drop) > 0 {
-		if err := s.backend.Land(s.ctx, drop, nil); err != nil {
+		if err := s.backend.Land(s.ctx, drop, nil); err != nil && !errors.Is(err, catalog.ErrPrecondition) {
 			return "", fmt.Errorf("%w: delete after the swap: %s", catalog.ErrUnavailable, err.Error()) // The swap was sent, so this must not say otherwise.
 		}
 	}
@@ -190,6 +192,12 @@ func (q *request) command(in blob.Entry) (c catalog.Command, err error) {
 	}
 	for _, name := range in.Drop {
 		c.Drop = append(c.Drop, key(name))
+	}
+	if in.Guard.Key != "" {
+		if !strings.HasPrefix(in.Guard.Key, snapshot.GuardPrefix) || checkName(in.Guard.Key) != nil {
+			err = invalid("a guard's key must begin with " + snapshot.GuardPrefix)
+		}
+		c.Guard = &catalog.Guard{Key: catalog.ObjectKey(q.bucket, in.Guard.Key), Value: in.Guard.Value}
 	}
 	if len(in.Drop) > maxKeys || in.Size < 0 || in.Size > blob.MaxCarried || len(in.Data) > 2*blob.MaxCarried {
 		err = catalog.ErrTooLarge

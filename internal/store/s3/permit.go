@@ -26,7 +26,7 @@ func (q *request) permit(name string, reading bool) error {
 		if !reading {
 			return errDenied
 		}
-	case strings.HasPrefix(name, "access/") || strings.HasPrefix(name, "control/"):
+	case strings.HasPrefix(name, "access/") || strings.HasPrefix(name, "control/") || strings.HasPrefix(name, snapshot.GuardPrefix):
 		return errDenied
 	}
 	return nil

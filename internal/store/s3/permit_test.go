@@ -41,6 +41,7 @@ func TestAWorkersKeyOnlyReadsRevocationsAmongWhatGrantsAccess(t *testing.T) {
 		"POST /stet/access/revoked-workers?uploadId=1":    false,
 		"GET /stet/recovery":                              true,
 		"PUT /stet/recovery":                              false,
+		"DELETE /stet/recovery-guards/0":                  false,
 		"PUT /stet/control/serial":                        false,
 		"PUT /other":                                      false,
 		"GET /other/key":                                  false,

@@ -46,6 +46,14 @@ func (m *Memory) SetFault(f Fault) {
 
 // Commit implements [blob.Store]. A [Fault] sees each of its writes.
 func (m *Memory) Commit(ctx context.Context, c blob.Commit) (string, error) {
+	m.mu.Lock()
+	value, guarded := m.objects[c.Guard.Key]
+	m.mu.Unlock()
+	if guarded && string(value) != c.Guard.Value {
+		if c.Drop = nil; c.Key == "" {
+			return "", blob.ErrPrecondition
+		}
+	}
 	return blob.CommitInTurn(ctx, m, c)
 }
 

@@ -1,0 +1,152 @@
+package rescue_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/control/rescue"
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+func everything(string) bool { return true }
+
+// saved returns a store of 24 groups with the actor "a", which has one generation.
+func saved(t *testing.T) (*blobtest.Memory, *snapshot.Repo) {
+	ctx, store := t.Context(), blobtest.NewMemory()
+	store.Groups = 24
+	repo := snapshot.NewRepo(store)
+	w, _, err := repo.NewWriter(ctx, must(repo.Create(ctx, "a", spec.Actor{Name: "a"}, snapshot.Owner{Node: "a", Lease: "1"})))
+	must(must(w, err).Commit(ctx, must(w.Upload(ctx, snapshot.Cut{At: time.Now()})), snapshot.CommitOptions{}))
+	return store, repo
+}
+
+// survivor returns a function that takes an object back to what it is now.
+func survivor(ctx context.Context, store blob.Store, key string) (goBack func()) {
+	data, _, err := store.Get(ctx, key)
+	return func() { must(store.Put(ctx, key, must(data, err), blob.Condition{})) }
+}
+
+func objects(ctx context.Context, store blob.Store, prefix string) (n int) {
+	for range store.List(ctx, prefix) {
+		n++
+	}
+	return n
+}
+
+// A delayer is a network that holds back every deletion.
+type delayer struct {
+	blob.Store
+	held []blob.Commit
+}
+
+func (d *delayer) Commit(ctx context.Context, c blob.Commit) (string, error) {
+	if c.Key != "" {
+		return d.Store.Commit(ctx, c)
+	}
+	d.held = append(d.held, c)
+	return "", context.DeadlineExceeded
+}
+
+// The removal is lost. The deletions that followed it arrive after the recovery.
+func TestADeletionFromBeforeARecoveryNeverLandsAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		store, repo := saved(t)
+		network := &delayer{Store: store}
+		remover := snapshot.NewRepo(network)
+		for range 2 {
+			must(remover.LastRecovery(ctx))
+			goBack := survivor(ctx, store, "heads/a")
+			must(0, remover.Remove(ctx, "a"))
+			if remover.Sweep(ctx, "a") == nil {
+				t.Fatal("nothing was held back")
+			}
+			goBack()
+			must(rescue.Fence(ctx, store, everything, nil))
+			for _, c := range network.held {
+				_, _ = store.Commit(ctx, c)
+			}
+			if r := must(repo.Check(ctx, "a")); len(r.Problems) > 0 {
+				t.Fatal(r.Problems)
+			}
+		}
+		// One that has heard of neither recovery still deletes what is garbage now.
+		if err := errors.Join(repo.Remove(ctx, "a"), repo.Sweep(ctx, "a")); err != nil || objects(ctx, store, "data/") > 0 {
+			t.Errorf("%d objects are left: %v", objects(ctx, store, "data/"), err)
+		}
+	})
+}
+
+// The pin is lost, and the fork's head is written only when the recovery is over.
+func TestAForkThatSpansARecoveryIsPinnedOrFails(t *testing.T) {
+	for _, pinLost := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx := t.Context()
+			store, repo := saved(t)
+			goBack := survivor(ctx, store, "heads/a")
+			store.SetFault(func(op blobtest.Op, apply func() error) error {
+				if op.Key == "heads/child" {
+					if store.SetFault(nil); pinLost {
+						goBack()
+					}
+					must(rescue.Fence(ctx, store, everything, nil))
+				}
+				return apply()
+			})
+			_, err := repo.Fork(ctx, "a", 0, "child", spec.Actor{})
+			switch h := must(repo.Head(ctx, "child")); {
+			case pinLost && (err == nil || h.State != snapshot.Removed):
+				t.Errorf("without its pin, the fork is %s: %v", h.State, err)
+			case !pinLost && (err != nil || h.Recovery == ""):
+				t.Errorf("with its pin, the fork has the mark %q: %v", h.Recovery, err)
+			}
+		})
+	}
+}
+
+func TestAnActorWhosePinNamesALostManifestCanBeSweptOnceRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		store, repo := saved(t)
+		must(0, store.Delete(ctx, must(repo.Fork(ctx, "a", 0, "child", spec.Actor{})).Latest().Manifest.Key))
+		must(rescue.Fence(ctx, store, everything, nil))
+		must(store.Put(ctx, "data/a/garbage", []byte("x"), blob.Condition{}))
+		if err := errors.Join(repo.Remove(ctx, "a"), repo.Sweep(ctx, "a")); err != nil {
+			t.Fatal(err)
+		}
+		if objects(ctx, store, "data/a/garbage") > 0 {
+			t.Error("its garbage is left")
+		}
+	})
+}
+
+// A full store takes only conditional writes, and nobody can make room in one that is closed.
+type full struct{ blob.Store }
+
+func (f full) Put(ctx context.Context, key string, data []byte, c blob.Condition) (string, error) {
+	if c == (blob.Condition{}) {
+		return "", blob.ErrFull
+	}
+	return f.Store.Put(ctx, key, data, c)
+}
+
+func TestAFullStoreCanBeRecovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		store, repo := saved(t)
+		goBack := survivor(ctx, store, "heads/a")
+		must(repo.Fork(ctx, "a", 0, "child", spec.Actor{}))
+		for range 2 {
+			goBack()
+			if _, err := rescue.Fence(ctx, full{store}, everything, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stet-run/stet/internal/snapshot"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+	"github.com/stet-run/stet/internal/snapshot/blob/blobtest"
+)
+
+func TestAGuardStopsOnlyTheDeletionsThatNameAnotherValue(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 3), t.Context()
+	s := c.committer(c.all()...)
+	key, guard := blobtest.Beside(s, "head", "pack"), blobtest.Beside(s, "head", snapshot.GuardPrefix)
+	deletes := func(commit blob.Commit, value string, want error) bool {
+		must(s.Put(ctx, key, []byte("x"), blob.Condition{}))
+		commit.Drop, commit.Guard = []string{key}, blob.Guard{Key: guard, Value: value}
+		if _, err := s.Commit(ctx, commit); !errors.Is(err, want) {
+			t.Fatalf("%+v: %v", commit, err)
+		}
+		_, _, err := s.Get(ctx, key)
+		return errors.Is(err, blob.ErrNotFound)
+	}
+	if !deletes(blob.Commit{}, "any", nil) {
+		t.Error("a guard that does not exist has stopped a deletion")
+	}
+	must(s.Put(ctx, guard, []byte("new"), blob.Condition{}))
+	if deletes(blob.Commit{}, "", blob.ErrPrecondition) || deletes(blob.Commit{Key: "head", Data: []byte("1")}, "old", nil) {
+		t.Error("a deletion has passed its guard")
+	}
+	if !deletes(blob.Commit{}, "new", nil) || !deletes(blob.Commit{Key: "head", Data: []byte("2")}, "new", nil) {
+		t.Error("a deletion with the guard's value was stopped")
+	}
+}
