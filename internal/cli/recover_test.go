@@ -5,11 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stet-run/stet/internal/cli/config"
-	"github.com/stet-run/stet/internal/cli/local"
 	"github.com/stet-run/stet/internal/cli/local/localtest"
 	"github.com/stet-run/stet/internal/snapshot"
-	"github.com/stet-run/stet/internal/snapshot/blob"
 )
 
 // The survivor missed a revocation and a move, so the head of that actor names an instance that was replaced.
@@ -88,17 +85,7 @@ func TestActorsThatOutliveARecoverySaveAgainWhatItHasLost(t *testing.T) {
 		c.Run("exec", name, "--", "sh", "-c", "touch ask; while [ ! -e told ]; do sleep 0.1; done; rm told")
 		c.Checkpoint(name)
 	}
-	cluster, err := config.OpenCluster(c.Dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	s3 := cluster.Shared.S3()
-	endpoints, _ := local.Find(c.Dir)
-	s3.Endpoints = endpoints.S3
-	store, err := blob.NewS3(s3)
-	if err != nil {
-		t.Fatal(err)
-	}
+	store := storeOf(t, c)
 	repo := snapshot.NewRepo(store)
 	for _, prefix := range []string{"data/", "hostfiles/"} {
 		for o, err := range store.List(ctx, prefix) {

@@ -1,0 +1,59 @@
+package cli_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/local"
+	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/snapshot/blob"
+)
+
+// storeOf returns a client of a local cluster's store.
+func storeOf(t *testing.T, c *localtest.Cluster) blob.Store {
+	cluster, err := config.OpenCluster(c.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s3 := cluster.Shared.S3()
+	endpoints, _ := local.Find(c.Dir)
+	s3.Endpoints = endpoints.S3
+	store, err := blob.NewS3(s3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
+// The upload lands after the removal's own sweep, while the actor's host is paused.
+func TestAWorkerDeletesWhatItsRemovedActorHasUploadedLate(t *testing.T) {
+	t.Parallel()
+	c, ctx := localtest.Start(t, "--workers=1"), t.Context()
+	c.Run("run", "--name", "a", "--interval=0", "--", "sleep", "infinity")
+	c.Checkpoint("a")
+	store, pack := storeOf(t, c), ""
+	empty := func() error {
+		for o, err := range store.List(ctx, "data/") {
+			pack = o.Key
+			return errors.Join(err, fmt.Errorf("%s is left", o.Key))
+		}
+		return nil
+	}
+	c.Eventually(func() error {
+		if err := empty(); pack == "" {
+			return errors.Join(err, errors.New("no pack is listed"))
+		}
+		return nil
+	})
+	late := pack + "0000"
+	c.Run("fault", "pause", "worker-1")
+	c.Run("rm", "a")
+	c.Eventually(empty)
+	if _, err := store.Put(ctx, late, []byte("late"), blob.Condition{}); err != nil {
+		t.Fatal(err)
+	}
+	c.Run("fault", "resume", "worker-1")
+	c.Eventually(empty)
+}
