@@ -27,14 +27,20 @@ func storeOf(t *testing.T, c *localtest.Cluster) blob.Store {
 	return store
 }
 
-// The upload lands after the removal's own sweep, while the actor's host is paused.
 func TestAWorkerDeletesWhatItsRemovedActorHasUploadedLate(t *testing.T) {
 	t.Parallel()
+	c, empty := uploadLate(t)
+	c.Run("fault", "resume", "worker-1")
+	c.Eventually(empty)
+}
+
+// uploadLate has an upload land after the removal's own sweep, while the actor's host is paused. Empty fails while it is stored.
+func uploadLate(t *testing.T) (_ *localtest.Cluster, empty func() error) {
 	c, ctx := localtest.Start(t, "--workers=1"), t.Context()
 	c.Run("run", "--name", "a", "--interval=0", "--", "sleep", "infinity")
 	c.Checkpoint("a")
 	store, pack := storeOf(t, c), ""
-	empty := func() error {
+	empty = func() error {
 		for o, err := range store.List(ctx, "data/") {
 			pack = o.Key
 			return errors.Join(err, fmt.Errorf("%s is left", o.Key))
@@ -54,6 +60,5 @@ func TestAWorkerDeletesWhatItsRemovedActorHasUploadedLate(t *testing.T) {
 	if _, err := store.Put(ctx, late, []byte("late"), blob.Condition{}); err != nil {
 		t.Fatal(err)
 	}
-	c.Run("fault", "resume", "worker-1")
-	c.Eventually(empty)
+	return c, empty
 }
