@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stet-run/stet/internal/control/placement"
+	"github.com/stet-run/stet/internal/node/life"
 )
 
 // The leader loses sight of a move, and its target is drained at any point of it.
@@ -41,5 +42,33 @@ func TestADrainedWorkerGetsNoActor(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The target has long forgotten the move by the time that its swap lands.
+func TestADrainWaitsForAMoveWhoseLastCommitIsHeldUp(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, _ := pair(seed)
+		target := s.Workers[1]
+		s.Fails = func(_ *Worker, step *life.Step) bool {
+			if step.Kind == life.Fence {
+				s.StoreDownUntil, s.Fails = s.now+2*time.Minute, nil
+			}
+			return false
+		}
+		s.Do(func(sc *placement.Scheduler) { sc.Move("a", target.Name) })
+		if s.Run(20 * time.Second); seed%2 == 1 {
+			s.Elect(0)
+		}
+		s.Cordon(target, true)
+		for range 1800 {
+			if s.Run(100 * time.Millisecond); target.drainedUnder != 0 && target.Up() {
+				target.Kill()
+			}
+		}
+		checkSettled(t, s, seed)
+		if target.Up() || s.Failovers > 0 {
+			t.Fatalf("seed %d: the target is up: %v; %d failovers", seed, target.Up(), s.Failovers)
+		}
 	}
 }

@@ -192,6 +192,7 @@ func (s *Scheduler) forget(a *actor) {
 	}
 	delete(s.actors, a.ID)
 	delete(s.unknown, a)
+	delete(s.bound, a)
 	s.write(Write{Actor: &Record{ID: a.ID}, Delete: true})
 }
 
@@ -214,6 +215,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		t.running[a] = struct{}{}
 		t.node.occupy(a.slots(), 1)
 		delete(s.unseen, a)
+		delete(s.bound, a)
 		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
 		s.hold(a, nil)
 		s.leave(a, nil)

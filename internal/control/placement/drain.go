@@ -66,6 +66,11 @@ func (s *Scheduler) uninformed(t *tenure) bool {
 // arriving returns the actors that a cordoned worker took on before it knew, and that may still come to run there.
 func (s *Scheduler) arriving(t *tenure) actorSet {
 	set := actorSet{}
+	for a, to := range s.bound { // That swap can land after the worker has ceased to wait for it.
+		if to == t.owner {
+			set[a] = struct{}{}
+		}
+	}
 	for _, in := range t.arriving {
 		if a := s.actors[in.ID]; a != nil && (in.Epoch == 0 || a.epoch < in.Epoch || a.epoch == in.Epoch && a.at == nil) {
 			set[a] = struct{}{}

@@ -106,6 +106,8 @@ type Scheduler struct {
 	coverDebt time.Duration
 	// unwanted has, by token, each Prepare under way whose standby has been dismissed.
 	unwanted map[uint64]Command
+	// bound has the lease that each stuck handover names, until the actor's head or its next instance has been seen.
+	bound map[*actor]lease.Owner
 
 	ready Ready
 }
@@ -131,6 +133,7 @@ func New(now time.Duration, config Config) *Scheduler {
 		warmAt:   now + warmup,
 		noRoom:   map[kind]noRoom{},
 		unwanted: map[uint64]Command{},
+		bound:    map[*actor]lease.Owner{},
 	}
 	s.grantor.Spare = s.drained
 	for _, r := range config.Index.Nodes {

@@ -153,6 +153,7 @@ func (s *Scheduler) handOver(a *actor, to *node) {
 
 // follow acts on the head of an actor that no worker reports.
 func (s *Scheduler) follow(a *actor, h *Head) {
+	delete(s.bound, a)
 	var t *tenure
 	if h.Owner != (lease.Owner{}) && h.Phase == Running {
 		t = s.tenure(h.Owner)
@@ -245,6 +246,7 @@ func (s *Scheduler) prompt(a *actor, t *tenure, h *Head) {
 
 // remove buries the head, ends the instance, frees the name, and last frees the storage.
 func (s *Scheduler) remove(a *actor) {
+	delete(s.bound, a)
 	if a.at == nil && a.holder == nil && a.lastOwner != (lease.Owner{}) { // It may run there unreported.
 		if last := s.tenure(a.lastOwner); last.state != lease.Ended {
 			s.hold(a, last)

@@ -20,7 +20,7 @@ func (s *Scheduler) noteStuck(a *actor, all []Stuck) {
 	if i < 0 {
 		a.stuck, a.finished = nil, false
 	} else if a.stuck == nil || *a.stuck != all[i] {
-		a.stuck, a.finished = &all[i], false
+		a.stuck, a.finished, s.bound[a] = &all[i], false, all[i].To
 		s.touch(a)
 	}
 }
