@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
@@ -74,4 +75,19 @@ func TestAGatewayRefusesARevokedMonitor(t *testing.T) {
 	equal(t, admitted(), true)
 	check(t, c.Revoke(c.ctx, "monitor", "old"))
 	c.eventually("it is refused", func() bool { return !admitted() })
+}
+
+func TestAControllerWithoutTheStoreLearnsOfRevocations(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	follower := 0
+	if _, leader := c.states(); leader == "c1" {
+		follower = 1
+	}
+	leaver := must(client.New(client.Config{Controllers: c.controllers[follower : follower+1], Identity: c.issue(pki.Admin, "leaver").PEM()}))(t)
+	defer leaver.Close()
+	must(leaver.Nodes(c.ctx))(t)
+	c.nodes[fmt.Sprint("c", follower+1)].isolated.Store(true)
+	check(t, c.Revoke(c.ctx, "admin", "leaver"))
+	c.eventually("it is refused", func() bool { return connect.CodeOf(errOf(leaver.Nodes(c.ctx))) == connect.CodeUnauthenticated })
 }

@@ -163,3 +163,33 @@ func TestTheStoresKeyIsChangedOneNodeAtATime(t *testing.T) {
 	restart("store-1", "store-2", "store-3")
 	refusedEverywhere(t, c, old)
 }
+
+func TestARevocationOutlastsARestartWithoutTheStore(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	path := filepath.Join(t.TempDir(), "ci.yaml")
+	c.Run("issue", "admin", "ci", "--file", path)
+	f, err := config.Load(path)
+	must(t, err)
+	refusal := func(address string) error {
+		old, err := client.New(client.Config{Controllers: []string{address}, Identity: []byte(f.Identity)})
+		must(t, err)
+		defer old.Close()
+		if _, err := old.Nodes(t.Context()); err == nil || !strings.Contains(err.Error(), "are revoked") {
+			return errors.Join(fmt.Errorf("%s does not refuse the bundle as revoked", address), err)
+		}
+		return nil
+	}
+	c.Run("revoke", "admin", "ci")
+	for _, address := range f.Controllers {
+		c.Eventually(func() error { return refusal(address) })
+	}
+	for _, fault := range []string{"kill store-", "kill controller-", "start controller-"} {
+		for i := 1; i <= 3; i++ {
+			c.Run(strings.Fields(fmt.Sprint("fault ", fault, i))...)
+		}
+	}
+	for _, address := range f.Controllers {
+		c.Eventually(func() error { return refusal(address) })
+	}
+}

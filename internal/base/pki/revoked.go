@@ -1,14 +1,22 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/stet-run/stet/internal/base/statefile"
 )
 
 // The keys of the lists of revocations in the store. That of workers grows with each replacement, and no worker needs it.
@@ -56,6 +64,10 @@ type revocations struct {
 	list RevocationList
 	// watches holds the peers that are being served.
 	watches map[*watch]struct{}
+	// file, if set, keeps the list for the next process. Unsaved says that it lacks something, and saving orders its writes.
+	file    string
+	unsaved atomic.Bool
+	saving  sync.Mutex
 }
 
 type watch struct {
@@ -68,6 +80,39 @@ func (id *Identity) Revoke(list RevocationList) {
 	for _, w := range id.merge(list) {
 		id.settle(w)
 	}
+	id.revoked.save()
+}
+
+// save brings the file up to date. No request waits for the disk.
+func (r *revocations) save() {
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	if !r.unsaved.Swap(false) {
+		return
+	}
+	r.mu.RLock()
+	file, list := r.file, maps.Clone(r.list)
+	r.mu.RUnlock()
+	if file == "" {
+		return
+	}
+	if err := cmp.Or(os.MkdirAll(filepath.Dir(file), 0o700), statefile.Save(file, list)); err != nil {
+		slog.Warn("cannot keep the revocations for the next start", "error", err)
+	}
+}
+
+// RememberRevocations keeps all that the identity refuses in a node's directory, and refuses what an earlier process has kept there.
+// A node that starts while the store is away would otherwise admit them all again.
+func (id *Identity) RememberRevocations(dir string) {
+	file := filepath.Join(dir, "revoked.json")
+	list, err := statefile.Load[RevocationList](file)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("revoked credentials are served until the store has been read", "error", err)
+	}
+	id.Revoke(list)
+	id.revoked.mu.Lock()
+	defer id.revoked.mu.Unlock()
+	id.revoked.file = file
 }
 
 // Revoked returns all that the identity refuses.
@@ -87,6 +132,7 @@ func (id *Identity) merge(list RevocationList) []*watch {
 	if !id.revoked.list.Merge(list) {
 		return nil
 	}
+	id.revoked.unsaved.Store(true)
 	return slices.Collect(maps.Keys(id.revoked.watches))
 }
 

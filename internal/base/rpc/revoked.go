@@ -12,7 +12,7 @@ import (
 	"github.com/stet-run/stet/internal/base/timers"
 )
 
-// WatchRevocations has a node without the store refuse those whom the controllers refuse. While none answers, what is known stands.
+// WatchRevocations has a node refuse those whom the controllers refuse. While none answers, what is known stands.
 func WatchRevocations(ctx context.Context, id *pki.Identity, addresses []string) {
 	const least, entriesPerSecond = 2 * time.Second, 1000 // A fleet's list grows for years.
 	controllers, err := NewControllers(id, addresses)

@@ -97,6 +97,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	if config.Advertise == "" {
 		return errors.New("no advertised address: give the host:port at which other controllers reach this one")
 	}
+	config.Identity.RememberRevocations(config.Dir)
 	s := &server{
 		Config: config, voter: newVoter(config), store: store, repo: snapshot.NewRepo(store),
 		peers: &http.Client{Transport: rpc.NewPool(config.Identity, pki.Controller)},
@@ -121,6 +122,7 @@ func RunOn(ctx context.Context, config Config, store blob.Store) error {
 	})
 	go s.watchRevocations(running, pki.RevokedWorkersKey)
 	go s.watchRevocations(running, pki.RevokedOthersKey)
+	go rpc.WatchRevocations(running, config.Identity, config.Controllers) // This one alone may lack the store.
 	stopEtcd, err := s.openEtcd(running, group)
 	if err != nil {
 		stop()

@@ -115,6 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	config.Identity.RememberRevocations(config.Dir)
 	config.relay = relay.Config{Dir: config.Dir, Egress: config.Egress, Network: host.network, Fence: host.Fence}
 	if config.images, err = newImporter(config.Dir, snapshot.NewRepo(store), host.network, func() int64 { _, spare := host.Disk(); return spare }); err == nil {
 		err = RunOn(ctx, config, host, store)
