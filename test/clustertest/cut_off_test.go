@@ -117,3 +117,21 @@ func TestARepeatedLabelDoesNotTakeAnEarlierCut(t *testing.T) {
 		t.Fatalf("it is given generation %d, which is the other call's", got)
 	}
 }
+
+// The target has rebuilt the last cut and has nothing to do when it is told to stop. The swap that names it comes later.
+func TestARestartWaitsForAMoveWhoseSwapIsHeldUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	urls, w2 := c.counting("w1", 1), c.nodes["w2"]
+	reached, release := c.holdWrite("w1-0")
+	moved := background(func() error { return errOf(c.Move(c.ctx, "w1-0", "w2")) })
+	c.eventually("the swap is on its way", reached)
+	stopped := background(func() error { w2.stop(); return nil })
+	time.Sleep(time.Second)
+	release()
+	check(t, stopped())
+	c.start("w2")
+	check(t, moved())
+	c.expect(urls, "w2")
+	equal(t, c.inspect("w1-0").LastLoss, nil)
+}

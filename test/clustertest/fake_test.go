@@ -284,6 +284,9 @@ func (in *fakeInstance) Cut(ctx context.Context, quiet func(), _ actor.Beside) (
 
 func (in *fakeInstance) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
 	head, err := in.writer.Commit(ctx, in.last.Upload, snapshot.CommitOptions{Handover: &to})
+	if errors.Is(context.Cause(ctx), actor.ErrCommitted) {
+		head, err = snapshot.Head{}, nil
+	}
 	if err == nil {
 		in.commands.Settle(true)
 	}

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -557,4 +558,43 @@ func TestAGatewayThatStopsLetsItsConnectionsFinish(t *testing.T) {
 	awaitEcho(t, client)
 	c.Run("fault", "restart", "gateway-1")
 	expectReset(t, "the client", client)
+}
+
+// The source is cut off while the target rebuilds the last cut. A try that misses that moment must keep the connections too.
+func TestConnectionsSurviveAMoveThatTheLeaderHasToFinish(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--direct", "--workers=2")
+	far := runEchoer(t, c, 1)[0]
+	client, err := dialPort(c.Inspect("a").URLs[7000])
+	must(t, err)
+	defer client.Close()
+	c.Run("exec", "a", "--", "sh", "-c", `python3 -c 'import os, time; m = os.urandom(1 << 20) * 200; open("full", "w"); time.sleep(1000)' >/dev/null 2>&1 &
+		until [ -e full ]; do sleep 0.1; done`)
+	c.Checkpoint("a")
+	logged := func(node, text string) int {
+		log, err := os.ReadFile(filepath.Join(c.Dir, "logs", node+".log"))
+		must(t, err)
+		return bytes.Count(log, []byte(text))
+	}
+	for range 3 {
+		source, moved := c.Inspect("a").Node, make(chan error, 1)
+		cuts := logged(source, "kind=cut")
+		go func() {
+			_, err := c.Try("move", "a")
+			moved <- err
+		}()
+		for logged(source, "kind=cut") == cuts && len(moved) == 0 {
+			time.Sleep(2 * time.Millisecond)
+		}
+		c.Run("fault", "isolate", source, "--from=store")
+		began := time.Now()
+		err := <-moved
+		t.Log("the move took", time.Since(began), "more:", err)
+		c.Run("fault", "heal", source)
+		awaitEcho(t, far)
+		awaitEcho(t, client)
+		if c.AwaitReady(); logged("controller-1", "finish")+logged("controller-2", "finish")+logged("controller-3", "finish") > 0 {
+			return
+		}
+	}
 }

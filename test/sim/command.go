@@ -16,7 +16,7 @@ var orderKinds = map[placement.Kind]life.OrderKind{
 
 // command turns one of the leader's into an order, as the controller and the worker do between them.
 func (r *run) command(c placement.Command, reply func(placement.Result)) {
-	if in := r.instances[c.ID]; c.Kind == placement.Evict && (!r.storeAway() || in != nil && in.thawed && !in.starved() && !r.life.IsStuck(c.ID)) {
+	if in := r.instances[c.ID]; c.Kind == placement.Evict && !c.Saved && (!r.storeAway() || in != nil && in.thawed && !in.starved() && !r.life.IsStuck(c.ID)) {
 		reply(placement.Result{Outcome: placement.Stale})
 		return
 	}

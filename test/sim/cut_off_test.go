@@ -174,3 +174,26 @@ func TestNeverTwoInstancesAndNeverStuckWhenHalfCutOff(t *testing.T) {
 		checkSettled(t, s, seed)
 	}
 }
+
+// The next process takes the instance back, or the leader's swap hands it over, and never both.
+func TestASourceRestartsWhileTheLeaderFinishesItsMove(t *testing.T) {
+	for seed := range *seeds {
+		s, w := pair(seed)
+		s.Fails = func(_ *Worker, step *life.Step) bool {
+			if step.Kind == life.Fence {
+				w.StoreCutUntil, s.Fails = s.now+forGood, nil
+			}
+			return false
+		}
+		s.Do(func(sc *placement.Scheduler) { sc.Move("a", "w2") })
+		s.Run(5 * time.Second)
+		s.StoreDownUntil, s.Jitter, s.Late = s.now+time.Duration(seed%3)*time.Second, 200*time.Millisecond, 0.1
+		s.Run(time.Duration(s.rand.Int64N(int64(3 * time.Second))))
+		w.Restart()
+		w.StoreCutUntil = s.now + time.Duration(s.rand.Int64N(int64(time.Second)))*time.Duration(seed%4)
+		s.Run(10 * time.Second)
+		s.Jitter, s.Late = 0, 0
+		s.Run(30 * time.Second)
+		checkSettled(t, s, seed)
+	}
+}

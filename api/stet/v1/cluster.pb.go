@@ -787,7 +787,9 @@ type StopRequest struct {
 	To   *Owner           `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Mode StopRequest_Mode `protobuf:"varint,4,opt,name=mode,proto3,enum=stet.v1.StopRequest_Mode" json:"mode,omitempty"`
 	// Where the next owner listens.
-	ToAddress     string `protobuf:"bytes,5,opt,name=to_address,json=toAddress,proto3" json:"to_address,omitempty"`
+	ToAddress string `protobuf:"bytes,5,opt,name=to_address,json=toAddress,proto3" json:"to_address,omitempty"`
+	// With MODE_EVICT: the leader has made that epoch's last commit, so the handover is over.
+	Committed     bool `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +857,13 @@ func (x *StopRequest) GetToAddress() string {
 		return x.ToAddress
 	}
 	return ""
+}
+
+func (x *StopRequest) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
 }
 
 type WarmRequest struct {
@@ -2318,14 +2327,15 @@ const file_stet_v1_cluster_proto_rawDesc = "" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03cut\x18\x04 \x01(\fR\x03cut\x12\x12\n" +
-	"\x04drop\x18\x05 \x01(\bR\x04drop\"\xf6\x01\n" +
+	"\x04drop\x18\x05 \x01(\bR\x04drop\"\x94\x02\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\x02to\x18\x03 \x01(\v2\x0e.stet.v1.OwnerR\x02to\x12-\n" +
 	"\x04mode\x18\x04 \x01(\x0e2\x19.stet.v1.StopRequest.ModeR\x04mode\x12\x1d\n" +
 	"\n" +
-	"to_address\x18\x05 \x01(\tR\ttoAddress\"S\n" +
+	"to_address\x18\x05 \x01(\tR\ttoAddress\x12\x1c\n" +
+	"\tcommitted\x18\x06 \x01(\bR\tcommitted\"S\n" +
 	"\x04Mode\x12\r\n" +
 	"\tMODE_SAVE\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -70,7 +70,7 @@ func (t *term) commandWorker(ctx context.Context, c placement.Command) placement
 		if c.IfIdle {
 			mode = v1.StopRequest_MODE_IDLE
 		}
-		res, err = t.worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode}))
+		res, err = t.worker(c.Address).Stop(ctx, connect.NewRequest(&v1.StopRequest{Id: c.ID, Epoch: c.Epoch, To: to, ToAddress: c.ToAddress, Mode: mode, Committed: c.Saved}))
 	}
 	if err != nil {
 		return placement.Result{Outcome: placement.Unanswered, Error: rpc.Message(err)}

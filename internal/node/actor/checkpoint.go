@@ -105,7 +105,7 @@ func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req 
 	if in.volume.Fetching() {
 		opts.Hold = []uint64{in.record.RestoredFrom}
 	}
-	head, err := writer.Commit(in.ctx, upload, opts)
+	head, err := req.handover.commit(in.ctx, writer, upload, opts)
 	if err != nil {
 		if !errors.Is(err, snapshot.ErrNotCommitted) {
 			in.cancel(err)

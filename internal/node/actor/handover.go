@@ -15,6 +15,9 @@ const heldUpload = time.Minute
 
 var errCalledOff = errors.New("the handover was called off")
 
+// ErrCommitted, as the cause of its context's end, tells [Instance.Commit] that another has made its swap.
+var ErrCommitted = errors.New("another has committed the last cut")
+
 // A Beside sends a pack straight to the target of a move. The store has it too, so it may fail in silence.
 type Beside = func(ctx context.Context, key string, pack []byte)
 
@@ -35,6 +38,9 @@ type lastCut struct {
 	uploaded chan snapshot.Kept
 	// next takes the next owner, and is closed if there is none.
 	next chan snapshot.Owner
+	// committing bounds the commit, until endCommit says that another has made it.
+	committing context.Context
+	endCommit  context.CancelCauseFunc
 	// result is set once done is closed.
 	result saved
 	done   chan struct{}
@@ -48,6 +54,18 @@ func (c *lastCut) await(upload *snapshot.Upload) (*snapshot.Owner, error) {
 		return nil, errCalledOff
 	}
 	return &to, nil
+}
+
+// commit commits an upload, unless it is a last cut that another commits first. C may be nil.
+func (c *lastCut) commit(ctx context.Context, writer *snapshot.Writer, upload *snapshot.Upload, opts snapshot.CommitOptions) (snapshot.Head, error) {
+	if c == nil {
+		return writer.Commit(ctx, upload, opts)
+	}
+	head, err := writer.Commit(c.committing, upload, opts)
+	if err != nil && errors.Is(context.Cause(c.committing), ErrCommitted) {
+		return snapshot.Head{}, nil
+	}
+	return head, err
 }
 
 // depart begins a departure once the checkpoint under way is over, unless one has begun.
@@ -119,9 +137,11 @@ func (in *Instance) Cut(ctx context.Context, quiet func(), beside Beside) (snaps
 	ctx, cancel = blob.WhileAdvancing(ctx, heldUpload)
 	defer cancel()
 	c := &lastCut{quiet: quiet, uploaded: make(chan snapshot.Kept), next: make(chan snapshot.Owner), done: make(chan struct{})}
+	c.committing, c.endCommit = context.WithCancelCause(in.ctx)
 	in.departure.last = c
 	go func() {
 		defer close(c.done)
+		defer c.endCommit(nil)
 		c.result = in.save(ctx, request{handover: c, beside: beside})
 	}()
 	select {
@@ -147,14 +167,18 @@ func (in *Instance) Fence(ctx context.Context) error {
 }
 
 // Commit commits the Cut and gives the actor away in the same swap, or suspends it for the zero Owner.
-// After an error the swap may still land, so in any case the instance must never be thawed.
+// After an error the swap may still land, so in any case the instance must never be thawed. After [ErrCommitted] the head is zero.
 func (in *Instance) Commit(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
 	c := in.departure.last
 	c.next <- to
 	select {
 	case <-c.done:
-		return c.result.head, c.result.err
 	case <-ctx.Done():
-		return snapshot.Head{}, context.Cause(ctx)
+		if err := context.Cause(ctx); !errors.Is(err, ErrCommitted) {
+			return snapshot.Head{}, err
+		}
+		c.endCommit(ErrCommitted)
+		<-c.done
 	}
+	return c.result.head, c.result.err
 }

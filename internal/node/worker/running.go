@@ -28,6 +28,8 @@ type running struct {
 	end context.CancelFunc
 	// handedOver is set before ctx ends, if nothing was lost.
 	handedOver atomic.Bool
+	// endCommit is set once its last commit has begun.
+	endCommit atomic.Pointer[context.CancelCauseFunc]
 	// tenure is the lease that its head names, or nil until that is one of this process.
 	tenure   atomic.Pointer[tenure]
 	lastLoss atomic.Pointer[v1.Loss]

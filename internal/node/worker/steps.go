@@ -164,6 +164,9 @@ func (r *running) lastCut(ctx context.Context, ifIdle, moves bool, beside actor.
 
 // handOver gives the stopped instance's head away. If that works, those who wait on the instance are sent on.
 func (r *running) handOver(ctx context.Context, to snapshot.Owner) (snapshot.Head, error) {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	r.endCommit.Store(&end)
 	left := r.leaving()
 	head, err := r.Commit(ctx, to)
 	left(err == nil, to != snapshot.Owner{})
@@ -172,4 +175,11 @@ func (r *running) handOver(ctx context.Context, to snapshot.Owner) (snapshot.Hea
 		r.end()
 	}
 	return head, err
+}
+
+// noteCommitted ends a handover in good order whose swap the leader has made, so that the connections outlive it as after any other.
+func (r *running) noteCommitted() {
+	if end := r.endCommit.Load(); end != nil {
+		(*end)(actor.ErrCommitted)
+	}
 }
