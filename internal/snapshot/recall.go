@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// recallLife is how long a [Recall] stands. A leader repeats one that is still wanted.
-const recallLife = time.Minute
-
 // A Recall asks the owner to stop its instance of Epoch and leave the head to nobody: with Force, even if it cannot be saved.
 // The owner reads it at its next [Repo.Reclaim]. Nothing's safety rests on it, and an older release ignores it.
 type Recall struct {
@@ -17,13 +14,13 @@ type Recall struct {
 	Until time.Time `json:"until"`
 }
 
-// Recall leaves a [Recall] in the head. It returns [ErrFenced] if that epoch is over.
-func (r *Repo) Recall(ctx context.Context, id string, epoch uint64, force bool) error {
+// Recall leaves a [Recall] in the head, which stands for life. It returns [ErrFenced] if that epoch is over.
+func (r *Repo) Recall(ctx context.Context, id string, epoch uint64, force bool, life time.Duration) error {
 	_, err := r.update(ctx, id, func(h *Head, _ bool) error {
 		if !h.owned() || h.Epoch != epoch {
 			return ErrFenced
 		}
-		h.Recall = &Recall{Epoch: epoch, Force: force, Until: time.Now().Add(recallLife)}
+		h.Recall = &Recall{Epoch: epoch, Force: force, Until: time.Now().Add(life)}
 		return nil
 	})
 	return err

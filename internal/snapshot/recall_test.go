@@ -83,3 +83,13 @@ func TestChangesAsideMakeNoTakeoverStale(t *testing.T) {
 	_, err = repo.Claim(bg, suspended, target, false)
 	must(t, err)
 }
+
+func TestARecallLapses(t *testing.T) {
+	for life, stands := range map[time.Duration]bool{time.Hour: true, -time.Second: false} {
+		repo, _, _ := lastCut(t)
+		must(t, repo.Recall(bg, "a", 1, true, life))
+		if h, err := repo.Reclaim(bg, "a", 1, Owner{Node: source.Node, Lease: "2"}); err != nil || (h.Recall != nil) != stands {
+			t.Errorf("one for %v: got %+v, %v", life, h.Recall, err)
+		}
+	}
+}

@@ -197,3 +197,35 @@ func TestASourceRestartsWhileTheLeaderFinishesItsMove(t *testing.T) {
 		checkSettled(t, s, seed)
 	}
 }
+
+// Each repetition of the wish changes the worker's lease, which calls off the save under way.
+func TestARecallOutlastsASlowSaveAndAWrongClock(t *testing.T) {
+	for name, hinder := range map[string]func(*Sim, *Worker){
+		"slow save":   func(s *Sim, _ *Worker) { s.RoundTime = time.Minute },
+		"wrong clock": func(_ *Sim, w *Worker) { w.Ahead = time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range *seeds / 5 {
+				s, w := pair(seed)
+				w.ControllersCutUntil = s.now + forGood
+				hinder(s, w)
+				s.Do(func(sc *placement.Scheduler) { sc.Suspend("a") })
+				s.Run(10 * time.Minute)
+				expect(t, s, seed, placement.StateSuspended)
+			}
+		})
+	}
+}
+
+func TestAForcedDrainDoesNotWaitForASuspensionThatKeepsFailing(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, w := pair(seed)
+		w.ControllersCutUntil = s.now + forGood
+		s.Fails = func(_ *Worker, step *life.Step) bool { return step.Kind == life.Round }
+		s.Do(func(sc *placement.Scheduler) { sc.Suspend("a") })
+		s.Run(6 * time.Minute)
+		s.Do(func(sc *placement.Scheduler) { sc.Cordon("w1", true); sc.Evict("w1", placement.ForceStop) })
+		s.Run(30 * time.Second)
+		expect(t, s, seed, placement.StateSuspended)
+	}
+}

@@ -279,7 +279,7 @@ func (l *leader) command(c placement.Command) {
 		})
 	case placement.Recall:
 		swap(func(h *head) bool {
-			h.recall, h.recallEnds = &snapshot.Recall{Epoch: c.Epoch, Force: c.Force}, s.now+time.Minute
+			h.recall, h.recallEnds = &snapshot.Recall{Epoch: c.Epoch, Force: c.Force}, s.now+c.Life
 			return h.Epoch == c.Epoch && h.Owner != lease.Owner{}
 		})
 	case placement.Sweep:

@@ -32,6 +32,8 @@ type Sim struct {
 	RestoreFailures float64
 	// WarmTime is how long a move takes before its actor stops, and FetchTime what a cold start adds to a warm one.
 	WarmTime, FetchTime time.Duration
+	// RoundTime is how long a handover takes to save an actor that runs.
+	RoundTime time.Duration
 	// Fails, if not nil, says which steps on instances and between workers fail.
 	Fails func(*Worker, *life.Step) bool
 	// OneKernel makes every rebuild beside another instance a rehearsal, unless it has the head.

@@ -74,7 +74,7 @@ func (t *task) begin() {
 	case life.Reclaim:
 		t.store.swap(t.ID, func(h *head) bool {
 			ours := h.Epoch == t.Epoch && h.Owner.Node == t.Name
-			if h.Owner = lease.Owner(t.Owner); t.sim.now > h.recallEnds {
+			if h.Owner = lease.Owner(t.Owner); t.sim.now+t.Ahead > h.recallEnds {
 				h.recall = nil
 			}
 			return ours
@@ -83,6 +83,8 @@ func (t *task) begin() {
 		t.rebuild()
 	case life.Warm, life.Send:
 		t.callPeer()
+	case life.Round:
+		t.later(localTime+t.sim.RoundTime, t.onInstance)
 	default:
 		t.later(localTime, t.onInstance)
 	}

@@ -22,6 +22,8 @@ type Worker struct {
 	Memory   int64
 	// These are the ends of partitions. A deaf worker renews, and gets no commands.
 	ControllersCutUntil, StoreCutUntil, DeafUntil time.Duration
+	// Ahead is how far its wall clock is ahead of the controllers'.
+	Ahead time.Duration
 
 	sim *Sim
 	// Its clock starts at offset and runs at rate.

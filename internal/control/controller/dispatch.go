@@ -117,7 +117,7 @@ func (t *term) commandStore(ctx context.Context, c placement.Command) (r placeme
 			err = t.repo.Finish(brief, c.ID, c.Epoch, snapshot.Owner(c.From), cut, snapshot.Owner(c.To))
 		}
 	case placement.Recall:
-		err = t.repo.Recall(brief, c.ID, c.Epoch, c.Force)
+		err = t.repo.Recall(brief, c.ID, c.Epoch, c.Force, c.Life)
 	case placement.Release:
 		_, err = t.repo.Claim(brief, snapshot.Head{ID: c.ID, Token: c.HeadToken}, snapshot.Owner{}, c.Unrun)
 	case placement.Suspend:

@@ -102,6 +102,8 @@ type actor struct {
 	// recalledFrom is the lease that must end for its last Recall to be read, and recallAt when another may be sent.
 	recalledFrom *tenure
 	recallAt     time.Duration
+	recalls      int  // Those since a worker last reported it.
+	recallForced bool // The last was for a ForceStop.
 	damaged      bool // The last read of its head has found damage.
 
 	counted tally
@@ -216,6 +218,7 @@ func (s *Scheduler) locate(a *actor, t *tenure) {
 		t.node.occupy(a.slots(), 1)
 		delete(s.unseen, a)
 		delete(s.bound, a)
+		a.recalls, a.recallAt = 0, 0
 		a.failures, a.failedOn, a.badCommand, a.startedAt = 0, nil, false, s.now
 		s.hold(a, nil)
 		s.leave(a, nil)

@@ -69,6 +69,8 @@ type Command struct {
 	// Cut is that of a Finish. Saved says of an Evict that it loses nothing, and Force of a Recall that it is for a ForceStop.
 	Cut          string
 	Saved, Force bool
+	// Life is how long a Recall stands.
+	Life time.Duration
 
 	// worker carries it out, and target is to get memory bytes of actor.
 	worker, target *tenure

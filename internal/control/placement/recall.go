@@ -13,12 +13,20 @@ import (
 // recallGather is how long a revocation waits for the Recalls of the worker's other actors.
 const recallGather = 500 * time.Millisecond
 
+// A Recall stands for recallLife by the worker's wall clock, so that a forgotten one stops nothing much later.
+// That clock may be ahead, and each change of lease calls off the save that the last began. So up to maxRecalls
+// times, a repetition stands four times as long and is given twice the time.
+const recallLife, maxRecalls = time.Minute, 5
+
 // recall gets an actor off a lease that does not answer, if that is wished and no command can do it.
 func (s *Scheduler) recall(a *actor, t *tenure, epoch uint64) {
 	n := t.node
 	force := n.evicting() || s.halted || a.Rollback != 0
 	if t.state >= lease.Closing || !force && (a.Phase == Running || a.IfIdle) && (!n.shunned || !a.hiddenOn(n)) {
 		return
+	}
+	if force && !a.recallForced { // It need not wait for a save that a milder one has begun.
+		a.recalls, a.recallAt = 0, 0
 	}
 	due := max(s.began+patience, a.recallAt)
 	if n.current != nil {
@@ -33,7 +41,7 @@ func (s *Scheduler) recall(a *actor, t *tenure, epoch uint64) {
 	case !force && a.Phase == Running && !s.fitsElsewhere(a):
 		s.timers.Set(a, s.now+time.Second)
 	default:
-		s.send(a, Command{Kind: Recall, Epoch: epoch, From: t.owner, Force: force})
+		s.send(a, Command{Kind: Recall, Epoch: epoch, From: t.owner, Force: force, Life: recallLife << (2 * a.recalls)})
 	}
 }
 
@@ -44,6 +52,7 @@ func (s *Scheduler) fitsElsewhere(a *actor) bool {
 
 func (s *Scheduler) recalled(a *actor, c *Command) {
 	t := s.tenure(c.From)
-	a.recalledFrom, a.recallAt = t, s.now+2*patience
+	a.recalledFrom, a.recallAt = t, s.now+2*patience<<a.recalls
+	a.recalls, a.recallForced = min(a.recalls+1, maxRecalls), c.Force
 	t.node.revokeAt = s.now + recallGather
 }
