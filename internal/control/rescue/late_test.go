@@ -33,8 +33,8 @@ func survivor(ctx context.Context, store blob.Store, key string) (goBack func())
 }
 
 func objects(ctx context.Context, store blob.Store, prefix string) (n int) {
-	for range store.List(ctx, prefix) {
-		n++
+	for _, err := range store.List(ctx, prefix) {
+		n += must(1, err)
 	}
 	return n
 }
