@@ -73,7 +73,7 @@ func TestWipedNodeDoesNotElectOneThatIsBehind(t *testing.T) {
 
 func TestOldDiskRejoinsAsNew(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	c := startPolite(t)
 	objects := c.fill(0, "early", 30)
 	backup := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{}) // of the very run that goes on
 	c.shutDown(2)
