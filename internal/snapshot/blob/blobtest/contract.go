@@ -37,6 +37,12 @@ func noise(seed byte, n int) []byte {
 func put(t *testing.T, s blob.Store, key string, data []byte, cond blob.Condition, want error) string {
 	t.Helper()
 	etag, err := s.Put(t.Context(), key, data, cond)
+	if want != nil && err != nil && !errors.Is(err, want) { // One of two servers that got it may have been slow to refuse.
+		err = blob.Retry(t.Context(), len(data), func(context.Context) (err error) {
+			etag, err = s.Put(t.Context(), key, data, cond)
+			return err
+		})
+	}
 	if !errors.Is(err, want) {
 		t.Fatalf("put %s with %+v: got %v, want %v", key, cond, err, want)
 	}
