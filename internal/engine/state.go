@@ -83,7 +83,7 @@ var localFeatures = sync.OnceValue(func() Features {
 const (
 	guardRegions = "MADV_GUARD_INSTALL"
 	// format4 is an engine that knows the fields which those before it would pass over, to the actor's harm.
-	format4 = "a release that reads format 4"
+	format4 = "stet_format_4"
 )
 
 // neededFeatures returns s.CPU less what the rest of s does not need.

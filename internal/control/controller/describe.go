@@ -61,7 +61,7 @@ func (svc describeService) List(ctx context.Context, req *connect.Request[v1.Lis
 		}
 	})
 	res.Actors = svc.describe(ctx, views...)
-	return connect.NewResponse(res), nil
+	return connect.NewResponse(res), ctx.Err()
 }
 
 // Inspect implements the API.
@@ -85,10 +85,11 @@ func (svc describeService) conclude(ctx context.Context, v placement.View) (*v1.
 	if err := svc.sync(ctx); err != nil {
 		return nil, err
 	}
-	return svc.describe(ctx, v)[0], nil
+	return svc.describe(ctx, v)[0], ctx.Err()
 }
 
 // describe adds to views what the actors' workers know, or else what their heads say.
+// If ctx has ended, as it does with the term, it has heard from neither, and its caller must fail.
 func (svc describeService) describe(ctx context.Context, views ...placement.View) []*v1.Actor {
 	actors := make([]*v1.Actor, len(views))
 	byWorker := map[string]map[string]*v1.Actor{}
