@@ -427,7 +427,7 @@ type CommandEvent struct {
 	//	*CommandEvent_Gap
 	//	*CommandEvent_ExitCode
 	Kind isCommandEvent_Kind `protobuf_oneof:"kind"`
-	// The place after this message. Set on output and gaps.
+	// The place after this message. Set on all but the exit code.
 	Cursor string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set on gaps: the place in each output at which it goes on, in bytes from its start.
 	StdoutOffset  uint64 `protobuf:"varint,7,opt,name=stdout_offset,json=stdoutOffset,proto3" json:"stdout_offset,omitempty"`
