@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -109,9 +110,15 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 	if m.Offset == nil { // The rest of a write that a move has cut short may come after another's.
 		m.RequestId = cmp.Or(m.RequestId, rand.Text())
 	}
-	res := &v1.WriteCommandResponse{}
+	waited, _ := rpc.Waited(&http.Request{Header: req.Header()})
+	res, fresh := &v1.WriteCommandResponse{}, waited < time.Second // No worker is replaced in less.
 	err := c.atWorker(ctx, &m.Name, func(address string) error {
-		reply, err := c.client(address).WriteCommand(ctx, connect.NewRequest(m))
+		call := connect.NewRequest(m)
+		if fresh {
+			call.Header().Set(wire.Fresh, "yes")
+		}
+		fresh = false
+		reply, err := c.client(address).WriteCommand(ctx, call)
 		if err == nil {
 			res = reply.Msg
 			return nil

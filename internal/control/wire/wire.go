@@ -12,6 +12,9 @@ import (
 // place of the data's first byte, if the command has taken any of it.
 const InputOffset = "Stet-Input-Offset"
 
+// Fresh names the header that tells a worker that no other has had this WriteCommand.
+const Fresh = "Stet-Fresh"
+
 // Tenant names the header that tells a worker for whom it imports an image.
 const Tenant = "Stet-Tenant"
 

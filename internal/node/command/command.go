@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -79,8 +80,12 @@ type note struct {
 	Input uint64
 	// InputInDoubt says that the command may have taken more than Input.
 	InputInDoubt bool `cbor:",omitempty"`
-	// Writes are the newest requests that have given input. Only a note with Info has more than one.
-	Writes []written `cbor:",omitempty"`
+	// Writing is the request that is giving input, and Writes are some of those that have.
+	Writing *written  `cbor:",omitempty"`
+	Writes  []written `cbor:",omitempty"`
+	// Named says that the note's worker records requests. Unnamed is the Input when one that does not last had the command.
+	Named   bool
+	Unnamed uint64 `cbor:",omitempty"`
 	// Sent is the furthest that a reader who sets the pace has come, and SentTo the log's offset there.
 	Sent   position
 	SentTo int64
@@ -106,6 +111,7 @@ type Command struct {
 	mu       sync.Mutex // guards the rest, and orders appends to the log
 	now      note
 	fullNote int64 // where the last note with Info was
+	listed   int64 // where the writes were last listed
 	unnoted  bool  // Sent has moved since the last note
 	held     bool  // the actor's last cut here has been taken
 	readers  int
@@ -182,18 +188,29 @@ func (c *Command) bound(ctx context.Context) (context.Context, context.CancelFun
 }
 
 func (c *Command) noteLocked() {
-	n := c.now
-	if end := c.journal.End(); end == 0 || end-c.fullNote >= noteEvery {
-		n.Info, c.fullNote = &c.Info, end
-		n.Writes = c.writes[max(0, len(c.writes)-notedWrites):]
+	n, end := c.now, c.journal.End()
+	if end-c.listed >= listEvery {
+		for part := range slices.Chunk(c.writes, listedWrites) {
+			n.Writes = part
+			c.appendNote(n)
+		}
+		n.Writes, c.listed = nil, end
 	}
+	if end == 0 || end-c.fullNote >= noteEvery {
+		n.Info, c.fullNote = &c.Info, end
+	}
+	c.appendNote(n)
+	c.unnoted = false
+	c.wakeLocked()
+}
+
+func (c *Command) appendNote(n note) {
+	n.Named = true
 	data, err := cbor.Marshal(n)
 	if err == nil {
 		err = c.journal.Append(outlog.System, data)
 	}
-	c.unnoted = false
 	c.check(err)
-	c.wakeLocked()
 }
 
 // check fails the set if the log has, so that no generation lacks output.
@@ -217,8 +234,13 @@ func (c *Command) recall(ctx context.Context) error {
 		for _, w := range n.Writes {
 			c.rememberLocked(w)
 		}
+		if n.Writes = nil; n.Writing != nil {
+			c.rememberLocked(*n.Writing)
+		}
+		if !n.Named {
+			n.Unnamed = n.Input
+		}
 		c.now = n
-		c.now.Writes = n.Writes[max(0, len(n.Writes)-1):]
 		return err
 	})
 }

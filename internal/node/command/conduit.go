@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/stet-run/stet/internal/engine"
 	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
@@ -43,7 +45,12 @@ func (d conduit) Read(fd int, stderr bool, p []byte) (int, error) {
 	if !c.TTY {
 		return d.Conduit.Read(fd, stderr, p)
 	}
-	return c.journal.TakeUnspliced(func(spool *os.File) error { return readOnce(c.set.receiptPath(c.name(), outputReceipt), fd, spool) }, streamOf(stderr), p)
+	n, err := c.journal.TakeUnspliced(func(spool *os.File) error { return readOnce(c.set.receiptPath(c.name(), outputReceipt), fd, spool) }, streamOf(stderr), p)
+	if !errors.Is(err, unix.EAGAIN) {
+		return n, err
+	}
+	// EAGAIN is taken for the end of the output of a command that has exited, so it must be the terminal's own, and not that of a copier that has died.
+	return c.journal.TakeUnspliced(func(spool *os.File) error { return outlog.Fill(spool, fd) }, streamOf(stderr), p)
 }
 
 // Write leaves a note of doubt, which the note of what was written takes back. If the

@@ -111,11 +111,8 @@ func inMemory(p []byte) (*os.File, error) {
 
 // readOnce has [outlog.Fill] called, with a receipt at path. Without a copier it does that itself.
 func readOnce(path string, fd int, spool *os.File) error {
-	if ready(fd, unix.POLLIN) {
-		// EAGAIN is taken for the end of the output of a command that has exited, so it must be the terminal's own.
-		if r, err := askCopier(path, receipt{Read: true}, spool, fd, func() {}); err == nil && !errors.Is(r.err(), unix.EAGAIN) {
-			return r.err()
-		}
+	if r, err := askCopier(path, receipt{Read: true}, spool, fd, func() {}); err == nil {
+		return r.err()
 	}
 	return outlog.Fill(spool, fd)
 }

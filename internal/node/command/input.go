@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// A command remembers the newest keptWrites requests that gave it input, and each full note repeats notedWrites of them.
-	keptWrites, notedWrites = 1024, 48
+	// A command remembers the newest keptWrites requests that gave it input. Since its log drops
+	// what is old, it lists them again after listEvery bytes, listedWrites to a note.
+	keptWrites, listEvery, listedWrites = 1024, 4 << 20, 128
 	// keptTail is how much of the input that was given by its place is kept, to tell a repetition from other input.
 	keptTail = 16 << 10
 )
@@ -34,6 +35,8 @@ type Input struct {
 	// At, if not nil, is how much input the command must have taken. Without a
 	// Request it is also the place of Data, and what the command has already is left out.
 	At *uint64
+	// Fresh says that no other worker has had this write.
+	Fresh bool
 }
 
 // A written is the part of a request's data that a command has taken.
@@ -58,9 +61,9 @@ func (c *Command) rememberLocked(w written) {
 // tookLocked records that the command has taken n more bytes, of the request in its note if there is one.
 func (c *Command) tookLocked(n int) {
 	c.now.Input, c.now.InputInDoubt = c.now.Input+uint64(n), false
-	if len(c.now.Writes) > 0 {
-		c.now.Writes[0].Len += n
-		c.rememberLocked(c.now.Writes[0])
+	if w := c.now.Writing; w != nil {
+		w.Len += n
+		c.rememberLocked(*w)
 	}
 	c.noteLocked()
 }
@@ -89,7 +92,7 @@ func (c *Command) Write(ctx context.Context, in Input) (start, end uint64, err e
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.now.Writes = nil; in.At != nil {
+	if c.now.Writing = nil; in.At != nil {
 		c.tail = slices.Concat(c.tail[max(0, min(len(c.tail), len(c.tail)+n-keptTail)):], p[max(0, n-keptTail):n])
 	} else {
 		c.tail = nil
@@ -113,6 +116,8 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 	case w.Request != nil:
 		if i := c.findLocked(w.Request); i >= 0 {
 			w.Len = min(c.writes[i].Len, len(in.Data))
+		} else if !in.Fresh && in.At != nil && *in.At < c.now.Unnamed { // A worker that ignores requests has put it at that place.
+			w.Len = int(min(c.now.Unnamed-*in.At, uint64(len(in.Data))))
 		}
 	case in.At != nil:
 		w.Len = int(min(taken-*in.At, uint64(len(in.Data))))
@@ -123,8 +128,8 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 	if p = in.Data[w.Len:]; len(p) > 0 && c.now.Exit != nil {
 		return nil, ErrInputClosed
 	}
-	if c.now.Writes = nil; w.Request != nil && len(p) > 0 {
-		c.now.Writes = []written{w}
+	if c.now.Writing = nil; w.Request != nil && len(p) > 0 {
+		c.now.Writing = &w
 	}
 	return p, nil
 }

@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/snapshot/outlog"
 )
 
 func TestMain(m *testing.M) {
@@ -62,6 +65,28 @@ func TestInputGoesOnAfterAWorkerIsKilledInAWrite(t *testing.T) {
 	}
 }
 
+func TestOutputDuringAWriteDoesNotChangeWhoseItIs(t *testing.T) {
+	for name, in := range map[string]Input{"by place": {At: new(uint64(2))}, "by request": {Request: "r"}} {
+		t.Run(name, func(t *testing.T) {
+			dir, other := t.TempDir(), Input{Data: []byte("1234"), Request: "other"}
+			in.Data = []byte("abcd")
+			c, s := instance(t, dir, 1, false)
+			c.process = halting{s}
+			_, _, _ = c.Write(t.Context(), other)
+			first, _ := io.ReadAll(killedInWrite(t, c, in))
+			for range 2 * noteEvery >> 16 {
+				s.say(write{data: strings.Repeat("x", 1<<16)})
+			}
+			c, after := instance(t, dir, 2, false)
+			give(t, c, in)
+			give(t, c, other)
+			if got := s.input.String() + string(first) + after.input.String(); got != "12abcd34" {
+				t.Errorf("the command got %q", got)
+			}
+		})
+	}
+}
+
 func TestInputThatMayHaveArrivedIsNotSentAgain(t *testing.T) {
 	for name, spoil := range map[string]func(*os.File) error{
 		"the copier was killed too": receipt{UnderWay: true}.put,
@@ -88,13 +113,13 @@ func TestOnlyARequestsRepetitionIsLeftOut(t *testing.T) {
 	dir := t.TempDir()
 	c, s := instance(t, dir, 1, true)
 	all := func(c *Command) {
-		for i := range notedWrites {
+		for i := range keptWrites {
 			give(t, c, Input{Data: []byte("same "), Request: fmt.Sprint(i), At: new(uint64(0))})
 		}
 	}
 	all(c)
 	all(c)
-	if s.input.String() != strings.Repeat("same ", notedWrites) {
+	if s.input.String() != strings.Repeat("same ", keptWrites) {
 		t.Fatalf("the command got %q", s.input.String())
 	}
 	// The next instance knows them too, though the log has dropped their notes.
@@ -105,7 +130,7 @@ func TestOnlyARequestsRepetitionIsLeftOut(t *testing.T) {
 	if all(c); s.input.Len() > 0 {
 		t.Errorf("the command got %q again", s.input.String())
 	}
-	if _, _, err := c.Write(t.Context(), Input{Data: []byte("x"), Request: "new", At: new(uint64(1000))}); !errors.Is(err, ErrInputUndone) {
+	if _, _, err := c.Write(t.Context(), Input{Data: []byte("x"), Request: "new", At: new(uint64(1 << 20))}); !errors.Is(err, ErrInputUndone) {
 		t.Errorf("input after some that is missing gave %v", err)
 	}
 }
@@ -164,5 +189,58 @@ func TestATerminalsOutputOutlivesAWorkerThatIsKilledInARead(t *testing.T) {
 	var h heard
 	if h.all(t, c); h.out[0].String() != text {
 		t.Errorf("got %q", h.out[0].String())
+	}
+}
+
+func TestATerminalsOutputOutlivesACopierThatIsKilledBeforeItReads(t *testing.T) {
+	c, _ := instance(t, t.TempDir(), 1, false)
+	c.TTY = true
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	defer w.Close()
+	conn, err := copier.Conn(time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	receipt, killed := c.set.receiptPath(c.name(), outputReceipt), make(chan struct{})
+	go func() { // The copier waits in its read, since the pipe is empty and blocks.
+		defer close(killed)
+		for begun := false; !begun && t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			if f, err := os.Open(receipt); err == nil {
+				state, _ := readReceipt(f)
+				begun = state.UnderWay
+				f.Close()
+			}
+		}
+		copier.Kill(conn)
+		lateReceipt(receipt)
+		_, _ = w.WriteString("last")
+	}()
+	p := make([]byte, maxCopy)
+	n, err := c.conduit().Read(int(r.Fd()), false, p)
+	if <-killed; string(p[:n]) != "last" {
+		t.Errorf("read %q, %v", p[:n], err)
+	}
+}
+
+func TestAWriteThatAnEarlierReleaseHasBegunIsNotDoubled(t *testing.T) {
+	dir := t.TempDir()
+	c, _ := instance(t, dir, 1, false)
+	old, err := cbor.Marshal(struct{ Epoch, Input uint64 }{1, 3}) // It has taken "-ab".
+	if err = errors.Join(err, c.journal.Append(outlog.System, old)); err != nil {
+		t.Fatal(err)
+	}
+	instance(t, dir, 2, false)
+	c, s := instance(t, dir, 3, false)
+	give(t, c, Input{Data: []byte("-"), Request: "whole", At: new(uint64(0))})
+	for range 2 {
+		give(t, c, Input{Data: []byte("abcd"), Request: "part", At: new(uint64(1))})
+		give(t, c, Input{Data: []byte("efgh"), Request: "another writer's", At: new(uint64(0)), Fresh: true})
+	}
+	if s.input.String() != "cdefgh" {
+		t.Errorf("the command got %q", s.input.String())
 	}
 }

@@ -198,7 +198,8 @@ func (w commandService) HoldCommand(ctx context.Context, req *connect.Request[v1
 }
 
 func (r *running) streamCommand(ctx context.Context, c *command.Command, role command.Role, from command.Cursor, durable bool, stream *connect.ServerStream[v1.CommandEvent]) error {
-	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c)}}); err != nil {
+	// By its cursor a reader that comes back shows that it was attached, even if it has had no output.
+	if err := stream.Send(&v1.CommandEvent{Kind: &v1.CommandEvent_Attached{Attached: describeCommand(c)}, Cursor: from.String()}); err != nil {
 		return err
 	}
 	code, err := c.Read(ctx, role, from, func(e command.Event) error {
@@ -271,7 +272,7 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	}
 	var start, end uint64
 	if err == nil {
-		start, end, err = c.Write(ctx, command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset})
+		start, end, err = c.Write(ctx, command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset, Fresh: req.Header().Get(wire.Fresh) != ""})
 	}
 	if err == nil && m.CloseStdin {
 		err = c.CloseInput()
