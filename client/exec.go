@@ -299,6 +299,7 @@ func (s *session) receive(stream *execStream, acks chan<- uint32) error {
 			s.exitCode = &kind.ExitCode
 			return nil
 		case *v1.ExecResponse_Moved:
+			s.SavedFiles = false // The command is in the actor itself, and is worth waiting for if that has been suspended.
 			return nil
 		}
 		if err != nil {

@@ -9,9 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -133,11 +135,13 @@ func TestReadersAtRestLoseNothingToAMoveOrASuspension(t *testing.T) {
 	must(t, api.Files("a").Write(ctx, "data", bytes.NewReader(data), large))
 	body, err := content(ctx, tenant, http.MethodGet, "name=a&path=data", nil)
 	must(t, err)
+	waiting := []string{"sh", "-c", "head -c1 data; until [ -e go ]; do sleep 0.05; done; tail -c+2 data"}
 	readers := map[string]io.Reader{
 		"download": begun(t, body),
 		"exec":     begun(t, output(ctx, api, client.Exec{Actor: "a", Args: []string{"cat", "data"}})),
 		"session":  begun(t, output(ctx, api, client.Exec{Actor: "a", Args: []string{"cat", "data"}, Session: "s"})),
-		"waiting":  begun(t, output(ctx, api, client.Exec{Actor: "a", Args: []string{"sh", "-c", "head -c1 data; until [ -e go ]; do sleep 0.05; done; tail -c+2 data"}})),
+		"waiting":  begun(t, output(ctx, api, client.Exec{Actor: "a", Args: waiting})),
+		"copy":     begun(t, output(ctx, api, client.Exec{Actor: "a", Args: waiting, SavedFiles: true})),
 	}
 	c.Run("move", "acme/a")
 	tenant.Run("suspend", "a")
@@ -159,6 +163,28 @@ func TestReadersAtRestLoseNothingToAMoveOrASuspension(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestASilentCommandsCallerOutlastsControllersDuringASuspension(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name", "a", "--", "sleep", "infinity")
+	api, attached, ended := c.Client(), make(chan struct{}, 100), make(chan error, 1)
+	go func() {
+		start := &v1.StartCommandRequest{Name: "a", Args: []string{"sh", "-c", "until [ -e go ]; do sleep 0.05; done"}}
+		_, err := api.RunCommand(t.Context(), start, func(*v1.CommandEvent) { attached <- struct{}{} })
+		close(attached)
+		ended <- err
+	}()
+	<-attached
+	c.Run("suspend", "a")
+	for _, node := range []string{"controller-1", "controller-2", "controller-3"} {
+		c.Run("fault", "restart", node)
+		c.AwaitReady()
+	}
+	c.Run("resume", "a")
+	c.Run("exec", "a", "--", "touch", "go")
+	must(t, <-ended)
 }
 
 func TestExecOnABackgroundCommand(t *testing.T) {
@@ -345,4 +371,35 @@ func TestEachTransferIsExactOrFails(t *testing.T) {
 		fault()
 	}
 	progress()
+}
+
+func TestTransfersAreExactAroundIdleSleep(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=2")
+	tenant := c.Tenant("acme")
+	tenant.Run("run", "--name", "a", "--idle-after", "1s", "--port", "8000", "--", "python3", "-c", mirror)
+	random := rand.New(rand.NewPCG(1, 0))
+	// The first byte comes late, so the actor would have time to fall asleep during the transfer.
+	pace := func(r io.Reader) io.Reader {
+		return io.MultiReader(rest(1500*time.Millisecond), dawdler{r, rand.New(rand.NewPCG(random.Uint64(), 0))})
+	}
+	all := transfers(t.Context(), tenant)
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		tenant.Await("a", suspended)
+		// The second begins about when the actor falls asleep again.
+		for range 2 {
+			if err := all[name](seeded(byte(random.Uint()), 1000+random.IntN(3<<20)), pace); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+			time.Sleep(time.Second + time.Duration(random.IntN(500))*time.Millisecond)
+		}
+	}
+}
+
+// A rest is a reader that ends after that time.
+type rest time.Duration
+
+func (d rest) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(d))
+	return 0, io.EOF
 }
