@@ -13,3 +13,6 @@ func (s *Session) BeginCloseInput() error {
 		return errors.Join(err, endInput(init, slots[s.index]))
 	})
 }
+
+// BeginForget is what Forget has done if its worker is killed before it closes the streams.
+func (s *Session) BeginForget() error { return s.tree.writeSlot(s.index, slot{}) }

@@ -109,6 +109,20 @@ func TestInputEndsThoughItsWorkerIsKilledInClosingIt(t *testing.T) {
 	counter.Succeed()
 }
 
+func TestAnActorCanBeSavedThoughItsWorkerIsKilledInForgettingASession(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	for _, tty := range []bool{false, true} {
+		s, err := a.Tree.Spawn(t.Context(), fmt.Sprint(tty), engine.Command{Args: []string{"cat"}, Env: enginetest.Env, Stdin: true, TTY: tty})
+		must(t, err)
+		must(t, s.BeginForget())
+		a.Detach()
+		a.Attach()
+	}
+	a.Move()
+	a.Run("true")
+}
+
 func TestTerminalShellSurvives(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 
-import { AuthenticationError, Connection, NotFoundError, Sandbox, TimeoutError } from "stet";
+import { AuthenticationError, Connection, NotFoundError, Sandbox, SandboxError, TimeoutError } from "stet";
 
 function withSandbox(name: string, body: (sandbox: Sandbox) => Promise<void>): Promise<void> {
   return test(name, async () => {
@@ -11,6 +11,25 @@ function withSandbox(name: string, body: (sandbox: Sandbox) => Promise<void>): P
     await body(sandbox).finally(() => sandbox.kill());
   });
 }
+
+await test("a stream that is served never runs out of patience", async (t) => {
+  const connection = new Connection();
+  const sandbox = await Sandbox.create({ connection });
+  const handle = await sandbox.commands.run("true", { background: true });
+  let [now, heard] = [0, true];
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(connection, "stream", async function* () {
+    await Promise.resolve();
+    if (heard) yield (now += 5000) > 50_000 ? { exitCode: 0 } : {};
+    else now += 5000;
+    if (!heard || now <= 50_000) throw new SandboxError("unavailable", "broken");
+  });
+  assert.equal((await handle.wait()).exitCode, 0);
+  heard = false;
+  await assert.rejects(handle.wait(), /broken/);
+  t.mock.restoreAll();
+  await sandbox.kill();
+});
 
 await withSandbox("commands", async ({ commands, sandboxId }) => {
   let seen = "";

@@ -6,8 +6,10 @@ import os
 import time
 import unittest
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from unittest import mock
 
 from stet import (
     AsyncSandbox,
@@ -24,7 +26,30 @@ from stet import (
     TimeoutException,
 )
 from stet.commands import start_request
-from stet.connection import Cancellation
+from stet.connection import Cancellation, Message
+from stet.handle import Calls, CommandHandle
+
+
+class Patience(unittest.TestCase):
+    def test_a_stream_that_is_served_never_runs_out_of_it(self) -> None:
+        def wait(heard: bool) -> int:
+            clock = mock.Mock()
+            clock.monotonic.return_value = 0
+
+            def stream(*_: object) -> Iterator[Message]:
+                clock.monotonic.return_value += 1
+                if clock.monotonic() > 300:
+                    yield {"exitCode": 0}
+                    return
+                if heard:
+                    yield {"attached": {}}
+                raise SandboxException("unavailable", "broken")
+
+            with mock.patch("stet.connection.time", clock):
+                return CommandHandle(Calls(mock.Mock(stream=stream), "a", False), {"id": "c"}).wait().exit_code
+
+        self.assertEqual(wait(heard=True), 0)
+        self.assertRaisesRegex(SandboxException, "broken", wait, heard=False)
 
 
 class Package(unittest.TestCase):
@@ -93,6 +118,28 @@ class Package(unittest.TestCase):
         with suppress(CommandExitException):  # Its request arrives late.
             commands.start(start, False, None, None, None, False)
         self.assertFalse(self.sandbox.files.exists("ran"))
+
+    def test_cancelling_kills_a_command_or_keeps_it_from_starting(self) -> None:
+        async def use() -> None:
+            sandbox, running = await AsyncSandbox.create(idle_after=600), asyncio.Event()
+            try:
+                for asleep in True, True, False:
+                    if asleep:
+                        await sandbox.pause()
+                    run = asyncio.create_task(sandbox.commands.run("echo; exec sleep 1000", on_stdout=lambda _: running.set()))
+                    running.clear()
+                    await (asyncio.sleep(0.02) if asleep else running.wait())
+                    run.cancel()
+                    with self.assertRaises(asyncio.CancelledError):
+                        await run
+                    await sandbox.commands.run("true")
+                    for command in await sandbox.commands.list():  # One that was killed may not have ended yet.
+                        with suppress(CommandExitException, NotFoundException):
+                            await (await sandbox.commands.connect(command.id)).wait(timeout=50)
+            finally:
+                await sandbox.kill()
+
+        asyncio.run(use())
 
     def test_a_watch_outlives_a_pause(self) -> None:
         async def use() -> None:
