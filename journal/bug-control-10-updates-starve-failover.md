@@ -9,3 +9,5 @@
 **Cost.** At most 50 updates or forks a second of one running actor, and 4 while it starts.
 
 **Test.** `TestChangesAsideMakeNoTakeoverStale`. It fails when every write makes a whole new token. Only the case covers the rests; it passes, with failovers of 4 and 2 s.
+
+**Attempt to break it.** A second look read every write that keeps the token's first part, and what a node of 3e6ac60 makes of such a token, and found nothing. The removal of a fork still makes a whole new token for its parent, but forks are paced. The case passes, with failovers of 4 and 2 s.

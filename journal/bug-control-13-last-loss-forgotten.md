@@ -9,3 +9,5 @@
 **Cost.** None. A leader of 3e6ac60 can still drop it.
 
 **Test.** `TestTheLastUnaskedLossStays` tries every order of eight losses, and fails on 3e6ac60. The case fails there and passes now.
+
+**Attempt to break it.** A second look read the rule and ran the case again, which passes. It found nothing.

@@ -6,8 +6,10 @@
 
 **Fix.** After 5 s the worker reports the instance as stuck, with the uploaded cut and its target. If the worker also lacks the store, the leader makes the same swap, which loses nothing, and then evicts the instance. An exit counts as stuck only once a ForceStop waits for it, and is evicted unsaved. Calls that wait on a worker without the store now have a reason, and end after 75 s.
 
-**Cost.** Such a move may lose its connections, and does not say so. A worker of 3e6ac60 reports nothing, and stays stuck.
+**Cost.** A worker of 3e6ac60 reports nothing, and stays stuck.
 
 **Test.** `TestAMoveEndsAlthoughItsSourceLosesTheStore` fails on 3e6ac60. The simulator's `TestAWorkerLosesTheStoreInALastCommit` and `TestAnotherCanFinishAHandover` cover the rest. Both cases pass. No test waits out the checkpoint's 75 s.
 
 **Tried.** The first test passed on 3e6ac60, because the fake partition let commits through. It no longer does.
+
+**Attempt to break it.** A second look cut a source off in the last commit of an actor with open connections. The move reported success, and the far end of its outbound connection heard nothing for three minutes, not even a reset: the eviction ended the instance as if the move had failed. The eviction now says that the cut is committed, and the worker ends the handover as any other. `TestConnectionsSurviveAMoveThatTheLeaderHasToFinish` in `test/e2e` failed before that. It aims at a short moment, and a try that misses it passes. The simulator's `TestASourceRestartsWhileTheLeaderFinishesItsMove` races the leader's swap with a restart of the source, and found nothing. Both cases pass.

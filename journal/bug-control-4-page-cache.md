@@ -11,3 +11,5 @@
 **Test.** `TestPageCacheIsNotMemoryThatAnActorNeeds`. With the binary of 3e6ac60 it never got past its last wait. The case passes.
 
 **Tried.** Two earlier forms of the test passed on 3e6ac60, on a sample from the middle of the write. Placing an actor on the roomiest worker although it does not fit was left out: it could make that worker's other actors lose work.
+
+**Attempt to break it.** A second look read the fix and ran the case again, which passes. It found nothing.

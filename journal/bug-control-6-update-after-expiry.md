@@ -9,3 +9,5 @@
 **Cost.** One more read of the head and one more write to etcd for each update.
 
 **Test.** `TestAnActorThatHasExpiredTakesNoUpdate` holds the tombstone's write. It fails on 3e6ac60. The case fails there and passes now.
+
+**Attempt to break it.** A second look read the orders of an update, an expiry and a change of leader, and found none in which a success is overtaken: an answer needs a write to etcd after the swap, and the expiry reads the head under the same turn. The case passes. Its tests passed five times on two cores beside busy loops.

@@ -11,3 +11,5 @@
 **Test.** `TestARepeatedUpdateUndoesNoLaterOne`, with and without a change of leader, fails on 3e6ac60. `TestAnUpdateOutlivesItsLeader` covers a swap that never landed. The case fails on 3e6ac60 and passes now.
 
 **Tried.** A counter in the head was dropped on paper: a worker of the last release erases it at its next commit. The first version read the head under the caller's context, so a caller who left early stopped its update, and the case could not run.
+
+**Attempt to break it.** A second look read the repetitions of an update whose swap landed, landed late or never did, with a later update between. It found nothing. The case passes. Its tests passed five times on two cores beside busy loops.

@@ -9,3 +9,5 @@
 **Cost.** One more read for each removal. On such a worker a removal can wait 10 s for the next revocation.
 
 **Test.** The simulator checks throughout that no actor runs once its removal is over. `TestNoActorOutlastsItsRemoval` has the story. It fails when the last owner is ignored. The case passes.
+
+**Attempt to break it.** A second look read a removal against a move's swap, a late Start and a new leader, and found nothing. A tombstone that a leader of 3e6ac60 has written has no last owner, and is treated as before. The case passes.

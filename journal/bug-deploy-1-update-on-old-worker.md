@@ -11,3 +11,5 @@
 **Test.** `TestNoUpdateOutrunsAWorker` fails without the comparison of levels. The case passes; it was not run again on 3e6ac60.
 
 **Left.** A new leader does not know of a move to an old worker that the last one began. A controller of 5cecbc3 cannot read such a head either, as the changelog says.
+
+**Attempt to break it.** A second look read the fix and ran the case again with a build of 5cecbc3, which passes. It found nothing new.

@@ -9,3 +9,5 @@
 **Cost.** A new cluster's controller starts etcd only once most are up, which a quorum needs anyway.
 
 **Test.** `TestAControllerWithANewDiskFoundsNothingAlone` fails on 3e6ac60. `TestALogThatWasBegunOnAGuessIsReplaced` covers the repair. The case passes.
+
+**Attempt to break it.** A second look emptied all three controllers' data after a `down`, and they founded etcd anew at the next `up`. The case passes. Its tests passed five times on two cores beside busy loops.

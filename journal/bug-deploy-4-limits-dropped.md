@@ -11,3 +11,5 @@
 **Test.** `TestAnOldLeaderLeavesNoActorWithoutItsLimits` and `TestASettingThatIsNotKnownIsRefused` fail on 3e6ac60. The case passes.
 
 **Left.** A program that calls the API by itself, or with the client of 3e6ac60, is not protected from a leader of 5cecbc3. Unknown fields beside the `spec` of a `Run` in JSON are still ignored, as the packages send one.
+
+**Attempt to break it.** A second look called `Run` with curl through a controller of this release while one of 5cecbc3 led, and got an actor without its limit, as the last paragraph says. That stays open: `test/known/old-leader-drops-limits.sh`. A check in the forwarding controller would not protect a program that calls the old leader itself. The case passes.

@@ -9,3 +9,5 @@
 **Cost.** One unreachable head holds up `ls`, `run`, drains and quotas until it can be read.
 
 **Test.** `TestAHeadThatCannotBeReachedIsNotMissing` fails on 3e6ac60 in all four ways. The case passes.
+
+**Attempt to break it.** A second look confirmed that one unreachable head holds up the drain of a worker that has nothing to do with it (`TestKnownADrainDoesNotWaitForAnotherWorkersHead`). It was left so: a drain that went ahead could not tell whether that actor had lost work on the worker. The case passes. Its tests passed five times on two cores beside busy loops.

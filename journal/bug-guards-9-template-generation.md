@@ -9,3 +9,5 @@
 **Cost.** Sharing an actor that cannot be saved fails. A template's fork reads one more head.
 
 **Test.** `TestATemplateGivesNothingFromBeforeItWasShared` fails on 3e6ac60. The case fails there and passes now. No test forces the race with the end of a sharing.
+
+**Attempt to break it.** A second look had a tenant fork a running template, and read all that the copy offers. It has one generation, and no deleted file. But it has the template's logs and events, and its detached commands, also from before the sharing. Those are part of what the template holds when it is shared, so the manual now names them. The case passes.

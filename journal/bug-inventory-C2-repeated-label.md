@@ -9,3 +9,5 @@
 **Cost.** If the leader dies between the commit and the answer, the repetition moves the label to a later cut.
 
 **Test.** `TestARepeatedLabelDoesNotTakeAnEarlierCut` fails on 3e6ac60.
+
+**Attempt to break it.** A second look read the repetitions against a cut under way and a loss between, and found nothing. Its tests passed five times on two cores beside busy loops.

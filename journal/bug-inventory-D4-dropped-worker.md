@@ -9,3 +9,5 @@
 **Cost.** A drained worker that returns after a day needs a new bundle.
 
 **Test.** The simulator's story `forgotten_worker` covers the scheduler. No test covers the controller's write, which waits for a day.
+
+**Attempt to break it.** A second look read the fix and the simulator's changed story, which only gains a step. It found nothing, and ran nothing but the simulator.

@@ -9,3 +9,5 @@
 **Cost.** Scripts must expect null. A client of 3e6ac60 ignores the field, and still shows 0.
 
 **Test.** `TestInspectSaysWhenItDoesNotKnowTheGeneration` fails if the field is not set, and `TestWhatIsNotKnownIsNotShownAsZero` covers the command line. The case fails on 3e6ac60 and passes now.
+
+**Attempt to break it.** A second look read every way in which an actor is described, and checked the judge's changed rule, which is stricter. It found nothing. The case passes. Its tests passed five times on two cores beside busy loops.
