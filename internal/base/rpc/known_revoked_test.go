@@ -17,7 +17,9 @@ func TestKnownAClientLeavesARevokedServer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go func() { _ = Serve(t.Context(), l, issue(pki.Worker, "w").ServerTLS(pki.Gateway), http.NotFoundHandler()) }()
+	go func() {
+		_ = Serve(t.Context(), l, issue(pki.Worker, "w").ServerTLS(pki.Gateway), http.NotFoundHandler())
+	}()
 	gateway := issue(pki.Gateway, "g")
 	client := &http.Client{Transport: NewPool(gateway, pki.Worker)}
 	reached := func() bool {
