@@ -11,3 +11,6 @@
 **Left:** a worker that stops for good within those 15 s leaves the packs.
 
 **Test:** `TestAnUploadThatLandsAfterARemovalIsDeleted` covers the sweep, and the case its call by the worker.
+
+**Attempt to break it.** No test of the project's covered the worker's call. `TestAWorkerDeletesWhatItsRemovedActorHasUploadedLate` does, and fails without it.
+A worker that is killed within the 15 s leaves the packs even if it starts again: `TestKnownALateUploadIsDeletedThoughItsWorkerDies`.

@@ -11,3 +11,5 @@
 **Tests:** `TestAWorkersKeyOnlyReadsRevocationsAmongWhatGrantsAccess` and `TestAWorkersCommitsTouchNothingThatGrantsAccess` fail without the fix.
 
 **Left:** a worker's key still writes any head, pack, lease and image entry, since any actor may be placed on it.
+
+**Attempt to break it.** A second look compared every key that the cluster stores, and every operation of the S3 layer, with what a worker may do, and reran the case. A worker can list the names under `access/` and `control/`, but not read or write them. The guards of [store-5](bug-store-5-fenced-instance-deletes-survivors.md) are closed to it too.

@@ -11,3 +11,5 @@
 **Left:** so that an outage of the controllers takes nothing from a running actor, the label is granted if none leads for 3 s, if the measure fails or takes over 20 s, or if the leader is of the release before.
 
 **Tests:** `TestAForkAnswersForItsRemovedAncestors`, `TestWhatAForkKeepsOfARemovedActorCountsAsStored`, and the actor's own label in `TestQuotasAndSharedActors`.
+
+**Attempt to break it.** A second look read the measure for chains and cycles of removed ancestors, and reran both cases. Running actors could still pass the quota until the store was full: see [F3](bug-inventory-F3-one-tenant-fills-the-store.md).

@@ -15,3 +15,6 @@ Controllers of the release before would make another key of it, so this holds on
 **Left:** a removed store node's key works until it is changed. Keys to another maker's service are not Stet's to revoke.
 
 **Tests:** `TestAControllersKeyEndsWithIt` and `TestTheStoresKeyCanBeChangedWhileTheOldOneIsInUse`; on a cluster, `TestARemovedControllersKeyOpensNoSnapshot` and `TestTheStoresKeyIsChangedOneNodeAtATime`.
+
+**Attempt to break it.** A second look saw both tests on a cluster fail without their fixes. It then founded three stores and three controllers with the release before, upgraded them one at a time, and followed the manual's steps. All were `ready` after each restart, and at the end the old key was refused and the new one taken. That cluster had no worker.
+But each store had lost its `zone`, since a bundle that is issued again has nothing that was added by hand; a lost `dir` would start the node on an empty directory. The manual now says to copy those, and to use files, since no controller can open a new token at that step.

@@ -10,3 +10,5 @@ The command goes on after any actor's error, and leaves out one that was removed
 **Not done:** the store has no code of its own for "no good copy", so the line does not say whether the block is lost or its nodes are away.
 
 **Tests:** `TestACheckGoesOnPastWhatItCannotRead`, and the lost `run` in `TestRecoverFromTheLastStoreDisk`.
+
+**Attempt to break it.** A second look ran `fsck` on every actor after each recovery of [store-6](bug-store-6-acks-after-recover.md), with lost packs and lost heads among them. It always gave a report, and what it did not name restored.

@@ -9,3 +9,5 @@
 **Cost:** a fenced writer leaves its garbage to the next owner's sweep.
 
 **Test:** `TestAFencedWriterCollectsNothingThatARollbackKeeps`.
+
+**Attempt to break it.** A second look followed each path to a deletion, and reran the case and the test on two busy cores. A fenced writer deleted nothing. Deletions that arrive late are now stopped too: see [store-5](bug-store-5-fenced-instance-deletes-survivors.md).

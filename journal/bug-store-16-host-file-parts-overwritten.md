@@ -9,3 +9,5 @@
 **Cost:** a second local read of each host file, once for the cluster. `fsck` reports a file that an earlier release has spoilt; deleting its `count` has it stored again by the next instance that uses it.
 
 **Test:** `TestAFailedUploadWritesNoWrongPartOfAHostFile`.
+
+**Attempt to break it.** A second look read the two passes for files that grow, shrink or are empty, and reran the case. It found nothing.

@@ -14,3 +14,5 @@ The head now gets `used`, and the next generation comes after that. An older nod
 Listing the children under one manifest would be a seventh of that, but the release before would drop such pins when it rewrites the head, so it needs a level of its own for heads.
 
 **Attempt to break the fix of the lost marker.** A second look removed each of the two markers, both, the manifest and the lock. The node became `ready` each time, and served every object.
+
+**Attempt to break it.** A second look reran the case, and saw actors fenced up to three times in a row keep rising numbers. The growing head stays: `TestKnownATemplatesHeadStaysSmallHoweverManyForksItHas`.

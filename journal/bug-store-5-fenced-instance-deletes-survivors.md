@@ -12,7 +12,11 @@ The catalog's `Commit` still deletes first. Changing that would let replicas of 
 
 **Cost:** one read of the head in each round of collection that deletes something apart from a commit, and a second Raft entry for a commit with deletions. Not measured.
 
-**Limit:** the last step rests on a clock, since no swap can guard a key of another group. A deletion that the network holds back for the whole of a recovery still lands.
-
 **Tests:** `TestAWriterThatARecoveryHasFencedDeletesNothing`, `TestASweepStopsAtARecovery` and `TestACommitDeletesOnlyIfItsSwapHolds`.
 `TestRoutineCollectionIsExactAndReadsNothing` forbade the read of the head. It now allows that one call, and is named for it.
+
+**Attempt to break it.** A second look held a sweep's deletions back until a recovery was over. They landed, and destroyed the surviving generation: the last step rested on the 5 s.
+Now each group has a guard, an object that a recovery sets to its own name once every head is marked (`snapshot/guard.go`). A deletion carries the name that its sender knew before it read the head, and the catalog compares the two as it deletes.
+Until a store's first recovery there are no guards, so replicas of two releases apply the same entries alike and no call is added. After it, a sender that is refused asks for the name and reads the head again.
+Only the clock still protects from a sender of the release before, and from deletions that leave the commit stream, such as those beside a head of over 1 MiB.
+`TestADeletionFromBeforeARecoveryNeverLandsAfterIt` failed before; `TestAGuardStopsOnlyTheDeletionsThatNameAnotherValue` covers the real store.

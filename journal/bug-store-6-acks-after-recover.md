@@ -27,3 +27,14 @@ After each, every actor was checkpointed, suspended and resumed, `fsck` passed t
 The promise checker kept every promise that it tested through six episodes of `two-disks-lost`, with the limit on pauses off. Older generations were not restored. A larger store was tried only in the library.
 
 **Seen there, and left:** a lost `rm` brings a head back that the controllers no longer list. The recovery names it, and it keeps its storage until they rebuild their index.
+
+**Attempt to break it.** A second look made twenty recoveries of a cluster of three stores, each at a random moment of two streams of checkpoints, labels, moves, forks, rollbacks, suspensions and removals.
+The survivor was level 4 times, had been away 8 times, and lacked about 15% of its data files 8 times. After each, every kept generation that `fsck` did not name was forked, and the fork compared 4 MiB of memory with a file: 361 did, as did 89 checkpoints acknowledged afterwards, and none differed.
+Two forks were found to have lost their heads altogether, and were named. Twenty more, with the guards of store-5 and no level survivor, restored 287 and 75 in the same way. In them, seven forks had lost their heads and one stopped actor its newest generation.
+A `checkpoint` of an actor without a head waited, as for any pending actor, and had no answer after 60 s.
+An actor on an image, which had overwritten, zeroed and deleted parts of it, lost seven data files and saved itself again; its files were right on a worker with an empty disk. Of two actors whose volumes were still being fetched, the one that had lost nothing went on. The other had lost blocks that its host lacked: its checkpoint was refused by name, and it ended when it read them.
+In the library, four recoveries of a real store of five nodes with chains of forks and removed parents gave the same result.
+
+It found that a recovery could not finish on a full store, which refuses plain puts, and so left the groups closed. Its own writes are now conditional (`TestAFullStoreCanBeRecovered`, against a store that only imitates that refusal).
+The move whose last commit is in flight stays as above, and has no test: the instance has given up its lease by then, and no run hit that moment. The lost `rm` is `test/known/lost-rm-leaves-unlisted-actor.sh`.
+Removing such a head unasked was rejected, since a wrong listing would then destroy an actor.

@@ -12,3 +12,5 @@ a group gives up a learner at once, but a surplus voter only when those that sta
 **Test:** `TestRebuildKeepsWhatOnlyALeavingNodeHolds` fails without the fix. The case passes.
 
 **Not done:** blobs on a member that has neither a seat nor a place in the group are not looked for. Such a member was removed only after the three that stayed were whole.
+
+**Attempt to break it.** A second look read the choice of the survivor and the order in which objects are dropped, reran the case, and rebuilt one to three groups of a five-node store four times, each after one node had been away. It found nothing. It did not try a removal of a node during a recovery.

@@ -15,3 +15,6 @@ For each fork it follows the chain of pins, and pins what is loose directly in t
 **A sibling:** a pin or a label whose manifest was lost stopped the actor's collection for good. After a recovery such a manifest counts as reaching nothing, unless it is the newest. `TestCollectionGoesOnPastManifestsThatARecoveryHasLost`.
 
 **Another:** a worker with a damaged image in its cache would have started new actors on it. A recovery now removes such an image from its tenant's list. `TestNothingIsAcknowledgedOnAnImageThatARecoveryHasLost`.
+
+**Attempt to break it.** A second look found two faults, each with a test that failed before. A fork whose pin was written before a recovery, and its head after it, had no mark, and no pin if that was lost. It now reads its parent's head again, and is marked or called off (`TestAForkThatSpansARecoveryIsPinnedOrFails`).
+And a removal dropped the mark, so an actor with a pin on a lost manifest could never be swept (`TestAnActorWhosePinNamesALostManifestCanBeSweptOnceRemoved`). Forks of forks with removed parents came through the recoveries of [store-6](bug-store-6-acks-after-recover.md).

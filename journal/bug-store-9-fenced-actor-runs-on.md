@@ -10,3 +10,5 @@ That needs no controller, and also reaches a worker that was cut off during the 
 **Limit:** the instance ends some seconds after the groups reopen, not before. Until then it can neither commit nor delete, and no successor starts while it is reported.
 
 **Test:** `TestRecoverFromTheLastStoreDisk` no longer asks for the checkpoint by which the instance used to find out.
+
+**Attempt to break it.** A second look saw `TestRecoverFromTheLastStoreDisk` fail without the watch: the fenced instance still ran after three minutes. In the recoveries of [store-6](bug-store-6-acks-after-recover.md), every fenced actor that had a head ran again and was saved.
