@@ -11,7 +11,7 @@ import (
 const (
 	// A command remembers the newest keptWrites requests that gave it input. Since its log drops
 	// what is old, it lists them again after listEvery bytes, listedWrites to a note.
-	keptWrites, listEvery, listedWrites = 1024, 4 << 20, 128
+	keptWrites, listEvery, listedWrites = 1024, 4 << 20, 96
 	// keptTail is how much of the input that was given by its place is kept, to tell a repetition from other input.
 	keptTail = 16 << 10
 )
@@ -23,6 +23,8 @@ var (
 	ErrInputUndone = errors.New("the command lacks earlier input")
 	// ErrInputDiffers refuses input for a place at which the command has taken other bytes.
 	ErrInputDiffers = errors.New("the command has taken other input at that offset: give each write a request_id")
+	// ErrInputForgotten refuses what may be the repetition of a request that is no longer remembered.
+	ErrInputForgotten = errors.New("the command has had too many other writes to tell whether this one has arrived: check before you send it again")
 	// ErrInputInDoubt refuses input that might be doubled.
 	ErrInputInDoubt = errors.New("the process that gave the command input was killed, and how much arrived is not known: run the command again")
 )
@@ -35,7 +37,7 @@ type Input struct {
 	// At, if not nil, is how much input the command must have taken. Without a
 	// Request it is also the place of Data, and what the command has already is left out.
 	At *uint64
-	// Fresh says that no other worker has had this write.
+	// Fresh says that no worker has had this write before.
 	Fresh bool
 }
 
@@ -44,6 +46,8 @@ type written struct {
 	_       struct{} `cbor:",toarray"`
 	Request []byte
 	Len     int
+	// End is how much input the command had taken then.
+	End uint64
 }
 
 func (c *Command) findLocked(request []byte) int {
@@ -62,7 +66,7 @@ func (c *Command) rememberLocked(w written) {
 func (c *Command) tookLocked(n int) {
 	c.now.Input, c.now.InputInDoubt = c.now.Input+uint64(n), false
 	if w := c.now.Writing; w != nil {
-		w.Len += n
+		w.Len, w.End = w.Len+n, c.now.Input
 		c.rememberLocked(*w)
 	}
 	c.noteLocked()
@@ -107,16 +111,20 @@ func (c *Command) Write(ctx context.Context, in Input) (start, end uint64, err e
 func (c *Command) begin(in Input) (p []byte, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	w := written{Request: hashRequest(in.Request)}
+	w := written{Request: hashRequest(in.Request), End: c.now.Input}
 	switch taken := c.now.Input; {
 	case c.now.InputInDoubt && !c.TTY: // Keys are never sent again.
 		return nil, ErrInputInDoubt
 	case in.At != nil && *in.At > taken:
 		return nil, fmt.Errorf("%w: it has taken %d bytes, not %d", ErrInputUndone, taken, *in.At)
 	case w.Request != nil:
-		if i := c.findLocked(w.Request); i >= 0 {
+		switch i := c.findLocked(w.Request); {
+		case i >= 0:
 			w.Len = min(c.writes[i].Len, len(in.Data))
-		} else if !in.Fresh && in.At != nil && *in.At < c.now.Unnamed { // A worker that ignores requests has put it at that place.
+		case in.Fresh || in.At == nil || len(in.Data) == 0:
+		case len(c.writes) == keptWrites && *in.At < c.writes[0].End:
+			return nil, ErrInputForgotten
+		case *in.At < c.now.Unnamed: // A worker that ignores requests has put it at that place.
 			w.Len = int(min(c.now.Unnamed-*in.At, uint64(len(in.Data))))
 		}
 	case in.At != nil:

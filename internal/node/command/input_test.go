@@ -244,3 +244,21 @@ func TestAWriteThatAnEarlierReleaseHasBegunIsNotDoubled(t *testing.T) {
 		t.Errorf("the command got %q", s.input.String())
 	}
 }
+
+func TestARepetitionThatComesTooLateIsRefused(t *testing.T) {
+	dir, late := t.TempDir(), Input{Data: []byte("once"), Request: "late", At: new(uint64(0))}
+	c, _ := instance(t, dir, 1, false)
+	give(t, c, late)
+	for i := range keptWrites {
+		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i)})
+	}
+	c, s := instance(t, dir, 2, false)
+	if _, _, err := c.Write(t.Context(), late); !errors.Is(err, ErrInputForgotten) {
+		t.Errorf("the repetition gave %v", err)
+	}
+	give(t, c, Input{Data: []byte("first try, "), Request: "a", At: new(uint64(0)), Fresh: true})
+	give(t, c, Input{Data: []byte("recent"), Request: "b", At: new(uint64(keptWrites))})
+	if s.input.String() != "first try, recent" {
+		t.Errorf("the command got %q", s.input.String())
+	}
+}

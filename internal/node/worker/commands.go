@@ -97,7 +97,7 @@ func (r *running) commandError(err error) error {
 		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, command.ErrInputUndone):
 		return connect.NewError(connect.CodeOutOfRange, err)
-	case errors.Is(err, command.ErrInputDiffers):
+	case errors.Is(err, command.ErrInputDiffers), errors.Is(err, command.ErrInputForgotten):
 		return connect.NewError(connect.CodeAborted, err)
 	case errors.Is(err, command.ErrInputClosed):
 		return r.explain(connect.CodeFailedPrecondition, err)
