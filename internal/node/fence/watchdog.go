@@ -57,6 +57,7 @@ func watch() error {
 	if err := table.Put(watchdogKey, &entry{Actor: token}); err != nil {
 		return err
 	}
+	go freeDyingWorker(os.Getppid(), table)
 	waitFor := []unix.PollFd{{Fd: workerFD, Events: unix.POLLIN}, {Fd: int32(timer), Events: unix.POLLIN}}
 	worker := &waitFor[0]
 	var thawed map[uint32]digest

@@ -1,0 +1,78 @@
+package fence
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
+)
+
+// An actor's splice keeps its pipe locked while it waits, and not even SIGKILL ends a worker's read of that pipe.
+// A living worker interrupts the call itself. For a dying one the watchdog must, or no successor could start.
+
+// freeDyingWorker returns once the process worker, which started this one, has ended.
+func freeDyingWorker(worker int, table *ebpf.Map) {
+	for ; os.Getppid() == worker; time.Sleep(checkEvery) {
+		if !dying(worker) {
+			continue
+		}
+		actors, _ := readTable(table) // The watchdog's own loop reports a failure.
+		var tids []int
+		for _, e := range actors {
+			tids = append(tids, splicing(filepath.Dir(e.freezer()))...)
+		}
+		if len(tids) > 0 && os.Getppid() == worker {
+			interrupt(tids)
+		}
+	}
+}
+
+// dying reports whether the first thread of a process has ended, or would if it could.
+func dying(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), "\nSigPnd:")
+	var pending uint64
+	_, _ = fmt.Sscanf(rest, "%x", &pending)
+	return strings.Contains(string(status), "\nState:\tZ") || pending&(1<<(unix.SIGKILL-1)) != 0
+}
+
+// splicing lists the threads of a cgroup that wait in splice.
+func splicing(cgroup string) (tids []int) {
+	threads, _ := os.ReadFile(filepath.Join(cgroup, "cgroup.threads"))
+	for name := range strings.FieldsSeq(string(threads)) {
+		call, _ := os.ReadFile("/proc/" + name + "/syscall")
+		if tid, err := strconv.Atoi(name); err == nil && strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_SPLICE, " ")) {
+			tids = append(tids, tid)
+		}
+	}
+	return tids
+}
+
+// interrupt stops threads for a moment, after which they make their calls again.
+// The end of the tracing thread lets them go in whatever state they are, with any signal that they have taken.
+func interrupt(tids []int) {
+	const moment = 20 * time.Millisecond
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() { // That thread never ends.
+			defer runtime.UnlockOSThread()
+			interrupt(tids)
+			return
+		}
+		for _, tid := range tids {
+			if unix.PtraceSeize(tid) == nil {
+				_ = unix.PtraceInterrupt(tid) // It may have ended.
+			}
+		}
+		time.Sleep(moment)
+	}()
+	<-done
+}
