@@ -13,3 +13,5 @@
 **Test.** `TestOnlyTheTimeWithoutProgressIsLimited`.
 
 **Attempt to break it.** A second look read the change and ran the case again, which passes. What is listed as not done is still so.
+
+`TestKnownAMoveGivesUpOnASlowRebuild` shows the limit on `Send`. It stays, as it alone lets the stopped actor run again if a target answers pings and never finishes. A fix needs the target to report its progress.

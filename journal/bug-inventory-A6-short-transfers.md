@@ -13,3 +13,5 @@
 **Tests.** `TestACutShortensNoWriteThatAFilterLetsGoOn` and `TestAnIgnoredSignalShortensNoWriteDuringALoad` each fail without their fix.
 
 **Attempt to break it.** A second look only read the change and ran its tests again, and found nothing.
+
+`TestKnownACutShortensSomeTransfers` shows the short count under such a filter, and that of `pwritev2`. The two remainders during a load have no test.

@@ -13,3 +13,5 @@
 **Test.** `TestAStopThatIsGivenUpLetsNoIgnoredSignalShow` fails without the order.
 
 **Attempt to break it.** A second look found two more ways to `EINTR`. A failed stop let the fragile threads go after its limit, although their parent thread only lacked a processor, which a load of 70 makes likely. They now wait for such a parent, for up to 10 s. And a call in a sleeping parent traced it while its fragile siblings were left alone. Such an attempt now ends with `ErrExposed`, and the next stops them. `TestAStopThatIsGivenUpWaitsForALateParent` and `TestACallInASleeperLetsNoIgnoredSignalShow` fail without these. The failure of `TestASleeperThatWakesInThePauseSpoilsTheCut` itself did not come again in six loops of 200 s before the change.
+
+`TestKnownAKilledDeputyFailsAWait` and `TestKnownAFenceFailsAWait` show two of the remainders. The freezer alone fails an `epoll_wait`, outside any pause. Neither a deputy that was killed once the stop was complete nor a freeze at that point showed anything.

@@ -1,0 +1,60 @@
+//go:build known
+
+package engine_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stet-run/stet/internal/engine/enginetest"
+)
+
+func TestKnownACutShortensSomeTransfers(t *testing.T) {
+	runStories(t, "testdata/known.c", "filter", "pwritev2")
+}
+
+func TestKnownSomeOrdinaryStatesAreNotSaved(t *testing.T) {
+	t.Parallel()
+	for _, story := range []string{"fdinfo", "table"} {
+		t.Run(story, func(t *testing.T) { enginetest.RunC(t, "testdata/known.c", story) })
+	}
+	t.Run("strace", func(t *testing.T) {
+		a := enginetest.New(t)
+		a.Start("strace", "-f", "--seccomp-bpf", "-e", "trace=chdir", "sh", "-c", "echo ready; read line").Expect("ready\n")
+		a.Cut()
+	})
+}
+
+// The shortest of three pauses counts, so that a busy host alone does not show it.
+func TestKnownACrowdIsPausedForLong(t *testing.T) {
+	for name, command := range map[string][]string{
+		"threads": {"crowd.c", "1", "2000", "fidget"},
+		"sockets": {"known.c", "sockets"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := enginetest.New(t)
+			a.StartC("testdata/"+command[0], command[1:]...).Expect("ready\n")
+			if pause := min(a.Cut().Pause, a.Cut().Pause, a.Cut().Pause); pause > 100*time.Millisecond {
+				t.Errorf("it is paused for %v", pause)
+			}
+		})
+	}
+}
+
+func TestKnownAFenceFailsAWait(t *testing.T) {
+	a := enginetest.New(t)
+	out := a.StartC("tracee/testdata/fragile.c")
+	out.Expect("intact\n")
+	freeze := a.Sandbox.Cgroup().UnifiedPath() + "/cgroup.freeze"
+	must(t, os.WriteFile(freeze, []byte("1"), 0))
+	for frozen := false; !frozen; time.Sleep(time.Millisecond) {
+		var err error
+		frozen, err = a.Sandbox.Cgroup().Frozen()
+		must(t, err)
+	}
+	time.Sleep(100 * time.Millisecond)
+	must(t, os.WriteFile(freeze, []byte("0"), 0))
+	out.Send("\n")
+	out.ExpectCount("intact\n", 2)
+}

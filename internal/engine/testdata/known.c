@@ -1,0 +1,56 @@
+// Each story is a known issue: an ordinary state that is refused, or a transfer that a cut shortens.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/uio.h>
+
+static char bytes[1 << 20];
+
+static void *own_table(void *unshared) {
+	CHECK(unshare(CLONE_FILES) == 0);
+	*(atomic_int *)unshared = 1;
+	for (;;) pause();
+}
+
+// allow_only_whole_writes fails every write of another length, as the rest of one would be.
+static void allow_only_whole_writes(void) {
+	struct sock_filter code[] = {
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_write, 0, 3),
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 32), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, sizeof bytes, 1, 0),
+		BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+	};
+	CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){sizeof code / sizeof *code, code}));
+}
+
+static void transfer(int filtered) {
+	int ends[2], status;
+	CHECK(pipe(ends) == 0);
+	if (!fork()) {
+		if (filtered) allow_only_whole_writes();
+		_exit(sizeof bytes != (filtered ? write(ends[1], bytes, sizeof bytes) : pwritev2(ends[1], &(struct iovec){bytes, sizeof bytes}, 1, -1, RWF_APPEND)));
+	}
+	CHECK(close(ends[1]) == 0 && read(ends[0], bytes, 1) == 1);
+	checkpoint();
+	while (read(ends[0], bytes, sizeof bytes) > 0) {}
+	CHECK(wait(&status) > 0 && status == 0);
+}
+
+static void sockets(void) {
+	struct rlimit files = {10000, 10000};
+	CHECK(setrlimit(RLIMIT_NOFILE, &files) == 0);
+	int listener = socket(AF_INET, SOCK_STREAM, 0);
+	struct sockaddr at;
+	CHECK(!listen(listener, 1) && !getsockname(listener, &at, &(socklen_t){sizeof at}));
+	for (int i = 0; i < 4500; i++) CHECK(!connect(socket(AF_INET, SOCK_STREAM, 0), &at, sizeof at) && accept(listener, 0, 0) >= 0);
+	dprintf(1, "ready\n");
+	for (;;) pause();
+}
+
+int main(int argc, char **argv) {
+	static atomic_int unshared;
+	if (!strcmp(argv[1], "filter") || !strcmp(argv[1], "pwritev2")) return transfer(!strcmp(argv[1], "filter")), 0;
+	if (!strcmp(argv[1], "sockets")) sockets();
+	if (!strcmp(argv[1], "fdinfo")) CHECK(open("/proc/self/fdinfo/0", O_RDONLY) >= 0);
+	if (!strcmp(argv[1], "table"))
+		for (pthread_create(&(pthread_t){0}, 0, own_table, &unshared); !unshared;) usleep(1000);
+	cut();
+}
