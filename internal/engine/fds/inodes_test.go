@@ -36,6 +36,8 @@ func TestChangedHostFiles(t *testing.T) {
 		"overwritten", "truncated", "moved", "upgraded", "packaged", "deleted", "numbers", "numbers_elsewhere", "watched_links",
 		"watched_copy", "owners_flags", "owners_lease", "locked_twins", "locked_original", "leased_copy", "running_copy", "numbers_without_room",
 		"marks_without_room", "numbers_of_the_rest", "numbers_in_a_new_directory", "numbers_with_a_deleted_name",
+		"rest_after_a_rename", "rest_after_a_rotation", "rest_after_a_link", "rest_after_a_directory_moved", "numbers_after_an_exchange",
+		"reserve", "rename_without_room", "packed_attributes", "rights",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -59,7 +61,7 @@ func TestChangedHostFiles(t *testing.T) {
 			}
 			out.Send("x")
 			if out.Expect("<<"); name == "numbers_elsewhere" {
-				if needs := a.Hold().Needs; !slices.ContainsFunc(needs.VDSO, func(s string) bool { return strings.Contains(s, "format 4") }) {
+				if needs := a.Hold().Needs; !slices.ContainsFunc(needs.VDSO, func(s string) bool { return strings.Contains(s, "format_4") }) {
 					t.Error("an earlier release may be given this generation, and would lose the number")
 				}
 				install("a", []byte("another host's"))

@@ -10,7 +10,7 @@ import (
 
 const knownFiles = "testdata/known.c"
 
-func TestKnownRenamedHostFileRenumbersTheOthers(t *testing.T) {
+func TestKnownLargeHostFileRenumbersTheOthers(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "renumbered")
 }
 

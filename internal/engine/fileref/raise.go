@@ -180,5 +180,5 @@ func (o *Opener) fill(g Ghost, handle int) error {
 		return err
 	}
 	defer revived.Close()
-	return errors.Join(volume.MoveContent(f, revived), f.Truncate(g.Size), os.Remove(revived.Name()))
+	return errors.Join(volume.MoveContent(f, revived, g.Size), os.Remove(revived.Name()))
 }

@@ -31,10 +31,10 @@ const numberings = 13
 
 // renumber returns the numbering for this host, given the inode numbers that some files had on the last.
 // If they differ, a file here may have the number of another there, and the loader would take it for a library that it has.
-func renumber(numbering int, remembered map[string]uint32) int {
+func renumber(root string, numbering int, remembered map[string]uint32) int {
 	for path, ino := range remembered {
 		var st unix.Stat_t
-		if unix.Stat(path, &st) != nil || uint32(st.Ino) != ino {
+		if unix.Stat(hostPath(root, path), &st) != nil || uint32(st.Ino) != ino {
 			return (numbering + 1) % numberings
 		}
 	}

@@ -25,8 +25,10 @@ const (
 	mostRecopied = 64 << 20
 )
 
-// aside is where the old copy waits.
+// aside, with a number, is where the old copy waits under each of its names, and what is in the place of its source.
 const aside = privateDir + "/aside"
+
+const plainly = unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS
 
 // errNoRecopy says that a copy could not be made again, and is as it was.
 var errNoRecopy = errors.New("the host's file cannot be copied again")
@@ -61,35 +63,33 @@ func (d Devices) hostBits(dir string) uint64 {
 
 // chooseRecopies takes from p.Devices.Copies those to make again. In each system
 // directory it takes none, unless that lets the host's files keep their numbers.
-func (p *plan) chooseRecopies() (chosen []Copy) {
+func (p *plan) chooseRecopies() (chosen []*recopy) {
 	var size int64
 	for _, dir := range systemDirs {
-		high, some, total, all := p.Devices.hostBits(dir), chosen, size, true
+		u := upperOf(p.Root, dir)
+		u.high = p.Devices.hostBits(dir)
+		var here, rest []Copy
 		for _, c := range p.Devices.Copies {
-			name, inside := strings.CutPrefix(string(c.Path), dir+"/")
-			if !inside || !c.CanKeep() || p.Devices.HostLayers[dir] != 0 && c.Number>>layerShift != high>>layerShift {
-				continue
+			if strings.HasPrefix(string(c.Path), dir+"/") && c.CanKeep() && (p.Devices.HostLayers[dir] == 0 || c.Number>>layerShift == u.high>>layerShift) {
+				here = append(here, c)
+			} else {
+				rest = append(rest, c)
 			}
-			var host, own unix.Stat_t
-			if unix.Lstat(string(c.Path), &host) != nil || unix.Lstat(p.Root+privateDir+"/"+layerName(dir)+"/"+name, &own) != nil {
-				all = false
-			}
-			const slack = 1 << 20 // More blocks than that beyond its size are the actor's reserve, which a copy would lose.
-			all = all && high|host.Ino == c.Number && host.Nlink == 1 && own.Nlink == 1 && own.Blocks*512 <= own.Size+slack
-			some, total = append(some, c), total+own.Blocks*512
 		}
-		if all && len(some) <= mostRecopies && total <= mostRecopied {
-			chosen, size = some, total
+		found, all := u.trace(here)
+		total := size
+		for _, r := range found {
+			total += r.own.Blocks * 512
+		}
+		if all && len(chosen)+len(found) <= mostRecopies && total <= mostRecopied {
+			chosen, size, p.Devices.Copies = append(chosen, found...), total, rest
 		}
 	}
-	p.Devices.Copies = slices.DeleteFunc(slices.Clone(p.Devices.Copies), func(c Copy) bool {
-		return slices.ContainsFunc(chosen, func(o Copy) bool { return string(o.Path) == string(c.Path) })
-	})
 	return chosen
 }
 
 // recopyAll needs a sandbox in which nothing has looked for the copies yet.
-func (s *Sandbox) recopyAll(copies []Copy) (err error) {
+func (s *Sandbox) recopyAll(copies []*recopy) (err error) {
 	if len(copies) == 0 {
 		return nil
 	}
@@ -98,82 +98,148 @@ func (s *Sandbox) recopyAll(copies []Copy) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, room.End()) }()
-	for _, c := range copies {
-		i := slices.IndexFunc(s.state.Mounts, func(m mount) bool { return m.Upper != "" && strings.HasPrefix(string(c.Path), m.Path+"/") })
+	for _, r := range copies {
+		i := slices.IndexFunc(s.state.Mounts, func(m mount) bool { return m.Upper != "" && strings.HasPrefix(r.source, m.Path+"/") })
 		if i < 0 {
 			return errNoRecopy
 		}
-		if err := s.recopy(s.state.Mounts[i], c); err != nil {
-			return fmt.Errorf("keep the number of %s: %w", c.Path, err)
+		if err := s.recopy(s.state.Mounts[i], r); err != nil {
+			return fmt.Errorf("keep the number of %s: %w", r.names[0], err)
 		}
 	}
 	return nil
 }
 
-func (s *Sandbox) recopy(m mount, c Copy) (err error) {
+// A slot is a name in an upper layer, whose file can wait aside.
+type slot struct {
+	dir         *os.File
+	was         unix.Stat_t // of dir
+	name, aside string
+}
+
+func openSlot(m mount, name, aside string) (*slot, error) {
 	top, err := os.Open(m.Upper)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer top.Close()
-	const plainly = unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS
-	parent, name := path.Split(strings.TrimPrefix(string(c.Path), m.Path))
-	dir, err := openAt(top, "."+parent, unix.O_PATH|unix.O_DIRECTORY, plainly)
-	if err != nil {
-		return err
+	parent, name := path.Split(strings.TrimPrefix(name, m.Path))
+	l := &slot{name: name, aside: aside}
+	if l.dir, err = openAt(top, "."+parent, unix.O_PATH|unix.O_DIRECTORY, plainly); err != nil {
+		return nil, err
 	}
-	defer dir.Close()
-	var dirWas, was, now unix.Stat_t
-	if err := errors.Join(unix.Fstat(int(dir.Fd()), &dirWas), unix.Fstatat(int(dir.Fd()), name, &was, unix.AT_SYMLINK_NOFOLLOW)); err != nil {
-		return err
+	if err := unix.Fstat(int(l.dir.Fd()), &l.was); err != nil {
+		return nil, errors.Join(err, l.dir.Close())
 	}
-	if was.Mode&unix.S_IFMT != unix.S_IFREG || unix.Renameat(int(dir.Fd()), name, unix.AT_FDCWD, s.Root()+aside) != nil {
-		return errNoRecopy
+	return l, nil
+}
+
+func (l *slot) clear() error  { return unix.Renameat(int(l.dir.Fd()), l.name, unix.AT_FDCWD, l.aside) }
+func (l *slot) refill() error { return unix.Renameat(unix.AT_FDCWD, l.aside, int(l.dir.Fd()), l.name) }
+func (l *slot) close() error  { return errors.Join(setTimes(l.dir, &l.was), l.dir.Close()) }
+
+func (s *Sandbox) recopy(m mount, r *recopy) (err error) {
+	names := r.names
+	if !slices.Contains(names, r.source) {
+		names = append(slices.Clone(names), r.source)
 	}
-	defer func() { err = errors.Join(err, setTimes(dir, &dirWas)) }()
-	pin, err := s.copyUp(c)
-	if err != nil {
-		if err := unix.Renameat(unix.AT_FDCWD, s.Root()+aside, int(dir.Fd()), name); err != nil {
-			return err
+	var slots []*slot
+	for i, name := range names {
+		l, e := openSlot(m, name, fmt.Sprint(s.Root(), aside, i))
+		if e != nil {
+			return errNoRecopy
+		}
+		defer func() { err = errors.Join(err, l.close()) }()
+		slots = append(slots, l)
+	}
+	cleared := 0
+	for cleared < len(slots) && slots[cleared].clear() == nil {
+		cleared++
+	}
+	if cleared < len(slots) || s.copyUp(r) != nil {
+		for _, l := range slots[:cleared] {
+			if err := l.refill(); err != nil {
+				return err
+			}
 		}
 		return errNoRecopy
 	}
-	s.pins.files = append(s.pins.files, pin)
-	to, err := openAt(dir, name, unix.O_WRONLY, plainly)
+	to, err := openAt(slots[0].dir, slots[0].name, unix.O_WRONLY, plainly)
 	if err != nil {
 		return err
 	}
 	defer to.Close()
+	var now unix.Stat_t
 	if err := unix.Fstat(int(to.Fd()), &now); err != nil {
 		return err
 	}
-	s.successors[was.Ino] = now.Ino
-	from, err := os.OpenFile(s.Root()+aside, os.O_RDWR, 0)
+	s.successors[r.own.Ino] = now.Ino
+	from, err := os.OpenFile(slots[0].aside, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer from.Close()
 	// The times go through the overlay, which then notices the rest.
-	return errors.Join(takeOver(to, from, &was), os.Remove(from.Name()), setTimes(pin, &was))
-}
-
-// copyUp has the overlay make an empty copy of the host's file that has c's path and number, and returns a handle on it.
-func (s *Sandbox) copyUp(c Copy) (*os.File, error) {
-	pin, err := s.Open(string(c.Path), unix.O_PATH|unix.O_NOFOLLOW)
-	if err != nil {
-		return nil, err
-	}
-	isIt := func() bool {
-		var st unix.Stat_t
-		return unix.Fstat(int(pin.Fd()), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG && st.Ino == c.Number
-	}
-	if isIt() {
-		if fd, err := unix.Open(linkTo(pin), unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0); err == nil && unix.Close(fd) == nil && isIt() {
-			return pin, nil
+	err = errors.Join(takeOver(to, from, &r.own), setTimes(s.pins.files[len(s.pins.files)-1], &r.own))
+	for i, l := range slots {
+		if i < len(r.names) {
+			err = errors.Join(err, os.Remove(l.aside))
+		} else {
+			err = errors.Join(err, l.refill())
 		}
 	}
-	pin.Close()
-	return nil, errNoRecopy
+	return err
+}
+
+// copyUp has the overlay make an empty copy of the host's file, and give it r's names, which it pins.
+// The overlay forgets a name that it removes, so it does not mind what comes back to the source.
+func (s *Sandbox) copyUp(r *recopy) error {
+	file, err := s.Open(r.source, unix.O_PATH|unix.O_NOFOLLOW)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	isIt := func(f *os.File) bool {
+		var st unix.Stat_t
+		return unix.Fstat(int(f.Fd()), &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG && st.Ino == r.number
+	}
+	if !isIt(file) {
+		return errNoRecopy
+	}
+	if fd, err := unix.Open(linkTo(file), unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0); err != nil || unix.Close(fd) != nil {
+		return errNoRecopy
+	}
+	for _, name := range r.names {
+		if name != r.source {
+			if err := s.replace(name, file); err != nil {
+				return err
+			}
+		}
+		pin, err := s.Open(name, unix.O_PATH|unix.O_NOFOLLOW)
+		if err != nil {
+			return err
+		}
+		if s.pins.files = append(s.pins.files, pin); !isIt(pin) {
+			return errNoRecopy
+		}
+	}
+	if slices.Contains(r.names, r.source) {
+		return nil
+	}
+	return s.replace(r.source, nil)
+}
+
+// replace removes one of the actor's names, if there is such a name, and gives it to f unless that is nil.
+func (s *Sandbox) replace(name string, f *os.File) error {
+	dir, err := s.Open(path.Dir(name), unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := unix.Unlinkat(int(dir.Fd()), path.Base(name), 0); f == nil || err != nil && !errors.Is(err, unix.ENOENT) {
+		return err
+	}
+	return unix.Linkat(unix.AT_FDCWD, linkTo(f), int(dir.Fd()), path.Base(name), unix.AT_SYMLINK_FOLLOW)
 }
 
 // takeOver gives a new file all but the times of the old one, whose status is st.
@@ -188,26 +254,31 @@ func takeOver(to, from *os.File, st *unix.Stat_t) error {
 	if err != nil {
 		return err
 	}
-	for name := range inherited {
-		if _, stays := kept[name]; !stays {
-			err = errors.Join(err, unix.Fremovexattr(fd, name))
-		}
+	for _, a := range inherited {
+		err = errors.Join(err, unix.Fremovexattr(fd, a.name))
 	}
-	err = errors.Join(err, volume.MoveContent(to, from), to.Truncate(st.Size), to.Chown(int(st.Uid), int(st.Gid)), unix.Fchmod(fd, st.Mode&^unix.S_IFMT))
+	err = errors.Join(err, volume.MoveContent(to, from, st.Size), to.Chown(int(st.Uid), int(st.Gid)), unix.Fchmod(fd, st.Mode&^unix.S_IFMT))
 	// The overlay's empty mark is of no use, and takes room that the others had.
 	_ = unix.Fremovexattr(fd, originAttribute)
-	for name, value := range kept {
-		err = errors.Join(err, unix.Fsetxattr(fd, name, value, 0))
+	for _, a := range kept {
+		err = errors.Join(err, unix.Fsetxattr(fd, a.name, a.value, 0))
 	}
 	if flags, e := unix.IoctlGetUint32(old, unix.FS_IOC_GETFLAGS); e == nil {
-		err = errors.Join(err, unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags)))
+		const extents = 0x80000 // Not every file can be converted to be without.
+		err = errors.Join(err, unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags|extents)))
 	}
 	return err
 }
 
-// attributesOf returns a file's extended attributes, but for the overlay's own.
-func attributesOf(fd int) (map[string][]byte, error) {
-	all, buf := map[string][]byte{}, make([]byte, 64<<10)
+type attribute struct {
+	name  string
+	value []byte
+}
+
+// attributesOf returns a file's extended attributes, but for the overlay's own. Those in the inode
+// come first, so they all fit in another file if they are set in this order.
+func attributesOf(fd int) (all []attribute, err error) {
+	buf := make([]byte, 64<<10)
 	n, err := unix.Flistxattr(fd, buf)
 	if err != nil {
 		return nil, err
@@ -219,7 +290,7 @@ func attributesOf(fd int) (map[string][]byte, error) {
 		if n, err = unix.Fgetxattr(fd, name, buf); err != nil {
 			return nil, err
 		}
-		all[name] = slices.Clone(buf[:n])
+		all = append(all, attribute{name, slices.Clone(buf[:n])})
 	}
 	return all, nil
 }

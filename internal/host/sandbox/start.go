@@ -138,9 +138,9 @@ func start(ctx context.Context, c Config, mayRecopy bool, successors map[uint64]
 		}
 	}
 	p := plan{Config: c}
-	p.Devices.Numbering = renumber(c.Devices.Numbering, c.HostInodes)
+	p.Devices.Numbering = renumber(c.Root, c.Devices.Numbering, c.HostInodes)
 	moved := p.Devices.Numbering != c.Devices.Numbering
-	var again []Copy
+	var again []*recopy
 	if mayRecopy && !moved {
 		again = p.chooseRecopies()
 	}

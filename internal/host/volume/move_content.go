@@ -7,8 +7,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MoveContent frees each piece of from before it writes it, so that it needs no more room than from has. It keeps holes, but not the size.
-func MoveContent(to, from *os.File) error {
+// MoveContent gives to a size, and the bytes, holes and reserved blocks of from. It frees each piece
+// before it takes it again, so that it needs no more room than from has.
+func MoveContent(to, from *os.File, size int64) error {
+	if err := moveBytes(to, from); err != nil {
+		return err
+	}
+	reserved, err := unwrittenExtents(from)
+	if err := errors.Join(err, from.Truncate(0), to.Truncate(size)); err != nil {
+		return err
+	}
+	for _, e := range reserved {
+		// The new file may need a block more for its index.
+		if err := unix.Fallocate(int(to.Fd()), unix.FALLOC_FL_KEEP_SIZE, e.at, e.length); err != nil && !errors.Is(err, unix.ENOSPC) {
+			return err
+		}
+	}
+	return nil
+}
+
+func moveBytes(to, from *os.File) error {
 	buf := make([]byte, 1<<20)
 	for at := int64(0); ; {
 		data, err := from.Seek(at, unix.SEEK_DATA)

@@ -113,6 +113,108 @@ static void numbers_of_the_rest(void) {
 	}
 }
 
+// The held file has these names, and is all that has changed at each restore.
+static void rest_stays(int fd, const char *name, const char *link) {
+	struct stat place, unchanged, now, was = status(fd);
+	CHECK(!stat(".", &place) && !stat("c", &unchanged));
+	for (int i = 0; i < 2; i++) {
+		checkpoint();
+		keeps(fd, name, was), keeps(fd, link, was), keeps(OK(open("c", O_RDONLY)), "c", unchanged), keeps(OK(open(".", O_RDONLY)), ".", place);
+		CHECK(!stat(".", &now) && !memcmp(&now.st_mtim, &place.st_mtim, sizeof now.st_mtim) && status(fd).st_nlink == was.st_nlink);
+		char byte;
+		CHECK(pwrite(fd, &"12"[i], 1, 0) == 1 && read(OK(open(link, O_RDONLY)), &byte, 1) == 1 && byte == "12"[i]);
+	}
+}
+
+static int hold(const char *name) {
+	await_cuts();
+	return OK(open(name, O_RDWR | O_TRUNC));
+}
+
+static void rest_after_a_rename(void) {
+	int a = hold("a");
+	OK(rename("a", "b"));
+	rest_stays(a, "b", "b");
+	CHECK(access("a", F_OK) && !unlink("b") && access("b", F_OK));
+}
+
+// As a log is rotated.
+static void rest_after_a_rotation(void) {
+	int a = hold("a");
+	CHECK(!mkdir("old", 0555) && !rename("a", "old/a.1"));
+	int next = create("a", "next");
+	struct stat was = status(next);
+	rest_stays(a, "old/a.1", "old/a.1");
+	keeps(next, "a", was);
+	CHECK(gives(OK(open("a", O_RDONLY)), "next"));
+}
+
+static void rest_after_a_link(void) {
+	int a = hold("a");
+	CHECK(!link("a", "/usr/other") && !unlink("b") && !link("a", "b"));
+	int b = OK(open("b", O_RDONLY));
+	rest_stays(a, "a", "/usr/other");
+	keeps(b, "b", status(a));
+}
+
+static void rest_after_a_directory_moved(void) {
+	int a = hold("a");
+	CHECK(!rename(dir, "/usr/elsewhere") && !rename("a", "z"));
+	int b = OK(open("b", O_RDWR));
+	struct stat was = status(b);
+	rest_stays(a, "z", "z");
+	keeps(b, "b", was);
+	CHECK(access("a", F_OK) && access(dir, F_OK));
+}
+
+// One is copied again before the other is found to be impossible.
+static void numbers_after_an_exchange(void) {
+	int a = hold("a"), b = OK(open("b", O_RDWR | O_TRUNC));
+	struct stat first = status(a), second = status(b);
+	put(a, "first"), put(b, "second");
+	CHECK(!rename("a", "z") && !rename("b", "a") && !rename("z", "b"));
+	checkpoint(), checkpoint();
+	keeps(a, "b", first), keeps(b, "a", second);
+	CHECK(gives(OK(open("b", O_RDONLY)), "first") && gives(OK(open("a", O_RDONLY)), "second"));
+}
+
+// Blocks that were set aside are what lets a mapping be written on a full disk.
+static void reserve(void) {
+	const int inside = 4 << 20, beyond = 2 << 20;
+	int a = hold("a");
+	CHECK(!fallocate(a, 0, 0, inside) && !fallocate(a, FALLOC_FL_KEEP_SIZE, inside, beyond));
+	rest_stays(a, "a", "a");
+	CHECK(status(a).st_size == inside && status(a).st_blocks * 512 >= inside + beyond);
+}
+
+// The inode and the one block beside it are both full, and most other orders do not fit.
+static void packed_attributes(void) {
+	static char b[1 << 16];
+	char name[16];
+	int a = hold("a"), n = 0;
+	checkpoint();
+	OK(fsetxattr(a, "user.a", b, 64, 0));
+	OK(fsetxattr(a, "user.b", b, 3000, 0));
+	for (int size = 32; size >= 0; size--)
+		while (sprintf(name, "user.%d", n), !fsetxattr(a, name, b, size, 0)) n++;
+	long listed = flistxattr(a, b, sizeof b);
+	for (int i = 0; i < 3; i++) rest_stays(a, "a", "a");
+	CHECK(flistxattr(a, b, sizeof b) == listed);
+}
+
+// The mode's group bits are the list's mask, and a change of owner would take the capability away.
+static void rights(void) {
+	static const unsigned list[] = {2, 0x60001, -1, 0x40002, 9, 0x00004, -1, 0x40010, -1, 0x00020, -1}, capability[] = {0x02000001, 1 << 13, 0, 0, 0};
+	char b[64];
+	int a = hold("a");
+	put(a, "one");
+	CHECK(!fchown(a, 7, 8) && !fsetxattr(a, "system.posix_acl_access", list, sizeof list, 0) && !fchmod(a, 04640));
+	CHECK(!fsetxattr(a, "security.capability", capability, sizeof capability, 0) && !rename("a", "z"));
+	checkpoint(), checkpoint();
+	CHECK(status(a).st_mode == (S_IFREG | 04640) && fgetxattr(a, "system.posix_acl_access", b, sizeof b) == sizeof list && !memcmp(b, list, sizeof list));
+	CHECK(fgetxattr(a, "security.capability", b, sizeof b) == sizeof capability && !memcmp(b, capability, sizeof capability));
+}
+
 // A restore finds the file's deleted name by the number of its copy.
 static void numbers_with_a_deleted_name(void) {
 	await_cuts();
@@ -228,31 +330,45 @@ static void locked_original(void) {
 	CHECK(*at == 'o' && flock(OK(open("a", O_RDONLY)), LOCK_EX | LOCK_NB) == -1 && read(fd, at = malloc(1), 1) == 1 && *at == 'n');
 }
 
-// A new copy, or the mark on one that has been renamed, has to fit beside the actor's own attributes on a disk that is full.
-static void without_room(const char *name) {
+static void fill(int filler) {
+	for (long size = 1L << 32, at = 0; size >= 4096; size /= 2)
+		while (!fallocate(filler, 0, at, size)) at += size;
+}
+
+// A new copy, or the mark on one that is too large for that, has to fit beside the actor's own attributes on a disk that is full.
+static void without_room(off_t length) {
 	static char b[1 << 16];
 	await_cuts();
 	int a = OK(open("a", O_RDWR)), other = OK(open("b", O_RDWR)), filler = create("/tmp/filler", "");
 	struct stat first = status(a);
-	OK(rename("a", name));
+	OK(fallocate(a, 0, 0, length));
 	OK(fsetxattr(a, "user.a", b, 32, 0));
 	for (int size = 4096, n = 0; size >= 0; size--)
 		while (sprintf(b, "user.%d", n++), !fsetxattr(other, b, b, size, 0)) {}
-	for (long size = 1L << 32, at = 0; size >= 4096; size /= 2)
-		while (!fallocate(filler, 0, at, size)) at += size;
+	fill(filler);
 	long listed = flistxattr(other, b, sizeof b);
 	checkpoint(), checkpoint();
-	keeps(a, name, first);
+	keeps(a, "a", first);
 	CHECK(flistxattr(other, b, sizeof b) == listed);
 }
 
-static void numbers_without_room(void) { without_room("a"); }
-static void marks_without_room(void) { without_room("z"); }
+static void numbers_without_room(void) { without_room(8192); }
+static void marks_without_room(void) { without_room(65 << 20); }
+
+static void rename_without_room(void) {
+	int a = hold("a"), filler = create("/tmp/filler", "");
+	CHECK(!fallocate(a, 0, 0, 8 << 20) && !rename("a", "z") && !link("z", "/usr/other"));
+	fill(filler);
+	rest_stays(a, "z", "/usr/other");
+	CHECK(pwrite(a, "end", 3, (8 << 20) - 3) == 3 && status(a).st_blocks * 512 >= 8 << 20);
+}
 
 int main(int argc, char **argv) {
 	scenario all[] = {S(overwritten), S(truncated), S(moved), S(upgraded), S(packaged), S(deleted), S(numbers), S(watched_links),
 		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(leased_copy), S(running_copy), S(numbers_without_room),
-		S(marks_without_room), S(numbers_of_the_rest), S(numbers_in_a_new_directory), S(numbers_with_a_deleted_name)};
+		S(marks_without_room), S(numbers_of_the_rest), S(numbers_in_a_new_directory), S(numbers_with_a_deleted_name),
+		S(rest_after_a_rename), S(rest_after_a_rotation), S(rest_after_a_link), S(rest_after_a_directory_moved), S(numbers_after_an_exchange),
+		S(reserve), S(rename_without_room), S(packed_attributes), S(rights)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;

@@ -17,7 +17,7 @@ static int bound(void) {
 }
 
 static void renumbered(void) {
-	CHECK(open("/usr/bin/env", O_RDONLY) > 0 && !rename("/usr/bin/env", "/usr/bin/renamed"));
+	CHECK(!fallocate(OK(open("/usr/bin/env", O_RDWR)), 0, 0, 65 << 20));
 	ino_t was = named("/usr/lib").st_ino;
 	checkpoint();
 	CHECK(named("/usr/lib").st_ino == was);
