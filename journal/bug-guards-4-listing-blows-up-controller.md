@@ -9,3 +9,5 @@
 **Cost.** A tenant's large listings take turns. One of very many long paths is refused sooner than before.
 
 **Tests.** `TestAListingHasABoundedCostWhateverTheActorPrints` and `TestATenantsLargeListingsTakeTurns`; both fail without the limit. The case passes: 4 MiB.
+
+**Attempt to break it.** A second look read the fix and ran the case again. It passes, and nothing was found.

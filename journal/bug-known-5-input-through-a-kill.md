@@ -13,3 +13,7 @@ A new test with restarts under the packages found two more windows. A kill in `C
 **Tests.** `TestInputGoesOnAfterAWorkerIsKilledInAWrite` (fails without the receipt), `TestInputThatMayHaveArrivedIsNotSentAgain`, `TestAStartIsRepeatedRightlyWhereverItsWorkerWasKilled`, `TestInputEndsThoughItsWorkerIsKilledInClosingIt`, `TestInputArrivesOnceThroughRestartsAndMoves`. The case passed through 100 kills, and four Python writers of that last test through 240.
 
 **Tried.** Only reasoned about: `splice` from a spool with the offset in a shared mapping. Each piece then takes a slot of the pipe, so seventeen small writes to a command that is not reading would block.
+
+**Attempt to break it.** A second look found that output during a write could cause a full note, which named an earlier request as the one being written. A kill then doubled one request's bytes or dropped another's. Notes now name that request apart (`TestOutputDuringAWriteDoesNotChangeWhoseItIs`, which failed before).
+`exec -i` and the Python package, each of this release and of 3e6ac60, then piped data through `cat`. Through 36 kills of the worker all 221 transfers were exact. Through 44 kills of the copier, every other one with the worker, 260 were exact, 3 failed openly, and none was wrong. The case passed through 100 kills.
+A kill inside `Session.Forget` leaves the command's streams open in init for good. The actor can still be saved and moved (`TestAnActorCanBeSavedThoughItsWorkerIsKilledInForgettingASession`), but what outlives the hangup never sees its input end. That stays open: `TestKnownStreamsStayOpenIfAWorkerIsKilledInForgettingASession`. Closing first would leave records with descriptor numbers that the next worker may reuse.

@@ -8,4 +8,6 @@
 
 **Cost.** None.
 
-**Tests.** `TestAStreamThatIsServedNeverRunsOutOfPatience` and `TestAPursuitLastsWhileItIsServedAndNotWhileItIsCutOff`; both fail without the fix. The packages' change has no test of its own. The case passes.
+**Tests.** `TestAStreamThatIsServedNeverRunsOutOfPatience` and `TestAPursuitLastsWhileItIsServedAndNotWhileItIsCutOff`; both fail without the fix. The case passes.
+
+**Attempt to break it.** The case passes again. Both packages now have a test, "a stream that is served never runs out of patience", and each fails without its fix.

@@ -9,3 +9,5 @@
 **Cost.** The start of the file is read twice, and all output is hashed.
 
 **Tests.** `TestADownloadAcrossAnExitIsWholeOrFails`, which fails on 3e6ac60. The case passes.
+
+**Attempt to break it.** A second look read the second run for ways to succeed with a shorter, longer or changed file, and found none. The case passes again. `TestTransfersAreExactAroundIdleSleep` adds idle sleep to the seeded transfers, and found nothing.

@@ -11,3 +11,5 @@
 **Tests.** `TestAPursuitLastsWhileItIsServedAndNotWhileItIsCutOff`, which fails without the fix. The case passes; the TypeScript change was not run against a partition.
 
 **Tried.** The controller's change alone left the case failing: both packages changed controllers only for an error in the HTTP status, not for one at a stream's end. They now do for both, and the packages of 3e6ac60 still do not.
+
+**Attempt to break it.** A second look read the fix and ran the case again. It passes, and nothing was found.

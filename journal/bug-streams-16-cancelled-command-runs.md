@@ -9,3 +9,5 @@
 **Cost.** One more call for each cancellation.
 
 **Tests.** `test_a_cancelled_command_never_starts`, which uses the new parts and so was not run without them. The case failed before and passes.
+
+**Attempt to break it.** The case passes again. `test_cancelling_kills_a_command_or_keeps_it_from_starting` cancels real calls, to a sleeping sandbox and a running one, and fails with the `aio.py` of 3e6ac60. Nothing else was found.

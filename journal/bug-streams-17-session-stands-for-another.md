@@ -9,3 +9,5 @@
 **Cost.** A field in the notes. A command that an earlier release has started is compared as before.
 
 **Tests.** `TestASessionStandsOnlyForTheSameCommand`, which fails without the fix. The case passes.
+
+**Attempt to break it.** A second look read the fix and ran the case again. It passes, and nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** Up to 255 more ended commands are kept for a minute. They count as running when the disk is short. The notes of a log gain a field that older workers ignore.
 
 **Tests.** `TestARememberedExitCodeStandsOnlyForAChange`, `TestOutputThatIsAwaitedIsNotRetired` and `TestReadersAtRestLoseNothingToAMoveOrASuspension`; each fails without the fix. The case passes.
+
+**Attempt to break it.** A second look followed each way in which a command is dropped before its reader is back: each ends in an error for a read. The case passes again, and so does the test of readers at rest on two busy cores.

@@ -8,8 +8,12 @@
 
 Such an old client is still not told if its bytes equal those at that place, or if the actor has changed workers since. A worker of 3e6ac60 ignores the id, and behaves as before. So the controller still answers `aborted` if it loses the worker during a write without an offset.
 
-**Cost.** A field in the protocol and one in the notes, which older readers ignore. The last 1,024 requests are remembered, and 48 once the log has dropped their notes.
+**Cost.** A field in the protocol and one in the notes, which older readers ignore. The last 1,024 requests are remembered.
 
 **Tests.** `TestOnlyARequestsRepetitionIsLeftOut`, `TestTheRestOfARequestFollowsAnother`, `TestOtherInputForAPlaceThatIsTakenIsRefused`, and "all input arrives" in both packages; each fails without the fix. The case passes, and so do the `sdk` tests of 3e6ac60 on the new binary.
 
 **Tried.** Only reasoned about: keeping the ids in the actor's log of past requests. Keystrokes would push out the exit codes of commands.
+
+**Attempt to break it.** A second look found two ways to double input, both with success.
+A worker of 3e6ac60 ignores the id, so its successor gave a half-written request again from its start: 365,536 bytes for 300,000, after a move and after an upgrade in place. Notes now say up to where input was taken without ids, and a write that may be a repetition is placed there by its offset. The controller marks first attempts, which are never treated so. `TestInputUnderWayArrivesOnceThroughAnUpgrade` with `-old` failed before. A handle that shares its command with other writers, and whose write is under way in the upgrade, can still lose bytes as it did in 3e6ac60.
+And only 48 requests outlived 22 MiB of output and a move. All 1,024 are now listed again every 4 MiB, and a repetition after more is refused if it has an offset, as the packages' have (`TestARepetitionThatComesTooLateIsRefused`, which failed before). Without one it is still doubled: `TestKnownAWriteWithoutAnOffsetIsDoubledIfItIsRepeatedVeryLate`. The case passes.

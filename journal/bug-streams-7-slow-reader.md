@@ -9,3 +9,5 @@
 **Cost.** A new call, and up to two more streams for a slow reader. A worker of 3e6ac60 refuses it, and behaves as before.
 
 **Tests.** `TestAHeldCommandIsNotHungUp` and `TestReadersAtRestLoseNothingToAMoveOrASuspension`; both fail without the fix. The case passes.
+
+**Attempt to break it.** The case passes again, and so does the test of readers at rest on two busy cores. Reading the code found nothing.

@@ -9,3 +9,5 @@
 **Cost.** `command wait` on a command with much output, whose `exec` has just left, stalls for up to 10 s. So does an `AttachCommand` without `owner` that goes on after `RunCommand`.
 
 **Tests.** `TestAnOnlookerNeverTakesACommandAwayFromItsOwner` and `TestExecOnABackgroundCommand`, which fail without the fix; `TestAnOnlookerReadsACommandThatHasLostItsOwner`. The case passes with all 60 MB.
+
+**Attempt to break it.** The case passes again, and the tests of onlookers passed 15 times on two busy cores. Reading the code found nothing.

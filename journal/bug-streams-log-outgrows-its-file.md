@@ -9,3 +9,5 @@
 **Cost.** A copy of up to the log's limit for each TiB. Snapshots are unchanged. A worker of 3e6ac60 would misread such a local file, which matters only to a downgrade in place after 1 TiB of output.
 
 **Tests.** `TestALogsFileStaysSmallerThanItsOffsets`, which fails without the fix.
+
+**Attempt to break it.** A second look only read the fix, and found nothing.

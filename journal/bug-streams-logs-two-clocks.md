@@ -9,3 +9,5 @@
 **Cost.** A field in the cursor. A reader that comes back scans the log twice. The mark of a start from scratch now names its epoch.
 
 **Tests.** `TestAReaderGoesOnWhateverTheWorkersClocksShow`, which fails with times alone. No cluster with skewed clocks was run.
+
+**Attempt to break it.** A second look only read the fix, and found nothing.
