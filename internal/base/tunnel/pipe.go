@@ -111,6 +111,13 @@ func (p *Pipe) Read(b []byte) (n int, err error) {
 	return n, err
 }
 
+// Readable reports whether bytes, or their end, wait to be read.
+func (p *Pipe) Readable() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.in.Len() > 0 || p.inEnded
+}
+
 // Write implements net.Conn.
 func (p *Pipe) Write(b []byte) (n int, err error) {
 	failure := p.when(p.ctx, func() bool {

@@ -40,15 +40,24 @@ func (p *place) line(ctx context.Context, port string) (*line, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newLine(conn, port), nil
+}
+
+func newLine(conn tunnel.Conn, port string) *line {
 	l := &line{Conn: conn, port: port, limit: io.LimitedReader{R: conn}}
 	l.in = bufio.NewReader(&l.limit)
 	l.listen()
-	return l, nil
+	return l
 }
 
 func (l *line) listen() {
 	spoke := make(chan struct{})
 	l.spoke, l.limit.N = spoke, http.DefaultMaxHeaderBytes
+	// The next request could take the line before the goroutine has run.
+	if pipe, ok := l.Conn.(*tunnel.Pipe); l.in.Buffered() > 0 || ok && pipe.Readable() {
+		close(spoke)
+		return
+	}
 	go func() {
 		defer close(spoke)
 		_, _ = l.in.Peek(1) // The next read fails too.

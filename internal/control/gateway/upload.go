@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"strings"
@@ -105,7 +106,7 @@ func (x *exchange) finish() {
 	if !delivered {
 		tunnel.Abort(x.line.Conn)
 	}
-	if delivered && !x.reply.Close {
+	if delivered && x.inStep() {
 		x.place.idle.keep(x.line)
 	} else {
 		x.line.Close()
@@ -115,6 +116,23 @@ func (x *exchange) finish() {
 	} else if ended {
 		panic(http.ErrAbortHandler)
 	}
+}
+
+// inStep reports whether the line may carry another request, which could be another client's.
+// Simple servers send a body where none may be, and take a body that they have refused for their next request.
+func (x *exchange) inStep() bool {
+	switch res := x.reply; {
+	case res.Close, x.r.Method == http.MethodHead:
+		return false
+	case bodiless(res.StatusCode) && (res.TransferEncoding != nil || cmp.Or(res.Header.Get("Content-Length"), "0") != "0"):
+		return false
+	default:
+		return x.r.ContentLength == 0 || res.StatusCode < http.StatusMultipleChoices
+	}
+}
+
+func bodiless(status int) bool {
+	return status == http.StatusNoContent || status == http.StatusNotModified
 }
 
 // flush keeps a gateway that is stopping until the worker has what was written to conn.
@@ -155,7 +173,7 @@ func (x *exchange) endReply() bool {
 	if x.reply != nil {
 		status, trailer = x.reply.StatusCode, x.reply.Trailer
 	}
-	if x.w.Header()["Content-Length"] != nil || x.r.Method == http.MethodHead || status == http.StatusNoContent || status == http.StatusNotModified {
+	if x.w.Header()["Content-Length"] != nil || x.r.Method == http.MethodHead || bodiless(status) {
 		return false
 	}
 	client := clientOf(x.r).(tunnel.Conn)
