@@ -86,6 +86,28 @@ func (u *upload) await(patience time.Duration) bool {
 	}
 }
 
+// editEarlyReply makes a reply that has overtaken its request tell the client truly whether to send on.
+func (x *exchange) editEarlyReply(res *http.Response) {
+	switch {
+	case res.StatusCode >= http.StatusMultipleChoices:
+		if res.Close {
+			x.announceClose()
+		}
+	case x.r.ProtoMajor != 1:
+		res.Header.Del("Content-Length") // Curl's upload stalls once it has so many bytes.
+	case x.expects():
+		// The server adds "Connection: close" if it finds its own kind of body unread, and curl then stops sending.
+		x.r.Body = struct{ io.ReadCloser }{x.r.Body}
+	}
+}
+
+// announceClose keeps a client from sending its next request on a connection that it is about to lose.
+func (x *exchange) announceClose() {
+	if x.r.ProtoMajor == 1 {
+		x.w.Header().Set("Connection", "close")
+	}
+}
+
 // finish follows a whole reply. It passes on the rest of the request, since a server may answer first and read on.
 // A client whose bytes are dropped has had a refusal, or loses its connection.
 func (x *exchange) finish() {

@@ -57,6 +57,9 @@ func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, 
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			if !errors.Is(err, errSwitched) {
 				x.reply = nil
+				if x.upload != nil && !x.upload.read.Load() {
+					x.announceClose()
+				}
 				g.fail(w, r, err)
 			}
 		},
@@ -120,9 +123,15 @@ func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	if x.expects() { // The server would not say so once the actor has replied.
+		x.w.WriteHeader(http.StatusContinue)
+	}
 	x.upload = startUpload(x.line, r, x.r.Body)
 	x.heed = context.AfterFunc(ctx, x.hangUp)
 	x.reply, err = x.line.receive(r, func(interim *http.Response) {
+		if interim.StatusCode == http.StatusContinue || !x.r.ProtoAtLeast(1, 1) { // The client has had one, or knows none.
+			return
+		}
 		x.confine(interim.Header)
 		_ = httptrace.ContextClientTrace(ctx).Got1xxResponse(interim.StatusCode, textproto.MIMEHeader(interim.Header)) // The proxy's never fails.
 	})
@@ -131,6 +140,11 @@ func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	x.reply.Body = replyBody{x.reply.Body, x.reply}
 	return x.reply, nil
+}
+
+// expects reports whether a client of HTTP/1.1 waits to be told to send its body. The server has refused other expectations.
+func (x *exchange) expects() bool {
+	return x.r.ProtoMajor == 1 && x.r.ProtoMinor > 0 && x.r.Header.Get("Expect") != ""
 }
 
 // hangUp closes the line: in good order only if the actor has all of the request.
@@ -165,6 +179,9 @@ func (x *exchange) editReply(res *http.Response) error {
 	}
 	if res.Header["Content-Type"] == nil {
 		x.w.Header()["Content-Type"] = nil // The server would guess one.
+	}
+	if !x.upload.read.Load() {
+		x.editEarlyReply(res)
 	}
 	return nil
 }

@@ -90,6 +90,9 @@ func TestAnUploadByHTTP2GoesOnAfterTheReply(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer res.Body.Close()
+	if res.ContentLength >= 0 {
+		t.Error("the reply has a length, so curl would stop sending at its end")
+	}
 	time.Sleep(1200 * time.Millisecond) // Longer than the end of a refusal is kept back.
 	fmt.Fprint(w, "and half")
 	w.Close()
@@ -203,5 +206,50 @@ func TestAResetArrivesAsOneAlthoughTheOtherSideIsSending(t *testing.T) {
 				t.Errorf("the stream ended with %v", err)
 			}
 		})
+	}
+}
+
+// Curl asks before each large upload, and stops sending if a reply that has ended says that the connection closes.
+func TestAClientThatAsksFirstIsToldOnceToSendAndThenNotToStop(t *testing.T) {
+	got := make(chan string, 1)
+	conn, in := dial(t, serveRaw(t, answerFirst("HTTP/1.1 100 Continue\r\n\r\n"+counted, got)))
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: 4\r\n\r\n", published.URL(""))
+	if reply := readReply(t, in); reply != "100 " {
+		t.Fatal(reply)
+	}
+	for {
+		res, err := http.ReadResponse(in, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		res.Body.Close()
+		if res.StatusCode != http.StatusAccepted || res.Close {
+			t.Errorf("then came %s, closing: %v", res.Status, res.Close)
+		}
+		if res.StatusCode != http.StatusContinue {
+			break
+		}
+	}
+	fmt.Fprint(conn, "body")
+	if got := <-got; got != "4 <nil>" {
+		t.Error("the actor got ", got)
+	}
+}
+
+func TestAFailureThatEndsTheConnectionSaysSo(t *testing.T) {
+	for _, reply := range []string{"", "HTTP/1.1 413 Large\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"} {
+		conn, in := dial(t, serveRaw(t, func(conn net.Conn, _ *http.Request) {
+			fmt.Fprint(conn, reply)
+			conn.Close()
+		}))
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: 100\r\n\r\nx", published.URL(""))
+		res, err := http.ReadResponse(in, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		res.Body.Close()
+		if !res.Close {
+			t.Errorf("after %s the client would use its connection again", res.Status)
+		}
 	}
 }
