@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/client"
 	"github.com/stet-run/stet/internal/base/archive"
@@ -96,6 +99,11 @@ func (a *app) copyOut(ctx context.Context, c *client.Client, from, to location) 
 			return cmp.Or(err, refusal)
 		}
 	}
+	if !signal.Ignored(unix.SIGHUP) { // It would leave the unfinished files behind.
+		var stop func()
+		ctx, stop = signal.NotifyContext(ctx, unix.SIGHUP)
+		defer stop()
+	}
 	r, w := io.Pipe()
 	defer r.Close()
 	go func() {
@@ -111,20 +119,26 @@ func runCopy(ctx context.Context, c *client.Client, e client.Exec) error {
 	defer cancel(nil)
 	var complaint head
 	e.User, e.Stderr = "0:0", &complaint
-	e.Env = []string{"TAR_OPTIONS=--no-unquote"} // Only GNU's tar unquotes names, and only it reads this.
+	e.Env = []string{"LC_ALL=C", "TAR_OPTIONS=--no-unquote"} // Only GNU's tar unquotes names, and only it reads these options.
 	e.Interrupted = func(why string) { cancel(fmt.Errorf("%s: copy again", why)) }
 	code, err := c.Exec(ctx, e)
-	if err = cmp.Or(err, context.Cause(ctx)); err == nil && code != 0 {
+	if err = cmp.Or(err, context.Cause(ctx)); err == nil && code == 1 && onlyChanges.Match(complaint) && len(complaint) < headSize {
+		return fmt.Errorf("%w in %s: %s", archive.ErrChanged, e.Actor, strings.TrimSpace(string(complaint)))
+	} else if err == nil && code != 0 {
 		return fmt.Errorf("copy failed in %s: %s", e.Actor, cmp.Or(strings.TrimSpace(string(complaint)), fmt.Sprint(e.Args[0], " ended with code ", code)))
 	}
 	return err
 }
 
+// onlyChanges matches what GNU's tar says if it has read every file to the size that it first saw.
+var onlyChanges = regexp.MustCompile(`^(.*: file changed as we read it\n)+$`)
+
+const headSize = 2048
+
 // A head keeps the start of what is written to it.
 type head []byte
 
 func (h *head) Write(p []byte) (int, error) {
-	const limit = 2048
-	*h = append(*h, p[:min(len(p), limit-len(*h))]...)
+	*h = append(*h, p[:min(len(p), headSize-len(*h))]...)
 	return len(p), nil
 }

@@ -183,6 +183,20 @@ func TestCopy(t *testing.T) {
 	}
 }
 
+func TestACopyOfAFileThatGrowsIsKeptUnlessItWouldReplaceOne(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, "--workers=1")
+	c.Run("run", "--name=a", "--interval=0", "--env=PATH=/tmp:/usr/bin:/bin", "sleep", "infinity")
+	c.Run("exec", "a", "--", "sh", "-c", `echo one >/tmp/log; printf '#!/bin/sh\nPATH=/usr/bin:/bin tar "$@"; echo "$0: ./log: file changed as we read it" >&2; echo more >>log; exit 1' >/tmp/tar; chmod +x /tmp/tar`)
+	dest := t.TempDir() + "/log"
+	for _, why := range []string{"the copy is kept", "copy to a new place"} {
+		_, err := c.Try("cp", "a:/tmp/log", dest)
+		if got, _ := os.ReadFile(dest); err == nil || !strings.Contains(err.Error(), why) || string(got) != "one\n" {
+			t.Errorf("want %q, got %v and %q", why, err, got)
+		}
+	}
+}
+
 func TestCopyingInHarmsNothing(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, "--workers=1")

@@ -15,22 +15,27 @@ import (
 	"time"
 )
 
+// ErrChanged ends a whole stream in which files changed while they were read, as a log does.
+var ErrChanged = errors.New("files changed while they were read")
+
 // Unpack makes the entry named top, and those below it, appear at dest. It merges directories, replaces
 // a file or a link only with one of its own kind, and changes none unless r ends in good order.
+// If r ends with ErrChanged, that is the error, and the files still appear if they replace none.
 //
 // Whatever the stream says, nothing outside dest changes: an entry is made only
 // in a directory that the stream itself listed, no link is followed, and a hard
 // link may only name a file of the same stream. Set-id bits are dropped.
 //
 // Dest itself may become a link only if mayLink is set. Whoever names it again would follow that.
-func Unpack(r io.Reader, top, dest string, mayLink bool, skip func(path string)) (err error) {
+func Unpack(r io.Reader, top, dest string, mayLink bool, skip func(path string)) error {
 	u := &unpacker{
 		top: filepath.Clean(top), dest: filepath.Clean(dest), mayLink: mayLink, prefix: TemporaryName(),
 		made: map[string]*item{}, buf: make([]byte, bufferSize),
 	}
+	placed := false
 	defer func() {
 		for _, it := range slices.Backward(u.fresh) {
-			if err != nil {
+			if !placed {
 				_ = os.Remove(it.at) // It fails for what is already in its place.
 			}
 		}
@@ -48,14 +53,20 @@ func Unpack(r io.Reader, top, dest string, mayLink bool, skip func(path string))
 		}
 	}
 	// Tar fills up a file that it cannot read, and tells of that only at its exit.
-	if _, err := io.Copy(io.Discard, r); err != nil {
-		return err
+	_, doubt := io.Copy(io.Discard, r)
+	if doubt != nil && !errors.Is(doubt, ErrChanged) {
+		return doubt
+	} else if doubt != nil && u.replaces {
+		return fmt.Errorf("%w\nnothing was replaced: copy to a new place, or suspend the actor first", doubt)
 	}
 	// Directories come last, since their modes may bar writing, and writing changes their times.
 	for _, it := range slices.Backward(u.fresh) {
 		if err := it.finish(); err != nil {
 			return err
 		}
+	}
+	if placed = true; doubt != nil {
+		return fmt.Errorf("%w\nthe copy is kept, and may mix their old and new content", doubt)
 	}
 	return nil
 }
@@ -65,7 +76,7 @@ func TemporaryName() string { return ".stet-cp-" + rand.Text()[:12] }
 
 type unpacker struct {
 	top, dest, prefix string
-	mayLink           bool
+	mayLink, replaces bool
 	made              map[string]*item // By path.
 	fresh             []*item          // Those that did not exist, parents first.
 	buf               []byte
@@ -149,6 +160,7 @@ func (u *unpacker) add(h *tar.Header, content io.Reader, skip func(string)) erro
 		if err := CheckKinds(path, old.Mode().Type(), it.kind); err != nil || old.IsDir() { // A directory keeps its own mode.
 			return err
 		}
+		u.replaces = true
 	}
 	u.fresh = append(u.fresh, it)
 	return create()
