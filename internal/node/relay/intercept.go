@@ -26,6 +26,12 @@ func (n *Node) intercepted(a *network.Attempt) {
 	if s == nil {
 		return
 	}
+	free := s.Reserve()
+	if free == nil {
+		a.Pass()
+		return
+	}
+	defer free()
 	for _, address := range n.egress.candidates() {
 		if s.countOutbound() >= maxOutbound {
 			break
