@@ -7,3 +7,5 @@
 **Fix.** Replies are confined in `ModifyResponse`, after that removal. It costs nothing.
 
 **Test.** `TestAnActorCannotRemoveOrForgeTheGatewaysHeaders` in `internal/control/gateway`, which also tries `Trailer`, fails on 3e6ac60. The case `page-drops-its-sandbox` passes.
+
+**Attempt to break it.** A second look reran the case, and read the paths of interim replies, 101s and trailers, also those that the gateway writes itself. It found nothing.

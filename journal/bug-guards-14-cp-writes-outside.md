@@ -9,3 +9,5 @@
 **Cost.** A source that is a link can be copied out only into a directory.
 
 **Test.** `TestACopyThatFailsOrIsRefusedChangesNothing` in `internal/base/archive`. The case `cp-twice-writes-outside` passes.
+
+**Attempt to break it.** A second look reran the case, and saw the test fail on the old `Unpack`. See also [streams-12](bug-streams-12-cp-destroys-destination.md). It found no way out of the destination.

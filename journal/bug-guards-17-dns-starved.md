@@ -9,3 +9,5 @@
 **What failed.** The case still failed after that: a local cluster's hub relays the queries again, and gave the whole worker no more than one actor can use. It now has four times as many.
 
 **Test.** `TestOneActorsSlowQueriesFailNoOthers` in `internal/node/network` failed with the old resolver. The case `dns-starved-by-neighbour` passes.
+
+**Attempt to break it.** A second look only reran the case, which passes.

@@ -10,3 +10,6 @@ Past its share an actor's clients get 503 at once. The gateway's waiting request
 **Cost.** The worker answers a tunnel with the new status 429. An older gateway takes that as a reason to try again.
 
 **Test.** `TestDialsThatWaitHoldNoThreads` in `internal/node/network` fails with the old dial, and `TestGreedyOwnersLeavePlacesForANewcomer` covers the shares. The case `connections-use-up-worker-descriptors` passes, with 48 threads.
+
+**Attempt to break it.** A second look found that outbound connections took places without asking. An actor with as many as its worker had places left every neighbour's clients only 503. Past its share it now connects directly.
+`TestAnActorHasOnlyItsShareOfAWorkersConnections` in `test/e2e` failed before, and also covers the 503 past a share. The case still passed before this change.

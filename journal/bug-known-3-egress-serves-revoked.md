@@ -10,3 +10,5 @@ Having workers pass the list on was rejected, since a worker could then revoke o
 **Cost.** A new path on controllers, `/revoked`. An egress node that starts while no controller answers knows of no revocation until one does.
 
 **Test.** `TestAnEgressNodeRefusesARemovedWorker` in `test/e2e` fails on 3e6ac60.
+
+**Attempt to break it.** A second look only reran the test, which passes.

@@ -14,3 +14,5 @@ reads look at the endpoint's state. A pipe that is reset gets no orderly end. Th
 
 **Test.** `TestAResetArrivesAsOneAlthoughTheOtherSideIsSending` in `internal/control/gateway` fails on 3e6ac60. `TestASocketReportsAResetThatAWriteHasMetFirst` and
 `TestAPipeThatIsResetGetsNoOrderlyEnd` force the two orders. The case `reset-ends-in-good-order` passes: 60 resets of 60.
+
+**Attempt to break it.** A second look read `Join` and `Socket`, reran the case, and ran the gateway's tests eight times on two loaded cores and twice with the race detector. It found nothing.

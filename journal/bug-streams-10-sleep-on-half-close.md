@@ -9,3 +9,5 @@
 **Cost.** A program that keeps a connection which its server has closed, as some pools do, no longer sleeps. That cannot be told from one that has an answer to read.
 
 **Test.** Two more actors in `TestAnActorThatWorksOrWaitsForAnAnswerStaysAwake`, which then fails on 3e6ac60. The case `sleeps-on-half-closed-connection` passes.
+
+**Attempt to break it.** A second look only reran the case, which passes.

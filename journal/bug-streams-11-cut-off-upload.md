@@ -9,3 +9,5 @@
 **Cost.** A removal now resets such connections too.
 
 **Test.** `TestAKilledActorsDirectConnectionIsReset` in `test/e2e` fails on 3e6ac60. The case `cut-off-upload-ends-in-good-order` passes.
+
+**Attempt to break it.** A second look only reran the case, which passes.

@@ -13,3 +13,8 @@ so only a whole stream commits, in the same command as its `tar`. Both direction
 
 **Test.** `TestCopyingInHarmsNothing` in `internal/cli` fails on 3e6ac60, and `TestACopyThatFailsOrIsRefusedChangesNothing` covers the other direction.
 The cases `cp-replaces-device`, `cp-in-deletes-what-is-in-the-way` and `cp-destroys-old-copy` pass.
+
+**Attempt to break it.** A second look copied odd names, hard links and 5,000 files in and out, twice each, with GNU's and BusyBox's tools, and with GNU's across mount points, through a move and a failover, and out without the right to override modes. All were exact.
+It found that a growing log could no longer be copied out at all, since `tar` exits with 1; 3e6ac60 failed too, but left the copy. That is now kept if it replaces nothing (`TestACopyOfAFileThatGrowsIsKeptUnlessItWouldReplaceOne`).
+SIGHUP left the unfinished files of a copy out behind, and now removes them, which was checked only by hand. After an interrupted copy in, the stages went after 60 s, with the command's hang-up.
+`TestACopyThatFailsOrIsRefusedChangesNothing` fails in all eight rows on the old `Unpack`. The test image's `mv` weakens no assertion.

@@ -10,3 +10,5 @@ Net/http documents only sizes below 4 MiB, and its source takes any that HTTP/2 
 **Cost.** A client's window for one stream falls from 4 MiB to 1 MiB, so one download carries at most 1 MiB for each round trip.
 
 **Test.** `TestStalledStreamsHoldUpNoOther` in `internal/base/rpc` fails on 3e6ac60. The case `upload-blocks-go-client` passes.
+
+**Attempt to break it.** A second look only reran the case, which passes.

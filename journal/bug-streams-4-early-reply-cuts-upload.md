@@ -18,3 +18,15 @@ because clients may then stop sending. The first version left the closing to the
 `TestAnUploadThatBreaksOffResetsTheActor` in `internal/control/gateway` fail on 3e6ac60. The case `early-reply-cuts-upload` passes.
 
 Two items of streams-18 went with it: bytes sent before a 101 (`TestAnUpgradeKeepsTheBytesThatCameBeforeItsReply`), and a `%2F` beside a raw `|` (`TestAPathArrivesWithItsEscapes`).
+
+**Attempt to break it.** A second look ran curl (HTTP/1.0, 1.1 and 2), Node and Python against a sloppy server, directly, through the gateway and through that of 3e6ac60. It found these, and each fix has a test that failed before it:
+
+- Curl sends `Expect: 100-continue` with a large body. Go's server then added `Connection: close` to an early 202, so curl stopped sending and exited with 0. The gateway now hides the body's type from the server.
+- The client got two 100s, which made Node's usual handler write twice. The gateway now sends one and drops the actor's.
+- In HTTP/2 curl stalled once it had the whole length of an early reply. Such a reply now has no length.
+- A refusal or a 502 in mid-upload closed the connection without saying so, and Python's next request failed.
+- **One client got another's reply.** A line could be taken before its goroutine had seen surplus bytes, which was new. And, as in 3e6ac60, a line was reused after a body for `HEAD`, 204 or 304, and after a refused body that the server had not read. Each such request now costs a new tunnel.
+
+1,321 uploads with early and late replies through ten moves, beside clients that left, all had their own replies, the 716 early ones arrived whole, and the gateway ended with 23 goroutines where it began with 21.
+Still open: a surplus that comes only after the next request has left reaches that request (`TestKnownALateSurplusReachesAnotherClient`). Tying lines to clients would end that, at a handshake for each client's connection, and would block servers that take one connection at a time.
+A server that answers 200 and closes without reading a large body now gives curl an error, since its upload was dropped.

@@ -10,3 +10,5 @@
 
 **Test.** `TestStalledStreamsHoldUpNoOther` in `internal/base/rpc` and `TestOneTenantsReadersOfSavedFilesHoldUpNoOthers` in `test/e2e` fail on 3e6ac60.
 The cases `stalled-readers-block-worker` and `stalled-downloads-block-saved-files` pass.
+
+**Attempt to break it.** A second look reran the case `stalled-readers-block-worker`, which passes. `test/known/stalled-streams-fill-controller.sh` shows what is left.

@@ -12,3 +12,6 @@ So a host that dies meanwhile leaves no exit code 0 for bytes that never arrived
 **What is left.** Durable replies cannot leave before that commit, and still get only a second after it. Their client is reset, and so told.
 
 **Test.** `TestWhatAProgramSendsBeforeItExitsArrives` in `test/e2e` fails on 3e6ac60 in all three ways. The case `exit-drops-sent-bytes` passes, also with `--direct`.
+
+**Attempt to break it.** A second look had the far end stall during the flush. `rm` ended it at once, with a reset. A suspension, a move, a checkpoint and a drain waited for it, and all bytes arrived, also through a restart of the worker.
+A far end that took nothing for 45 s was reset. So was one whose actor's host died in the flush, and the exit code was then 0, as said above. `test/known/durable-reply-cut-at-exit.sh` shows what is left.

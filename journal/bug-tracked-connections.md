@@ -11,3 +11,5 @@
 **What is left.** It is a bound and not a share: sixteen such actors fill a table of the default size. `connlimit` does not count connections in TIME_WAIT.
 
 **Test.** `TestAnActorHasOnlyItsShareOfTrackedFlows` in `internal/node/network` fails without the rule.
+
+**Attempt to break it.** A second look only read the rule and reran the package's tests. It found nothing beyond what is left.

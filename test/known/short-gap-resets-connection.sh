@@ -23,8 +23,7 @@ c = socket.create_connection(("198.51.100.2", 8000))
 while c.send(b"x") and c.recv(1):
     print("echo")
     time.sleep(0.1)' >/dev/null || broken "run"
-echoes() { stet logs a | grep -q echo; }
-within 20 echoes || broken "no echo"
+within 20 sh -c "\"$STET\" logs a | grep -q echo" || broken "no echo"
 stet fault isolate egress-1 >/dev/null || broken "isolate"
 sleep 4
 stet fault heal egress-1 >/dev/null

@@ -12,7 +12,7 @@ before=$(heap)
 (eval "$token" && exec python3 -uc '
 import os, socket, ssl, time
 from urllib.parse import urlsplit
-url, key = urlsplit(os.environ["STET_API_URL"]), os.environ["STET_API_KEY"].encode()
+url, key = urlsplit(os.environ["STET_API_URL"].split(",")[0]), os.environ["STET_API_KEY"].encode()
 tls, held, body = ssl.create_default_context(cafile=os.environ["STET_CA"]), [], b"\0\0\0\0\x11{\"name\":\"chatty\"}"
 for _ in range(150):
     held.append(tls.wrap_socket(socket.create_connection((url.hostname, url.port)), server_hostname="controller.stet"))
