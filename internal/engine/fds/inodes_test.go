@@ -37,7 +37,7 @@ func TestChangedHostFiles(t *testing.T) {
 		"watched_copy", "owners_flags", "owners_lease", "locked_twins", "locked_original", "leased_copy", "running_copy", "numbers_without_room",
 		"marks_without_room", "numbers_of_the_rest", "numbers_in_a_new_directory", "numbers_with_a_deleted_name",
 		"rest_after_a_rename", "rest_after_a_rotation", "rest_after_a_link", "rest_after_a_directory_moved", "numbers_after_an_exchange",
-		"reserve", "rename_without_room", "packed_attributes", "rights",
+		"leased_and_deleted", "reserve", "rename_without_room", "packed_attributes", "rights",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

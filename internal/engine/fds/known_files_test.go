@@ -22,8 +22,6 @@ func TestKnownWatchOnADeletedSocketEndsEarly(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "early_end")
 }
 
-func TestKnownLeaseOnADeletedHostFile(t *testing.T) { enginetest.RunC(t, knownFiles, "lost_lease") }
-
 func TestKnownProcessorLimitStartsAfresh(t *testing.T) {
 	enginetest.RunC(t, knownFiles, "processor_limit")
 }

@@ -3,6 +3,7 @@ package fds
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"strings"
 
@@ -92,18 +93,44 @@ func (l Lock) take(add func(label string, nr uintptr, args ...any) tracee.Result
 	}
 }
 
-// takeOn is like take, for one of the State's descriptions. Nobody can open a carried build or write to it, so a
-// lease there has nothing to report, and a lock that its inode's other users are in the way of guards nothing.
-func (r *Restorer) takeOn(s *script.Script, l Lock, fd int, d *Desc) {
-	switch {
-	case d.Kind != KindFile || !r.opener.Carried(d.File):
-		l.take(s.Add, fd, d.Flags)
-	case l.Class != classLease:
-		l.take(func(label string, nr uintptr, args ...any) tracee.ResultOf {
-			s.Try(label, func(tracee.Result) error { return nil }, nr, args...)
-			return 0
-		}, fd, d.Flags)
+// Locked returns the files that have locks. For one with a lease it has the owner.
+func (s *State) Locked() map[fileref.ID]uint32 {
+	files := map[fileref.ID]uint32{}
+	note := func(d *Desc, locks []Lock) {
+		for _, l := range locks {
+			files[d.File] = max(files[d.File], l.FileOwner)
+		}
 	}
+	for i := range s.Descs {
+		note(&s.Descs[i], s.Descs[i].Locks)
+	}
+	for _, t := range s.Tables {
+		for _, slot := range t.Slots {
+			note(&s.Descs[slot.Desc], slot.Locks)
+		}
+	}
+	for file := range s.MappedLocks {
+		note(&Desc{File: file}, []Lock{{Class: classFlock}})
+	}
+	return files
+}
+
+// takeOn is like take, for one of the State's descriptions. A carried build that was too
+// large to copy has other users, who may be in the way, and another owner, who alone may lease it.
+func (r *Restorer) takeOn(s *script.Script, l Lock, fd int, d *Desc) {
+	if d.Kind != KindFile || !r.opener.Carried(d.File) {
+		l.take(s.Add, fd, d.Flags)
+		return
+	}
+	l.take(func(label string, nr uintptr, args ...any) tracee.ResultOf {
+		s.Try(label, func(result tracee.Result) error {
+			if result.Err != nil {
+				slog.Warn("a lock on another build of a host file has ended", "path", string(r.opener.File(d.File).Path), "call", label, "err", result.Err)
+			}
+			return nil
+		}, nr, args...)
+		return 0
+	}, fd, d.Flags)
 }
 
 // breakLeases starts again the breaks that were under way. Every lease must be held.

@@ -1,6 +1,7 @@
 package fileref
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -126,7 +127,7 @@ func (c *Cache) carried(st *unix.Stat_t, link string) (HostFile, bool) {
 
 // keep stores the build h, which write supplies, unless it is there already.
 func (c *Cache) keep(h HostFile, write func(io.Writer) error) error {
-	return c.keepAs(h, buildName, Look{buildMode, unix.Timespec{Nsec: unix.UTIME_OMIT}}, write)
+	return c.keepAs(h, buildName, plainLook, write)
 }
 
 func (c *Cache) keepAs(h HostFile, name string, look Look, write func(io.Writer) error) error {
@@ -151,8 +152,7 @@ func (c *Cache) keepAs(h HostFile, name string, look Look, write func(io.Writer)
 		var st unix.Stat_t
 		sum := sha256.New()
 		// Actors reach the file through a mount of its own, never through the private directory.
-		err = errors.Join(write(io.MultiWriter(part, sum)), part.Chmod(fs.FileMode(look.Mode)),
-			unix.UtimesNano(part.Name(), []unix.Timespec{look.Mtime, look.Mtime}), part.Sync(), unix.Fstat(int(part.Fd()), &st), part.Close())
+		err = errors.Join(write(io.MultiWriter(part, sum)), look.apply(part), part.Sync(), unix.Fstat(int(part.Fd()), &st), part.Close())
 		if err != nil {
 			return nil, err
 		}
@@ -174,26 +174,14 @@ func (c *Cache) keepAs(h HostFile, name string, look Look, write func(io.Writer)
 // carry returns a handle on the build h, fetching it if need be. The handle is on
 // a read-only mount of its own, so that /proc shows the file under its old path. look may be nil.
 func (c *Cache) carry(ctx context.Context, h HostFile, look *Look) (int, error) {
-	if !isHash(h.Hash) || !filepath.IsAbs(h.Path) || filepath.Clean(h.Path) != h.Path {
-		return -1, errors.New("malformed name")
-	}
-	if err := c.keep(h, func(w io.Writer) error { return c.supply(ctx, h, w) }); err != nil {
-		return -1, fmt.Errorf("fetch the saved build: %w", err)
+	if err := c.obtain(ctx, h); err != nil {
+		return -1, err
 	}
 	name := buildName
 	if look != nil {
-		// To the actor, the file is a stranger's.
-		look := Look{look.Mode&0o777 | unix.S_IROTH, look.Mtime}
+		look := look.public()
 		name = fmt.Sprintf("%o-%d.%d", look.Mode, look.Mtime.Sec, look.Mtime.Nsec)
-		err := c.keepAs(h, name, look, func(w io.Writer) error {
-			f, err := os.Open(c.pathOf(h.Hash))
-			if err == nil {
-				_, err = io.Copy(w, f)
-				f.Close()
-			}
-			return err
-		})
-		if err != nil {
+		if err := c.keepAs(h, name, look, func(w io.Writer) error { return c.copyBuild(w, h) }); err != nil {
 			return -1, fmt.Errorf("copy the saved build: %w", err)
 		}
 	}
@@ -201,6 +189,70 @@ func (c *Cache) carry(ctx context.Context, h HostFile, look *Look) (int, error) 
 	if err != nil {
 		return -1, fmt.Errorf("name the saved build: %w", err)
 	}
+	return mountBuild(top, h)
+}
+
+// carryAlone is like carry, for a file with locks, which would be in the way of the others that share a build.
+// The copy belongs to owner, so that it can take a lease. It has no name, and lasts while it is held.
+func (c *Cache) carryAlone(ctx context.Context, h HostFile, look *Look, owner int) (int, error) {
+	if err := cmp.Or(c.obtain(ctx, h), room.Of(c.dir).Check(h.Size)); err != nil {
+		return -1, err
+	}
+	top, err := os.MkdirTemp(c.dir, partPrefix)
+	if err != nil {
+		return -1, err
+	}
+	defer c.remove(filepath.Base(top))
+	root, err := os.OpenRoot(top)
+	if err != nil {
+		return -1, err
+	}
+	defer root.Close()
+	if err := root.MkdirAll("."+path.Dir(h.Path), 0o700); err != nil {
+		return -1, err
+	}
+	f, err := root.Create("." + h.Path)
+	if err != nil {
+		return -1, err
+	}
+	if err := errors.Join(c.copyBuild(f, h), f.Chown(owner, -1), cmp.Or(look, &plainLook).public().apply(f), f.Close()); err != nil {
+		return -1, fmt.Errorf("copy the saved build: %w", err)
+	}
+	return mountBuild(top, h)
+}
+
+var plainLook = Look{buildMode, unix.Timespec{Nsec: unix.UTIME_OMIT}}
+
+// public returns l for a file that is a stranger's to the actor.
+func (l Look) public() Look { return Look{l.Mode&0o777 | unix.S_IROTH, l.Mtime} }
+
+func (l Look) apply(f *os.File) error {
+	return errors.Join(f.Chmod(fs.FileMode(l.Mode)), unix.UtimesNano(SelfLink(int(f.Fd())), []unix.Timespec{l.Mtime, l.Mtime}))
+}
+
+// obtain sees to it that the cache has the build h.
+func (c *Cache) obtain(ctx context.Context, h HostFile) error {
+	if !isHash(h.Hash) || !filepath.IsAbs(h.Path) || filepath.Clean(h.Path) != h.Path {
+		return errors.New("malformed name")
+	}
+	if err := c.keep(h, func(w io.Writer) error { return c.supply(ctx, h, w) }); err != nil {
+		return fmt.Errorf("fetch the saved build: %w", err)
+	}
+	return nil
+}
+
+func (c *Cache) copyBuild(w io.Writer, h HostFile) error {
+	f, err := os.Open(c.pathOf(h.Hash))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = io.Copy(w, f)
+	return err
+}
+
+// mountBuild returns a handle on the file that has h's path below top.
+func mountBuild(top string, h HostFile) (int, error) {
 	tree, err := unix.OpenTree(unix.AT_FDCWD, top, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
 		return -1, fmt.Errorf("mount the saved build: %w", err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -26,6 +27,8 @@ type Opener struct {
 	shared      *shmem.Objects
 	memfdsTaken sync.Map
 	revival     volume.Revival
+	// alone counts the bytes of the builds that have been copied for their locks.
+	alone atomic.Int64
 	// standIn is held while init has a child that stands in for a dead process.
 	standIn sync.Mutex
 	// handles[i] leads to Files[i], or is -1 if its path does.
@@ -46,8 +49,8 @@ type Request struct {
 
 // NewOpener brings back the files that no path leads to: deleted files, entries of
 // /proc for dead processes, and host files of which this host has another build.
-// init must be stopped and have no children yet.
-func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects) (*Opener, error) {
+// init must be stopped and have no children yet. locked has the files with locks, each with the user who owns it.
+func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache, init *tracee.Process, shared *shmem.Objects, locked map[ID]uint32) (*Opener, error) {
 	o := &Opener{state: s, sb: sb, init: init, shared: shared, handles: make([]int, len(s.Files)), descriptions: map[int]int{}}
 	for i := range o.handles {
 		o.handles[i] = -1
@@ -61,7 +64,7 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 	g.SetLimit(16)
 	for i, f := range s.Files {
 		if f.Host != nil {
-			g.Go(func() error { return o.findHostFile(ctx, cache, i) })
+			g.Go(func() error { return o.findHostFile(ctx, cache, i, locked) })
 		} else if f.Shared != 0 {
 			g.Go(func() error {
 				fd, err := shared.PathFD(f.Shared)
@@ -80,7 +83,7 @@ func NewOpener(ctx context.Context, s *State, sb *sandbox.Sandbox, cache *Cache,
 	return o, nil
 }
 
-func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int) (err error) {
+func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int, locked map[ID]uint32) (err error) {
 	h := *o.state.Files[i].Host
 	if f, err := o.sb.Open(h.Path, unix.O_PATH|unix.O_NOFOLLOW); err == nil {
 		// A copy of the actor's is another file, even while it has the same content.
@@ -94,7 +97,14 @@ func (o *Opener) findHostFile(ctx context.Context, cache *Cache, i int) (err err
 			return nil
 		}
 	}
-	if o.handles[i], err = cache.carry(ctx, h, o.state.Files[i].Look); err != nil {
+	// The worker's disk holds these copies.
+	const leastCost, mostAlone = 1 << 20, 256 << 20
+	if owner, ok := locked[ID(i+1)]; ok && o.alone.Add(max(h.Size, leastCost)) <= mostAlone {
+		o.handles[i], err = cache.carryAlone(ctx, h, o.state.Files[i].Look, o.sb.HostID()+int(owner))
+	} else {
+		o.handles[i], err = cache.carry(ctx, h, o.state.Files[i].Look)
+	}
+	if err != nil {
 		return fmt.Errorf("this host has another build of %s, or none: %w", h.Path, err)
 	}
 	return nil
@@ -194,7 +204,7 @@ func (o *Opener) Sandbox() *sandbox.Sandbox { return o.sb }
 func (o *Opener) File(id ID) File { return o.state.Files[id-1] }
 
 // Carried reports whether a host file has come back as one of the cache's builds, which no path leads to.
-// Other files with that content, and other actors, may have the same inode.
+// Unless it has locks and could be copied, other files with that content and other actors may have the same inode.
 func (o *Opener) Carried(id ID) bool {
 	return id != 0 && o.File(id).Host != nil && o.handles[id-1] >= 0
 }

@@ -277,7 +277,11 @@ func (t *Table) classify(e *entry, fd int, st *unix.Stat_t, link string) (err er
 	case place == sandbox.Elsewhere && strings.HasPrefix(path, runDir):
 		// The worker replaces these files. A restored reader gets the new host's.
 	case place == sandbox.Elsewhere && regular && st.Dev == t.cache.device:
-		err = e.holdHost(fd, st) // a carried build that the cache has dropped, since O_PATH shows no use
+		// A carried build that is the actor's alone, or that the cache has dropped since O_PATH shows no use.
+		if st.Mode&0o777 != buildMode {
+			e.file.Look = lookOf(st)
+		}
+		err = e.holdHost(fd, st)
 	default:
 		e.file.Ghost, err = t.addGhost(e.id, fd, st, path, place, ino)
 	}

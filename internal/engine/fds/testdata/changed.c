@@ -295,11 +295,24 @@ static void owners_lease(void) {
 
 // Both have the same content, and so become one build on a host that has others.
 static void locked_twins(void) {
-	int a = OK(open("a", O_RDONLY)), b = OK(open("b", O_RDONLY));
+	int a = OK(open("a", O_RDONLY)), b = OK(open("b", O_RDONLY)), second_a = OK(open("a", O_RDONLY)), second_b = OK(open("b", O_RDONLY));
 	CHECK(!flock(a, LOCK_EX) && !flock(b, LOCK_EX));
 	await_cuts();
 	checkpoint(), checkpoint();
-	CHECK(!flock(a, LOCK_UN) && !flock(b, LOCK_UN));
+	CHECK(flock(second_a, LOCK_EX | LOCK_NB) == -1 && !flock(a, LOCK_UN) && flock(second_b, LOCK_EX | LOCK_NB) == -1);
+	CHECK(!flock(second_a, LOCK_EX | LOCK_NB) && !flock(b, LOCK_UN) && !flock(second_b, LOCK_EX | LOCK_NB));
+}
+
+static void leased_and_deleted(void) {
+	await_cuts();
+	int fd = OK(open("a", O_RDONLY));
+	char byte;
+	struct stat was = status(fd);
+	CHECK(!fcntl(fd, F_SETLEASE, F_RDLCK) && !unlink("a"));
+	checkpoint(), checkpoint();
+	struct stat now = status(fd);
+	CHECK(fcntl(fd, F_GETLEASE) == F_RDLCK && read(fd, &byte, 1) == 1 && byte == 'o' && fchmod(fd, 0666) == -1);
+	CHECK(now.st_mode == was.st_mode && !memcmp(&now.st_mtim, &was.st_mtim, sizeof now.st_mtim) && !fcntl(fd, F_SETLEASE, F_UNLCK));
 }
 
 static void leased_copy(void) {
@@ -368,7 +381,7 @@ int main(int argc, char **argv) {
 		S(watched_copy), S(owners_flags), S(owners_lease), S(locked_twins), S(locked_original), S(leased_copy), S(running_copy), S(numbers_without_room),
 		S(marks_without_room), S(numbers_of_the_rest), S(numbers_in_a_new_directory), S(numbers_with_a_deleted_name),
 		S(rest_after_a_rename), S(rest_after_a_rotation), S(rest_after_a_link), S(rest_after_a_directory_moved), S(numbers_after_an_exchange),
-		S(reserve), S(rename_without_room), S(packed_attributes), S(rights)};
+		S(leased_and_deleted), S(reserve), S(rename_without_room), S(packed_attributes), S(rights)};
 	OK(chdir(dir = argv[2]));
 	for (unsigned i = 0; i < sizeof all / sizeof *all; i++)
 		if (!strcmp(argv[1], all[i].name)) return all[i].run(), 0;

@@ -45,13 +45,6 @@ static void early_end(void) {
 	CHECK(!events(fd));
 }
 
-static void lost_lease(void) {
-	int fd = OK(open("/usr/bin/env", O_RDONLY));
-	CHECK(!fcntl(fd, F_SETLEASE, F_RDLCK) && !unlink("/usr/bin/env"));
-	checkpoint();
-	CHECK(fcntl(fd, F_GETLEASE) == F_RDLCK);
-}
-
 static volatile sig_atomic_t warned;
 static void warn(int unused) { warned = 1; }
 
@@ -64,4 +57,4 @@ static void processor_limit(void) {
 	CHECK(warned);
 }
 
-SCENARIOS(S(renumbered), S(change_time), S(socket_number), S(early_end), S(lost_lease), S(processor_limit))
+SCENARIOS(S(renumbered), S(change_time), S(socket_number), S(early_end), S(processor_limit))
