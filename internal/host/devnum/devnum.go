@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -41,17 +42,20 @@ func InPool(dev uint64) bool {
 type Set struct {
 	pool  *pool
 	plugs map[uint64]*os.File
+	user  string
 }
 
 // Choose takes a device for each of wanted: that one if it is free, and otherwise, or for zero, one of
 // the slot's, or else a spare one. It returns them in order, with zero where it found none. Some process must have
 // called [Hold]. The caller closes the set.
-func Choose(wanted []uint64, slot int) (*Set, []uint64, error) {
+//
+// User names whoever keeps its own actors' slots apart. A number that another has just given up is taken only if it is wanted.
+func Choose(wanted []uint64, slot int, user string) (*Set, []uint64, error) {
 	p, err := findPool()
 	if err != nil {
 		return nil, nil, err
 	}
-	s, got := &Set{p, map[uint64]*os.File{}}, make([]uint64, len(wanted))
+	s, got := &Set{p, map[uint64]*os.File{}, user}, make([]uint64, len(wanted))
 	err = p.inside(func() error {
 		if s.take(wanted, got) {
 			return nil
@@ -83,6 +87,7 @@ func (s *Set) take(wanted, got []uint64) (all bool) {
 		}
 		if plug, err := detach(dev); err == nil {
 			got[i], s.plugs[dev] = dev, plug
+			_ = os.WriteFile(userPath(dev), []byte(s.user), 0o600) // Without it, the number is only not kept.
 		} else {
 			all = false
 		}
@@ -95,16 +100,33 @@ func (s *Set) takeOthers(got []uint64, slot int) {
 	const tries = 64
 	wanted := make([]uint64, len(got))
 	start, count := first+run*slot, min(run, len(got))
-	for range tries {
+	for try := range tries {
 		for i := range count {
 			wanted[i] = unix.Mkdev(0, uint32(start+i))
 		}
-		s.take(wanted, got)
+		if try >= tries/2 || !slices.ContainsFunc(wanted[:count], s.keptForAnother) {
+			s.take(wanted, got)
+		}
 		if !slices.Contains(got, 0) {
 			return
 		}
 		start, count = spare+run*rand.N((end-spare)/run), len(got)
 	}
+}
+
+// userPath is the file in the pool that names who last took dev.
+func userPath(dev uint64) string { return plugPath(dev) + ".user" }
+
+// keptForAnother reports whether dev came free so lately that another user's actor may be on its way back to it.
+// The clusters on a machine know nothing of each other's slots. The caller must be inside the pool.
+func (s *Set) keptForAnother(dev uint64) bool {
+	const kept = time.Minute
+	user, err := os.ReadFile(userPath(dev))
+	if err != nil || string(user) == s.user {
+		return false
+	}
+	plug, err := os.Stat(plugPath(dev)) // It is as old as the number is free.
+	return err != nil || time.Since(plug.ModTime()) < kept
 }
 
 // Use runs mounts while nothing else of Stet's mounts. It makes each file system through [Set.Mount],
@@ -160,7 +182,6 @@ func Guard(mount func() error) error {
 func Return(files []*os.File) error {
 	return locked(unix.LOCK_EX, func() error {
 		syscall.ForkLock.RLock() // A child that is being forked would be the last user.
-		defer syscall.ForkLock.RUnlock()
 		devs := make([]uint64, len(files))
 		var closing sync.WaitGroup // An overlay's end waits for every processor, and one wait can serve all.
 		for i, f := range files {
@@ -170,6 +191,7 @@ func Return(files []*os.File) error {
 			closing.Go(func() { f.Close() })
 		}
 		closing.Wait()
+		syscall.ForkLock.RUnlock()
 		return withPool(func(p *pool) error { return p.reclaim(devs) })
 	})
 }

@@ -167,7 +167,7 @@ func (p *pool) refill() error {
 // reclaim refills until devs are plugged, or for a moment. A child that has just executed its program may still
 // be closing its copy of a descriptor, and a number that came free after the lock would go to the next mount.
 func (p *pool) reclaim(devs []uint64) error {
-	const moment = 50 * time.Millisecond
+	const moment = patience / 2
 	settled := func(dev uint64) bool {
 		var st unix.Stat_t
 		return !InPool(dev) || unix.Stat(plugPath(dev), &st) == nil && st.Dev == dev

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -88,7 +89,7 @@ func (a *assembly) mountSystemDirs() error {
 	for _, dir := range dirs {
 		wanted = append(wanted, a.Devices.Overlays[dir])
 	}
-	numbers, devices, err := devnum.Choose(wanted, spec.Slot(a.ID))
+	numbers, devices, err := devnum.Choose(wanted, spec.Slot(a.ID), cmp.Or(a.Worker, a.ID))
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	Monotonic, Boottime time.Duration
 	// Devices are those that a restored program remembers. An overlay gets another if its own is in use.
 	Devices Devices
+	// Worker names the caller on this machine. Its sandboxes may take over each other's device numbers at once. The default is ID.
+	Worker string
 	// HostInodes are the numbers that the host files which it holds had, by path.
 	HostInodes map[string]uint32 `json:"-"`
 	// ResolvConf is the content of /etc/resolv.conf.
