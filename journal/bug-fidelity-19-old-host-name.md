@@ -4,8 +4,8 @@
 
 **Fix.** The volume notes each name that it has run under, out of the actor's sight, and `/etc/hosts` leads all of them to the actor. The newest 31 and the oldest are kept.
 
-**What is left.** A generation that the released version stored has no such note, unless it is on an image. A fork of it knows only its own name.
+**What is left.** A generation that the released version stored has no such note, unless it is on an image. So a fork's head now carries the name of its oldest known ancestor, which is added to the note. A node of that release drops the field if it writes the head first, and a fork that it made has none.
 
-**Test.** `TestEarlierHostNamesLeadToTheActor` fails without it. `fork-hostname.sh` passes.
+**Test.** `TestEarlierHostNamesLeadToTheActor` fails without it. `TestAnAncestorThatLeftNoNoteLeadsToTheActor` and `TestAForkKnowsItsOldestAncestorsName` cover the head's name. `fork-hostname.sh` passes.
 
 **Attempt to break it.** A second look read the fix, and ran the case and the test again. It found nothing new.

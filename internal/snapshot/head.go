@@ -75,6 +75,8 @@ type Head struct {
 	Kept []Kept `json:"kept,omitempty"`
 	// Parent is the actor whose objects this fork still shares.
 	Parent string `json:"parent,omitempty"`
+	// FirstName is that of a fork's oldest known ancestor, which its programs may still hold as their host's.
+	FirstName string `json:"first_name,omitempty"`
 	// Pins are the generations that forks of this actor still share.
 	Pins []Pin `json:"pins,omitempty"`
 

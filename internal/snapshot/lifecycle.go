@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -149,6 +150,7 @@ func (r *Repo) Fork(ctx context.Context, id string, generation uint64, newID str
 		return Head{}, err
 	}
 	child := Head{ID: newID, Spec: actor, State: Suspended, Due: true, Parent: id, Recovery: parent.Recovery, Needs: m.Needs, Generation: max(source.Generation, m.Generation) - 1}
+	child.FirstName = cmp.Or(parent.FirstName, parent.Spec.Name)
 	child.push(Kept{CutAt: m.CutAt, Manifest: source.Manifest})
 	h, err := r.create(ctx, child)
 	if err == nil || errors.Is(err, ErrExists) && h.Parent == id && h.State != Removed {

@@ -28,7 +28,7 @@ func (a *assembly) furnish(path string) error {
 			return err
 		}
 	}
-	a.names = noteName(root, a.Hostname)
+	a.names = noteName(root, a.Hostname, a.FirstName)
 	if a.Image {
 		return a.furnishImage(root)
 	}
@@ -76,13 +76,16 @@ func (a *assembly) furnish(path string) error {
 const namesFile = privateDir + "/names"
 
 // noteName returns name and the earlier ones, which the programs of a fork may still hold.
-func noteName(root *os.Root, name string) []string {
+func noteName(root *os.Root, name, first string) []string {
 	const most = 32 // Some resolvers take 35 names on a line.
 	noted, err := root.ReadFile("." + namesFile)
 	if err != nil {
 		noted, _ = root.ReadFile("." + privateDir + "/hostname") // An image's root may have only that.
 	}
 	names := append([]string{name}, slices.DeleteFunc(strings.Fields(string(noted)), func(n string) bool { return n == name })...)
+	if validHostname.MatchString(first) && !slices.Contains(names, first) {
+		names = append(names, first)
+	}
 	if len(names) > most {
 		names = slices.Delete(names, most-1, len(names)-1) // The programs have most likely started under the oldest.
 	}

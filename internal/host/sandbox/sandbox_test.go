@@ -217,6 +217,14 @@ func TestEarlierHostNamesLeadToTheActor(t *testing.T) {
 	}
 }
 
+func TestAnAncestorThatLeftNoNoteLeadsToTheActor(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t)
+	for _, c.FirstName = range []string{"old", "old", ""} {
+		check(t, run(t, c, "grep 127.0.1.1 /etc/hosts", "127.0.1.1 actor old").Close())
+	}
+}
+
 func TestProcIsNotUsedAfterClose(t *testing.T) {
 	t.Parallel()
 	s := run(t, newConfig(t), "", "")

@@ -29,6 +29,8 @@ import (
 // Config describes a sandbox.
 type Config struct {
 	ID, Hostname string
+	// FirstName is a host name under which Root may have run without a note of it, or "".
+	FirstName string
 	// Dir holds private state on the host, for Attach and Destroy.
 	Dir string
 	// Root is the directory that becomes /, and holds everything that the actor

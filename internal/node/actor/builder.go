@@ -63,7 +63,7 @@ func (in builder) build(ctx context.Context, plan life.Plan, saved *snapshot.Gen
 		ID: in.ID(), Hostname: spec.Bare(actor.Name), Dir: in.path(sandboxDir), Root: in.volume.Path(), RunDir: in.path(runDir),
 		Init: stub.ELF(), Memory: actor.Memory, Pids: spec.MaxTasks, Builder: with.builder, Image: actor.Image != "",
 		Monotonic: needs.Monotonic, Boottime: needs.Boottime, Devices: needs.Devices, HostInodes: needs.HostInodes,
-		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir,
+		ResolvConf: config.Network.ResolvConf(), Hide: append([]string{config.Dir}, config.Hide...), Worker: config.Dir, FirstName: spec.Bare(plan.Head.FirstName),
 	})
 	if err != nil {
 		return fmt.Errorf("start the sandbox: %w", err)
