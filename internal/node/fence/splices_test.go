@@ -70,8 +70,8 @@ func TestAKilledWorkerEndsAlthoughItWaitsBehindASplice(t *testing.T) {
 		return false
 	})
 	must(t, worker.Process.Kill())
-	ended := make(chan error, 1)
-	go func() { ended <- worker.Wait() }()
+	ended := make(chan struct{})
+	go func() { _ = worker.Wait(); close(ended) }()
 	select {
 	case <-ended:
 	case <-time.After(patience):
