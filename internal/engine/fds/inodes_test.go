@@ -100,4 +100,15 @@ func TestSocketQueuesCountAgainstTheMemoryLimit(t *testing.T) {
 	a.StartC("testdata/hoard.c", "queues").Serve()
 }
 
+func TestTCPQueuesThatTheKernelCountsApartAreSaved(t *testing.T) {
+	t.Parallel()
+	a := enginetest.New(t)
+	if !a.Sandbox.Cgroup().CountsTCPApart() {
+		t.Skip("here they are within the memory limit")
+	}
+	a.Memory = 32 << 20
+	a.Move()
+	a.StartC("testdata/hoard.c", "connections").Serve()
+}
+
 func TestAFileIsItsInode(t *testing.T) { runScenarios(t, "testdata/inodes.c") }

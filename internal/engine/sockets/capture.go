@@ -45,6 +45,7 @@ type capture struct {
 	holders  map[uint64]int // by inode
 	inFlight map[uint64]int // our descriptors for sockets that were found in queues
 	queued   atomic.Int64   // bytes saved so far
+	charged  atomic.Int64   // those of them that count against the memory limit
 	lastID   uint64
 	scratch  []byte
 
@@ -241,15 +242,34 @@ func (c *capture) identify(s Socket) (Common, error) {
 // maxCarried, as it also saves what waits for peers outside that have stalled. A state must stay under 512 MiB.
 const maxQueued, maxCarried = 256 << 20, 448 << 20
 
-// charge counts queued bytes against those.
+// charge counts queued bytes against those, and against the actor's memory limit.
+// The kernel has done that too, so only the same pages many times over come to more.
 func (c *capture) charge(n int) error {
-	limit := int64(maxQueued)
-	if c.carry != nil {
-		limit = maxCarried
-	} else if memory := c.sb.MemoryLimit(); memory > 0 {
-		limit = min(limit, max(2*memory, 64<<20)) // Queues are charged to the actor, so only the same pages many times over come to more.
+	if memory := c.sb.MemoryLimit(); memory > 0 && c.carry == nil {
+		if err := addWithin(&c.charged, n, max(2*memory, 64<<20)); err != nil {
+			return err
+		}
 	}
-	if c.queued.Add(int64(n)) > limit {
+	return c.count(n)
+}
+
+// chargeTCP is charge for the bytes of a connection.
+func (c *capture) chargeTCP(n int) error {
+	if c.sb.Cgroup().CountsTCPApart() {
+		return c.count(n)
+	}
+	return c.charge(n)
+}
+
+func (c *capture) count(n int) error {
+	if c.carry != nil {
+		return addWithin(&c.queued, n, maxCarried)
+	}
+	return addWithin(&c.queued, n, maxQueued)
+}
+
+func addWithin(sum *atomic.Int64, n int, limit int64) error {
+	if sum.Add(int64(n)) > limit {
 		return tracee.Unsupported("over %d MiB of unread bytes in sockets", limit>>20)
 	}
 	return nil

@@ -219,7 +219,7 @@ func (c *capture) peekUnsent(t *tcpSocket, n, size int) ([]byte, error) {
 // saveInbound saves the first n bytes of the receive queue, and then tail.
 func (c *capture) saveInbound(t *tcpSocket, n int, tail []byte) error {
 	t.Inbound, t.Delivered = tail, n
-	if err := c.charge(n + len(tail)); err != nil || n == 0 {
+	if err := c.chargeTCP(n + len(tail)); err != nil || n == 0 {
 		return err
 	}
 	head := make([]byte, n, n+len(tail))

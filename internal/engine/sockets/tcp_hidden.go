@@ -109,7 +109,7 @@ func (c *capture) readAcceptQueues(listeners, clients []*tcpSocket) (bool, error
 			if t.wrote {
 				t.Outbound, t.Urgent = q.unreadBytes(server), q.mark(server)
 			}
-			if err := c.charge(len(t.Outbound)); err != nil {
+			if err := c.chargeTCP(len(t.Outbound)); err != nil {
 				return false, err
 			}
 			ordered = append(ordered, t.TCP)
@@ -188,7 +188,7 @@ func (c *capture) bringOut(l *tcpSocket, clients []*tcpSocket) error {
 	if !stale || !complete || int(now.Unacked) != len(queue) || len(queue) >= nscall.MaxFDs {
 		return c.backlog(l.ID, "unread bytes in a connection that %v has yet to accept", l.Local)
 	}
-	if err := c.charge(hidden); err != nil {
+	if err := c.chargeTCP(hidden); err != nil {
 		return err
 	}
 	return c.requeue(l, queue)

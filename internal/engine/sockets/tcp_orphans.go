@@ -74,7 +74,7 @@ func (c *capture) saveOrphan(l *tcpSocket, e inetEntry) error {
 	if err != nil || server.foreign() || wroteFIN(server.state) {
 		return err
 	}
-	if err := c.charge(e.out); err != nil {
+	if err := c.chargeTCP(e.out); err != nil {
 		return err
 	}
 	// Its timer may send the bytes at any moment, and an answer frees them. So they count only if they are still there afterwards.

@@ -52,7 +52,7 @@ func (c *capture) saveSendQueue(t *tcpSocket) error {
 		return busy("a client has just got into the queue at %v", t.Remote)
 	}
 	t.Outbound, t.Urgent, t.wrote = slices.Clone(data), urgent, false
-	return c.charge(len(data))
+	return c.chargeTCP(len(data))
 }
 
 // sentMark returns the place of an urgent byte among those that a socket has yet to deliver, or nil.

@@ -120,6 +120,9 @@ func (g *Group) Headroom(n int64) (release func(), err error) {
 	return release, nil
 }
 
+// CountsTCPApart reports whether TCP's buffers are outside the memory limit, as in version 1.
+func (g *Group) CountsTCPApart() bool { return g.paths.Memory != g.paths.Unified }
+
 // AllowHelpers doubles the limit on tasks until dismiss. It is for a restore, in which no code of the actor's runs.
 func (g *Group) AllowHelpers() (dismiss func() error, err error) {
 	return func() error { return g.paths.limitTasks(g.limits.Pids) }, g.paths.limitTasks(2 * g.limits.Pids)

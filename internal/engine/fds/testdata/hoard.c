@@ -1,5 +1,6 @@
 // It holds many descriptors.
 #include "kinds.h"
+#include <netinet/in.h>
 #include <sys/sendfile.h>
 
 static int raise_limit(void) {
@@ -38,4 +39,20 @@ static void queues(void) {
 	refused("over 64 MiB of unread bytes");
 }
 
-SCENARIOS(S(queues), S(pipes), S(copies))
+static void connections(void) {
+	static char b[1 << 16];
+	struct sockaddr_in at = {AF_INET, htons(7000), {htonl(INADDR_LOOPBACK)}};
+	int l = OK(socket(AF_INET, SOCK_STREAM, 0)), first = -1;
+	CHECK(!bind(l, (void *)&at, sizeof at) && !listen(l, 1));
+	for (long queued = 0, n; queued < 72 << 20;) {
+		int c = OK(socket(AF_INET, SOCK_STREAM, 0));
+		OK(connect(c, (void *)&at, sizeof at));
+		int s = OK(accept(l, 0, 0));
+		if (first < 0) first = s;
+		while ((n = send(c, b, sizeof b, MSG_DONTWAIT)) > 0) queued += n;
+	}
+	checkpoint();
+	CHECK(recv(first, b, sizeof b, MSG_WAITALL) == sizeof b);
+}
+
+SCENARIOS(S(connections), S(queues), S(pipes), S(copies))
