@@ -1,0 +1,168 @@
+# The check of every promise after the fixes to 3e6ac60
+
+Someone who wrote none of the product recorded what clients sent and got back while nodes failed, and held that against the promises
+that 3e6ac60 made. Each node was its own process on one machine of 32 cores. Other work kept its load average between 130 and 430.
+Fixes landed all the while, so each run has its own commit, and **no 1,000 faults are from one commit**.
+
+No run lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
+Three new, smaller faults were found: check-1, check-4 and check-5 below. Only check-4 had been fixed when this was written.
+
+## Runs
+
+"Go" is `test/check`. "Python" is a second checker outside the repository, whose clients also use the packages, `cp`, `logs -f` and quotas.
+
+| Checker | Seed | Commit | Faults | Pause, p99 | Result |
+|---|---|---|---|---|---|
+| Go | 9201 `--direct` | ee5795c | 101 | 44 ms | Passed |
+| Go | 9300 | ee5795c | 103 | 48 ms | Passed |
+| Go | 9202 | a19c70d | 100 | 37 ms | Passed |
+| Go | 9203 `--direct` | d19484e | 100 | 33 ms | check-3 |
+| Go | 9204 | f664930 | 100 | 36 ms | **check-4** |
+| Go | 9600 | a57e60e | 102 | 33 ms | Passed |
+| Go | 9205 `--direct` | 4fa58ad | 101 | 35 ms | Passed |
+| Go | 9601 `--direct` | 45a73a0 | 101 | 36 ms | **check-4** |
+| Go | 9206 | c4c3a3e | 101 | 36 ms | Passed |
+| Go | 9602 | c4c3a3e | 109 | 37 ms | Passed |
+| Go | 9603 `--direct` | 6a4bc70 | 100 | 36 ms | Passed |
+| Go | 9207 `--direct` | 0ff684b | 100 | 32 ms | Passed |
+| Python | 9100 | ee5795c | 63 | 48 ms | check-3 |
+| Python | 9101 `--direct` | c09f38f | 76 | 50 ms | Passed |
+| Python | 9102 | d19484e | 106 | 49 ms | check-3 |
+| Python | 9103 `--direct` | 48358ec | 83 | 37 ms | Passed |
+| Python | 9104 | 77e7fdd | 85 | 46 ms | Passed |
+| Python, `--bandwidth 3MB` | 9150 | 45a73a0 | 60 | 46 ms | Passed |
+| Python | 9105 `--direct` | c4c3a3e | 126 | 41 ms | Passed |
+| Python | 9106 | d8b3aeb | 88 | 42 ms | Passed |
+| Go, the new stories | 9401 | d00bf6d | 40 | 40 ms | **check-1** |
+| Go, new stories and `two-disks-lost` | 9402 `--direct` | c4c3a3e | 46 | 35 ms | **check-5** |
+| Go, `leader-cut-off` | 9403 | 0ff684b | 30 | 82 ms | Passed |
+| Go, `controller-planned-restart` | 9404 `--direct` | 0ff684b | 25 | 40 ms | Passed |
+| Go, the stories of stores' disks | 9503 | 6c3d9a7 | 15 | 40 ms | Passed |
+| Go, `upgrade` | 9501 | d19484e | 13 | 38 ms | check-2 |
+| Go, `upgrade-reversed` | 9502 | d19484e | 13 | 35 ms | check-2, check-3 |
+| Go, `upgrade-reversed` | 9504 | c8f4c89 | 13 | 32 ms | Passed |
+| Go, `upgrade` | 9505 `--direct` | c8f4c89 | 12 | 31 ms | Passed |
+
+That is 2,112 faults: 1,218 drawn at random by the Go checker, 687 by the Python one, and 207 in chosen stories.
+
+The random Go runs from commit f664930 on have the errands and planned restarts that this check added.
+
+| Directed run | Commit | Result |
+|---|---|---|
+| `earlier.sh` from ddd961b and 5cecbc3, after `down` and after a kill of every node | d00bf6d | All opened whole |
+| The same from 3e6ac60 | d19484e | All opened whole. A first try failed in its set-up: 3e6ac60 refused, as documented, a fork with an open database beside its parent |
+| `go test ./test/e2e -run 'Upgrade\|MixedReleases' -old` 3e6ac60: both orders, with a worker replaced in place | d19484e | Passed |
+| `directed.sh` | 2f926f0 | All six kept |
+| `plant`: `files-after-memory`, `gateway-resends`, `no-epoch-test`, `swap-without-pack` | d19484e | All caught. The other planted bugs were not run |
+| The errands against 3e6ac60 | | Five of nine found their bugs: resets, the early reply, the download, forks for tasks, the removed directory. Those of updates, the slow reader and deleted files found nothing in one calm try |
+| Tests of the project that are named below | a57e60e | Passed |
+
+## Findings
+
+**check-1: a move reports a loss that did not happen (A7).** Seed 9401. Two stores died during the last commit of a move, and its target had a planned
+restart. When the store was back the source handed the actor to the lease that the target had just closed. The move failed with "lost its instance on
+worker-4 and was rolled back to generation 222, which undoes up to 15.5s of work". The old instance had answered write 835, and the new one began from write 835.
+
+**check-2: the first upgraded worker has no successor.** Seeds 9501 and 9502. Some actors need format 4 once a new worker has saved them, so their moves
+are refused until a second worker is new. The last release had the same limit. The judge now allows that refusal while exactly one worker is new.
+
+**check-3: failing runs that show no new fault.**
+- Seeds 9203 and 9502: connections stood still for 10 s in moves that followed each other (C6). For two minutes a sandbox took up to 10 s to start, and not
+  the usual 0.3 s, in three clusters at once. One of them still ran only 3e6ac60. What slowed the machine was not found.
+- Seed 9100: the Python checker did not yet know `generation_unknown`. It now takes that answer only near a fault of a store or controller, and the record then passes.
+- Seed 9102: an `exec` that began as all three controllers were restarted failed at once with "no controller answers". A client does so on purpose if all refuse its first try. The rule was left as it is.
+- Seed 9503 passed, but with one store disk of three full, `run` was refused for the whole minute. That node never counted as stuck, so the fullest node decided.
+
+**check-4: a listing that outlasts its leader's term knows no generation (A4).** Seeds 9204 and 9601, both in `leader-cut-off`. The call succeeded with
+`generation_unknown` for all 20 actors while the store was sound. Fixed in c8f4c89. That story then passed 15 times (seed 9403).
+
+**check-5: connections are reset long after a `node recover` (C1).** Seed 9402, without an egress node. A recovery seals every lease. A worker that renews with the
+leader finds that out only when it next turns to the store, here 65 s later at a controller's planned restart. It then takes a new lease and resets the
+connections that it forwards. That cause is from logs and reading. Without a recovery, 25 such restarts changed no lease (seed 9404).
+
+## Changes to the checker
+
+Of the changes that came with the fixes, one was weaker than what it replaced: an answer with `generation_unknown` was dropped unjudged, where the old rule wanted
+a fault of the store. That demand is back, and found check-4. It now also takes a paused controller, or a `down`, as a cause.
+The others add stories, take an excuse away, or fit planted bugs to new code.
+
+New rules: a planned restart excuses no failover, no failed command and no broken connection, and a dead store does not excuse a failover at a quick restart of a worker.
+
+## Verdicts
+
+"Record" means by the runs above. "Directed" means by the runs of the second table alone, without random faults.
+
+| Promises | Verdict | By |
+|---|---|---|
+| B1 to B5, B9, B10 | Held | Record |
+| B6 | Held | Record: at most 50 ms at p99 in the random runs, for actors of up to 400 MiB and 70 threads |
+| B7 | Held | Record: seed 9150, and failed stores |
+| B8 | Held | Record: the longest silence around a failover was under 25 s. Limit: check-2 |
+| D1 to D10, D13, D15 | Held | Record. D4 erred the other way in check-1 |
+| D11 | Held | Record: neighbours that take memory, processors, log or disk, or hold a pipe's lock |
+| D12 | Held | Record |
+| D14 | Held | Directed, for a few kinds of state: `directed.sh`, `TestStateThatCannotBeSavedShowsEverywhereUntilItGoes` |
+| D16 | Held | Directed, with stand-in workers: the tests of shutdowns in `test/clustertest` |
+| S1, S3 to S6 | Held | Record |
+| S2 | Held | Record for wipes and kills. A local kill keeps unsynced writes, so power loss only by `TestAcknowledgedWritesSurvivePowerLoss` |
+| S7, S8, S12 | Held | Directed: `TestAWholeZoneDownKeepsServing`, `TestNodesComeAndGoUnderLoad`, the tests of the probe |
+| S9 | Not checked | No listing was compared under faults |
+| S10 | Held | Record: `stores-fill-up`, `store-stays-full` |
+| S11 | Held | Record for numbers, in four recoveries; `TestRecoverFromTheLastStoreDisk` |
+| G1 to G3, G5, G7 | Held | Record |
+| G4 | Held | Record, for upgraded connections and the sleeper's requests; the test of upgrades for plain ones |
+| G6 | Held | Directed: `TestABrowserKeepsTenantsApart` |
+| C1 | **Broken** | check-5. Otherwise held by the record |
+| C2 to C5, C8, C10 | Held | Record. The reset at the end of `stop-timeout` was not tried |
+| C6 | **Broken** on a saturated host | check-3; 3e6ac60 listed this fault |
+| C7 | Held | Directed, inbound: `directed.sh` |
+| C9 | Not checked | The recorded programs have pipes, and no inner connection |
+| A1 to A3, A5, A6, A8, A9, A11, A12, A14, A16 | Held | Record. A1 not for `Suspend` and `Resume` |
+| A4 | **Broken** before c8f4c89 | check-4 |
+| A7 | **Broken** | check-1. The figure is not otherwise compared with the lost writes |
+| A10, A13 | Held | Record; `directed.sh` for the storage and for a `down` that fails |
+| A15 | Held | Record: `leader-goes-in-drain`; `directed.sh` |
+| A17 | Held | Directed: `TestEachTransferIsExactOrFails`, `TestFilesAreCopiedOutOfAnActorThatDoesNotRun`. Hostile archives were not tried |
+| A18 | Held | Record, for Python. TypeScript and refused options were not checked |
+| X1 to X6 | Held | Record. See seed 9102 |
+| X7 | Held | Directed: `TestKilledCallersNeverUseUpTheSessions`, `TestAClosedOutputHangsUpOnlyAnUnnamedCommand` |
+| L1, L2 | Held | Record |
+| L3 | Held | Directed: `directed.sh` |
+| R1 to R4 | Held | Record |
+| F1 to F3, F5 | Held | Record |
+| F4, F6 | Held | Record for the numbers; `directed.sh`, `TestCopiesOfACutDrawTheirOwnNumbersFromOpenSSL` |
+| F7 | Held | Directed: `TestQuotasAndSharedActors`, `TestATemplateGivesNothingFromBeforeItWasShared` |
+| T1 to T3, T5, T6 | Held | Record. T5 only for `--actors`; T2 not for streams |
+| T4, T7, T8 | Held | Directed: `TestRevokedCredentialsOpenNothing`; the tests of outbound rules, processor limits and labels; `TestAnActorReachesNoCredentialNodeOrNeighbour` |
+| P1 | Not checked | Only the state of B3, the errands and `earlier.sh` |
+| P2, P4 | Held | Record |
+| P3 | Held for `EINTR` | Record. Short transfers were not checked |
+| P5 | Not checked | It needs different hosts. Only the refusal of format 4 was seen |
+| I1, U1 to U3, U6 | Held | Record |
+| U4 | Held | Directed: `earlier.sh`, and the tests of released formats. Images and patches of earlier releases only by those tests and the upgrades |
+| U5 | Held | Record: four upgrades, two in each order; the test of upgrades. Limit: check-2 |
+
+Of what the manual has promised since 3e6ac60:
+
+| Promise | Verdict | By |
+|---|---|---|
+| A download is whole or fails; an upload goes on after an early reply | Held | Record |
+| An actor whose lifetime is over takes no update, and a repeated one undoes nothing | Held | Record |
+| A worker that is restarted while the store is away keeps its actors | Held | Record, but for the move in check-1 |
+| The store serves while one disk is full or hangs, and disks that return keep their place | Held | Seed 9503, once each. New actors are refused beside a full disk |
+| A program that forks for each task is saved and moved | Held | Record |
+| `inspect` says when it does not know, and only then | As A4 | |
+| The new limits on connections, queries, terminals and imports; a change of the store's key; the new rows of fidelity.md | Not checked | |
+
+## To repeat it
+
+```sh
+make build
+sudo go run ./test/check --stet bin/stet --faults 500 --seed N
+sudo go run ./test/check --stet bin/stet --faults 500 --seed M --direct
+sudo go run ./test/check --stet bin/stet --stories two-disks-lost,store-disks-return,store-stays-full,store-disk-hangs
+sudo go run ./test/check --stet bin/stet --from EARLIER_STET --errands=false --stories upgrade    # and upgrade-reversed
+sudo test/check/earlier.sh EARLIER_STET bin/stet
+sudo test/check/directed.sh bin/stet
+sudo go run ./test/check plant files-after-memory gateway-resends
+```
