@@ -13,3 +13,5 @@ since a handler can also fail on another child of the role's context before the 
 **Test.** `TestAServerThatIsStoppingGivesNoVerdict` in `internal/base/rpc` fails on 3e6ac60. The cases `planned-restart-fails-commands`, `planned-restart-ends-calls` and `controller-restart-ends-calls` pass.
 
 **Attempt to break it.** The three cases pass again. In 100 restarts of `TestRestartingEveryNodeInTurnCostsNothing` in `test/e2e` no call failed, and `exec`, `exec -i`, `logs -f` and connections in both directions carried on exactly. Connections are ended before the only gateway or egress node is restarted, as those wait for them.
+
+A later look found that a worker of 3e6ac60 still answers `canceled` as it stops, so its upgrade in place failed `exec` in 5 of 8 runs of `TestInputUnderWayArrivesOnceThroughAnUpgrade` with `-old`. Controllers now take a worker's `canceled` for a failure in passing unless they have cancelled the call (`TestAWorkerThatCancelsCallsAsItStopsIsAskedAgain`), and 14 of 14 runs passed. That needs the controllers to be upgraded first.

@@ -26,7 +26,7 @@ type commands struct{ *server }
 const holdAfter = time.Second
 
 func (c commands) client(address string) api.CommandServiceClient {
-	return api.NewCommandServiceClient(c.workers, "https://"+address)
+	return api.NewCommandServiceClient(c.workers, "https://"+address, throughStops)
 }
 
 func relayCommand[Req, Res any](ctx context.Context, c commands, name *string, req *Req,

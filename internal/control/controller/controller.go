@@ -145,7 +145,7 @@ func unlessDone(ctx context.Context, err error) error {
 func (s *server) worker(address string) stetv1connect.WorkerServiceClient {
 	c, ok := s.workerClients.Load(address)
 	if !ok {
-		c, _ = s.workerClients.LoadOrStore(address, stetv1connect.NewWorkerServiceClient(s.workers, "https://"+address))
+		c, _ = s.workerClients.LoadOrStore(address, stetv1connect.NewWorkerServiceClient(s.workers, "https://"+address, throughStops))
 	}
 	return c.(stetv1connect.WorkerServiceClient)
 }
