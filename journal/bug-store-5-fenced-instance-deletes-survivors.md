@@ -13,7 +13,7 @@ The catalog's `Commit` still deletes first. Changing that would let replicas of 
 **Cost:** one read of the head in each round of collection that deletes something apart from a commit, and a second Raft entry for a commit with deletions. Not measured.
 
 **Tests:** `TestAWriterThatARecoveryHasFencedDeletesNothing`, `TestASweepStopsAtARecovery` and `TestACommitDeletesOnlyIfItsSwapHolds`.
-`TestRoutineCollectionIsExactAndReadsNothing` forbade the read of the head. It now allows that one call, and is named for it.
+`TestRoutineCollectionIsExactAndReadsNothing` forbade the read of the head. It now allows that one call, in a round that deletes something, and is named for it.
 
 **Attempt to break it.** A second look held a sweep's deletions back until a recovery was over. They landed, and destroyed the surviving generation: the last step rested on the 5 s.
 Now each group has a guard, an object that a recovery sets to its own name once every head is marked (`snapshot/guard.go`). A deletion carries the name that its sender knew before it read the head, and the catalog compares the two as it deletes.

@@ -60,13 +60,24 @@ func TestRoutineCollectionIsExactAndReadsOnlyTheHead(t *testing.T) {
 			}
 			h, err := a.commit(bg, CommitOptions{Name: name})
 			must(t, err)
+			var heads, deletions atomic.Int64
 			store.SetFault(func(op blobtest.Op, apply func() error) error {
-				if op.Verb != "delete" && (op.Verb != "get" || op.Key != headPrefix+"a") && (op.Verb != "read" || len(h.Pins) == 0) {
+				switch {
+				case op.Verb == "delete":
+					deletions.Add(1)
+				case op.Verb == "get" && op.Key == headPrefix+"a":
+					heads.Add(1)
+				case op.Verb != "read" || len(h.Pins) == 0:
 					t.Errorf("collection made the call %v", op)
 				}
 				return apply()
 			})
+			began := time.Now()
 			must(t, c.collect(bg))
+			// A warrant is renewed as it ages.
+			if most := min(deletions.Load(), 1+int64(time.Since(began)/(DeletionTime/5))); heads.Load() > most {
+				t.Errorf("collection read the head %d times for %d deletions", heads.Load(), deletions.Load())
+			}
 			store.SetFault(nil)
 		}
 		for a.Compacted() { // No head reaches its pack before the next generation.

@@ -155,11 +155,12 @@ func checkCommits(t *testing.T, s blob.Store, head string) {
 // Commits that travel together succeed or fail alone, and race with plain swaps too.
 func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
 	var wg sync.WaitGroup
-	for h := range 8 {
+	var mayHaveWon [8][6]bool
+	for h := range mayHaveWon {
 		head := fmt.Sprint(prefix, h)
 		cond := blob.Condition{ETag: put(t, s, head, nil, blob.Condition{}, nil)}
 		var winners atomic.Int64
-		for i := range 6 {
+		for i := range mayHaveWon[h] {
 			c := blob.Commit{PackKey: Beside(s, head, fmt.Sprint(head, "/", i)), Pack: noise(byte(i), 20_000), Key: head, Data: []byte{byte(i)}, Condition: cond}
 			wg.Go(func() {
 				commit := s.Commit
@@ -169,6 +170,7 @@ func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
 				// A swap that was sent to two servers may end in doubt, and is then repeated.
 				outcome := blob.Retry(t.Context(), len(c.Pack), func(context.Context) error {
 					_, err := commit(t.Context(), c)
+					mayHaveWon[h][i] = mayHaveWon[h][i] || !errors.Is(err, blob.ErrPrecondition)
 					return err
 				})
 				if errors.Is(outcome, blob.ErrPrecondition) {
@@ -183,6 +185,17 @@ func checkCommitRace(t *testing.T, s blob.Store, prefix string) {
 		}
 	}
 	wg.Wait()
+	// A repetition may be refused because the first attempt has landed, so the winner is checked here too.
+	for h, rivals := range mayHaveWon {
+		head := fmt.Sprint(prefix, h)
+		data, _, err := s.Get(t.Context(), head)
+		if err != nil || len(data) != 1 || !rivals[data[0]] {
+			t.Fatalf("%s holds %v, %v; the commits that were not refused are %v", head, data, err, rivals)
+		}
+		if pack, _, err := s.Get(t.Context(), Beside(s, head, fmt.Sprint(head, "/", data[0]))); !bytes.Equal(pack, noise(data[0], 20_000)) {
+			t.Errorf("%s lacks its winner's pack: %v", head, err)
+		}
+	}
 }
 
 func checkList(t *testing.T, s blob.Store, prefix string) {
