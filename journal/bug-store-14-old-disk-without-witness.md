@@ -23,3 +23,23 @@ In the second order it is the *peer* whose orderly stop is trusted, so copied fi
 The cost: if nodes were stopped one after another, the last two must both return, or be started empty.
 By reading, a witness that came back at another address was waited for without end, since the roster needs the waiting node's vote. Its pings now carry its address (`TestAWitnessIsFoundAtAnotherAddress`).
 Still open: a peer that crashed at the time of the copy, or ran on cut off, vouches for it. The first looks exactly like a power cut of all after which two return. `TestKnownOldDiskWhoseWitnessSawNoMore` shows it.
+
+**A third look** asked what waiting at every start costs in ordinary events. Three nodes that were stopped in turn stayed down for good if either of the last two did not return, where 3e6ac60 served.
+That breaks "serves while one is down" with one fault, to prevent a loss that takes three. `TestOldDiskRejoinsAsNew` had asserted that promise, and is again as released.
+
+- After an orderly stop the wait now ends after 30 s, with a warning. `TestAnyTwoNodesServeAfterAllHaveEnded` fails without that. So a snapshot of a stopped node is again trusted, if its witness is away that long.
+- The mark is back, but each run makes it as it begins, so it also tells copies of running and crashed nodes. It goes by time of birth, which `chown` leaves alone. **A node on copied files waits for every member.**
+  That closes both orders above and the open remainder, for files that were copied. `TestFilesThatWereCopiedBackWaitForAWitness` and `TestFilesThatWereCopiedAfterACrashWaitForAllMembers` fail without it.
+  Files that are written back in place, over those of the run in which they were copied, keep the mark, and count as a snapshot.
+- For 2 s after a start, a dead peer still counted as in touch. If the live one stopped just then, the dead one was the only witness.
+  A start now keeps only peers that answer. `TestAPeerThatHasNotAnsweredSinceTheStartIsNoWitness` fails without that.
+- The cost: a few more syncs at each start, and a directory that was copied to another volume does not serve while a member is dead.
+  Nodes that *crash* over 2 s apart still need the last two. That is the state of this bug's own case; it was seen on a local cluster.
+
+**Why the store alone cannot close the rest.** Take two histories. In one, all three nodes lose power, and 0 and 2 return. In the other, 0 and 2 lose power, 0's volume is snapshotted,
+0 and 1 commit and lose power, 0 is put back, and 0 and 2 return. Every byte that 0 and 2 can read is the same in both. They must serve in the first and must not in the second.
+The same holds with orderly stops. Only memory elsewhere could tell: clients that present the newest index they were acknowledged, or a counter in hardware. Neither was built.
+`TestKnownOldDiskWhoseWitnessSawNoMore` now shows both forms.
+
+**Mixed releases.** A local cluster of 3e6ac60 saved four busy actors without pause while one, then two, then all store nodes were upgraded, and one was rolled back. In both mixes a node was killed, wiped and paused,
+another was restarted meanwhile, and all were killed and two returned. Saving resumed within 5 s each time, 1,054 checkpoints were acknowledged in order, and `fsck` found all whole.

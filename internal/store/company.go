@@ -20,7 +20,7 @@ import (
 
 // This file keeps a disk that may be an old copy from voting until a peer that would know has vouched for it.
 // A peer that was away when the copy was made may never have seen the disk further on, so its word is not enough.
-// Nor is an orderly stop: a snapshot of the stopped node's disk looks just the same.
+// After an orderly stop the wait is limited, or a store that was stopped would need certain nodes to start, and not just most.
 
 const (
 	farewellPath = "/peer/farewell"
@@ -35,6 +35,10 @@ var companyKey = []byte("n/company")
 // A company is the peers that were last in touch with a disk.
 type company struct {
 	Nodes []roster.NodeID
+	// Mark describes the file that the disk's last run made, unless it could make none.
+	Mark string `cbor:",omitempty"`
+	// Stopped says that the run ended in good order.
+	Stopped bool `cbor:",omitempty"`
 }
 
 // companyBook keeps a node's company up to date.
@@ -67,25 +71,63 @@ func (b *companyBook) alert() {
 
 // awaitWitness returns once the disk may be trusted, or the node stops. The node must not advance its stamp before.
 func (n *node) awaitWitness() {
+	last, began := n.company.saved, time.Now()
+	copied := last.Mark != "" && last.Mark != describeMark(n.env.fs, n.cfg.Dir)
 	_ = retry.Do(n.ctx, 100*time.Millisecond, 100*time.Millisecond, func() error { // It fails only if the node stops.
 		n.followMoves()
 		var absent []string
-		for _, id := range n.company.saved.Nodes {
-			if n.mesh.Alive(id) {
+		for _, m := range n.roster.Load().Members {
+			switch alive := n.mesh.Alive(m.ID); {
+			case !copied && !slices.Contains(last.Nodes, m.ID): // Any member may have seen more than a copy knows.
+			case !copied && alive:
 				return nil
-			}
-			if m, ok := n.roster.Load().ByID(id); ok && !n.succeeded(m) {
+			case !alive && !n.succeeded(m):
 				absent = append(absent, m.Name)
 			}
 		}
 		if len(absent) == 0 {
 			return nil
 		}
-		err := fmt.Errorf("only %s can tell whether this disk is an old copy: start one of them, or all on empty directories if their disks are lost",
-			strings.Join(absent, " or "))
+		names, advice := strings.Join(absent, " or "), "start one of them, or all on empty directories if their disks are lost"
+		switch {
+		case copied:
+			advice = "its files were copied, so start all of them, on empty directories if their disks are lost"
+		case !last.Stopped || last.Mark == "":
+		case time.Since(began) < n.env.witnessTime:
+			advice = fmt.Sprintf("it was stopped in good order, and goes on without them after %v", n.env.witnessTime)
+		default:
+			n.cfg.Log.Warn("trusting a disk that was stopped in good order, though no witness answers", "witnesses", absent)
+			return nil
+		}
+		err := fmt.Errorf("only %s can tell whether this disk is an old copy: %s", names, advice)
 		n.await(err)
 		return err
 	})
+}
+
+// beginCompany notes that the disk is in use, and gives it a new mark. A crash in between leaves it without one.
+// A peer that has seen nothing of this run is no company, unless the node is alone.
+func (n *node) beginCompany() error {
+	var nodes []roster.NodeID
+	for _, m := range n.roster.Load().Members {
+		if m.ID != n.me.ID && n.mesh.Alive(m.ID) {
+			nodes = append(nodes, m.ID)
+		}
+	}
+	if len(nodes) == 0 {
+		nodes = n.company.saved.Nodes
+	}
+	if err := n.company.save(n.db, company{Nodes: nodes}); err != nil {
+		return err
+	}
+	return n.company.save(n.db, company{Nodes: nodes, Mark: makeMark(n.env.fs, n.cfg.Dir)})
+}
+
+func (b *companyBook) save(db *pebble.DB, c company) error {
+	b.saved = c
+	batch := db.NewBatch()
+	defer batch.Close()
+	return errors.Join(batch.Set(companyKey, record.Encode(c), nil), b.stamp.Commit(batch))
 }
 
 // caller returns what a member has said of itself, if that differs from the roster.
@@ -152,10 +194,7 @@ func (n *node) noteCompany(leaving roster.NodeID) error {
 	if leaving == 0 && slices.Equal(now, b.saved.Nodes) {
 		return nil
 	}
-	b.saved = company{Nodes: now}
-	batch := n.db.NewBatch()
-	defer batch.Close()
-	return errors.Join(batch.Set(companyKey, record.Encode(b.saved), nil), b.stamp.Commit(batch))
+	return b.save(n.db, company{Nodes: now, Mark: b.saved.Mark})
 }
 
 // serveFarewell shows a peer that stops a stamp which no copy from the time of its company has.
@@ -164,7 +203,7 @@ func (n *node) serveFarewell(_ context.Context, leaving roster.NodeID) (peer.Sig
 	return peer.Sighting{Run: n.me.Run, Stamp: n.company.stamp.Load()}, err
 }
 
-// takeLeave tells the peers that this node stops. Whatever fails here leaves things as after a crash.
+// takeLeave tells the peers and the disk that this node stops. Whatever fails here leaves things as after a crash.
 func (n *node) takeLeave() {
 	ctx, cancel := context.WithTimeout(context.Background(), n.env.farewellTime)
 	defer cancel()
@@ -178,4 +217,6 @@ func (n *node) takeLeave() {
 		})
 	}
 	wg.Wait()
+	n.company.saved.Stopped = true
+	_ = n.db.Set(companyKey, record.Encode(n.company.saved), pebble.Sync)
 }

@@ -179,7 +179,7 @@ func (n *node) start(calls *http.ServeMux) {
 	if n.ctx.Err() != nil || n.yieldIfReplaced() {
 		return
 	}
-	if err := n.noteCompany(0); err != nil {
+	if err := n.beginCompany(); err != nil {
 		n.fail(err)
 		return
 	}

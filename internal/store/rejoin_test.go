@@ -73,7 +73,7 @@ func TestWipedNodeDoesNotElectOneThatIsBehind(t *testing.T) {
 
 func TestOldDiskRejoinsAsNew(t *testing.T) {
 	t.Parallel()
-	c := startPolite(t)
+	c := startCluster(t, 3)
 	objects := c.fill(0, "early", 30)
 	backup := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{}) // of the very run that goes on
 	c.shutDown(2)
@@ -82,7 +82,7 @@ func TestOldDiskRejoinsAsNew(t *testing.T) {
 	c.shutDown(0) // the witness must remember over a restart
 	c.start(0)
 	c.start(2)
-	c.waitReason(0, "only store-1 can tell") // Its own disk might as well be the old one.
+	c.waitReady(0)
 	c.nodes[1].setDisk(backup)
 	var log syncBuffer
 	c.nodes[1].cfg.Log = log.logger()

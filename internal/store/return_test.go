@@ -7,12 +7,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/store/catalog"
 	"github.com/stet-run/stet/internal/store/roster"
@@ -105,11 +107,11 @@ func TestMetadataThatWasSetAsideOutlivesLaterOnes(t *testing.T) {
 	}
 }
 
-// startPolite starts three nodes, none of which stops before the others have taken note.
+// startPolite starts three nodes, none of which stops before the others have taken note, or tires of waiting for a witness.
 func startPolite(t *testing.T, options ...func(*cluster)) *cluster {
 	c := newCluster(t, 3, options...)
 	for i, n := range c.nodes {
-		n.env.farewellTime = patience
+		n.env.farewellTime, n.env.witnessTime = patience, time.Hour
 		c.start(i)
 	}
 	c.waitReady()
@@ -158,7 +160,7 @@ func TestANodeThatStopsIsAWitnessOfEarlierCopies(t *testing.T) {
 	c.waitReason(2, "can tell")
 	c.start(0)
 	c.eventually("set the copy aside", func() error {
-		if s, _ := c.status(0); !hasAside(backup, "/node") && !strings.Contains(s.Reason, "can tell") {
+		if !hasAside(backup, "/node") {
 			return errors.New("it is in use")
 		}
 		return nil
@@ -168,27 +170,127 @@ func TestANodeThatStopsIsAWitnessOfEarlierCopies(t *testing.T) {
 	c.expect(0, objects)
 }
 
+// Node 2 stops before or after the copy is made. In the second order it vouches for the copy, and has seen no more.
 func TestFilesThatWereCopiedBackWaitForAWitness(t *testing.T) {
 	t.Parallel()
-	c := startPolite(t, onDisk)
-	c.shutDown(2)
-	c.shutDown(0)
-	backup := t.TempDir()
-	if err := os.CopyFS(backup, os.DirFS(c.nodes[0].cfg.Dir)); err != nil {
-		t.Fatal(err)
+	for name, stops := range map[string][2]int{"before": {2, 0}, "after": {0, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startPolite(t, onDisk)
+			for _, n := range c.nodes {
+				n.env.witnessTime = 0
+			}
+			c.shutDown(stops[0])
+			c.shutDown(stops[1])
+			backup := t.TempDir()
+			if err := os.CopyFS(backup, os.DirFS(c.nodes[0].cfg.Dir)); err != nil {
+				t.Fatal(err)
+			}
+			c.start(0)
+			objects := c.fill(0, "after", 6)
+			c.shutDown(0)
+			c.shutDown(1)
+			c.nodes[0].cfg.Dir = backup
+			defer c.shutDown(0)
+			c.start(2)
+			c.start(0)
+			c.waitReason(0, "only store-1 can tell whether this disk is an old copy: its files were copied")
+			c.start(1)
+			c.waitReady()
+			c.expect(0, objects)
+		})
 	}
+}
+
+// Node 2 loses power as node 0's files are copied, and so vouches for the copy.
+func TestFilesThatWereCopiedAfterACrashWaitForAllMembers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	rng := rand.New(rand.NewPCG(1, 1))
+	c.powerOff(rng, 0, 2)
+	backup := vfs.NewCrashableMem()
+	must(vfs.Clone(c.nodes[0].disk, backup, "/node", "/node"))
 	c.start(0)
-	objects := c.fill(0, "after", 6)
-	c.shutDown(0)
-	c.shutDown(1)
-	c.nodes[0].cfg.Dir = backup
-	defer c.shutDown(0)
+	objects := c.fill(0, "acknowledged", 12)
+	c.powerOff(rng, 0, 1)
+	c.nodes[0].setDisk(backup)
 	c.start(2)
 	c.start(0)
-	c.waitReason(0, "can tell whether this disk is an old copy")
+	c.waitReason(0, "only store-1 can tell")
 	c.start(1)
 	c.waitReady()
 	c.expect(0, objects)
+}
+
+func TestAMarkOutlivesAChangeOfOwner(t *testing.T) {
+	t.Parallel()
+	disk, dir := production().fs, t.TempDir()
+	mark := makeMark(disk, dir)
+	var x unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &x) != nil || x.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("the file system keeps no time of birth")
+	}
+	time.Sleep(20 * time.Millisecond) // File times are coarse.
+	if err := os.Chown(path.Join(dir, markFile), os.Getuid(), os.Getgid()); err != nil {
+		t.Fatal(err)
+	}
+	if now := describeMark(disk, dir); mark == "" || now != mark || makeMark(disk, dir) == mark {
+		t.Errorf("the mark was %q and is %q, or a new one is the same", mark, now)
+	}
+}
+
+// Node 2 never returns from a power cut. Node 0 stops as soon as it has started, and node 1 loses power again.
+func TestAPeerThatHasNotAnsweredSinceTheStartIsNoWitness(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	rng := rand.New(rand.NewPCG(1, 1))
+	objects := c.fill(0, "key", 3)
+	c.powerOff(rng, c.all()...)
+	c.start(0)
+	c.start(1)
+	c.expect(0, objects)
+	c.shutDown(0)
+	c.powerOff(rng, 1)
+	c.start(0)
+	c.start(1)
+	c.expect(1, objects)
+}
+
+// All nodes end, and one never returns.
+func TestAnyTwoNodesServeAfterAllHaveEnded(t *testing.T) {
+	t.Parallel()
+	inTurn := func(c *cluster) {
+		for i := range c.nodes {
+			c.shutDown(i)
+		}
+	}
+	for name, test := range map[string]struct {
+		end  func(*cluster)
+		lost int
+	}{
+		"stopped, without the last":   {inTurn, 2},
+		"stopped, without the second": {inTurn, 1},
+		"power cut":                   {func(c *cluster) { c.powerOff(rand.New(rand.NewPCG(1, 1)), c.all()...) }, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			objects := c.fill(0, "before", 6)
+			for _, n := range c.nodes {
+				n.env.witnessTime = time.Second
+			}
+			test.end(c)
+			other := 3 - test.lost
+			c.start(0)
+			c.start(other)
+			maps.Copy(objects, c.fill(0, "after", 6))
+			for _, i := range []int{0, other} { // a rolling restart of those that are left
+				c.shutDown(i)
+				c.start(i)
+				c.expect(i, objects)
+			}
+		})
+	}
 }
 
 func TestAWitnessThatIsLostIsNotWaitedFor(t *testing.T) {
@@ -231,7 +333,7 @@ func TestBlobsStayWhileTheirGroupIsInDoubt(t *testing.T) {
 }
 
 // Nothing on a snapshot of a stopped node tells it from the disk itself. Node 2 stops before or after it is made.
-func TestASnapshotOfAStoppedNodeLosesNothing(t *testing.T) {
+func TestAStoppedNodeWaitsForALateWitness(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		stops [2]int

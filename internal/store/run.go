@@ -34,6 +34,8 @@ type environment struct {
 	awayAfter time.Duration
 	// farewellTime is how long a node that stops waits for its peers to take note.
 	farewellTime time.Duration
+	// witnessTime is how long a node that was stopped in good order waits for a witness.
+	witnessTime time.Duration
 	// maxIdle bounds the idle connections of each server.
 	maxIdle int
 	// uploadMemory bounds the bytes of uploads in progress.
@@ -45,7 +47,7 @@ type environment struct {
 func production() environment {
 	return environment{
 		fs: privateFS{vfs.Default}, pace: replicator.DefaultPace, awayAfter: 10 * time.Minute, maxIdle: idle.Limit(), uploadMemory: 512 << 20,
-		farewellTime: 500 * time.Millisecond,
+		farewellTime: 500 * time.Millisecond, witnessTime: 30 * time.Second,
 	}
 }
 
