@@ -20,8 +20,6 @@ type request struct {
 	handover *lastCut
 	beside   Beside
 	routine  bool // Nobody waits for it.
-	// departing says that it is for a move or a suspension.
-	departing bool
 }
 
 // A saved is the outcome of a checkpoint.
@@ -67,9 +65,6 @@ func (in *saver) saveBegun(ctx context.Context, req request) (result saved) {
 }
 
 func (in *saver) cutAndCommit(ctx context.Context, writer *snapshot.Writer, req request) (result saved) {
-	if err := in.host.overdrafts.refusal(in.record.Spec.Name); err != nil && !req.departing {
-		return saved{err: err}
-	}
 	began, hold := time.Now(), req.handover != nil
 	in.committedCut.Store(0)
 	c, err := in.takeCut(ctx, req)

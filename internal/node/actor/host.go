@@ -62,7 +62,7 @@ type Config struct {
 	// Bandwidth is the bytes a second that routine checkpoints share, and StageMemory
 	// the bytes that hold changed pages before they spill to disk. 0 means the default.
 	Bandwidth, StageMemory int64
-	// AdmitLabel, if not nil, may refuse a label that an actor asks for by itself, and any checkpoint while the store is nearly full.
+	// AdmitLabel, if not nil, may refuse a label that an actor asks for by itself.
 	AdmitLabel func(ctx context.Context, actor string) error
 }
 
@@ -86,7 +86,6 @@ type Host struct {
 	following  following
 	shares     *share.Table
 	recoveries recoveries
-	overdrafts overdrafts
 	// keeping is held while a suspended actor's warm copy is fetched.
 	keeping *semaphore.Weighted
 	// needs is what every generation cut here needs of a processor.
@@ -155,7 +154,6 @@ func OpenHost(config Config) (*Host, error) {
 	h.usedPaths = make(chan string, 64)
 	go h.learnHostFiles()
 	go h.watchRecoveries()
-	go h.watchQuotas()
 	return h, nil
 }
 

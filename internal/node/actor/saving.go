@@ -131,7 +131,6 @@ func (in *saver) memoryCharged() int64 {
 // Precondition: a departure is under way.
 func (in *saver) save(ctx context.Context, req request) saved {
 	in.client().Hurry()
-	req.departing = true
 	return in.saveBegun(ctx, req)
 }
 
