@@ -15,7 +15,7 @@ import (
 // offerLife is how long a worker that has rebuilt a move's last cut waits for the head, with or without that copy.
 const offerLife = time.Minute
 
-var errCordoned = errors.New("it is cordoned")
+var errCordoned, errStopping = errors.New("it is cordoned"), errors.New("it is about to restart")
 
 // Cordon returns the cordon that the node keeps to, or 0.
 func (n *Node) Cordon() uint64 { return n.cordon }
@@ -69,6 +69,9 @@ func (n *Node) arriving() (all []Epoch) {
 func (o *Order) Brings() bool {
 	return o != nil && (o.Kind == Start || o.Kind == Prepare && o.Cut.Generation != 0)
 }
+
+// TurnAway has the node take on no further actor, but for those that have been handed to it.
+func (n *Node) TurnAway() { n.stopping = true }
 
 // Expects reports whether an actor is on its way here. If the worker ended now, nobody would know that it had not run.
 func (n *Node) Expects() bool {

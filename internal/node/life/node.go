@@ -40,6 +40,8 @@ type Node struct {
 	cordon    uint64
 	offers    map[string]*Order
 	offerEnds timers.Queue[string]
+	// stopping is set by TurnAway.
+	stopping bool
 }
 
 // Ready is what the caller must do.

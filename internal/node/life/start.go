@@ -67,6 +67,8 @@ func (l *life) start(o *Order) {
 			l.finish(ErrStale)
 		case !handed && l.node.cordon != 0:
 			l.finish(ErrStale)
+		case !handed && l.node.stopping:
+			l.finish(errStopping)
 		case !l.admits(epoch):
 			l.spent, l.node.ready.Changed = epoch, true // It never runs, so nothing is lost.
 			l.fail(ErrStale)
@@ -122,6 +124,10 @@ func (l *life) prepare(o *Order) {
 	}
 	if l.node.cordon != 0 {
 		l.finish(errCordoned)
+		return
+	}
+	if l.node.stopping {
+		l.finish(errStopping)
 		return
 	}
 	if l.state == Gone {

@@ -22,6 +22,8 @@ const (
 	forwardPatience = 10 * time.Minute
 	// stopPatience is how long a worker that is told to stop goes on for the sake of its actors.
 	stopPatience = 14 * time.Minute
+	// crowdedPatience is how much of that it waits for a lull in their arrivals, before it turns them away.
+	crowdedPatience = 3 * time.Minute
 	// detachPatience is how long it then keeps its lease without serving. One that hangs must not hold its actors for ever.
 	detachPatience = time.Minute
 	// saveAgain spaces the attempts to save an actor at a shutdown.
@@ -38,12 +40,12 @@ func SystemStopping() bool {
 }
 
 // settle readies the actors for a restart, while the worker still serves them. One that is on its way here, or whose memory
-// is not all loaded, would be lost. It waits for a moment without any, and only then refuses further ones.
+// is not all loaded, would be lost. It waits for a moment without any, and refuses further ones only then, or if none comes.
 func (w *worker) settle() {
 	ctx, cancel := context.WithTimeout(w.ctx, stopPatience)
 	defer cancel()
 	var settled sync.Map
-	for {
+	for began := time.Now(); ; {
 		w.forAll(func(r *running) {
 			r.Settle(ctx)
 			settled.Store(r, nil)
@@ -55,6 +57,9 @@ func (w *worker) settle() {
 			calm = calm && ok
 		}
 		w.lives.closed = calm
+		if time.Since(began) > crowdedPatience {
+			w.lives.node.TurnAway()
+		}
 		w.mu.Unlock()
 		if calm || timers.Sleep(ctx, leaveStep) != nil {
 			return
