@@ -26,3 +26,5 @@ The older generator did find a wrong byte, once in about 1,500 restores at the m
 Reclaim takes such a page from the parent or its twin, and leaves it to the child. If that came between the loan and the copy, the child borrowed zeros.
 Pages are now looked at again after the copy. If a lent one has gone, the cut is tried again, and one that only a twin has lost stays owed, so that no later cut lends it.
 `TestAForkKeepsThePagesThatItsParentHasFreed` has the kernel reclaim at that moment, and failed without this, in the pause and with a twin. The seed itself did not fail again in 16 short runs before the change.
+
+A third look read the check of lent pages for each way of copying, and found no fault. `TestARandomFamilyKeepsItsMemory` matched its model in 2,000 restores on 100 fresh seeds, with reclaim during a third of the cuts.

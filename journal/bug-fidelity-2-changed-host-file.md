@@ -23,9 +23,20 @@ The first try wrote a UUID of zero, as `uuid=off` promises, and the origin was n
 
 **Attempt to break it.** A second look found two new faults.
 
-- The unchanged files lost their numbers whenever one changed file was open, which 3e6ac60 had kept. On a cluster, a `find` in `/usr` then ended with "No such file or directory". A restore now has the new overlay make the copy again, empty, and moves the content and attributes into it, so nothing is renumbered. The layer of origins remains for a file that is renamed or linked, for a host with other numbers, and beyond 64 files or 64 MiB (`TestKnownRenamedHostFileRenumbersTheOthers`). If the path turns out not to lead to the host's file, the sandbox is started again with that layer. It costs a read and a new upload of that content at each restore, and new change and birth times. Its first form broke a deleted second name, which is found by the copy's number (`numbers_with_a_deleted_name`).
+- The unchanged files lost their numbers whenever one changed file was open, which 3e6ac60 had kept. On a cluster, a `find` in `/usr` then ended with "No such file or directory". A restore now has the new overlay make the copy again, empty, and moves the content and attributes into it, so nothing is renumbered. The layer of origins then remained for a file that is renamed or linked, for a host with other numbers, and beyond 64 files or 64 MiB. If the path turns out not to lead to the host's file, the sandbox is started again with that layer. It costs a read and a new upload of that content at each restore, and new change and birth times. Its first form broke a deleted second name, which is found by the copy's number (`numbers_with_a_deleted_name`).
 - On a full disk the mark did not fit beside a file's own extended attributes, and every restore failed. It now borrows a block. A file that has no room even then loses its number, with a warning in the log (`marks_without_room`; the same program without the rename failed before).
 
 With the first mended, that `find` and a database of 30 MB came through two host deaths, a move and a suspension (see also `numbers_of_the_rest`). The move took 1.5 s where it had taken 1.0, in one run each on a busy machine. `TestRandomChangesToHeldAndWatchedFiles` matched its model in 240 restores under pressure, on 16 fresh seeds.
 
 A watch and a lease on a numbered file held. A file that is held only under a deleted name, or only by a mapping, still gets the number of its copy. The added capability was read again, and not attacked beyond the existing test.
+
+A third look tried the new copy, and found four faults. Each scenario of `TestChangedHostFiles` that is named here failed before its fix.
+
+- A renamed or linked file still renumbered the rest. The restore now searches the upper layer for the name that covers the host's file, sets aside what is there, has the overlay copy the file, and links it to its present names (`rest_after_a_rename`, `_rotation`, `_link`).
+- A renamed directory above any held host file did too, since that file was looked for on the host under its new path (`rest_after_a_directory_moved`).
+- The copy lost the blocks that `fallocate` had set aside inside the file, as a revived deleted file did. They now move with the content, also beyond the end (`reserve`).
+- Extended attributes were set in random order, and a full set then did not fit, which failed the restore (`packed_attributes`).
+
+An ACL, a capability and a full disk held. On a cluster, a rotated and linked file of 40 MiB that was mapped and locked kept its bytes and all numbers through a host's death, a move and six resumes with the worker killed 0.1 to 0.8 s into them. A slow store was not tried. `marks_without_room` now reaches the marks with a large file, since a rename no longer does.
+
+The rest is still renumbered beyond 64 files or 64 MiB (`TestKnownLargeHostFileRenumbersTheOthers`), if the file's old directory is removed, if it takes the name of another such file, or if the search passes 10,000 names.

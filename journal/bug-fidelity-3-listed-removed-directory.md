@@ -6,4 +6,4 @@
 
 **Test.** `TestAFileIsItsInode/listed_and_removed` and `listed-removed-directory.sh` failed on 3e6ac60 and pass.
 
-**Attempt to break it.** A second look resumed, with the new binary, a generation that 3e6ac60 had stored with such places on the volume and under `/opt`. The random program `inodes.c` holds half-read directories while it removes and replaces them. Nothing broke. Going through the other error returns of opening a file found three that failed on every worker, all on a host file that comes back from the cache as a stranger's: `O_NOATIME`, a lease, and [locks on two files of one content](bug-guards-8-renamed-host-files.md). The flag is now kept. The lease ends, since nothing can break it any more (`owners_flags` and `owners_lease` failed before; `TestKnownLeaseOnADeletedHostFile`).
+**Attempt to break it.** A second look resumed, with the new binary, a generation that 3e6ac60 had stored with such places on the volume and under `/opt`. The random program `inodes.c` holds half-read directories while it removes and replaces them. Nothing broke. Going through the other error returns of opening a file found three that failed on every worker, all on a host file that comes back from the cache as a stranger's: `O_NOATIME`, a lease, and [locks on two files of one content](bug-guards-8-renamed-host-files.md). The flag is now kept. The lease was at first left out, and is now [kept](bug-guards-8-renamed-host-files.md) (`owners_flags` and `owners_lease` failed before).
