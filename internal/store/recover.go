@@ -45,6 +45,8 @@ type Damage struct {
 	Survivors map[int]string
 	// Dropped lists, as BUCKET/KEY, the objects that a rebuild deleted because no node has their bytes.
 	Dropped []string
+	// Guarded says that every node knows [catalog.Guard]. A node of an earlier release leaves it unset.
+	Guarded bool
 }
 
 // Covers reports whether an object lies in a damaged group, and so may have gone back in time.
@@ -56,6 +58,9 @@ func (d Damage) Covers(bucket, key string) bool {
 // answers at the peer address of every member: only its successor there shows that a disk is gone.
 func (a *Admin) Assess(ctx context.Context, addr string) (d Damage, err error) {
 	err = a.call(ctx, addr, assessPath, nil, &d)
+	if err == nil && len(d.Survivors) > 0 && !d.Guarded { // Its replicas would delete what the others keep.
+		return Damage{}, fmt.Errorf("the store node at %s runs an earlier release: upgrade it", addr)
+	}
 	return d, err
 }
 
@@ -178,7 +183,7 @@ func (c census) stuck(group int) bool {
 }
 
 func (c census) damage() (Damage, error) {
-	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}}
+	d := Damage{Groups: len(c[0].Reports), Survivors: map[int]string{}, Guarded: true} // A census fails at an earlier release.
 	for g := range d.Groups {
 		if r := c.newest(g).Reports[g]; r.Index == 0 {
 			return d, fmt.Errorf("no node has a copy of group %d", g)
