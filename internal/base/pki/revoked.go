@@ -68,6 +68,7 @@ type revocations struct {
 	file    string
 	unsaved atomic.Bool
 	saving  sync.Mutex
+	failing bool // The last write has failed.
 }
 
 type watch struct {
@@ -87,7 +88,7 @@ func (id *Identity) Revoke(list RevocationList) {
 func (r *revocations) save() {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	if !r.unsaved.Swap(false) {
+	if !r.unsaved.Swap(false) && !r.failing {
 		return
 	}
 	r.mu.RLock()
@@ -96,9 +97,11 @@ func (r *revocations) save() {
 	if file == "" {
 		return
 	}
-	if err := cmp.Or(os.MkdirAll(filepath.Dir(file), 0o700), statefile.Save(file, list)); err != nil {
+	err := cmp.Or(os.MkdirAll(filepath.Dir(file), 0o700), statefile.Save(file, list))
+	if err != nil && !r.failing {
 		slog.Warn("cannot keep the revocations for the next start", "error", err)
 	}
+	r.failing = err != nil
 }
 
 // RememberRevocations keeps all that the identity refuses in a node's directory, and refuses what an earlier process has kept there.
