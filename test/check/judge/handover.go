@@ -116,11 +116,12 @@ func (s *subject) forced(node string, span history.Span) bool {
 	return slices.ContainsFunc(s.handovers(node, span), func(h history.Handover) bool { return h.Force && h.Err != "" })
 }
 
-// hasNoSuccessor reports whether a move found no worker while only one had been upgraded. The others cannot read what that one saves.
-func (t *trial) hasNoSuccessor(call history.Handover) bool {
-	ended := slices.DeleteFunc(slices.Clone(t.h.Faults), func(f history.Fault) bool { return f.End > call.Start })
-	old, all := t.spared(worker, ended)
-	return t.h.Upgrade && all-old == 1 && strings.Contains(call.Err, "no worker fits") && strings.Contains(call.Err, "format")
+// hasNoSuccessor reports whether a move found no worker while only the actor's own had been upgraded. The others cannot read what that one saves.
+func (s *subject) hasNoSuccessor(call history.Handover) bool {
+	ended := slices.DeleteFunc(slices.Clone(s.h.Faults), func(f history.Fault) bool { return f.End > call.Start })
+	old, all := s.spared(worker, ended)
+	upgraded := slices.ContainsFunc(ended, func(f history.Fault) bool { return slices.Contains(s.hosts(call.Span), f.Node) })
+	return s.h.Upgrade && all-old == 1 && upgraded && strings.Contains(call.Err, "no worker fits") && strings.Contains(call.Err, "format")
 }
 
 // movesSucceed requires that, while nothing fails, some worker can restore what the actor has become.

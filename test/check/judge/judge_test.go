@@ -122,6 +122,18 @@ func (s *script) command(streamed, result string) {
 	s.a.Commands = append(s.a.Commands, history.Command{Span: s.span(ms), Want: "abc", Streamed: streamed, Result: result, ExitCode: exitCode})
 }
 
+// refuseMove has a move find no worker that reads the actor's format, well after some workers were upgraded.
+func (s *script) refuseMove(upgraded ...string) {
+	s.Upgrade = true
+	for _, node := range upgraded {
+		s.fail(history.Restart, node, ms)
+		s.work(3 * lease)
+	}
+	s.hand("move")
+	last(s.Handovers).Actor, last(s.Handovers).Err = "a", "no worker fits: w2 lacks a release that reads format 4"
+	s.Mended = append(s.Mended, s.Ended+ms)
+}
+
 func (s *script) blank() { s.a.Blanks = append(s.a.Blanks, s.span(ms)) }
 
 func (s *script) errand(wrong, err string) {
@@ -364,6 +376,9 @@ func TestVerdicts(t *testing.T) {
 			last(s.Handovers).Actor, last(s.Handovers).Err = "a", "no"
 			s.Mended = append(s.Mended, s.Ended+ms)
 		}},
+		{"a move fails while only its source is upgraded", kept, func(s *script) { s.refuseMove("w1") }},
+		{"one fails while only another worker is", Restorable, func(s *script) { s.refuseMove("w2") }},
+		{"one fails while two are", Restorable, func(s *script) { s.refuseMove("w1", "w2") }},
 		{"it reports a slow failover that was still under way", kept, func(s *script) {
 			s.abortLate(func() { s.span(2 * lease) }, "a lost its instance on w1")
 		}},
