@@ -20,3 +20,6 @@ Now each group has a guard, an object that a recovery sets to its own name once 
 Until a store's first recovery there are no guards, so replicas of two releases apply the same entries alike and no call is added. After it, a sender that is refused asks for the name and reads the head again.
 Only the clock still protects from a sender of the release before, and from deletions that leave the commit stream, such as those beside a head of over 1 MiB.
 `TestADeletionFromBeforeARecoveryNeverLandsAfterIt` failed before; `TestAGuardStopsOnlyTheDeletionsThatNameAnotherValue` covers the real store.
+
+A third look asked whether guards can meet a replica of 3e6ac60, which ignores them. They could: a new node refuses to recover beside an old one, but the command then asked the next, and an old node makes no such check. On a store of 3e6ac60 it left 24 guards. The divergence itself was not provoked.
+The command now refuses a damage report from an earlier release (`TestANodeOfAnEarlierReleaseCannotBeAskedToRecover` failed before). On that damaged store it refused with none, one and two nodes upgraded, and recovered it whole with all three. Nothing stops a store node from going back to 3e6ac60 after a recovery.
