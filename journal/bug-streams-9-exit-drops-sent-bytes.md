@@ -9,9 +9,13 @@ So a host that dies meanwhile leaves no exit code 0 for bytes that never arrived
 
 **Cost.** An exit shows later by as long as the far ends take, and by 30 s if they take nothing. What the program has left running runs on meanwhile.
 
-**What is left.** Durable replies cannot leave before that commit, and still get only a second after it. Their client is reset, and so told.
+**Durable replies** were at first left out, in the belief that they could not leave before that commit, and got only a second after it.
 
 **Test.** `TestWhatAProgramSendsBeforeItExitsArrives` in `test/e2e` fails on 3e6ac60 in all three ways. The case `exit-drops-sent-bytes` passes, also with `--direct`.
 
 **Attempt to break it.** A second look had the far end stall during the flush. `rm` ended it at once, with a reset. A suspension, a move, a checkpoint and a drain waited for it, and all bytes arrived, also through a restart of the worker.
-A far end that took nothing for 45 s was reset. So was one whose actor's host died in the flush, and the exit code was then 0, as said above. `test/known/durable-reply-cut-at-exit.sh` shows what is left.
+A far end that took nothing for 45 s was reset. So was one whose actor's host died in the flush, and the exit code was then 0, as said above.
+
+A third look found that checkpoints go on during the flush, so it now waits for durable replies too. The row `durable` of the test failed before.
+By hand, last replies of 5 bytes and 40 MB arrived whole, and so did one of 8 MB through a restart of the worker. When the host died in the flush, the client was told, and the actor exited elsewhere with its code and files.
+Such an exit costs at least one more checkpoint. If the actor cannot be saved, the exit and the reply wait 30 s, and the reply then has its second; that was not run.

@@ -15,7 +15,7 @@ import (
 // The program sends until all buffers on the way are full, and exits.
 const lastSender = `
 import socket, sys
-c = socket.create_server(("", 7000)).accept()[0] if sys.argv[1] == "inbound" else socket.create_connection(("far.example", 8000))
+c = socket.create_server(("", 7000)).accept()[0] if sys.argv[1] in ("inbound", "durable") else socket.create_connection(("far.example", 8000))
 c.recv(1)
 c.settimeout(1)
 sent = 0
@@ -27,14 +27,14 @@ except TimeoutError:
 
 func TestWhatAProgramSendsBeforeItExitsArrives(t *testing.T) {
 	t.Parallel()
-	for way, flag := range map[string]string{"direct": "--direct", "egress": "--direct=false", "inbound": "--direct"} {
+	for way, flag := range map[string]string{"direct": "--direct", "egress": "--direct=false", "inbound": "--direct", "durable": "--direct"} {
 		t.Run(way, func(t *testing.T) {
 			c := localtest.Start(t, "--workers=1", flag)
 			l := networktest.Listen(t, c.World.Outside, ":8000")
 			defer l.Close()
-			c.Run("run", "--name=a", "--port=7000", "--", "python3", "-uc", lastSender, way)
+			c.Run("run", "--name=a", "--port=7000", fmt.Sprint("--durable-replies=", way == "durable"), "--", "python3", "-uc", lastSender, way)
 			open := l.Accept
-			if way == "inbound" {
+			if way == "inbound" || way == "durable" {
 				open = func() (net.Conn, error) { return dialPort(c.Inspect("a").URLs[7000]) }
 			}
 			far, err := open()

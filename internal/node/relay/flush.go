@@ -24,8 +24,7 @@ func (s *Set) owing() map[*conn]uint64 {
 	defer s.mu.Unlock()
 	found := map[*conn]uint64{}
 	for _, c := range s.conns {
-		// Durable replies cannot leave before the commit that a flush precedes.
-		if (!s.durable || c.Role != inbound) && c.socket.owes() {
+		if c.socket.owes() {
 			found[c], _ = c.socket.Offsets()
 		}
 	}
@@ -41,7 +40,7 @@ func (s *Set) Flush(ctx context.Context, netns *os.File) error {
 	s.mu.Unlock()
 	var relayed []netip.AddrPort
 	for _, c := range conns {
-		if c.Role == inbound && !s.durable {
+		if c.Role == inbound {
 			relayed = append(relayed, c.socket.local())
 		}
 	}
