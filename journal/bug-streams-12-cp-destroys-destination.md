@@ -18,3 +18,5 @@ The cases `cp-replaces-device`, `cp-in-deletes-what-is-in-the-way` and `cp-destr
 It found that a growing log could no longer be copied out at all, since `tar` exits with 1; 3e6ac60 failed too, but left the copy. That is now kept if it replaces nothing (`TestACopyOfAFileThatGrowsIsKeptUnlessItWouldReplaceOne`).
 SIGHUP left the unfinished files of a copy out behind, and now removes them, which was checked only by hand. After an interrupted copy in, the stages went after 60 s, with the command's hang-up.
 `TestACopyThatFailsOrIsRefusedChangesNothing` fails in all eight rows on the old `Unpack`. The test image's `mv` weakens no assertion.
+
+A third look copied a log that really grew, to a new place and over the copy, and 60 MB beside a suspension, twice. It found nothing.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestReadersAtRestLoseNothingToAMoveOrASuspension`, which fails on 3e6ac60. The case passes.
 
-**Attempt to break it.** A second look closed both remainders. A command's first event now has a cursor, so a caller that has had no output outlasts the restart of its controller during a suspension (`TestASilentCommandsCallerOutlastsControllersDuringASuspension`). A `cp` whose command has been told `moved` waits like `exec` (one more reader in the test above). Both tests failed before. A `WaitCommand` that loses its controller during a suspension is still refused, openly, and can be called again.
+**Attempt to break it.** A second look closed both remainders. A command's first event now has a cursor, so a caller that has had no output outlasts the restart of its controller during a suspension (`TestASilentCommandsCallerOutlastsControllersDuringASuspension`). A `cp` whose command has been told `moved` waits like `exec` (one more reader in the test above). Both tests failed before. A `WaitCommand` that loses its controller during a suspension is still refused, openly, and can be called again: `test/known/wait-refused-in-suspension.sh`.

@@ -16,4 +16,8 @@ Such an old client is still not told if its bytes equal those at that place, or 
 
 **Attempt to break it.** A second look found two ways to double input, both with success.
 A worker of 3e6ac60 ignores the id, so its successor gave a half-written request again from its start: 365,536 bytes for 300,000, after a move and after an upgrade in place. Notes now say up to where input was taken without ids, and a write that may be a repetition is placed there by its offset. The controller marks first attempts, which are never treated so. `TestInputUnderWayArrivesOnceThroughAnUpgrade` with `-old` failed before. A handle that shares its command with other writers, and whose write is under way in the upgrade, can still lose bytes as it did in 3e6ac60.
-And only 48 requests outlived 22 MiB of output and a move. All 1,024 are now listed again every 4 MiB, and a repetition after more is refused if it has an offset, as the packages' have (`TestARepetitionThatComesTooLateIsRefused`, which failed before). Without one it is still doubled: `TestKnownAWriteWithoutAnOffsetIsDoubledIfItIsRepeatedVeryLate`. The case passes.
+And only 48 requests outlived 22 MiB of output and a move. All 1,024 are now listed again every 4 MiB, and a repetition after more is refused if it has an offset, as the packages' have (`TestARepetitionThatComesTooLateIsRefused`, which failed before). Without one it was still doubled. The case passes.
+
+A third look closed that. The controller tells the worker the age of a call that its caller may have repeated, and the worker refuses it if all 1,024 writes that it remembers are younger (`TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused`, and by hand through the API).
+A new worker counts them all as young, so it may refuse a repetition that had not arrived. With or without an offset, a repetition after 1,024 other writes is still doubled if it comes within a second, or without `Stet-Waited`.
+A write without an offset fails openly if its worker is killed: `test/known/write-without-offset-aborted.sh`.

@@ -30,3 +30,7 @@ Two items of streams-18 went with it: bytes sent before a 101 (`TestAnUpgradeKee
 1,321 uploads with early and late replies through ten moves, beside clients that left, all had their own replies, the 716 early ones arrived whole, and the gateway ended with 23 goroutines where it began with 21.
 Still open: a surplus that comes only after the next request has left reaches that request (`TestKnownALateSurplusReachesAnotherClient`). Tying lines to clients would end that, at a handshake for each client's connection, and would block servers that take one connection at a time.
 A server that answers 200 and closes without reading a large body now gives curl an error, since its upload was dropped.
+
+A third look sent uploads with curl in HTTP/1.0 and 1.1, and 1,600 mixed requests on eight kept connections, half with `Expect`. No reply was wrong.
+Nine requests failed openly on a connection that had closed, in the run whose server refused bodies without reading them or announcing a close. Without such refusals none failed.
+Curl in HTTP/1.0 with `Expect` gets no 100, and its body did not arrive after an early 202.

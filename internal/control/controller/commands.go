@@ -112,10 +112,13 @@ func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.Writ
 	}
 	waited, _ := rpc.Waited(&http.Request{Header: req.Header()})
 	res, fresh := &v1.WriteCommandResponse{}, waited < time.Second // No worker is replaced in less.
+	repeated, began := !fresh, time.Now().Add(-waited-time.Second) // The second is for the call's way here and onward.
 	err := c.atWorker(ctx, &m.Name, func(address string) error {
 		call := connect.NewRequest(m)
 		if fresh {
 			call.Header().Set(wire.Fresh, "yes")
+		} else if repeated {
+			call.Header().Set(wire.Age, strconv.FormatInt(time.Since(began).Milliseconds(), 10))
 		}
 		fresh = false
 		reply, err := c.client(address).WriteCommand(ctx, call)

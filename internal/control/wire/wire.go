@@ -15,6 +15,9 @@ const InputOffset = "Stet-Input-Offset"
 // Fresh names the header that tells a worker that no other has had this WriteCommand.
 const Fresh = "Stet-Fresh"
 
+// Age names the header that gives a worker the most milliseconds since a WriteCommand began that its caller may have repeated.
+const Age = "Stet-Age"
+
 // Tenant names the header that tells a worker for whom it imports an image.
 const Tenant = "Stet-Tenant"
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 const (
@@ -39,6 +40,8 @@ type Input struct {
 	At *uint64
 	// Fresh says that no worker has had this write before.
 	Fresh bool
+	// Began, if not zero, says that this may be a repetition, of a call that began no earlier.
+	Began time.Time
 }
 
 // A written is the part of a request's data that a command has taken.
@@ -48,6 +51,8 @@ type written struct {
 	Len     int
 	// End is how much input the command had taken then.
 	End uint64
+	// seen is when this worker learned of it, which is not before it was taken.
+	seen time.Time
 }
 
 func (c *Command) findLocked(request []byte) int {
@@ -59,6 +64,7 @@ func (c *Command) rememberLocked(w written) {
 	if i := c.findLocked(w.Request); i >= 0 {
 		c.writes = slices.Delete(c.writes, i, i+1)
 	}
+	w.seen = time.Now()
 	c.writes = append(c.writes[max(0, len(c.writes)+1-keptWrites):], w)
 }
 
@@ -121,7 +127,11 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 		switch i := c.findLocked(w.Request); {
 		case i >= 0:
 			w.Len = min(c.writes[i].Len, len(in.Data))
-		case in.Fresh || in.At == nil || len(in.Data) == 0:
+		case in.Fresh || len(in.Data) == 0:
+		case in.At == nil:
+			if len(c.writes) == keptWrites && !in.Began.IsZero() && c.writes[0].seen.After(in.Began) {
+				return nil, ErrInputForgotten
+			}
 		case len(c.writes) == keptWrites && *in.At < c.writes[0].End:
 			return nil, ErrInputForgotten
 		case *in.At < c.now.Unnamed: // A worker that ignores requests has put it at that place.

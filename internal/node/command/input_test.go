@@ -262,3 +262,25 @@ func TestARepetitionThatComesTooLateIsRefused(t *testing.T) {
 		t.Errorf("the command got %q", s.input.String())
 	}
 }
+
+func TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused(t *testing.T) {
+	dir, late := t.TempDir(), Input{Data: []byte("once"), Request: "late", Began: time.Now().Add(-time.Second)}
+	c, s := instance(t, dir, 1, false)
+	give(t, c, late)
+	for i := range keptWrites {
+		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i)})
+	}
+	if _, _, err := c.Write(t.Context(), late); !errors.Is(err, ErrInputForgotten) {
+		t.Errorf("the repetition gave %v", err)
+	}
+	give(t, c, Input{Data: []byte("recent"), Request: "a", Began: time.Now()})
+	c, after := instance(t, dir, 2, false)
+	if _, _, err := c.Write(t.Context(), late); !errors.Is(err, ErrInputForgotten) {
+		t.Errorf("the repetition at the next worker gave %v", err)
+	}
+	give(t, c, Input{Data: []byte("recent"), Request: "a", Began: late.Began})
+	give(t, c, Input{Data: []byte(", first try"), Request: "b"})
+	if got := strings.ReplaceAll(s.input.String()+after.input.String(), "-", ""); got != "oncerecent, first try" {
+		t.Errorf("the command got %q", got)
+	}
+}

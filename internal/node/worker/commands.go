@@ -272,7 +272,11 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	}
 	var start, end uint64
 	if err == nil {
-		start, end, err = c.Write(ctx, command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset, Fresh: req.Header().Get(wire.Fresh) != ""})
+		in := command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset, Fresh: req.Header().Get(wire.Fresh) != ""}
+		if ms, err := strconv.ParseInt(req.Header().Get(wire.Age), 10, 64); err == nil {
+			in.Began = time.Now().Add(-time.Duration(ms) * time.Millisecond)
+		}
+		start, end, err = c.Write(ctx, in)
 	}
 	if err == nil && m.CloseStdin {
 		err = c.CloseInput()
