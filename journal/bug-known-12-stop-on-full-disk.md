@@ -14,3 +14,6 @@ Pebble's lock, and `Run` returns nil. To the disk that is a crash, which the nod
 **Rejected, by reading.** Pretending that the write succeeded would let Pebble delete the log that a pretended table replaces. Returning from `Fatalf` makes `Commit` report success.
 
 **Attempt to break it.** A second look filled the disk at a random write of a start or of a rejoining, and stopped the node up to 3 s later, 36 times. It never panicked, and always came back whole. Nothing was changed.
+
+**A fault of the fix.** Its test failed once in CI with "address already in use": `Run` returned as soon as the disk was abandoned, which could be before its servers had closed.
+It now waits for them. No test forces that order.

@@ -221,8 +221,10 @@ func (n *node) shutDown() {
 
 // listen serves HTTP/1.1, which moves large bodies faster than HTTP/2, until the node stops.
 func (n *node) listen(addr string, conf *tls.Config, handler http.Handler) error {
+	n.env.ports.RLock()
 	l, err := net.Listen("tcp", addr)
 	if err != nil {
+		n.env.ports.RUnlock()
 		return err
 	}
 	handler = rpc.Vet(n.cfg.Identity, handler)
@@ -244,7 +246,10 @@ func (n *node) listen(addr string, conf *tls.Config, handler http.Handler) error
 		ErrorLog:          slog.NewLogLogger(n.cfg.Log.Handler(), slog.LevelDebug),
 	}
 	context.AfterFunc(n.ctx, func() { server.Close() })
-	n.servers.Go(func() { n.fail(server.Serve(cork.Listener(l, conf))) })
+	n.servers.Go(func() {
+		defer n.env.ports.RUnlock()
+		n.fail(server.Serve(cork.Listener(l, conf)))
+	})
 	return nil
 }
 

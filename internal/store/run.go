@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,6 +29,8 @@ type environment struct {
 	fs vfs.FS
 	// watch times the calls to fs, once the node runs.
 	watch *watchfs.Watch
+	// ports is read-locked for each port that the running node has open.
+	ports *sync.RWMutex
 	dial  peer.DialFunc
 	pace  replicator.Pace
 	// awayAfter is how long a member may be silent before others take over its replicas.
@@ -69,7 +72,7 @@ func run(ctx context.Context, cfg Config, env environment) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	env.watch = watchfs.New()
+	env.watch, env.ports = watchfs.New(), new(sync.RWMutex)
 	env.fs = env.watch.Wrap(env.fs)
 	go env.watch.Run(ctx)
 	for {
@@ -79,6 +82,7 @@ func run(ctx context.Context, cfg Config, env environment) error {
 		select {
 		case err = <-ended:
 		case <-env.watch.Abandoned():
+			env.ports.Lock() // That life never returns. Its servers close by themselves, and it opens no more.
 		}
 		if ctx.Err() != nil {
 			return nil
