@@ -37,3 +37,6 @@ Its misses start the load of the whole volume, there 1 GiB, also when it is only
 
 Of five actors that held deleted files, sockets, directories and programs, only one was repaired at its moves: its working directory was a removed one in `/usr`.
 The read-ahead's turn and the rule of three losses now have tests. Both cases pass again.
+
+**A fault of the test.** `TestACutHasWhatChangesBetweenItsFlushAndItsMark` failed once in CI: the cut was of one instant, but had the deleted file still allocated. The test's `close` is not the last if
+a parallel test's child has yet to execute. Holding a copy of the descriptor gives the same report. The test now waits until the file is freed, and still fails without the second flush.

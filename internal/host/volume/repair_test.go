@@ -57,7 +57,14 @@ func TestACutHasWhatChangesBetweenItsFlushAndItsMark(t *testing.T) {
 
 	// The kernel frees the file, and writeback takes the descriptors without the bitmaps.
 	dev, err := os.Open(loopPath(v.state.Loop))
+	free := func() uint64 {
+		var fs unix.Statfs_t
+		check(t, unix.Statfs(v.Path(), &fs))
+		return fs.Ffree
+	}
+	held := free()
 	check(t, err, f.Close())
+	eventually(t, "the file is freed", func() bool { return free() > held }) // Another test's child has a copy until it executes.
 	const written = unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
 	check(t, unix.SyncFileRange(int(dev.Fd()), page.Size, page.Size, written), dev.Close())
 	<-v.asking
