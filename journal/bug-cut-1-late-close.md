@@ -40,3 +40,4 @@ The read-ahead's turn and the rule of three losses now have tests. Both cases pa
 
 **A fault of the test.** `TestACutHasWhatChangesBetweenItsFlushAndItsMark` failed once in CI: the cut was of one instant, but had the deleted file still allocated. The test's `close` is not the last if
 a parallel test's child has yet to execute. Holding a copy of the descriptor gives the same report. The test now waits until the file is freed, and still fails without the second flush.
+A second look found the test as strict as before: without the second flush it failed 10 times of 10, and with it passed 20 of 20.

@@ -17,3 +17,5 @@ Pebble's lock, and `Run` returns nil. To the disk that is a crash, which the nod
 
 **A fault of the fix.** Its test failed once in CI with "address already in use": `Run` returned as soon as the disk was abandoned, which could be before its servers had closed.
 It now waits for them. No test forces that order.
+A second look found no hang or race, by reading and in 12 runs of the test: a disk is abandoned only after the node's context has ended, which closes each server, and `Serve` waits for neither the disk nor a handler.
+By reading, the `tar` that a parallel test starts could hold a port for a moment too, so it now runs before the parallel tests.

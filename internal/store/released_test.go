@@ -17,12 +17,12 @@ import (
 // The archive holds three disks that commit ddd961b wrote, and must never be written again.
 // Node 2 had been wiped and rebuilt, and node 1 was down for the last seven writes.
 func TestReleasedDisksOpenWhole(t *testing.T) {
-	t.Parallel()
 	const subnet = "127.77.77."
 	root := t.TempDir()
 	if out, err := exec.Command("tar", "-C", root, "-xzf", "testdata/first-release.tar.gz").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	t.Parallel() // Not before: until it executes, the child holds the ports of nodes that other tests restart.
 	c := newCluster(t, 3, onDisk)
 	var log syncBuffer
 	for i, n := range c.nodes {
