@@ -2,10 +2,11 @@
 
 Someone who wrote none of the product recorded what clients sent and got back while nodes failed, and held that against the promises
 that 3e6ac60 made. Each node was its own process on one machine of 32 cores. Other work kept its load average between 130 and 430.
-Fixes landed all the while, so each run has its own commit, and **no 1,000 faults are from one commit**.
+Fixes landed all through the first round, so each of its runs has its own commit. [The second round](#the-second-round-at-03f29db) has 1,205 faults on one commit, 03f29db.
 
-No run lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
-Three new, smaller faults were found: check-1, check-4 and check-5 below. Fixes of the first two have landed since.
+No run of either lost an acknowledged generation, or had a torn cut, a second committer, wrong bytes, a false success or a stuck actor.
+Four new, smaller faults were found: check-1, check-4, check-5 and check-7 below. Fixes of the first two have landed since.
+The sections up to "Verdicts" are of the first round.
 
 ## Runs
 
@@ -154,6 +155,46 @@ Of what the manual has promised since 3e6ac60:
 | A program that forks for each task is saved and moved | Held | Record |
 | `inspect` says when it does not know, and only then | As A4 | |
 | The new limits on connections, queries, terminals and imports; a change of the store's key; the new rows of fidelity.md | Not checked | |
+
+## The second round, at 03f29db
+
+Six clusters ran at a time, beside the project's CI. The load average was about 200. No rule was changed, and no run was repeated.
+
+| Checker | Seed | Faults | Failovers | Pause, p99 | Longest silence | Result |
+|---|---|---|---|---|---|---|
+| Go | 9801 | 252 | 297 | 45 ms | 19 s | Passed |
+| Go | 9802 | 252 | 245 | 43 ms | 13 s | Passed. Its logs show **check-7** |
+| Go | 9803 `--direct` | 253 | 272 | 40 ms | 22 s | Failed: **C6**, and check-6 |
+| Go | 9804 `--direct` | 250 | 331 | 41 ms | 17 s | Passed |
+| Python | 9810 | 83 | | 52 ms | 10 s | Failed: one `exec`, as in check-3 |
+| Python | 9811 `--direct` | 71 | | 50 ms | 20 s | Failed: check-8 |
+| Go, the stories of stores' disks | 9820 | 18 | 7 | 45 ms | 1.8 s | Passed |
+| Go, `upgrade` from 3e6ac60 | 1 | 13 | 5 | 31 ms | 2.0 s | Passed |
+| Go, `upgrade-reversed` from 3e6ac60 | 1 | 13 | 1 | 40 ms | 1.6 s | Failed: check-6 |
+
+The four random Go runs have 1,007 faults and 38,655 acknowledged checkpoints. `earlier.sh` opened the data of ddd961b, 5cecbc3 and 3e6ac60 whole,
+after `down` and after a kill. `directed.sh` kept all six. `plant` and the project's tests named above were not run again.
+
+Four of the nine runs failed, with five violations:
+
+- Seed 9803, C6: an actor's connections stood still for 10 s and timed out, in a move that took 21 s. It began just before an outage of the store, and then sandboxes took as long as 4 to 6 s to start in all four clusters. The README lists this fault.
+- Seed 9810: an `exec` that began 0.4 s after all three controllers were wiped failed with "no controller answers", as in seed 9102.
+- Seed 9803 and `upgrade-reversed`, [check-6](bug-check-6-move-to-its-own-worker.md): the judge blames a move that had nothing to do for the loss at a later fault. The product was right.
+- Seed 9811, [check-8](bug-check-8-line-that-comes-again.md): the Python judge misses a mark that is in the log. The product was right.
+
+No rule caught [check-7](bug-check-7-far-end-waits-two-minutes.md): after a worker's death in a move, an egress node reset the far end after 120 s, where the manual says 6 s.
+
+| Promises | Verdict at 03f29db | By |
+|---|---|---|
+| A4 | Now held | Record |
+| A7 | Held in these runs | Record. A move whose target dies at the handover still reports a false loss, as the README says |
+| C1 | Still **broken** | check-5 is open. No run here had a recovery without an egress node |
+| C5 | **Broken** for the far end | check-7 |
+| C6 | Still **broken** on a saturated host | Seed 9803 |
+| B6 | Held | Record: at most 52 ms at p99 |
+| B7 | Held for failed stores | No run had a small `bandwidth` |
+
+The other verdicts by record stand.
 
 ## To repeat it
 
