@@ -6,7 +6,7 @@
 The same instance answered writes 168 and 169 after the call, and the kill began after the call too. The failover restored generation 48, the last that was acknowledged, and `last_loss` told of it.
 So the five writes were lost to a death, as promise 1 allows. `successLosesNothing` takes every successful move for a handover, also one to the instance's own worker.
 
-Seed 9803 met the same rule by another way. Its "move" was a repetition by request id, which got the first answer in 6 ms and did nothing.
+Seed 9803 met the same rule by another way. Its "move" was a repetition by request id, which got the first answer in 6 ms and did nothing. The judge counts one as a new move after the controllers go back to a backup, as they just had.
 The two lost writes were answered over 2.5 s after it, just before a crash on that worker, and `last_loss` told of them.
 
 **Open.** The rule is unchanged, and neither run was repeated. Random runs and both stories of upgrades can fail in this way. The manual does not say that such a move is no checkpoint.
