@@ -43,3 +43,7 @@ The same holds with orderly stops. Only memory elsewhere could tell: clients tha
 
 **Mixed releases.** A local cluster of 3e6ac60 saved four busy actors without pause while one, then two, then all store nodes were upgraded, and one was rolled back. In both mixes a node was killed, wiped and paused,
 another was restarted meanwhile, and all were killed and two returned. Saving resumed within 5 s each time, 1,054 checkpoints were acknowledged in order, and `fsck` found all whole.
+
+**A witness that forgot a whole run.** `TestFilesThatWereCopiedAfterACrashWaitForAllMembers` lost acknowledged objects in one run of six. Sightings were saved once a second, so a witness
+that lost power within a second of a peer's start vouched for a copy from before that start. A node now syncs its sighting before it takes the first promise of a peer's new run, which costs one sync for each start.
+With the periodic save turned off, that test fails every time without this and passes with it. `TestASightingIsRememberedOnlyOnceItIsSaved` covers the rule. Nobody else has tried to break it.

@@ -147,7 +147,7 @@ func (n *node) assemble(metaFS patientFS) error {
 	n.witness, n.ledger = peer.NewWitness(seen), replicator.NewLedger(n.groups())
 	n.mesh = peer.NewMesh(n.ctx, peer.Config{
 		Client: n.client, Store: n.roster.Load().Store, Node: n.me.ID, Run: n.me.Run,
-		Stamp: stamp.Load, Witness: n.witness, Ping: n.ping, Lag: n.Lag, Level: func() int { return n.roster.Load().Level },
+		Stamp: stamp.Load, Witness: n.witness, SaveWitness: n.saveWitness, Ping: n.ping, Lag: n.Lag, Level: func() int { return n.roster.Load().Level },
 		Outdated: func(witness string) { n.fail(fmt.Errorf("%w: %s has seen it further on", errOutdated, witness)) },
 	})
 	n.host, err = groups.Open(n.ctx, groups.Config{

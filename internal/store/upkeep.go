@@ -16,6 +16,7 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/store/catalog"
+	"github.com/stet-run/stet/internal/store/peer"
 	"github.com/stet-run/stet/internal/store/record"
 	"github.com/stet-run/stet/internal/store/roster"
 )
@@ -77,10 +78,11 @@ func (n *node) steer() {
 }
 
 func (n *node) saveWitness() {
-	if seen := n.witness.Changes(); seen != nil {
-		if err := n.db.Set(witnessKey, record.Encode(seen), pebble.Sync); err != nil {
-			n.fail(err)
-		}
+	err := n.witness.Save(func(seen map[roster.NodeID]peer.Sighting) error {
+		return n.db.Set(witnessKey, record.Encode(seen), pebble.Sync)
+	})
+	if err != nil {
+		n.fail(err)
 	}
 }
 

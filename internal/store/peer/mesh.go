@@ -46,6 +46,8 @@ type Config struct {
 	Run     uint64
 	Stamp   func() uint64
 	Witness *Witness
+	// SaveWitness returns once the witness is saved, or cannot be.
+	SaveWitness func()
 	// Level returns the store's, which every caller must know.
 	Level func() int
 	// Ping makes some call to a node. It is run for each node several times a second.

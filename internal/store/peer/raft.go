@@ -168,6 +168,12 @@ func (m *Mesh) unpack(from caller, b batch, step func(group int, message *raftpb
 	if l := m.link(from.node); l == nil || !l.state().vouched() {
 		return nil
 	}
+	// No promise of a run counts here while a crash could make this node vouch for a copy from before that run.
+	if w := m.cfg.Witness; b.Stamp > from.began && !w.remembers(from.node, from.began) {
+		if m.cfg.SaveWitness(); !w.remembers(from.node, from.began) {
+			return errors.New("the sighting of the caller cannot be saved")
+		}
+	}
 	for _, e := range b.Envelopes {
 		message := &raftpb.Message{}
 		if err := proto.Unmarshal(e.Message, message); err != nil {

@@ -12,14 +12,17 @@ type Sighting struct{ Run, Stamp uint64 }
 
 // A Witness remembers how far other nodes' disks had got. Goroutines may share it.
 type Witness struct {
-	mu      sync.Mutex
-	seen    map[roster.NodeID]Sighting
-	changed bool
+	saving sync.Mutex // Taken before mu.
+
+	mu sync.Mutex
+	// saved is what a crash would leave of seen.
+	seen, saved map[roster.NodeID]Sighting
+	changed     bool
 }
 
 // NewWitness returns a witness that has these sightings from its last run.
 func NewWitness(seen map[roster.NodeID]Sighting) *Witness {
-	w := &Witness{seen: map[roster.NodeID]Sighting{}}
+	w := &Witness{seen: map[roster.NodeID]Sighting{}, saved: maps.Clone(seen)}
 	maps.Copy(w.seen, seen)
 	return w
 }
@@ -48,4 +51,28 @@ func (w *Witness) Changes() map[roster.NodeID]Sighting {
 	}
 	w.changed = false
 	return maps.Clone(w.seen)
+}
+
+// Save returns once all sightings so far have been given to write, which must sync them.
+func (w *Witness) Save(write func(map[roster.NodeID]Sighting) error) error {
+	w.saving.Lock()
+	defer w.saving.Unlock()
+	seen := w.Changes()
+	if seen == nil {
+		return nil
+	}
+	if err := write(seen); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.saved = seen
+	return nil
+}
+
+// remembers reports whether it would still know after a crash that a node has gone past a stamp.
+func (w *Witness) remembers(node roster.NodeID, stamp uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.saved[node].Stamp > stamp
 }

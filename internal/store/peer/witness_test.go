@@ -1,6 +1,11 @@
 package peer
 
-import "testing"
+import (
+	"io"
+	"testing"
+
+	"github.com/stet-run/stet/internal/store/roster"
+)
 
 func TestWitnessKnowsAnOldDisk(t *testing.T) {
 	w := NewWitness(nil)
@@ -23,6 +28,20 @@ func TestWitnessKnowsAnOldDisk(t *testing.T) {
 		}
 		if saved := w.Changes(); saved != nil {
 			w = NewWitness(saved)
+		}
+	}
+}
+
+func TestASightingIsRememberedOnlyOnceItIsSaved(t *testing.T) {
+	w := NewWitness(map[roster.NodeID]Sighting{1: {Run: 1, Stamp: 5}})
+	for i, failure := range []error{io.ErrShortWrite, nil} {
+		w.Vouch(1, 5, Sighting{Run: 2, Stamp: uint64(6 + i)})
+		if !w.remembers(1, 4) || w.remembers(1, 5) {
+			t.Fatal("it does not remember just what was saved")
+		}
+		err := w.Save(func(map[roster.NodeID]Sighting) error { return failure })
+		if w.remembers(1, 5) != (err == nil) {
+			t.Fatalf("after %v it remembers: %v", err, err != nil)
 		}
 	}
 }
