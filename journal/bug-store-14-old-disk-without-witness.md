@@ -46,4 +46,6 @@ another was restarted meanwhile, and all were killed and two returned. Saving re
 
 **A witness that forgot a whole run.** `TestFilesThatWereCopiedAfterACrashWaitForAllMembers` lost acknowledged objects in one run of six. Sightings were saved once a second, so a witness
 that lost power within a second of a peer's start vouched for a copy from before that start. A node now syncs its sighting before it takes the first promise of a peer's new run, which costs one sync for each start.
-With the periodic save turned off, that test fails every time without this and passes with it. `TestASightingIsRememberedOnlyOnceItIsSaved` covers the rule. Nobody else has tried to break it.
+With the periodic save turned off, that test fails every time without this and passes with it. `TestASightingIsRememberedOnlyOnceItIsSaved` covers the rule.
+An attempt to break it ran 104 faults (seeds 9901 and 9902) and 15 tests under the race detector, and lost nothing. It found a leak, which is open: while a node's disk is full, each Raft stream of
+a peer that has restarted waits for that save. That is a goroutine and a socket every 5 s, until there is room.

@@ -208,3 +208,7 @@ sudo test/check/earlier.sh EARLIER_STET bin/stet
 sudo test/check/directed.sh bin/stet
 sudo go run ./test/check plant files-after-memory gateway-resends
 ```
+
+## After the last change of the store
+
+Two changes of the store followed 03f29db. On 380e959, seed 9901 (70 random faults) and seed 9902 (34, in ten stories of the store) broke no rule. Neither tested promise 10.
