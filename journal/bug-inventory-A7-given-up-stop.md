@@ -4,7 +4,7 @@
 
 **Cause.** The kernel queues an ignored signal for a traced thread, and wakes a sibling for it. A failed stop let the fragile threads go first, since it had seized them first.
 
-**Fix.** A failed stop holds a fragile thread until its siblings have gone, for at most the stop's limit again. Sleepers that are stopped later in a pause also go fragile ones first. That gap is the likely cause of one failure of `TestASleeperThatWakesInThePauseSpoilsTheCut`, at a load of about 70, which 150 further runs before the change did not repeat.
+**Fix.** A failed stop holds a fragile thread until its siblings have gone, for at most the stop's limit again. Sleepers that are stopped later in a pause also go fragile ones first.
 
 **Cost.** A fragile thread's pause in a failed stop can be twice the limit.
 
@@ -12,6 +12,6 @@
 
 **Test.** `TestAStopThatIsGivenUpLetsNoIgnoredSignalShow` fails without the order.
 
-**Attempt to break it.** A second look found two more ways to `EINTR`. A failed stop let the fragile threads go after its limit, although their parent thread only lacked a processor, which a load of 70 makes likely. They now wait for such a parent, for up to 10 s. And a call in a sleeping parent traced it while its fragile siblings were left alone. Such an attempt now ends with `ErrExposed`, and the next stops them. `TestAStopThatIsGivenUpWaitsForALateParent` and `TestACallInASleeperLetsNoIgnoredSignalShow` fail without these. The failure of `TestASleeperThatWakesInThePauseSpoilsTheCut` itself did not come again in six loops of 200 s before the change.
+**Attempt to break it.** A second look found two more ways to `EINTR`. A failed stop let the fragile threads go after its limit, although their parent thread only lacked a processor, which a load of 70 makes likely. They now wait for such a parent, for up to 10 s. And a call in a sleeping parent traced it while its fragile siblings were left alone. Such an attempt now ends with `ErrExposed`, and the next stops them. `TestAStopThatIsGivenUpWaitsForALateParent` and `TestACallInASleeperLetsNoIgnoredSignalShow` fail without these. The failure of `TestASleeperThatWakesInThePauseSpoilsTheCut` that led to this look was [the test's own](bug-sleepers-program-races.md).
 
 `TestKnownAKilledDeputyFailsAWait` and `TestKnownAFenceFailsAWait` show two of the remainders. The freezer alone fails an `epoll_wait`, outside any pause. Neither a deputy that was killed once the stop was complete nor a freeze at that point showed anything.

@@ -79,6 +79,8 @@ int main(void) {
 	if (!(child = fork())) for (;;) pause();
 	pid_t zombie = fork();
 	if (!zombie) _exit(7);
+	// While pthread_create blocks SIGCHLD, the kernel would wake a sleeper for it.
+	CHECK(waitid(P_PID, zombie, &(siginfo_t){0}, WEXITED | WNOWAIT) == 0);
 	struct itimerval alarm = {{5, 6}, {HOUR}};
 	CHECK(setitimer(ITIMER_REAL, &alarm, 0) == 0);
 	signal(SIGUSR1, nothing);

@@ -1,0 +1,11 @@
+# The sleepers' test program made its own waits fail
+
+**Showed** as a failed CI: `TestSleepersThatACutLeftAloneGoOnAfterAFailover` printed `sigwaitinfo ... Interrupted system call`. `TestASleeperThatWakesInThePauseSpoilsTheCut`, which runs the same program, had once failed alike.
+
+**Cause.** The test was wrong. That line was the program's first, and the first cut comes only after a line, so nothing had been traced yet. `asleep.c` forks a child that exits at once, and then starts 60 threads. `pthread_create` blocks every signal for a moment, and the kernel drops an ignored signal only if the thread that it is addressed to does not block it. On a busy host the child's `SIGCHLD` fell into such a moment, and woke a sleeper.
+
+**Proof.** Run on the host with no Stet, eight at a time on four processors, the program failed in 77 of 4,000 runs. With the fix it failed in none of 8,000.
+
+**Fix.** It waits for the child's end, without reaping it, before it starts a thread. Every check is as before, and the child is still a zombie in each cut. The other test programs with threads, children and such waits have no child that ends while a thread starts.
+
+**What failed.** The earlier failure was blamed on the order of a stop, and [three real gaps](bug-inventory-A7-given-up-stop.md) were closed for it. Nobody had looked at when the line was printed.
