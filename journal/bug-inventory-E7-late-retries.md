@@ -1,9 +1,13 @@
 # inventory E7: a failed cut is not tried again for a minute
 
-**Open.** It showed as ages of 27 s at p99 on busy workers.
+**Showed** as ages of 27 s at p99 on busy workers.
 
-**Likely cause,** from reading. The scheduler waits for one interval at most. But the engine lets failed routine cuts stop an actor for 250 ms and then for 1% of its time, so one second of failed pauses puts off the next by 75 s. A requested checkpoint, a move and a suspension do not wait.
+**Cause.** Failed routine cuts may stop an actor for 250 ms and then for 1% of its time. So one second of failed pauses put off the next by 75 s, and a call that got no answer for 10 s by 16 minutes, however soon the obstacle had passed.
 
-**Why it stays.** A cap on the wait would let an obstacle that lasts stop its actor for more than that share, which the manual promises and a test checks.
+**Fix.** No wait is longer than 10 s or twice the time for which cuts have been failing. During a longer wait that slow stops have caused, a stop with the shortest limit is tried every 10 s.
 
-**Test.** `TestKnownOneSlowStopPutsOffRoutineCutsForAMinute` shows the 75 s.
+**Cost.** An obstacle that lasts, and whose failed pauses take over 100 ms each, gets up to four more of them. Those short stops add 0.5% of the actor's time.
+
+**Not done.** After minutes of long pauses that failed for another reason, such as a disk that did not flush, the next still waits for a hundred times the last pause.
+
+**Tests.** `TestLongFailedPausesPutOffNoRoutineCutForLongerThanTheyWarrant` and `TestAThreadThatWasLongLateIsSoonFoundToBeBack`. `TestFailedCutsStopAnActorForAtMostAFiftiethOfItsTime` demanded the 75 s: it now allows the four pauses, and no longer counts one that begins after its ten minutes.

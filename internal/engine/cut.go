@@ -101,14 +101,17 @@ func (t *Tree) Cut(ctx context.Context, o CutOptions) (*Cut, error) {
 	for began := time.Now(); ; {
 		c.insists = !o.Routine && time.Since(began) < vdsoPatience || o.Hold && time.Since(began) < heldVDSOPatience
 		lastResort := o.MayBeLong && errors.Is(t.waste.last, memory.ErrTooMuch)
-		if err := t.waste.await(ctx, o.Routine && !lastResort); err != nil {
+		c.probes = o.Routine && t.waste.probes(time.Now())
+		if err := t.waste.await(ctx, o.Routine && !lastResort && !c.probes); err != nil {
 			return nil, err
 		}
 		c.paused = 0
 		tried := time.Now()
 		cut, err := c.try(ctx)
 		t.caution.note(err)
-		t.waste.note(time.Now(), c.paused, err)
+		if !c.probes || !errors.Is(err, tracee.ErrSlow) {
+			t.waste.note(time.Now(), c.paused, err)
+		}
 		if err == nil {
 			t.slowStops = 0
 		} else if errors.Is(err, tracee.ErrSlow) {
@@ -157,6 +160,7 @@ type cutter struct {
 	allowForks    func()
 	stopping      tracee.Options
 	calledStopped bool
+	probes        bool          // This attempt gives a slow stop no extra time.
 	insists       bool          // This attempt is given up if a thread stops inside the vDSO.
 	inside        int           // The last that has.
 	paused        time.Duration // In this attempt.
@@ -167,6 +171,8 @@ type cutter struct {
 func (c *cutter) stopAll(ctx context.Context, held bool, wanted func(tid int) bool) (*pause, error) {
 	if c.stopping.Limit = stopLimit(c.slowStops); c.Hold {
 		c.stopping.Limit = lastLimit // It has to stop anyway.
+	} else if c.probes {
+		c.stopping.Limit = firstLimit
 	}
 	c.stopping.Daring, c.stopping.Wanted = c.caution.daring(), wanted
 	c.stopping.Expected = 2 * c.lastPause

@@ -19,14 +19,15 @@ var ErrAdapting = fmt.Errorf("%w", tracee.ErrBusy)
 
 // waste accounts for the pauses of the attempts that have failed since the last cut.
 type waste struct {
-	paid time.Time // When the actor will have run for long enough to make up for them.
-	last error
+	paid        time.Time // When the actor will have run for long enough to make up for them.
+	first, seen time.Time // The start of the first that counts, and the end of the last attempt or probe.
+	last        error
 }
 
 // note counts an attempt that has just ended with err.
 func (w *waste) note(now time.Time, paused time.Duration, err error) {
-	if w.last = err; err == nil {
-		w.paid = time.Time{}
+	if w.last, w.seen = err, now; err == nil {
+		*w = waste{}
 		return
 	}
 	if errors.Is(err, ErrAdapting) || errors.Is(err, tracee.ErrWoken) {
@@ -35,7 +36,22 @@ func (w *waste) note(now time.Time, paused time.Duration, err error) {
 	if w.paid.Before(now) {
 		w.paid = now
 	}
-	w.paid = w.paid.Add(wasteShare * paused)
+	if w.first.IsZero() {
+		w.first = now.Add(-paused)
+	}
+	// An obstacle that is new may soon pass, however long a pause it has cost. The rest is forgiven.
+	longestWait := max(checkpointTime, 2*now.Sub(w.first))
+	w.paid = now.Add(min(w.paid.Sub(now)+wasteShare*paused, longestWait+wasteShare*wasteAtOnce))
+}
+
+// probes reports whether a stop with the shortest limit may be tried now, to shorten a long wait. It costs
+// little, and works once a thread that was late has come back. If it is slow too, it is not to be noted.
+func (w *waste) probes(now time.Time) bool {
+	if !errors.Is(w.last, tracee.ErrSlow) || w.wait(now) <= checkpointTime || now.Sub(w.seen) < checkpointTime {
+		return false
+	}
+	w.seen = now
+	return true
 }
 
 // wait returns how long the next attempt must wait.

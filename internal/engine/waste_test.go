@@ -15,11 +15,15 @@ func TestFailedCutsStopAnActorForAtMostAFiftiethOfItsTime(t *testing.T) {
 		var stopped time.Duration
 		longest := rapid.Int64Range(int64(10*time.Millisecond), int64(lastLimit)).Draw(t, "longest")
 		began := time.Unix(1e9, 0)
-		for now := began; now.Sub(began) < 10*time.Minute; {
+		for now := began; now.Add(w.wait(now)).Sub(began) < 10*time.Minute; {
 			pause := time.Duration(rapid.Int64Range(longest/2, longest).Draw(t, "pause"))
 			now, stopped = now.Add(w.wait(now)+pause), stopped+pause
 			w.note(now, pause, tracee.ErrBusy)
-			if most := now.Sub(began)/wasteShare + wasteAtOnce + pause; stopped > most {
+			most := now.Sub(began)/wasteShare + wasteAtOnce + pause
+			if time.Duration(longest) > checkpointTime/wasteShare {
+				most += 4 * time.Duration(longest) // The first waits are cut short.
+			}
+			if stopped > most {
 				t.Fatalf("stopped for %v of %v", stopped, now.Sub(began))
 			}
 		}
@@ -38,6 +42,36 @@ func TestAttemptsThatAdaptToASlowHostDelayNoOther(t *testing.T) {
 	for _, err := range []error{ErrAdapting, tracee.ErrWoken, ErrAdapting, tracee.ErrExposed} {
 		if w.note(now, wasteAtOnce, err); w.wait(now) != 0 {
 			t.Fatalf("the next attempt waits for %v after %q", w.wait(now), err)
+		}
+	}
+}
+
+func TestLongFailedPausesPutOffNoRoutineCutForLongerThanTheyWarrant(t *testing.T) {
+	for _, pause := range []time.Duration{time.Second, 10 * time.Second} {
+		for _, err := range []error{tracee.ErrSlow, tracee.ErrBusy} {
+			var w waste
+			now := time.Unix(1e9, 0)
+			if w.note(now, pause, err); w.wait(now) > max(checkpointTime, 2*pause) {
+				t.Errorf("the attempt after one of %v is in %v", pause, w.wait(now))
+			}
+		}
+	}
+}
+
+func TestAThreadThatWasLongLateIsSoonFoundToBeBack(t *testing.T) {
+	var w waste
+	now := time.Unix(1e9, 0)
+	for range 10 {
+		now = now.Add(w.wait(now) + lastLimit)
+		w.note(now, lastLimit, tracee.ErrSlow)
+	}
+	for last := now; w.wait(now) > checkpointTime; now = now.Add(time.Second) {
+		due := now.Sub(last) >= checkpointTime
+		if w.probes(now) != due {
+			t.Fatalf("%v after the last attempt, a probe is due: %v", now.Sub(last), due)
+		}
+		if due {
+			last = now
 		}
 	}
 }
