@@ -195,6 +195,7 @@ func (c *cutter) stopToCapture(ctx context.Context) (*pause, error) {
 	if c.insists && !c.Hold && c.inside != 0 {
 		c.stopping.Lead, c.stopping.Leading = c.inside, leading
 	}
+	c.stopping.Braking = c.insists && (c.Hold || c.inside != 0)
 	defer func() { c.stopping.Nudging, c.stopping.Lead, c.stopping.Leading = 0, 0, 0 }()
 	p, err := c.stopAll(ctx, c.Hold, c.unknown)
 	if err != nil || !c.insists {

@@ -3,6 +3,8 @@ package tracee
 import (
 	"context"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // StopListed is Stop with a listing of threads that the caller has made.
@@ -24,4 +26,17 @@ func SetDeputyPatience(d time.Duration) (undo func()) {
 	old := deputyPatience
 	deputyPatience = d
 	return func() { deputyPatience = old }
+}
+
+// Brake gives the thread a brake until undo. hits tells how often it has met that.
+func (t *Thread) Brake() (hits func() uint64, undo func()) {
+	var b brakes
+	b.apply(t)
+	return func() uint64 {
+		var count [8]byte
+		if brake, ok := b.of[t.Tid]; ok {
+			_, _ = unix.Read(brake.fd, count[:])
+		}
+		return le.Uint64(count[:])
+	}, b.release
 }

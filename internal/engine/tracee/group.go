@@ -36,6 +36,7 @@ type Group struct {
 	calmUntil time.Duration // It counts on the pause to be over by then, on the caller's monotonic clock.
 
 	shield shield
+	brakes brakes
 	loans  []*loan // Belongs to whoever stops or releases the group.
 	naps   map[int]nap
 

@@ -23,7 +23,7 @@ type nudge struct {
 // nudge lets a thread that was caught inside the vDSO run on, and reports whether it did.
 // Such a call cannot be finished on another kernel, whose data has another layout.
 func (t *Thread) nudge() bool {
-	t.InVDSO = int64(t.Regs.Orig_rax) < 0 && t.inVDSO()
+	t.InVDSO = int64(t.Regs.Orig_rax) < 0 && t.inVDSO(t.Regs.Rip)
 	g, now, length := t.tracer.group, time.Now(), nudgeTime
 	left := g.options.Nudging - now.Sub(g.Began)
 	if !t.InVDSO || t.jobStop != 0 || left <= 0 {
@@ -33,6 +33,9 @@ func (t *Thread) nudge() bool {
 		length = 2 * now.Sub(last.began) // It got a processor only after the interrupt, and will wait about as long again.
 	} else if last != nil {
 		length = max(last.length*3/4, nudgeTime)
+	}
+	if g.options.Braking && t.nudged != nil { // One nudge is enough for most programs.
+		g.brakes.apply(t)
 	}
 	t.nudged = &nudge{began: now, until: now.Add(min(length, left)), length: length, from: t.Regs}
 	_ = t.ptrace(unix.PTRACE_CONT, 0) // The poll notices one that is gone.
@@ -65,16 +68,12 @@ func (t *Thread) endNudge() error {
 	return t.ptrace(unix.PTRACE_INTERRUPT, 0)
 }
 
-// inVDSO compares the code around the thread with the vDSO's, which needs no list of mappings.
-func (t *Thread) inVDSO() bool {
+// inVDSO compares the code around one of the thread's addresses with the vDSO's, which needs no list of mappings.
+func (t *Thread) inVDSO(addr uint64) bool {
 	var code [32]byte
-	at := t.Regs.Rip &^ uint64(len(code)-1)
+	at := addr &^ uint64(len(code)-1)
 	image, err := VDSO()
-	if err != nil {
-		return false
-	}
-	remote := []unix.RemoteIovec{{Base: uintptr(at), Len: len(code)}}
-	if _, err := unix.ProcessVMReadv(t.Tid, []unix.Iovec{{Base: &code[0], Len: uint64(len(code))}}, remote, 0); err != nil {
+	if err != nil || !t.peek(code[:], at) {
 		return false
 	}
 	for off := int(at % page.Size); off < len(image); off += page.Size {
@@ -83,4 +82,10 @@ func (t *Thread) inVDSO() bool {
 		}
 	}
 	return false
+}
+
+// peek fills b from the memory of a thread that has no [Process] yet, and reports whether it could.
+func (t *Thread) peek(b []byte, addr uint64) bool {
+	n, err := unix.ProcessVMReadv(t.Tid, []unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(addr), Len: len(b)}}, 0)
+	return err == nil && n == len(b)
 }

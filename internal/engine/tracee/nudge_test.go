@@ -1,6 +1,8 @@
 package tracee_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -33,4 +35,42 @@ func TestALeadLeavesTheVDSOWithoutNudgesInThePause(t *testing.T) {
 		_, err = g.Release()
 		must(t, err)
 	}
+}
+
+func TestAThreadThatLeavesTheVDSOMeetsItsBrake(t *testing.T) {
+	v := startVictim(t, "testdata/clocks.c")
+	// A thread at the very start or end of a function gets its brake in the wrong place.
+	for began, met := time.Now(), false; !met; {
+		if time.Since(began) > patient.Limit {
+			t.Fatal("no thread has met its brake")
+		}
+		g, err := tracee.Stop(t.Context(), v.pid, patient)
+		must(t, err)
+		hits, undo := g.Procs[0].Threads[len(g.Procs[0].Threads)-1].Brake()
+		_, err = g.Release()
+		time.Sleep(time.Since(began) / 4)
+		met = hits() > 0
+		undo()
+		must(t, err)
+	}
+}
+
+func TestBrakesLeadEveryThreadOutOfTheVDSOAndEndWithTheStop(t *testing.T) {
+	v := startVictim(t, "testdata/clocks.c")
+	options := patient
+	options.Nudging, options.Braking = patient.Limit, true
+	g, err := tracee.Stop(t.Context(), v.pid, options)
+	must(t, err)
+	if slices.ContainsFunc(g.Procs[0].Threads, func(t *tracee.Thread) bool { return t.InVDSO }) {
+		t.Error("a thread has stopped inside the vDSO")
+	}
+	files, err := filepath.Glob("/proc/self/fd/*")
+	must(t, err)
+	for _, file := range files {
+		if name, _ := os.Readlink(file); name == "anon_inode:[perf_event]" {
+			t.Error("a brake is left")
+		}
+	}
+	_, err = g.Release()
+	must(t, err)
 }

@@ -20,6 +20,8 @@ type Options struct {
 	Limit time.Duration
 	// Nudging is for how much of that time threads that are caught inside the vDSO run on to leave it.
 	Nudging time.Duration
+	// Braking makes nearly every nudge work: see brake.go. A host's first brake after a second without any takes tens of milliseconds.
+	Braking bool
 	// Lead, unless it is 0, is a thread that is mostly inside the vDSO. It gets Leading to leave that before any other is stopped.
 	Lead    int
 	Leading time.Duration
@@ -103,6 +105,7 @@ func stop(ctx context.Context, root int, tids []int, depths map[int]int, o Optio
 	if s.namespace == "" {
 		return nil, fmt.Errorf("stop pid %d: %w", root, errGone)
 	}
+	defer s.brakes.release()
 	tids = s.leaveSleepers(tids)
 	if s.untouched {
 		s.addTracer(new(relay))
