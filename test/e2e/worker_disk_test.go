@@ -11,13 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/cli/local/localtest"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // smallDisk gives a cluster's first worker a disk of 256 MiB.
 func smallDisk(t *testing.T, c *localtest.Cluster) {
 	disk := filepath.Join(c.Dir, "nodes", "worker-1")
 	must(t, os.MkdirAll(disk, 0o700))
-	must(t, unix.Mount("small", disk, "tmpfs", 0, "size=256m"))
+	must(t, devnum.Guard(func() error { return unix.Mount("small", disk, "tmpfs", 0, "size=256m") }))
 	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stet-run/stet/internal/engine/tracee"
 	"github.com/stet-run/stet/internal/host/cgroup"
+	"github.com/stet-run/stet/internal/host/devnum"
 	"github.com/stet-run/stet/internal/node/network"
 )
 
@@ -67,7 +68,11 @@ func withNamespaces(f func(pid int) error) error {
 	if err != nil {
 		return err
 	}
-	if err := cmd.Start(); err != nil {
+	start := cmd.Start
+	if os.Geteuid() == 0 { // An IPC namespace comes with a file system.
+		start = func() error { return devnum.Guard(cmd.Start) }
+	}
+	if err := start(); err != nil {
 		return fmt.Errorf("create namespaces: %w", err)
 	}
 	return errors.Join(f(cmd.Process.Pid), stdin.Close(), cmd.Wait())

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/host/cgroup"
 	"github.com/stet-run/stet/internal/host/sandbox"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/network"
@@ -81,17 +84,25 @@ func (c *cluster) powerOff(n node) error {
 	if n.role != pki.Worker {
 		return c.group(n.name).destroy()
 	}
+	g, remains := c.group(n.name), sandbox.Outlast(c.dirsWith(n, "sandbox.json"))
 	// The volumes go side by side, and while the actors are still dying. Their successors wait for their device numbers.
-	err := c.group(n.name).destroy(func() { _ = c.destroyAll(n, "volume.json", volume.Destroy) }) // It is tried again below.
-	if err != nil {
+	err := g.destroy(func() {
+		var volumes sync.WaitGroup
+		defer volumes.Wait()
+		volumes.Go(func() { _ = c.destroyAll(n, "volume.json", volume.Destroy) }) // It is tried again below.
+		ctx, cancel := context.WithTimeout(context.Background(), killTimeout)
+		defer cancel()
+		worker := cgroup.Paths{Unified: filepath.Join(g.Unified, cgroup.Leaf)}
+		_ = poll(ctx, func() (bool, error) { return !worker.Populated() && remains.ReleaseEnded(), nil }) // destroy names what does not end.
+	})
+	if remains.Release(); err != nil {
 		return err
 	}
 	return errors.Join(c.destroyAll(n, "sandbox.json", sandbox.Destroy), c.destroyAll(n, "volume.json", volume.Destroy))
 }
 
-// destroyAll calls destroy, all at once, for each directory of a node that holds a file with that name.
-func (c *cluster) destroyAll(n node, name string, destroy func(dir string) error) error {
-	var dirs []string
+// dirsWith lists the directories of a node that hold a file with that name.
+func (c *cluster) dirsWith(n node, name string) (dirs []string) {
 	// An unreadable directory holds nothing that could be freed.
 	_ = filepath.WalkDir(c.diskPath(n), func(path string, _ fs.DirEntry, _ error) error {
 		if filepath.Base(path) == name {
@@ -99,8 +110,13 @@ func (c *cluster) destroyAll(n node, name string, destroy func(dir string) error
 		}
 		return nil
 	})
+	return dirs
+}
+
+// destroyAll calls destroy, all at once, for each of those directories.
+func (c *cluster) destroyAll(n node, name string, destroy func(dir string) error) error {
 	var g errgroup.Group
-	for _, dir := range dirs {
+	for _, dir := range c.dirsWith(n, name) {
 		g.Go(func() error { return destroy(dir) })
 	}
 	return g.Wait()

@@ -12,6 +12,7 @@ package devnum
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -142,15 +143,15 @@ func (s *Set) Mount(dev uint64, path string, mount func(release func()) error) e
 		if err := s.pool.refill(); err != nil {
 			return err
 		}
-		if err := mount(func() { s.plugs[dev].Close() }); err != nil || !have {
+		if err := mount(func() { s.plugs[dev].Close(); delete(s.plugs, dev) }); err != nil || !have {
 			return err
 		}
 		var st unix.Stat_t
 		if err := unix.Stat(path, &st); err != nil || st.Dev == dev {
 			return err
 		}
-		// An overlay takes more numbers for its layers, and so may hold dev itself.
-		if err := errors.Join(unix.Unmount(path, 0), s.pool.refill()); err != nil {
+		// An overlay takes more numbers for its layers, and so may hold dev itself. A stranger may soon give it up.
+		if err := errors.Join(unix.Unmount(path, 0), s.pool.reclaim([]uint64{dev})); err != nil {
 			return err
 		}
 		if err := s.pool.inside(func() error { have = s.take([]uint64{dev}, []uint64{0}); return nil }); err != nil {
@@ -159,10 +160,10 @@ func (s *Set) Mount(dev uint64, path string, mount func(release func()) error) e
 	}
 }
 
-// Close gives up the numbers that were not used.
+// Close gives back the numbers that were not used.
 func (s *Set) Close() {
-	for _, plug := range s.plugs {
-		plug.Close()
+	if len(s.plugs) > 0 {
+		_ = Return(slices.Collect(maps.Values(s.plugs))) // The next start reports a lasting failure.
 	}
 	s.pool.close()
 }

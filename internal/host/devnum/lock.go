@@ -13,7 +13,7 @@ import (
 const dir = "/run/stet-devices"
 
 // patience is how long a holder of the lock, which may be stopped, delays the others.
-// To go on without the lock only risks a number.
+// To pass it only risks its own numbers.
 const patience = 2 * time.Second
 
 // Whoever has waited that out marks dir as sticky. Until someone has had the lock alone again, all then wait only for a glance.
@@ -21,32 +21,59 @@ const stuckMode, glance = 0o700 | os.ModeSticky, 20 * time.Millisecond
 
 // A Lock is the machine's lock, not yet taken. It serves a process that is about to lose its privilege.
 type Lock struct {
+	main gate
+	// relief keeps apart those who pass a holder of main. While main is marked, its holders take relief too.
+	relief gate
+}
+
+// A gate is a lock whose holder is passed if it keeps it for too long.
+type gate struct {
 	file *os.File
 	// queue is locked in the same way by whoever waits for file. So shared holders that overlap cannot keep an exclusive one out.
 	queue *os.File
 }
 
+// LockFiles is how many descriptors a [Lock] has.
+const LockFiles = 4
+
 // OpenLock returns a lock for one use.
 func OpenLock() (Lock, error) { return openLock(dir) }
 
 func openLock(dir string) (l Lock, err error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if l.main, err = openGate(dir); err != nil {
 		return l, err
 	}
-	if l.queue, err = os.OpenFile(dir+".queue", os.O_CREATE, 0o600); err != nil {
-		return l, err
-	}
-	if l.file, err = os.Open(dir); err != nil {
-		l.queue.Close()
+	if l.relief, err = openGate(dir + ".relief"); err != nil {
+		l.main.close()
 	}
 	return l, err
 }
 
+func openGate(dir string) (g gate, err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return g, err
+	}
+	if g.queue, err = os.OpenFile(dir+".queue", os.O_CREATE, 0o600); err != nil {
+		return g, err
+	}
+	if g.file, err = os.Open(dir); err != nil {
+		g.queue.Close()
+	}
+	return g, err
+}
+
+func (g gate) close() { g.file.Close(); g.queue.Close() }
+
 // Files returns what a child needs for [InheritedLock]. The caller must close them.
-func (l Lock) Files() [2]*os.File { return [2]*os.File{l.file, l.queue} }
+func (l Lock) Files() [LockFiles]*os.File {
+	return [...]*os.File{l.main.file, l.main.queue, l.relief.file, l.relief.queue}
+}
 
 // InheritedLock returns the lock whose Files are open from descriptor fd on.
-func InheritedLock(fd uintptr) Lock { return Lock{os.NewFile(fd, dir), os.NewFile(fd+1, dir+".queue")} }
+func InheritedLock(fd uintptr) Lock {
+	file := func(i uintptr) *os.File { return os.NewFile(fd+i, dir) }
+	return Lock{gate{file(0), file(1)}, gate{file(2), file(3)}}
+}
 
 // Guard is like the function of that name, for a moment after a call of it.
 func (l Lock) Guard(mount func() error) error { return l.hold(unix.LOCK_SH, mount) }
@@ -63,45 +90,97 @@ func unlock(f *os.File) {
 }
 
 func (l Lock) hold(how int, f func() error) error {
-	queued, taken := make(chan struct{}), make(chan struct{})
-	leaveQueue := sync.OnceFunc(func() { <-queued; unlock(l.queue) })
-	go func() {
-		flock(l.queue, how)
-		close(queued)
-		flock(l.file, how)
-		leaveQueue()
-		close(taken)
-	}()
-	release := func() { <-taken; unlock(l.file) }
-	if l.await(how, taken) {
-		defer release()
-	} else {
-		go func() { leaveQueue(); release() }()
+	main := l.main.request(how)
+	defer main.release()
+	taken, marked := main.await(), l.main.marked()
+	if taken && !marked {
+		l.relief.close()
+		main.touch()
+		return f()
+	}
+	relief := l.relief.request(how)
+	defer relief.release()
+	if relief.await() {
+		relief.touch()
+	}
+	// Only a holder of both takes the mark away. The next holder of main then goes without relief, and must be waited for.
+	if main.taken() || marked && !l.main.marked() && main.await() {
+		main.touch()
 	}
 	return f()
 }
 
-// await reports whether the lock was taken. It gives up only while the lock stays in the same hands:
-// each exclusive holder touches dir. A process without privilege cannot change dir, and leaves that to the next.
-func (l Lock) await(how int, taken <-chan struct{}) bool {
+// A request is a place in the queue of a gate, and then the gate itself.
+type request struct {
+	gate
+	how        int
+	granted    chan struct{}
+	leaveQueue func()
+}
+
+func (g gate) request(how int) request {
+	queued := make(chan struct{})
+	r := request{g, how, make(chan struct{}), sync.OnceFunc(func() { <-queued; unlock(g.queue) })}
+	go func() {
+		flock(g.queue, how)
+		close(queued)
+		flock(g.file, how)
+		r.leaveQueue()
+		close(r.granted)
+	}()
+	return r
+}
+
+func (r request) taken() bool {
+	select {
+	case <-r.granted:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r request) release() {
+	if r.taken() {
+		unlock(r.file)
+	} else {
+		go func() { <-r.granted; unlock(r.file) }()
+	}
+}
+
+func (g gate) marked() bool {
+	info, err := g.file.Stat()
+	return err == nil && info.Mode()&os.ModeSticky != 0
+}
+
+// touch shows that the gate has come into new hands, if they are exclusive.
+func (r request) touch() {
+	if r.how == unix.LOCK_EX {
+		_ = r.file.Chmod(0o700)
+	}
+}
+
+// await reports whether the gate was taken. It gives up only while the gate stays in the same hands.
+// A process without privilege cannot mark it, and leaves that to the next.
+func (r request) await() bool {
 	var seen unix.Stat_t
-	_ = unix.Fstat(int(l.file.Fd()), &seen)
+	_ = unix.Fstat(int(r.file.Fd()), &seen)
 	for {
 		wait := patience
 		if seen.Mode&unix.S_ISVTX != 0 {
 			wait = glance
 		}
 		select {
-		case <-taken:
-			if how == unix.LOCK_EX {
-				_ = l.file.Chmod(0o700)
-			}
+		case <-r.granted:
 			return true
 		case <-time.After(wait):
 		}
 		before := seen
-		if unix.Fstat(int(l.file.Fd()), &seen) != nil || seen.Ctim == before.Ctim || seen.Mode&unix.S_ISVTX != 0 {
-			_ = l.file.Chmod(stuckMode)
+		if unix.Fstat(int(r.file.Fd()), &seen) != nil || seen.Ctim == before.Ctim || seen.Mode&unix.S_ISVTX != 0 {
+			if seen.Mode&unix.S_ISVTX == 0 {
+				_ = r.file.Chmod(stuckMode)
+			}
+			go r.leaveQueue()
 			return false
 		}
 	}

@@ -71,3 +71,31 @@ func TestAStoppedHolderIsPassed(t *testing.T) {
 		})
 	}
 }
+
+// A paused worker may hold the lock for minutes, while the machine's other workers go on mounting.
+func TestThoseWhoPassAStoppedHolderKeepApart(t *testing.T) {
+	t.Parallel()
+	for _, resumes := range []bool{false, true} {
+		dir := filepath.Join(t.TempDir(), "lock")
+		stopped, resume, entered := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		goOn := sync.OnceFunc(func() { close(resume) })
+		go holdOn(t, dir, unix.LOCK_EX, func() { close(stopped); <-resume })
+		<-stopped
+		holdOn(t, dir, unix.LOCK_EX, func() {
+			if resumes {
+				goOn()
+			}
+			began := time.Now()
+			go holdOn(t, dir, unix.LOCK_SH, func() { close(entered) })
+			select {
+			case <-entered:
+				if time.Since(began) < patience {
+					t.Error("a shared holder ran beside the exclusive one")
+				}
+			case <-time.After(10 * glance):
+			}
+		})
+		<-entered
+		goOn()
+	}
+}

@@ -1,13 +1,20 @@
 package sandbox
 
 import (
+	"bytes"
+	"context"
 	"crypto/rand"
+	"encoding/json"
+	"maps"
+	"os"
 	"testing"
 	"time"
 
+	"github.com/moby/sys/reexec"
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/spec"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // Two clusters on one machine can draw the same slot.
@@ -40,5 +47,54 @@ func TestCloseWaitsForAnOverlaysLateUser(t *testing.T) {
 			t.Errorf("Close left the overlay's number to chance after %v", took)
 		}
 		late.Close()
+	}
+}
+
+const deadWorker = "dead-worker"
+
+func init() {
+	reexec.Register(deadWorker, func() {
+		var c Config
+		err := json.NewDecoder(os.Stdin).Decode(&c)
+		if err == nil {
+			var s *Sandbox
+			if s, err = Start(context.Background(), c); err == nil {
+				err = json.NewEncoder(os.Stdout).Encode(s.Devices())
+			}
+		}
+		if err != nil {
+			panic(err)
+		}
+	})
+}
+
+func TestAKilledWorkersNumbersComeFreeOnlyUnderTheLock(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t)
+	config, err := json.Marshal(c)
+	check(t, err, devnum.Hold())
+	t.Cleanup(func() { check(t, Destroy(c.Dir)) })
+	worker := reexec.Command(deadWorker)
+	worker.Stdin, worker.Stderr, worker.SysProcAttr = bytes.NewReader(config), os.Stderr, nil
+	out, err := worker.Output()
+	check(t, err, json.Unmarshal(out, &c.Devices))
+
+	remains := Outlast([]string{c.Dir, t.TempDir()})
+	defer remains.Release()
+	if remains.ReleaseEnded() {
+		t.Fatal("a sandbox that runs is not held")
+	}
+	check(t, Destroy(c.Dir))
+	usr := c.Devices.Overlays["/usr"]
+	set, got, err := devnum.Choose([]uint64{usr}, spec.Slot(c.ID), c.ID)
+	check(t, err)
+	if set.Close(); got[0] == usr {
+		t.Error("the number came free when the sandbox ended")
+	}
+	if !remains.ReleaseEnded() {
+		t.Fatal("a sandbox that has ended is still held")
+	}
+	if now := startSandbox(t, c).Devices().Overlays; !maps.Equal(now, c.Devices.Overlays) {
+		t.Errorf("the successor has %v, not %v", now, c.Devices.Overlays)
 	}
 }

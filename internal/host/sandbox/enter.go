@@ -44,10 +44,10 @@ func enter(p plan) error {
 }
 
 // joinCgroups moves this thread into n version 1 cgroups, whose task lists are open
-// from descriptor 5. Moving only oneself avoids a lock that waits for every processor.
+// behind the lock's descriptors. Moving only oneself avoids a lock that waits for every processor.
 func joinCgroups(n int) error {
 	for i := range n {
-		if _, err := unix.Write(5+i, []byte("0")); err != nil {
+		if _, err := unix.Write(3+devnum.LockFiles+i, []byte("0")); err != nil {
 			return err
 		}
 	}

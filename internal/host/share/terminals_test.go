@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
+
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 func TestGreedyActorsLeaveTerminalsToTheOthers(t *testing.T) {
@@ -32,7 +34,7 @@ func TestGreedyActorsLeaveTerminalsToTheOthers(t *testing.T) {
 
 func TestAnActorGetsNoMoreTerminalsThanItsShare(t *testing.T) {
 	dir := t.TempDir()
-	if err := unix.Mount("devpts", dir, "devpts", 0, TerminalOptions(MaxTerminals)); err != nil {
+	if err := devnum.Guard(func() error { return unix.Mount("devpts", dir, "devpts", 0, TerminalOptions(MaxTerminals)) }); err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stet-run/stet/internal/base/page"
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 const smallSize = 256 << 20
@@ -275,7 +276,7 @@ func TestCutGivesUpOnAStoppedServer(t *testing.T) {
 func TestFullHostDiskFailsTheVolume(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	check(t, unix.Mount("small", dir, "tmpfs", 0, "size=8m"))
+	check(t, devnum.Guard(func() error { return unix.Mount("small", dir, "tmpfs", 0, "size=8m") }))
 	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 	v := openVolume(t, Config{ID: rand.Text(), Dir: dir, Size: smallSize})
 	writeRandom(t, v, "a", 16<<20)

@@ -12,6 +12,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/stet-run/stet/internal/host/devnum"
 )
 
 // fillable are the nodes whose disks are in memory, so that they can be made full.
@@ -26,7 +28,7 @@ func (c *Cluster) mountDisks(context.Context) error {
 		if err := os.MkdirAll(c.disk(node), 0o700); err != nil {
 			return err
 		}
-		if err := unix.Mount("stet-check", c.disk(node), "tmpfs", 0, roomy); err != nil {
+		if err := devnum.Guard(func() error { return unix.Mount("stet-check", c.disk(node), "tmpfs", 0, roomy) }); err != nil {
 			return fmt.Errorf("mount the disk of %s: %w", node, err)
 		}
 	}
