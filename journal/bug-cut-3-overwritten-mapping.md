@@ -8,7 +8,7 @@ This is also fidelity-5.
 
 **Cost.** A few more system calls in the pause for each mapped host file.
 
-**Left.** A kernel without BTF does not show the real inode, so the fault remains there. Comparing page frames would tell, and was only reasoned about. Generations that 3e6ac60 stored with this fault cannot be mended: they do not say which build was mapped.
+**Left.** A kernel without BTF does not show the real inode, so the fault remains there, and a worker [refuses such a kernel](bug-inventory-A10-without-btf.md). Comparing page frames would tell, and was only reasoned about. Generations that 3e6ac60 stored with this fault cannot be mended: they do not say which build was mapped.
 
 **Test.** `TestChangedHostFiles/overwritten`, `truncated`, `moved` and `upgraded`, `overwritten-library.sh` and `overwritten-mapped-file.sh` failed on 3e6ac60 and pass.
 

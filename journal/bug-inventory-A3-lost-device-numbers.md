@@ -12,8 +12,25 @@ The pool notes which worker took each number. For a minute after it comes free, 
 
 **Cost.** An overlay that stays in use delays a machine's other starts for a second. With several workers on a machine, a new actor more often gets a spare set.
 
-**Left.** Other software can still mount in the moment in which a number is free, and a killed worker's numbers still come free outside the lock. There is no test of either.
-
 **Tests.** `TestCloseWaitsForAnOverlaysLateUser` and `TestAStrangerLeavesTheNumbersOfAnActorThatIsBetweenSandboxes` each fail without their fix.
 
 **Attempt to break it.** A second look timed the wait on a busy machine, while four actors with open host files were moved, suspended and removed at once. Of 33 ends of a sandbox, the slowest waited 6 ms, and none left a number behind.
+
+## Four more ways to lose a number
+
+These were found by reading, and none was seen in a log.
+
+| Cause | Fix | Test |
+|---|---|---|
+| While a paused or slow worker held the lock, all others went on with no lock at all, for as long as the pause lasted | Those who pass it take a second lock, as does everyone until the mark is gone | `TestThoseWhoPassAStoppedHolderKeepApart` |
+| `stet fault kill` freed the numbers under no lock, between another mount's refill and that mount | It holds the overlays through the kill, and returns them as a worker does | `TestAKilledWorkersNumbersComeFreeOnlyUnderTheLock`, `TestDeviceNumbersStayOnOneKernel` |
+| The doctor's IPC namespaces, at each `stet up`, and four tests' mounts took no lock. A failed start dropped its unused numbers without it | They take it | None |
+| A number was given up at once if a stranger had it | The start waits up to a second for it | `TestAStrangersShortMountCostsNoNumber` |
+
+The first and last tests fail without their fixes.
+
+**Cost.** Four more system calls for each use of the lock. A killed worker's volumes end a few milliseconds later.
+
+**Left.** A lasting mount of other software's can take a number while it is free (`TestKnownAStrangersMountTakesANumber`). No fix is possible: the kernel gives any mount the lowest free number, ours
+gets a number only while it is the lowest free one, and nothing keeps other processes from mounting. Numbers also come free under no lock if an actor ends while its worker is down, or if a builder is killed.
+Holding each overlay in the pool would close that, and pin dead volumes whenever no other worker is there to let go. A worker of 3e6ac60 does not know the second lock.

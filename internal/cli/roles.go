@@ -14,9 +14,9 @@ import (
 	"github.com/stet-run/stet/internal/base/pki"
 	"github.com/stet-run/stet/internal/base/priority"
 	"github.com/stet-run/stet/internal/cli/config"
+	"github.com/stet-run/stet/internal/cli/doctor"
 	"github.com/stet-run/stet/internal/control/controller"
 	"github.com/stet-run/stet/internal/control/gateway"
-	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/node/relay"
 	"github.com/stet-run/stet/internal/node/worker"
 	"github.com/stet-run/stet/internal/store"
@@ -32,9 +32,9 @@ func (a *app) roles() []*cobra.Command {
 	}
 }
 
-// runWorker refuses a kernel on which a checkpoint could be wrong. Whatever else a host lacks fails by itself.
+// runWorker refuses a kernel on which a checkpoint could be wrong.
 func runWorker(ctx context.Context, c worker.Config) error {
-	if err := memory.CheckKernel(); err != nil {
+	if err := doctor.CheckSaving(); err != nil {
 		return fmt.Errorf("this host cannot save actors: %w; see 'stet doctor'", err)
 	}
 	return worker.Run(ctx, c)

@@ -3,11 +3,14 @@
 package doctor
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 
 	"github.com/stet-run/stet/internal/engine/fds"
+	"github.com/stet-run/stet/internal/engine/kernel"
 	"github.com/stet-run/stet/internal/engine/memory"
 	"github.com/stet-run/stet/internal/host/volume"
 	"github.com/stet-run/stet/internal/node/fence"
@@ -30,7 +33,7 @@ type check struct {
 	remedy string
 }
 
-// The optional checks.
+// The checks that can be optional.
 const kernelTypes, memoryLimit = "kernel types", "memory limit"
 
 var checks = []check{
@@ -42,7 +45,7 @@ var checks = []check{
 	{"ptrace", ptraceAllowed, "boot with kernel.yama.ptrace_scope at 2 or less"},
 	{"no seccomp filter", unfiltered, "run outside a container that filters system calls; under systemd, set no SystemCallFilter"},
 	{"vDSO", usableVDSO, "boot without vdso=0"},
-	{kernelTypes, fds.ExactLocks, "use a kernel built with CONFIG_DEBUG_INFO_BTF, without lockdown"},
+	{kernelTypes, readsKernel, typesRemedy},
 	{"socket diagnostics", socketDiagnostics, "modprobe unix_diag tcp_diag udp_diag"},
 	{"cgroups", cgroups, "mount cgroup2 with the memory and pids controllers; under systemd, set Delegate=yes"},
 	{memoryLimit, volume.CheckLimits, "remove that limit and set the worker's memory instead, or grant the capability, or use cgroup v2"},
@@ -54,6 +57,27 @@ var checks = []check{
 	{"actor network", actorNetwork, "modprobe veth nf_tables nft_nat nft_masq nft_redir nft_reject_inet nft_connlimit"},
 	{"fence", fence.Probe, "use a kernel built with CONFIG_BPF_SYSCALL and CONFIG_NET_CLS_BPF, without lockdown"},
 	{"local cluster", localNetwork, "modprobe tun bridge; only 'stet up' needs them"},
+}
+
+// typesVariable, if it is 1, lets a host whose kernel cannot be read run actors.
+const typesVariable = "STET_WITHOUT_BTF"
+
+const typesRemedy = "use a kernel built with CONFIG_DEBUG_INFO_BTF and CONFIG_DEBUG_INFO_BTF_MODULES, without lockdown; or set " +
+	typesVariable + "=1, and accept that some state is restored wrongly"
+
+func withoutTypes() bool { return os.Getenv(typesVariable) == "1" }
+
+func readsKernel() error { return cmp.Or(kernel.Check(), fds.ExactLocks()) }
+
+// CheckSaving returns an error if a checkpoint on this host could be wrong. Whatever else a host lacks fails by itself.
+func CheckSaving() error {
+	if err := memory.CheckKernel(); err != nil || withoutTypes() {
+		return err
+	}
+	if err := readsKernel(); err != nil {
+		return fmt.Errorf("%w: %s", err, typesRemedy)
+	}
+	return nil
 }
 
 // Run makes every check.
@@ -68,7 +92,7 @@ func Run() []Result {
 			} else if err != nil {
 				results[i] = Result{Name: c.name, Problem: err.Error(), Remedy: c.remedy}
 			}
-			results[i].Optional = c.name == kernelTypes || c.name == memoryLimit
+			results[i].Optional = c.name == kernelTypes && withoutTypes() || c.name == memoryLimit
 		})
 	}
 	wg.Wait()
