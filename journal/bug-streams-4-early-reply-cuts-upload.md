@@ -28,7 +28,9 @@ Two items of streams-18 went with it: bytes sent before a 101 (`TestAnUpgradeKee
 - **One client got another's reply.** A line could be taken before its goroutine had seen surplus bytes, which was new. And, as in 3e6ac60, a line was reused after a body for `HEAD`, 204 or 304, and after a refused body that the server had not read. Each such request now costs a new tunnel.
 
 1,321 uploads with early and late replies through ten moves, beside clients that left, all had their own replies, the 716 early ones arrived whole, and the gateway ended with 23 goroutines where it began with 21.
-Still open: a surplus that comes only after the next request has left reaches that request (`TestKnownALateSurplusReachesAnotherClient`). Tying lines to clients would end that, at a handshake for each client's connection, and would block servers that take one connection at a time.
+A surplus that came only after the next request had left still reached that request, and nothing tells it from a reply. So a line now serves one client's connection, and behind a proxy one `X-Forwarded-For` and `Forwarded` (`TestALateSurplusReachesNoOtherClient`, which failed before).
+That costs a tunnel, with its handshake, for each client's connection. A line is closed with its client. For servers that take one connection at a time, a new line that is unanswered for 50 ms closes the idle ones to its port (`TestAnIdleLineServesItsSenderUntilThatGoesOrAnotherWaits`).
+A client can still get the surplus of its own request, as it would without a gateway.
 A server that answers 200 and closes without reading a large body now gives curl an error, since its upload was dropped.
 
 A third look sent uploads with curl in HTTP/1.0 and 1.1, and 1,600 mixed requests on eight kept connections, half with `Expect`. No reply was wrong.

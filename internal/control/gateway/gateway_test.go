@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bufio"
-	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -43,7 +42,7 @@ func front(t *testing.T, address string) *httptest.Server {
 	g.routes = map[string]*route{published.Actor: {tokens: tokens, place: p}}
 	server := httptest.NewUnstartedServer(g)
 	server.Listener = clientListener{server.Listener}
-	server.Config.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, clientKey{}, c) }
+	trackClients(server.Config)
 	t.Cleanup(server.Close)
 	return server
 }

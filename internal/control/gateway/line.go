@@ -17,13 +17,19 @@ const (
 	// idleTimeout is below that of common servers, so that none closes a tunnel just as a request enters it.
 	idleTimeout = 1500 * time.Millisecond
 	maxIdle     = 1024
+	// yieldAfter is how long a new line may go unanswered before the idle ones to its port are closed.
+	yieldAfter = 50 * time.Millisecond
 )
 
-// A line is a tunnel that carries HTTP/1.1 requests to a port, one at a time.
+// A line is a tunnel that carries HTTP/1.1 requests to a port, one at a time. They all have one sender,
+// since what a server sends past a reply cannot be told from the reply to the next request.
 // An [http.Transport] would drop the rest of a request once it has the reply, and repeat some requests.
 type line struct {
 	tunnel.Conn
-	port string
+	port   string
+	sender sender
+	// used says that it has carried a request before.
+	used bool
 	// limit bounds a reply's header.
 	limit io.LimitedReader
 	in    *bufio.Reader
@@ -32,19 +38,19 @@ type line struct {
 }
 
 // line returns one that is ready for a request.
-func (p *place) line(ctx context.Context, port string) (*line, error) {
-	if l := p.idle.take(port); l != nil {
+func (p *place) line(ctx context.Context, port string, from sender) (*line, error) {
+	if l := p.idle.take(port, from); l != nil {
 		return l, nil
 	}
 	conn, err := p.open(ctx, port)
 	if err != nil {
 		return nil, err
 	}
-	return newLine(conn, port), nil
+	return newLine(conn, port, from), nil
 }
 
-func newLine(conn tunnel.Conn, port string) *line {
-	l := &line{Conn: conn, port: port, limit: io.LimitedReader{R: conn}}
+func newLine(conn tunnel.Conn, port string, from sender) *line {
+	l := &line{Conn: conn, port: port, sender: from, limit: io.LimitedReader{R: conn}}
 	l.in = bufio.NewReader(&l.limit)
 	l.listen()
 	return l
@@ -110,7 +116,7 @@ type idleLine struct {
 	taken chan struct{}
 }
 
-// keep closes a line that listens, unless it is taken before it has spoken or idleTimeout has passed.
+// keep closes a line that listens, unless it is taken before it has spoken, its client has gone or idleTimeout has passed.
 func (s *idleLines) keep(l *line) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -118,12 +124,14 @@ func (s *idleLines) keep(l *line) {
 		l.Close()
 		return
 	}
+	l.used = true
 	idle, spoke := &idleLine{l, make(chan struct{})}, l.spoke
 	s.lines = append(s.lines, idle)
 	go func() {
 		select {
 		case <-idle.taken:
 		case <-spoke:
+		case <-l.sender.gone:
 		case <-time.After(idleTimeout):
 		}
 		s.mu.Lock()
@@ -135,16 +143,34 @@ func (s *idleLines) keep(l *line) {
 	}()
 }
 
-// take returns the line to a port that was used last, or nil.
-func (s *idleLines) take(port string) *line {
+// take returns a sender's line to a port that was used last, or nil.
+func (s *idleLines) take(port string, from sender) *line {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, l := range slices.Backward(s.lines) {
-		if l.port == port && !l.hasSpoken() {
+		if l.port == port && l.sender == from && !l.hasSpoken() {
 			s.lines = slices.Delete(s.lines, i, i+1)
 			close(l.taken)
 			return l.line
 		}
 	}
 	return nil
+}
+
+// yieldTo closes the idle lines to the port of a new one, unless answered is called soon.
+// A server that takes one connection at a time would wait for their end.
+func (s *idleLines) yieldTo(l *line) (answered func() bool) {
+	if l.used {
+		return func() bool { return true }
+	}
+	return time.AfterFunc(yieldAfter, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.lines = slices.DeleteFunc(s.lines, func(idle *idleLine) bool {
+			if idle.port == l.port {
+				idle.Close() // That ends its listening.
+			}
+			return idle.port == l.port
+		})
+	}).Stop
 }

@@ -24,7 +24,7 @@ func (g *gateway) serveUsers(ctx context.Context, l net.Listener, public *tls.Co
 		defer g.busy.Add(-1)
 		g.ServeHTTP(w, r)
 	}))
-	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, clientKey{}, c) }
+	trackClients(server)
 	defer server.Close()
 	failed := make(chan error, 1)
 	go func() { failed <- rpc.ServeOn(server, clientListener{l}) }()

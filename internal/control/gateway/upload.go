@@ -140,7 +140,7 @@ func (x *exchange) finish() {
 	}
 }
 
-// inStep reports whether the line may carry another request, which could be another client's.
+// inStep reports whether the line may carry another request.
 // Simple servers send a body where none may be, and take a body that they have refused for their next request.
 func (x *exchange) inStep() bool {
 	switch res := x.reply; {
@@ -198,7 +198,7 @@ func (x *exchange) endReply() bool {
 	if x.w.Header()["Content-Length"] != nil || x.r.Method == http.MethodHead || bodiless(status) {
 		return false
 	}
-	client := clientOf(x.r).(tunnel.Conn)
+	client := clientOf(x.r).conn.(tunnel.Conn)
 	if !x.r.ProtoAtLeast(1, 1) {
 		_ = client.CloseWrite() // If the client has left, the upload fails.
 		return true
@@ -224,7 +224,7 @@ func (x *exchange) dismiss(wanted, ended bool) {
 			_ = control.SetReadDeadline(time.Now().Add(endHold))
 			_, _ = io.Copy(io.Discard, x.r.Body)
 		}
-		clientOf(x.r).Close() // The server would first read on.
+		clientOf(x.r).conn.Close() // The server would first read on.
 	}
 	panic(http.ErrAbortHandler)
 }

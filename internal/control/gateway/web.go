@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/http/httputil"
@@ -19,11 +18,6 @@ import (
 	"github.com/stet-run/stet/internal/base/tunnel"
 	"github.com/stet-run/stet/internal/control/wire"
 )
-
-type clientKey struct{}
-
-// clientOf returns the connection on which a request came.
-func clientOf(r *http.Request) net.Conn { return r.Context().Value(clientKey{}).(net.Conn) }
 
 // An exchange is one HTTP request to an actor, and its reply.
 type exchange struct {
@@ -72,7 +66,7 @@ func (g *gateway) serveWeb(w http.ResponseWriter, r *http.Request, t wire.Port, 
 		x.drop() // The proxy has panicked.
 		// Only the connection's end ends a reply of HTTP/1.0, and the server would first wait for the rest of an upload.
 		if !r.ProtoAtLeast(1, 1) || r.ProtoMajor == 1 && x.upload != nil && !x.upload.read.Load() {
-			tunnel.Abort(clientOf(r))
+			tunnel.Abort(clientOf(r).conn)
 		}
 	}()
 	proxy.ServeHTTP(w, r)
@@ -117,7 +111,7 @@ func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx := r.Context()
 	err := x.gateway.hold(ctx, x.target, func(p *place) (final bool, err error) {
 		x.place = p
-		x.line, err = p.line(ctx, portOf(x.target))
+		x.line, err = p.line(ctx, portOf(x.target), senderOf(x.r))
 		return err == nil, err
 	})
 	if err != nil {
@@ -128,6 +122,7 @@ func (x *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	x.upload = startUpload(x.line, r, x.r.Body)
 	x.heed = context.AfterFunc(ctx, x.hangUp)
+	defer x.place.idle.yieldTo(x.line)()
 	x.reply, err = x.line.receive(r, func(interim *http.Response) {
 		if interim.StatusCode == http.StatusContinue || !x.r.ProtoAtLeast(1, 1) { // The client has had one, or knows none.
 			return
