@@ -16,4 +16,6 @@ A new test with restarts under the packages found two more windows. A kill in `C
 
 **Attempt to break it.** A second look found that output during a write could cause a full note, which named an earlier request as the one being written. A kill then doubled one request's bytes or dropped another's. Notes now name that request apart (`TestOutputDuringAWriteDoesNotChangeWhoseItIs`, which failed before).
 `exec -i` and the Python package, each of this release and of 3e6ac60, then piped data through `cat`. Through 36 kills of the worker all 221 transfers were exact. Through 44 kills of the copier, every other one with the worker, 260 were exact, 3 failed openly, and none was wrong. The case passed through 100 kills.
-A kill inside `Session.Forget` leaves the command's streams open in init for good. The actor can still be saved and moved (`TestAnActorCanBeSavedThoughItsWorkerIsKilledInForgettingASession`), but what outlives the hangup never sees its input end. That stays open: `TestKnownStreamsStayOpenIfAWorkerIsKilledInForgettingASession`. Closing first would leave records with descriptor numbers that the next worker may reuse.
+A kill inside `Session.Forget` left the command's streams open in init for good, so what outlived the hangup never saw its input end. Closing first would leave records with descriptor numbers that the next worker may reuse.
+The record is now marked as forgotten, its streams are replaced by `/dev/null`, and only then is it cleared. A worker that finds the mark, also in a generation, finishes the work (`TestStreamsEndThoughAWorkerIsKilledInForgettingASession`).
+The mark is a field that 3e6ac60 ignores: it sees a session whose removal has failed. A kill in the last step leaves init up to three descriptors of `/dev/null`.

@@ -10,9 +10,14 @@ import (
 func (s *Session) BeginCloseInput() error {
 	return s.tree.inInit(s.ctx, func(init *tracee.Process) error {
 		slots, err := s.tree.readSlots(s.index, 1)
-		return errors.Join(err, endInput(init, slots[s.index]))
+		return errors.Join(err, endStreams(init, slots[s.index].Stdin))
 	})
 }
 
-// BeginForget is what Forget has done if its worker is killed before it closes the streams.
-func (s *Session) BeginForget() error { return s.tree.writeSlot(s.index, slot{}) }
+// BeginForget is what Forget has done if its worker is killed before it has ended any stream, or after the first few.
+func (s *Session) BeginForget(ended int) error {
+	return s.edit(func(init *tracee.Process, record slot) error {
+		record.Forgotten = true
+		return errors.Join(s.tree.writeSlot(s.index, record), endStreams(init, []int32{record.Stdout, record.Stderr, record.Stdin}[:ended]...))
+	})
+}

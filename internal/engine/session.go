@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/stet-run/stet/internal/base/retry"
 	"github.com/stet-run/stet/internal/engine/stub"
 	"github.com/stet-run/stet/internal/engine/tracee"
 )
@@ -91,7 +92,7 @@ func (t *Tree) openSession(index int, record slot) (*Session, error) {
 		stdin: take(record.Stdin), stdout: take(record.Stdout), stderr: take(record.Stderr),
 		done: make(chan struct{}), conduit: Direct{},
 	}
-	if info, err := s.stdin.Stat(); err == nil && info.Mode().Type() != os.ModeNamedPipe { // See endInput.
+	if info, err := s.stdin.Stat(); err == nil && info.Mode().Type() != os.ModeNamedPipe { // See endStreams.
 		s.stdin.Close()
 		s.stdin = nil
 	}
@@ -103,6 +104,10 @@ func (t *Tree) openSession(index int, record slot) (*Session, error) {
 	if err != nil {
 		s.closeFiles()
 		return nil, fmt.Errorf("open the streams of session %s: %w", s.id, err)
+	}
+	if record.Forgotten {
+		go s.finishForgetting(record)
+		return s, nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -220,14 +225,16 @@ func (s *Session) Forget() error {
 	if t.Session(s.id) != s {
 		return nil
 	}
-	err := s.edit(func(_ *tracee.Process, record *slot) ([]int32, error) {
-		fds := []int32{record.Stdin, record.Stdout, record.Stderr}
-		*record = slot{}
+	err := s.edit(func(init *tracee.Process, record slot) error {
+		record.Forgotten = true // From here on the next worker finishes the work.
+		if err := t.writeSlot(s.index, record); err != nil {
+			return err
+		}
 		s.cancel(errForgotten)
 		t.mu.Lock()
-		defer t.mu.Unlock()
 		delete(t.sessions, s.id)
-		return fds, nil
+		t.mu.Unlock()
+		return s.freeSlot(init, record)
 	})
 	if s.ctx.Err() != nil {
 		t.closeStreams(s.closeFiles)
@@ -235,23 +242,57 @@ func (s *Session) Forget() error {
 	return err
 }
 
-// edit changes the session's slot, and then closes the descriptors of init that change returns.
-func (s *Session) edit(change func(init *tracee.Process, record *slot) ([]int32, error)) error {
+// finishForgetting does what is left of a Forget whose worker was killed.
+func (s *Session) finishForgetting(record slot) {
+	t := s.tree
+	defer t.closeStreams(s.closeFiles)
+	_ = retry.Do(t.ctx, 10*time.Millisecond, time.Second, func() error { // It gives up only at Close.
+		return t.inInit(t.ctx, func(init *tracee.Process) error {
+			slots, err := t.readSlots(s.index, 1)
+			if now := slots[s.index]; err != nil || !now.Forgotten || now.Pid != record.Pid {
+				return err
+			}
+			return s.freeSlot(init, record)
+		})
+	})
+}
+
+func (s *Session) freeSlot(init *tracee.Process, record slot) error {
+	return s.dropStreams(init, slot{}, record.Stdin, record.Stdout, record.Stderr)
+}
+
+// dropStreams closes descriptors of init, and writes the record that lacks them. A killed worker leaves neither
+// a stream that no record names, which would never end, nor a record of a number that may be used again.
+func (s *Session) dropStreams(init *tracee.Process, record slot, fds ...int32) error {
+	if err := endStreams(init, fds...); err != nil {
+		return err
+	}
+	if err := s.tree.writeSlot(s.index, record); err != nil {
+		return err
+	}
+	return closeIn(init, fds)
+}
+
+// endStreams puts init's /dev/null in the place of each descriptor.
+func endStreams(init *tracee.Process, fds ...int32) error {
+	var calls []tracee.Call
+	for _, fd := range fds {
+		if fd != noFD {
+			calls = append(calls, tracee.NewCall(unix.SYS_DUP2, 0, fd))
+		}
+	}
+	return init.Run(calls...)
+}
+
+// edit calls change with the session's record while init is stopped, unless the session has been forgotten.
+func (s *Session) edit(change func(init *tracee.Process, record slot) error) error {
 	t := s.tree
 	return t.inInit(t.ctx, func(init *tracee.Process) error {
 		slots, err := t.readSlots(s.index, 1)
 		if err != nil || t.Session(s.id) != s {
 			return err
 		}
-		record := slots[s.index]
-		unused, err := change(init, &record)
-		if err != nil {
-			return err
-		}
-		if err := t.writeSlot(s.index, record); err != nil {
-			return err
-		}
-		return closeIn(init, unused)
+		return change(init, slots[s.index])
 	})
 }
 

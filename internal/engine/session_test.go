@@ -109,15 +109,28 @@ func TestInputEndsThoughItsWorkerIsKilledInClosingIt(t *testing.T) {
 	counter.Succeed()
 }
 
-func TestAnActorCanBeSavedThoughItsWorkerIsKilledInForgettingASession(t *testing.T) {
+func TestStreamsEndThoughAWorkerIsKilledInForgettingASession(t *testing.T) {
 	t.Parallel()
 	a := enginetest.New(t)
-	for _, tty := range []bool{false, true} {
-		s, err := a.Tree.Spawn(t.Context(), fmt.Sprint(tty), engine.Command{Args: []string{"cat"}, Env: enginetest.Env, Stdin: true, TTY: tty})
-		must(t, err)
-		must(t, s.BeginForget())
-		a.Detach()
-		a.Attach()
+	for ended := range 4 {
+		for _, tty := range []bool{false, true} {
+			id := fmt.Sprint(tty, "-", ended)
+			script := "trap '' HUP; touch begun-$0; cat; touch ended-$0"
+			s, err := a.Tree.Spawn(t.Context(), id, engine.Command{Args: []string{"sh", "-c", script, id}, Env: enginetest.Env, Dir: "/app", Stdin: true, TTY: tty})
+			must(t, err)
+			a.Run("sh", "-c", "until [ -e begun-$0 ]; do sleep 0.01; done", id)
+			must(t, s.BeginForget(ended))
+			if ended == 0 { // The cut has the record.
+				a.Move()
+			} else {
+				a.Detach()
+				a.Attach()
+			}
+			if a.Tree.Session(id) != nil {
+				t.Fatalf("session %s is back", id)
+			}
+			a.Run("sh", "-c", "until [ -e ended-$0 ]; do sleep 0.01; done", id)
+		}
 	}
 	a.Move()
 	a.Run("true")

@@ -26,8 +26,10 @@ type slot struct {
 	// Stdout is its master and the others are noFD.
 	Stdin, Stdout, Stderr int32
 	TTY                   bool
-	_                     [7]byte
-	ID                    [maxSessionID]byte
+	// Forgotten says that the session is over, and that its streams have yet to be closed.
+	Forgotten bool `cbor:",omitempty"`
+	_         [6]byte
+	ID        [maxSessionID]byte
 }
 
 func (s *slot) id() string { return string(bytes.TrimRight(s.ID[:], "\x00")) }

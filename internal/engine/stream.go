@@ -157,20 +157,11 @@ func (s *Session) CloseInput() error {
 		return nil
 	}
 	defer s.tree.closeStreams(func() { s.stdin.Close() })
-	return s.edit(func(init *tracee.Process, record *slot) ([]int32, error) {
-		defer func() { record.Stdin = noFD }()
-		return []int32{record.Stdin}, endInput(init, *record)
+	return s.edit(func(init *tracee.Process, record slot) error {
+		fd := record.Stdin
+		record.Stdin = noFD
+		return s.dropStreams(init, record, fd)
 	})
-}
-
-// endInput puts init's /dev/null in the place of the pipe, in one step. If the worker were killed after the
-// record had lost the descriptor and before that was closed, the command would wait for more input for ever.
-func endInput(init *tracee.Process, record slot) error {
-	if record.Stdin == noFD {
-		return nil
-	}
-	_, err := init.Call(unix.SYS_DUP2, 0, record.Stdin)
-	return err
 }
 
 // outsidePause runs op, which must not block, while the tree is not stopped.
