@@ -13,10 +13,8 @@
 
 **Cost.** One `poll` for each read. A read that a slow disk holds up for 200 ms stops its actor for up to 10 ms.
 
-**Left.** A worker that is killed while its read waits behind a `sendfile` from a socket, not a `splice`, cannot end until the fence freezes the actor. That is from reading.
-
 **Tests.** `internal/engine/stuck_test.go`. Without the interruption, the read past a `splice` hangs. With the lock taken before the stop, the fork waits.
 
 **Attempt to break it.** Both cases pass again. A second look killed a worker during such a read, and its other actor failed over. Every way to read a pipe takes its lock, so the interrupter is now another process: the watchdog looks at its worker four times a second, and while that is dying it stops the actors' threads that wait in `splice` for 20 ms.
-`TestAKilledWorkerEndsAlthoughItWaitsBehindASplice` fails without that. The script that showed it on a cluster passed once with the fix, and was removed. `sendfile` is left alone, because a stop would shorten other actors' transfers.
+`TestAKilledWorkerEndsAlthoughItWaitsBehindASplice` fails without that. The script that showed it on a cluster passed once with the fix, and was removed. It does the same to a `sendfile` to a pipe, which holds that lock too and returns after its first bytes anyway (`TestAKilledWorkerEndsAlthoughItWaitsBehindASendfile`, which failed before). Other calls of `sendfile` are left alone, because a stop would shorten them.
 A restore held the lock on forks while it looked up watched files. It now finds the volume by a thread's working directory, and holds the lock only to list a directory that the kernel has searched. That is from reading: in several attempts at a test the volume's background load always came first. Linking a deleted file by its handle still holds the lock.

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An actor's splice keeps its pipe locked while it waits, and not even SIGKILL ends a worker's read of that pipe.
+// An actor's splice or sendfile keeps its pipe locked while it waits, and not even SIGKILL ends a worker's read of that pipe.
 // A living worker interrupts the call itself. For a dying one the watchdog must, or no successor could start.
 
 // freeDyingWorker returns once the process worker, which started this one, has ended.
@@ -42,16 +42,27 @@ func dying(pid int) bool {
 	return strings.Contains(string(status), "\nState:\tZ") || pending&(1<<(unix.SIGKILL-1)) != 0
 }
 
-// splicing lists the threads of a cgroup that wait in splice.
+// splicing lists the threads of a cgroup that wait in splice, or in a sendfile to a pipe.
 func splicing(cgroup string) (tids []int) {
 	threads, _ := os.ReadFile(filepath.Join(cgroup, "cgroup.threads"))
 	for name := range strings.FieldsSeq(string(threads)) {
-		call, _ := os.ReadFile("/proc/" + name + "/syscall")
-		if tid, err := strconv.Atoi(name); err == nil && strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_SPLICE, " ")) {
+		if tid, err := strconv.Atoi(name); err == nil && mayHoldAPipe(tid) {
 			tids = append(tids, tid)
 		}
 	}
 	return tids
+}
+
+// mayHoldAPipe leaves out other calls of sendfile, which a stop would shorten. One to a pipe returns after its first bytes anyway.
+func mayHoldAPipe(tid int) bool {
+	call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", tid))
+	var number int
+	var out uint64
+	if _, err := fmt.Sscanf(string(call), "%d %v", &number, &out); err != nil || number != unix.SYS_SENDFILE {
+		return err == nil && number == unix.SYS_SPLICE
+	}
+	target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", tid, uint32(out)))
+	return strings.HasPrefix(target, "pipe:")
 }
 
 // interrupt stops threads for a moment, after which they make their calls again.

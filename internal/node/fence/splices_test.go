@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,6 +21,13 @@ func init() {
 	reexec.Register("splicer", func() {
 		for {
 			if n, err := unix.Splice(0, nil, 1, nil, 1, 0); n == 0 || err != nil {
+				log.Fatal(n, err)
+			}
+		}
+	})
+	reexec.Register("sender", func() {
+		for {
+			if n, err := unix.Sendfile(1, 0, nil, 1); n == 0 || err != nil {
 				log.Fatal(n, err)
 			}
 		}
@@ -38,7 +46,24 @@ func init() {
 	})
 }
 
+// waitsIn reports whether a thread of a process is in a system call whose description begins so.
+func waitsIn(pid int, call string) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", pid))
+	return slices.ContainsFunc(paths, func(path string) bool {
+		found, _ := os.ReadFile(path)
+		return strings.HasPrefix(string(found), call)
+	})
+}
+
 func TestAKilledWorkerEndsAlthoughItWaitsBehindASplice(t *testing.T) {
+	killBehind(t, "splicer", unix.SYS_SPLICE)
+}
+
+func TestAKilledWorkerEndsAlthoughItWaitsBehindASendfile(t *testing.T) {
+	killBehind(t, "sender", unix.SYS_SENDFILE)
+}
+
+func killBehind(t *testing.T, program string, call int) {
 	r := newRig(t)
 	group, err := os.Open(r.cgroup)
 	must(t, err)
@@ -48,11 +73,11 @@ func TestAKilledWorkerEndsAlthoughItWaitsBehindASplice(t *testing.T) {
 	near, far := os.NewFile(uintptr(pair[0]), "near"), os.NewFile(uintptr(pair[1]), "far")
 	output, w, err := os.Pipe()
 	must(t, err)
-	actor := reexec.Command("splicer")
+	actor := reexec.Command(program)
 	actor.Stdin, actor.Stdout, actor.SysProcAttr = near, w, &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(group.Fd())}
 	must(t, errors.Join(actor.Start(), near.Close(), w.Close()))
 	defer func() { _ = errors.Join(actor.Process.Kill(), actor.Wait(), far.Close(), output.Close()) }()
-	eventually(t, "the actor waits", func() bool { return len(splicing(r.cgroup)) > 0 })
+	eventually(t, "the actor waits", func() bool { return waitsIn(actor.Process.Pid, fmt.Sprint(call, " ")) })
 
 	worker := reexec.Command("reader", t.TempDir(), r.cgroup)
 	worker.Stdin, worker.Stderr, worker.SysProcAttr = output, os.Stderr, nil
@@ -60,15 +85,7 @@ func TestAKilledWorkerEndsAlthoughItWaitsBehindASplice(t *testing.T) {
 	must(t, errors.Join(err, worker.Start()))
 	_, err = said.Read([]byte{0})
 	must(t, err)
-	eventually(t, "the worker waits", func() bool {
-		calls, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", worker.Process.Pid))
-		for _, path := range calls {
-			if call, _ := os.ReadFile(path); strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_READ, " 0x0 ")) {
-				return true
-			}
-		}
-		return false
-	})
+	eventually(t, "the worker waits", func() bool { return waitsIn(worker.Process.Pid, fmt.Sprint(unix.SYS_READ, " 0x0 ")) })
 	must(t, worker.Process.Kill())
 	ended := make(chan struct{})
 	go func() { _ = worker.Wait(); close(ended) }()
