@@ -10,4 +10,7 @@
 
 **Tests.** `TestReadersAtRestLoseNothingToAMoveOrASuspension`, which fails on 3e6ac60. The case passes.
 
-**Attempt to break it.** A second look closed both remainders. A command's first event now has a cursor, so a caller that has had no output outlasts the restart of its controller during a suspension (`TestASilentCommandsCallerOutlastsControllersDuringASuspension`). A `cp` whose command has been told `moved` waits like `exec` (one more reader in the test above). Both tests failed before. A `WaitCommand` that loses its controller during a suspension is still refused, openly, and can be called again: `test/known/wait-refused-in-suspension.sh`.
+**Attempt to break it.** A second look closed both remainders. A command's first event now has a cursor, so a caller that has had no output outlasts the restart of its controller during a suspension (`TestASilentCommandsCallerOutlastsControllersDuringASuspension`). A `cp` whose command has been told `moved` waits like `exec` (one more reader in the test above). Both tests failed before.
+
+A `WaitCommand` that lost its controller during a suspension was refused. A repetition now waits, and is known by `Stet-Attempt` or, without that, by a `Stet-Waited` of a second (`TestARepeatedWaitGoesOnThroughASuspension`, which failed before).
+So a wait for an actor that was suspended all along also waits, if its first attempt found no controller.

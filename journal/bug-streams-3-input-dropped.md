@@ -6,7 +6,7 @@
 
 **Fix.** `WriteCommand` has a `request_id`. The command's notes record how much of each request it has taken, so a repetition adds only the rest, even after another's input. With an id, `offset` is only the least that the command must have, which still reveals a failover. Python's handle has a lock. A write by offset alone, as from a client of 3e6ac60, is compared with the last 16 KiB of input, and refused with `aborted` if it differs.
 
-Such an old client is still not told if its bytes equal those at that place, or if the actor has changed workers since. A worker of 3e6ac60 ignores the id, and behaves as before. So the controller still answers `aborted` if it loses the worker during a write without an offset.
+Such an old client is still not told if its bytes equal those at that place, or if the actor has changed workers since. A worker of 3e6ac60 ignores the id, and behaves as before.
 
 **Cost.** A field in the protocol and one in the notes, which older readers ignore. The last 1,024 requests are remembered.
 
@@ -19,5 +19,11 @@ A worker of 3e6ac60 ignores the id, so its successor gave a half-written request
 And only 48 requests outlived 22 MiB of output and a move. All 1,024 are now listed again every 4 MiB, and a repetition after more is refused if it has an offset, as the packages' have (`TestARepetitionThatComesTooLateIsRefused`, which failed before). Without one it was still doubled. The case passes.
 
 A third look closed that. The controller tells the worker the age of a call that its caller may have repeated, and the worker refuses it if all 1,024 writes that it remembers are younger (`TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused`, and by hand through the API).
-A new worker counts them all as young, so it may refuse a repetition that had not arrived. With or without an offset, a repetition after 1,024 other writes is still doubled if it comes within a second, or without `Stet-Waited`.
-A write without an offset fails openly if its worker is killed: `test/known/write-without-offset-aborted.sh`.
+A new worker counts them all as young, so it may refuse a repetition that had not arrived.
+
+That still took a call for a first attempt if it was under a second old or had no `Stet-Waited`, and doubled it. Now a command that has forgotten any write takes an unknown id only with evidence: an offset or an age that is newer than all that it has forgotten, or the client's `Stet-Attempt: 1`.
+`TestAWriteThatTheCommandHasForgottenIsNotDoubled` failed before. The cost is `aborted` for a caller that gives an id and none of the three, after 1,024 writes. No such caller follows 3e6ac60, which had no id there.
+Remembering more would only move the bound. One order of events is not covered: a first attempt that is held up on its way until its own repetition and 1,024 more writes have arrived.
+
+A write without an offset failed if its worker was killed, because the next might ignore ids. The controller now repeats it with an offset that such a worker refuses, and that a newer one takes for none. That one refuses it too if the command has taken input without ids.
+`TestAWriteWithoutAnOffsetOutlastsItsWorker` failed before, and with `-old` expects the refusal.

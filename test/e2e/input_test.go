@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -72,4 +75,92 @@ func TestInputUnderWayArrivesOnceThroughAnUpgrade(t *testing.T) {
 		c.Run("exec", name, "--", "touch", "go")
 	}
 	must(t, calls.Wait())
+}
+
+// post makes one attempt at a call of the CommandService, as curl would, and returns the answer. Headers are names and values.
+func post(t *testing.T, tenant *localtest.Cluster, method, message string, headers ...string) (string, error) {
+	body, err := request(t.Context(), tenant, http.MethodPost, "/stet.v1.CommandService/"+method, strings.NewReader(message), append(headers, "Content-Type", "application/json")...)
+	if err != nil {
+		return "", err
+	}
+	defer body.Close()
+	answer, err := io.ReadAll(body)
+	return string(answer), err
+}
+
+func TestAWriteThatTheCommandHasForgottenIsNotDoubled(t *testing.T) {
+	t.Parallel()
+	tenant := localtest.Start(t, "--workers=1").Tenant("acme")
+	tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
+	api, ctx := tenant.Client(), t.Context()
+	_, err := api.StartCommand(ctx, &v1.StartCommandRequest{Name: "a", Id: "job", Args: []string{"tr", "-d", "."}, Stdin: true})
+	must(t, err)
+	writes := []string{`{"name": "a", "id": "job", "requestId": "r", "stdin": "eA=="}`, `{"name": "a", "id": "job", "requestId": "s", "stdin": "eQ==", "offset": 0}`}
+	for _, write := range writes {
+		_, err = post(t, tenant, "WriteCommand", write)
+		must(t, err)
+	}
+	var others errgroup.Group
+	others.SetLimit(8)
+	for range 1100 {
+		others.Go(func() error {
+			_, err := api.WriteCommand(ctx, &v1.WriteCommandRequest{Name: "a", Id: "job", Stdin: []byte(".")})
+			return err
+		})
+	}
+	must(t, others.Wait())
+	for _, write := range writes {
+		if _, err := post(t, tenant, "WriteCommand", write); !strings.Contains(fmt.Sprint(err), "aborted") {
+			t.Errorf("the repetition of %s gave %v", write, err)
+		}
+	}
+	// These cannot be repetitions.
+	_, err = post(t, tenant, "WriteCommand", `{"name": "a", "id": "job", "stdin": "MQ=="}`)
+	must(t, err)
+	_, err = post(t, tenant, "WriteCommand", `{"name": "a", "id": "job", "requestId": "t", "stdin": "Mg==", "offset": 1102}`)
+	must(t, err)
+	_, err = api.WriteCommand(ctx, &v1.WriteCommandRequest{Name: "a", Id: "job", RequestId: "u", Stdin: []byte("3"), Offset: new(uint64(0)), CloseStdin: true})
+	must(t, err)
+	if end, err := api.WaitCommand(ctx, "a", "job"); string(end.GetStdout()) != "xy123" {
+		t.Errorf("the command got %q, %v", end.GetStdout(), err)
+	}
+}
+
+func TestAWriteWithoutAnOffsetOutlastsItsWorker(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t)
+	c.With(*oldBinary).Up("--workers", "1")
+	for _, node := range []string{"controller-1", "controller-2", "controller-3"} {
+		if *oldBinary != "" {
+			c.Run("fault", "kill", node)
+			c.Run("fault", "start", node)
+			c.AwaitReady()
+		}
+	}
+	c.Run("run", "--name", "a", "--", "sleep", "infinity")
+	api, ctx, data := c.Client(), t.Context(), seeded(4, 900_000)
+	_, err := api.StartCommand(ctx, &v1.StartCommandRequest{Name: "a", Id: "job", Args: []string{"sh", "-c", "until [ -e go ]; do sleep 0.05; done; exec cat"}, Stdin: true})
+	must(t, err)
+	var write errgroup.Group
+	write.Go(func() error {
+		_, err := api.WriteCommand(ctx, &v1.WriteCommandRequest{Name: "a", Id: "job", Stdin: data, CloseStdin: true})
+		return err
+	})
+	c.Eventually(func() error {
+		if commands, err := api.Commands(ctx, "a"); err != nil || commands[0].StdinOffset < 1<<16 {
+			return fmt.Errorf("the pipe is not full: %v, %w", commands, err)
+		}
+		return nil
+	})
+	c.Run("fault", "restart", "worker-1")
+	c.Run("exec", "a", "--", "touch", "go")
+	if err = write.Wait(); *oldBinary != "" { // That worker cannot tell what has arrived.
+		if !strings.Contains(fmt.Sprint(err), "may have arrived") {
+			t.Errorf("the write gave %v", err)
+		}
+		return
+	}
+	must(t, err)
+	end, err := api.WaitCommand(ctx, "a", "job")
+	must(t, cmp.Or(err, gives(bytes.NewReader(end.GetStdout()), data)))
 }

@@ -39,6 +39,11 @@ func seeded(seed byte, size int) []byte {
 
 // content makes one attempt at a tenant's file, as curl would.
 func content(ctx context.Context, tenant *localtest.Cluster, method, query string, body io.Reader) (io.ReadCloser, error) {
+	return request(ctx, tenant, method, rpc.ContentPath+"?"+query, body)
+}
+
+// request makes one attempt at a tenant's call. Headers are names and values.
+func request(ctx context.Context, tenant *localtest.Cluster, method, path string, body io.Reader, headers ...string) (io.ReadCloser, error) {
 	env := map[string]string{}
 	for _, entry := range tenant.Env() {
 		name, value, _ := strings.Cut(entry, "=")
@@ -48,9 +53,12 @@ func content(ctx context.Context, tenant *localtest.Cluster, method, query strin
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
 	base, _, _ := strings.Cut(env["STET_API_URL"], ",")
-	req, invalid := http.NewRequestWithContext(ctx, method, base+rpc.ContentPath+"?"+query, body)
+	req, invalid := http.NewRequestWithContext(ctx, method, base+path, body)
 	if err := cmp.Or(err, invalid); err != nil {
 		return nil, err
+	}
+	for pair := range slices.Chunk(headers, 2) {
+		req.Header.Set(pair[0], pair[1])
 	}
 	req.Header.Set("Authorization", "Bearer "+env["STET_API_KEY"])
 	res, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}).RoundTrip(req)
@@ -185,6 +193,32 @@ func TestASilentCommandsCallerOutlastsControllersDuringASuspension(t *testing.T)
 	c.Run("resume", "a")
 	c.Run("exec", "a", "--", "touch", "go")
 	must(t, <-ended)
+}
+
+func TestARepeatedWaitGoesOnThroughASuspension(t *testing.T) {
+	t.Parallel()
+	tenant := localtest.Start(t, "--workers=1").Tenant("acme")
+	tenant.Run("run", "--name", "a", "--", "sleep", "infinity")
+	tenant.Run("exec", "-d", "--session", "job", "a", "--", "sh", "-c", "until [ -e go ]; do sleep 0.05; done; exit 7")
+	tenant.Run("suspend", "a")
+	const wait = `{"name": "a", "id": "job"}`
+	var repetitions errgroup.Group
+	for _, headers := range [][]string{{"Stet-Waited", "5000"}, {"Stet-Waited", "20", "Stet-Attempt", "2"}} {
+		repetitions.Go(func() error {
+			if answer, err := post(t, tenant, "WaitCommand", wait, headers...); !strings.Contains(answer, "7") {
+				return fmt.Errorf("with %v it gave %s, %w", headers, answer, err)
+			}
+			return nil
+		})
+	}
+	for _, headers := range [][]string{nil, {"Stet-Waited", "5000", "Stet-Attempt", "1"}} {
+		if _, err := post(t, tenant, "WaitCommand", wait, headers...); !strings.Contains(fmt.Sprint(err), "is suspended") {
+			t.Errorf("a first attempt with %v gave %v", headers, err)
+		}
+	}
+	tenant.Run("resume", "a")
+	tenant.Run("exec", "a", "--", "touch", "go")
+	must(t, repetitions.Wait())
 }
 
 func TestExecOnABackgroundCommand(t *testing.T) {

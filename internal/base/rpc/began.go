@@ -4,23 +4,34 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
-// waitedHeader gives the milliseconds for which a caller had been trying a call when its connection was ready.
-const waitedHeader = "Stet-Waited"
+const (
+	// waitedHeader gives the milliseconds for which a caller had been trying a call when its connection was ready.
+	waitedHeader = "Stet-Waited"
+	// attemptHeader numbers the requests of a call, from 1.
+	attemptHeader = "Stet-Attempt"
+)
 
 type beganKey struct{}
 
-// WithBegan returns a context for all attempts at a call that begins now. Their requests tell the server how long ago that is.
+type attempts struct {
+	began time.Time
+	count atomic.Int64
+}
+
+// WithBegan returns a context for all attempts at a call that begins now. Their requests tell the server how long ago that is, and which attempt they are.
 func WithBegan(ctx context.Context) context.Context {
-	return context.WithValue(ctx, beganKey{}, time.Now())
+	return context.WithValue(ctx, beganKey{}, &attempts{began: time.Now()})
 }
 
 // setWaited must be called after the request's connection is made, which is as far back as the server counts.
 func setWaited(r *http.Request) {
-	if began, ok := r.Context().Value(beganKey{}).(time.Time); ok {
-		r.Header.Set(waitedHeader, strconv.FormatInt(time.Since(began).Milliseconds(), 10))
+	if a, ok := r.Context().Value(beganKey{}).(*attempts); ok {
+		r.Header.Set(waitedHeader, strconv.FormatInt(time.Since(a.began).Milliseconds(), 10))
+		r.Header.Set(attemptHeader, strconv.FormatInt(a.count.Add(1), 10))
 	}
 }
 
@@ -31,4 +42,10 @@ func Waited(r *http.Request) (time.Duration, bool) {
 		return 0, false
 	}
 	return time.Duration(ms) * time.Millisecond, true
+}
+
+// Attempt returns the number of a request among those of its call, or 0 if the caller does not say.
+func Attempt(h http.Header) uint64 {
+	n, _ := strconv.ParseUint(h.Get(attemptHeader), 10, 32)
+	return n
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"net/http"
-	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,7 +14,6 @@ import (
 	"github.com/stet-run/stet/internal/base/rpc"
 	"github.com/stet-run/stet/internal/base/timers"
 	"github.com/stet-run/stet/internal/control/placement"
-	"github.com/stet-run/stet/internal/control/wire"
 )
 
 // commands passes the calls of the CommandService on to the actor's worker.
@@ -52,7 +49,10 @@ func (c commands) StartCommand(ctx context.Context, req *connect.Request[v1.Star
 // WaitCommand implements the API.
 func (c commands) WaitCommand(ctx context.Context, req *connect.Request[v1.CommandRequest]) (*connect.Response[v1.WaitCommandResponse], error) {
 	var msg *v1.WaitCommandResponse
-	asked := false
+	// The repetition of a wait that has lost its controller goes on where that was.
+	waited, _ := rpc.Waited(&http.Request{Header: req.Header()})
+	attempt := rpc.Attempt(req.Header())
+	asked := attempt > 1 || attempt == 0 && waited >= servedAfter
 	err := c.throughSuspensions(ctx, &req.Msg.Name, func() bool { return asked }, func(address string) error {
 		asked = true
 		res, err := c.client(address).WaitCommand(ctx, connect.NewRequest(req.Msg))
@@ -102,43 +102,6 @@ func (c commands) keepHolding(ctx context.Context, name, id string) {
 // ListCommands implements the API.
 func (c commands) ListCommands(ctx context.Context, req *connect.Request[v1.ListCommandsRequest]) (*connect.Response[v1.ListCommandsResponse], error) {
 	return relayCommand(ctx, c, &req.Msg.Name, req.Msg, api.CommandServiceClient.ListCommands)
-}
-
-// WriteCommand implements the API.
-func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
-	m := req.Msg
-	if m.Offset == nil { // The rest of a write that a move has cut short may come after another's.
-		m.RequestId = cmp.Or(m.RequestId, rand.Text())
-	}
-	waited, _ := rpc.Waited(&http.Request{Header: req.Header()})
-	res, fresh := &v1.WriteCommandResponse{}, waited < time.Second // No worker is replaced in less.
-	repeated, began := !fresh, time.Now().Add(-waited-time.Second) // The second is for the call's way here and onward.
-	err := c.atWorker(ctx, &m.Name, func(address string) error {
-		call := connect.NewRequest(m)
-		if fresh {
-			call.Header().Set(wire.Fresh, "yes")
-		} else if repeated {
-			call.Header().Set(wire.Age, strconv.FormatInt(time.Since(began).Milliseconds(), 10))
-		}
-		fresh = false
-		reply, err := c.client(address).WriteCommand(ctx, call)
-		if err == nil {
-			res = reply.Msg
-			return nil
-		}
-		if m.Offset != nil || len(m.Stdin) == 0 || !rpc.Passing(err) {
-			return err
-		}
-		// A worker that the actor has left says where the data began, so that the rest can follow.
-		if refusal, ok := errors.AsType[*connect.Error](err); ok && connect.IsWireError(err) {
-			if at, bad := strconv.ParseUint(refusal.Meta().Get(wire.InputOffset), 10, 64); bad == nil {
-				m.Offset = &at
-			}
-			return err
-		}
-		return connect.NewWireError(connect.CodeAborted, errors.New("lost the actor's worker, and the input may have arrived: set request_id and offset, so that the call can be repeated"))
-	})
-	return connect.NewResponse(res), err
 }
 
 // SignalCommand implements the API.

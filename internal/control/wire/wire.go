@@ -12,10 +12,16 @@ import (
 // place of the data's first byte, if the command has taken any of it.
 const InputOffset = "Stet-Input-Offset"
 
-// Fresh names the header that tells a worker that no other has had this WriteCommand.
+// Fresh names the header that tells a worker that none has taken any of this WriteCommand's data.
 const Fresh = "Stet-Fresh"
 
-// Age names the header that gives a worker the most milliseconds since a WriteCommand began that its caller may have repeated.
+// Repeated names the header that tells it that one has had the call, and may have.
+const Repeated = "Stet-Repeated"
+
+// NoOffset stands for none in such a repetition. A worker that ignores request ids refuses it, where it would double the data.
+const NoOffset uint64 = 1<<64 - 1
+
+// Age names the header that gives a worker the most milliseconds since a WriteCommand began.
 const Age = "Stet-Age"
 
 // Tenant names the header that tells a worker for whom it imports an image.

@@ -25,7 +25,7 @@ var (
 	// ErrInputDiffers refuses input for a place at which the command has taken other bytes.
 	ErrInputDiffers = errors.New("the command has taken other input at that offset: give each write a request_id")
 	// ErrInputForgotten refuses what may be the repetition of a request that is no longer remembered.
-	ErrInputForgotten = errors.New("the command has had too many other writes to tell whether this one has arrived: check before you send it again")
+	ErrInputForgotten = errors.New("the command cannot tell whether this write has arrived before: check that, and give each write the latest stdin_offset as its offset")
 	// ErrInputInDoubt refuses input that might be doubled.
 	ErrInputInDoubt = errors.New("the process that gave the command input was killed, and how much arrived is not known: run the command again")
 )
@@ -38,9 +38,9 @@ type Input struct {
 	// At, if not nil, is how much input the command must have taken. Without a
 	// Request it is also the place of Data, and what the command has already is left out.
 	At *uint64
-	// Fresh says that no worker has had this write before.
-	Fresh bool
-	// Began, if not zero, says that this may be a repetition, of a call that began no earlier.
+	// Fresh says that no worker has taken any of Data, and Repeated that one has had it. With neither, nobody knows.
+	Fresh, Repeated bool
+	// Began, if not zero, is a time before which no worker had it.
 	Began time.Time
 }
 
@@ -119,7 +119,7 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 	defer c.mu.Unlock()
 	w := written{Request: hashRequest(in.Request), End: c.now.Input}
 	switch taken := c.now.Input; {
-	case c.now.InputInDoubt && !c.TTY: // Keys are never sent again.
+	case c.now.InputInDoubt && (!c.TTY || in.Repeated): // Other keys are never sent again.
 		return nil, ErrInputInDoubt
 	case in.At != nil && *in.At > taken:
 		return nil, fmt.Errorf("%w: it has taken %d bytes, not %d", ErrInputUndone, taken, *in.At)
@@ -128,13 +128,9 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 		case i >= 0:
 			w.Len = min(c.writes[i].Len, len(in.Data))
 		case in.Fresh || len(in.Data) == 0:
-		case in.At == nil:
-			if len(c.writes) == keptWrites && !in.Began.IsZero() && c.writes[0].seen.After(in.Began) {
-				return nil, ErrInputForgotten
-			}
-		case len(c.writes) == keptWrites && *in.At < c.writes[0].End:
+		case c.mayHaveForgottenLocked(in):
 			return nil, ErrInputForgotten
-		case *in.At < c.now.Unnamed: // A worker that ignores requests has put it at that place.
+		case in.At != nil && *in.At < c.now.Unnamed: // A worker that ignores requests has put it at that place.
 			w.Len = int(min(c.now.Unnamed-*in.At, uint64(len(in.Data))))
 		}
 	case in.At != nil:
@@ -150,6 +146,18 @@ func (c *Command) begin(in Input) (p []byte, _ error) {
 		c.now.Writing = &w
 	}
 	return p, nil
+}
+
+// mayHaveForgottenLocked reports whether the command could have taken some of a request that it does not remember, at a place that is not known.
+func (c *Command) mayHaveForgottenLocked(in Input) bool {
+	if in.At == nil && in.Repeated && c.now.Unnamed > 0 || in.At != nil && !in.Repeated && *in.At < c.now.Unnamed {
+		return true
+	}
+	if len(c.writes) < keptWrites {
+		return false
+	}
+	oldest := c.writes[0]
+	return (in.At == nil || *in.At < oldest.End) && !oldest.seen.Before(in.Began)
 }
 
 // overlaps reports whether p, which begins so far before the end of tail, equals it where both have bytes.

@@ -235,9 +235,15 @@ func TestAWriteThatAnEarlierReleaseHasBegunIsNotDoubled(t *testing.T) {
 	}
 	instance(t, dir, 2, false)
 	c, s := instance(t, dir, 3, false)
-	give(t, c, Input{Data: []byte("-"), Request: "whole", At: new(uint64(0))})
+	give(t, c, Input{Data: []byte("-"), Request: "whole", At: new(uint64(0)), Repeated: true})
+	for name, in := range map[string]Input{"without a place": {Repeated: true}, "that may be new": {At: new(uint64(1))}} {
+		in.Data, in.Request = []byte("abcd"), "part"
+		if _, _, err := c.Write(t.Context(), in); !errors.Is(err, ErrInputForgotten) {
+			t.Errorf("a write %s gave %v", name, err)
+		}
+	}
 	for range 2 {
-		give(t, c, Input{Data: []byte("abcd"), Request: "part", At: new(uint64(1))})
+		give(t, c, Input{Data: []byte("abcd"), Request: "part", At: new(uint64(1)), Repeated: true})
 		give(t, c, Input{Data: []byte("efgh"), Request: "another writer's", At: new(uint64(0)), Fresh: true})
 	}
 	if s.input.String() != "cdefgh" {
@@ -250,7 +256,7 @@ func TestARepetitionThatComesTooLateIsRefused(t *testing.T) {
 	c, _ := instance(t, dir, 1, false)
 	give(t, c, late)
 	for i := range keptWrites {
-		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i)})
+		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i), Fresh: true})
 	}
 	c, s := instance(t, dir, 2, false)
 	if _, _, err := c.Write(t.Context(), late); !errors.Is(err, ErrInputForgotten) {
@@ -268,10 +274,12 @@ func TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused(t *testing.T) {
 	c, s := instance(t, dir, 1, false)
 	give(t, c, late)
 	for i := range keptWrites {
-		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i)})
+		give(t, c, Input{Data: []byte("-"), Request: fmt.Sprint(i), Fresh: true})
 	}
-	if _, _, err := c.Write(t.Context(), late); !errors.Is(err, ErrInputForgotten) {
-		t.Errorf("the repetition gave %v", err)
+	for _, began := range []time.Time{late.Began, {}} {
+		if _, _, err := c.Write(t.Context(), Input{Data: late.Data, Request: late.Request, Began: began}); !errors.Is(err, ErrInputForgotten) {
+			t.Errorf("the repetition of a call that began at %v gave %v", began, err)
+		}
 	}
 	give(t, c, Input{Data: []byte("recent"), Request: "a", Began: time.Now()})
 	c, after := instance(t, dir, 2, false)
@@ -279,7 +287,7 @@ func TestARepetitionWithoutAnOffsetThatComesTooLateIsRefused(t *testing.T) {
 		t.Errorf("the repetition at the next worker gave %v", err)
 	}
 	give(t, c, Input{Data: []byte("recent"), Request: "a", Began: late.Began})
-	give(t, c, Input{Data: []byte(", first try"), Request: "b"})
+	give(t, c, Input{Data: []byte(", first try"), Request: "b", Fresh: true})
 	if got := strings.ReplaceAll(s.input.String()+after.input.String(), "-", ""); got != "oncerecent, first try" {
 		t.Errorf("the command got %q", got)
 	}

@@ -273,6 +273,9 @@ func (w commandService) WriteCommand(ctx context.Context, req *connect.Request[v
 	var start, end uint64
 	if err == nil {
 		in := command.Input{Data: m.Stdin, Request: m.RequestId, At: m.Offset, Fresh: req.Header().Get(wire.Fresh) != ""}
+		if in.Repeated = req.Header().Get(wire.Repeated) != ""; in.Repeated && m.GetOffset() == wire.NoOffset {
+			in.At = nil
+		}
 		if ms, err := strconv.ParseInt(req.Header().Get(wire.Age), 10, 64); err == nil {
 			in.Began = time.Now().Add(-time.Duration(ms) * time.Millisecond)
 		}

@@ -129,6 +129,18 @@ class Cancellation:
 _cancellation: ContextVar[Cancellation | None] = ContextVar("cancellation", default=None)
 
 
+class _Attempts:
+    """The requests of one call."""
+
+    def __init__(self) -> None:
+        self.began, self._count = time.monotonic(), 0
+
+    def next(self) -> dict[str, str]:
+        """Returns the headers of one that is about to be sent."""
+        self._count += 1
+        return {"Stet-Waited": str(int((time.monotonic() - self.began) * 1000)), "Stet-Attempt": str(self._count)}
+
+
 class Connection:
     """A cluster, and a tenant's key to it. Threads may share it.
 
@@ -180,7 +192,7 @@ class Connection:
 
     @contextmanager
     def request(
-        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, began: float | None = None
+        self, method: str, path: str, body: bytes | IO[bytes] | None, kind: str, deadline: float | None = None, call: _Attempts | None = None
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one attempt and gives its reply. A break, also while the reply is read, raises "unavailable"."""
         index, link = self._take()
@@ -194,8 +206,8 @@ class Connection:
             sock.on_silence = on_silence
             sock.settimeout(_time_left(deadline))
             headers = {"Authorization": f"Bearer {self._key}", "Content-Type": kind}
-            if began is not None:  # The server counts back from when the connection was made.
-                headers["Stet-Waited"] = str(int((time.monotonic() - began) * 1000))
+            if call is not None:  # The server counts back from when the connection was made.
+                headers.update(call.next())
             with (_cancellation.get() or Cancellation()).attempt(sock):
                 try:
                     link.request(method, path, body, headers)
@@ -229,11 +241,11 @@ class Connection:
 
     def call(self, procedure: str, message: Message, timeout: float | None = None) -> Message:
         """Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing."""
-        body, began = json.dumps(message).encode(), time.monotonic()
-        deadline = began + timeout if timeout else None
+        body, call = json.dumps(message).encode(), _Attempts()
+        deadline = call.began + timeout if timeout else None
 
         def attempt() -> Message:
-            with self.request("POST", f"/stet.v1.{procedure}", body, "application/json", deadline, began) as reply:
+            with self.request("POST", f"/stet.v1.{procedure}", body, "application/json", deadline, call) as reply:
                 answer: Message = json.loads(reply.read())
                 return answer
 

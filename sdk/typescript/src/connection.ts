@@ -95,7 +95,7 @@ export class Connection {
    * Makes one attempt, and yields the pieces of its reply. A break throws "unavailable".
    * @internal
    */
-  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal, began?: number): AsyncGenerator<Buffer> {
+  async *request(method: string, path: string, type: string, body?: Uint8Array, signal?: AbortSignal, call?: { began: number; attempts: number }): AsyncGenerator<Buffer> {
     const index = this.first;
     const at = this.addresses[index] as Address;
     const headers = { Authorization: `Bearer ${this.key}`, "Content-Type": type, "Content-Length": body?.length ?? 0 };
@@ -107,12 +107,13 @@ export class Connection {
     }, silence);
     sent.on("error", () => undefined); // Once there is a reply, reading it fails too.
     try {
-      if (began !== undefined) {
+      if (call) {
         const [socket] = (await once(sent, "socket")) as [TLSSocket];
         // The server counts back from when the connection was made.
         if (!socket.authorized) await Promise.race([once(socket, "secureConnect"), once(sent, "close")]);
         if (sent.destroyed) throw new Error("the connection has closed");
-        sent.setHeader("Stet-Waited", Math.round(performance.now() - began));
+        sent.setHeader("Stet-Waited", Math.round(performance.now() - call.began));
+        sent.setHeader("Stet-Attempt", ++call.attempts);
       }
       // In one write, all of a large body would be encrypted before any is sent.
       if (body && body.length > pieceSize) Readable.from(slices(body)).pipe(sent);
@@ -137,8 +138,8 @@ export class Connection {
   /** Makes a unary call, such as "StetService/Inspect", and repeats it while it fails in passing. */
   async call<Answer>(procedure: string, message: object): Promise<Answer> {
     const body = Buffer.from(JSON.stringify(message));
-    const began = performance.now();
-    const reply = await retry(() => collect(this.request("POST", `/stet.v1.${procedure}`, "application/json", body, undefined, began)));
+    const call = { began: performance.now(), attempts: 0 };
+    const reply = await retry(() => collect(this.request("POST", `/stet.v1.${procedure}`, "application/json", body, undefined, call)));
     return JSON.parse(reply.toString()) as Answer;
   }
 

@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/stet-run/stet/api/stet/v1"
+	"github.com/stet-run/stet/internal/base/rpc"
+	"github.com/stet-run/stet/internal/control/wire"
+)
+
+// A write is a WriteCommand on its way to the actor's workers. It tells each what the others may have done with it.
+type write struct {
+	*v1.WriteCommandRequest
+	// fresh says that no worker has taken any of the data, and repeated that one may have. With neither, the caller has not said.
+	fresh, repeated bool
+	// began is zero if that is not known.
+	began time.Time
+}
+
+func newWrite(req *connect.Request[v1.WriteCommandRequest]) *write {
+	attempt := rpc.Attempt(req.Header())
+	w := &write{WriteCommandRequest: req.Msg, fresh: attempt == 1, repeated: attempt > 1}
+	waited, timed := rpc.Waited(&http.Request{Header: req.Header()})
+	if w.Offset == nil && w.RequestId == "" { // The rest of a write that is cut short may come after another's.
+		w.RequestId, w.fresh, w.repeated, timed = rand.Text(), true, false, true
+	}
+	if timed {
+		w.began = time.Now().Add(-waited - time.Second) // The second is for the call's way here and onward.
+	}
+	return w
+}
+
+func (w *write) request() *connect.Request[v1.WriteCommandRequest] {
+	call := connect.NewRequest(w.WriteCommandRequest)
+	if w.fresh {
+		call.Header().Set(wire.Fresh, "yes")
+	}
+	if w.repeated {
+		call.Header().Set(wire.Repeated, "yes")
+	}
+	if w.repeated && w.Offset == nil && len(w.Stdin) > 0 {
+		w.Offset = new(wire.NoOffset)
+	}
+	if !w.began.IsZero() {
+		call.Header().Set(wire.Age, strconv.FormatInt(time.Since(w.began).Milliseconds(), 10))
+	}
+	return call
+}
+
+// failed learns from a worker's failure, and returns what it means for the call.
+func (w *write) failed(err error) error {
+	if w.repeated && w.GetOffset() == wire.NoOffset && connect.CodeOf(err) == connect.CodeOutOfRange {
+		return connect.NewWireError(connect.CodeAborted, errors.New("the input may have arrived, and the actor's worker is too old to tell: set offset, so that the call can be repeated"))
+	}
+	if refusal, ok := errors.AsType[*connect.Error](err); ok && connect.IsWireError(err) {
+		// A worker that the actor has left says where the data began, so that the rest can follow.
+		at, tookNone := strconv.ParseUint(refusal.Meta().Get(wire.InputOffset), 10, 64)
+		if tookNone != nil {
+			return err
+		} else if w.Offset == nil {
+			w.Offset = &at
+		}
+	}
+	w.fresh, w.repeated = false, true
+	return err
+}
+
+// WriteCommand implements the API.
+func (c commands) WriteCommand(ctx context.Context, req *connect.Request[v1.WriteCommandRequest]) (*connect.Response[v1.WriteCommandResponse], error) {
+	w, res := newWrite(req), &v1.WriteCommandResponse{}
+	err := c.atWorker(ctx, &w.Name, func(address string) error {
+		reply, err := c.client(address).WriteCommand(ctx, w.request())
+		if err != nil {
+			return w.failed(err)
+		}
+		res = reply.Msg
+		return nil
+	})
+	return connect.NewResponse(res), err
+}
