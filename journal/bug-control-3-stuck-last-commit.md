@@ -14,6 +14,5 @@
 
 **Attempt to break it.** A second look cut a source off in the last commit of an actor with open connections. The move reported success, and the far end of its outbound connection heard nothing for three minutes, not even a reset: the eviction ended the instance as if the move had failed. The eviction now says that the cut is committed, and the worker ends the handover as any other. `TestConnectionsSurviveAMoveThatTheLeaderHasToFinish` in `test/e2e` failed before that. It aims at a short moment, and a try that misses it passes. The simulator's `TestASourceRestartsWhileTheLeaderFinishesItsMove` races the leader's swap with a restart of the source, and found nothing. Both cases pass.
 
-**Still open, now and then.** The case `exit-stuck-without-store` failed once on 548d0bf, at a load of about 100: the rollback ended after its 75 s, and the actor stayed `running`. It had passed on b619972, and passed
-three times more on 380e959, which does not clear it. The likely cause, by reading: if a routine checkpoint is waiting for the store when the program exits, the exit waits in its `Fence` step, and `life.stuck` counts
-only the `Exit` step. No fix has been tried. The test is `test/known/rollback-of-exit-without-store.sh`.
+**An exit behind a checkpoint.** The case `exit-stuck-without-store` still failed now and then: the rollback ended after its 75 s, and the actor stayed `running`. If a checkpoint is waiting for the store when the program exits,
+the exit waits for it in its `Fence` step, and only the `Exit` step counted as stuck. The 5 s now run from the exit itself. `TestAnExitBehindAStuckCheckpointIsRolledBack`, in the simulator and in `test/e2e`, forces that order.

@@ -229,3 +229,17 @@ func TestAForcedDrainDoesNotWaitForASuspensionThatKeepsFailing(t *testing.T) {
 		expect(t, s, seed, placement.StateSuspended)
 	}
 }
+
+func TestAnExitBehindAStuckCheckpointIsRolledBack(t *testing.T) {
+	for seed := range *seeds / 5 {
+		s, w := pair(seed)
+		w.StoreCutUntil = s.now + forGood
+		w.Checkpoint("a")
+		s.Run(100 * time.Millisecond)
+		w.Exit("a")
+		s.Run(time.Duration(seed+1) * time.Second)
+		s.Do(func(sc *placement.Scheduler) { sc.Rollback("a", 1) })
+		s.Run(30 * time.Second)
+		expect(t, s, seed, placement.StateRunning)
+	}
+}

@@ -19,6 +19,8 @@ type instance struct {
 	thawed, open, rehearsal, warmed bool
 	// cut is set while it is stopped for a handover.
 	cut *lastCut
+	// saving says that a routine checkpoint has found the store away, and waits for it.
+	saving bool
 	// fetching says that it cannot work without the store.
 	fetching bool
 }

@@ -169,6 +169,10 @@ func (t *task) onInstance() {
 	case life.Cut:
 		t.cut(in)
 	case life.Fence:
+		if in.saving && t.storeAway() {
+			t.later(100*time.Millisecond, t.onInstance)
+			return
+		}
 		in.lease = ""
 		t.fail(nil)
 	case life.Commit:

@@ -159,6 +159,7 @@ func (w *Worker) Exit(id string) {
 func (w *Worker) Checkpoint(id string) {
 	w.tell(id, func(r *run, in *instance) {
 		if in.open && in.live() {
+			in.saving = w.storeAway()
 			// An instance has one commit under way at most, so this cannot come after a last cut.
 			version, commit := w.sim.heads[id].version, in.commit(w.sim.newManifest())
 			r.store.swap(id, func(h *head) bool { return h.version == version && in.open && commit(h) }, func(head, placement.Outcome) {})

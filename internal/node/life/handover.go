@@ -143,7 +143,8 @@ func (h *handover) cut() {
 
 func (h *handover) commit() {
 	h.try(Step{Kind: Fence}, func(Result) {
-		h.commitLast(Step{Kind: Commit, Owner: h.order.To}, func(r Result) {
+		h.awaitLastCommit()
+		h.do(Step{Kind: Commit, Owner: h.order.To}, func(r Result) {
 			switch {
 			case r.Err != nil:
 				h.interrupt(r.Err) // The swap may still land, so the instance must not run on.

@@ -18,16 +18,15 @@ type Stuck struct {
 	To  snapshot.Owner
 }
 
-// commitLast is do for the step that an instance ends with.
-func (l *life) commitLast(s Step, then func(Result)) {
+// awaitLastCommit begins the time in which the commit that an instance ends with is due.
+func (l *life) awaitLastCommit() {
 	l.stuckAt = l.node.now + stuckAfter
 	l.node.timers.Set(l, l.stuckAt)
-	l.do(s, then)
 }
 
 // stuck leaves out an exit that no ForceStop waits for: to end it would lose work, and it keeps nothing from running.
 func (l *life) stuck() bool {
-	return l.step != nil && l.cause == nil && l.node.now >= l.stuckAt && (l.step.Kind == Commit || l.step.Kind == Exit && l.forced)
+	return l.step != nil && l.cause == nil && l.node.now >= l.stuckAt && (l.step.Kind == Commit || l.state == Exiting && l.forced)
 }
 
 // IsStuck reports whether an actor's instance is [Stuck], or cannot go on for want of the store since a restart.
